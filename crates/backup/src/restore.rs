@@ -102,7 +102,7 @@ impl Backup {
         let (reader, mut store) = (self.read_shard(shard)?, disk.stage(shard));
         let head = reader.head();
         reader.for_each(|rows| {
-            rows.iter().for_each(|row| store.put(row.table, &row.key, Some(row.value.clone())));
+            rows.iter().for_each(|row| store.put(row.table, &row.key, Some(&row.value)));
             wait_while(disk, || store.is_congested())
         })?;
         store.checkpoint(head.encode());

@@ -20,7 +20,7 @@ pub fn restore_and_apply(
 ) -> Result<u64, Damaged> {
     let shard = ShardId(0);
     for row in rows {
-        store.put(row.table, &row.key, Some(row.value));
+        store.put(row.table, &row.key, Some(&row.value));
     }
     let head = Head::decode(shard, head).unwrap_or_default();
     let mut machine = Machine::new(shard, shape, store, head, Faults::new(0));

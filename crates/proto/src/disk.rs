@@ -4,6 +4,7 @@
 //! reply waits for. No method here may wait for a sync: the caller is the thread that serves
 //! requests. A failed sync stops the process.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -106,14 +107,17 @@ pub struct Row {
 
 /// One shard's rows. Changes are volatile until the next checkpoint is saved.
 pub trait Store: Send {
-    fn get(&mut self, table: Table, key: &[u8]) -> Result<Option<Bytes>, Damaged>;
+    fn get(&mut self, table: Table, key: &[u8]) -> Result<Option<Cow<'_, [u8]>>, Damaged>;
 
-    /// A hint that these rows are about to be read or written. Fetching a batch into the CPU's
+    /// A hint that these rows are about to be read. Fetching a batch into the CPU's
     /// caches at once costs far less than missing them row by row.
     fn warm(&mut self, _table: Table, _keys: &mut dyn Iterator<Item = &[u8]>) {}
 
+    /// The same, for rows that are about to be written.
+    fn warm_for_put(&mut self, _table: Table, _keys: &mut dyn Iterator<Item = &[u8]>) {}
+
     /// Writes a row, or deletes it if `value` is `None`.
-    fn put(&mut self, table: Table, key: &[u8], value: Option<Bytes>);
+    fn put(&mut self, table: Table, key: &[u8], value: Option<&[u8]>);
 
     /// Up to `limit` rows of [`Table::Book`] whose keys are in `keys`, in key order.
     fn book(&mut self, keys: Range<&[u8]>, limit: usize) -> Result<Vec<Row>, Damaged>;

@@ -10,6 +10,7 @@ use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ptr;
 
+use libmimalloc_sys::{mi_option_purge_delay, mi_option_set_default};
 use mimalloc::MiMalloc;
 
 /// The alignment of cached blocks, and the step between their sizes.
@@ -26,6 +27,17 @@ const KEPT_BYTES: usize = 32 << 10;
 /// # fn main() {}
 /// ```
 pub struct Allocator;
+
+impl Allocator {
+    /// Keeps freed memory for reuse, where mimalloc would give it back after a few seconds.
+    ///
+    /// Both giving it back and touching it again stall whichever thread does it, in a virtual
+    /// machine for several milliseconds. `MIMALLOC_PURGE_DELAY` overrides this.
+    pub fn keep_freed_memory() {
+        // SAFETY: this stores one integer, which mimalloc reads afresh each time.
+        unsafe { mi_option_set_default(mi_option_purge_delay, -1) };
+    }
+}
 
 /// One size of small block. Every layout in a class is served by a block of the class's own layout.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -23,9 +23,9 @@ fn data(index: u64) -> Bytes {
 
 /// Entry `index` overwrites one state row, adds an ID, and replaces the previous book row.
 fn apply(store: &mut dyn Store, index: u64) {
-    store.put(Table::State, b"last", Some(data(index)));
-    store.put(Table::Ids, &index.to_le_bytes(), Some(data(index)));
-    store.put(Table::Book, &index.to_le_bytes(), Some(data(index)));
+    store.put(Table::State, b"last", Some(&data(index)));
+    store.put(Table::Ids, &index.to_le_bytes(), Some(&data(index)));
+    store.put(Table::Book, &index.to_le_bytes(), Some(&data(index)));
     store.put(Table::Book, &(index - 1).to_le_bytes(), None);
 }
 
@@ -64,7 +64,9 @@ fn check(dir: &std::path::Path, confirmed: u64) -> u64 {
         assert!(opened.log.contains(&index));
         assert_eq!(disk.read(SHARD, index..index + 1, 0).unwrap()[0].data, data(index));
     }
-    let mut get = |table, key: &[u8]| opened.store.get(table, key).unwrap();
+    let mut get = |table, key: &[u8]| {
+        opened.store.get(table, key).unwrap().map(|value| Bytes::copy_from_slice(&value))
+    };
     assert_eq!(get(Table::State, b"last"), (saved > 0).then(|| data(saved)));
     for index in 1..confirmed + 10 {
         assert_eq!(get(Table::Ids, &index.to_le_bytes()), (index <= saved).then(|| data(index)));

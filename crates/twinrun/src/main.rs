@@ -63,6 +63,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    twinrun_sdk::Allocator::keep_freed_memory();
     let Err(error) = run(Cli::parse().command) else { return ExitCode::SUCCESS };
     eprintln!("error: {error:#}");
     ExitCode::FAILURE

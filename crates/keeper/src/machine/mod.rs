@@ -152,7 +152,7 @@ impl Machine {
         if let Some(agreement) = entry.agreement {
             self.agree(agreement)?;
         }
-        self.tables.overlay.begin_entry(index, data.len() / 48, data.len() * 2);
+        self.tables.overlay.begin_entry(index);
         let mut applying =
             Applying::new(self.shard, self.shape, (index, entry.at), &mut self.tables);
         applying.said = is_leader.then(|| Vec::with_capacity(data.len() / 128));

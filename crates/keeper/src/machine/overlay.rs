@@ -6,10 +6,15 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use bytes::Bytes;
 use hashbrown::HashTable;
 use twinrun_proto::Seal;
 use twinrun_proto::disk::{Store, Table};
+
+use super::WARM_KEYS;
+
+/// How many stored layers are kept for reuse, and the largest that is.
+const SPARES: usize = 8;
+const SPARE_BYTES: usize = 256 << 10;
 
 /// A row's table and key, hashed once for all that is done to it.
 #[derive(Clone, Copy)]
@@ -36,6 +41,7 @@ struct Change {
 }
 
 /// The changes of one entry.
+#[derive(Default)]
 struct Layer {
     index: u64,
     buffer: Vec<u8>,
@@ -55,13 +61,13 @@ pub struct Overlay {
     layers: VecDeque<Layer>,
     /// The latest change to each row.
     latest: HashTable<Pointer>,
+    /// Stored and emptied, newest last. Their memory is still in the processor's cache.
+    spares: Vec<Layer>,
 }
 
 impl Overlay {
-    /// `rows` and `bytes` are guesses at how much the entry will change.
-    pub fn begin_entry(&mut self, index: u64, rows: usize, bytes: usize) {
-        let (buffer, changes) = (Vec::with_capacity(bytes), Vec::with_capacity(rows));
-        self.layers.push_back(Layer { index, buffer, changes });
+    pub fn begin_entry(&mut self, index: u64) {
+        self.layers.push_back(Layer { index, ..self.spares.pop().unwrap_or_default() });
     }
 
     /// `None` if only the store can tell.
@@ -93,19 +99,21 @@ impl Overlay {
 
     /// Moves the changes of entries up to `index` into the store.
     pub fn store_through(&mut self, index: u64, store: &mut dyn Store) {
-        while let Some(layer) = self.layers.pop_front_if(|layer| layer.index <= index) {
-            let buffer = Bytes::from(layer.buffer);
-            for (at, change) in layer.changes.into_iter().enumerate() {
-                if change.replaced_in.is_none() {
-                    let pointer = Pointer { hash: change.hash, index: layer.index, change: at };
-                    let found = self.latest.find_entry(pointer.hash.0, |p| *p == pointer);
+        while let Some(mut layer) = self.layers.pop_front_if(|layer| layer.index <= index) {
+            for (change, &Change { hash, replaced_in, .. }) in layer.changes.iter().enumerate() {
+                if replaced_in.is_none() {
+                    let pointer = Pointer { hash, index: layer.index, change };
+                    let found = self.latest.find_entry(hash.0, |p| *p == pointer);
                     found.ok().expect("a change that is not replaced is the latest").remove();
                 }
-                // A hot row changes many times in one entry, and only the last has to be stored.
-                if change.replaced_in.is_none_or(|replaced_in| replaced_in > index) {
-                    let value = change.value.map(|value| buffer.slice(value));
-                    store.put(change.table, &buffer[change.key], value);
-                }
+            }
+            // A hot row changes many times in one entry, and only the last has to be stored.
+            layer.changes.retain(|change| change.replaced_in.is_none_or(|later| later > index));
+            layer.store(store);
+            if self.spares.len() < SPARES && layer.buffer.capacity() <= SPARE_BYTES {
+                layer.buffer.clear();
+                layer.changes.clear();
+                self.spares.push(layer);
             }
         }
     }
@@ -135,6 +143,21 @@ impl Overlay {
                 self.layers[layer].changes[replaced.change].replaced_in = Some(pointer.index);
             }
             None => _ = self.latest.insert_unique(hash.0, pointer, |pointer| pointer.hash.0),
+        }
+    }
+}
+
+impl Layer {
+    fn store(&self, store: &mut dyn Store) {
+        let bytes = |range: &Range<usize>| &self.buffer[range.clone()];
+        for changes in self.changes.chunks(2 * WARM_KEYS) {
+            for table in [Table::State, Table::Ids] {
+                let rows = changes.iter().filter(|change| change.table == table);
+                store.warm_for_put(table, &mut rows.map(|change| bytes(&change.key)));
+            }
+            for Change { table, key, value, .. } in changes {
+                store.put(*table, bytes(key), value.as_ref().map(bytes));
+            }
         }
     }
 }

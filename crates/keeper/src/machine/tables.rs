@@ -139,7 +139,7 @@ impl Tables {
         if let Some(record) = &slot.row
             && let Some(damaged) = self.expose_to_faults(entity, record)
         {
-            self.store.put(Table::State, &slot.key, damaged.clone());
+            self.store.put(Table::State, &slot.key, damaged.as_deref());
             (slot.digest, slot.row) = parse(slot.hash, damaged.as_deref())?;
         }
         if slot.row.as_ref().is_some_and(|record| !record.is_intact(entity)) {

@@ -154,7 +154,7 @@ impl Import {
             Some(rows) => {
                 received.sum.add_rows(&rows);
                 for row in rows {
-                    received.store.put(row.table, &row.key, Some(row.value));
+                    received.store.put(row.table, &row.key, Some(&row.value));
                 }
             }
             None if received.sum == received.head.sum => received.progress = Progress::Checked,

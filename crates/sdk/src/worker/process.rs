@@ -48,6 +48,7 @@ enum Next {
 pub fn run(app: App, services: Services, args: WorkerArgs) -> anyhow::Result<()> {
     // Each open effect or lookup holds a socket.
     rlimit::increase_nofile_limit(u64::MAX)?;
+    crate::Allocator::keep_freed_memory();
     let program = Program::current()?;
     runtime()?.block_on(async {
         let mut stop = pin!(shutdown_signal());

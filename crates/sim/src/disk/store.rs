@@ -1,5 +1,6 @@
 //! One shard's rows, in memory until a checkpoint of them is saved.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::{Bound, Range};
 use std::sync::Arc;
@@ -68,15 +69,18 @@ fn row(table: Table, (key, value): (&Bytes, &Result<Bytes, Damaged>)) -> Result<
 }
 
 impl Store for VirtualStore {
-    fn get(&mut self, table: Table, key: &[u8]) -> Result<Option<Bytes>, Damaged> {
+    fn get(&mut self, table: Table, key: &[u8]) -> Result<Option<Cow<'_, [u8]>>, Damaged> {
         self.check()?;
-        self.rows.0[table as usize].get(key).cloned().transpose()
+        let row = self.rows.0[table as usize].get(key);
+        row.map(|row| row.as_deref().map(Cow::Borrowed).map_err(Clone::clone)).transpose()
     }
 
-    fn put(&mut self, table: Table, key: &[u8], value: Option<Bytes>) {
+    fn put(&mut self, table: Table, key: &[u8], value: Option<&[u8]>) {
         let rows = &mut self.rows.0[table as usize];
         match value {
-            Some(value) => rows.insert(Bytes::copy_from_slice(key), Ok(value)),
+            Some(value) => {
+                rows.insert(Bytes::copy_from_slice(key), Ok(Bytes::copy_from_slice(value)))
+            }
             None => rows.remove(key),
         };
     }

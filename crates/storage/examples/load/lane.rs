@@ -63,7 +63,7 @@ impl<'a> Lane<'a> {
             let accounts = (0..self.load.accounts / SHARDS).map(|n| (Table::State, account(n), 40));
             let id = |_| (Table::Ids, rand::random::<[u8; 16]>().to_vec(), 80);
             for (table, key, bytes) in accounts.chain((0..self.load.ids / SHARDS).map(id)) {
-                store.put(table, &key, Some(self.noise.slice(..bytes)));
+                store.put(table, &key, Some(&self.noise[..bytes]));
                 while store.is_congested() {
                     thread::park_timeout(Duration::from_millis(10));
                 }
@@ -120,7 +120,7 @@ impl<'a> Lane<'a> {
             0..if self.load.parts.contains(&part) { count } else { 0 }
         };
         let mut rng = rand::rng();
-        let value = |bytes| Some(self.noise.slice(..bytes));
+        let value = |bytes| Some(&self.noise[..bytes]);
 
         let accounts = (self.load.accounts / SHARDS) as f64;
         let mut rank = || (accounts * rng.random::<f64>().powf(1.0 / (1.0 - ZIPF_EXPONENT))) as u64;

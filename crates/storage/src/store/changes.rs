@@ -28,18 +28,16 @@ struct Entry {
     hash: u64,
     chunk: u32,
     offset: u32,
-    /// Zero once cancelled.
+
     bytes: u32,
 }
 
 /// Holds part of the hash, so that the table can grow without visiting the rows.
 struct Slot {
     short_hash: u32,
-    position: Position,
+    /// In `entries`.
+    position: u32,
 }
-
-#[derive(Clone, Copy)]
-pub struct Position(u32);
 
 impl Changes {
     pub fn searchable() -> Self {
@@ -52,7 +50,7 @@ impl Changes {
         Self { latest, ..Self::default() }
     }
 
-    /// Counts overwritten and cancelled rows too.
+    /// Counts overwritten rows too.
     pub fn rows(&self) -> usize {
         self.entries.len()
     }
@@ -61,7 +59,7 @@ impl Changes {
         self.bytes
     }
 
-    pub fn push(&mut self, key: Key, value: Option<&[u8]>) -> Position {
+    pub fn push(&mut self, key: Key, value: Option<&[u8]>) {
         let needed = row::OVERHEAD_BYTES_MAX + key.bytes.len() + value.map_or(0, <[u8]>::len);
         if self.chunks.last().is_none_or(|chunk| chunk.capacity() - chunk.len() < needed) {
             // Chunks start small, for the sake of the many shards that are nearly idle.
@@ -74,7 +72,7 @@ impl Changes {
         let bytes = chunk.len() - offset;
         self.bytes += bytes + size_of::<Entry>();
 
-        let position = Position(self.entries.len() as u32);
+        let position = self.entries.len() as u32;
         let (chunk, offset, bytes) = (last as u32, offset as u32, bytes as u32);
         self.entries.push(Entry { hash: key.hash, chunk, offset, bytes });
         if let Some(mut latest) = self.latest.take() {
@@ -84,19 +82,13 @@ impl Changes {
             entry.insert(Slot { short_hash, position });
             self.latest = Some(latest);
         }
-        position
-    }
-
-    /// Takes a change back, in a list that is not searchable.
-    pub fn cancel(&mut self, position: Position) {
-        self.entries[position.0 as usize].bytes = 0;
     }
 
     /// `Some(None)` is a deletion.
-    pub fn get(&self, key: Key) -> Option<Option<Bytes>> {
+    pub fn get(&self, key: Key) -> Option<Option<&[u8]>> {
         let latest = self.latest.as_ref().expect("a resident table's changes are never searched");
         let slot = latest.find(widen(key.hash as u32), |slot| self.holds(slot, key))?;
-        Some(self.row(&self.entries[slot.position.0 as usize]).value.map(Bytes::copy_from_slice))
+        Some(self.row(&self.entries[slot.position as usize]).value)
     }
 
     pub fn warm(&self, hashes: &[u64]) {
@@ -108,7 +100,7 @@ impl Changes {
 
     fn holds(&self, slot: &Slot, key: Key) -> bool {
         slot.short_hash == key.hash as u32
-            && self.row(&self.entries[slot.position.0 as usize]).key == key.bytes
+            && self.row(&self.entries[slot.position as usize]).key == key.bytes
     }
 
     fn encoded(&self, entry: &Entry) -> &[u8] {
@@ -121,8 +113,7 @@ impl Changes {
 
     /// Each key's latest change, encoded and in key order.
     pub fn sorted_blocks(&self) -> impl Iterator<Item = Bytes> {
-        let mut entries: Vec<Entry> =
-            self.entries.iter().rev().filter(|entry| entry.bytes > 0).copied().collect();
+        let mut entries: Vec<Entry> = self.entries.iter().rev().copied().collect();
         // Stable sorts, which leave the latest change to a key first.
         entries.sort_by_key(|entry| entry.hash);
         for same_hash in entries.chunk_by_mut(|a, b| a.hash == b.hash) {
@@ -148,6 +139,6 @@ fn keys_with_one_hash_stay_apart() {
         changes.push(key(name), Some(value.as_bytes()));
     }
     let found = ["a", "b", "c"].map(|name| changes.get(key(name)));
-    assert_eq!(found, [Some(Some("only".into())), Some(Some("new".into())), None]);
+    assert_eq!(found, [Some(Some(&b"only"[..])), Some(Some(b"new")), None]);
     assert_eq!(changes.sorted_blocks().collect::<Vec<_>>(), ["\x01\x05aonly\x01\x04bnew"]);
 }

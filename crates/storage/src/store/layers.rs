@@ -62,9 +62,9 @@ impl Layer {
         }
     }
 
-    fn get(&self, key: Key) -> Result<Option<Option<Bytes>>, Damaged> {
+    fn get(&self, key: Key) -> Result<Option<Option<Vec<u8>>>, Damaged> {
         match self {
-            Self::Frozen(changes) => Ok(changes.get(key)),
+            Self::Frozen(changes) => Ok(changes.get(key).map(|value| value.map(<[u8]>::to_vec))),
             Self::Run(run) => run.get(key),
         }
     }
@@ -121,7 +121,7 @@ impl Layers {
         layers.splice(start..start + sources.len(), [Layer::Run(Arc::new(run))]);
     }
 
-    pub fn get(&self, table: Table, key: Key) -> Result<Option<Bytes>, Damaged> {
+    pub fn get(&self, table: Table, key: Key) -> Result<Option<Vec<u8>>, Damaged> {
         let layers = self.tables[table as usize].lock();
         for group in layers.rchunks(u64::BITS as usize) {
             // Each filter costs a cache miss. Asking them all first lets the misses overlap.

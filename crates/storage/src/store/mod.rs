@@ -7,6 +7,7 @@
 //! State and book rows are also held in memory, so their runs are only ever read in sequence. IDs
 //! are looked up in their runs, behind filters.
 
+mod book;
 mod changes;
 mod filter;
 mod home;

@@ -14,7 +14,7 @@ const INLINE_BYTES_MAX: usize = 256;
 const LARGE: u32 = 1 << 31;
 const GROWTH_BYTES_MIN: usize = 1024;
 
-/// A value as it is held. `Large` is shared, not copied, by a reader.
+/// A value as it is held. `Large` is shared, not copied, when a page splits.
 #[derive(Clone, Copy)]
 pub enum Value<'a> {
     Small(&'a [u8]),
@@ -45,11 +45,11 @@ impl Page {
         self.packed.len() - self.garbage
     }
 
-    pub fn get(&self, key: Key) -> Option<Bytes> {
+    pub fn get(&self, key: Key) -> Option<&[u8]> {
         let slot = self.slots.find(slot_hash(key.hash), holds(&self.packed, key))?;
         Some(match self.row(*slot).1 {
-            Value::Small(value) => Bytes::copy_from_slice(value),
-            Value::Large(value) => value.clone(),
+            Value::Small(value) => value,
+            Value::Large(value) => value,
         })
     }
 

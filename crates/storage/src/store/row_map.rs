@@ -5,7 +5,6 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
 use smallvec::SmallVec;
 
 use super::page::Page;
@@ -42,7 +41,7 @@ impl RowMap {
         self.directory[self.slot(hash)] as usize
     }
 
-    pub fn get(&self, key: Key) -> Option<Bytes> {
+    pub fn get(&self, key: Key) -> Option<&[u8]> {
         self.pages[self.page(key.hash)].get(key)
     }
 

@@ -128,7 +128,7 @@ impl Run {
     }
 
     /// Reads one block. `Some(None)` is a deletion.
-    pub fn get(&self, key: Key) -> Result<Option<Option<Bytes>>, Damaged> {
+    pub fn get(&self, key: Key) -> Result<Option<Option<Vec<u8>>>, Damaged> {
         let after = self.footer.blocks.partition_point(|block| block.hash <= key.hash);
         let Some(at) = after.checked_sub(1) else { return Ok(None) };
         let start = self.offset_of(at);
@@ -137,7 +137,7 @@ impl Run {
         while !rest.is_empty() {
             let row = row::decode(rest).ok_or_else(|| self.file.damaged("a row is malformed"))?;
             if row.key == key.bytes {
-                return Ok(Some(row.value.map(Bytes::copy_from_slice)));
+                return Ok(Some(row.value.map(<[u8]>::to_vec)));
             }
             rest = &rest[row.encoded_bytes..];
         }

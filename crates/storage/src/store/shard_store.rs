@@ -1,5 +1,6 @@
 //! One shard's store, as its lane sees it.
 
+use std::borrow::Cow;
 use std::mem;
 use std::ops::Range;
 use std::sync::Arc;
@@ -42,6 +43,10 @@ impl ShardStore {
         Self { layers, tables, is_staged: true, wake, shared }
     }
 
+    fn hashes(&self, keys: &mut dyn Iterator<Item = &[u8]>) -> Batch<u64> {
+        keys.map(|key| self.layers.hasher.key(key).hash).collect()
+    }
+
     fn queue(&self, job: Job) {
         self.shared.stores.saver.send(job);
     }
@@ -60,22 +65,29 @@ impl ShardStore {
 }
 
 impl Store for ShardStore {
-    fn get(&mut self, table: Table, key: &[u8]) -> Result<Option<Bytes>, Damaged> {
+    fn get(&mut self, table: Table, key: &[u8]) -> Result<Option<Cow<'_, [u8]>>, Damaged> {
         self.layers.check()?;
         let key = self.layers.hasher.key(key);
-        self.tables.get(table, key).map_or_else(|| self.layers.get(table, key), Ok)
+        Ok(match self.tables.get(table, key) {
+            Some(value) => value.map(Cow::Borrowed),
+            None => self.layers.get(table, key)?.map(Cow::Owned),
+        })
     }
 
     fn warm(&mut self, table: Table, keys: &mut dyn Iterator<Item = &[u8]>) {
-        let hashes: Batch<u64> = keys.map(|key| self.layers.hasher.key(key).hash).collect();
+        let hashes = self.hashes(keys);
         self.tables.warm(table, &hashes);
         if !is_resident(table) {
             self.layers.warm(table, &hashes);
         }
     }
 
-    fn put(&mut self, table: Table, key: &[u8], value: Option<Bytes>) {
-        self.tables.put(table, self.layers.hasher.key(key), value.as_deref());
+    fn warm_for_put(&mut self, table: Table, keys: &mut dyn Iterator<Item = &[u8]>) {
+        self.tables.warm(table, &self.hashes(keys));
+    }
+
+    fn put(&mut self, table: Table, key: &[u8], value: Option<&[u8]>) {
+        self.tables.put(table, self.layers.hasher.key(key), value);
         if self.tables.changed_bytes(table) >= self.shared.stores.spill_bytes {
             self.freeze(table);
         }

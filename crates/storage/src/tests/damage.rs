@@ -116,7 +116,7 @@ fn a_damaged_store_is_empty_or_says_so() {
         let expected = if opened.head.is_some() { rows.clone() } else { Rows::new() };
         for row @ (table, key) in rows.keys() {
             if let Ok(value) = opened.store.get(*table, key) {
-                assert_eq!(value.as_ref(), expected.get(row), "seed {seed}");
+                assert_eq!(value.as_deref(), expected.get(row).map(|v| &v[..]), "seed {seed}");
             }
         }
         match drain(opened.store.scan()) {

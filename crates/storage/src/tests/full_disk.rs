@@ -22,7 +22,7 @@ fn writes_and_checkpoints_wait_for_room() {
     store.checkpoint("head".into());
     eventually(|| disk.is_full());
     assert_eq!(drain(store.scan()).as_ref(), Ok(&rows));
-    assert_eq!(store.get(Table::Ids, &filler(1, 16)), Ok(Some(filler(!1, 40))));
+    assert_eq!(store.get(Table::Ids, &filler(1, 16)), Ok(Some(filler(!1, 40).to_vec().into())));
     assert_eq!((disk.synced(), store.is_saving(), store.is_congested()), (0, true, true));
 
     set_full(&storage, false);

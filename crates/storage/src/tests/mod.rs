@@ -67,7 +67,7 @@ fn save(store: &mut dyn Store, head: impl Into<Bytes>) {
 fn fill(store: &mut dyn Store, keys: std::ops::Range<u64>, rows: &mut Rows) {
     for (key, table) in keys.flat_map(|key| TABLES.map(|table| (key, table))) {
         let (key, value) = (filler(key, 16), filler(!key, 40));
-        store.put(table, &key, Some(value.clone()));
+        store.put(table, &key, Some(&value));
         rows.insert((table, key), value);
     }
 }

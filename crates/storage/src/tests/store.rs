@@ -36,7 +36,10 @@ fn step() -> impl Strategy<Value = Step> {
 fn assert_holds(store: &mut dyn Store, model: &Rows) {
     for (table, key) in TABLES.into_iter().flat_map(|t| (0..KEYS).map(move |k| (t, key(k)))) {
         store.warm(table, &mut [&key[..]].into_iter());
-        assert_eq!(store.get(table, &key).unwrap().as_ref(), model.get(&(table, key)));
+        assert_eq!(
+            store.get(table, &key).unwrap().as_deref(),
+            model.get(&(table, key)).map(|v| &v[..])
+        );
     }
 }
 
@@ -54,7 +57,7 @@ proptest! {
         for (serial, step) in (0..).zip(steps.into_iter().chain([Step::Restart])) {
             match step {
                 Step::Put { table, key: number, bytes } => {
-                    store.put(TABLES[table], &key(number), Some(filler(serial, bytes)));
+                    store.put(TABLES[table], &key(number), Some(&filler(serial, bytes)));
                     model.insert((TABLES[table], key(number)), filler(serial, bytes));
                 }
                 Step::Delete { table, key: number } => {
@@ -112,7 +115,7 @@ fn a_staged_store_takes_over_at_its_first_checkpoint() {
     save(&mut *old, "old");
     save(&mut *staged, "staged");
     save(&mut *old, "too late");
-    assert_eq!(old.get(Table::Ids, &filler(1, 16)), Ok(Some(filler(!1, 40))));
+    assert_eq!(old.get(Table::Ids, &filler(1, 16)), Ok(Some(filler(!1, 40).to_vec().into())));
     drop((old, staged, disk));
     assert_eq!(contents(dir.path()), (Some("staged".into()), rows));
 }
@@ -162,7 +165,7 @@ fn merges_keep_the_runs_few() {
         files(dir.path(), ".run").len() < 40
     });
     for ((table, key), value) in &rows {
-        assert_eq!(store.get(*table, key).unwrap().as_ref(), Some(value));
+        assert_eq!(store.get(*table, key).unwrap().as_deref(), Some(&value[..]));
     }
     drop(store);
     assert_eq!(contents(dir.path()).1, rows);
@@ -173,7 +176,7 @@ fn a_value_of_a_mebibyte_survives_a_restart() {
     let dir = tempfile::tempdir().unwrap();
     let mut store = lane(dir.path()).open(SHARD).store;
     let rows: Rows = TABLES.map(|table| ((table, "key".into()), filler(9, 1 << 20))).into();
-    rows.iter().for_each(|((table, key), value)| store.put(*table, key, Some(value.clone())));
+    rows.iter().for_each(|((table, key), value)| store.put(*table, key, Some(value)));
     save(&mut *store, "head");
     drop(store);
     assert!(contents(dir.path()).1 == rows);
