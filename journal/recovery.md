@@ -16,12 +16,32 @@ Raft's members are three *seats* that never change. Giving a seat to another kee
 seat losing its disk, so moving a shard needed only an epoch on each message and a steward to choose.
 
 **The price.** A restarted keeper waits for both peers, as the design requires. And while a seat fills,
-its shard has no spare replica, so the steward fills at most four at a time.
+its shard has no spare replica, which [understudies](#copying-before-the-move) keep short.
 
 **What we got wrong.** The first version (`6bfa01e`) took a seat from a live keeper at once. We had seen
 the window, an entry held only by the leader and the departing replica, and judged that it needed three
 coincidences. The simulator lost an acknowledged commit through it at seed 11,560. Since `287eb38` a live
 holder stops acknowledging, waits until both peers have its log on disk, and only then gives up its seat.
+
+## Copying before the move
+
+A seat used to be handed over first and filled afterwards. One crash at any time in the copy then
+stopped the shard, because the new holder needs an answer from both peers.
+
+| Option | Why not, or why |
+| --- | --- |
+| A Raft learner | It needs a fourth member, and so the membership changes that seats avoid. |
+| Copy a snapshot, then hand over | The log that is written during a long copy would still be fetched with no spare. |
+| **An understudy** | It runs the ordinary recovery in a loop, and nobody counts it. What it brings to its seat is an old disk, which the safety argument already covers. |
+
+The stage is in the view, as a successor with no seat named. Had the holder simply waited for a word
+from its successor, a restart would have kept it out for the rest of the copy: it could not know
+whether its last life had resigned. The holder's resignation used to ride on the next census, up to a
+second later, and now goes at once.
+
+Writing the test for a long copy showed another fault. Only the source of a snapshot keeps the log that
+follows it, but the receiver joined Raft straight away, and its leader could then ask for a second
+snapshot. The receiver now fetches that log from its source first.
 
 ## Telling a slow disk
 

@@ -91,7 +91,12 @@ stayed out for good. An earlier, unfinished run had failed one more.
 | 66,066 | A replica lost its store and took the first entry of its log, which was uncommitted, for its base. No snapshot of that can exist. | The base entry stays on disk (`00f1a67`). |
 
 Only the first fix leaves its seed's history unchanged up to the failure. The others change the run
-from early on, so that those seeds now pass shows little, and they have no scripted case yet. The last
-cause remains possible if a store is lost between a snapshot and the next commit.
+from early on, so that those seeds now pass shows little. Each has a script in
+`crates/sim/tests/cases/stragglers.rs` that fails with its fix taken out.
+
+The last cause remained possible if a store was lost between a snapshot and the next commit, as a log
+that starts from a snapshot has no base entry to keep. A script showed the stall. Such a log now begins
+with a marker of the snapshot's term and index. Dropping the log instead would also have ended the
+stall, at the price of a copy of entries that might be needed.
 
 The same 100,000 seeds then passed at `00f1a67`.

@@ -127,7 +127,7 @@ pub enum ReplicaMessage {
         found: Found,
     },
 
-    /// Asks for a chunk of a snapshot. Chunk 0 starts one, at `min_index` or later.
+    /// Asks for a snapshot from this chunk on. Chunk 0 starts one, at `min_index` or later.
     Pull {
         session: u64,
         chunk: u64,

@@ -50,7 +50,8 @@ pub struct Placement {
     pub preferred: u8,
     /// The seat whose new holder has not yet been seen to recover.
     pub filling: Option<u8>,
-    /// Who gets that seat, for as long as its old holder is still handing over its log.
+    /// Who gets that seat, for as long as its old holder is still handing over its log. Before any
+    /// seat is named, it is the [understudy](Self::understudy).
     pub successor: Option<NodeId>,
 }
 
@@ -70,6 +71,11 @@ impl Placement {
 
     pub fn is_vacating(&self, seat: usize) -> bool {
         self.successor.is_some() && self.filling.map(usize::from) == Some(seat)
+    }
+
+    /// The keeper that copies the shard ahead of a move, while all three seats still work.
+    pub fn understudy(&self) -> Option<NodeId> {
+        self.successor.filter(|_| self.filling.is_none())
     }
 
     pub fn seat_of(&self, node: NodeId) -> Option<usize> {
@@ -223,6 +229,16 @@ pub enum Change {
         to: NodeId,
     },
     Stay(Seat),
+    /// From the steward: `to` is to copy the shard, and gets a seat by `Vacate` once it has.
+    Prepare {
+        at: Seat,
+        to: NodeId,
+    },
+    /// From the steward: the understudy `to` will get no seat.
+    Dismiss {
+        shard: ShardId,
+        to: NodeId,
+    },
 }
 
 impl Trial {

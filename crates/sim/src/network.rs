@@ -59,6 +59,9 @@ pub struct Traffic {
     pub bytes: usize,
 }
 
+/// Given the sender, the receiver and a message between keepers as JSON, which it may change.
+pub(crate) type Tampering = Box<dyn FnMut(Host, Host, &mut serde_json::Value)>;
+
 #[derive(Default)]
 pub(crate) struct Network {
     /// One way.
@@ -66,6 +69,7 @@ pub(crate) struct Network {
     pub weather: Weather,
     /// A machine that flips a bit in this share of the messages that pass through its memory.
     pub scribbler: Option<(Host, f64)>,
+    pub tampering: Option<Tampering>,
     pub hosts: HashMap<NodeId, Host, FixedState>,
     /// From the first host, nothing reaches the second.
     pub blocked: HashSet<(Host, Host), FixedState>,
@@ -185,6 +189,13 @@ impl World {
         }
         if self.network.blocked.contains(&(from.host, to.port.host)) {
             return self.network.held.iter_mut().for_each(|held| held.push(packet.clone()));
+        }
+        if let (Some(tamper), Message::Peer(message)) =
+            (&mut self.network.tampering, &mut packet.message)
+            && let Ok(mut json) = serde_json::to_value(&*message)
+        {
+            tamper(from.host, to.port.host, &mut json);
+            *message = serde_json::from_value(json).expect("a script leaves a message well formed");
         }
         if self.happens(garbling) {
             packet.message = garble(packet.message, &mut self.dice);

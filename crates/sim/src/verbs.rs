@@ -119,6 +119,16 @@ impl Cluster {
         self.block(&others, hosts);
     }
 
+    /// Lets a script change messages between keepers, as JSON. It is told the sender and receiver.
+    pub fn tamper(&mut self, change: impl FnMut(Host, Host, &mut serde_json::Value) + 'static) {
+        self.world.network.tampering = Some(Box::new(change));
+    }
+
+    /// Sets the time that a message takes from one machine to another.
+    pub fn set_latency(&mut self, latency: Duration) {
+        self.world.network.latency = latency;
+    }
+
     pub fn heal(&mut self) {
         info!("fault: heal");
         self.world.heal_network();
@@ -185,6 +195,7 @@ impl Cluster {
         self.heal();
         self.world.network.weather = Weather::default();
         self.world.network.scribbler = None;
+        self.world.network.tampering = None;
         self.outside.services = Services::SOUND;
         self.keepers().into_iter().for_each(|keeper| self.set_disk_full(keeper, false));
         for host in self.nodes() {

@@ -46,6 +46,8 @@ pub fn apply(view: &mut View, change: &Change, at: Timestamp) -> Result<(), Stri
         Change::Filled(at) => seats::filled(view, *at),
         Change::Resign { at, to } => seats::resign(view, *at, *to),
         Change::Stay(at) => seats::stay(view, *at),
+        Change::Prepare { at, to } => seats::prepare(view, *at, *to),
+        Change::Dismiss { shard, to } => seats::dismiss(view, *shard, *to),
         Change::Prefer(at) => seats::prefer(view, *at),
     }
 }

@@ -5,8 +5,24 @@
 
 use std::collections::BTreeSet;
 
-use twinrun_proto::NodeId;
 use twinrun_proto::view::{Placement, REPLICAS, Role, Seat, View};
+use twinrun_proto::{NodeId, ShardId};
+
+pub fn prepare(view: &mut View, at: Seat, to: NodeId) -> Result<(), String> {
+    let placement = current(view, at)?;
+    if placement.filling.is_some() || placement.successor.is_some_and(|other| other != to) {
+        return Err("the shard is already moving".into());
+    }
+    offer_seat(view, at, to)?;
+    view.placement.insert(at.shard, Placement { successor: Some(to), ..placement });
+    Ok(())
+}
+
+pub fn dismiss(view: &mut View, shard: ShardId, to: NodeId) -> Result<(), String> {
+    let placement = view.placement.get_mut(&shard).filter(|it| it.understudy() == Some(to));
+    placement.ok_or("that keeper is not the shard's understudy")?.successor = None;
+    Ok(())
+}
 
 pub fn vacate(view: &mut View, at: Seat, to: NodeId) -> Result<(), String> {
     let placement = Placement { successor: Some(to), ..offer_seat(view, at, to)? };

@@ -1,7 +1,7 @@
 //! Decides where shards and leaders should be. It runs beside the directory's leader.
 //!
 //! In order of urgency: a shard whose keeper is dead or draining gets another, replicas spread over
-//! zones, and load evens out. Moves are few at a time, as a shard has no spare while a seat fills.
+//! zones, and load evens out. A live holder keeps its seat until an understudy has copied the shard.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -14,7 +14,7 @@ use crate::LaneAddress;
 
 /// A lane that has not reported for this long is not counted on.
 const FRESH: Duration = Duration::from_millis(2500);
-/// How many seats may be filling in the whole cluster. Each lane fills one at a time.
+/// How many shards may be moving in the whole cluster. Each lane takes in one at a time.
 const FILLING: usize = 4;
 /// A shard is taken to be at least this busy, a second, so that noise moves nothing.
 const IDLE_LOAD: f64 = 1000.0;
@@ -33,6 +33,8 @@ pub struct Census {
     pub is_fit: bool,
     /// The replicas that have recovered, with the epoch of each.
     pub members: BTreeMap<ShardId, u64>,
+    /// The shards that it has copied as an understudy.
+    pub prepared: BTreeSet<ShardId>,
     /// The shards that it leads, with the work that each finishes in a second.
     pub leads: BTreeMap<ShardId, u32>,
 }
@@ -68,17 +70,21 @@ impl Steward {
         let mut placements = view.placement.clone();
         survey.anticipate_successors(&mut placements);
         let mut changes = survey.filled_seats();
+        for (&shard, placement) in &view.placement {
+            if let Some(to) = placement.understudy() {
+                changes.extend(survey.follow_understudy(&mut placements, shard, to));
+            }
+        }
         while placements.values().filter(|placement| placement.filling.is_some()).count() < FILLING
             && let Some((at, to)) = survey.best_reseat(&placements)
         {
             let placement = placements.get_mut(&at.shard).expect("it was found there");
             let from = std::mem::replace(&mut placement.seats[usize::from(at.seat)], to);
-            placement.filling = Some(at.seat);
-            let is_dead = survey.is_dead(from);
-            changes.push(if is_dead {
-                Change::Reseat { at, to }
-            } else {
-                Change::Vacate { at, to }
+            changes.push(match placement.filling.replace(at.seat) {
+                _ if survey.is_dead(from) => Change::Reseat { at, to },
+                // The seat is out of use already, so nothing is gained by waiting for a copy.
+                Some(_) => Change::Vacate { at, to },
+                None => Change::Prepare { at, to },
             });
         }
         changes.extend(survey.best_leader_move(&placements).map(Change::Prefer));
@@ -138,6 +144,54 @@ impl Survey<'_> {
         }
     }
 
+    /// Gives an understudy its seat when it is prepared, and counts the seat as its own till then.
+    fn follow_understudy(
+        &self,
+        placements: &mut Placements,
+        shard: ShardId,
+        to: NodeId,
+    ) -> Option<Change> {
+        let (lane, seat) = (self.lane(to, shard), self.seat_for(placements, shard, to));
+        let placement = placements.get_mut(&shard)?;
+        let has_heard_all = self.now - self.steward.since > FRESH;
+        let Some(seat) = seat.filter(|_| self.is_available(lane) || !has_heard_all) else {
+            placement.successor = None;
+            return has_heard_all.then_some(Change::Dismiss { shard, to });
+        };
+        let at = Seat { shard, epoch: placement.epoch(), seat: seat as u8 };
+        let from = std::mem::replace(&mut placement.seats[seat], to);
+        placement.filling = Some(at.seat);
+        if !self.may_give_up(shard, seat) || !self.is_available(lane) {
+            None
+        } else if self.is_dead(from) {
+            Some(Change::Reseat { at, to })
+        } else {
+            self.census(lane)?.prepared.contains(&shard).then_some(Change::Vacate { at, to })
+        }
+    }
+
+    /// The seat that an understudy would best take now, if the move is still of any use.
+    fn seat_for(&self, placements: &Placements, shard: ShardId, to: NodeId) -> Option<usize> {
+        let (placement, weights) = (&placements[&shard], self.weights(REPLICA_HISTORY));
+        let loads = self.loads(placements, &weights, |placement| placement.seats.to_vec());
+        let has_dead = placement.seats.iter().any(|holder| self.is_dead(*holder));
+        let mut best = None;
+        for (seat, from) in placement.seats.into_iter().enumerate() {
+            let must = self.view.draining.contains(&from) || self.is_dead(from);
+            let zones = self.zones(placement, seat, to) - self.zones(placement, seat, from);
+            let gain = self.gain(&loads, shard, weights[&shard], from, to);
+            let evens = zones == 0 && gain > 0.0 && seat != usize::from(placement.preferred);
+            if (must || zones > 0 || evens)
+                && has_dead == self.is_dead(from)
+                && !self.shares_machine(placement, seat, to)
+                && best.is_none_or(|(best, _)| (must, zones, gain) > best)
+            {
+                best = Some(((must, zones, gain), seat));
+            }
+        }
+        best.map(|(_, seat)| seat)
+    }
+
     fn filled_seats(&self) -> Vec<Change> {
         let filled = |(&shard, placement): (&ShardId, &Placement)| {
             let seat =
@@ -162,7 +216,13 @@ impl Survey<'_> {
         let mut best = None;
         for (&shard, placement) in placements.iter().filter(|(s, p)| self.view.placement[s] == **p)
         {
-            for seat in (0..REPLICAS).filter(|seat| self.may_give_up(shard, *seat)) {
+            // A seat that is about to count as filled can wait a turn, and then have an understudy.
+            let is_settling = |seat: usize| {
+                placement.filling.is_some()
+                    && placement.successor.is_none()
+                    && self.is_member(shard, seat)
+            };
+            for seat in (0..REPLICAS).filter(|s| self.may_give_up(shard, *s) && !is_settling(*s)) {
                 let from = placement.seats[seat];
                 let must = placement.successor.is_some()
                     || self.view.draining.contains(&from)
@@ -320,6 +380,7 @@ mod tests {
                 let led = held.clone().filter(|(_, it)| it.seats[0] == node);
                 let census = Census {
                     is_fit: true,
+                    prepared: BTreeSet::new(),
                     members: held.map(|(shard, it)| (*shard, it.epoch())).collect(),
                     leads: led.map(|(shard, _)| (*shard, load * u32::from(shard.0 == 0))).collect(),
                 };
@@ -329,7 +390,7 @@ mod tests {
         }
         changes
             .iter()
-            .filter(|change| matches!(change, Change::Vacate { .. } | Change::Reseat { .. }))
+            .filter(|change| matches!(change, Change::Prepare { .. } | Change::Reseat { .. }))
             .count()
     }
 

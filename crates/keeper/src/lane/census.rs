@@ -11,10 +11,12 @@ use crate::peer::Peer;
 use crate::replica::Replica;
 
 const CENSUS_EVERY: Duration = Duration::from_secs(1);
+const ANSWER_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct Stewardship {
     pub next_census: Moment,
+    answer_at: Moment,
     steward: Option<Steward>,
 }
 
@@ -28,6 +30,7 @@ impl Lane {
 
     pub(super) fn poll_census(&mut self) {
         let now = self.cx.now.moment;
+        self.answer_orders_to_vacate();
         if now < self.stewardship.next_census {
             return;
         }
@@ -48,7 +51,9 @@ impl Lane {
     fn send_census(&mut self) {
         let Self { cx, replicas, .. } = self;
         let members = replicas.iter().filter(|(_, replica)| replica.is_member());
+        let prepared = replicas.iter().filter(|(_, replica)| replica.is_prepared(cx.now.moment));
         let census = Census {
+            prepared: prepared.map(|(shard, _)| *shard).collect(),
             is_fit: cx.is_fit(),
             members: members.map(|(shard, _)| (*shard, cx.view.placement[shard].epoch())).collect(),
             leads: replicas
@@ -57,8 +62,17 @@ impl Lane {
                 .collect(),
         };
         cx.send_to_leader(ShardId::DIRECTORY, 0, Peer::Census(census));
+    }
+
+    /// A shard has no spare until its holder's resignation is logged, so that goes out at once.
+    fn answer_orders_to_vacate(&mut self) {
+        let Self { cx, replicas, stewardship, .. } = self;
+        if cx.now.moment < stewardship.answer_at {
+            return;
+        }
         // These are repeated until the view shows them, so no answer is awaited.
         for change in replicas.values().filter_map(Replica::answer_to_vacate).map(Box::new) {
+            stewardship.answer_at = cx.now.moment + ANSWER_EVERY;
             cx.send_to_leader(ShardId::DIRECTORY, 0, Peer::Change { number: u64::MAX, change });
         }
     }

@@ -91,7 +91,7 @@ impl Lane {
             AdminAsk::Directory(change) => return self.change_view(asker, change),
             AdminAsk::Lane(LaneAsk::Status) => AdminAnswer::Status(self.status()),
             AdminAsk::Lane(LaneAsk::ForceRecovery(shard)) => match self.replicas.get_mut(&shard) {
-                Some(replica) if !replica.is_member() => {
+                Some(replica) if !replica.is_member() && !replica.is_understudy() => {
                     replica.force_recovery();
                     AdminAnswer::Done
                 }
@@ -108,9 +108,10 @@ impl Lane {
 
     fn status(&mut self) -> LaneStatus {
         let cx = &mut self.cx;
+        let seated = self.replicas.values().filter(|replica| !replica.is_understudy());
         LaneStatus {
             counters: Counters { executions: cx.rendezvous.executions(), ..cx.counters },
-            shards: self.replicas.values().map(|replica| replica.status(cx)).collect(),
+            shards: seated.map(|replica| replica.status(cx)).collect(),
             workers: cx.rendezvous.health(),
             activity: cx.meter.read(cx.now.moment),
             is_disk_full: cx.is_disk_full,

@@ -81,24 +81,28 @@ impl Lane {
         true
     }
 
-    /// Opens a replica for each seat that the view gives this lane, and deletes every other.
+    /// Opens a replica for each seat that the view gives or promises this lane, and deletes every other.
     pub(super) fn take_seats(&mut self) {
         let (view, cx) = (self.cx.view.clone(), &mut self.cx);
-        for (&shard, &placement) in &view.placement {
-            let seat =
-                placement.seat_of(cx.config.node).filter(|_| view.lane_of(shard) == cx.config.lane);
+        let (node, lane) = (cx.config.node, cx.config.lane);
+        for (&shard, &placement) in view.placement.iter().filter(|(s, _)| view.lane_of(**s) == lane)
+        {
             if let Some(replica) = self.replicas.get_mut(&shard)
                 && !replica.set_placement(cx, placement)
                 && let Some(replica) = self.replicas.remove(&shard)
             {
-                tracing::info!(%shard, "a replica's seat has gone to another keeper");
+                match replica.is_understudy() {
+                    true => tracing::info!(%shard, "an understudy is dismissed"),
+                    false => tracing::info!(%shard, "a replica's seat has gone to another keeper"),
+                }
                 replica.close(cx);
                 cx.disk.get().remove(shard);
             }
-            if let Some(seat) = seat {
-                self.replicas
-                    .entry(shard)
-                    .or_insert_with(|| Replica::open(cx, shard, placement, seat));
+            let replica = self.replicas.entry(shard);
+            if let Some(seat) = placement.seat_of(node) {
+                replica.or_insert_with(|| Replica::open(cx, shard, placement, seat));
+            } else if placement.successor == Some(node) {
+                replica.or_insert_with(|| Replica::open_as_understudy(cx, shard, placement));
             }
         }
     }

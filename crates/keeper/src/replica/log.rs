@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use twinrun_proto::disk::{Ballot, Damaged, Disk, LogEntry, LogWrite, Opened};
-use twinrun_proto::{Moment, ShardId};
+use twinrun_proto::{Moment, Seal, ShardId, codec};
 
 use crate::machine::entry::unseal;
 use crate::peer::Mark;
@@ -67,6 +67,10 @@ impl Log {
         log.ballot = opened.ballot;
         log.start_after(checkpoint);
         let (mut next, end) = (opened.log.start, opened.log.end);
+        if let Some(base) = log.read_base_marker(next, end) {
+            log.start_after(base);
+            next += 1;
+        }
         while next < end {
             match log.read_disk(next, end, 4 << 20) {
                 Ok(entries) => {
@@ -89,8 +93,8 @@ impl Log {
         if log.base <= checkpoint.index {
             log.rebase(checkpoint);
         }
-        if log.stubs.len() == 1 && !opened.log.is_empty() {
-            log.write(LogWrite::Clear);
+        if log.stubs.len() == 1 && (log.base > 0 || !opened.log.is_empty()) {
+            log.clear_disk();
         }
         log
     }
@@ -184,7 +188,7 @@ impl Log {
     pub fn rebase(&mut self, snapshot: Mark) {
         if !self.holds(snapshot) {
             self.start_after(snapshot);
-            self.write(LogWrite::Clear);
+            self.clear_disk();
         }
     }
 
@@ -263,6 +267,27 @@ impl Log {
         for write in &mut self.unsynced {
             write.last_index = 0;
         }
+    }
+
+    /// Leaves only a marker of the base. Without one, a replica that then lost its store would take
+    /// the next entry for its base, and that may never be committed.
+    fn clear_disk(&mut self) {
+        self.write(LogWrite::Clear);
+        if self.base > 0 {
+            self.write(LogWrite::Append(vec![self.base_marker(self.base())]));
+        }
+    }
+
+    /// Stands for an entry of which only the mark is known. It fails an entry's seal.
+    fn base_marker(&self, Mark { term, index }: Mark) -> LogEntry {
+        LogEntry { index, term, data: codec::encode(&Seal::of(&("base", self.shard, term, index))) }
+    }
+
+    fn read_base_marker(&self, first: u64, end: u64) -> Option<Mark> {
+        let read = (first < end).then(|| self.disk.get().read(self.shard, first..first + 1, 0));
+        let entry = read?.ok()?.pop()?;
+        let mark = Mark { term: entry.term, index: first };
+        (entry == self.base_marker(mark)).then_some(mark)
     }
 
     /// A first entry that does not follow the checkpoint serves as the base.

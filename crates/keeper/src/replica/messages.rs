@@ -5,8 +5,8 @@
 
 use twinrun_proto::NodeId;
 
-use super::recovery::{Recovery, serve_fetch};
-use super::{Export, Phase, Replica};
+use super::recovery::{Recovery, fetch_bytes, serve_fetch};
+use super::{Feed, Phase, Replica};
 use crate::lane::Context;
 use crate::peer::{Envelope, Life, Mark, ReplicaMessage};
 
@@ -18,6 +18,9 @@ impl Replica {
         envelope: Envelope,
         message: ReplicaMessage,
     ) {
+        if self.seats.placement.successor == Some(node) && !self.is_understudy() {
+            return self.coach(cx, envelope.life, message);
+        }
         let Some(from) = self.seats.placement.seat_of(node).filter(|seat| *seat != self.seats.mine)
         else {
             return;
@@ -95,13 +98,15 @@ impl Replica {
 
     fn answer_hello(&mut self, cx: &mut Context, from: usize, life: Life) {
         let is_new_life = self.seats.greet(from, life);
-        let (term, last) = match &mut self.phase {
-            Phase::Member(member) => {
-                if is_new_life {
-                    member.forget_peer(cx, &self.seats, from);
-                }
-                (member.consensus.term(), member.consensus.last())
-            }
+        if is_new_life && let Phase::Member(member) = &mut self.phase {
+            member.forget_peer(cx, &self.seats, from);
+        }
+        self.tell_standing(from, life);
+    }
+
+    pub(super) fn tell_standing(&mut self, from: usize, life: Life) {
+        let (term, last) = match &self.phase {
+            Phase::Member(member) => (member.consensus.term(), member.consensus.last()),
             Phase::Recovering(Recovery { log, .. }) => (log.ballot().term, log.last()),
         };
         let term = term.max(last.term);
@@ -110,22 +115,22 @@ impl Replica {
         self.seats.send(from, ReplicaMessage::Standing { to: life, term, last, synced });
     }
 
-    fn answer_fetch(&mut self, cx: &mut Context, from: usize, after: Mark) {
+    pub(super) fn answer_fetch(&mut self, cx: &mut Context, from: usize, after: Mark) {
+        if let Some(feed) = &mut self.feeds[from] {
+            feed.note_fetch(cx.now.moment, after.index);
+        }
         let log = self.log();
         let term = log.ballot().term.max(log.last().term);
-        match serve_fetch(log, after, cx.config.tuning.chunk_bytes * 8) {
+        match serve_fetch(log, after, fetch_bytes(cx)) {
             Ok(found) => self.seats.send(from, ReplicaMessage::Fetched { after, term, found }),
             Err(index) => self.repair_log(cx, index),
         }
     }
 
-    fn answer_pull(&mut self, cx: &mut Context, from: usize, pull: (u64, u64, u64)) {
-        if matches!(&self.phase, Phase::Recovering(recovery) if recovery.is_damaged) {
-            return self.seats.send(from, ReplicaMessage::NoSnapshot { session: pull.0 });
-        }
-        match Export::serve(&mut self.exports[from], cx, &mut self.machine, pull) {
-            Ok(answer) => self.seats.send(from, answer),
-            Err(damage) => self.rebuild(cx, &damage),
+    pub(super) fn answer_pull(&mut self, cx: &mut Context, from: usize, pull: (u64, u64, u64)) {
+        let is_damaged = matches!(&self.phase, Phase::Recovering(recovery) if recovery.is_damaged);
+        if is_damaged || !Feed::serve(&mut self.feeds[from], cx, &mut self.machine, pull) {
+            self.seats.send(from, ReplicaMessage::NoSnapshot { session: pull.0 });
         }
     }
 }

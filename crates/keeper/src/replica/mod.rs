@@ -15,6 +15,7 @@ mod relapse;
 mod seats;
 mod snapshot;
 mod tally;
+mod understudy;
 mod unrest;
 mod upkeep;
 
@@ -31,8 +32,10 @@ use self::log::Log;
 use self::member::Member;
 use self::recovery::Recovery;
 use self::relapse::Relapses;
-use self::seats::Seats;
+use self::seats::{Seats, UNDERSTUDY};
 pub use self::snapshot::Export;
+use self::snapshot::Feed;
+use self::understudy::Understudy;
 use crate::lane::Context;
 use crate::leader::Leader;
 use crate::machine::entry::unseal;
@@ -54,8 +57,10 @@ pub struct Replica {
     /// For as long as the view tells this replica to vacate its seat.
     departure: Option<Departure>,
     relapses: Relapses,
-    /// Snapshots that peers are copying, by seat.
-    exports: [Option<Export>; REPLICAS],
+    /// Until it has a seat.
+    understudy: Option<Understudy>,
+    /// Snapshots that peers are copying, by seat, and then the understudy's.
+    feeds: [Option<Feed>; REPLICAS + 1],
 }
 
 impl Replica {
@@ -72,16 +77,22 @@ impl Replica {
         let mut recovery = Recovery::after_amnesia(log, &seats);
         recovery.is_damaged = is_damaged;
         let departure = placement.is_vacating(seat).then(|| Departure::resume(cx.now.moment));
-        let (relapses, exports) = Default::default();
-        Self { seats, machine, phase: Phase::Recovering(recovery), departure, relapses, exports }
+        let (phase, (relapses, understudy, feeds)) =
+            (Phase::Recovering(recovery), Default::default());
+        Self { seats, machine, phase, departure, relapses, understudy, feeds }
     }
 
     /// Returns false if this keeper's seat has been given away, even if it has since got it back.
     pub fn set_placement(&mut self, cx: &mut Context, placement: Placement) -> bool {
+        if self.is_understudy() {
+            return self.follow_casting(cx, placement);
+        }
         let old = std::mem::replace(&mut self.seats.placement, placement);
         let is_reseated = |seat: usize| old.since[seat] != placement.since[seat];
         for seat in self.seats.peers().into_iter().filter(|seat| is_reseated(*seat)) {
-            (self.seats.peer[seat], self.exports[seat]) = Default::default();
+            let was_understudy = old.successor == Some(placement.seats[seat]);
+            self.feeds[seat] = self.feeds[UNDERSTUDY].take_if(|_| was_understudy);
+            self.seats.peer[seat] = Default::default();
             match &mut self.phase {
                 Phase::Member(member) => member.forget_peer(cx, &self.seats, seat),
                 Phase::Recovering(recovery) => recovery.ask_again(&self.seats),
@@ -134,13 +145,16 @@ impl Replica {
         let sync_ms = cx.fitness.sync_time().as_millis().try_into().unwrap_or(u16::MAX);
         let envelope = Envelope { shard, epoch, life, fit, sync_ms, serving, quiet };
         for (seat, message) in outgoing.drain(..) {
-            cx.send_to_shard(placement.seats[seat], shard, Peer::Replica(envelope, message));
+            if let Some(node) = placement.seats.get(seat).copied().or(placement.successor) {
+                cx.send_to_shard(node, shard, Peer::Replica(envelope, message));
+            }
         }
     }
 
     pub fn next_wake(&self, cx: &Context) -> Moment {
         let departure = self.departure.as_ref().map_or(Moment::NEVER, Departure::next_wake);
-        departure.min(match &self.phase {
+        let feeds = self.feeds.iter().flatten().map(Feed::next_wake);
+        feeds.fold(departure, Moment::min).min(match &self.phase {
             _ if self.has_entries_to_apply() => cx.now.moment,
             _ if self.is_kept_out() => Moment::NEVER,
             Phase::Recovering(recovery) => recovery.next_wake(),
@@ -169,7 +183,8 @@ impl Replica {
 
     /// Whether its group has had a leader lately. One election is not a reason to say no.
     pub fn is_ready(&self, now: Moment) -> bool {
-        matches!(&self.phase, Phase::Member(member) if member.has_had_leader(now))
+        self.is_understudy()
+            || matches!(&self.phase, Phase::Member(member) if member.has_had_leader(now))
     }
 
     /// The work that it finishes in a second, if it leads and takes requests.
@@ -214,14 +229,19 @@ impl Replica {
         let now = cx.now.moment;
         let took = self.log_mut().note_synced(cx.synced, now);
         cx.fitness.note_disk(now, took, self.log().oldest_unsynced());
-        for export in &mut self.exports {
-            export.take_if(|export| export.is_abandoned(now));
+        for (seat, feed) in self.feeds.iter_mut().enumerate() {
+            feed.take_if(|feed| feed.is_abandoned(now));
+            if let Some(feed) = feed {
+                feed.poll(cx, &mut self.seats, seat)?;
+            }
         }
         if let Some(departure) = &mut self.departure {
             departure.poll(now, &mut self.seats);
         }
         if self.is_kept_out() {
             self.leave_raft(cx);
+        } else if self.is_understudy() {
+            self.study(cx);
         } else if let Phase::Recovering(recovery) = &mut self.phase
             && recovery.poll(cx, &mut self.seats, &mut self.machine)
         {
@@ -239,8 +259,8 @@ impl Replica {
         let voided = self.apply(cx)?;
         if let Phase::Member(member) = &mut self.phase {
             member.finish(cx, &mut self.seats, &mut self.machine, voided)?;
-            let exported = self.exports.iter().flatten().map(|export| export.head().index());
-            let needed_after = exported.fold(member.consensus.compactable(), u64::min);
+            let fed = self.feeds.iter().flatten().map(Feed::needs_log_after);
+            let needed_after = fed.fold(member.consensus.compactable(), u64::min);
             member.upkeep.checkpoint(
                 cx,
                 &mut self.machine,
@@ -285,7 +305,7 @@ impl Replica {
         tracing::error!(shard = %self.seats.shard, %damage, "a replica rebuilds its store");
         cx.counters.rebuilds += 1;
         cx.fitness.blame_self(cx.now.moment);
-        self.exports = Default::default();
+        self.feeds = Default::default();
         let start = self.relapses.next_rebuild(cx.now.moment, self.is_member());
         let source = self.seats.peers()[0];
         self.leave_raft(cx).replace_store(cx, source, start);

@@ -16,6 +16,10 @@
 //! One peer is not enough: it may be a deposed leader that has just woken.
 //!
 //! A replica that only needs a snapshot has forgotten nothing, and skips the question.
+//!
+//! An [understudy](super::understudy) copies logs and snapshots by the same steps, but never votes
+//! or acknowledges. So what it brings to its seat is no different from an old disk, and it asks
+//! the question afresh, in the seat's new epoch.
 
 use std::time::Duration;
 
@@ -36,6 +40,9 @@ const ASK_EVERY: Duration = Duration::from_millis(50);
 /// How much fetched log may wait for the disk.
 const UNSYNCED_BYTES: u64 = 8 << 20;
 
+/// How long the source of a snapshot may be silent before the rest of its log is done without.
+const SEQUEL_TIMEOUT: Duration = Duration::from_millis(200);
+
 /// What a peer has said of its log.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Standing {
@@ -52,6 +59,9 @@ pub struct Recovery {
     fetch_after: Option<Mark>,
     /// A peer whose log starts too late, and that has no snapshot to bridge the gap.
     out_of_reach: Option<usize>,
+    /// The source of the last snapshot, and when it was last heard. It alone has kept the log that
+    /// was written during the copy, without which the leader would ask for another snapshot.
+    sequel: Option<(usize, Moment)>,
     ask_at: Moment,
     pub import: Option<Import>,
     /// The store is known to be bad, and is neither applied to nor served.
@@ -68,15 +78,18 @@ impl Recovery {
 
     pub fn remembering(log: Log) -> Self {
         let standings = [Standing::Excused; REPLICAS];
-        let (fetch_after, out_of_reach, ask_at, import, is_damaged) = Default::default();
-        Self { log, standings, fetch_after, out_of_reach, ask_at, import, is_damaged }
+        let (fetch_after, out_of_reach, sequel, ask_at, import, is_damaged) = Default::default();
+        Self { log, standings, fetch_after, out_of_reach, sequel, ask_at, import, is_damaged }
     }
 
     pub fn ask_again(&mut self, seats: &Seats) {
-        for seat in seats.peers() {
-            self.standings[seat] = Standing::Unknown;
-        }
-        (self.fetch_after, self.ask_at) = (None, Moment::default());
+        self.ask_again_at(seats, Moment::default());
+    }
+
+    pub fn ask_again_at(&mut self, seats: &Seats, at: Moment) {
+        self.standings = [Standing::Unknown; REPLICAS];
+        self.standings[seats.mine] = Standing::Excused;
+        (self.fetch_after, self.ask_at) = (None, at);
     }
 
     /// An operator's override. Commits that only the silent peers hold are lost.
@@ -88,6 +101,7 @@ impl Recovery {
 
     pub fn need_snapshot(&mut self, cx: &mut Context, source: usize, min_index: u64) {
         if self.import.is_none() {
+            self.sequel = None;
             // The log must be able to carry on from the snapshot, or acknowledged entries would go.
             self.import = Some(Import::new(cx, source, min_index.max(self.log.base().index)));
         }
@@ -121,6 +135,18 @@ impl Recovery {
             return;
         }
         self.spend_vote(seats, term);
+        if self.sequel.take().is_some() {
+            // This source need not be ahead, so it may only add to the log, and never replace any.
+            if let Found::Entries(entries) = found
+                && check_entries(seats.shard, after, &entries, term).is_ok()
+            {
+                let bytes: usize = entries.iter().map(|entry| entry.data.len()).sum();
+                self.sequel = (bytes > fetch_bytes(cx) / 4).then_some((from, cx.now.moment));
+                self.log.append(entries);
+            }
+            self.ask_at = Moment::default();
+            return;
+        }
         let agreed = machine.head().mark();
         match found {
             Found::Entries(entries) if entries.is_empty() => {
@@ -140,7 +166,13 @@ impl Recovery {
                 return;
             }
             Found::StartsAfter(base) if self.log.holds(base) => self.fetch_after = Some(base),
-            Found::StartsAfter(base) => self.need_snapshot(cx, from, base.index),
+            Found::StartsAfter(base) => {
+                // Both peers are there, so the one that leads can be spared the work.
+                let leader = cx.leaders.get(&seats.shard).map(|known| known.leader);
+                let follower = seats.peers().into_iter().find(|seat| *seat != from);
+                let source = follower.filter(|_| leader == Some(seats.node(from)));
+                self.need_snapshot(cx, source.unwrap_or(from), base.index);
+            }
         }
         self.ask_at = Moment::default();
     }
@@ -161,12 +193,19 @@ impl Recovery {
             && let Some((store, head)) = import.poll(cx, seats)
         {
             tracing::info!(shard = %seats.shard, index = head.index(), "a snapshot is installed");
+            (self.sequel, self.ask_at) = (Some((import.source, now)), now);
             *machine =
                 Machine::new(seats.shard, cx.view.shape, store, head, cx.config.faults.clone());
             self.spend_vote_if_behind(seats, head.mark().term);
             self.log.rebase(head.mark());
             (self.import, self.is_damaged, self.fetch_after) = (None, false, None);
         }
+        if let Some((_, heard)) = &mut self.sequel
+            && !self.log.is_synced()
+        {
+            *heard = now;
+        }
+        self.sequel.take_if(|(_, heard)| now - *heard > SEQUEL_TIMEOUT);
         if now >= self.ask_at {
             self.ask(seats);
             self.ask_at = now + ASK_EVERY;
@@ -207,9 +246,12 @@ impl Recovery {
         }
     }
 
-    /// A peer whose log is ahead of this one, once both have answered. The more up-to-date one comes
-    /// first, unless it is out of reach.
+    /// After any sequel, a peer whose log is ahead of this one, once both have answered. The more
+    /// up-to-date one comes first, unless it is out of reach.
     fn source(&self) -> Option<usize> {
+        if let Some((source, _)) = self.sequel {
+            return Some(source);
+        }
         let ahead = |seat: usize| match self.standings[seat] {
             Standing::Holds(last) if last > self.log.last() => {
                 Some((self.out_of_reach != Some(seat), last, seat))
@@ -245,7 +287,9 @@ impl Recovery {
     fn spend_vote(&mut self, seats: &Seats, term: u64) {
         let own = self.log.ballot();
         if term > own.term || own.vote == 0 {
-            self.log.set_ballot(Ballot { term: term.max(own.term), vote: raft_id(seats.mine) });
+            // An understudy does not know its seat yet, and must not be taken to have voted for another.
+            let vote = if seats.is_seated { raft_id(seats.mine) } else { 0 };
+            self.log.set_ballot(Ballot { term: term.max(own.term), vote });
         }
     }
 
@@ -254,6 +298,11 @@ impl Recovery {
             self.spend_vote(seats, term);
         }
     }
+}
+
+/// About how much log answers one fetch. Reading it is part of a turn of the source's lane.
+pub fn fetch_bytes(cx: &Context) -> usize {
+    cx.config.tuning.chunk_bytes * 2
 }
 
 /// Answers a recovering peer's fetch.

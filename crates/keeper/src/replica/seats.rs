@@ -7,6 +7,9 @@ use twinrun_proto::{Moment, NodeId, ShardId};
 
 use crate::peer::{Envelope, Life, ReplicaMessage};
 
+/// Stands for the placement's successor where a seat is expected.
+pub const UNDERSTUDY: usize = REPLICAS;
+
 #[derive(Clone, Copy, Default)]
 pub struct PeerState {
     /// The life that last said hello. Messages from any other may rest on what it has forgotten.
@@ -21,7 +24,9 @@ pub struct PeerState {
 pub struct Seats {
     pub shard: ShardId,
     pub placement: Placement,
+    /// For an understudy, this is only the seat that it does not copy from.
     pub mine: usize,
+    pub is_seated: bool,
     pub life: Life,
     pub peer: [PeerState; REPLICAS],
     /// By seat. The replica puts them in envelopes when it flushes.
@@ -30,7 +35,8 @@ pub struct Seats {
 
 impl Seats {
     pub fn new(shard: ShardId, placement: Placement, mine: usize, life: Life) -> Self {
-        Self { shard, placement, mine, life, peer: Default::default(), outgoing: Vec::new() }
+        let (peer, outgoing) = Default::default();
+        Self { shard, placement, mine, is_seated: true, life, peer, outgoing }
     }
 
     pub fn peers(&self) -> [usize; REPLICAS - 1] {
@@ -56,6 +62,10 @@ impl Seats {
 
     /// Whether to listen to a message that is not a hello.
     pub fn admit(&mut self, seat: usize, envelope: &Envelope) -> bool {
+        // No peer says hello to an understudy, which counts nothing that they might have forgotten.
+        if !self.is_seated {
+            return true;
+        }
         let is_known = *self.peer[seat].life.get_or_insert(envelope.life) == envelope.life;
         if !is_known {
             self.send(seat, ReplicaMessage::Stranger(envelope.life));

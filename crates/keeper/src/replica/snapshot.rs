@@ -1,18 +1,19 @@
-//! Copies a store from one replica to another, one chunk at a time.
+//! Copies a store from one replica to another, as a stream of chunks.
 //!
 //! The receiver trusts the source for nothing: the head carries a proof, and the rows must add up
 //! to the head's sum. Its own store stays in place until the copy is checked and on disk.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand::Rng;
 use twinrun_proto::Moment;
-use twinrun_proto::disk::{Damaged, Scan, Store};
+use twinrun_proto::disk::{Damaged, Row, Scan, Store};
 use twinrun_proto::view::REPLICAS;
 
 use super::seats::Seats;
 use crate::lane::Context;
-use crate::machine::{Head, Machine, Sum};
+use crate::machine::{Head, Machine, Sum, WARM_KEYS};
 use crate::peer::{Chunk, ReplicaMessage};
 
 const RESEND_AFTER: Duration = Duration::from_millis(200);
@@ -23,7 +24,12 @@ const BREATHER: Duration = Duration::from_millis(2);
 /// How long a source keeps an idle session, and with it the log that the receiver needs next.
 const SESSION_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// The source's side.
+/// How often a receiver that waits for its disk tells the source that it is still there.
+const KEEP_ALIVE: Duration = Duration::from_secs(2);
+/// How many chunks may be on their way, so that a round trip does not set the pace.
+const WINDOW: usize = 8;
+
+/// A store as it was at one moment, in numbered chunks.
 pub struct Export {
     scan: Option<Box<dyn Scan>>,
     /// Kept until the next is asked for, in case it was lost.
@@ -32,24 +38,6 @@ pub struct Export {
 }
 
 impl Export {
-    /// Answers a pull. `slot` holds the export to the seat that asks.
-    pub fn serve(
-        slot: &mut Option<Self>,
-        cx: &Context,
-        machine: &mut Machine,
-        (session, chunk, min_index): (u64, u64, u64),
-    ) -> Result<ReplicaMessage, Damaged> {
-        let is_new = slot.as_ref().is_none_or(|export| export.last.session != session);
-        if is_new && (chunk > 0 || machine.head().index() < min_index) {
-            return Ok(ReplicaMessage::NoSnapshot { session });
-        }
-        let export = match slot {
-            Some(export) if !is_new => export,
-            _ => slot.insert(Self::start(machine, session, cx.now.moment)),
-        };
-        Ok(ReplicaMessage::Chunk(Box::new(export.pull(cx, chunk)?.clone())))
-    }
-
     pub fn start(machine: &mut Machine, session: u64, now: Moment) -> Self {
         let last = Chunk { session, number: 0, head: *machine.head(), rows: Some(Vec::new()) };
         Self { scan: Some(machine.tables.store.scan()), last, used_at: now }
@@ -80,6 +68,96 @@ impl Export {
     }
 }
 
+/// The source's side. It sends one chunk a turn, which leaves the lane to its requests.
+pub struct Feed {
+    export: Export,
+    /// From the chunk that was last pulled.
+    unacknowledged: VecDeque<Chunk>,
+    pulled: u64,
+    /// How many of those have been sent.
+    sent: usize,
+    send_at: Moment,
+    pulled_at: Moment,
+    needs_log_after: u64,
+}
+
+impl Feed {
+    /// Takes a pull, unless there is no such snapshot. `slot` holds the feed to whoever asks.
+    pub fn serve(
+        slot: &mut Option<Self>,
+        cx: &Context,
+        machine: &mut Machine,
+        (session, chunk, min_index): (u64, u64, u64),
+    ) -> bool {
+        let now = cx.now.moment;
+        match slot {
+            Some(feed) if feed.export.last.session == session => feed.note_pull(now, chunk),
+            _ if chunk > 0 || machine.head().index() < min_index => return false,
+            _ => *slot = Some(Self::start(Export::start(machine, session, now), now)),
+        }
+        true
+    }
+
+    /// The receiver has the snapshot, and is copying the log that follows it.
+    pub fn note_fetch(&mut self, now: Moment, after: u64) {
+        if self.export.is_finished() && after >= self.needs_log_after {
+            (self.needs_log_after, self.pulled_at) = (after, now);
+        }
+    }
+
+    pub fn poll(&mut self, cx: &Context, seats: &mut Seats, to: usize) -> Result<(), Damaged> {
+        if cx.now.moment < self.next_wake() {
+            return Ok(());
+        }
+        if self.sent == self.unacknowledged.len() {
+            let chunk = self.export.pull(cx, self.export.last.number + 1)?;
+            if chunk.rows.as_ref().is_some_and(Vec::is_empty) {
+                self.send_at = cx.now.moment + BREATHER;
+            }
+            self.unacknowledged.push_back(chunk.clone());
+        }
+        seats.send(to, ReplicaMessage::Chunk(Box::new(self.unacknowledged[self.sent].clone())));
+        self.sent += 1;
+        Ok(())
+    }
+
+    pub fn next_wake(&self) -> Moment {
+        let has_more = self.sent < self.unacknowledged.len() || !self.export.is_finished();
+        if has_more && self.sent < WINDOW { self.send_at } else { Moment::NEVER }
+    }
+
+    pub fn needs_log_after(&self) -> u64 {
+        self.needs_log_after
+    }
+
+    pub fn is_abandoned(&self, now: Moment) -> bool {
+        now - self.pulled_at > SESSION_TIMEOUT
+    }
+
+    fn start(export: Export, now: Moment) -> Self {
+        Self {
+            unacknowledged: VecDeque::from([export.last.clone()]),
+            pulled: 0,
+            sent: 0,
+            send_at: now,
+            pulled_at: now,
+            needs_log_after: export.head().index(),
+            export,
+        }
+    }
+
+    /// A pull acknowledges all chunks before its own. One that is repeated asks for the rest again.
+    fn note_pull(&mut self, now: Moment, chunk: u64) {
+        let held = self.unacknowledged.len() as u64;
+        let Some(count) = chunk.checked_sub(self.pulled).filter(|count| *count <= held) else {
+            return;
+        };
+        self.unacknowledged.drain(..count as usize);
+        self.sent = if count == 0 { 0 } else { self.sent.saturating_sub(count as usize) };
+        (self.pulled, self.pulled_at) = (chunk, now);
+    }
+}
+
 /// The receiver's side.
 pub struct Import {
     pub source: usize,
@@ -87,6 +165,8 @@ pub struct Import {
     session: u64,
     next_chunk: u64,
     pull_at: Moment,
+    /// The chunk that was last asked for, and when.
+    pulled: (u64, Moment),
     heard: Moment,
     received: Option<Received>,
     refusals: usize,
@@ -116,6 +196,7 @@ impl Import {
             session,
             next_chunk,
             pull_at: now,
+            pulled: (0, now),
             heard: now,
             received,
             refusals,
@@ -148,14 +229,9 @@ impl Import {
         (self.next_chunk, self.heard, self.pull_at) =
             (chunk.number + 1, cx.now.moment, cx.now.moment);
         match chunk.rows {
-            Some(rows) if rows.is_empty() && chunk.number > 0 => {
-                self.pull_at = self.heard + BREATHER
-            }
             Some(rows) => {
                 received.sum.add_rows(&rows);
-                for row in rows {
-                    received.store.put(row.table, &row.key, Some(&row.value));
-                }
+                put_rows(&mut *received.store, &rows);
             }
             None if received.sum == received.head.sum => received.progress = Progress::Checked,
             None => {
@@ -197,6 +273,9 @@ impl Import {
             }
             if received.progress != Progress::Filling || received.store.is_congested() {
                 (self.heard, self.pull_at) = (now, now + BREATHER);
+                if now - self.pulled.1 > KEEP_ALIVE {
+                    self.pull(now, seats, self.pulled.0);
+                }
                 return None;
             }
         }
@@ -204,8 +283,7 @@ impl Import {
             self.try_other_source(cx, seats);
         }
         if now >= self.pull_at {
-            let Self { session, next_chunk: chunk, min_index, .. } = *self;
-            seats.send(self.source, ReplicaMessage::Pull { session, chunk, min_index });
+            self.pull(now, seats, self.next_chunk);
             self.pull_at = now + RESEND_AFTER;
         }
         None
@@ -213,6 +291,12 @@ impl Import {
 
     pub fn next_wake(&self) -> Moment {
         self.pull_at
+    }
+
+    fn pull(&mut self, now: Moment, seats: &mut Seats, chunk: u64) {
+        let Self { session, min_index, .. } = *self;
+        seats.send(self.source, ReplicaMessage::Pull { session, chunk, min_index });
+        self.pulled = (chunk, now);
     }
 
     fn is_filling(&self) -> bool {
@@ -223,5 +307,13 @@ impl Import {
         let [first, second] = seats.peers();
         *self = Self::new(cx, if self.source == first { second } else { first }, self.min_index);
         self.pull_at = cx.now.moment + BREATHER * 10;
+    }
+}
+
+fn put_rows(store: &mut dyn Store, rows: &[Row]) {
+    let tables = rows.chunk_by(|one, next| one.table == next.table);
+    for rows in tables.flat_map(|rows| rows.chunks(WARM_KEYS)) {
+        store.warm_for_put(rows[0].table, &mut rows.iter().map(|row| &row.key[..]));
+        rows.iter().for_each(|row| store.put(row.table, &row.key, Some(&row.value)));
     }
 }

@@ -1,5 +1,8 @@
 //! The hardest known orders of events, one script each. Each ends with the full audit.
 
+mod moves;
+mod stragglers;
+
 use std::time::Duration;
 
 use twinrun_check::{Answer, Operation, State};
@@ -37,6 +40,15 @@ fn deposit(cluster: &mut Cluster, amount: i64) -> Option<i64> {
     cluster.await_calls();
     let Answer::Committed { commit, .. } = cluster.answer(&key)? else { return None };
     Some(commit.state.balance)
+}
+
+/// How often a line has been logged.
+fn count(cluster: &Cluster, mark: &str) -> u64 {
+    cluster.tally().marks.get(mark).copied().unwrap_or(0)
+}
+
+fn slow_disk(ms: i64) -> Fault {
+    Fault { ms, ..Fault::always(FaultKind::SlowDisk) }
 }
 
 fn balance(cluster: &mut Cluster) -> Option<i64> {

@@ -1,0 +1,135 @@
+//! Shards that move between keepers, and the snapshots that carry them.
+
+use std::time::Duration;
+
+use twinrun_proto::ShardId;
+use twinrun_proto::view::Placement;
+use twinrun_sim::{Cluster, Failure, Host, Plan};
+
+use crate::{SECOND, SEEDS, count, deposit, slow_disk};
+
+/// A cluster whose only shard is on the first three keepers, and has about 200 chunks of rows.
+fn stocked(seed: u64, keepers: usize) -> Cluster {
+    let mut plan = Plan::calm(seed);
+    (plan.keepers, plan.tuning.chunk_bytes) = (keepers, 1);
+    (plan.tuning.checkpoint_bytes, plan.tuning.retained_log_bytes) = (1, 0);
+    let mut cluster = Cluster::start(plan);
+    (1..=200).for_each(|balance| assert_eq!(deposit(&mut cluster, 1), Some(balance)));
+    cluster.run_for(3 * SECOND);
+    cluster
+}
+
+fn placement(cluster: &Cluster) -> Placement {
+    cluster.views().max_by_key(|view| view.version).unwrap().placement[&ShardId(0)]
+}
+
+/// Drains the keeper in seat 1, and returns the four keepers once the last has begun to copy.
+fn begin_slow_move(cluster: &mut Cluster) -> [Host; 4] {
+    let keepers: [Host; 4] = cluster.keepers().try_into().unwrap();
+    cluster.evacuate(keepers[1], true);
+    assert!(cluster.run_until(10 * SECOND, |cluster| placement(cluster).successor.is_some()));
+    cluster.inject(keepers[3], slow_disk(4000));
+    keepers
+}
+
+#[test]
+fn a_shard_outlives_a_crash_while_it_is_being_copied() -> Result<(), Failure> {
+    (0..SEEDS).try_for_each(|seed| {
+        let mut cluster = stocked(seed, 4);
+        let [first, _, third, successor] = begin_slow_move(&mut cluster);
+        cluster.run_for(SECOND * 3 / 2);
+        let crashed = if seed % 2 == 0 { first } else { third };
+        cluster.kill(crashed);
+        assert_eq!(deposit(&mut cluster, 1), Some(201), "seed {seed}");
+
+        let before = placement(&cluster).seats;
+        cluster.restart(crashed);
+        cluster.clear_faults(successor);
+        assert!(cluster.run_until(20 * SECOND, |cluster| placement(cluster).seats != before));
+        cluster.audit()
+    })
+}
+
+#[test]
+fn an_understudy_fills_its_seat_without_another_copy() -> Result<(), Failure> {
+    (0..SEEDS).try_for_each(|seed| {
+        let mut cluster = stocked(seed, 4);
+        let [first, leaving, _, successor] = cluster.keepers().try_into().unwrap();
+        cluster.evacuate(leaving, true);
+        let mut balance = 200;
+        while !placement(&cluster).is_vacating(1) {
+            balance += 1;
+            assert_eq!(deposit(&mut cluster, 1), Some(balance));
+            assert!(balance < 5000, "the move never begins");
+        }
+        let copies = count(&cluster, "a snapshot is installed");
+        cluster.run_for(SECOND / 5);
+        assert!(cluster.is_ready(successor) && placement(&cluster).successor.is_none());
+        assert_eq!(count(&cluster, "a snapshot is installed"), copies);
+        cluster.kill(first);
+        assert_eq!(deposit(&mut cluster, 1), Some(balance + 1));
+        cluster.audit()
+    })
+}
+
+#[test]
+fn a_holder_stays_if_a_peer_dies_just_as_its_understudy_is_prepared() -> Result<(), Failure> {
+    (0..SEEDS).try_for_each(|seed| {
+        let mut cluster = stocked(seed, 4);
+        let [_, leaving, peer, _] = cluster.keepers().try_into().unwrap();
+        cluster.evacuate(leaving, true);
+        assert!(cluster.run_until(20 * SECOND, |cluster| placement(cluster).is_vacating(1)));
+        cluster.kill(peer);
+        cluster.run_for(3 * SECOND);
+        assert!(count(&cluster, "a replica keeps its seat, as a peer is away or behind") > 0);
+        assert_eq!(deposit(&mut cluster, 1), Some(201));
+        cluster.audit()
+    })
+}
+
+#[test]
+fn a_drain_that_is_taken_back_dismisses_the_understudy() -> Result<(), Failure> {
+    let mut cluster = stocked(0, 4);
+    let before = placement(&cluster);
+    let leaving = cluster.keepers()[1];
+    cluster.evacuate(leaving, true);
+    assert!(cluster.run_until(10 * SECOND, |cluster| placement(cluster).understudy().is_some()));
+    cluster.evacuate(leaving, false);
+    cluster.run_for(5 * SECOND);
+    assert_eq!(placement(&cluster), before);
+    cluster.audit()
+}
+
+/// Restarts a follower on an empty disk.
+fn wipe_a_follower(cluster: &mut Cluster) -> Host {
+    let follower = cluster.keepers().into_iter().find(|it| *it != crate::leader(cluster)).unwrap();
+    cluster.swap_disk(follower, Default::default());
+    cluster.restart(follower);
+    follower
+}
+
+#[test]
+fn a_snapshot_takes_far_fewer_round_trips_than_it_has_chunks() -> Result<(), Failure> {
+    let mut cluster = stocked(0, 3);
+    let (wiped, round_trip) = (wipe_a_follower(&mut cluster), Duration::from_millis(20));
+    cluster.set_latency(round_trip / 2);
+    assert!(cluster.run_until(100 * round_trip, |cluster| cluster.is_ready(wiped)));
+    cluster.audit()
+}
+
+#[test]
+fn one_snapshot_is_enough_although_the_log_moves_on_during_the_copy() -> Result<(), Failure> {
+    (0..SEEDS).try_for_each(|seed| {
+        let mut cluster = stocked(seed, 3);
+        let wiped = wipe_a_follower(&mut cluster);
+        cluster.run_for(Duration::from_millis(15));
+        cluster.set_disk_full(wiped, true);
+        (201..=300).for_each(|balance| assert_eq!(deposit(&mut cluster, 1), Some(balance)));
+        cluster.run_for(15 * SECOND);
+        cluster.set_disk_full(wiped, false);
+        cluster.run_for(3 * SECOND);
+        assert!(cluster.is_ready(wiped));
+        assert_eq!(count(&cluster, "a replica is behind its leader's log"), 0);
+        cluster.audit()
+    })
+}

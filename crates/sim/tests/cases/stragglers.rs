@@ -1,0 +1,102 @@
+//! Ways in which a replica, or a whole shard, could stay out for good.
+
+use std::time::Duration;
+
+use twinrun_proto::{NodeId, ShardId};
+use twinrun_sim::{Cluster, Damage, Failure, Host, Image, Plan};
+
+use crate::{SECOND, balance, count, deposit, script, slow_disk};
+
+const MOMENT: Duration = Duration::from_millis(20);
+
+/// Cuts every keeper's power, and brings them back with one's checkpoints gone.
+fn lose_store_in_a_power_cut(cluster: &mut Cluster, victim: Host) {
+    cluster.keepers().into_iter().for_each(|keeper| cluster.cut_power(keeper));
+    (0..20).for_each(|_| cluster.damage_disk(victim, Damage::LostCheckpoint));
+    cluster.calm_down();
+}
+
+#[test]
+fn a_store_is_lost_when_all_its_log_is_uncommitted() -> Result<(), Failure> {
+    script(|cluster, leader, followers| {
+        cluster.block(&[leader], &followers);
+        cluster.read("ann");
+        cluster.run_for(MOMENT);
+        lose_store_in_a_power_cut(cluster, leader);
+        assert_eq!(balance(cluster), Some(100));
+    })
+}
+
+#[test]
+fn a_store_is_lost_between_a_snapshot_and_the_next_commit() -> Result<(), Failure> {
+    script(|cluster, leader, [wiped, other]| {
+        cluster.swap_disk(wiped, Image::default());
+        cluster.restart(wiped);
+        cluster.run_for(2 * SECOND);
+        assert!(cluster.is_ready(wiped) && count(cluster, "a snapshot is installed") > 0);
+
+        // The next entry reaches only the disk of the replica whose log begins with it.
+        cluster.block(&[leader], &[other]);
+        cluster.inject(leader, slow_disk(1000));
+        cluster.read("ann");
+        cluster.run_for(MOMENT);
+        lose_store_in_a_power_cut(cluster, wiped);
+        assert_eq!(balance(cluster), Some(100));
+    })
+}
+
+#[test]
+fn an_acknowledgement_claims_more_than_its_follower_holds() -> Result<(), Failure> {
+    script(|cluster, leader, [misread, _]| {
+        cluster.inject(misread, slow_disk(50));
+        assert_eq!(balance(cluster), Some(100));
+        cluster.block(&[leader], &[misread]);
+        assert_eq!(deposit(cluster, 10), Some(110));
+        let mut is_armed = true;
+        cluster.tamper(move |from, _, message| {
+            if let Some(raft) = message.pointer_mut("/Replica/1/Raft")
+                && from == misread
+                && raft["kind"] == "AppendResponse"
+                && std::mem::take(&mut is_armed)
+            {
+                raft["mark"]["index"] = (raft["mark"]["index"].as_u64().unwrap() + 1).into();
+            }
+        });
+        cluster.run_for(4 * MOMENT);
+        cluster.calm_down();
+
+        // It refuses heartbeats, and with nothing more to append the leader sends it nothing else.
+        cluster.run_for(2 * SECOND);
+        let refused = count(cluster, "a Raft message is refused");
+        assert!(refused > 0);
+        cluster.run_for(2 * SECOND);
+        assert_eq!(count(cluster, "a Raft message is refused"), refused);
+    })
+}
+
+#[test]
+fn an_announcement_of_a_leader_comes_with_too_high_a_term() -> Result<(), Failure> {
+    let mut plan = Plan::calm(0);
+    plan.keepers = 4;
+    let mut cluster = Cluster::start(plan);
+    cluster.run_for(5 * SECOND);
+    let [_, leaving, outsider, director] = cluster.keepers().try_into().unwrap();
+
+    // The outsider has no replica of the directory, and knows its leader only by hearsay.
+    cluster.tamper(move |_, to, message| {
+        if let Some(announced) = message.pointer_mut("/Leader/0").filter(|_| to == outsider) {
+            announced["term"] = 1_000_000.into();
+        }
+    });
+    cluster.kill(director);
+    cluster.run_for(2 * SECOND);
+    cluster.calm_down();
+    cluster.run_for(10 * SECOND);
+
+    // This move needs the outsider's census to reach the leader that has taken office since.
+    cluster.evacuate(leaving, true);
+    cluster.run_for(10 * SECOND);
+    let seats = cluster.views().next().unwrap().placement[&ShardId::DIRECTORY].seats;
+    assert!(seats.contains(&NodeId::of("keeper-2")));
+    cluster.audit()
+}
