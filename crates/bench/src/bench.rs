@@ -21,7 +21,7 @@ use crate::workload::{Account, Arrivals, Mix, Schedule, Workload};
 use crate::{Site, ledger};
 
 /// What one thread is given to send, unless the number of threads is set.
-const CLIENT_RATE_PER_THREAD: u32 = 80_000;
+const CLIENT_RATE_PER_THREAD: u32 = 40_000;
 const HTTP_RATE_PER_THREAD: u32 = 15_000;
 
 /// How the audit learns what each account held before the load.

@@ -31,3 +31,10 @@ pub use peer::PeerMessage;
 // Seeded alike in every process, so that a simulation replays exactly.
 type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
 type Set<T> = std::collections::HashSet<T, foldhash::fast::FixedState>;
+
+/// Shrinks a map that a burst has left nearly empty, or each use of it would miss the cache.
+fn tighten<K: Eq + std::hash::Hash, V>(map: &mut Map<K, V>) {
+    if map.capacity() > 8 * map.len().max(256) {
+        map.shrink_to(2 * map.len().max(256));
+    }
+}

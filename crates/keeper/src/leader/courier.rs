@@ -10,12 +10,12 @@ use twinrun_proto::{InvocationId, Moment, ShardId, limits};
 
 use super::load::Load;
 use super::proposal::Proposal;
-use crate::Map;
 use crate::lane::Context;
 use crate::machine::Tables;
 use crate::machine::entry::Item;
 use crate::machine::rows::SendKey;
 use crate::peer::Peer;
+use crate::{Map, tighten};
 
 const FIRST_RETRY: Duration = Duration::from_millis(250);
 /// The longest pause between offers of a send that has had no answer,
@@ -42,7 +42,7 @@ struct Carried {
 
 #[derive(Default)]
 pub struct Courier {
-    carried: Map<SendKey, Carried>,
+    carried: Map<SendKey, Box<Carried>>,
     /// By receiver: the positions of sends that have gone unanswered, oldest first.
     overdue: Map<ShardId, VecDeque<u64>>,
     parked: usize,
@@ -58,7 +58,8 @@ impl Courier {
         let mut courier = Self::default();
         for parcel in tables.all::<SendKey>()? {
             let (key, is_parked) = (SendKey::of(&parcel.request), parcel.parked.is_some());
-            courier.carried.insert(key, Carried { is_parked, ..Carried::new(cx.now.moment) });
+            let carried = Carried { is_parked, ..Carried::new(cx.now.moment) };
+            courier.carried.insert(key, Box::new(carried));
             courier.parked += usize::from(is_parked);
             proposal.push(Item::Reoffer(key));
         }
@@ -72,7 +73,8 @@ impl Courier {
 
     pub fn carry(&mut self, cx: &mut Context, request: Request, warrant: Proof) {
         let key = SendKey::of(&request);
-        let carried = self.carried.entry(key).or_insert_with(|| Carried::new(cx.now.moment));
+        let carried =
+            self.carried.entry(key).or_insert_with(|| Box::new(Carried::new(cx.now.moment)));
         carried.offer = Some((request, warrant));
         carried.offer(cx, key.to);
     }
@@ -136,8 +138,9 @@ impl Courier {
 
     /// Whatever the last leader of that shard had not finished, it has forgotten.
     pub fn handle_new_leader(&mut self, cx: &mut Context, shard: ShardId) {
-        let is_due =
-            |(key, carried): &(&SendKey, &mut Carried)| key.to == shard && carried.refusals == 0;
+        let is_due = |(key, carried): &(&SendKey, &mut Box<Carried>)| {
+            key.to == shard && carried.refusals == 0
+        };
         for (_, carried) in self.carried.iter_mut().filter(is_due) {
             carried.silences = 0;
             carried.offer(cx, shard);
@@ -150,6 +153,7 @@ impl Courier {
             return;
         }
         self.sweep_at = now + SWEEP_EVERY;
+        tighten(&mut self.carried);
         for (key, carried) in self.carried.iter_mut().filter(|(_, carried)| carried.retry_at <= now)
         {
             carried.silences += 1;

@@ -17,7 +17,7 @@ use crate::machine::entry::Candidate;
 use crate::machine::rows::{HoldKey, StrikesKey};
 use crate::machine::{Tables, WARM_KEYS};
 use crate::rendezvous::{Crew, Job, Past, Prelude, Ticket};
-use crate::{Map, Set};
+use crate::{Map, Set, tighten};
 
 /// The most steps in one run. It bounds how long a run keeps a worker's thread.
 const LONGEST_RUN: usize = 1024;
@@ -241,6 +241,10 @@ impl Queues {
         }
         ready.clear();
         self.ready = ready;
+        tighten(&mut self.open);
+        tighten(&mut self.queues);
+        tighten(&mut self.runs);
+        tighten(&mut self.preludes);
         Ok(())
     }
 

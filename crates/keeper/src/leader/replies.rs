@@ -10,10 +10,10 @@ use twinrun_proto::proof::{Concluded, End, Proven, Reading};
 use twinrun_proto::{Entity, InvocationId, Moment, ShardId};
 
 use super::courier::Courier;
-use crate::Map;
 use crate::lane::{Asker, Context};
 use crate::machine::Tables;
 use crate::machine::rows::SendKey;
+use crate::{Map, tighten};
 
 /// After this long, callers are told that the invocation is committed and a send is pending.
 const PATIENCE: Duration = Duration::from_millis(100);
@@ -35,7 +35,7 @@ struct Waiting {
 
 #[derive(Default)]
 pub struct Replies {
-    waiting: Map<InvocationId, Waiting>,
+    waiting: Map<InvocationId, Box<Waiting>>,
     sweep_at: Moment,
 }
 
@@ -68,7 +68,7 @@ impl Replies {
         if sends_left == 0 {
             waiting.finish(cx);
         } else {
-            self.waiting.insert(id, waiting);
+            self.waiting.insert(id, Box::new(waiting));
         }
         Ok(())
     }
@@ -88,6 +88,7 @@ impl Replies {
             return;
         }
         self.sweep_at = now + PATIENCE / 2;
+        tighten(&mut self.waiting);
         self.waiting.retain(|_, waiting| {
             if now - waiting.since > PATIENCE {
                 for asker in &waiting.askers[waiting.told..] {
