@@ -104,7 +104,7 @@ impl Bench {
             client: Client::connect(&access).await?,
             books: Arc::new(Books::new(options.workload.accounts.clone())),
             banks: Banks::from_now(Web::new(&access.ca)?, banks).await?,
-            lanes: Lanes::start(&access, threads).await?,
+            lanes: Lanes::start(&site, threads).await?,
             streams: AtomicU64::new(u64::from(options.part.index()) << 32),
             options,
             site,

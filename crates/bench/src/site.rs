@@ -20,6 +20,8 @@ pub struct Site {
     access: Access,
     keeper_urls: Vec<String>,
     banks: Vec<String>,
+    /// Where the generator should run, if the cluster has pinned its threads.
+    pub free_cores: Vec<usize>,
     /// Only a cluster of our own can be paused and killed.
     own: Option<Mutex<Cluster>>,
     file: PathBuf,
@@ -33,6 +35,7 @@ pub struct Site {
 struct Description {
     services: BTreeMap<String, String>,
     nodes: Vec<Node>,
+    free_cores: Vec<usize>,
 }
 
 #[derive(Default, Deserialize)]
@@ -61,11 +64,12 @@ impl Description {
 impl Site {
     pub fn attach(file: &Path) -> anyhow::Result<Self> {
         let access = Access::read(file)?;
-        let Description { mut services, nodes } = Description::read(file)?;
+        let Description { mut services, nodes, free_cores } = Description::read(file)?;
         Ok(Self {
             access,
             keeper_urls: nodes.into_iter().filter_map(|node| node.http).collect(),
             banks: services.remove("bank").into_iter().collect(),
+            free_cores,
             own: None,
             file: file.into(),
             _scratch: None,

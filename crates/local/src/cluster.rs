@@ -11,6 +11,7 @@ use anyhow::{Context, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use twinrun_net::provision::{Folder, private_folder};
 
+use crate::pinning::Pinner;
 use crate::plan::{Plan, config_folder, log_file};
 use crate::ports::Ports;
 use crate::{Manifest, Member, Options, process, readiness};
@@ -28,6 +29,7 @@ pub struct Cluster {
     /// By name. A child stays here until it is reaped, so its pid cannot be another process's.
     running: BTreeMap<String, Child>,
     published: bool,
+    pinner: Option<Pinner>,
     _ports: Ports,
     lock: File,
 }
@@ -47,10 +49,11 @@ impl Cluster {
         private_folder(&dir.join("logs"))?;
         let lock = File::open(&dir)?;
         ensure!(lock.try_lock().is_ok(), "a cluster is already running in {}", dir.display());
-        let Plan { manifest, mocks, ports } = Plan::prepare(&options, &dir)?;
+        let Plan { manifest, mocks, ports, layout } = Plan::prepare(&options, &dir)?;
 
-        let running = BTreeMap::new();
-        let mut cluster = Self { dir, manifest, running, published: false, _ports: ports, lock };
+        let (running, pinner) = (BTreeMap::new(), layout.map(Pinner::start));
+        let mut cluster =
+            Self { dir, manifest, running, published: false, pinner, _ports: ports, lock };
         // Whoever waits for this file must not find the last start's.
         if cluster.manifest_file().exists() {
             fs::remove_file(cluster.manifest_file())?;
@@ -126,6 +129,7 @@ impl Cluster {
     /// Sends SIGKILL, if the node still runs, and waits until it is gone.
     pub fn kill(&mut self, name: &str) -> anyhow::Result<()> {
         if let Some(mut child) = self.running.remove(name) {
+            self.tell_pinner();
             child.kill()?;
             child.wait()?;
         }
@@ -135,7 +139,9 @@ impl Cluster {
     /// Sends SIGTERM, and waits until the node has drained and exited.
     pub fn terminate(&mut self, name: &str) -> anyhow::Result<ExitStatus> {
         self.signal(name, Signal::TERM)?;
-        Ok(self.running.remove(name).expect("it took the signal").wait()?)
+        let mut child = self.running.remove(name).expect("it took the signal");
+        self.tell_pinner();
+        Ok(child.wait()?)
     }
 
     /// Kills the node if it runs, and starts it again. It does not wait until the node serves.
@@ -146,6 +152,7 @@ impl Cluster {
         let nodes = self.manifest.nodes.iter_mut();
         nodes.filter(|node| node.name == name).for_each(|node| node.pid = child.id());
         self.running.insert(name.into(), child);
+        self.tell_pinner();
         if self.published { self.manifest.write(&self.manifest_file()) } else { Ok(()) }
     }
 
@@ -157,6 +164,7 @@ impl Cluster {
             ended.extend(status.map(|status| (name.clone(), status)));
             status.is_none()
         });
+        self.tell_pinner();
         ended
     }
 
@@ -173,6 +181,12 @@ impl Cluster {
         {
             sleep(POLL);
             self.reap();
+        }
+    }
+
+    fn tell_pinner(&self) {
+        if let Some(pinner) = &self.pinner {
+            pinner.follow(self.running.values().map(Child::id));
         }
     }
 }

@@ -15,6 +15,7 @@
 
 mod cluster;
 mod manifest;
+mod pinning;
 mod plan;
 mod ports;
 mod process;
@@ -22,5 +23,6 @@ mod readiness;
 
 pub use cluster::Cluster;
 pub use manifest::{Manifest, Member};
+pub use pinning::stay_on;
 pub use plan::Options;
 pub use rustix::process::Signal;

@@ -9,6 +9,7 @@ use twinrun_net::files;
 use twinrun_net::provision::{CERTIFICATE_DAYS, Folder};
 use twinrun_proto::view::{REPLICAS, Role, Shape};
 
+use crate::pinning::Layout;
 use crate::ports::Ports;
 use crate::{Manifest, Member};
 
@@ -36,6 +37,8 @@ pub struct Options {
     /// A worker binary to run in place of `twinrun worker`.
     pub app: Option<PathBuf>,
     pub allow_faults: bool,
+    /// Whether to give busy threads cores of their own, on a host that has enough.
+    pub pin_threads: bool,
     /// URLs by name. `risk` and `bank` are mocked unless they are here.
     pub services: BTreeMap<String, String>,
     /// More flags for each process of that kind.
@@ -60,6 +63,7 @@ impl Options {
             port: None,
             app: None,
             allow_faults: false,
+            pin_threads: false,
             services: BTreeMap::new(),
             keeper_args: Vec::new(),
             worker_args: Vec::new(),
@@ -94,6 +98,7 @@ pub(crate) struct Plan {
     /// The command that serves the mocks, if any is needed.
     pub mocks: Option<Vec<String>>,
     pub ports: Ports,
+    pub layout: Option<Layout>,
 }
 
 impl Plan {
@@ -108,6 +113,9 @@ impl Plan {
 
         let folder = config_folder(dir);
         configure(&folder, options, seeds)?;
+        let Shape { shards, lanes, .. } = folder.config()?.shape;
+        let leaders = usize::from(shards).min(options.keepers * usize::from(lanes));
+        let layout = Layout::for_leaders(leaders).filter(|_| options.pin_threads);
         let mut services = options.services.clone();
         let mocks = mock_missing(options, mocks, &mut services)?;
 
@@ -122,8 +130,9 @@ impl Plan {
             ca: files::read(&folder.authority_file())?,
             nodes: keepers.chain(workers).collect::<Result<_, _>>()?,
             services,
+            free_cores: layout.iter().flat_map(|layout| layout.free.clone()).collect(),
         };
-        Ok(Self { manifest, mocks, ports })
+        Ok(Self { manifest, mocks, ports, layout })
     }
 }
 

@@ -16,8 +16,8 @@ use mimalloc::MiMalloc;
 /// The alignment of cached blocks, and the step between their sizes.
 const GRAIN: usize = 16;
 const CLASSES: usize = 64;
-/// What a thread keeps of each size, so at most 2 MiB in all.
-const KEPT_BYTES: usize = 32 << 10;
+/// What a thread keeps of each size, so at most 8 MiB in all.
+const KEPT_BYTES: usize = 128 << 10;
 
 /// The allocator that Twinrun's processes are tuned for.
 ///
@@ -36,6 +36,12 @@ impl Allocator {
     pub fn keep_freed_memory() {
         // SAFETY: this stores one integer, which mimalloc reads afresh each time.
         unsafe { mi_option_set_default(mi_option_purge_delay, -1) };
+    }
+
+    /// Starts a thread that touches 128 MiB ahead of the heap's growth while the process is busy.
+    pub fn keep_headroom() -> std::io::Result<()> {
+        Self::keep_freed_memory();
+        std::thread::Builder::new().name("headroom".into()).spawn(crate::headroom::keep).map(drop)
     }
 }
 

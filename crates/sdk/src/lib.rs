@@ -1,6 +1,7 @@
 //! All that a handler's author depends on.
 
 mod allocator;
+mod headroom;
 mod replay;
 pub mod service;
 mod worker;

@@ -19,9 +19,9 @@ pub struct Args {
     /// Serve HTTPS with the key and certificate chain in this PEM file [default: the node's own]
     #[arg(long, value_name = "FILE", env = "TWINRUN_HTTPS_CERTIFICATE")]
     pub https_certificate: Option<PathBuf>,
-    /// Threads that serve HTTP [default: as many as there are lanes]
-    #[arg(long, value_name = "N", env = "TWINRUN_HTTP_THREADS")]
-    pub http_threads: Option<NonZeroU16>,
+    /// Threads that serve HTTP. Each has links of its own to every lane, so few are best
+    #[arg(long, value_name = "N", env = "TWINRUN_HTTP_THREADS", default_value = "2")]
+    pub http_threads: NonZeroU16,
     /// How long a busy lane gathers work between turns. Raise it where packets are costly
     #[arg(long, value_name = "MICROSECONDS", env = "TWINRUN_TURN_US", default_value_t = 500)]
     #[arg(value_parser = clap::value_parser!(u64).range(100..=5000))]

@@ -1,7 +1,7 @@
 //! The HTTP port: its threads and its TLS. `twinrun_http` answers the requests.
 
 use std::io;
-use std::num::NonZeroU16;
+
 use std::time::Duration;
 
 use tokio::net::{TcpListener, TcpStream};
@@ -43,8 +43,8 @@ impl Server {
             let serve = serve_all(accepted, node.clone(), lanes.clone(), args.serves_https());
             threads::spawn(format!("{THREAD_NAME}-{number}"), || serve).map(|()| hand_over)
         };
-        let count = args.http_threads.map_or(lanes.view().shape.lanes, NonZeroU16::get);
-        let threads = (0..count).map(start_thread).collect::<io::Result<_>>()?;
+        let count = args.http_threads;
+        let threads = (0..count.get()).map(start_thread).collect::<io::Result<_>>()?;
         let closing = watch::Sender::new(false);
         let accepting = tokio::spawn(deal(listener, threads, closing.clone())).abort_handle();
         Ok(Self { accepting, closing })

@@ -19,6 +19,12 @@ where
     std::thread::Builder::new().name(name).spawn(run).map(drop)
 }
 
+/// Changes the name that the system shows for the calling thread.
+pub(crate) fn rename(name: &str) {
+    let name = std::ffi::CString::new(name).expect("our names have no zero bytes");
+    let _ = rustix::thread::set_name(&name);
+}
+
 /// Makes a panic stop the process, unless it is on a thread whose name starts with `spared`.
 ///
 /// A panic is a broken invariant, and a keeper that lost a lane would look well and serve only part

@@ -42,6 +42,23 @@ impl<Job: Send + 'static> Worker<Job> {
     }
 }
 
+/// Starts threads for a lane, which would otherwise pay for that and pass its own core on to them.
+pub struct Starter(Worker<Box<dyn FnOnce() + Send>>);
+
+impl Starter {
+    pub fn spawn(name: &'static str) -> io::Result<Self> {
+        let start = move |work| {
+            let thread = thread::Builder::new().name(name.to_owned());
+            thread.spawn(work).expect("the system has room for a thread");
+        };
+        Worker::spawn(name, move |jobs| jobs.into_iter().for_each(start)).map(Self)
+    }
+
+    pub fn start(&self, work: impl FnOnce() + Send + 'static) {
+        self.0.send(Box::new(work));
+    }
+}
+
 /// Maps `items` in order, on up to `max_threads` threads.
 pub fn map_parallel<T: Send, U: Send>(
     items: Vec<T>,

@@ -15,6 +15,12 @@ const RESERVE_BYTES_MAX: u64 = 1 << 30;
 const RESERVE_SHARE: u64 = 16;
 const RECHECK: Duration = Duration::from_millis(50);
 const DELETE_STEP_BYTES: u64 = 16 << 20;
+/// A sync of the log waits for whatever the device has been given. So other files are written and
+/// synced in pieces of this size, and the log never queues behind more than one from each thread.
+pub const PIECE_BYTES: usize = 256 << 10;
+/// After each piece, the disk is left to the log for so many times as long as the piece took.
+const REST: u32 = 2;
+const LONGEST_REST: Duration = Duration::from_millis(5);
 
 /// The storage was closed while a write was waiting for the disk.
 #[derive(Debug)]
@@ -109,6 +115,21 @@ impl Volume {
 
 pub fn sync_data(file: &File) {
     abort_on_failure(file.sync_data());
+}
+
+/// Writes and syncs one piece of a file, and then rests unless it is behind with its work.
+pub fn save_gently<E>(
+    file: &File,
+    is_behind: bool,
+    write: impl FnOnce() -> Result<(), E>,
+) -> Result<(), E> {
+    let started = Instant::now();
+    write()?;
+    sync_data(file);
+    if !is_behind {
+        thread::sleep((started.elapsed() * REST).min(LONGEST_REST));
+    }
+    Ok(())
 }
 
 pub fn sync_all(file: &File) {

@@ -40,6 +40,9 @@ pub struct Args {
     /// Let the token inject faults
     #[arg(long)]
     allow_faults: bool,
+    /// Leave every thread to the scheduler, as suits a host that is busy with other work
+    #[arg(long)]
+    no_pinning: bool,
     /// An outside service, in place of the bundled mock of that name. Repeatable
     #[arg(long = "service", value_name = "NAME=URL", value_parser = service)]
     services: Vec<(String, String)>,
@@ -53,8 +56,7 @@ fn service(text: &str) -> Result<(String, String), String> {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let Args { dir, keepers, workers, copies, shards, lanes, port, app, allow_faults, services } =
-        args;
+    let Args { dir, keepers, workers, copies, shards, lanes, port, app, allow_faults, .. } = args;
     let options = Options {
         keepers,
         workers,
@@ -64,7 +66,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         port: (port != 0).then_some(port),
         app,
         allow_faults,
-        services: services.into_iter().collect(),
+        pin_threads: !args.no_pinning,
+        services: args.services.into_iter().collect(),
         ..Options::new(std::env::current_exe()?, dir)
     };
     let told_to_stop = shutdown_signal();

@@ -63,13 +63,15 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    twinrun_sdk::Allocator::keep_freed_memory();
     let Err(error) = run(Cli::parse().command) else { return ExitCode::SUCCESS };
     eprintln!("error: {error:#}");
     ExitCode::FAILURE
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
+    if matches!(command, Command::Keeper(_) | Command::Bench(_)) {
+        twinrun_sdk::Allocator::keep_headroom()?;
+    }
     match command {
         Command::Demo => demo::run(),
         Command::Bench(args) => bench::run(args),

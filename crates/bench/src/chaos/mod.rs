@@ -52,7 +52,7 @@ pub struct Options {
 /// `site` must be a new cluster of our own that allows faults.
 pub async fn run(site: &Site, options: Options) -> anyhow::Result<Report> {
     let (access, findings) = (site.access(), Arc::new(Findings::default()));
-    let lanes = Lanes::start(&access, options.rate.div_ceil(RATE_PER_THREAD) as usize).await?;
+    let lanes = Lanes::start(site, options.rate.div_ceil(RATE_PER_THREAD) as usize).await?;
     let banks = Banks::from_now(Web::new(&access.ca)?, site.banks()?).await?;
     let (start, mut callers, mut offering) = (Instant::now(), Vec::new(), Vec::new());
     for (number, lane) in lanes.0.iter().enumerate() {

@@ -9,9 +9,10 @@ use anyhow::Context;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
-use twinrun_client::{Access, Client, Error, Patience};
+use twinrun_client::{Client, Error, Patience};
 
 use super::WAIT;
+use crate::Site;
 use crate::progress::showing;
 
 /// Unmeasured requests in flight from each thread: enough to fill the keepers' batches.
@@ -31,14 +32,19 @@ pub struct Lane {
 pub struct Lanes(pub Vec<Lane>);
 
 impl Lanes {
-    pub async fn start(access: &Access, threads: usize) -> anyhow::Result<Self> {
+    pub async fn start(site: &Site, threads: usize) -> anyhow::Result<Self> {
         let mut lanes = Vec::new();
         for number in 0..threads {
             let runtime = Builder::new_current_thread().enable_all().build()?;
-            let (handle, access) = (runtime.handle().clone(), access.clone());
+            let (handle, access) = (runtime.handle().clone(), site.access().clone());
+            let cores = site.free_cores.clone();
             let (_alive, dropped) = oneshot::channel();
             let thread = std::thread::Builder::new().name(format!("load-{number}"));
-            thread.spawn(move || runtime.block_on(dropped))?;
+            thread.spawn(move || {
+                // If there are none, or they are not ours to use, any core will do.
+                let _ = twinrun_local::stay_on(&cores);
+                runtime.block_on(dropped)
+            })?;
             let client = handle.spawn(async move { Client::connect(&access).await }).await??;
             let client = client.with_patience(Patience::insisting(WAIT));
             lanes.push(Lane { runtime: handle, client, _alive });

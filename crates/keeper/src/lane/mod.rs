@@ -121,6 +121,11 @@ impl Lane {
         !self.replicas.values().any(Replica::is_leader)
     }
 
+    /// Whether it leads any shard but the directory.
+    pub fn leads_entities(&self) -> bool {
+        self.replicas.iter().any(|(shard, it)| *shard != ShardId::DIRECTORY && it.is_leader())
+    }
+
     fn set_time(&mut self, now: Now) {
         if now.moment - self.next_wake.max(self.cx.now.moment) > PAUSE {
             self.cx.resumed_at = now.moment;

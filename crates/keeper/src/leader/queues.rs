@@ -10,7 +10,7 @@ use twinrun_proto::proof::Proof;
 use twinrun_proto::request::{Purpose, Request};
 use twinrun_proto::tape::{Event, Tape};
 use twinrun_proto::worker::{Run, Step};
-use twinrun_proto::{Entity, InvocationId, Moment, Seal, ShardId, limits};
+use twinrun_proto::{Entity, InvocationId, Moment, Seal, ShardId, Timestamp, limits};
 
 use crate::lane::{Asker, Context};
 use crate::machine::entry::Candidate;
@@ -163,7 +163,7 @@ impl Queues {
     pub fn start_prelude(&mut self, cx: &mut Context, id: InvocationId) {
         let ticket = self.take_ticket();
         let Some(invocation) = self.open.get_mut(&id) else { return };
-        let tape = blank_tape(cx);
+        let tape = blank_tape(cx, cx.wall());
         invocation.prelude = Some((tape.clone(), None));
         let step = Step { request: invocation.request.clone(), tape, resumed: false };
         cx.rendezvous.run_prelude(Prelude { ticket, step, past: invocation.past.clone() });
@@ -234,10 +234,12 @@ impl Queues {
 
     /// Starts a run on each entity that can have one.
     pub fn dispatch(&mut self, cx: &mut Context, tables: &mut Tables) -> Result<(), Damaged> {
-        let mut ready = std::mem::take(&mut self.ready);
+        let (mut ready, wall) = (std::mem::take(&mut self.ready), cx.wall());
         for entities in ready.chunks(WARM_KEYS) {
             tables.warm(Table::State, entities.iter().map(|entity| entity.as_str().as_bytes()));
-            entities.iter().try_for_each(|entity| self.start_run(cx, tables, entity.clone()))?;
+            entities
+                .iter()
+                .try_for_each(|entity| self.start_run(cx, tables, entity.clone(), wall))?;
         }
         ready.clear();
         self.ready = ready;
@@ -253,6 +255,7 @@ impl Queues {
         cx: &mut Context,
         tables: &mut Tables,
         entity: Entity,
+        wall: Timestamp,
     ) -> Result<(), Damaged> {
         let ticket = self.take_ticket();
         let Some(queue) = self.queues.get_mut(&entity).filter(|queue| !queue.is_running) else {
@@ -289,9 +292,9 @@ impl Queues {
             let tape = resumed.take().unwrap_or_else(|| match prelude {
                 Some((tape, recorder)) => {
                     recorders.extend(recorder.map(|recorder| (at as u32, recorder)));
-                    Tape { turn: cx.wall(), ..tape.clone() }
+                    Tape { turn: wall, ..tape.clone() }
                 }
-                None => blank_tape(cx),
+                None => blank_tape(cx, wall),
             });
             Step { request: request.clone(), tape, resumed: is_resumed }
         };
@@ -349,7 +352,6 @@ impl Queue {
 }
 
 /// Records the clock and a seed ahead, so that no copy has to ask for either.
-fn blank_tape(cx: &mut Context) -> Tape {
-    let now = cx.wall();
+fn blank_tape(cx: &mut Context, now: Timestamp) -> Tape {
     Tape { began: now, turn: now, seed: cx.rng.random(), prelude: None, events: Vec::new() }
 }

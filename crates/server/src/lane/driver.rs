@@ -19,6 +19,7 @@ use super::inbound::Inbound;
 use super::outbound::Outbound;
 use super::pace::Pace;
 use super::{Condition, Event, Shared};
+use crate::threads;
 
 pub(super) struct Driver {
     shared: Arc<Shared>,
@@ -32,6 +33,7 @@ pub(super) struct Driver {
     /// What the other threads were last told.
     condition: Condition,
     view_version: u64,
+    is_leading: bool,
 }
 
 impl Driver {
@@ -60,6 +62,7 @@ impl Driver {
             outputs: Vec::new(),
             pace: Pace::new(turn),
             is_draining: false,
+            is_leading: false,
             condition: Condition::Recovering,
             shared,
         }
@@ -134,6 +137,7 @@ impl Driver {
         self.lane.flush(now, &mut self.outputs);
         self.publish_view();
         self.publish_condition();
+        self.publish_role();
         let view = self.lane.view();
         for output in self.outputs.drain(..) {
             match output {
@@ -162,6 +166,15 @@ impl Driver {
             }
             is_newer
         });
+    }
+
+    /// The thread's name tells an operator, or `twinrun dev`, which lanes deserve a core of their own.
+    fn publish_role(&mut self) {
+        let is_leading = self.lane.leads_entities();
+        if std::mem::replace(&mut self.is_leading, is_leading) != is_leading {
+            let role = if is_leading { "leader" } else { "lane" };
+            threads::rename(&format!("{role}-{}", self.address.lane));
+        }
     }
 
     fn publish_condition(&mut self) {

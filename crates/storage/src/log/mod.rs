@@ -4,6 +4,7 @@
 //! have queued, syncs once, and only then shows the records in the index and advances the lanes'
 //! tickets. Recovery applies the same records to the same index.
 
+mod blanks;
 mod index;
 mod recovery;
 mod segment;
@@ -62,7 +63,7 @@ impl Log {
     ) -> io::Result<Self> {
         let recovered = recovery::recover(&dir)?;
         let index = Arc::new(Mutex::new(recovered.index));
-        let mut spares = Spares::new(dir)?;
+        let mut spares = Spares::new(dir, volume, segment_bytes)?;
         spares.add(recovered.retired);
         let writer = Writer::new(
             index.clone(),

@@ -10,10 +10,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use super::blanks::Blanks;
 use super::segment::{EXTENSION, Segment};
 use crate::directory::numbered_file;
 use crate::threads::Worker;
-use crate::volume;
+use crate::volume::{self, Volume};
 
 /// Longer than the time between two checkpoints, so a steady load never needs a new file.
 const KEEP_FOR: Duration = Duration::from_secs(60);
@@ -23,11 +24,13 @@ pub struct Spares {
     dir_handle: File,
     /// With the time of their retirement, oldest first.
     spares: VecDeque<(Instant, Arc<Segment>)>,
+    blanks: Blanks,
     deleter: Worker<Arc<Segment>>,
 }
 
 impl Spares {
-    pub fn new(dir: PathBuf) -> io::Result<Self> {
+    pub fn new(dir: PathBuf, volume: &Arc<Volume>, segment_bytes: u64) -> io::Result<Self> {
+        let blanks = Blanks::new(dir.clone(), volume.clone(), segment_bytes)?;
         let from = dir.clone();
         let deleter = Worker::<Arc<Segment>>::spawn("log-deleter", move |segments| {
             for segment in segments {
@@ -37,7 +40,7 @@ impl Spares {
                 );
             }
         })?;
-        Ok(Self { dir_handle: File::open(&dir)?, dir, spares: VecDeque::new(), deleter })
+        Ok(Self { dir_handle: File::open(&dir)?, dir, spares: VecDeque::new(), blanks, deleter })
     }
 
     pub fn add(&mut self, retired: Vec<Arc<Segment>>) {
@@ -56,7 +59,17 @@ impl Spares {
                 fs::rename(numbered_file(&self.dir, spare.number, EXTENSION), path)?;
                 spare.file.try_clone()
             }
-            None => volume::create(&path),
+            None => match self.blanks.take() {
+                Some((blank, file)) => fs::rename(blank, path).map(|()| file),
+                None => volume::create(&path),
+            },
+        }
+    }
+
+    /// Sees to it that the next segment will have a file to overwrite.
+    pub fn look_ahead(&mut self) {
+        if self.spares.is_empty() {
+            self.blanks.order();
         }
     }
 
@@ -66,6 +79,9 @@ impl Spares {
 
     /// Deletes the spares that went unused, or all of them if the disk needs the room.
     pub fn trim(&mut self, is_full: bool) {
+        while is_full && let Some((blank, _)) = self.blanks.take() {
+            volume::delete(&blank);
+        }
         while let Some((_, spare)) = self.spares.pop_front_if(|(retired, spare)| {
             (is_full || retired.elapsed() > KEEP_FOR) && has_no_reader(spare)
         }) {

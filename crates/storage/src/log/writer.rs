@@ -123,6 +123,9 @@ impl Writer {
             Some(segment) if self.end.offset < self.segment_bytes => segment.clone(),
             _ => self.start_segment()?,
         };
+        if self.end.offset > self.segment_bytes / 8 {
+            self.spares.look_ahead();
+        }
         // These describe the durable state, so they go before the jobs that change it.
         let floor = self.add_floor();
         self.add_stragglers();

@@ -38,7 +38,7 @@ use self::home::{Home, Loaded};
 use self::merger::Mergers;
 use self::saver::{Job, Saver};
 pub use self::shard_store::ShardStore;
-use crate::threads::{Worker, map_parallel};
+use crate::threads::{Starter, Worker, map_parallel};
 use crate::volume::{Volume, sync_all};
 
 const LOADERS: usize = 16;
@@ -48,6 +48,7 @@ pub struct Stores {
     /// lane takes that.
     known: Mutex<BTreeMap<ShardId, Option<Loaded>>>,
     saver: Worker<Job>,
+    scanners: Starter,
     spill_bytes: usize,
 }
 
@@ -65,7 +66,8 @@ impl Stores {
         let mergers = Mergers::spawn(&dir, volume)?;
         let saver = Saver { dir, volume: volume.clone(), homes, owners: BTreeMap::new(), mergers };
         let saver = Worker::spawn("store-saver", |jobs| saver.run(jobs))?;
-        Ok(Self { known: Mutex::new(known), saver, spill_bytes })
+        let scanners = Starter::spawn("store-scan")?;
+        Ok(Self { known: Mutex::new(known), saver, scanners, spill_bytes })
     }
 
     /// Waits for the disk only if the shard is opened a second time without being removed.

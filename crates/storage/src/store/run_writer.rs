@@ -1,12 +1,8 @@
 //! Writes a run without getting in the log's way.
-//!
-//! A sync of the log waits for whatever the device has been given. So a run is written and synced
-//! in small pieces, and the log never queues behind more than one piece from each thread.
 
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
-use std::{io, thread};
 
 use twinrun_proto::disk::Damaged;
 
@@ -16,18 +12,16 @@ use super::merge::merge;
 use super::row::{self, Hasher, Key};
 use super::run::{BlockStart, Footer, Run, RunFile, RunInfo};
 use crate::frame;
-use crate::volume::{Closed, Volume, sync_data};
+use crate::volume::{Closed, PIECE_BYTES, Volume, save_gently};
 
 const BLOCK_BYTES: usize = if cfg!(test) { 256 } else { 8 << 10 };
-const PIECE_BYTES: usize = 256 << 10;
-/// After each piece, the disk is left to the log for so many times as long as the piece took.
-const REST: u32 = 2;
-const LONGEST_REST: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Urgency {
     /// Memory and a checkpoint wait for this run: it waits for room, and may use the reserve.
     Needed,
+    /// The same, when changes come faster than they are saved: it takes no rests.
+    Overdue,
     /// A merge: it gives up when room is short.
     Optional,
 }
@@ -83,7 +77,9 @@ impl RunPlan<'_> {
 
     fn attempt<T>(&self, mut step: impl FnMut() -> io::Result<T>) -> Result<T, Failure> {
         match self.urgency {
-            Urgency::Needed => Ok(self.volume.retry("write a checkpoint", step)?),
+            Urgency::Needed | Urgency::Overdue => {
+                Ok(self.volume.retry("write a checkpoint", step)?)
+            }
             Urgency::Optional if self.volume.is_closed() || self.volume.is_full() => {
                 Err(Failure::GaveUp)
             }
@@ -141,11 +137,10 @@ impl RunWriter<'_> {
         let volume = self.plan.volume;
         let pieces = (self.unwritten.len() / PIECE_BYTES).max(1);
         for piece in self.unwritten.chunks(self.unwritten.len().div_ceil(pieces)) {
-            let started = Instant::now();
-            self.plan.attempt(|| volume.write(&self.file.file, piece, self.written))?;
-            sync_data(&self.file.file);
+            let file = &self.file.file;
+            let write = || self.plan.attempt(|| volume.write(file, piece, self.written));
+            save_gently(file, self.plan.urgency == Urgency::Overdue, write)?;
             self.written += piece.len() as u64;
-            thread::sleep((started.elapsed() * REST).min(LONGEST_REST));
         }
         self.unwritten.clear();
         Ok(())

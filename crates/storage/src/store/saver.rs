@@ -21,6 +21,9 @@ use super::run_writer::{Failure, RunPlan, Urgency};
 use crate::Wake;
 use crate::volume::{Closed, Volume};
 
+/// More than a checkpoint freezes behind one table's changes, in the other tables.
+const BEHIND_BYTES: usize = 16 << 20;
+
 pub enum Job {
     /// Lets this store, and no earlier one, save the shard's checkpoints.
     Adopt(Arc<Layers>),
@@ -109,10 +112,13 @@ impl Saver {
         changes: Arc<Changes>,
     ) -> Result<(), Closed> {
         let volume = self.volume.clone();
+        let is_behind =
+            layers.frozen_bytes.load(Ordering::Relaxed) > changes.bytes() + BEHIND_BYTES;
+        let urgency = if is_behind { Urgency::Overdue } else { Urgency::Needed };
         let plan = RunPlan {
             volume: &volume,
             dir: self.home(layers.shard).prepare(&volume)?,
-            urgency: Urgency::Needed,
+            urgency,
             has_filter: !is_resident(table),
             keeps_deletions: true,
         };

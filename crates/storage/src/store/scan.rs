@@ -1,10 +1,10 @@
 //! A pass over a store's layers. A thread reads ahead, so the lane never waits for the disk.
 
 use std::collections::VecDeque;
+use std::mem;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{Receiver, SyncSender, TryRecvError, sync_channel};
-use std::{mem, thread};
 
 use bytes::BytesMut;
 use twinrun_proto::disk::{Damaged, Row, Scan, Table};
@@ -13,6 +13,7 @@ use super::layers::{Layer, Layers, TABLES};
 use super::merge::merge;
 use super::row::Hasher;
 use crate::Wake;
+use crate::threads::Starter;
 
 const BATCH_BYTES: usize = 64 << 10;
 const BATCHES_AHEAD: usize = 32;
@@ -29,15 +30,12 @@ pub struct LayerScan {
 }
 
 impl LayerScan {
-    pub fn start(layers: &Layers, wake: Wake) -> Self {
+    pub fn start(layers: &Layers, wake: Wake, starter: &Starter) -> Self {
         let (sender, batches) = sync_channel(BATCHES_AHEAD);
         let is_waiting = Arc::new(AtomicBool::new(false));
         let reader = Reader { sender, is_waiting: is_waiting.clone(), wake };
         let (tables, hasher) = (TABLES.map(|table| (table, layers.of(table))), layers.hasher);
-        thread::Builder::new()
-            .name("store-scan".into())
-            .spawn(move || reader.run(&tables, hasher))
-            .expect("the system has room for a thread");
+        starter.start(move || reader.run(&tables, hasher));
         Self { batches, ready: VecDeque::new(), end: None, is_waiting }
     }
 

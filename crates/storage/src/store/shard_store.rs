@@ -121,7 +121,7 @@ impl Store for ShardStore {
 
     fn scan(&mut self) -> Box<dyn Scan> {
         self.freeze_all();
-        Box::new(LayerScan::start(&self.layers, self.wake.clone()))
+        Box::new(LayerScan::start(&self.layers, self.wake.clone(), &self.shared.stores.scanners))
     }
 }
 

@@ -127,6 +127,9 @@ pub struct OwnCluster {
     /// Keep its data and logs here, or resume them [default: a temporary folder]
     #[arg(long, value_name = "D")]
     pub dir: Option<PathBuf>,
+    /// Leave every thread to the scheduler, as suits a host that is busy with other work
+    #[arg(long)]
+    no_pinning: bool,
 }
 
 #[derive(clap::Args)]
@@ -199,8 +202,16 @@ impl OwnCluster {
         let usual = twinrun_local::Options::new(std::env::current_exe()?, dir);
         let (keepers, workers) =
             (keepers.unwrap_or(usual.keepers), workers.unwrap_or(usual.workers));
-        let mut options =
-            twinrun_local::Options { copies, keepers, workers, shards, lanes, port, ..usual };
+        let mut options = twinrun_local::Options {
+            copies,
+            keepers,
+            workers,
+            shards,
+            lanes,
+            port,
+            pin_threads: !self.no_pinning,
+            ..usual
+        };
         adjust(&mut options);
         if self.dir.is_some() {
             Site::start(options).await

@@ -1,0 +1,168 @@
+//! Gives a cluster's busy threads cores of their own, as separate machines would.
+//!
+//! A thread that the scheduler moves leaves its cache behind, and one that it puts beside another
+//! waits for that one. Every request meets several such threads, so both show in its latency.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
+
+use rustix::process::Pid;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+/// Threads start, and leaders change, without telling us.
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+const THOROUGH_EVERY: u32 = 16;
+
+/// What a thread does, as its name shows. The heavier go first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Job {
+    Leader { lane: u16 },
+    Handlers,
+    Follower,
+    Other,
+}
+
+/// The host's cores, in three parts.
+#[derive(Clone, Debug)]
+pub(crate) struct Layout {
+    /// One for each lane that leads.
+    leaders: Vec<usize>,
+    /// For workers and followers, each of which stays on one.
+    shared: Vec<usize>,
+    /// For everything else, callers included.
+    pub free: Vec<usize>,
+}
+
+/// Pins the threads of the processes that it was last told of, until it is dropped.
+pub(crate) struct Pinner(mpsc::Sender<Vec<u32>>);
+
+impl Layout {
+    /// `None` if this process has too few cores for pinning to help.
+    pub fn for_leaders(leaders: usize) -> Option<Self> {
+        let allowed = sched_getaffinity(None).ok()?;
+        Self::divide((0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core)).collect(), leaders)
+    }
+
+    fn divide(mut cores: Vec<usize>, leaders: usize) -> Option<Self> {
+        let free = cores.split_off(cores.len() - cores.len().div_ceil(4));
+        let shared = (cores.len() >= 2 * leaders).then(|| cores.split_off(leaders))?;
+        Some(Self { leaders: cores, shared, free })
+    }
+
+    /// The cores of each thread, for jobs in their order.
+    fn assign(&self, jobs: impl Iterator<Item = Job>) -> impl Iterator<Item = &[usize]> {
+        let mut leaders = self.leaders.chunks(1);
+        let mut loads = vec![0; self.shared.len()];
+        jobs.map(move |job| {
+            let weight = match job {
+                Job::Leader { .. } if let Some(core) = leaders.next() => return core,
+                Job::Leader { .. } => 6,
+                Job::Handlers => 3,
+                Job::Follower => 2,
+                Job::Other => return &self.free[..],
+            };
+            let least = (0..loads.len()).min_by_key(|at| loads[*at]).expect("some are shared");
+            loads[least] += weight;
+            &self.shared[least..=least]
+        })
+    }
+}
+
+impl Pinner {
+    pub fn start(layout: Layout) -> Self {
+        let (sender, news) = mpsc::channel();
+        std::thread::spawn(move || {
+            let (mut processes, mut jobs) = (Vec::new(), BTreeMap::new());
+            for round in (0..THOROUGH_EVERY).cycle() {
+                match news.recv_timeout(LOOK_EVERY) {
+                    Ok(running) => processes = running,
+                    Err(RecvTimeoutError::Timeout) => {
+                        look(&layout, &processes, &mut jobs, round == 0)
+                    }
+                    Err(RecvTimeoutError::Disconnected) => return,
+                }
+            }
+        });
+        Self(sender)
+    }
+
+    pub fn follow(&self, processes: impl Iterator<Item = u32>) {
+        let _ = self.0.send(processes.collect());
+    }
+}
+
+/// Keeps the calling thread, and those that it starts, on these cores.
+pub fn stay_on(cores: &[usize]) -> std::io::Result<()> {
+    pin(None, cores)
+}
+
+/// `jobs` is what the last look found, by thread.
+fn look(layout: &Layout, processes: &[u32], jobs: &mut BTreeMap<i32, Job>, is_thorough: bool) {
+    let folders = processes.iter().flat_map(|pid| fs::read_dir(format!("/proc/{pid}/task")));
+    let find = |folder: fs::DirEntry| {
+        let thread = folder.file_name().to_str()?.parse().ok()?;
+        let job = match jobs.get(&thread) {
+            // A new thread has its parent's name for a moment, so all are read now and then.
+            Some(job @ (Job::Handlers | Job::Other)) if !is_thorough => *job,
+            _ => job_in(&fs::read_to_string(folder.path().join("stat")).ok()?)?,
+        };
+        Some((thread, job))
+    };
+    let found: BTreeMap<i32, Job> = folders.flatten().flatten().filter_map(find).collect();
+    if found != *jobs {
+        let mut threads: Vec<_> = found.iter().map(|(thread, job)| (*job, *thread)).collect();
+        threads.sort_unstable();
+        for ((_, thread), cores) in threads.iter().zip(layout.assign(threads.iter().map(|t| t.0))) {
+            // It may have ended since.
+            let _ = pin(Pid::from_raw(*thread), cores);
+        }
+        *jobs = found;
+    }
+}
+
+/// Reads a line of `/proc/PID/task/TID/stat`. `None` for a thread that is paused.
+fn job_in(stat: &str) -> Option<Job> {
+    let (name, state) = stat.split_once('(')?.1.rsplit_once(") ")?;
+    let job = match name.split_once('-') {
+        Some(("leader", lane)) => Job::Leader { lane: lane.parse().ok()? },
+        Some(("lane", _)) => Job::Follower,
+        None if name == "handlers" => Job::Handlers,
+        _ => Job::Other,
+    };
+    (!state.starts_with('T')).then_some(job)
+}
+
+fn pin(thread: Option<Pid>, cores: &[usize]) -> std::io::Result<()> {
+    let mut set = CpuSet::new();
+    cores.iter().filter(|core| **core < CpuSet::MAX_CPU).for_each(|core| set.set(*core));
+    Ok(sched_setaffinity(thread, &set)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_small_host_is_left_to_the_scheduler() {
+        assert!(Layout::divide((0..23).collect(), 9).is_none());
+        assert!(Layout::divide((0..24).collect(), 9).is_some());
+    }
+
+    #[test]
+    fn leaders_are_alone_while_there_is_room_and_the_rest_spread_out() {
+        let layout = Layout::divide((10..18).collect(), 2).unwrap();
+        let leaders = (0..3).map(|lane| Job::Leader { lane });
+        let jobs = leaders.chain([Job::Handlers; 3]).chain([Job::Follower, Job::Other]);
+        let expected: [&[usize]; 8] = [&[10], &[11], &[12], &[13], &[14], &[15], &[13], &[16, 17]];
+        assert!(layout.assign(jobs).eq(expected));
+    }
+
+    #[test]
+    fn a_paused_leader_takes_no_core() {
+        assert_eq!(job_in("71 (leader-4) S 1 71"), Some(Job::Leader { lane: 4 }));
+        assert_eq!(job_in("71 (leader-4) T 1 71"), None);
+        assert_eq!(job_in("71 (my (odd) app) R 1 71"), Some(Job::Other));
+    }
+}
