@@ -51,13 +51,14 @@ makes `safe-to-stop` refuse while a shard moves.
 The first rolling restart outlasted its load; this one did not. The old build was not run on the new
 machines, so it is not known whether they or the code made the run with no fault slower.
 
-Not fixed:
+Not fixed: after a power cut of all three keepers, the longest wait was 4 s more than the outage, both times.
+In the repeat, the sampled keeper's replicas recovered in a second. Every shard had a leader 3 s after
+the start, some after several terms, and 8 of the 12 changed leader again a second later.
 
-- After a power cut of all three keepers, the longest wait was 4 s more than the outage, both times.
-  In the repeat, the sampled keeper's replicas recovered in a second. Every shard had a leader 3 s after
-  the start, some after several terms, and 8 of the 12 changed leader again a second later.
-- A worker can take 6 s to stop once leaders have changed, as 10 of 12 did in the repeat. It waits
-  out its limit, most likely for a `Forget` that the old leader never sent.
+A worker took 6 s to stop once leaders had changed, as 10 of 12 did in the repeat. A script confirmed that a
+leader which loses office just after it logs an account never sends its `Forget`. A stopping worker now
+names the claims that it waits for to any keeper, which passes them to the present leader. Having each
+new leader repeat its predecessor's last `Forget`s was simpler, and would miss one that is lost with a link.
 
 ## Packets, not processors
 

@@ -16,7 +16,8 @@ use twinrun_proto::effect::{Account, Claim, EffectKey, Fate, Token, Unsent};
 use twinrun_proto::fault::{FaultKind, Faults};
 use twinrun_proto::positions::Positions;
 use twinrun_proto::proof::Proven;
-use twinrun_proto::{Entity, Incarnation, NodeId, ShardId};
+use twinrun_proto::worker::FromWorker;
+use twinrun_proto::{Entity, Incarnation, NodeId, Sealed, ShardId};
 
 /// How long after an effect's timeout its worker still listens for an answer.
 pub const LATE_WINDOW: Duration = Duration::from_secs(30);
@@ -24,6 +25,8 @@ pub const LATE_WINDOW: Duration = Duration::from_secs(30);
 pub const OPEN_MAX: usize = 16_384;
 /// What the records of ended claims may take up. The oldest are dropped first.
 const ENDED_BYTES_MAX: usize = 64 << 20;
+/// How many claims one reminder names.
+const REMINDER_MAX: usize = 4096;
 
 /// `L` names the link that a message came by. Accounts go to the link that last asked.
 pub struct Claims<L> {
@@ -130,6 +133,13 @@ impl<L: Clone> Claims<L> {
     /// How many final accounts no keeper is yet known to have committed.
     pub fn unforgotten(&self) -> usize {
         self.ended.records.len()
+    }
+
+    /// Asks after some of those. A leader that lost office may never say that they are committed.
+    pub fn reminder(&self) -> Option<FromWorker> {
+        let accounts = self.ended.records.values().map(|(_, record)| &record.account);
+        let claims: Vec<_> = accounts.map(|it| (it.token, it.key)).take(REMINDER_MAX).collect();
+        (!claims.is_empty()).then(|| FromWorker::Unforgotten(Sealed::new(claims)))
     }
 
     fn owns(&self, token: Token) -> bool {

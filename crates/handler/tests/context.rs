@@ -1,9 +1,12 @@
 //! The runtime calls, as a handler's author meets them.
 
+mod echo;
+
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use echo::Echo;
 use serde::{Deserialize, Serialize};
 use twinrun_handler::author::testing::{Rejection, Reply, TestKit, Value, json};
 use twinrun_handler::author::*;
@@ -18,24 +21,6 @@ impl State for Tally {
 }
 
 type Cx = Context<Tally>;
-
-/// Asks `echo` to answer after so many milliseconds.
-struct Echo(u64);
-
-impl Lookup for Echo {
-    const SERVICE: &'static str = "echo";
-    type Request = Json<u64>;
-    type Answer = Json<u64>;
-    type Output = u64;
-
-    fn request(self) -> Json<u64> {
-        Json(self.0)
-    }
-
-    fn interpret(answer: Json<u64>) -> Result<u64, Unavailable> {
-        Ok(answer.0)
-    }
-}
 
 #[derive(Serialize, Deserialize)]
 struct Ring(u64);

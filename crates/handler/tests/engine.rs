@@ -1,7 +1,10 @@
 //! The engine, as a keeper meets it.
 
+mod echo;
+
 use std::sync::Arc;
 
+use echo::Echo;
 use serde::{Deserialize, Serialize};
 use twinrun_handler::author::*;
 use twinrun_handler::engine::{Engine, Identity, LinkId, Output, TaskId};
@@ -27,23 +30,6 @@ impl State for Sum {
     const TYPE: &'static str = "sum";
 }
 
-struct Ask(u64);
-
-impl Lookup for Ask {
-    const SERVICE: &'static str = "oracle";
-    type Request = Json<u64>;
-    type Answer = Json<u64>;
-    type Output = u64;
-
-    fn request(self) -> Json<u64> {
-        Json(self.0)
-    }
-
-    fn interpret(answer: Json<u64>) -> Result<u64, Unavailable> {
-        Ok(answer.0)
-    }
-}
-
 async fn add(cx: Context<Sum>, n: u64) -> Result<u64> {
     let mut sum = cx.state().await;
     sum.0 = sum.0.checked_add(n).ok_or(Error::decline("overflow"))?;
@@ -54,12 +40,12 @@ fn app() -> App {
     type Cx = Context<Sum>;
     App::new()
         .public("add", add)
-        .public("ask_first", async |cx: Cx, n| add(cx.clone(), cx.lookup(Ask(n)).await?).await)
+        .public("ask_first", async |cx: Cx, n| add(cx.clone(), cx.lookup(Echo(n)).await?).await)
         .public("ask_later", async |cx: Cx, n: u64| {
             let sum = cx.state().await.0;
-            Ok(cx.lookup(Ask(sum + n)).await?)
+            Ok(cx.lookup(Echo(sum + n)).await?)
         })
-        .public("ask_beside", async |cx: Cx, n| Ok(join(cx.lookup(Ask(n)), cx.state()).await.0?))
+        .public("ask_beside", async |cx: Cx, n| Ok(join(cx.lookup(Echo(n)), cx.state()).await.0?))
         .public("threads", async |cx: Cx, _: u64| {
             drop(cx.state().await);
             Ok(race(cx.thread(|| "first"), cx.thread(|| "second")).await)
@@ -172,7 +158,7 @@ fn dispatch(record: Option<Record>, steps: Vec<Step>) -> ToWorker {
     ToWorker::Dispatch(Arc::new(Dispatch::new(ATTEMPT, BuildId(9), NOW.wall, NodeId(LEAD), runs)))
 }
 
-/// The step with its prelude recorded, in which the oracle said 5.
+/// The step with its prelude recorded, in which the service said 5.
 fn with_prelude(mut step: Step) -> Step {
     let mut worker = Worker::new(FOLLOWER);
     worker.tell(ToWorker::Preludes(Preludes { attempt: ATTEMPT, steps: vec![step.clone()] }));
@@ -348,7 +334,7 @@ fn a_replay_lists_its_calls_and_performs_nothing() {
     };
     let recorded = with_prelude(step("ask_first", 9));
     let replayed = replay(recorded.clone());
-    let calls = ["#0 lookup oracle 9", "#0 was answered 5", "#1 state 2", "write 7", "return 7"];
+    let calls = ["#0 lookup echo 9", "#0 was answered 5", "#1 state 2", "write 7", "return 7"];
     assert_eq!(replayed.calls, calls);
     assert_eq!(
         Worker::running(LEAD, record(2, NOW.wall), vec![recorded]).reports,

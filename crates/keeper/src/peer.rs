@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use twinrun_proto::admin::CutId;
 use twinrun_proto::client::Leadership;
 use twinrun_proto::disk::{LogEntry, Row};
+use twinrun_proto::effect::{EffectKey, Token};
 use twinrun_proto::proof::{Proof, Proven, Receipt};
 use twinrun_proto::request::Request;
 use twinrun_proto::view::{Change, View};
@@ -57,6 +58,8 @@ pub enum Peer {
     /// The marker of a backup's cut. What the sender says after it is not in the cut.
     /// Sealed because it is passed on: damaged markers would each start a cut, and never die out.
     Cut(Sealed<CutId>),
+    /// For the effect's leader, from a lane that a stopping worker has asked about it.
+    Unforgotten(Sealed<(Token, EffectKey)>),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -248,6 +248,12 @@ impl Trial {
 }
 
 impl Node {
+    /// A node on a machine of the same name, with no address, zone or build.
+    pub fn named(name: &str, role: Role) -> Self {
+        let (address, zone, build) = Default::default();
+        Self { name: name.into(), role, address, machine: name.into(), zone, build }
+    }
+
     pub fn id(&self) -> NodeId {
         NodeId::of(&self.name)
     }

@@ -69,6 +69,8 @@ pub enum FromWorker {
         attempt: AttemptId,
         runs: Vec<u32>,
     },
+    /// A worker that is stopping still waits to be told to forget these claims.
+    Unforgotten(Sealed<Vec<(Token, EffectKey)>>),
 }
 
 /// Who a worker is. It also sends one unasked, with number 0, when it starts to drain.

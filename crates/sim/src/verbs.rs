@@ -4,15 +4,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tracing::info;
-use twinrun_client::Question;
-use twinrun_client::calls::{Destination, Patience};
-use twinrun_proto::admin::AdminAsk;
+use twinrun_client::calls::{Destination, Link, Patience};
+use twinrun_client::{Answer, Question};
+use twinrun_proto::admin::{AdminAnswer, AdminAsk, LaneAsk};
+use twinrun_proto::client::{Ask, Call};
 use twinrun_proto::fault::{Fault, FaultKind, Faults};
 use twinrun_proto::view::{Change, Role, ServicePolicy, View};
 use twinrun_proto::{BuildId, Entity, Moment, Name, ShardId};
 
 use crate::cluster::node;
 use crate::hosts::{Job, Purpose, Worker};
+use crate::network::Message;
+use crate::workload::PATIENT;
 use crate::world::Status;
 use crate::{Cluster, Damage, Host, Image, Services, Weather, errands};
 
@@ -77,7 +80,7 @@ impl Cluster {
         info!(host = %self.name(host), "fault: drain");
         match self.keepers.get_mut(host.index()) {
             Some(keeper) => keeper.drain(&mut self.world),
-            None => self.worker(host).drain(),
+            None => self.workers[host.index() - self.plan.keepers].drain(&mut self.world),
         }
     }
 
@@ -229,6 +232,36 @@ impl Cluster {
     /// A worker that holds a claim of which more may yet be sent.
     pub fn sender(&self) -> Option<Host> {
         self.workers.iter().find(|worker| worker.is_sending()).map(|worker| worker.host)
+    }
+
+    /// The copies of handlers that the keepers have dispatched.
+    pub fn executions(&mut self) -> u64 {
+        let lanes = 0..self.plan.shape.lanes;
+        let links = self.keepers.iter().map(|keeper| self.world.process(keeper.host).id);
+        let links = links.flat_map(|keeper| lanes.clone().map(move |lane| Link { keeper, lane }));
+        let status = || Box::new(AdminAsk::Lane(LaneAsk::Status));
+        let asks: Vec<_> =
+            links.map(|link| Question::Admin(Destination::Lane(link), status())).collect();
+        let count = |answer| match answer {
+            Ok(Answer::Admin(answer)) => match *answer {
+                AdminAnswer::Status(status) => status.counters.executions,
+                _ => 0,
+            },
+            _ => 0,
+        };
+        self.ask(PATIENT, asks).into_iter().map(count).sum()
+    }
+
+    /// How many accounts of effects the workers have not been told are committed.
+    pub fn unforgotten(&self) -> usize {
+        self.workers.iter().map(Worker::unforgotten).sum()
+    }
+
+    /// Sends a client's complaint that a reply for this shard failed its proof.
+    pub fn distrust(&mut self, keeper: Host, shard: ShardId) {
+        let call = Message::Call(Call { number: 0, ask: Ask::Distrust(shard) });
+        let lane = self.founding.lane_of(shard);
+        self.world.send(self.clients[0].host.port(0), keeper.port(lane), call);
     }
 
     pub(crate) fn note_corrupt(&mut self, host: Host) {

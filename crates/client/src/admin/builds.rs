@@ -1,11 +1,19 @@
 //! Which builds run handlers.
 
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use serde::Serialize;
+use tokio::time::{Instant, sleep};
+use twinrun_proto::admin::Health;
 use twinrun_proto::view::{Change, Role, Trial};
 use twinrun_proto::{BuildId, Timestamp};
 
 use super::{Admin, rfc3339};
 use crate::Error;
+
+/// How long the lanes get to reach workers that have only just joined.
+const FIRST_PING: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Serialize)]
 pub struct BuildList {
@@ -67,6 +75,14 @@ impl Admin {
             }
             _ => return Err(Error::bad_request(format!("several builds start with {build:?}"))),
         };
+        let is_active = view.builds.active == Some(build);
+        let to_run = match deployment {
+            Deployment::RollBack => view.builds.previous.filter(|_| is_active),
+            Deployment::Activate | Deployment::Try(_) => Some(build).filter(|_| !is_active),
+        };
+        if let Some(to_run) = to_run {
+            self.check_crew_is_up(to_run).await?;
+        }
         self.change(match deployment {
             Deployment::Activate => Change::ActivateBuild(build),
             Deployment::Try(percent) => Change::TryBuild(Trial { build, percent }),
@@ -74,5 +90,25 @@ impl Admin {
         })
         .await?;
         self.builds().await
+    }
+
+    /// The directory knows who has joined, but only the lanes know who still answers.
+    async fn check_crew_is_up(&self, build: BuildId) -> Result<(), Error> {
+        let (id, began) = (Some(build.to_string()), Instant::now());
+        loop {
+            let cluster = self.cluster().await?;
+            let up = cluster.nodes.iter().filter(|it| it.build == id && it.state <= Health::Slow);
+            let up = up.map(|worker| &worker.machine).collect::<BTreeSet<_>>().len();
+            if up >= cluster.copies.into() {
+                return Ok(());
+            }
+            if began.elapsed() > FIRST_PING {
+                return Err(Error::Conflict(format!(
+                    "build {build} is up on {up} machines, and one crew needs {}: start its workers",
+                    cluster.copies
+                )));
+            }
+            sleep(FIRST_PING / 5).await;
+        }
     }
 }

@@ -259,17 +259,7 @@ mod tests {
 
     #[test]
     fn each_keeper_with_a_full_disk_is_named_once() {
-        let keeper = |name: &str| {
-            let (address, zone, build) = Default::default();
-            Node {
-                name: name.into(),
-                role: Role::Keeper,
-                address,
-                machine: name.into(),
-                zone,
-                build,
-            }
-        };
+        let keeper = |name| Node::named(name, Role::Keeper);
         let shape = Shape { copies: 3, shards: 2, lanes: 2 };
         let view = View::founding(shape, ["k0", "k1", "k2"].map(keeper).into());
         let lanes = |is_disk_full| vec![LaneStatus { is_disk_full, ..LaneStatus::default() }; 2];

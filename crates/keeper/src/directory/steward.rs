@@ -396,14 +396,7 @@ mod tests {
 
     #[test]
     fn a_lasting_load_moves_replicas_and_a_burst_does_not() {
-        let keeper = |number: u32| Node {
-            name: format!("keeper-{number}").into(),
-            role: Role::Keeper,
-            address: format!("host-{number}:7400"),
-            machine: format!("machine-{number}").into(),
-            zone: None,
-            build: None,
-        };
+        let keeper = |number: u32| Node::named(&format!("keeper-{number}"), Role::Keeper);
         let shape = Shape { copies: 3, shards: 12, lanes: 1 };
         let view = View::founding(shape, (0..6).map(keeper).collect());
         let steward = &mut Steward::new(Moment::default());

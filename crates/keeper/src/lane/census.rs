@@ -54,7 +54,7 @@ impl Lane {
         let prepared = replicas.iter().filter(|(_, replica)| replica.is_prepared(cx.now.moment));
         let census = Census {
             prepared: prepared.map(|(shard, _)| *shard).collect(),
-            is_fit: cx.is_fit(),
+            is_fit: cx.may_hold_shards(),
             members: members.map(|(shard, _)| (*shard, cx.view.placement[shard].epoch())).collect(),
             leads: replicas
                 .iter()

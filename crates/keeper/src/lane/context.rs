@@ -93,7 +93,13 @@ impl Context {
         self.rendezvous.confirmed_wall(self.now).is_some()
     }
 
+    /// Whether this lane should lead.
     pub fn is_fit(&self) -> bool {
+        self.may_hold_shards() && !self.fitness.is_distrusted(self.now.moment)
+    }
+
+    /// A client's word has no part in this, so that no client can hold up a repair.
+    pub fn may_hold_shards(&self) -> bool {
         self.fitness.is_fit(self.now.moment)
             && !self.is_disk_full
             && !self.view.draining.contains(&self.config.node)

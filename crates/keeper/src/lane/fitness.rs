@@ -9,8 +9,9 @@ const FIRST_PENALTY: Duration = Duration::from_secs(10);
 const LONGEST_PENALTY: Duration = Duration::from_secs(24 * 3600);
 /// For this long after it was last caught, a lane is taken to be corrupt still.
 const JUST_CAUGHT: Duration = Duration::from_secs(1);
-/// How long after a client's complaint, which proves less.
-const DISTRUST_PENALTY: Duration = Duration::from_secs(10);
+/// The same after a client's complaint, which proves nothing. It doubles too, so that one who only
+/// complains moves the lead ever more seldom. Ignoring repeats would leave a corrupt lane leading.
+const LONGEST_DISTRUST: Duration = Duration::from_secs(600);
 /// A disk is only as slow as its quickest sync in this long, so that one hiccup moves no leader.
 const SYNC_MEMORY: Duration = Duration::from_millis(400);
 
@@ -20,6 +21,8 @@ pub struct Fitness {
     offences: u32,
     last_offence: Option<Moment>,
     caught_at: Option<Moment>,
+    /// When the last complaint's penalty ends, and how long it is.
+    distrust: (Moment, Duration),
     /// In the last full window and in the present one.
     quickest_sync: (Duration, Duration),
     window_ends: Moment,
@@ -33,6 +36,10 @@ impl Fitness {
         !self.is_draining && now >= self.unfit_until
     }
 
+    pub fn is_distrusted(&self, now: Moment) -> bool {
+        now < self.distrust.0
+    }
+
     pub fn was_just_caught(&self, now: Moment) -> bool {
         self.caught_at.is_some_and(|at| now - at < JUST_CAUGHT)
     }
@@ -43,17 +50,20 @@ impl Fitness {
         if self.last_offence.is_none_or(|last| now - last > FIRST_PENALTY) {
             (self.offences, self.last_offence) = (self.offences.saturating_add(1), Some(now));
         }
-        self.penalize(
-            now,
-            (FIRST_PENALTY * (1 << (self.offences - 1).min(16))).min(LONGEST_PENALTY),
-        );
+        let span = (FIRST_PENALTY * (1 << (self.offences - 1).min(16))).min(LONGEST_PENALTY);
+        self.unfit_until = self.unfit_until.max(now + span);
     }
 
-    /// Returns false if it was unfit already.
+    /// Returns false if it was distrusted already, which the complaint does not prolong.
     pub fn note_distrust(&mut self, now: Moment) -> bool {
-        let was_fit = self.is_fit(now);
-        self.penalize(now, DISTRUST_PENALTY);
-        was_fit
+        if self.is_distrusted(now) {
+            return false;
+        }
+        let (ended, last) = self.distrust;
+        let doubled = if now - ended < LONGEST_DISTRUST { last * 2 } else { Duration::ZERO };
+        let span = doubled.clamp(FIRST_PENALTY, LONGEST_DISTRUST);
+        self.distrust = (now + span, span);
+        true
     }
 
     /// `took` is how long a sync that has just ended took.
@@ -80,9 +90,5 @@ impl Fitness {
     pub fn sync_time(&self) -> Duration {
         let quickest = self.quickest_sync.0.min(self.quickest_sync.1);
         if self.longest_wait > SYNC_MEMORY { self.longest_wait } else { quickest }
-    }
-
-    fn penalize(&mut self, now: Moment, span: Duration) {
-        self.unfit_until = self.unfit_until.max(now + span);
     }
 }

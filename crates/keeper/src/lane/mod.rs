@@ -13,10 +13,11 @@ use std::time::Duration;
 
 pub use context::{Asker, Context};
 use twinrun_proto::disk::{Damaged, Disk};
+use twinrun_proto::effect::{EffectKey, Token};
 use twinrun_proto::request::Origin;
 use twinrun_proto::view::View;
 use twinrun_proto::worker::FromWorker;
-use twinrun_proto::{Moment, NodeId, Now, ShardId};
+use twinrun_proto::{Moment, NodeId, Now, Sealed, ShardId};
 
 use self::census::Stewardship;
 use self::cuts::Cuts;
@@ -24,7 +25,7 @@ use self::views::Views;
 use crate::leader::Leader;
 use crate::machine::Tables;
 use crate::peer::{Peer, PeerMessage};
-use crate::rendezvous::{Ended, RunEnded};
+use crate::rendezvous::Ended;
 use crate::replica::Replica;
 use crate::{Config, Input, LaneAddress, Output};
 
@@ -75,8 +76,7 @@ impl Lane {
         let mut ended = std::mem::take(&mut self.ended);
         self.cx.rendezvous.poll(now, &mut ended);
         for ended in ended.drain(..) {
-            let (Ended::Run(RunEnded { ticket, .. }) | Ended::Prelude(ticket, _)) = ended;
-            self.with_leader(ticket.shard, |leader, cx, _| leader.handle_ended(cx, ended));
+            self.with_leader(ended.ticket().shard, |leader, cx, _| leader.handle_ended(cx, ended));
         }
         self.ended = ended;
         self.poll_census();
@@ -186,6 +186,7 @@ impl Lane {
             }
             Peer::Changed { number } => self.views.note_changed(number),
             Peer::Cut(cut) => cut.open().into_iter().for_each(|cut| self.take_cut(cut)),
+            Peer::Unforgotten(claim) => _ = claim.open().map(|claim| self.release_claim(claim)),
             Peer::Census(census) => self.record_census(from, census),
             Peer::ViewVersion(version) => self.compare_views(from, version),
             Peer::View { view, seal } => _ = self.adopt_view(view, seal),
@@ -199,7 +200,21 @@ impl Lane {
                 leader.handle_account(cx, tables, account)
             });
         }
+        if let FromWorker::Unforgotten(claims) = &message {
+            let claims = claims.clone().open().unwrap_or_default();
+            for claim in claims.into_iter().filter(|(token, _)| token.worker == worker) {
+                // The shard's present leader may have no link to that worker.
+                if !self.release_claim(claim) {
+                    self.cx.send_to_leader(claim.1.shard, 0, Peer::Unforgotten(Sealed::new(claim)));
+                }
+            }
+        }
         self.cx.rendezvous.handle(self.cx.now, worker, message);
+    }
+
+    /// Returns false if this lane does not lead the effect's shard.
+    fn release_claim(&mut self, claim: (Token, EffectKey)) -> bool {
+        self.with_leader(claim.1.shard, |leader, _, tables| leader.release_claim(tables, claim))
     }
 
     fn handle_link_lost(&mut self, node: NodeId, refused: bool) {

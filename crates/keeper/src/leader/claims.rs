@@ -11,6 +11,7 @@ use twinrun_proto::effect::{Account, EffectKey, Fate, SLOWEST_INQUIRY, Token, Un
 use twinrun_proto::worker::ToWorker;
 use twinrun_proto::{Incarnation, Moment, Name, NodeId, Sealed, limits};
 
+use super::Leader;
 use super::gate::Gate;
 use super::proposal::Proposal;
 use crate::Map;
@@ -222,6 +223,24 @@ impl Claims {
 
     fn gate(&mut self, service: &Name) -> &mut Gate {
         self.gates.entry(service.clone()).or_default()
+    }
+}
+
+impl Leader {
+    /// Answers a worker that was never told to forget a claim, as when its leader lost office just
+    /// after the commit. That the claim is accounted for may itself be uncommitted, so the answer
+    /// waits for an account that changes nothing to pass through the log.
+    pub fn release_claim(
+        &mut self,
+        tables: &mut Tables,
+        (token, key): (Token, EffectKey),
+    ) -> Result<(), Damaged> {
+        if tables.get(&key)?.is_none_or(|row| !row.unfenced.contains(&token)) {
+            let fate = Fate::Unknown { why: "it was accounted for before".into(), fenced: true };
+            let account = Account::new(token, key, fate);
+            self.proposal.push(Item::Account { account, deduplicates: None });
+        }
+        Ok(())
     }
 }
 

@@ -15,7 +15,7 @@ use crate::lane::Context;
 use crate::machine::entry::{Item, Turn, Witnesses};
 use crate::machine::rows::SendKey;
 use crate::peer::Peer;
-use crate::rendezvous::{Agreed, Crew, Ended, PreludeEnd, RunEnded, Stop};
+use crate::rendezvous::{Agreed, Crew, Ended, PreludeEnd, Retry, RunEnded, Stop, Ticket};
 
 /// The pause before a suspended invocation that asked to be tried again is.
 const RESUME_AFTER: Duration = Duration::from_millis(250);
@@ -31,9 +31,22 @@ impl Leader {
                     self.prelude_ended(cx, id, end);
                 }
             }
+            Ended::Waited(retry) if retry.ticket.term == self.proposal.term => {
+                self.requeue(cx, retry)
+            }
             _ => {}
         }
         Ok(())
+    }
+
+    fn requeue(&mut self, cx: &mut Context, Retry { id, arrived, .. }: Retry) {
+        if self.queues.open.get(&id).is_some_and(|open| open.arrived == arrived)
+            && let Some(mut invocation) = self.queues.dismiss(id)
+        {
+            // Its wait says nothing of how loaded the shard is.
+            invocation.queued = cx.now.moment;
+            self.queues.admit(cx, id, *invocation);
+        }
     }
 
     fn prelude_ended(&mut self, cx: &mut Context, id: InvocationId, end: PreludeEnd) {
@@ -57,11 +70,20 @@ impl Leader {
         for (id, agreed) in done.iter().zip(agreed) {
             self.step_agreed(cx, *id, &witnesses, agreed)?;
         }
-        let stopped_after = (stop == Stop::Together && !untried.is_empty()).then_some(done.len());
+        let mut stopped_after =
+            (stop == Stop::Together && !untried.is_empty()).then_some(done.len());
         match (stop, untried.split_first()) {
             (Stop::Diverged, Some((id, rest))) => {
-                let has_retry = self.charge_retry(cx, *id, witnesses.crew);
-                untried = if has_retry { untried } else { rest };
+                let goes_next =
+                    self.charge_retry(cx, *id, witnesses.crew) && self.may_retry(cx, ticket, *id);
+                untried = if goes_next { untried } else { rest };
+                // The steps behind a divergence are run for nothing, so runs shrink where it recurs.
+                stopped_after = (!goes_next).then_some(done.len());
+            }
+            (Stop::Shed(count), _) => {
+                for id in untried.split_off(..count).unwrap_or_default() {
+                    self.shed(cx, *id);
+                }
             }
             (Stop::Fatal(message), Some((id, rest))) => {
                 self.fail(cx, *id, message);
@@ -84,6 +106,7 @@ impl Leader {
         Agreed { mut outcome, ending, attestations }: Agreed,
     ) -> Result<(), Damaged> {
         let invocation = self.invocation(id);
+        cx.rendezvous.note_agreed(&invocation.request);
         let mut request = None;
         match ending {
             Ending::Commit(_) => cx.counters.committed += 1,
@@ -170,6 +193,19 @@ impl Leader {
         cx.counters.rejected += u64::from(!has_retry);
         self.proposal.push(Item::Diverged { candidate, crew });
         has_retry
+    }
+
+    /// One that is suspended holds its entity, so making it wait would hold up others.
+    fn may_retry(&mut self, cx: &mut Context, ticket: Ticket, id: InvocationId) -> bool {
+        let Invocation { request, arrived, is_suspended, .. } = self.invocation(id);
+        *is_suspended || cx.rendezvous.may_retry(request, Retry { ticket, id, arrived: *arrived })
+    }
+
+    fn shed(&mut self, cx: &mut Context, id: InvocationId) {
+        if let Some(invocation) = self.queues.dismiss(id) {
+            cx.counters.overloaded += 1;
+            self.turn_away(cx, &invocation, &Reply::Overloaded, String::new());
+        }
     }
 
     fn fail(&mut self, cx: &mut Context, id: InvocationId, message: String) {

@@ -20,12 +20,21 @@ impl Budget {
 
     /// Takes a token if there is one.
     pub fn spend(&mut self, now: Moment) -> bool {
-        self.earn((now - self.updated).as_secs_f64() * self.per_second);
-        self.updated = now;
+        self.refill(now);
         let affordable = self.tokens >= 1.0;
         if affordable {
             self.tokens -= 1.0;
         }
         affordable
+    }
+
+    pub fn is_full(&mut self, now: Moment) -> bool {
+        self.refill(now);
+        self.tokens >= self.burst
+    }
+
+    fn refill(&mut self, now: Moment) {
+        self.earn((now - self.updated).as_secs_f64() * self.per_second);
+        self.updated = now;
     }
 }

@@ -5,7 +5,7 @@ use smallvec::SmallVec;
 use twinrun_proto::outcome::{AttemptId, Ending, Member};
 use twinrun_proto::tape::Event;
 use twinrun_proto::worker::{Run, Step};
-use twinrun_proto::{BuildId, Seal, ShardId};
+use twinrun_proto::{BuildId, InvocationId, Moment, Seal, ShardId};
 
 pub type Crew = SmallVec<[Member; 3]>;
 
@@ -46,6 +46,26 @@ pub struct Past {
 pub enum Ended {
     Run(RunEnded),
     Prelude(Ticket, PreludeEnd),
+    /// A retry that was over its handler's budget may start.
+    Waited(Retry),
+}
+
+impl Ended {
+    pub fn ticket(&self) -> Ticket {
+        match self {
+            Self::Run(RunEnded { ticket, .. })
+            | Self::Prelude(ticket, _)
+            | Self::Waited(Retry { ticket, .. }) => *ticket,
+        }
+    }
+}
+
+pub struct Retry {
+    /// Of the run that diverged.
+    pub ticket: Ticket,
+    pub id: InvocationId,
+    /// Tells the invocation from a later one with the same ID.
+    pub arrived: Moment,
 }
 
 pub struct RunEnded {
@@ -80,6 +100,8 @@ pub enum Stop {
     Casualty,
     /// The next step keeps taking down its workers, or passed its deadline. It ends as failed.
     Fatal(String),
+    /// So many first steps are refused untried, as their handler's retries are over budget.
+    Shed(usize),
 }
 
 pub enum PreludeEnd {

@@ -9,6 +9,7 @@
 //! | [`pool`] | knows which workers are well, and draws crews |
 //! | [`attempt`] | follows one batch: relays events, compares reports, makes up for stalls |
 //! | [`hazard`] | contains requests that take down their workers |
+//! | [`retries`] | paces the retries of handlers that keep diverging |
 //! | [`blame`] | replays divergences to find their cause |
 
 mod attempt;
@@ -19,6 +20,7 @@ mod hazard;
 mod job;
 mod pool;
 mod queue;
+mod retries;
 #[cfg(test)]
 mod tests;
 
@@ -32,9 +34,11 @@ use hazard::Hazards;
 pub use job::*;
 use pool::Pool;
 use queue::{Batch, Queue, Work};
+use retries::Retries;
 use twinrun_proto::admin::{AdminAnswer, Health, LaneAsk};
 use twinrun_proto::fault::Faults;
 use twinrun_proto::outcome::AttemptId;
+use twinrun_proto::request::Request;
 use twinrun_proto::view::{Change, View};
 use twinrun_proto::worker::{FromWorker, Step};
 use twinrun_proto::{BuildId, Incarnation, Moment, NodeId, Now, ShardId, Timestamp};
@@ -47,6 +51,7 @@ pub struct Rendezvous {
     cx: Context,
     jobs: Queue<Job>,
     preludes: Queue<Prelude>,
+    retries: Retries,
     /// Both by the number of the attempt.
     crews: BTreeMap<u64, CrewAttempt>,
     recorders: BTreeMap<u64, PreludeAttempt>,
@@ -74,8 +79,8 @@ impl Rendezvous {
             ended: Vec::new(),
             executions: 0,
         };
-        let (crews, recorders) = Default::default();
-        Self { cx, jobs: Queue::new(), preludes: Queue::new(), crews, recorders, has_news: false }
+        let (retries, crews, recorders, has_news) = Default::default();
+        Self { cx, jobs: Queue::new(), preludes: Queue::new(), retries, crews, recorders, has_news }
     }
 
     pub fn set_view(&mut self, now: Now, view: Arc<View>) {
@@ -90,6 +95,15 @@ impl Rendezvous {
     pub fn run(&mut self, mut job: Job) {
         let Context { pool, hazards, ended, .. } = &mut self.cx;
         let steps = &mut job.run.steps;
+        let is_shed = |step: &Step| job.past.diverged.is_empty() && self.retries.sheds(step);
+        match steps.iter().position(is_shed) {
+            Some(0) => {
+                let count = steps.iter().take_while(|step| is_shed(step)).count();
+                return ended.push(unrun(&job, Stop::Shed(count)));
+            }
+            Some(at) => steps.truncate(at),
+            None => {}
+        }
         let is_hazard = |step: &Step| hazards.is_known(step.request.subject.seal);
         let is_probe = job.past.casualties > 0 || steps.first().is_some_and(is_hazard);
         let safe = if is_probe { 1 } else { steps.iter().take_while(|s| !is_hazard(s)).count() };
@@ -123,16 +137,23 @@ impl Rendezvous {
         self.has_news = true;
     }
 
+    /// Returns whether a retry may start now. If not, it comes back as an [`Ended::Waited`].
+    pub fn may_retry(&mut self, request: &Request, retry: Retry) -> bool {
+        self.cx.pool.clock.wake_now();
+        self.retries.ask(self.cx.pool.now(), request, retry)
+    }
+
+    pub fn note_agreed(&mut self, request: &Request) {
+        self.retries.note_agreed(request);
+    }
+
     /// The shard's leader has stepped down. Nothing more is returned for it.
     pub fn cancel(&mut self, shard: ShardId) {
         self.jobs.retain(|ticket| ticket.shard != shard);
         self.preludes.retain(|ticket| ticket.shard != shard);
         self.each_attempt(|crew, cx| crew.cancel(cx, shard), |batch, cx| batch.cancel(cx, shard));
-        self.cx.ended.retain(|ended| match ended {
-            Ended::Run(RunEnded { ticket, .. }) | Ended::Prelude(ticket, _) => {
-                ticket.shard != shard
-            }
-        });
+        self.retries.cancel(shard);
+        self.cx.ended.retain(|ended| ended.ticket().shard != shard);
     }
 
     /// Gets every message from a worker. An `Account` counts only as a sign of life.
@@ -148,7 +169,7 @@ impl Rendezvous {
             FromWorker::Replayed(replayed) => {
                 return cx.court.handle(&mut cx.pool, from, *replayed);
             }
-            FromWorker::Account(_) => return,
+            FromWorker::Account(_) | FromWorker::Unforgotten(_) => return,
             FromWorker::Events(ref events) => events.attempt,
             FromWorker::Reports { attempt, .. }
             | FromWorker::Waiting { attempt, .. }
@@ -186,6 +207,7 @@ impl Rendezvous {
             self.cx.pool.review();
             self.each_attempt(CrewAttempt::review, PreludeAttempt::review);
             self.cx.court.review(&mut self.cx.pool);
+            self.retries.poll(&mut self.cx.pool.clock, &mut self.cx.ended);
         }
         ended.append(&mut self.cx.ended);
     }

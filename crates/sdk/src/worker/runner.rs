@@ -41,6 +41,8 @@ pub enum Order {
     Serve(Connection, Arc<std::net::TcpStream>),
     /// With the request that has hung another thread, if that is the cause.
     Drain(Option<Seal>),
+    /// For the link that this number picks, counting round them.
+    Tell(usize, FromWorker),
 }
 
 enum Input {
@@ -120,6 +122,10 @@ impl Runner {
                 self.engine.drain();
                 let pong = FromWorker::Pong(self.engine.pong(self.setting.node.clock().now(), 0));
                 self.links.values().for_each(|link| _ = link.send(&pong));
+            }
+            Order::Tell(nth, message) => {
+                let link = self.links.values().nth(nth % self.links.len().max(1));
+                link.into_iter().for_each(|link| _ = link.send(&message));
             }
         }
     }

@@ -6,6 +6,7 @@
 
 mod handlers;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub(crate) use handlers::app;
@@ -96,6 +97,36 @@ impl Cluster {
     pub(crate) fn new_errand(&mut self, task: Task, patience: Patience) -> Job {
         let desk = pick(&mut self.world.dice, &DESKS);
         self.add_errand(task, desk).job(patience)
+    }
+
+    /// Has clients invoke a handler that always diverges, evenly over this long.
+    pub fn storm(&mut self, count: u32, span: Duration) {
+        for nth in 0..count {
+            let job = self.new_errand(Task::Whim, Patience::yielding(Duration::from_secs(10)));
+            self.submit(span * nth / count, job);
+        }
+    }
+
+    /// How many errands have been rejected as diverged, by their number of attempts.
+    pub fn diverged_errands(&self) -> BTreeMap<usize, usize> {
+        let mut counts = BTreeMap::new();
+        for errand in &self.record.errands {
+            if let Some(End::Diverged { crews }) = &errand.end {
+                *counts.entry(crews.len()).or_default() += 1;
+            }
+        }
+        counts
+    }
+
+    /// Starts an errand that commits, on a desk that a storm is on. `has_ended` takes its number.
+    pub fn sound_errand(&mut self) -> usize {
+        let job = self.new_errand(Task::Open, PATIENT);
+        self.submit(Duration::ZERO, job);
+        self.record.errands.len() - 1
+    }
+
+    pub fn has_ended(&self, errand: usize) -> bool {
+        self.record.errands[errand].end.is_some()
     }
 
     fn add_errand(&mut self, task: Task, desk: &'static str) -> &Errand {

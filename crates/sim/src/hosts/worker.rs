@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::Rng;
+use rand::seq::IteratorRandom;
 use twinrun_handler::claims::{Claimed, Claims, LATE_WINDOW, Permit};
 use twinrun_handler::engine::{Identity, LinkId, Output};
 use twinrun_handler::{App, Engine};
@@ -64,11 +65,20 @@ impl Worker {
         self.running = None;
     }
 
-    pub fn drain(&mut self) {
+    pub fn drain(&mut self, world: &mut World) {
         if let Some(running) = &mut self.running {
             running.engine.drain();
             running.claims.drain();
+            let link = running.links.iter().choose(&mut world.dice);
+            if let Some((link, reminder)) = link.zip(running.claims.reminder()) {
+                world.answer(self.host.port(0), *link, Message::FromWorker(reminder));
+            }
         }
+    }
+
+    /// How many of its accounts it would wait for, were it stopping.
+    pub fn unforgotten(&self) -> usize {
+        self.running.as_ref().map_or(0, |running| running.claims.unforgotten())
     }
 
     /// Whether it holds a claim of which more may yet be sent.

@@ -1,6 +1,7 @@
 //! The hardest known orders of events, one script each. Each ends with the full audit.
 
 mod moves;
+mod storms;
 mod stragglers;
 
 use std::time::Duration;
@@ -162,6 +163,27 @@ fn a_failover_between_claim_and_answer_leaves_no_effect_unknown() -> Result<(), 
         cluster.await_calls();
         assert_eq!(balance(cluster), Some(70));
         assert_eq!(cluster.payouts().len(), 1);
+    })
+}
+
+#[test]
+fn a_stopping_worker_learns_that_a_leader_which_has_since_died_committed_its_account()
+-> Result<(), Failure> {
+    script(|cluster, leader, _| {
+        cluster.invoke("ann", Operation::Payout { destination: "iban".into(), amount: 30 });
+        assert!(cluster.run_until(SECOND, |cluster| cluster.sender().is_some()));
+        let sender = cluster.sender().unwrap();
+        cluster.block(&[leader], &[sender]);
+        cluster.run_for(SECOND);
+        cluster.kill(leader);
+        cluster.run_for(5 * SECOND);
+        assert_eq!(cluster.unforgotten(), 1);
+        for _ in 0..3 {
+            cluster.drain(sender);
+            cluster.run_for(SECOND / 5);
+        }
+        assert_eq!(cluster.unforgotten(), 0);
+        cluster.kill(sender);
     })
 }
 

@@ -9,9 +9,11 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tempfile::TempDir;
+use twinrun_client::admin::Deployment;
 use twinrun_client::{Client, Committed, Error, Invocation, Patience};
 use twinrun_net::provision::{CERTIFICATE_DAYS, Folder};
 use twinrun_proto::Entity;
+use twinrun_proto::admin::Health;
 use twinrun_proto::view::Role;
 use twinrun_specimens::evolving::{Counted, Purse};
 
@@ -240,4 +242,28 @@ async fn a_schema_change_is_tried_activated_and_rolled_back_under_load() {
     assert_eq!(stored(&lab, "receiver").await, Some(2 * Purse::<2>::COIN));
     assert_eq!(lab.client.get_raw(&purse("timed")).await.unwrap().unwrap().version, 1);
     assert_eq!(lab.counter("divergences").await, 0);
+}
+
+#[tokio::test]
+async fn a_build_whose_workers_are_down_cannot_be_chosen() {
+    let lab = Lab::start(WORKERS, &[]).await;
+    let (new_workers, admin) = (NewWorkers::start(&lab), lab.client.admin());
+    let newest = async || admin.builds().await.unwrap().builds.pop().unwrap();
+    eventually("the new workers have joined", async || {
+        let build = newest().await;
+        (build.state, build.workers) == ("registered", WORKERS)
+    })
+    .await;
+    drop(new_workers);
+    eventually("they are known to be down", async || {
+        let nodes = admin.cluster().await.unwrap().nodes;
+        nodes.iter().filter(|node| node.state == Health::Down).count() == WORKERS
+    })
+    .await;
+
+    for deployment in [Deployment::Activate, Deployment::Try(5)] {
+        let refusal = admin.deploy(&newest().await.id, deployment).await.unwrap_err();
+        assert!(refusal.to_string().contains("is up on 0 machines"), "{refusal}");
+    }
+    assert_eq!(newest().await.state, "registered");
 }

@@ -75,7 +75,7 @@ impl Leader {
     }
 
     pub fn handle(&mut self, rendezvous: &mut Rendezvous, now: Now, ended: Ended) {
-        let (Ended::Run(RunEnded { ticket, .. }) | Ended::Prelude(ticket, _)) = ended;
+        let ticket = ended.ticket();
         let id = self.tickets.remove(&ticket.number).expect("a ticket comes back once");
         let invocation = &mut self.invocations[id];
         let mut needs_prelude = matches!(ended, Ended::Prelude(..));
@@ -88,6 +88,7 @@ impl Leader {
             Ended::Prelude(_, PreludeEnd::Abandoned) => Stop::Abandoned,
             Ended::Prelude(_, PreludeEnd::Casualty) => Stop::Casualty,
             Ended::Prelude(_, PreludeEnd::Fatal(why)) => Stop::Fatal(why),
+            Ended::Waited(_) => unreachable!("this leader does not ask before it retries"),
             Ended::Run(run) => {
                 match run.agreed.first().map(|agreed| &agreed.ending) {
                     Some(Ending::NeedsPrelude) => needs_prelude = true,
@@ -137,6 +138,7 @@ impl Invocation {
     fn note(&mut self, stop: Stop) {
         self.setbacks += usize::from(matches!(stop, Stop::Abandoned | Stop::Casualty));
         match stop {
+            Stop::Shed(_) => unreachable!("no retry waits here"),
             Stop::Together | Stop::Abandoned => {}
             Stop::Casualty => self.past.casualties = self.past.casualties.saturating_add(1),
             Stop::Fatal(_) => self.end = Some(End::Failed),

@@ -1,0 +1,88 @@
+//! Keeps a handler that goes on diverging from multiplying its load.
+//!
+//! Each handler has a budget of retries, which time and its agreed invocations refill. A retry over
+//! budget waits outside its entity's queue, so it holds up nobody. While many wait, the handler's
+//! new invocations are refused as an overload. No retry is ever dropped.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use twinrun_proto::request::{Origin, Request};
+use twinrun_proto::worker::Step;
+use twinrun_proto::{Moment, Seal, ShardId};
+
+use super::budget::Budget;
+use super::clock::Clock;
+use super::{Ended, Retry};
+
+/// Enough for the work that a machine has in hand when it goes wrong.
+const BURST: f64 = 256.0;
+const PER_SECOND: f64 = 200.0;
+const POLL_EVERY: Duration = Duration::from_millis(5);
+/// While this many of a handler's retries wait, clients cannot start more of it.
+const SHED_AT: usize = 32;
+/// Sends cannot be refused, and must not fill the shard. Past this many, the oldest goes unpaid.
+const MOST_WAITING: usize = 256;
+
+/// Only handlers that have diverged lately are here, so sound ones pay one test for emptiness.
+#[derive(Default)]
+pub struct Retries(BTreeMap<Seal, Account>);
+
+struct Account {
+    budget: Budget,
+    waiting: VecDeque<Retry>,
+}
+
+impl Retries {
+    /// Returns whether the retry may start now. If not, it comes back as an [`Ended::Waited`].
+    pub fn ask(&mut self, now: Moment, request: &Request, retry: Retry) -> bool {
+        let new = || Account { budget: Budget::new(BURST, PER_SECOND), waiting: VecDeque::new() };
+        let account = self.0.entry(handler_of(request)).or_insert_with(new);
+        let may_start = account.waiting.is_empty() && account.budget.spend(now);
+        if !may_start {
+            tracing::debug!("a retry waits for its handler's budget");
+            account.waiting.push_back(retry);
+        }
+        may_start
+    }
+
+    /// This also refunds a retry that agrees, so a faulty machine costs a sound handler nothing.
+    pub fn note_agreed(&mut self, request: &Request) {
+        if !self.0.is_empty()
+            && let Some(account) = self.0.get_mut(&handler_of(request))
+        {
+            account.budget.earn(1.0);
+        }
+    }
+
+    /// Whether a step that has no past is to be refused.
+    pub fn sheds(&self, Step { request, resumed, .. }: &Step) -> bool {
+        !self.0.is_empty()
+            && !resumed
+            && !matches!(request.subject.origin, Origin::Send { .. })
+            && self.0.get(&handler_of(request)).is_some_and(|it| it.waiting.len() >= SHED_AT)
+    }
+
+    pub fn poll(&mut self, clock: &mut Clock, ended: &mut Vec<Ended>) {
+        let now = clock.now();
+        self.0.retain(|_, Account { budget, waiting }| {
+            while !waiting.is_empty() && (budget.spend(now) || waiting.len() > MOST_WAITING) {
+                ended.extend(waiting.pop_front().map(Ended::Waited));
+            }
+            if !waiting.is_empty() {
+                clock.wake_by(now + POLL_EVERY);
+            }
+            !waiting.is_empty() || !budget.is_full(now)
+        });
+    }
+
+    pub fn cancel(&mut self, shard: ShardId) {
+        for account in self.0.values_mut() {
+            account.waiting.retain(|retry| retry.ticket.shard != shard);
+        }
+    }
+}
+
+fn handler_of(request: &Request) -> Seal {
+    Seal::of(&(request.subject.entity.kind(), &request.handler))
+}
