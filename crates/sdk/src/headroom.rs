@@ -8,13 +8,17 @@
     reason = "the pages belong to the allocator, and no reference to them exists"
 )]
 
+use std::collections::BTreeSet;
 use std::hint::black_box;
 use std::time::Duration;
 
 use rustix::mm::{Advice, madvise};
 use rustix::time::{ClockId, clock_gettime};
 
-const HEADROOM_BYTES: usize = 128 << 20;
+/// mimalloc gives out its address space in aligned chunks of this size, each to blocks of like size.
+const CHUNK_BYTES: usize = 32 << 20;
+/// Where these would be put is where the heap grows next. Each of the largest needs a free chunk.
+const PROBES: [usize; 7] = [1 << 10, 32 << 10, 256 << 10, 2 << 20, 24 << 20, 24 << 20, 24 << 20];
 /// Each step holds a lock on the address space.
 const STEP_BYTES: usize = 2 << 20;
 const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -24,25 +28,25 @@ const BUSY: Duration = Duration::from_millis(25);
 pub(crate) fn keep() {
     let cpu_time =
         || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
-    let mut busy_looks = 0;
+    let (mut busy_looks, mut prepared) = (0, BTreeSet::new());
     loop {
         let before = cpu_time();
         std::thread::sleep(LOOK_EVERY);
         busy_looks = if cpu_time() > before + BUSY { busy_looks + 1 } else { 0 };
         // Starting up is not being busy.
         if busy_looks > 3 {
-            prepare();
+            next_chunks().into_iter().filter(|chunk| prepared.insert(*chunk)).for_each(prepare);
         }
     }
 }
 
-/// Where the allocator would put one large block is where the heap grows next.
-fn prepare() {
-    let block = black_box(Vec::<u8>::with_capacity(HEADROOM_BYTES));
-    let start = block.as_ptr().addr();
-    drop(block);
-    let steps = start.next_multiple_of(STEP_BYTES)..start + HEADROOM_BYTES - STEP_BYTES;
-    for step in steps.step_by(STEP_BYTES) {
+fn next_chunks() -> [usize; PROBES.len()] {
+    let blocks = black_box(PROBES.map(Vec::<u8>::with_capacity));
+    blocks.map(|block| block.as_ptr().addr() / CHUNK_BYTES * CHUNK_BYTES)
+}
+
+fn prepare(chunk: usize) {
+    for step in (chunk..chunk + CHUNK_BYTES).step_by(STEP_BYTES) {
         let step = std::ptr::without_provenance_mut(step);
         // SAFETY: this advice changes no content, whoever has the pages by now. If they are not
         // mapped it fails, and then their first user pays, as it would have anyway.
