@@ -21,6 +21,7 @@ enum Job {
     Leader { lane: u16 },
     Handlers,
     Follower,
+    Http,
     Other,
 }
 
@@ -29,7 +30,7 @@ enum Job {
 pub(crate) struct Layout {
     /// One for each lane that leads.
     leaders: Vec<usize>,
-    /// For workers and followers, each of which stays on one.
+    /// For workers, followers and HTTP, each of which stays on one.
     shared: Vec<usize>,
     /// For everything else, callers included.
     pub free: Vec<usize>,
@@ -60,7 +61,7 @@ impl Layout {
                 Job::Leader { .. } if let Some(core) = leaders.next() => return core,
                 Job::Leader { .. } => 6,
                 Job::Handlers => 3,
-                Job::Follower => 2,
+                Job::Follower | Job::Http => 2,
                 Job::Other => return &self.free[..],
             };
             let least = (0..loads.len()).min_by_key(|at| loads[*at]).expect("some are shared");
@@ -105,7 +106,7 @@ fn look(layout: &Layout, processes: &[u32], jobs: &mut BTreeMap<i32, Job>, is_th
         let thread = folder.file_name().to_str()?.parse().ok()?;
         let job = match jobs.get(&thread) {
             // A new thread has its parent's name for a moment, so all are read now and then.
-            Some(job @ (Job::Handlers | Job::Other)) if !is_thorough => *job,
+            Some(job @ (Job::Handlers | Job::Http | Job::Other)) if !is_thorough => *job,
             _ => job_in(&fs::read_to_string(folder.path().join("stat")).ok()?)?,
         };
         Some((thread, job))
@@ -128,6 +129,7 @@ fn job_in(stat: &str) -> Option<Job> {
     let job = match name.split_once('-') {
         Some(("leader", lane)) => Job::Leader { lane: lane.parse().ok()? },
         Some(("lane", _)) => Job::Follower,
+        Some(("http", _)) => Job::Http,
         None if name == "handlers" => Job::Handlers,
         _ => Job::Other,
     };

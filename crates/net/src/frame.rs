@@ -19,9 +19,17 @@ pub(crate) fn append(
     limit: usize,
     buffer: &mut Vec<u8>,
 ) -> Result<(), LinkError> {
+    append_with(|buffer| codec::encode_into(message, buffer), limit, buffer)
+}
+
+pub(crate) fn append_with(
+    encode: impl FnOnce(&mut Vec<u8>),
+    limit: usize,
+    buffer: &mut Vec<u8>,
+) -> Result<(), LinkError> {
     let start = buffer.len();
     buffer.extend_from_slice(&[0; HEADER_BYTES]);
-    codec::encode_into(message, buffer);
+    encode(buffer);
     let length = buffer.len() - start - HEADER_BYTES;
     if length > limit {
         buffer.truncate(start);

@@ -182,6 +182,15 @@ impl<T> Clone for Sender<T> {
 impl<T: Message> Sender<T> {
     /// Queues a message. False means that the link has ended, and its receiver says why.
     pub fn send(&self, message: &T) -> bool {
+        self.queue(message, |buffer| codec::encode_into(message, buffer))
+    }
+
+    /// As [`Sender::send`], for a message that goes to several links and was encoded once.
+    pub fn send_encoded(&self, message: &T, encoded: &[u8]) -> bool {
+        self.queue(message, |buffer| buffer.extend_from_slice(encoded))
+    }
+
+    fn queue(&self, message: &T, encode: impl FnOnce(&mut Vec<u8>)) -> bool {
         if self.is_closed() {
             return false;
         }
@@ -189,7 +198,7 @@ impl<T: Message> Sender<T> {
         if queue.bytes.len() > QUEUE_BYTES || is_cut(queue.cut.as_ref(), message) {
             return true;
         }
-        let queued = frame::append(message, T::MAX_BYTES, &mut queue.bytes);
+        let queued = frame::append_with(encode, T::MAX_BYTES, &mut queue.bytes);
         let writer = queue.writer.take();
         drop(queue);
         writer.into_iter().for_each(Waker::wake);

@@ -84,6 +84,8 @@ pub enum Reply {
     },
     View(Arc<View>),
     Admin(Box<AdminAnswer>),
+    /// As `Overloaded`, and the shard has no room for any other entity either.
+    Full,
 }
 
 impl Reply {

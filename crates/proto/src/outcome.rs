@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::effect::{Effect, Ruling};
 use crate::request::{Record, Subject};
 use crate::tape::Tape;
-use crate::{BuildId, Entity, MachineId, Name, NodeId, Seal, ShardId};
+use crate::{BuildId, Entity, MachineId, Name, NodeId, Seal, ShardId, Timestamp};
 
 /// All that a copy did. Copies agree if their outcomes encode to the same bytes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,6 +81,18 @@ pub struct Commit {
     pub effects: Vec<Effect>,
     /// Ordinals of the inline effects whose answers proved nothing. They are listed as unknown.
     pub doubted: Vec<u16>,
+}
+
+impl Outcome {
+    /// If `encoded` is a commit, the seal of its record. Far quicker than decoding it.
+    pub fn written(encoded: &[u8]) -> Option<Seal> {
+        /// How an [`Ending::Commit`] begins: with the fields of its [`Record`].
+        #[derive(Deserialize)]
+        enum Start<'a> {
+            Commit(#[serde(borrow)] (u64, u32, Timestamp, &'a [u8], Seal)),
+        }
+        postcard::from_bytes(encoded).ok().map(|Start::Commit((.., seal))| seal)
+    }
 }
 
 /// A send as its handler asked for it. The sending shard gives it a position.

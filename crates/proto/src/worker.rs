@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::effect::{Account, Claim, EffectKey, Token};
 use crate::outcome::{AttemptId, Member};
@@ -171,7 +172,7 @@ pub struct Step {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RunReport {
     pub run: u32,
-    pub steps: Vec<Report>,
+    pub steps: Reports,
     /// How many events the last step added to its tape, so that the loss of the lead's last
     /// [`Events`] shows.
     pub added: u32,
@@ -183,6 +184,9 @@ pub struct Report {
     pub outcome: Bytes,
     pub attestation: Seal,
 }
+
+/// Most runs have one step.
+pub type Reports = SmallVec<[Report; 1]>;
 
 /// Events that extend the tape of one step.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -26,6 +26,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     twinrun_net::logging::init();
     threads::stop_on_panic(http::THREAD_NAME);
     ensure!(args.node.config.is_some(), "a keeper needs --config; `twinrun init` makes the file");
+    twinrun_net::allow_many_sockets()?;
     let https = args.https_certificate.clone();
     let node = Node::start_with_https(args.node.clone(), Role::Keeper, https)?;
     let config = node.config().context("the configuration is loaded at the start")?;

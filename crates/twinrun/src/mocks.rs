@@ -26,7 +26,7 @@ pub struct Args {
 /// Serves until the process is ended. The mocks keep nothing, so there is nothing to shut down.
 pub fn run(args: Args) -> anyhow::Result<()> {
     // Each payout in flight holds a connection.
-    rlimit::increase_nofile_limit(u64::MAX)?;
+    twinrun_net::allow_many_sockets()?;
     let delay = Duration::from_millis(args.bank_delay_ms);
     let risk = args.risk.map(|address| risk::start(address, args.threads)).transpose()?;
     let bank = args.bank.map(|address| bank::start(address, delay)).transpose()?;

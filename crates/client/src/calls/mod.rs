@@ -4,6 +4,7 @@ mod open;
 mod progress;
 mod question;
 mod routes;
+mod throttle;
 mod verify;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
@@ -19,6 +20,7 @@ use self::open::{Next, Open, SILENCE};
 use self::progress::Progress;
 pub use self::question::{Answer, Destination, Link, Outcome, Patience, Question};
 use self::routes::Routes;
+use self::throttle::Throttle;
 use crate::Error;
 
 /// Calls past this many are refused as overloaded.
@@ -40,6 +42,7 @@ pub struct Calls<T> {
     open: HashMap<u64, Box<Open<T>>, FixedState>,
     wakes: BTreeSet<(Moment, u64)>,
     progress: BTreeMap<Link, Progress>,
+    throttle: Throttle,
     subscribed: BTreeMap<Link, Moment>,
     /// Why a keeper last refused a link, if none has come up since.
     refusal: Option<String>,
@@ -58,6 +61,7 @@ impl<T> Calls<T> {
             open: HashMap::default(),
             wakes: BTreeSet::new(),
             progress: BTreeMap::new(),
+            throttle: Throttle::default(),
             subscribed: BTreeMap::new(),
             refusal: None,
             unawaited: Vec::new(),
@@ -86,7 +90,9 @@ impl<T> Calls<T> {
 
     /// The call finishes exactly once, and no later than `patience` allows.
     pub fn submit(&mut self, now: Moment, question: Question, patience: Patience, tag: T) {
-        if self.open.len() >= OPEN_CALLS {
+        let is_throttled = matches!(&question, Question::Invoke(request)
+            if !self.throttle.admits(self.routes.view().shard_of(&request.subject.entity), now));
+        if is_throttled || self.open.len() >= OPEN_CALLS {
             return self.finished.push_back((tag, Err(Error::Overloaded)));
         }
         self.last_number += 1;
@@ -188,6 +194,13 @@ impl<T> Calls<T> {
         // A reply to a call that was sent twice does not say which send it answers.
         if open.tries == 1 {
             self.progress.entry(link).or_default().note_reply(open.sent_at, now);
+        }
+        match (&reply, destination) {
+            (Reply::Full, Destination::Leader(shard)) => self.throttle.note_full(shard, now),
+            (Reply::Concluded { .. }, Destination::Leader(shard)) => {
+                self.throttle.note_ended(shard)
+            }
+            _ => {}
         }
         let redirect = if let Reply::NotLeader(hint) = reply { Some(hint) } else { None };
         match open.judge(reply) {

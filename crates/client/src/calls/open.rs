@@ -135,7 +135,7 @@ impl<T> Open<T> {
                 };
             }
             (Reply::Forbidden { message }, _) => return self.fail(Error::Forbidden(message)),
-            (Reply::Overloaded, _) => return self.overloaded(),
+            (Reply::Overloaded | Reply::Full, _) => return self.overloaded(),
             (Reply::Unavailable { message }, _) if self.insists => return self.retry(message),
             (Reply::Unavailable { message }, _) => return self.fail(Error::Unavailable(message)),
             (Reply::Garbled, _) => {

@@ -8,7 +8,7 @@ use twinrun_proto::limits::BATCH_BYTES;
 use twinrun_proto::outcome::{AttemptId, Ending, Execution, Outcome, input_seal};
 use twinrun_proto::request::Record;
 use twinrun_proto::tape::Observed;
-use twinrun_proto::worker::{Events, FromWorker, Replayed, Report, Run, RunReport, Step};
+use twinrun_proto::worker::{Events, FromWorker, Replayed, Report, Reports, Run, RunReport, Step};
 
 use super::errands::Window;
 use super::{Identity, LinkId};
@@ -26,7 +26,7 @@ pub(super) struct RunCopy {
     role: Role,
     player: Player,
     later_steps: vec::IntoIter<Step>,
-    reports: Vec<Report>,
+    reports: Reports,
     reported_bytes: usize,
     /// The step at which the lead's run stops, once its events have shown that.
     lead_stops_at: Option<u32>,
@@ -37,7 +37,7 @@ pub(super) struct RunCopy {
 impl RunCopy {
     /// `None` for a run with no steps.
     pub fn new(host: &Rc<Host>, role: Role, run: Run) -> Option<Self> {
-        let reports = Vec::with_capacity(run.steps.len());
+        let reports = Reports::with_capacity(run.steps.len());
         let mut later_steps = run.steps.into_iter();
         Some(Self {
             role,

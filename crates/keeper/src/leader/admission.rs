@@ -81,7 +81,7 @@ impl Leader {
         let beside = self.queues.waiting_for(&invocation.request.subject.entity);
         if beside.max(self.queues.preludes_beside(&invocation)) >= room {
             cx.counters.overloaded += 1;
-            cx.reply(asker, Reply::Overloaded);
+            cx.reply(asker, if room == 0 { Reply::Full } else { Reply::Overloaded });
             return Ok(());
         }
         invocation.askers.push((asker, seal));

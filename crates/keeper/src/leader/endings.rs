@@ -103,24 +103,24 @@ impl Leader {
         cx: &mut Context,
         id: InvocationId,
         witnesses: &Witnesses,
-        Agreed { mut outcome, ending, attestations }: Agreed,
+        Agreed { mut outcome, uncommitted, attestations }: Agreed,
     ) -> Result<(), Damaged> {
         let invocation = self.invocation(id);
         cx.rendezvous.note_agreed(&invocation.request);
         let mut request = None;
-        match ending {
-            Ending::Commit(_) => cx.counters.committed += 1,
-            Ending::Decline { .. } => cx.counters.declined += 1,
-            Ending::Fail { .. } => cx.counters.failed += 1,
-            Ending::Rule(_) => {}
-            Ending::Suspend { .. } => {
+        match uncommitted.map(|ending| *ending) {
+            None => cx.counters.committed += 1,
+            Some(Ending::Decline { .. }) => cx.counters.declined += 1,
+            Some(Ending::Fail { .. }) => cx.counters.failed += 1,
+            Some(Ending::Rule(_)) => {}
+            Some(Ending::Suspend { .. }) => {
                 (invocation.is_suspended, invocation.prelude) = (true, None);
                 request = Some(Box::new(invocation.request.clone()));
             }
-            Ending::BadInput { what } => {
+            Some(Ending::BadInput { what }) => {
                 return Err(Damaged(format!("every copy was given a bad {what}")));
             }
-            unlogged => {
+            Some(unlogged) => {
                 self.end_without_outcome(cx, id, unlogged);
                 return Ok(());
             }

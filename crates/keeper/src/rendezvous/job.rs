@@ -83,7 +83,8 @@ pub struct RunEnded {
 pub struct Agreed {
     /// The encoded outcome, as attested.
     pub outcome: Bytes,
-    pub ending: Ending,
+    /// `None` for a commit, which only the replicas need to decode.
+    pub uncommitted: Option<Box<Ending>>,
     /// In the order of the crew.
     pub attestations: SmallVec<[Seal; 3]>,
 }

@@ -10,8 +10,9 @@ use super::log::Log;
 use crate::lane::Context;
 use crate::machine::{Machine, Sum};
 
-/// The scrub reads one chunk this often, which leaves the lane to its requests.
-const SCRUB_PACE: Duration = Duration::from_millis(10);
+/// The scrub reads a piece of a chunk this often, so that no turn of its lane gets much longer.
+const SCRUB_PACE: Duration = Duration::from_millis(2);
+const PIECES: usize = 8;
 
 struct Scrub {
     scan: Box<dyn Scan>,
@@ -74,7 +75,7 @@ impl Upkeep {
             Scrub { scan, expected, found: Sum::default() }
         });
         self.scrub_at = cx.now.moment + SCRUB_PACE;
-        match scrub.scan.next(cx.config.tuning.chunk_bytes)? {
+        match scrub.scan.next(cx.config.tuning.chunk_bytes / PIECES)? {
             Some(rows) => scrub.found.add_rows(&rows),
             None if scrub.found != scrub.expected => {
                 return Err(Damaged("the scrub found rows that were never agreed on".into()));

@@ -49,7 +49,7 @@ enum Next {
 
 pub fn run(app: App, services: Services, args: WorkerArgs) -> anyhow::Result<()> {
     // Each open effect or lookup holds a socket.
-    rlimit::increase_nofile_limit(u64::MAX)?;
+    twinrun_net::allow_many_sockets()?;
     crate::Allocator::keep_freed_memory();
     let program = Program::current()?;
     runtime()?.block_on(async {

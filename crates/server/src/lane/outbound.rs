@@ -3,15 +3,16 @@
 //! A link is dialled when there is first something to send, and messages queue behind the dial.
 //! The lane is told when the dial fails or the link breaks.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use twinrun_keeper::{Input, LaneAddress, PeerMessage};
 use twinrun_net::{Backoff, DialError, Message, Outbox, Purpose, Sender, outbox};
 use twinrun_proto::NodeId;
+use twinrun_proto::codec;
 use twinrun_proto::view::View;
-use twinrun_proto::worker::ToWorker;
+use twinrun_proto::worker::{Dispatch, ToWorker};
 
 use super::{Event, KeeperMessage, Shared, read_all};
 
@@ -49,6 +50,8 @@ pub(super) struct Outbound {
     caller: Caller,
     keepers: HashMap<LaneAddress, Link<KeeperMessage>>,
     workers: HashMap<NodeId, Link<ToWorker>>,
+    /// The last dispatch and its encoding, as each goes to a whole crew.
+    last_dispatch: (Weak<Dispatch>, Vec<u8>),
 }
 
 /// The lane that dials.
@@ -73,6 +76,7 @@ impl Outbound {
             caller: Caller { shared, lane },
             keepers: HashMap::default(),
             workers: HashMap::default(),
+            last_dispatch: Default::default(),
         }
     }
 
@@ -83,9 +87,20 @@ impl Outbound {
     }
 
     pub fn send_to_worker(&mut self, view: &View, to: NodeId, message: &ToWorker) {
-        if let Some(link) = self.worker(view, to) {
-            link.send(message);
+        let (mut last, mut encoded) = std::mem::take(&mut self.last_dispatch);
+        match (self.worker(view, to), message) {
+            (Some(link), ToWorker::Dispatch(dispatch)) => {
+                if last.as_ptr() != Arc::as_ptr(dispatch) {
+                    last = Arc::downgrade(dispatch);
+                    encoded.clear();
+                    codec::encode_into(message, &mut encoded);
+                }
+                link.send_encoded(message, &encoded);
+            }
+            (Some(link), _) => _ = link.send(message),
+            (None, _) => {}
         }
+        self.last_dispatch = (last, encoded);
     }
 
     /// Returns what the lane is to be told.

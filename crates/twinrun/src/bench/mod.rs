@@ -38,7 +38,7 @@ pub async fn until_interrupted(
     work: impl Future<Output = anyhow::Result<()>>,
 ) -> anyhow::Result<()> {
     // Over HTTP, each open request holds a connection.
-    rlimit::increase_nofile_limit(u64::MAX)?;
+    twinrun_net::allow_many_sockets()?;
     tokio::select! {
         () = twinrun_net::shutdown_signal() => bail!("interrupted"),
         result = work => result,

@@ -3,7 +3,7 @@
 use twinrun_proto::fault::{FaultKind, Faults};
 use twinrun_proto::outcome::{AttemptId, Ending, Execution, Member, Outcome, input_seal};
 use twinrun_proto::request::Record;
-use twinrun_proto::worker::{Report, Run};
+use twinrun_proto::worker::{Reports, Run};
 use twinrun_proto::{BuildId, codec};
 
 use crate::rendezvous::Agreed;
@@ -12,7 +12,7 @@ use crate::rendezvous::Agreed;
 pub struct Reported {
     pub copy: usize,
     pub member: Member,
-    pub steps: Vec<Report>,
+    pub steps: Reports,
 }
 
 pub struct Comparison {
@@ -42,30 +42,36 @@ impl Comparison {
                 report.outcome == *outcome
                     && report.attestation == execution.attestation(copy.member)
             };
-            let ending = match codec::decode::<Outcome>(outcome).map(|outcome| outcome.ending) {
-                Ok(Ending::OffTape { .. }) | Err(_) => return Self { agreed, diverged: true },
-                Ok(ending) => ending,
+            let written = Outcome::written(outcome);
+            let uncommitted = match written.is_none().then(|| decode(outcome)) {
+                None => None,
+                Some(None | Some(Ending::OffTape { .. })) => {
+                    return Self { agreed, diverged: true };
+                }
+                Some(Some(ending)) => Some(Box::new(ending)),
             };
             if !copies.iter().all(concurs)
                 && faults.chance(FaultKind::FalseMatch, Some(&subject.entity)).is_none()
             {
                 return Self { agreed, diverged: true };
             }
-            if let Ending::Commit(commit) = &ending {
-                record = commit.record.seal;
-            }
+            record = written.unwrap_or(record);
             let attestations = copies.iter().map(|copy| copy.steps[at].attestation).collect();
-            agreed.push(Agreed { outcome: outcome.clone(), ending, attestations });
+            agreed.push(Agreed { outcome: outcome.clone(), uncommitted, attestations });
         }
         Self { agreed, diverged: false }
     }
 
     /// The state that the step after `agreed` started from.
-    pub fn record_after<'a>(run: &'a Run, agreed: &'a [Agreed]) -> Option<&'a Record> {
-        let written = agreed.iter().rev().find_map(|step| match &step.ending {
-            Ending::Commit(commit) => Some(&commit.record),
+    pub fn record_after(run: &Run, agreed: &[Agreed]) -> Option<Record> {
+        let written = agreed.iter().rev().find_map(|step| match decode(&step.outcome)? {
+            Ending::Commit(commit) => Some(commit.record),
             _ => None,
         });
-        written.or(run.record.as_ref())
+        written.or_else(|| run.record.clone())
     }
+}
+
+fn decode(outcome: &[u8]) -> Option<Ending> {
+    codec::decode::<Outcome>(outcome).ok().map(|outcome| outcome.ending)
 }

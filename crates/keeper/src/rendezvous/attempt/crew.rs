@@ -254,8 +254,8 @@ impl CrewAttempt {
             let dispute = Dispute {
                 attempt,
                 build,
-                input: input_seal(Record::seal_of(record), resumed_on),
-                record: record.cloned(),
+                input: input_seal(Record::seal_of(record.as_ref()), resumed_on),
+                record,
                 step,
                 copies: run.reports.iter().map(|r| (r.member, r.steps[at].clone())).collect(),
                 relayed_from: (!run.events.is_empty()).then_some(self.dispatch.lead),

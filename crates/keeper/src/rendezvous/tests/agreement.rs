@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::Rng;
 use twinrun_proto::fault::{Fault, FaultKind};
 use twinrun_proto::limits::{BATCH_BYTES, BODY_BYTES};
-use twinrun_proto::outcome::{AttemptId, Ending};
+use twinrun_proto::outcome::{AttemptId, Ending, Outcome};
 use twinrun_proto::tape::{Event, Observed};
 use twinrun_proto::worker::{Events, FromWorker, Report, Run, RunReport};
 use twinrun_proto::{Incarnation, Seal, ShardId};
@@ -49,7 +49,9 @@ fn healthy_crews_commit_with_no_waste_and_an_even_load() {
 fn each_step_of_a_run_starts_from_the_one_before() {
     let ended = run_of(&mut Rig::new(3, 6), &["1", "\"refused\"", "2"]);
     assert_eq!((ended.agreed.len(), ended.stop), (3, Stop::Together));
-    let Ending::Commit(last) = &ended.agreed[2].ending else { panic!("not a commit") };
+    let outcome: Outcome = twinrun_proto::codec::decode(&ended.agreed[2].outcome).unwrap();
+    let Ending::Commit(last) = &outcome.ending else { panic!("not a commit") };
+    assert_eq!(Outcome::written(&ended.agreed[2].outcome), Some(last.record.seal));
     assert_eq!((last.record.version, &last.result[..]), (2, &b"3"[..]));
 }
 
@@ -243,7 +245,7 @@ fn nonsense_from_workers_is_survived() {
         let message = match kind {
             0 => FromWorker::Reports {
                 attempt,
-                runs: vec![RunReport { run, steps, added: step }; 2],
+                runs: vec![RunReport { run, steps: steps.into(), added: step }; 2],
             },
             1 => FromWorker::Events(Events { attempt, run, step, first: index(count + 1), events }),
             2 => FromWorker::Waiting { attempt, runs: vec![run] },

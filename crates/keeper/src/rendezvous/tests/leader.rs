@@ -4,7 +4,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::rendezvous::Agreed;
+use twinrun_proto::codec;
 use twinrun_proto::limits::RETRIES;
+use twinrun_proto::outcome::Outcome;
 use twinrun_proto::outcome::{Ending, Execution, Member};
 use twinrun_proto::request::{Origin, Request};
 use twinrun_proto::tape::Tape;
@@ -90,7 +93,8 @@ impl Leader {
             Ended::Prelude(_, PreludeEnd::Fatal(why)) => Stop::Fatal(why),
             Ended::Waited(_) => unreachable!("this leader does not ask before it retries"),
             Ended::Run(run) => {
-                match run.agreed.first().map(|agreed| &agreed.ending) {
+                let decode = |agreed: &Agreed| codec::decode::<Outcome>(&agreed.outcome).unwrap();
+                match &run.agreed.first().map(|agreed| decode(agreed).ending) {
                     Some(Ending::NeedsPrelude) => needs_prelude = true,
                     Some(Ending::Commit(_)) if invocation.is_attested(&run) => {
                         invocation.end = Some(End::Committed);
