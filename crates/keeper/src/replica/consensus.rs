@@ -45,7 +45,8 @@ impl Consensus {
             max_inflight_msgs: APPENDS_IN_FLIGHT,
             ..raft::Config::default()
         };
-        let storage = RaftStorage { log, commit, damaged: None.into() };
+        let storage =
+            RaftStorage { log, commit, damaged: None.into(), allowance: Default::default() };
         let silent = slog::Logger::root(slog::Discard, slog::o!());
         let node = RawNode::new(&config, storage, &silent).expect("the configuration is valid");
         Self { node, held: VecDeque::new() }
@@ -94,7 +95,19 @@ impl Consensus {
         }
     }
 
-    pub fn propose(&mut self, data: Vec<u8>) -> bool {
+    /// Goes on sending old entries, if a follower waits for its allowance of them.
+    pub fn catch_up(&mut self, now: Moment, seats: &Seats) {
+        if self.node.mut_store().allowance.poll(now) && self.is_leader() {
+            seats.peers().into_iter().for_each(|seat| self.node.raft.send_append(raft_id(seat)));
+        }
+    }
+
+    pub fn next_wake(&self) -> Moment {
+        self.node.store().allowance.next_wake()
+    }
+
+    pub fn propose(&mut self, now: Moment, data: Vec<u8>) -> bool {
+        self.node.mut_store().allowance.note_logged(now, data.len());
         self.node.propose(Vec::new(), data).is_ok()
     }
 

@@ -124,6 +124,7 @@ impl Member {
     ) -> Result<(), Damaged> {
         let now = cx.now.moment;
         self.consensus.note_synced(cx.synced, seats);
+        self.consensus.catch_up(now, seats);
         // Raft may hold entries that replace applied ones, on which no verdict may be given.
         self.write_log(cx, seats, machine);
         self.voice(seats, machine);
@@ -149,7 +150,7 @@ impl Member {
                 let index = self.consensus.last().index + 1;
                 let data = entry.encode(Place { shard: seats.shard, term: self.term, index }, size);
                 assert!(
-                    self.consensus.propose(data),
+                    self.consensus.propose(now, data),
                     "a leader that is not handing over may propose"
                 );
                 self.election.note_busy(now);
@@ -211,7 +212,8 @@ impl Member {
 
     pub fn next_wake(&self, cx: &Context) -> Moment {
         let leader = self.leader.as_ref().map_or(Moment::NEVER, |leader| leader.next_wake(cx));
-        leader.min(self.election.next_wake(self.tally.is_some())).min(self.upkeep.next_wake())
+        let election = self.election.next_wake(self.tally.is_some());
+        leader.min(election).min(self.upkeep.next_wake()).min(self.consensus.next_wake())
     }
 
     fn write_log(&mut self, cx: &Context, seats: &mut Seats, machine: &mut Machine) {

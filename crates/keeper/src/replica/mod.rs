@@ -3,6 +3,7 @@
 //! A replica is either a [`Member`] of its Raft group or in [`Recovery`], where it neither votes nor
 //! answers. Whatever goes wrong, the cure is to leave the group, recover, and join again.
 
+mod catch_up;
 mod consensus;
 mod departure;
 mod election;

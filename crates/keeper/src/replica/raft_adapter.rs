@@ -7,6 +7,7 @@ use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 use twinrun_proto::disk::LogEntry;
 use twinrun_proto::view::REPLICAS;
 
+use super::catch_up::Allowance;
 use super::log::Log;
 use crate::peer::{Mark, RaftKind, RaftMessage};
 
@@ -77,6 +78,8 @@ pub struct RaftStorage {
     pub commit: u64,
     /// An entry that could not be read for a follower.
     pub damaged: Cell<Option<u64>>,
+    /// New entries never come from here, so this paces only followers that are behind.
+    pub allowance: Allowance,
 }
 
 impl Storage for RaftStorage {
@@ -101,8 +104,12 @@ impl Storage for RaftStorage {
             let stub = |index| Entry { index, term: term(index), ..Entry::default() };
             return Ok((low..high).map(stub).collect());
         }
-        match self.log.read(low, high, max_size.into().unwrap_or(u64::MAX) as usize) {
-            Ok(entries) => Ok(entries.into_iter().map(entry_to_raft).collect()),
+        let allowed = self.allowance.left().ok_or(StorageError::LogTemporarilyUnavailable)?;
+        match self.log.read(low, high, allowed.min(max_size.into().unwrap_or(u64::MAX) as usize)) {
+            Ok(entries) => {
+                self.allowance.spend(entries.iter().map(|entry| entry.data.len()).sum());
+                Ok(entries.into_iter().map(entry_to_raft).collect())
+            }
             Err(_) => {
                 self.damaged.set(Some(low));
                 Err(StorageError::LogTemporarilyUnavailable.into())

@@ -148,9 +148,11 @@ impl Service for Http {
     async fn call(&self, request: HttpRequest, call: &Call) -> Result<HttpResponse, Failure> {
         let mut request = message::outgoing(request, call, &self.prefix, &self.headers)
             .map_err(Failure::unsendable)?;
-        let idle_max = if call.effect.is_some() { EFFECT_IDLE_MAX } else { pool::IDLE_MAX };
         loop {
-            let pooled = self.pool.take(idle_max);
+            let pooled = match call.effect {
+                Some(_) => self.pool.take(EFFECT_IDLE_MAX),
+                None => self.pool.wait().await,
+            };
             let reused = pooled.is_some();
             let mut connection = match pooled {
                 Some(connection) => connection,

@@ -6,15 +6,29 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use thread_local::ThreadLocal;
+use tokio::sync::Notify;
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::connection::Connection;
 
-pub const IDLE_MAX: Duration = Duration::from_secs(20);
+const IDLE_MAX: Duration = Duration::from_secs(20);
+
+/// After a burst of so many, a thread opens one connection for lookups in each such time. A service
+/// that falls behind would otherwise be sent thousands, and fall further behind accepting them.
+const BURST: u32 = 64;
+const OPENING: Duration = Duration::from_millis(2);
 
 #[derive(Default)]
-pub struct Pool(ThreadLocal<Arc<Mutex<Idle>>>);
+pub struct Pool(ThreadLocal<Local>);
+
+#[derive(Default)]
+struct Local {
+    idle: Arc<Mutex<Idle>>,
+    /// Callers queue for this. It says when the connections opened so far will have been paid for.
+    paid_at: tokio::sync::Mutex<Option<Instant>>,
+    returned: Notify,
+}
 
 #[derive(Default)]
 struct Idle {
@@ -25,16 +39,35 @@ struct Idle {
 
 impl Pool {
     pub fn take(&self, idle_max: Duration) -> Option<Connection> {
-        let mut idle = self.0.get()?.lock();
+        let mut idle = self.0.get()?.idle.lock();
         let fresh = idle.connections.pop_back_if(|(since, _)| since.elapsed() < idle_max);
         fresh.map(|(_, connection)| connection)
+    }
+
+    /// Waits for an idle connection, or gives `None` once the caller may open a new one.
+    pub async fn wait(&self) -> Option<Connection> {
+        let local = self.0.get_or_default();
+        let mut paid_at = local.paid_at.lock().await;
+        loop {
+            if let Some(connection) = self.take(IDLE_MAX) {
+                return Some(connection);
+            }
+            let now = Instant::now();
+            let owed = paid_at.map_or(Duration::ZERO, |at| at.duration_since(now));
+            if owed < OPENING * BURST {
+                *paid_at = Some(now + owed + OPENING);
+                return None;
+            }
+            let _ = timeout(OPENING, local.returned.notified()).await;
+        }
     }
 
     pub fn put(&self, connection: Connection) {
         if !connection.is_open() {
             return;
         }
-        let shared = self.0.get_or_default();
+        let Local { idle: shared, returned, .. } = self.0.get_or_default();
+        returned.notify_one();
         let mut idle = shared.lock();
         idle.connections.push_back((Instant::now(), connection));
         if idle.reaper.as_ref().is_none_or(JoinHandle::is_finished) {
