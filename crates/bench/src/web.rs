@@ -18,9 +18,6 @@ pub struct Web(Client<HttpsConnector<HttpConnector>, Full<Bytes>>);
 impl Web {
     /// For `https` it trusts the cluster's authority alone.
     pub fn new(ca_pem: &str) -> anyhow::Result<Self> {
-        Self::with(ca_pem, false)
-    }
-    pub fn with(ca_pem: &str, h2: bool) -> anyhow::Result<Self> {
         let mut roots = rustls::RootCertStore::empty();
         for certificate in CertificateDer::pem_slice_iter(ca_pem.as_bytes()) {
             roots.add(certificate.context("the cluster's `ca` is not a PEM certificate")?)?;
@@ -34,12 +31,7 @@ impl Web {
         tcp.enforce_http(false);
         let connector = HttpsConnectorBuilder::new().with_tls_config(tls).https_or_http();
         let connector = connector.enable_http1().wrap_connector(tcp);
-        Ok(Self(
-            Client::builder(TokioExecutor::new())
-                .http1_writev(false)
-                .http2_only(h2)
-                .build(connector),
-        ))
+        Ok(Self(Client::builder(TokioExecutor::new()).http1_writev(false).build(connector)))
     }
 
     pub async fn send(&self, request: Request<Full<Bytes>>) -> anyhow::Result<Response<Bytes>> {

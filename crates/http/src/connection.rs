@@ -19,30 +19,28 @@ const LINGER: Duration = Duration::from_secs(2);
 
 impl Api {
     /// Returns when the connection has ended.
-    pub async fn serve(&self, io: impl AsyncRead + AsyncWrite + Unpin + Send + 'static) {
+    pub async fn serve(&self, io: impl AsyncRead + AsyncWrite + Unpin) {
         self.serve_until(io, std::future::pending()).await;
     }
 
     /// Once `closing` resolves, the request in progress is answered and the connection ends.
     pub async fn serve_until(
         &self,
-        mut io: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        mut io: impl AsyncRead + AsyncWrite + Unpin,
         closing: impl Future<Output = ()>,
     ) {
-        let service = service_fn(|request| {
-            let api = self.clone();
-            async move { Ok::<_, Infallible>(api.respond(request).await) }
-        });
+        let service =
+            service_fn(|request| async { Ok::<_, Infallible>(self.respond(request).await) });
         let served = {
-            let mut b =
-                hyper_util::server::conn::auto::Builder::new(hyper_util::rt::TokioExecutor::new());
-            b.http1()
+            let connection = http1::Builder::new()
                 .timer(TokioTimer::new())
                 .header_read_timeout(IDLE_TIME)
+                // Copying a small answer beside its head is cheaper than a vectored write.
                 .writev(false)
-                .half_close(true);
-            b.http2().max_concurrent_streams(1024);
-            let connection = b.serve_connection(TokioIo::new(io), service);
+                // Watching for a hang-up would take a second read buffer for every request, and
+                // gain nothing: an invocation cannot be withdrawn.
+                .half_close(true)
+                .serve_connection(TokioIo::new(&mut io), service);
             let mut connection = pin!(connection);
             tokio::select! {
                 biased;
@@ -58,5 +56,6 @@ impl Api {
         }
         // Closing a socket with unread input resets it, which can destroy the answer on its way to
         // a client that is still sending (RFC 9112, section 9.6).
+        _ = tokio::time::timeout(LINGER, tokio::io::copy(&mut io, &mut tokio::io::sink())).await;
     }
 }

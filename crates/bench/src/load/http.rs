@@ -51,8 +51,7 @@ impl Http {
         let access = site.access();
         let mut authorization = HeaderValue::try_from(format!("Bearer {}", access.token.expose()))?;
         authorization.set_sensitive(true);
-        let (web, room) =
-            (Web::with(&access.ca, std::env::var("H2").is_ok())?, Semaphore::new(CONNECTIONS));
+        let (web, room) = (Web::new(&access.ca)?, Semaphore::new(CONNECTIONS));
         Ok(Self { web, keepers, authorization, room })
     }
 
