@@ -4,17 +4,23 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use futures_util::stream::{FuturesUnordered, StreamExt};
+use rand::seq::SliceRandom;
 use serde::Deserialize;
+use tokio::time::timeout;
 use twinrun_net::{DialError, Dialer, Peer, Purpose, Token};
-use twinrun_proto::NodeId;
+use twinrun_proto::admin::{AdminAnswer, AdminAsk};
 use twinrun_proto::client::{Ask, Call, Reply, ToClient};
-use twinrun_proto::view::{Role, View};
+use twinrun_proto::view::{Change, Node, REPLICAS, Role, View};
+use twinrun_proto::{NodeId, ShardId};
 
 use crate::Client;
 use crate::driver::Running;
 
-const VIEW_TIME: Duration = Duration::from_secs(3);
+const ANSWER_TIME: Duration = Duration::from_secs(3);
+/// How long a joining node waits for one keeper before it asks the next as well.
+const STAGGER: Duration = Duration::from_secs(1);
 
 /// What it takes to reach a cluster. A `cluster.json` has these fields.
 #[derive(Clone, Debug, Deserialize)]
@@ -31,7 +37,7 @@ pub enum ConnectError {
     /// The cluster file, the certificate or the list of seeds cannot be used.
     #[error("{0}")]
     Settings(String),
-    /// A keeper refused the token, or is not of this cluster.
+    /// A keeper refused the token or the joining node, or is not of this cluster.
     #[error("{0}")]
     Denied(String),
     #[error("no keeper answered ({0})")]
@@ -65,25 +71,8 @@ impl Client {
 
     /// Like [`Client::connect`], for a node that dials with its own certificate.
     pub async fn discover(dialer: Dialer, seeds: &[String]) -> Result<Self, ConnectError> {
-        if seeds.is_empty() {
-            return Err(ConnectError::Settings("no keeper's address was given".into()));
-        }
-        let ask = async |seed| (seed, fetch_view(&dialer, seed).await);
-        let mut answers: FuturesUnordered<_> = seeds.iter().map(String::as_str).map(ask).collect();
-        let (mut failures, mut denial) = (Vec::new(), None);
-        while let Some((seed, answer)) = answers.next().await {
-            match answer {
-                Ok((keeper, view)) => {
-                    let seed = keeper.map(|keeper| (keeper, seed.into()));
-                    return Ok(Self::new(Running::start(view, dialer.clone(), seed)));
-                }
-                Err(DialError::Rejected(why) | DialError::Untrusted(why)) => {
-                    denial = Some(format!("{seed}: {why}"));
-                }
-                Err(why) => failures.push(format!("{seed}: {why}")),
-            }
-        }
-        Err(denial.map_or(ConnectError::Unreachable(failures.join("; ")), ConnectError::Denied))
+        let (view, seed) = find_view(&dialer, seeds, Duration::ZERO).await?;
+        Ok(Self::new(Running::start(view, dialer, seed)))
     }
 
     /// For a caller that has a view, however old. It does not wait for the network.
@@ -92,22 +81,105 @@ impl Client {
     }
 }
 
-async fn fetch_view(dialer: &Dialer, seed: &str) -> Result<(Option<NodeId>, Arc<View>), DialError> {
-    let connection = dialer.dial(seed, None, Purpose::Client { lane: 0 }).await?;
-    let keeper =
-        if let Peer::Node(identity) = &connection.peer { Some(identity.id()) } else { None };
-    let (sender, mut receiver) = connection.split();
-    sender.send(&Call { number: 0, ask: Ask::Subscribe });
-    let view = async {
-        loop {
-            match receiver.recv().await.map_err(|why| DialError::Lost(why.to_string()))? {
-                ToClient::Reply { reply: Reply::View(view), .. } => return usable(view),
-                ToClient::Reply { .. } | ToClient::Leader(_) => {}
+/// Announces a node to the directory, and returns once that is committed. It opens two links where
+/// a [`Client`] would open one to every lane, which counts when hundreds of workers start at once.
+pub async fn announce(dialer: &Dialer, seeds: &[String], node: Node) -> Result<(), ConnectError> {
+    let mut seeds = seeds.to_vec();
+    seeds.shuffle(&mut rand::rng());
+    let (view, seed) = find_view(dialer, &seeds, STAGGER).await?;
+    let mut replicas = view.replicas(ShardId::DIRECTORY).to_vec();
+    let preferred = view.placement.get(&ShardId::DIRECTORY).map(|it| usize::from(it.preferred));
+    replicas.rotate_left(preferred.map_or(0, |seat| seat % REPLICAS));
+    let address = |keeper: &NodeId| match &seed {
+        // Just after a keeper has moved, the view has its old address.
+        Some((seed, address)) if seed == keeper => Some(address.clone()),
+        _ => Some(view.nodes.get(keeper)?.address.clone()),
+    };
+    let addresses: Vec<_> = replicas.iter().filter_map(address).collect();
+    let lane = view.lane_of(ShardId::DIRECTORY);
+    let ask = |address| {
+        let join = Ask::Admin(Box::new(AdminAsk::Directory(Change::Join(node.clone()))));
+        async move {
+            match ask_once(dialer, address, lane, join).await?.1 {
+                Reply::Admin(answer) => Ok(*answer),
+                Reply::Forbidden { message } => Err(DialError::Rejected(message)),
+                Reply::Unavailable { message } => Err(DialError::Lost(message)),
+                _ => Err(DialError::Lost("it does not lead the directory".into())),
             }
         }
     };
-    let silent = |_| Err(DialError::Lost(format!("no answer in {VIEW_TIME:?}")));
-    Ok((keeper, tokio::time::timeout(VIEW_TIME, view).await.unwrap_or_else(silent)?))
+    match first_answer(&addresses, STAGGER, ask).await? {
+        AdminAnswer::Done => Ok(()),
+        AdminAnswer::Refused(why) => Err(ConnectError::Denied(why)),
+        _ => Err(ConnectError::Unreachable("the directory's answer was damaged".into())),
+    }
+}
+
+/// Also returns the keeper that gave the view, with the address at which it did.
+async fn find_view(
+    dialer: &Dialer,
+    seeds: &[String],
+    stagger: Duration,
+) -> Result<(Arc<View>, Option<(NodeId, String)>), ConnectError> {
+    if seeds.is_empty() {
+        return Err(ConnectError::Settings("no keeper's address was given".into()));
+    }
+    let ask = |seed| async move {
+        match ask_once(dialer, seed, 0, Ask::Subscribe).await? {
+            (keeper, Reply::View(view)) => Ok((usable(view)?, keeper.map(|it| (it, seed.into())))),
+            _ => Err(DialError::Lost("it sent no view".into())),
+        }
+    };
+    first_answer(seeds, stagger, ask).await
+}
+
+/// Asks each address in turn, the next as soon as one fails or `stagger` has passed.
+async fn first_answer<'a, T, F: Future<Output = Result<T, DialError>>>(
+    addresses: &'a [String],
+    stagger: Duration,
+    ask: impl Fn(&'a str) -> F,
+) -> Result<T, ConnectError> {
+    let (mut unasked, mut asked) = (addresses.iter(), FuturesUnordered::new());
+    let (mut failures, mut denial) = (Vec::new(), None);
+    loop {
+        asked.extend(unasked.next().map(|at| ask(at).map(move |answer| (at, answer))));
+        let patience = if unasked.len() > 0 { stagger } else { Duration::MAX };
+        match timeout(patience, asked.next()).await {
+            Err(_) => {}
+            Ok(Some((_, Ok(answer)))) => return Ok(answer),
+            Ok(Some((at, Err(DialError::Rejected(why) | DialError::Untrusted(why))))) => {
+                denial = Some(format!("{at}: {why}"));
+            }
+            Ok(Some((at, Err(why)))) => failures.push(format!("{at}: {why}")),
+            Ok(None) => break,
+        }
+    }
+    failures.sort_unstable();
+    Err(denial.map_or(ConnectError::Unreachable(failures.join("; ")), ConnectError::Denied))
+}
+
+/// Puts one question on a link of its own. Also returns the keeper that answered.
+async fn ask_once(
+    dialer: &Dialer,
+    address: &str,
+    lane: u16,
+    ask: Ask,
+) -> Result<(Option<NodeId>, Reply), DialError> {
+    let connection = dialer.dial(address, None, Purpose::Client { lane }).await?;
+    let keeper =
+        if let Peer::Node(identity) = &connection.peer { Some(identity.id()) } else { None };
+    let (sender, mut receiver) = connection.split();
+    sender.send(&Call { number: 0, ask });
+    let reply = async {
+        loop {
+            match receiver.recv().await.map_err(|why| DialError::Lost(why.to_string()))? {
+                ToClient::Reply { reply, .. } => return Ok(reply),
+                ToClient::Leader(_) => {}
+            }
+        }
+    };
+    let silent = |_| Err(DialError::Lost(format!("no answer in {ANSWER_TIME:?}")));
+    Ok((keeper, timeout(ANSWER_TIME, reply).await.unwrap_or_else(silent)?))
 }
 
 fn usable(view: Arc<View>) -> Result<Arc<View>, DialError> {

@@ -32,7 +32,7 @@ mod traceparent;
 
 pub use calls::{Answer, Outcome, Patience, Question};
 pub use client::Client;
-pub use connect::{Access, ConnectError};
+pub use connect::{Access, ConnectError, announce};
 pub use ended::{Committed, Ended, Progress, State};
 pub use error::Error;
 pub use invocation::Invocation;

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use twinrun_client::Client;
+use twinrun_client::announce;
 use twinrun_net::{Backoff, Node};
-use twinrun_proto::view::{self, Change};
+use twinrun_proto::view;
 
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
@@ -12,8 +12,8 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 pub async fn join(node: Node, description: view::Node) {
     let mut backoff = Backoff::up_to(LONGEST_PAUSE);
     let mut last_complaint = String::new();
-    while let Err(error) = try_to_join(&node, description.clone()).await {
-        let complaint = format!("{error:#}");
+    while let Err(error) = announce(&node.dialer(), node.seeds(), description.clone()).await {
+        let complaint = error.to_string();
         if complaint != last_complaint {
             tracing::warn!(error = complaint, "cannot join the cluster yet; still trying");
             last_complaint = complaint;
@@ -21,9 +21,4 @@ pub async fn join(node: Node, description: view::Node) {
         backoff.wait().await;
     }
     tracing::info!("joined the cluster");
-}
-
-async fn try_to_join(node: &Node, description: view::Node) -> anyhow::Result<()> {
-    let client = Client::discover(node.dialer(), node.seeds()).await?;
-    Ok(client.admin().change(Change::Join(description)).await?)
 }
