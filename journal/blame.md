@@ -66,3 +66,19 @@ At first strikes could quarantine down to one crew. The simulator showed that th
 then held its entity for ever, as its retry had no machines. Refusing to go below two crews would
 keep a known bad machine in half of the crews of a 6-worker cluster. So it is quarantined, and only a
 retry with nowhere else to go may borrow it (1e0a2e0).
+
+## A budget for retries
+
+In the simulator, 3,000 calls in 3 s of a handler that always diverges, on three entities, kept a sound
+call to those entities waiting for over 100 ms. Each also stood to be run four times by three copies.
+
+| Option | Why not, or why |
+| --- | --- |
+| Drop retries that are over budget | The promise is three retries. |
+| Let a retry wait at the head of its entity's queue | It would hold up every other handler on that entity. |
+| Limit a handler to a fixed rate once it diverges | One poisoned account would throttle all deposits. |
+| **Wait outside the queue, refill by time and by agreement, and refuse new calls while many wait** | 303 calls were let in, and each had its four attempts. |
+
+Those 303 took 13,780 executions at first, not 3,636: the steps behind a divergence in a hot entity's run
+are void, and were dispatched again each time. A run now shrinks when a retry has to wait or the last one
+fails, which left 3,702.

@@ -43,6 +43,22 @@ Writing the test for a long copy showed another fault. Only the source of a snap
 follows it, but the receiver joined Raft straight away, and its leader could then ask for a second
 snapshot. The receiver now fetches that log from its source first.
 
+## The speed of a copy
+
+A keeper that had lost its disk got 8 of 13 GB back in 90 s. A snapshot went one chunk of 128 KB a round
+trip, which on a network with 4 ms round trips allows a shard 32 MB a second. Eight chunks are now in flight.
+The source still reads one in each turn of its lane, and is a follower where there is one.
+
+On one host that was not the limit. With 1.2 GB to copy, under `halvard` at 30,000 a second (one run each):
+
+| Stores are synced in pieces of | Healthy after | p99 meanwhile | CPU of the thread that writes them |
+| --- | --- | --- | --- |
+| 256 KB | 23.7 s | 26 ms | 5.6 s |
+| 8 MB (not kept) | 11.6 s | 48 ms | 6.0 s |
+
+One thread writes every shard's rows, and waits for a sync after each piece. Its CPU time alone allows
+about 220 MB a second, which is just what 13 GB in a minute would take.
+
 ## Telling a slow disk
 
 | Rule | Result |

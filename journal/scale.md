@@ -102,8 +102,25 @@ sets the pace for all. The two causes were not measured apart.
 The plan was 600 worker machines, 48 keepers and 40 million accounts. The provider of the machines
 refused it, and then refused 256 and 60 machines, each ten minutes after the last refusal. So the largest run
 is its rehearsal, with 150 workers and 3 million accounts, in which the steward was still moving
-shards throughout. How 600 real joins load the directory is not known. A joining worker opens a whole
-client, and every new view goes in full to every lane, so those are the places to watch.
+shards throughout. How 600 real joins load the directory is not known.
+
+## 300 workers at once, on one host
+
+There were two suspects: a joining worker opened a whole client, and every new view goes in full to every lane.
+
+| A worker joins with | Links, each with a handshake | All joined | CPU of each keeper |
+| --- | --- | --- | --- |
+| a whole client (one run) | 30: 3 seeds and 27 lanes, with a view on each | 2.05 s | 3.0 to 3.5 s |
+| one link for a view and one for the directory (three runs) | 2, and more if a keeper is slow or does not lead | 1.4 to 1.8 s | 1.3 to 1.8 s |
+
+The second build also had the pinning of threads (a20b392), so the rows differ in more than the join.
+The rest of the CPU time was not profiled. It includes some 500 new links from each keeper to the workers.
+
+Views were left as they are. Those within 40 ms of each other are already spread as one, and a client
+gets one only when a shard's placement changes. Sending differences would save at most what is left, once.
+
+Starting 300 processes starves the keepers on the same host. In two of the three runs 4 and 14 workers
+found the directory with no leader, and joined at a later try.
 
 ## Misses
 

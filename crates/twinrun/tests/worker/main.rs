@@ -2,11 +2,15 @@
 
 mod rig;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use rig::{Rig, WORKER, eventually, pay};
 use twinrun_local::Signal;
+use twinrun_proto::admin::AdminAnswer;
+use twinrun_proto::client::{Ask, Call, Reply, ToClient};
 use twinrun_proto::effect::{Fate, Unsent};
+use twinrun_proto::view::{Shape, View};
 use twinrun_proto::worker::{FromWorker, Pong, ToWorker};
 
 const LONG: Duration = Duration::from_secs(60);
@@ -128,4 +132,37 @@ async fn a_handler_that_eats_memory_costs_a_restart() {
     rig.dispatch(&link, "eat_memory");
     link.closed().await;
     assert_ne!(rig.link().await.hello.incarnation, before);
+}
+
+#[tokio::test]
+async fn a_stopping_worker_asks_after_an_account_that_it_was_never_told_to_forget() {
+    let rig = Rig::start(&[]).await;
+    let mut link = rig.link().await;
+    let claim = link.claim(0, "bank", LONG).statement;
+    pay(rig.payout().await).await;
+    assert!(is_paid(link.fate().await));
+
+    rig.cluster.signal(WORKER, Signal::TERM).unwrap();
+    loop {
+        if let FromWorker::Unforgotten(claims) = link.next().await {
+            break assert_eq!(claims.open().unwrap(), [(claim.token, claim.key)]);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_worker_joins_over_two_links_however_many_lanes_there_are() {
+    let rig = Rig::start(&[]).await;
+    let (mut listener, keeper) = rig.listen().await;
+    let view = Arc::new(View::founding(Shape { copies: 2, shards: 8, lanes: 8 }, vec![keeper]));
+    let answers = [Reply::View(view), Reply::Admin(Box::new(AdminAnswer::Done))];
+    for (is_join, reply) in [false, true].into_iter().zip(answers) {
+        let (sender, mut receiver) = eventually(listener.accept()).await.split();
+        let Call { number, ask } = eventually(receiver.recv()).await.unwrap();
+        assert_eq!(matches!(ask, Ask::Admin(_)), is_join, "{ask:?}");
+        sender.send(&ToClient::Reply { number, reply });
+        assert!(eventually(receiver.recv()).await.is_err(), "the worker hangs up");
+    }
+    let third = tokio::time::timeout(Duration::from_millis(500), listener.accept());
+    assert!(third.await.is_err());
 }

@@ -60,7 +60,8 @@ impl Rig {
         }
         let folder = Folder::at(dir.path().join("config"));
         let (credentials, config) = (folder.credentials_file("keeper-0"), folder.config_file());
-        let args = NodeArgs { credentials, config: Some(config), ..NodeArgs::default() };
+        let listen = Some(cluster.manifest().seeds[0].parse().unwrap());
+        let args = NodeArgs { credentials, config: Some(config), listen, ..NodeArgs::default() };
         Self { cluster, keeper: Node::start(args, Role::Keeper).unwrap(), bank, _dir: dir }
     }
 
@@ -83,6 +84,11 @@ impl Rig {
             }
         })
         .await
+    }
+
+    /// Takes the place of a keeper that the worker is trying to join through.
+    pub async fn listen(&self) -> (twinrun_net::Listener, twinrun_proto::view::Node) {
+        (self.keeper.listen().await.unwrap(), self.keeper.describe(None))
     }
 
     /// The next request that reaches the bank, not yet answered.
