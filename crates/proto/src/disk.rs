@@ -6,6 +6,7 @@
 
 use std::borrow::Cow;
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -73,6 +74,11 @@ pub trait Disk: Send {
 
     /// The highest ticket that is durable. The lane is woken when this advances.
     fn synced(&self) -> u64;
+
+    /// How long the disk itself took over its latest sync, if it knows. A busy lane notices late.
+    fn sync_time(&self) -> Option<Duration> {
+        None
+    }
 
     /// Reads durable entries from the start of `range`: at least one, and about `max_bytes`.
     fn read(

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use twinrun_proto::ShardId;
 use twinrun_proto::disk::{Damaged, Disk, LogEntry, LogWrite, Opened, Store};
@@ -47,6 +48,10 @@ impl Disk for Lane {
 
     fn synced(&self) -> u64 {
         self.progress.synced()
+    }
+
+    fn sync_time(&self) -> Option<Duration> {
+        Some(self.progress.sync_time())
     }
 
     fn read(

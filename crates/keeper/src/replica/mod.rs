@@ -228,7 +228,8 @@ impl Replica {
 
     fn advance(&mut self, cx: &mut Context) -> Result<(), Damaged> {
         let now = cx.now.moment;
-        let took = self.log_mut().note_synced(cx.synced, now);
+        let waited = self.log_mut().note_synced(cx.synced, now);
+        let took = waited.map(|waited| cx.disk.get().sync_time().unwrap_or(waited));
         cx.fitness.note_disk(now, took, self.log().oldest_unsynced());
         for (seat, feed) in self.feeds.iter_mut().enumerate() {
             feed.take_if(|feed| feed.is_abandoned(now));

@@ -16,6 +16,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use twinrun_proto::ShardId;
@@ -36,19 +37,25 @@ pub struct Log {
 /// How far one lane's writes are durable.
 pub struct Progress {
     synced: AtomicU64,
+    sync_micros: AtomicU64,
     wake: Wake,
 }
 
 impl Progress {
     pub fn new(wake: Wake) -> Self {
-        Self { synced: AtomicU64::new(0), wake }
+        Self { synced: AtomicU64::new(0), sync_micros: AtomicU64::new(0), wake }
     }
 
     pub fn synced(&self) -> u64 {
         self.synced.load(Ordering::Acquire)
     }
 
-    fn advance(&self, ticket: u64) {
+    pub fn sync_time(&self) -> Duration {
+        Duration::from_micros(self.sync_micros.load(Ordering::Relaxed))
+    }
+
+    fn advance(&self, ticket: u64, took: Duration) {
+        self.sync_micros.store(took.as_micros() as u64, Ordering::Relaxed);
         self.synced.store(ticket, Ordering::Release);
         (self.wake)();
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use twinrun_proto::ShardId;
@@ -135,15 +135,17 @@ impl Writer {
                 break;
             }
         }
+        let started = Instant::now();
         if !self.batch.buffer.is_empty() {
             self.save(&segment)?;
         }
+        let took = started.elapsed();
 
         let mut index = self.index.lock();
         self.batch.records.drain(..).for_each(|placed| index.apply(placed));
         self.spares.add(index.retire_below(floor));
         drop(index);
-        self.batch.tickets.drain(..).for_each(|(lane, ticket)| lane.advance(ticket));
+        self.batch.tickets.drain(..).for_each(|(lane, ticket)| lane.advance(ticket, took));
         Ok(())
     }
 

@@ -42,12 +42,15 @@ use crate::threads::{Starter, Worker, map_parallel};
 use crate::volume::{Volume, sync_all};
 
 const LOADERS: usize = 16;
+/// One is enough but for copying snapshots in, where it sorts and syncs by turns.
+const SAVERS: usize = 3;
 
 pub struct Stores {
     /// The shards that may have a checkpoint, each with what was loaded for it at the start until a
     /// lane takes that.
     known: Mutex<BTreeMap<ShardId, Option<Loaded>>>,
-    saver: Worker<Job>,
+    /// All of a shard's jobs go to the same one.
+    savers: Vec<Worker<Job>>,
     scanners: Starter,
     spill_bytes: usize,
 }
@@ -62,12 +65,21 @@ impl Stores {
             });
             ((shard, Some(home.load())), (shard, home))
         });
-        let (known, homes) = recovered.into_iter().unzip();
-        let mergers = Mergers::spawn(&dir, volume)?;
-        let saver = Saver { dir, volume: volume.clone(), homes, owners: BTreeMap::new(), mergers };
-        let saver = Worker::spawn("store-saver", |jobs| saver.run(jobs))?;
+        let (known, mut homes): (_, BTreeMap<_, _>) = recovered.into_iter().unzip();
+        let mergers = Arc::new(Mergers::spawn(&dir, volume)?);
+        let spawn_saver = |number| {
+            let homes = homes.extract_if(.., |shard, _| saver_of(*shard) == number).collect();
+            let (dir, volume, mergers) = (dir.clone(), volume.clone(), mergers.clone());
+            let saver = Saver { dir, volume, homes, owners: BTreeMap::new(), mergers };
+            Worker::spawn("store-saver", |jobs| saver.run(jobs))
+        };
+        let savers = (0..SAVERS).map(spawn_saver).collect::<io::Result<_>>()?;
         let scanners = Starter::spawn("store-scan")?;
-        Ok(Self { known: Mutex::new(known), saver, scanners, spill_bytes })
+        Ok(Self { known: Mutex::new(known), savers, scanners, spill_bytes })
+    }
+
+    fn queue(&self, shard: ShardId, job: Job) {
+        self.savers[saver_of(shard)].send(job);
     }
 
     /// Waits for the disk only if the shard is opened a second time without being removed.
@@ -78,7 +90,7 @@ impl Stores {
             Some(Some(loaded)) => loaded,
             Some(None) => {
                 let (reply, loaded) = channel();
-                self.saver.send(Job::Load(shard, reply));
+                self.queue(shard, Job::Load(shard, reply));
                 loaded.recv().expect("the saver answers until the storage is closed")
             }
         }
@@ -86,14 +98,18 @@ impl Stores {
 
     fn mark_in_use(&self, shard: ShardId) {
         let unclaimed = self.known.lock().insert(shard, None);
-        self.saver.send(Job::Discard(Box::new(unclaimed)));
+        self.queue(shard, Job::Discard(Box::new(unclaimed)));
     }
 
     pub fn remove(&self, shard: ShardId) {
         let unclaimed = self.known.lock().remove(&shard);
-        self.saver.send(Job::Discard(Box::new(unclaimed)));
-        self.saver.send(Job::Remove(shard));
+        self.queue(shard, Job::Discard(Box::new(unclaimed)));
+        self.queue(shard, Job::Remove(shard));
     }
+}
+
+fn saver_of(shard: ShardId) -> usize {
+    usize::from(shard.0) % SAVERS
 }
 
 fn shards_in(dir: &Path) -> io::Result<Vec<ShardId>> {

@@ -1,4 +1,4 @@
-//! The thread that writes frozen changes and manifests, strictly in the order they were queued.
+//! A thread that writes frozen changes and manifests, strictly in the order they were queued.
 //!
 //! That order is what makes a checkpoint exact. When its job comes up, everything frozen before it
 //! is a run and nothing frozen after it is, so the checkpoint is simply the store's runs.
@@ -50,7 +50,7 @@ pub struct Saver {
     pub volume: Arc<Volume>,
     pub homes: BTreeMap<ShardId, Home>,
     pub owners: BTreeMap<ShardId, Weak<Layers>>,
-    pub mergers: Mergers,
+    pub mergers: Arc<Mergers>,
 }
 
 impl Saver {
@@ -76,8 +76,7 @@ impl Saver {
                 if takes_over {
                     self.adopt(&layers);
                 }
-                let owner = self.owners.get(&layers.shard);
-                if owner.is_some_and(|owner| owner.as_ptr() == Arc::as_ptr(&layers)) {
+                if self.is_owner(&layers) {
                     // A damaged store may lack a run. It keeps saving until it is replaced.
                     if layers.check().is_err() {
                         return Ok(());
@@ -101,6 +100,10 @@ impl Saver {
         self.homes.entry(shard).or_insert_with(|| Home::new(&self.dir, shard))
     }
 
+    fn is_owner(&self, layers: &Arc<Layers>) -> bool {
+        self.owners.get(&layers.shard).is_some_and(|owner| owner.as_ptr() == Arc::as_ptr(layers))
+    }
+
     fn adopt(&mut self, layers: &Arc<Layers>) {
         self.owners.insert(layers.shard, Arc::downgrade(layers));
     }
@@ -112,8 +115,9 @@ impl Saver {
         changes: Arc<Changes>,
     ) -> Result<(), Closed> {
         let volume = self.volume.clone();
-        let is_behind =
-            layers.frozen_bytes.load(Ordering::Relaxed) > changes.bytes() + BEHIND_BYTES;
+        // A store that owns no checkpoint yet is being filled, and a replica is missing until it is.
+        let is_behind = !self.is_owner(layers)
+            || layers.frozen_bytes.load(Ordering::Relaxed) > changes.bytes() + BEHIND_BYTES;
         let urgency = if is_behind { Urgency::Overdue } else { Urgency::Needed };
         let plan = RunPlan {
             volume: &volume,

@@ -33,7 +33,7 @@ pub struct ShardStore {
 impl ShardStore {
     pub fn open(shared: Arc<Shared>, shard: ShardId, wake: Wake) -> (Self, Option<Bytes>) {
         let Loaded { layers, tables, head } = shared.stores.load(shard);
-        shared.stores.saver.send(Job::Adopt(layers.clone()));
+        shared.stores.queue(shard, Job::Adopt(layers.clone()));
         (Self { layers, tables, is_staged: false, wake, shared }, head)
     }
 
@@ -48,7 +48,7 @@ impl ShardStore {
     }
 
     fn queue(&self, job: Job) {
-        self.shared.stores.saver.send(job);
+        self.shared.stores.queue(self.layers.shard, job);
     }
 
     /// Turns a table's changes into a layer, in constant time, and has it written.
