@@ -1,6 +1,7 @@
 //! What the replies imply: each account's balance, and each payout's fate.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, LinkedList};
+use std::hint::black_box;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicI64};
 
@@ -11,7 +12,7 @@ use super::payouts::{Payout, Told};
 use crate::reply::Reply;
 use crate::workload::{Account, Accounts, Kind, Operation};
 
-/// Shared by the generator's threads. The tables are dense, as a growing map would pause them.
+/// Shared by the generator's threads. Nothing here grows by moving, which would pause them.
 pub struct Books {
     pub accounts: Accounts,
     /// Only the balances that did not start at [`Accounts::FUNDS`].
@@ -19,7 +20,7 @@ pub struct Books {
     /// Payouts aside: whether those stay debited depends on the bank.
     moved: Vec<AtomicI64>,
     touched: Vec<AtomicBool>,
-    payouts: Mutex<Vec<Payout>>,
+    payouts: Mutex<LinkedList<Payout>>,
     doubts: Mutex<Vec<Operation>>,
 }
 
@@ -36,8 +37,9 @@ impl Books {
     pub fn new(accounts: Accounts) -> Self {
         Self {
             openings: Mutex::default(),
-            moved: (0..accounts.count()).map(|_| AtomicI64::new(0)).collect(),
-            touched: (0..accounts.count()).map(|_| AtomicBool::new(false)).collect(),
+            // Really written, or each page's first use would pause the load.
+            moved: (0..accounts.count()).map(|_| AtomicI64::new(black_box(0))).collect(),
+            touched: (0..accounts.count()).map(|_| AtomicBool::new(black_box(false))).collect(),
             payouts: Mutex::default(),
             doubts: Mutex::default(),
             accounts,
@@ -66,7 +68,9 @@ impl Books {
             (Kind::Read, _) => {}
             (_, Reply::InDoubt(_)) => self.doubts.lock().push(*operation),
             (Kind::Payout | Kind::PayoutNow, _) => {
-                self.payouts.lock().push(Payout { operation: *operation, told: Told::of(reply) });
+                self.payouts
+                    .lock()
+                    .push_back(Payout { operation: *operation, told: Told::of(reply) });
             }
             (Kind::Deposit, Reply::Committed { .. }) => self.add(account, amount),
             (_, Reply::Committed { .. }) => {
@@ -82,7 +86,7 @@ impl Books {
     }
 
     pub(super) fn payouts(&self) -> Vec<Payout> {
-        self.payouts.lock().clone()
+        self.payouts.lock().iter().cloned().collect()
     }
 
     pub(super) fn touched(&self) -> Vec<Account> {

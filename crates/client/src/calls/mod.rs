@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use foldhash::fast::FixedState;
 use twinrun_proto::client::{Ask, Call, Leadership, Reply, ToClient};
+use twinrun_proto::request::{Request, Subject};
 use twinrun_proto::view::View;
 use twinrun_proto::{Moment, NodeId, Seal, ShardId};
 
@@ -90,8 +91,13 @@ impl<T> Calls<T> {
 
     /// The call finishes exactly once, and no later than `patience` allows.
     pub fn submit(&mut self, now: Moment, question: Question, patience: Patience, tag: T) {
-        let is_throttled = matches!(&question, Question::Invoke(request)
-            if !self.throttle.admits(self.routes.view().shard_of(&request.subject.entity), now));
+        let is_throttled = match &question {
+            Question::Invoke(Request { subject: Subject { entity, .. }, .. })
+            | Question::Read(entity) => {
+                !self.throttle.admits(self.routes.view().shard_of(entity), now)
+            }
+            _ => false,
+        };
         if is_throttled || self.open.len() >= OPEN_CALLS {
             return self.finished.push_back((tag, Err(Error::Overloaded)));
         }
@@ -197,7 +203,7 @@ impl<T> Calls<T> {
         }
         match (&reply, destination) {
             (Reply::Full, Destination::Leader(shard)) => self.throttle.note_full(shard, now),
-            (Reply::Concluded { .. }, Destination::Leader(shard)) => {
+            (Reply::Concluded { .. } | Reply::Read(_), Destination::Leader(shard)) => {
                 self.throttle.note_ended(shard)
             }
             _ => {}

@@ -1,8 +1,8 @@
 //! Spares a full shard the work of refusing.
 //!
-//! A leader must decode a request and look its ID up before it may refuse it. At three times its
-//! capacity that took a third of its time. So while a shard keeps saying that it is full, a client
-//! sends it a little more than it finishes, and refuses the rest itself.
+//! A leader must decode a request and look its ID up before it may refuse it, and it serves reads
+//! whatever its load. So while a shard keeps saying that it is full, a client sends it a little more
+//! than it finishes, and refuses the rest itself.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,7 +11,7 @@ use twinrun_proto::{Moment, ShardId};
 
 /// A shard that has not said so for this long is no longer taken to be full.
 const FULL_FOR: Duration = Duration::from_millis(30);
-/// Credit is counted in such parts of a call. Each invocation that ends earns one part more.
+/// Credit is counted in such parts of a call. Each call that ends earns one part more.
 const PARTS: u32 = 8;
 const MOST_CREDIT: u32 = 256 * PARTS;
 
@@ -35,7 +35,7 @@ impl Throttle {
         }
     }
 
-    /// Whether an invocation may be sent now.
+    /// Whether an invocation or a read may be sent now.
     pub fn admits(&mut self, shard: ShardId, now: Moment) -> bool {
         match self.0.get_mut(&shard) {
             Some(full) if now < full.until => {
