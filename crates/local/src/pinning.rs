@@ -22,16 +22,19 @@ enum Job {
     Handlers,
     Follower,
     Http,
+    Log,
     Other,
 }
 
-/// The host's cores, in three parts.
+/// The host's cores, in four parts.
 #[derive(Clone, Debug)]
 pub(crate) struct Layout {
     /// One for each lane that leads.
     leaders: Vec<usize>,
     /// For workers, followers and HTTP, each of which stays on one.
     shared: Vec<usize>,
+    /// For the threads that write the keepers' logs.
+    logs: Vec<usize>,
     /// For everything else, callers included.
     pub free: Vec<usize>,
 }
@@ -47,9 +50,11 @@ impl Layout {
     }
 
     fn divide(mut cores: Vec<usize>, leaders: usize) -> Option<Self> {
-        let free = cores.split_off(cores.len() - cores.len().div_ceil(4));
+        let count = cores.len();
+        let logs = cores.split_off(count - count.div_ceil(16));
+        let free = cores.split_off((count - count.div_ceil(4)).min(cores.len().saturating_sub(1)));
         let shared = (cores.len() >= 2 * leaders).then(|| cores.split_off(leaders))?;
-        Some(Self { leaders: cores, shared, free })
+        Some(Self { leaders: cores, shared, logs, free })
     }
 
     /// The cores of each thread, for jobs in their order.
@@ -62,6 +67,7 @@ impl Layout {
                 Job::Leader { .. } => 6,
                 Job::Handlers => 3,
                 Job::Follower | Job::Http => 2,
+                Job::Log => return &self.logs[..],
                 Job::Other => return &self.free[..],
             };
             let least = (0..loads.len()).min_by_key(|at| loads[*at]).expect("some are shared");
@@ -106,7 +112,7 @@ fn look(layout: &Layout, processes: &[u32], jobs: &mut BTreeMap<i32, Job>, is_th
         let thread = folder.file_name().to_str()?.parse().ok()?;
         let job = match jobs.get(&thread) {
             // A new thread has its parent's name for a moment, so all are read now and then.
-            Some(job @ (Job::Handlers | Job::Http | Job::Other)) if !is_thorough => *job,
+            Some(job @ (Job::Handlers | Job::Http | Job::Log | Job::Other)) if !is_thorough => *job,
             _ => job_in(&fs::read_to_string(folder.path().join("stat")).ok()?)?,
         };
         Some((thread, job))
@@ -130,6 +136,7 @@ fn job_in(stat: &str) -> Option<Job> {
         Some(("leader", lane)) => Job::Leader { lane: lane.parse().ok()? },
         Some(("lane", _)) => Job::Follower,
         Some(("http", _)) => Job::Http,
+        Some(("log", "writer")) => Job::Log,
         None if name == "handlers" => Job::Handlers,
         _ => Job::Other,
     };
@@ -156,8 +163,9 @@ mod tests {
     fn leaders_are_alone_while_there_is_room_and_the_rest_spread_out() {
         let layout = Layout::divide((10..18).collect(), 2).unwrap();
         let leaders = (0..3).map(|lane| Job::Leader { lane });
-        let jobs = leaders.chain([Job::Handlers; 3]).chain([Job::Follower, Job::Other]);
-        let expected: [&[usize]; 8] = [&[10], &[11], &[12], &[13], &[14], &[15], &[13], &[16, 17]];
+        let jobs = leaders.chain([Job::Handlers; 3]).chain([Job::Follower, Job::Log, Job::Other]);
+        let expected: [&[usize]; 9] =
+            [&[10], &[11], &[12], &[13], &[14], &[15], &[13], &[17], &[16]];
         assert!(layout.assign(jobs).eq(expected));
     }
 

@@ -42,6 +42,11 @@ impl<Job: Send + 'static> Worker<Job> {
     }
 }
 
+/// Lets the threads that requests wait for have a core before the calling one does.
+pub fn give_way() {
+    let _ = rustix::process::nice(5);
+}
+
 /// Starts threads for a lane, which would otherwise pay for that and pass its own core on to them.
 pub struct Starter(Worker<Box<dyn FnOnce() + Send>>);
 
@@ -51,7 +56,11 @@ impl Starter {
             let thread = thread::Builder::new().name(name.to_owned());
             thread.spawn(work).expect("the system has room for a thread");
         };
-        Worker::spawn(name, move |jobs| jobs.into_iter().for_each(start)).map(Self)
+        Worker::spawn(name, move |jobs| {
+            give_way();
+            jobs.into_iter().for_each(start)
+        })
+        .map(Self)
     }
 
     pub fn start(&self, work: impl FnOnce() + Send + 'static) {

@@ -8,18 +8,17 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 /// Room that is kept for the work in flight and for the checkpoints that let the log shrink.
 const RESERVE_BYTES_MAX: u64 = 1 << 30;
 const RESERVE_SHARE: u64 = 16;
 const RECHECK: Duration = Duration::from_millis(50);
-const DELETE_STEP_BYTES: u64 = 16 << 20;
+const DELETE_STEP_BYTES: u64 = 8 << 20;
+const DELETE_REST: Duration = Duration::from_millis(if cfg!(test) { 0 } else { 400 });
 /// A sync of the log waits for whatever the device has been given. So other files are written and
-/// synced in pieces of this size, and the log never queues behind more than one from each thread.
+/// synced in pieces of this size, and the log never queues behind more than one.
 pub const PIECE_BYTES: usize = 256 << 10;
-/// After each piece, the disk is left to the log for so many times as long as the piece took.
-const REST: u32 = 2;
 const LONGEST_REST: Duration = Duration::from_millis(5);
 
 /// The storage was closed while a write was waiting for the disk.
@@ -29,6 +28,7 @@ pub struct Closed;
 pub struct Volume {
     dir: File,
     last_check: Mutex<Option<(Instant, bool)>>,
+    turn: Mutex<()>,
     waiting_writers: AtomicUsize,
     closed: AtomicBool,
     #[cfg(test)]
@@ -40,6 +40,7 @@ impl Volume {
         Ok(Self {
             dir: File::open(dir)?,
             last_check: Mutex::default(),
+            turn: Mutex::default(),
             waiting_writers: AtomicUsize::new(0),
             closed: AtomicBool::new(false),
             #[cfg(test)]
@@ -103,6 +104,40 @@ impl Volume {
         outcome
     }
 
+    /// Writes and syncs one piece of a file. Unless the caller is behind with its work, it takes
+    /// turns with the other threads that do so, and then leaves the disk to the log for as long.
+    pub fn save_gently<E>(
+        &self,
+        file: &File,
+        is_behind: bool,
+        write: impl FnOnce() -> Result<(), E>,
+    ) -> Result<(), E> {
+        // One that waits for room keeps its turn, so nobody waits for that for long.
+        let turn = (!is_behind).then(|| self.turn.try_lock_for(RECHECK));
+        let started = Instant::now();
+        write()?;
+        sync_data(file);
+        if let Some(turn) = turn {
+            thread::sleep(started.elapsed().min(LONGEST_REST));
+            turn.map(MutexGuard::unlock_fair);
+        }
+        Ok(())
+    }
+
+    /// Deletes a file a piece at a time, as freeing blocks holds up everyone's syncs.
+    pub fn delete_gently(&self, path: &Path, file: &File) {
+        delete(path);
+        let mut length = file.metadata().map_or(0, |metadata| metadata.len());
+        while length > 0 && !self.is_full() && !self.is_closed() {
+            length = length.saturating_sub(DELETE_STEP_BYTES);
+            if file.set_len(length).is_err() {
+                return;
+            }
+            sync_all(file);
+            thread::sleep(DELETE_REST);
+        }
+    }
+
     /// Makes background work give up instead of waiting.
     pub fn close(&self) {
         self.closed.store(true, Relaxed);
@@ -117,21 +152,6 @@ pub fn sync_data(file: &File) {
     abort_on_failure(file.sync_data());
 }
 
-/// Writes and syncs one piece of a file, and then rests unless it is behind with its work.
-pub fn save_gently<E>(
-    file: &File,
-    is_behind: bool,
-    write: impl FnOnce() -> Result<(), E>,
-) -> Result<(), E> {
-    let started = Instant::now();
-    write()?;
-    sync_data(file);
-    if !is_behind {
-        thread::sleep((started.elapsed() * REST).min(LONGEST_REST));
-    }
-    Ok(())
-}
-
 pub fn sync_all(file: &File) {
     abort_on_failure(file.sync_all());
 }
@@ -142,16 +162,6 @@ fn abort_on_failure(sync: io::Result<()>) {
         tracing::error!(%error, "a sync failed; stopping");
         eprintln!("twinrun: a sync failed, so this keeper stops: {error}");
         std::process::abort();
-    }
-}
-
-/// Deletes a file a piece at a time: freeing a gigabyte at once holds up everyone's syncs.
-pub fn delete_gently(path: &Path, file: &File) {
-    delete(path);
-    let mut length = file.metadata().map_or(0, |metadata| metadata.len());
-    while length > DELETE_STEP_BYTES && file.set_len(length - DELETE_STEP_BYTES).is_ok() {
-        length -= DELETE_STEP_BYTES;
-        sync_all(file);
     }
 }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, channel};
 
 use crate::directory::{numbered_file, numbered_files};
-use crate::threads::Worker;
+use crate::threads::{Worker, give_way};
 use crate::volume::{self, PIECE_BYTES, Volume};
 
 const EXTENSION: &str = "blank";
@@ -30,6 +30,7 @@ impl Blanks {
         }
         let (done, made) = channel();
         let maker = Worker::spawn("log-blanks", move |orders| {
+            give_way();
             for (number, ()) in (0..).zip(orders) {
                 let path = numbered_file(&dir, number, EXTENSION);
                 let file = make(&volume, &path, bytes).inspect_err(|_| volume::delete(&path));
@@ -59,7 +60,7 @@ fn make(volume: &Volume, path: &Path, bytes: u64) -> io::Result<File> {
             return Err(io::ErrorKind::StorageFull.into());
         }
         let piece = &zeros[..PIECE_BYTES.min((bytes - offset) as usize)];
-        volume::save_gently(&file, false, || volume.write(&file, piece, offset))?;
+        volume.save_gently(&file, false, || volume.write(&file, piece, offset))?;
     }
     Ok(file)
 }

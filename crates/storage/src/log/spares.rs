@@ -31,13 +31,11 @@ pub struct Spares {
 impl Spares {
     pub fn new(dir: PathBuf, volume: &Arc<Volume>, segment_bytes: u64) -> io::Result<Self> {
         let blanks = Blanks::new(dir.clone(), volume.clone(), segment_bytes)?;
-        let from = dir.clone();
+        let (from, volume) = (dir.clone(), volume.clone());
         let deleter = Worker::<Arc<Segment>>::spawn("log-deleter", move |segments| {
             for segment in segments {
-                volume::delete_gently(
-                    &numbered_file(&from, segment.number, EXTENSION),
-                    &segment.file,
-                );
+                volume
+                    .delete_gently(&numbered_file(&from, segment.number, EXTENSION), &segment.file);
             }
         })?;
         Ok(Self { dir_handle: File::open(&dir)?, dir, spares: VecDeque::new(), blanks, deleter })

@@ -11,12 +11,15 @@ use twinrun_proto::ShardId;
 use twinrun_proto::disk::Damaged;
 
 use super::layers::{Layer, Layers, TABLES};
+use super::recycler::Recycler;
 use super::row::Hasher;
 use super::run::{self, Run, RunFile, RunInfo};
 use super::tables::Tables;
 use crate::directory::{FORMAT, numbered_file, numbered_files};
 use crate::frame::{self, Place};
 use crate::volume::{self, Closed, Volume, sync_all};
+
+pub const MANIFEST: &str = "manifest";
 
 #[derive(Serialize, Deserialize)]
 pub struct Manifest {
@@ -72,11 +75,11 @@ impl Home {
     }
 
     fn manifest_file(&self) -> PathBuf {
-        self.dir.join("manifest")
+        self.dir.join(MANIFEST)
     }
 
     /// Reads the manifest and deletes the runs that no checkpoint came to include.
-    pub fn recover(stores: &Path, shard: ShardId) -> io::Result<Self> {
+    pub fn recover(stores: &Path, shard: ShardId, recycler: &Arc<Recycler>) -> io::Result<Self> {
         let mut home = Self::new(stores, shard);
         // A process that was killed may not have synced the rename of its last manifest.
         sync_all(&File::open(&home.dir)?);
@@ -98,7 +101,7 @@ impl Home {
                 volume::delete(&numbered_file(&home.dir, id, run::EXTENSION));
                 continue;
             }
-            match RunFile::open_saved(&home.dir, id) {
+            match RunFile::open_saved(&home.dir, id, recycler) {
                 Ok(file) => home.files.push(Arc::new(file)),
                 Err(error) => tracing::error!(dir = ?home.dir, %error, "cannot open run {id:x}"),
             }

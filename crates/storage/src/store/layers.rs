@@ -39,6 +39,13 @@ impl Layer {
         }
     }
 
+    pub fn bytes(&self) -> u64 {
+        match self {
+            Self::Frozen(changes) => changes.bytes() as u64,
+            Self::Run(run) => run.bytes(),
+        }
+    }
+
     pub fn blocks(&self) -> Blocks<'_> {
         match self {
             Self::Frozen(changes) => Box::new(changes.sorted_blocks().map(Ok)),

@@ -9,8 +9,9 @@ use twinrun_proto::disk::Table;
 
 use super::home::folder;
 use super::layers::{Layer, Layers, is_resident};
+use super::recycler::Recycler;
 use super::run_writer::{Failure, RunPlan, Urgency};
-use crate::threads::Worker;
+use crate::threads::{Worker, give_way};
 use crate::volume::Volume;
 
 const RUNS_PER_MERGE_MIN: usize = 8;
@@ -29,13 +30,18 @@ pub struct Mergers {
 }
 
 impl Mergers {
-    pub fn spawn(stores: &Path, volume: &Arc<Volume>) -> io::Result<Self> {
+    pub fn spawn(
+        stores: &Path,
+        volume: &Arc<Volume>,
+        recycler: &Arc<Recycler>,
+    ) -> io::Result<Self> {
         let spawn = || {
-            let (stores, volume) = (stores.to_owned(), volume.clone());
+            let (stores, volume, recycler) = (stores.to_owned(), volume.clone(), recycler.clone());
             Worker::<(Weak<Layers>, Table)>::spawn("store-merger", move |jobs| {
+                give_way();
                 for (layers, table) in jobs {
                     if let Some(layers) = layers.upgrade() {
-                        merge_if_due(&stores, &volume, &layers, table);
+                        merge_if_due(&stores, &volume, &recycler, &layers, table);
                     }
                 }
             })
@@ -49,7 +55,13 @@ impl Mergers {
     }
 }
 
-fn merge_if_due(stores: &Path, volume: &Volume, layers: &Layers, table: Table) {
+fn merge_if_due(
+    stores: &Path,
+    volume: &Volume,
+    recycler: &Arc<Recycler>,
+    layers: &Layers,
+    table: Table,
+) {
     if layers.is_abandoned.load(Ordering::Relaxed) || layers.check().is_err() {
         return;
     }
@@ -60,6 +72,7 @@ fn merge_if_due(stores: &Path, volume: &Volume, layers: &Layers, table: Table) {
     let sources: Vec<Layer> = runs.into_iter().skip(start).map(Layer::Run).collect();
     let plan = RunPlan {
         volume,
+        recycler,
         dir: &folder(stores, layers.shard),
         urgency: Urgency::Optional,
         has_filter: !is_resident(table),

@@ -15,6 +15,7 @@ mod layers;
 mod merge;
 mod merger;
 mod page;
+mod recycler;
 mod row;
 mod row_map;
 mod run;
@@ -36,9 +37,10 @@ use twinrun_proto::ShardId;
 
 use self::home::{Home, Loaded};
 use self::merger::Mergers;
+use self::recycler::Recycler;
 use self::saver::{Job, Saver};
 pub use self::shard_store::ShardStore;
-use crate::threads::{Starter, Worker, map_parallel};
+use crate::threads::{Starter, Worker, give_way, map_parallel};
 use crate::volume::{Volume, sync_all};
 
 const LOADERS: usize = 16;
@@ -58,20 +60,25 @@ pub struct Stores {
 impl Stores {
     pub fn open(dir: PathBuf, volume: &Arc<Volume>, spill_bytes: usize) -> io::Result<Self> {
         sync_all(&File::open(&dir)?);
+        let recycler = Arc::new(Recycler::open(&dir, volume)?);
         let recovered = map_parallel(shards_in(&dir)?, LOADERS, |shard| {
-            let home = Home::recover(&dir, shard).unwrap_or_else(|error| {
+            let home = Home::recover(&dir, shard, &recycler).unwrap_or_else(|error| {
                 tracing::error!(shard = shard.0, %error, "cannot read the store; it starts empty");
                 Home::new(&dir, shard)
             });
             ((shard, Some(home.load())), (shard, home))
         });
         let (known, mut homes): (_, BTreeMap<_, _>) = recovered.into_iter().unzip();
-        let mergers = Arc::new(Mergers::spawn(&dir, volume)?);
+        let mergers = Arc::new(Mergers::spawn(&dir, volume, &recycler)?);
         let spawn_saver = |number| {
             let homes = homes.extract_if(.., |shard, _| saver_of(*shard) == number).collect();
             let (dir, volume, mergers) = (dir.clone(), volume.clone(), mergers.clone());
-            let saver = Saver { dir, volume, homes, owners: BTreeMap::new(), mergers };
-            Worker::spawn("store-saver", |jobs| saver.run(jobs))
+            let (owners, recycler) = (BTreeMap::new(), recycler.clone());
+            let saver = Saver { dir, volume, homes, owners, mergers, recycler };
+            Worker::spawn("store-saver", |jobs| {
+                give_way();
+                saver.run(jobs)
+            })
         };
         let savers = (0..SAVERS).map(spawn_saver).collect::<io::Result<_>>()?;
         let scanners = Starter::spawn("store-scan")?;

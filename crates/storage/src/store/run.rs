@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use twinrun_proto::disk::Damaged;
 
 use super::filter::Filter;
+use super::recycler::Recycler;
 use super::row::{self, Key};
 use crate::directory::numbered_file;
 use crate::frame::{self, Place};
@@ -28,25 +29,29 @@ use crate::volume;
 pub const EXTENSION: &str = "run";
 const READ_AHEAD_BYTES: u64 = 128 << 10;
 
-/// Deletes itself when its last user lets go, unless the saved checkpoint includes it. So only
-/// background threads may drop one.
+/// Goes to the recycler when its last user lets go, unless the saved checkpoint includes it.
+/// So only background threads may drop one.
 pub struct RunFile {
     pub id: u64,
     pub file: File,
     path: PathBuf,
     is_saved: AtomicBool,
+    recycler: Arc<Recycler>,
 }
 
 impl RunFile {
-    pub fn create(dir: &Path) -> io::Result<Self> {
+    /// `bytes` is about how long it will be.
+    pub fn create(dir: &Path, bytes: u64, recycler: &Arc<Recycler>) -> io::Result<Self> {
         let id = rand::random();
         let path = numbered_file(dir, id, EXTENSION);
-        Ok(Self { id, file: volume::create(&path)?, path, is_saved: AtomicBool::new(false) })
+        let file = recycler.take(&path, bytes)?;
+        Ok(Self { id, file, path, is_saved: false.into(), recycler: recycler.clone() })
     }
 
-    pub fn open_saved(dir: &Path, id: u64) -> io::Result<Self> {
+    pub fn open_saved(dir: &Path, id: u64, recycler: &Arc<Recycler>) -> io::Result<Self> {
         let path = numbered_file(dir, id, EXTENSION);
-        Ok(Self { id, file: volume::open(&path)?, path, is_saved: AtomicBool::new(true) })
+        let file = volume::open(&path)?;
+        Ok(Self { id, file, path, is_saved: true.into(), recycler: recycler.clone() })
     }
 
     pub fn set_saved(&self, is_saved: bool) {
@@ -78,7 +83,7 @@ impl RunFile {
 impl Drop for RunFile {
     fn drop(&mut self) {
         if !*self.is_saved.get_mut() {
-            volume::delete_gently(&self.path, &self.file);
+            self.recycler.keep(self.id, &self.path, &self.file);
         }
     }
 }

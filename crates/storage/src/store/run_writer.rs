@@ -9,10 +9,11 @@ use twinrun_proto::disk::Damaged;
 use super::filter::Filter;
 use super::layers::Layer;
 use super::merge::merge;
+use super::recycler::Recycler;
 use super::row::{self, Hasher, Key};
 use super::run::{BlockStart, Footer, Run, RunFile, RunInfo};
 use crate::frame;
-use crate::volume::{Closed, PIECE_BYTES, Volume, save_gently};
+use crate::volume::{Closed, PIECE_BYTES, Volume};
 
 const BLOCK_BYTES: usize = if cfg!(test) { 256 } else { 8 << 10 };
 
@@ -46,6 +47,7 @@ impl From<Closed> for Failure {
 /// Where and how a run is written.
 pub struct RunPlan<'a> {
     pub volume: &'a Volume,
+    pub recycler: &'a Arc<Recycler>,
     pub dir: &'a Path,
     pub urgency: Urgency,
     pub has_filter: bool,
@@ -57,9 +59,10 @@ impl RunPlan<'_> {
     /// Writes the newest version of each row in `layers`, and syncs the file but not its name.
     pub fn write(&self, layers: &[Layer], hasher: Hasher) -> Result<Run, Failure> {
         let rows_max = layers.iter().map(Layer::rows).sum();
+        let bytes = layers.iter().map(Layer::bytes).sum();
         let mut writer = RunWriter {
             plan: self,
-            file: self.attempt(|| RunFile::create(self.dir))?,
+            file: self.attempt(|| RunFile::create(self.dir, bytes, self.recycler))?,
             filter: self.has_filter.then(|| Filter::for_keys(rows_max)),
             blocks: Vec::new(),
             block: Vec::new(),
@@ -139,7 +142,7 @@ impl RunWriter<'_> {
         for piece in self.unwritten.chunks(self.unwritten.len().div_ceil(pieces)) {
             let file = &self.file.file;
             let write = || self.plan.attempt(|| volume.write(file, piece, self.written));
-            save_gently(file, self.plan.urgency == Urgency::Overdue, write)?;
+            volume.save_gently(file, self.plan.urgency == Urgency::Overdue, write)?;
             self.written += piece.len() as u64;
         }
         self.unwritten.clear();

@@ -17,6 +17,7 @@ use super::changes::Changes;
 use super::home::{Home, Loaded};
 use super::layers::{Layer, Layers, is_resident};
 use super::merger::Mergers;
+use super::recycler::Recycler;
 use super::run_writer::{Failure, RunPlan, Urgency};
 use crate::Wake;
 use crate::volume::{Closed, Volume};
@@ -51,6 +52,7 @@ pub struct Saver {
     pub homes: BTreeMap<ShardId, Home>,
     pub owners: BTreeMap<ShardId, Weak<Layers>>,
     pub mergers: Arc<Mergers>,
+    pub recycler: Arc<Recycler>,
 }
 
 impl Saver {
@@ -119,8 +121,10 @@ impl Saver {
         let is_behind = !self.is_owner(layers)
             || layers.frozen_bytes.load(Ordering::Relaxed) > changes.bytes() + BEHIND_BYTES;
         let urgency = if is_behind { Urgency::Overdue } else { Urgency::Needed };
+        let recycler = self.recycler.clone();
         let plan = RunPlan {
             volume: &volume,
+            recycler: &recycler,
             dir: self.home(layers.shard).prepare(&volume)?,
             urgency,
             has_filter: !is_resident(table),
