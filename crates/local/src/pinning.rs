@@ -12,7 +12,7 @@ use rustix::process::Pid;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 /// Threads start, and leaders change, without telling us.
-const LOOK_EVERY: Duration = Duration::from_millis(250);
+const LOOK_EVERY: Duration = Duration::from_millis(200);
 const THOROUGH_EVERY: u32 = 16;
 
 /// What a thread does, as its name shows. The heavier go first.
@@ -59,11 +59,16 @@ impl Layout {
 
     /// The cores of each thread, for jobs in their order.
     fn assign(&self, jobs: impl Iterator<Item = Job>) -> impl Iterator<Item = &[usize]> {
-        let mut leaders = self.leaders.chunks(1);
+        let mut vacant: Vec<&[usize]> = self.leaders.chunks(1).collect();
         let mut loads = vec![0; self.shared.len()];
         jobs.map(move |job| {
             let weight = match job {
-                Job::Leader { .. } if let Some(core) = leaders.next() => return core,
+                Job::Leader { lane } if !vacant.is_empty() => {
+                    // By its number if it can be, so that one leader's fall moves no other.
+                    let own = self.leaders.get(usize::from(lane));
+                    let at = vacant.iter().position(|core| core.first() == own);
+                    return vacant.remove(at.unwrap_or(0));
+                }
                 Job::Leader { .. } => 6,
                 Job::Handlers => 3,
                 Job::Follower | Job::Http => 2,

@@ -15,7 +15,10 @@ const RESERVE_BYTES_MAX: u64 = 1 << 30;
 const RESERVE_SHARE: u64 = 16;
 const RECHECK: Duration = Duration::from_millis(50);
 const DELETE_STEP_BYTES: u64 = 8 << 20;
-const DELETE_REST: Duration = Duration::from_millis(if cfg!(test) { 0 } else { 400 });
+/// Between those steps a busy log is left alone for this long, unless room is short.
+const DELETE_PATIENCE: Duration = Duration::from_secs(5);
+const BUSY_SYNCS_PER_RECHECK: usize = 10;
+const AMPLE_BYTES: u64 = 4 << 30;
 /// A sync of the log waits for whatever the device has been given. So other files are written and
 /// synced in pieces of this size, and the log never queues behind more than one.
 pub const PIECE_BYTES: usize = 256 << 10;
@@ -29,6 +32,7 @@ pub struct Volume {
     dir: File,
     last_check: Mutex<Option<(Instant, bool)>>,
     turn: Mutex<()>,
+    log_syncs: AtomicUsize,
     waiting_writers: AtomicUsize,
     closed: AtomicBool,
     #[cfg(test)]
@@ -41,6 +45,7 @@ impl Volume {
             dir: File::open(dir)?,
             last_check: Mutex::default(),
             turn: Mutex::default(),
+            log_syncs: AtomicUsize::new(0),
             waiting_writers: AtomicUsize::new(0),
             closed: AtomicBool::new(false),
             #[cfg(test)]
@@ -128,14 +133,32 @@ impl Volume {
     pub fn delete_gently(&self, path: &Path, file: &File) {
         delete(path);
         let mut length = file.metadata().map_or(0, |metadata| metadata.len());
-        while length > 0 && !self.is_full() && !self.is_closed() {
+        while length > DELETE_STEP_BYTES / 8 && self.await_lull() {
             length = length.saturating_sub(DELETE_STEP_BYTES);
             if file.set_len(length).is_err() {
                 return;
             }
             sync_all(file);
-            thread::sleep(DELETE_REST);
         }
+    }
+
+    pub fn note_log_sync(&self) {
+        self.log_syncs.fetch_add(1, Relaxed);
+    }
+
+    /// Returns false if there is no time to be gentle.
+    fn await_lull(&self) -> bool {
+        let started = Instant::now();
+        while !self.is_closed() && !self.is_full() {
+            let before = self.log_syncs.load(Relaxed);
+            thread::sleep(RECHECK);
+            let is_busy =
+                self.log_syncs.load(Relaxed).wrapping_sub(before) >= BUSY_SYNCS_PER_RECHECK;
+            if !is_busy || started.elapsed() > DELETE_PATIENCE || !self.has_room_for(AMPLE_BYTES) {
+                return true;
+            }
+        }
+        false
     }
 
     /// Makes background work give up instead of waiting.

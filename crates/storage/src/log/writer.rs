@@ -248,6 +248,7 @@ impl Writer {
             before_sync();
         }
         sync_data(&segment.file);
+        self.volume.note_log_sync();
         if start == 0 {
             self.spares.sync_names();
         }
