@@ -22,7 +22,7 @@ use crate::{Site, ledger};
 
 /// What one thread is given to send, unless the number of threads is set.
 const CLIENT_RATE_PER_THREAD: u32 = 40_000;
-const HTTP_RATE_PER_THREAD: u32 = 10_000;
+const HTTP_RATE_PER_THREAD: u32 = 15_000;
 
 /// How the audit learns what each account held before the load.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]

@@ -9,7 +9,7 @@ use parking_lot::{Mutex, MutexGuard};
 use serde::Deserialize;
 use tempfile::TempDir;
 use twinrun_client::Access;
-use twinrun_local::{Cluster, Options};
+use twinrun_local::{CallerCores, Cluster, Options};
 
 use crate::measure::Meter;
 use crate::progress::showing;
@@ -21,7 +21,7 @@ pub struct Site {
     keeper_urls: Vec<String>,
     banks: Vec<String>,
     /// Where the generator should run, if the cluster has pinned its threads.
-    pub free_cores: Vec<usize>,
+    pub caller_cores: Option<CallerCores>,
     /// Only a cluster of our own can be paused and killed.
     own: Option<Mutex<Cluster>>,
     file: PathBuf,
@@ -35,7 +35,7 @@ pub struct Site {
 struct Description {
     services: BTreeMap<String, String>,
     nodes: Vec<Node>,
-    free_cores: Vec<usize>,
+    caller_cores: Option<CallerCores>,
 }
 
 #[derive(Default, Deserialize)]
@@ -64,12 +64,12 @@ impl Description {
 impl Site {
     pub fn attach(file: &Path) -> anyhow::Result<Self> {
         let access = Access::read(file)?;
-        let Description { mut services, nodes, free_cores } = Description::read(file)?;
+        let Description { mut services, nodes, caller_cores } = Description::read(file)?;
         Ok(Self {
             access,
             keeper_urls: nodes.into_iter().filter_map(|node| node.http).collect(),
             banks: services.remove("bank").into_iter().collect(),
-            free_cores,
+            caller_cores,
             own: None,
             file: file.into(),
             _scratch: None,

@@ -133,7 +133,7 @@ impl Ways<'_> {
 
     async fn by_http(&self, entity: &Entity, call: Call<'_>) -> anyhow::Result<()> {
         let call = call.map(|(handler, body)| (handler, body.to_string().into()));
-        let status = self.http.send(0, entity.key(), call, &fresh_key()).await?.status();
+        let status = self.http.send(0, entity.key(), call, &fresh_key()).await?.status;
         ensure!(status == 200, "a call on {entity} got the status {status}");
         Ok(())
     }

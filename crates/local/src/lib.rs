@@ -23,6 +23,6 @@ mod readiness;
 
 pub use cluster::Cluster;
 pub use manifest::{Manifest, Member};
-pub use pinning::stay_on;
+pub use pinning::CallerCores;
 pub use plan::Options;
 pub use rustix::process::Signal;

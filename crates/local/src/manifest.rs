@@ -20,9 +20,9 @@ pub struct Manifest {
     /// The URL of each outside service.
     pub services: BTreeMap<String, String>,
     pub nodes: Vec<Member>,
-    /// If threads are pinned, the cores that are left for callers.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub free_cores: Vec<usize>,
+    /// Only if threads are pinned.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub caller_cores: Option<crate::CallerCores>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

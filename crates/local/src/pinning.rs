@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use rustix::process::Pid;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use serde::{Deserialize, Serialize};
 
 /// Threads start, and leaders change, without telling us.
 const LOOK_EVERY: Duration = Duration::from_millis(200);
@@ -36,7 +37,24 @@ pub(crate) struct Layout {
     /// For the threads that write the keepers' logs.
     logs: Vec<usize>,
     /// For everything else, callers included.
-    pub free: Vec<usize>,
+    free: Vec<usize>,
+}
+
+/// Where callers of a cluster with pinned threads should run.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CallerCores {
+    /// No thread is pinned to these.
+    free: Vec<usize>,
+    /// These have time to spare, unlike the leaders' cores.
+    shared: Vec<usize>,
+}
+
+impl CallerCores {
+    /// Moves the calling thread, which is the caller's busy thread of this `number`, from 0.
+    pub fn enter(&self, number: usize) -> std::io::Result<()> {
+        let fits = number < self.free.len() * 2 / 3;
+        pin(None, &[&self.free[..], if fits { &[] } else { &self.shared }].concat())
+    }
 }
 
 /// Pins the threads of the processes that it was last told of, until it is dropped.
@@ -47,6 +65,10 @@ impl Layout {
     pub fn for_leaders(leaders: usize) -> Option<Self> {
         let allowed = sched_getaffinity(None).ok()?;
         Self::divide((0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core)).collect(), leaders)
+    }
+
+    pub fn for_callers(&self) -> CallerCores {
+        CallerCores { free: self.free.clone(), shared: [&self.shared[..], &self.logs].concat() }
     }
 
     fn divide(mut cores: Vec<usize>, leaders: usize) -> Option<Self> {
@@ -103,11 +125,6 @@ impl Pinner {
     pub fn follow(&self, processes: impl Iterator<Item = u32>) {
         let _ = self.0.send(processes.collect());
     }
-}
-
-/// Keeps the calling thread, and those that it starts, on these cores.
-pub fn stay_on(cores: &[usize]) -> std::io::Result<()> {
-    pin(None, cores)
 }
 
 /// `jobs` is what the last look found, by thread.

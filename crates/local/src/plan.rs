@@ -130,7 +130,7 @@ impl Plan {
             ca: files::read(&folder.authority_file())?,
             nodes: keepers.chain(workers).collect::<Result<_, _>>()?,
             services,
-            free_cores: layout.iter().flat_map(|layout| layout.free.clone()).collect(),
+            caller_cores: layout.as_ref().map(Layout::for_callers),
         };
         Ok(Self { manifest, mocks, ports, layout })
     }

@@ -41,7 +41,11 @@ pub fn check_policy_name(name: &str) -> Result<(), BadName> {
 
 /// Checks an entity's key or an idempotency key.
 pub fn check_key(what: &'static str, key: &str) -> Result<(), BadName> {
-    if (1..=limits::KEY_BYTES).contains(&key.len()) && !key.chars().any(char::is_control) {
+    // Most keys are printable ASCII, which can be checked many bytes at a time.
+    let is_plain = key.bytes().fold(true, |plain, byte| plain & (b' '..=b'~').contains(&byte));
+    if (1..=limits::KEY_BYTES).contains(&key.len())
+        && (is_plain || !key.chars().any(char::is_control))
+    {
         return Ok(());
     }
     Err(BadName { what, max: limits::KEY_BYTES, alphabet: "UTF-8 without control characters" })

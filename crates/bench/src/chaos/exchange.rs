@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
-use hyper::Response;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use tokio::sync::Semaphore;
@@ -14,6 +13,7 @@ use twinrun_client::proto::client::Sends;
 use twinrun_client::proto::{Name, NodeId};
 use twinrun_client::{Client, Error, Invocation};
 use twinrun_mocks::{content_digest, risk};
+use twinrun_sdk::http::HttpResponse;
 
 use super::findings::Findings;
 use super::workload::{Request, entity};
@@ -60,7 +60,7 @@ struct Problem {
 enum Carried {
     NotTried,
     Lost,
-    Answered(Response<Bytes>),
+    Answered(HttpResponse),
 }
 
 impl Exchange {
@@ -165,8 +165,8 @@ fn vet(answer: &Answer, Request { account, operation, .. }: &Request) -> anyhow:
     Ok(())
 }
 
-fn answer_of(response: &Response<Bytes>, verb: Verb) -> anyhow::Result<Answer> {
-    let (status, body) = (response.status().as_u16(), checked_body(response)?);
+fn answer_of(response: &HttpResponse, verb: Verb) -> anyhow::Result<Answer> {
+    let (status, body) = (response.status, checked_body(response)?);
     let ids = |names: &[Name]| names.iter().map(|name| NodeId::of(name)).collect::<Vec<_>>();
     if let 200 | 202 = status {
         let Success { result, version, copies, attempts } = serde_json::from_slice(body)?;
@@ -188,14 +188,14 @@ fn answer_of(response: &Response<Bytes>, verb: Verb) -> anyhow::Result<Answer> {
     })
 }
 
-fn state_of(response: &Response<Bytes>) -> anyhow::Result<Option<State>> {
+fn state_of(response: &HttpResponse) -> anyhow::Result<Option<State>> {
     #[derive(Deserialize)]
     struct Found {
         version: u64,
         state: crate::reply::Balance,
     }
     let body = checked_body(response)?;
-    Ok(match response.status().as_u16() {
+    Ok(match response.status {
         200 => {
             let Found { version, state } = serde_json::from_slice(body)?;
             Some(State { version, balance: state.balance })
@@ -206,10 +206,10 @@ fn state_of(response: &Response<Bytes>) -> anyhow::Result<Option<State>> {
     })
 }
 
-fn checked_body(response: &Response<Bytes>) -> anyhow::Result<&Bytes> {
-    let body = response.body();
-    if response.status().is_success() {
-        let digest = response.headers().get("content-digest").context("no Content-Digest")?;
+fn checked_body(response: &HttpResponse) -> anyhow::Result<&Bytes> {
+    let body = &response.body;
+    if (200..300).contains(&response.status) {
+        let digest = response.header("content-digest").context("no Content-Digest")?;
         ensure!(*digest == content_digest(body), "{body:?} does not match its Content-Digest");
     }
     Ok(body)

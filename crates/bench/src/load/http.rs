@@ -3,19 +3,20 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use http_body_util::Full;
-use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
-use hyper::{Request, Response, StatusCode};
+use hyper::StatusCode;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::value::RawValue;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
+use twinrun_sdk::Service;
+use twinrun_sdk::http::{HttpRequest, HttpResponse};
+use twinrun_sdk::service::{self, Call};
 
 use super::WAIT;
 use crate::Site;
 use crate::reply::Reply;
-use crate::web::Web;
+
 use crate::workload::{Accounts, Kind, Operation};
 
 /// Each open request holds a connection. Others wait, and their wait counts as latency.
@@ -25,9 +26,8 @@ const TRY: Duration = Duration::from_secs(2);
 const PAUSE: Duration = Duration::from_millis(10);
 
 pub struct Http {
-    web: Web,
-    keepers: Vec<String>,
-    authorization: HeaderValue,
+    /// The workers' own HTTP client. A general one took twice the CPU, and fell behind in bursts.
+    keepers: Vec<service::Http>,
     room: Semaphore,
 }
 
@@ -49,10 +49,17 @@ impl Http {
         let keepers = site.keeper_urls();
         anyhow::ensure!(!keepers.is_empty(), "the cluster file gives no keeper's `http` address");
         let access = site.access();
-        let mut authorization = HeaderValue::try_from(format!("Bearer {}", access.token.expose()))?;
-        authorization.set_sensitive(true);
-        let (web, room) = (Web::new(&access.ca)?, Semaphore::new(CONNECTIONS));
-        Ok(Self { web, keepers, authorization, room })
+        let authority = tempfile::NamedTempFile::new()?;
+        std::fs::write(&authority, &access.ca)?;
+        let connect = |url: &String| {
+            let keeper = match url.starts_with("https:") {
+                true => service::Http::trusting(url, authority.path()),
+                false => service::Http::new(url),
+            };
+            keeper?.header("authorization", &format!("Bearer {}", access.token.expose()))
+        };
+        let keepers = keepers.iter().map(connect).collect::<Result<_, _>>()?;
+        Ok(Self { keepers, room: Semaphore::new(CONNECTIONS) })
     }
 
     pub(crate) async fn perform(&self, operation: &Operation, accounts: &Accounts) -> Reply {
@@ -86,22 +93,22 @@ impl Http {
         account: &str,
         call: Option<(&str, Bytes)>,
         key: &str,
-    ) -> anyhow::Result<Response<Bytes>> {
-        let base = &self.keepers[keeper % self.keepers.len()];
-        let (request, body) = match call {
-            None => (Request::get(format!("{base}/v1/entities/account/{account}")), Bytes::new()),
+    ) -> anyhow::Result<HttpResponse> {
+        let request = match call {
+            None => HttpRequest::get(["/v1/entities/account/", account].concat()),
             Some((handler, body)) => {
-                let post = Request::post(format!("{base}/v1/entities/account/{account}/{handler}"));
-                (post.header("idempotency-key", key).header(CONTENT_TYPE, "application/json"), body)
+                HttpRequest::post(["/v1/entities/account/", account, "/", handler].concat())
+                    .header("idempotency-key", key)
+                    .body("application/json", body)
             }
         };
-        let request = request.header(AUTHORIZATION, self.authorization.clone());
-        self.web.send(request.body(Full::new(body))?).await
+        Ok(self.keepers[keeper % self.keepers.len()].call(request, &Call::lookup()).await?)
     }
 }
 
-fn read(kind: Kind, response: &Response<Bytes>) -> Reply {
-    let (status, body) = (response.status(), response.body());
+fn read(kind: Kind, response: &HttpResponse) -> Reply {
+    let status = StatusCode::from_u16(response.status).expect("hyper has parsed it");
+    let body = &response.body;
     let reply = match status {
         StatusCode::OK if kind == Kind::Read => Ok(Reply::Read),
         StatusCode::OK => serde_json::from_slice(body)

@@ -37,12 +37,12 @@ impl Lanes {
         for number in 0..threads {
             let runtime = Builder::new_current_thread().enable_all().build()?;
             let (handle, access) = (runtime.handle().clone(), site.access().clone());
-            let cores = site.free_cores.clone();
+            let cores = site.caller_cores.clone();
             let (_alive, dropped) = oneshot::channel();
             let thread = std::thread::Builder::new().name(format!("load-{number}"));
             thread.spawn(move || {
-                // If there are none, or they are not ours to use, any core will do.
-                let _ = twinrun_local::stay_on(&cores);
+                // If they are not ours to use, any core will do.
+                let _ = cores.map(|cores| cores.enter(number));
                 runtime.block_on(dropped)
             })?;
             let client = handle.spawn(async move { Client::connect(&access).await }).await??;

@@ -1,6 +1,6 @@
 //! The accounts of a run, and which of them are popular.
 
-use compact_str::{CompactString, format_compact};
+use compact_str::{CompactString, CompactStringExt, ToCompactString};
 use rand::Rng;
 use rand_distr::{Distribution, Zipf};
 use serde::{Deserialize, Serialize};
@@ -31,7 +31,7 @@ impl Accounts {
     }
 
     pub fn name(&self, account: Account) -> CompactString {
-        format_compact!("{}{account}", self.prefix)
+        [&self.prefix[..], &account.to_compact_string()].concat_compact()
     }
 
     pub fn entity(&self, account: Account) -> Entity {

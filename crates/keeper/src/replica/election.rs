@@ -183,10 +183,12 @@ impl Election {
             let quickest = well.min_by_key(|seat| seats.peer[*seat].sync_time);
             quickest.filter(|_| seats.peers().iter().all(outpaces))
         } else {
+            // A shard's first leader won only by starting first.
+            let probation = if consensus.term() == 1 { BUSY_TIMEOUT } else { PREFERRED_WELL_FOR };
             let is_well = preferred != seats.mine
-                && well_for(preferred) > Some(PREFERRED_WELL_FOR)
+                && well_for(preferred) > Some(probation)
                 && seats.peer[preferred].sync_time < SLOW_SYNC;
-            (tenure > PREFERRED_WELL_FOR && is_well).then_some(preferred)
+            (tenure > probation && is_well).then_some(preferred)
         };
         if let Some(heir) = heir {
             tracing::info!(shard = %seats.shard, heir, "a leader hands over");
