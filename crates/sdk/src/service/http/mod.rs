@@ -149,9 +149,12 @@ impl Service for Http {
         let mut request = message::outgoing(request, call, &self.prefix, &self.headers)
             .map_err(Failure::unsendable)?;
         loop {
-            let pooled = match call.effect {
-                Some(_) => self.pool.take(EFFECT_IDLE_MAX),
-                None => self.pool.wait().await,
+            let (pooled, lease) = match call.effect {
+                Some(_) => (self.pool.take(EFFECT_IDLE_MAX), None),
+                None => {
+                    let (pooled, lease) = self.pool.wait().await;
+                    (pooled, Some(lease))
+                }
             };
             let reused = pooled.is_some();
             let mut connection = match pooled {
@@ -160,7 +163,7 @@ impl Service for Http {
             };
             match connection.exchange(request).await? {
                 Exchange::Answered(answer) => {
-                    self.pool.put(connection);
+                    self.pool.put(connection, lease);
                     return Ok(answer);
                 }
                 // Not a retry: hyper gives a request back only if it never began to encode it.

@@ -1,6 +1,7 @@
 //! Idle connections. Each thread has its own, so that an answer wakes only the thread that asked.
 
 use std::collections::VecDeque;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ use super::connection::Connection;
 
 const IDLE_MAX: Duration = Duration::from_secs(20);
 
-/// After a burst of so many, a thread opens one connection for lookups in each such time. A service
+/// After a burst of so many, a thread adds one connection for lookups in each such time. A service
 /// that falls behind would otherwise be sent thousands, and fall further behind accepting them.
 const BURST: u32 = 64;
 const OPENING: Duration = Duration::from_millis(2);
@@ -27,7 +28,22 @@ struct Local {
     idle: Arc<Mutex<Idle>>,
     /// Callers queue for this. It says when the connections opened so far will have been paid for.
     paid_at: tokio::sync::Mutex<Option<Instant>>,
+    /// Connections that lookups have lost, and that may be replaced at once.
+    vacancies: AtomicUsize,
     returned: Notify,
+}
+
+/// A lookup's right to one connection. Unless that goes back to the pool, the right passes on.
+///
+/// Only growth is paced. If replacements were too, a queue that once reached the lookups' timeout
+/// would stay there: each would get its connection just in time to be cancelled and lose it.
+pub struct Lease<'a>(&'a Local);
+
+impl Drop for Lease<'_> {
+    fn drop(&mut self) {
+        self.0.vacancies.fetch_add(1, Relaxed);
+        self.0.returned.notify_one();
+    }
 }
 
 #[derive(Default)]
@@ -45,27 +61,32 @@ impl Pool {
     }
 
     /// Waits for an idle connection, or gives `None` once the caller may open a new one.
-    pub async fn wait(&self) -> Option<Connection> {
+    pub async fn wait(&self) -> (Option<Connection>, Lease<'_>) {
         let local = self.0.get_or_default();
         let mut paid_at = local.paid_at.lock().await;
         loop {
             if let Some(connection) = self.take(IDLE_MAX) {
-                return Some(connection);
+                return (Some(connection), Lease(local));
+            }
+            if local.vacancies.fetch_update(Relaxed, Relaxed, |count| count.checked_sub(1)).is_ok()
+            {
+                return (None, Lease(local));
             }
             let now = Instant::now();
             let owed = paid_at.map_or(Duration::ZERO, |at| at.duration_since(now));
             if owed < OPENING * BURST {
                 *paid_at = Some(now + owed + OPENING);
-                return None;
+                return (None, Lease(local));
             }
             let _ = timeout(OPENING, local.returned.notified()).await;
         }
     }
 
-    pub fn put(&self, connection: Connection) {
+    pub fn put(&self, connection: Connection, lease: Option<Lease>) {
         if !connection.is_open() {
             return;
         }
+        std::mem::forget(lease);
         let Local { idle: shared, returned, .. } = self.0.get_or_default();
         returned.notify_one();
         let mut idle = shared.lock();
@@ -88,4 +109,20 @@ async fn reap(idle: Weak<Mutex<Idle>>) {
             return;
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn more_connections_are_paced_and_lost_ones_are_replaced_at_once() {
+    let (pool, started, mut leases) = (Pool::default(), Instant::now(), Vec::new());
+    for _ in 0..BURST + 500 {
+        leases.push(pool.wait().await.1);
+    }
+    let paced = started.elapsed();
+    assert!(paced >= OPENING * 499, "{paced:?}");
+
+    leases.clear();
+    for _ in 0..BURST + 500 {
+        leases.push(pool.wait().await.1);
+    }
+    assert_eq!(started.elapsed(), paced);
 }
