@@ -25,6 +25,7 @@ pub mod provision;
 mod signal;
 mod tls;
 mod token;
+mod writing;
 
 pub use authority::Authority;
 pub use backoff::Backoff;
@@ -40,3 +41,4 @@ pub use node::{Node, NodeArgs};
 pub use signal::shutdown_signal;
 pub use tls::{cluster_named_in, identity_in};
 pub use token::{Scope, Token, TokenDigest};
+pub use writing::Writes;

@@ -3,17 +3,16 @@
 //! A sender encodes straight into the link's queue, and a task writes all that has gathered there
 //! in one go. So sending never waits, and messages sent in one turn of a task share a system call.
 
-use std::future::poll_fn;
 use std::io;
 use std::marker::PhantomData;
 use std::sync::Arc;
-use std::task::{Poll, Waker};
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::io::{AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::io::ReadHalf;
 use tokio::sync::SetOnce;
 use twinrun_proto::NodeId;
 use twinrun_proto::admin::{AdminAnswer, NodeAsk};
@@ -24,7 +23,8 @@ use twinrun_proto::limits::{BODY_BYTES, FRAME_BYTES};
 use twinrun_proto::worker::{FromWorker, ToWorker};
 
 use crate::connection::Stream;
-use crate::frame::{self, Deframer, KEPT_BYTES};
+use crate::frame::{self, Deframer};
+use crate::writing::{self, Writer};
 
 /// While more than this waits to be written, further messages are lost, as on a congested network.
 ///
@@ -113,8 +113,10 @@ fn is_cut(cut: Option<&Cut>, message: &impl Message) -> bool {
 }
 
 #[derive(Default)]
-struct Shared {
+pub(crate) struct Shared {
     queue: Mutex<Queue>,
+    /// Locked before `queue`, if both are.
+    pub writer: Mutex<Option<Writer>>,
     ended: SetOnce<LinkError>,
 }
 
@@ -127,8 +129,19 @@ struct Queue {
 
 impl Shared {
     /// The first reason stands.
-    fn end(&self, why: LinkError) {
+    pub fn end(&self, why: LinkError) {
         let _ = self.ended.set(why);
+    }
+
+    /// Swaps the queue into the empty `batch`. False once the link has ended and nothing is left.
+    pub fn poll_batch(&self, context: &Context, batch: &mut Vec<u8>) -> Poll<bool> {
+        let mut queue = self.queue.lock();
+        if queue.bytes.is_empty() && !self.ended.initialized() {
+            queue.writer = Some(context.waker().clone());
+            return Poll::Pending;
+        }
+        std::mem::swap(&mut queue.bytes, batch);
+        Poll::Ready(!batch.is_empty())
     }
 }
 
@@ -201,7 +214,7 @@ impl<T: Message> Sender<T> {
         let queued = frame::append_with(encode, T::MAX_BYTES, &mut queue.bytes);
         let writer = queue.writer.take();
         drop(queue);
-        writer.into_iter().for_each(Waker::wake);
+        writer.into_iter().for_each(|task| writing::wake(&self.0, task));
         queued.map_err(|why| self.0.end(why)).is_ok()
     }
 
@@ -259,10 +272,10 @@ pub(crate) fn start<Out, In>(
     cut: Option<Cut>,
     distrusted: impl Future<Output = ()> + Send + 'static,
 ) -> Receiver<In> {
-    let (reading, writing) = tokio::io::split(stream);
+    let (reading, half) = tokio::io::split(stream);
     let shared = link.0.clone();
     shared.queue.lock().cut = cut.clone();
-    let writer = tokio::spawn(write_queue(shared.clone(), writing));
+    let writer = tokio::spawn(writing::write_queue(shared.clone(), half));
     // A task of its own, so that the writer's many wake-ups do not poll these rare events.
     tokio::spawn(async move {
         tokio::select! {
@@ -276,34 +289,4 @@ pub(crate) fn start<Out, In>(
         writer.abort();
     });
     Receiver { link, stream: reading, frames: Deframer::default(), cut, message: PhantomData }
-}
-
-async fn write_queue(link: Arc<Shared>, mut stream: WriteHalf<Stream>) {
-    let mut batch = Vec::new();
-    let written = async {
-        while take_batch(&link, &mut batch).await {
-            stream.write_all(&batch).await?;
-            stream.flush().await?;
-            batch.clear();
-            batch.shrink_to(KEPT_BYTES);
-        }
-        stream.shutdown().await
-    };
-    if let Err(error) = written.await {
-        link.end(error.into());
-    }
-}
-
-/// Swaps the queue into the empty `batch`. False once the link has ended and nothing is left.
-async fn take_batch(link: &Shared, batch: &mut Vec<u8>) -> bool {
-    poll_fn(|context| {
-        let mut queue = link.queue.lock();
-        if queue.bytes.is_empty() && !link.ended.initialized() {
-            queue.writer = Some(context.waker().clone());
-            return Poll::Pending;
-        }
-        std::mem::swap(&mut queue.bytes, batch);
-        Poll::Ready(!batch.is_empty())
-    })
-    .await
 }

@@ -105,6 +105,27 @@ async fn messages_arrive_in_order_even_if_the_sender_then_closes() {
 }
 
 #[tokio::test]
+async fn another_thread_can_write_and_the_link_carries_on_when_the_socket_is_full() {
+    let cluster = Cluster::new();
+    let (_, mut keeper) = cluster.start(Role::Keeper, "keeper").await;
+    let (near, mut far) = link(&cluster.client(), &mut keeper, CLIENT).await;
+    let text = |n: usize| Text(n.to_string().repeat(1 << 20));
+    for count in [1, 9, 1] {
+        tokio::task::yield_now().await;
+        let writes = Writes::gather(|| assert!((0..count).all(|n| near.0.send(&text(n)))));
+        tokio::task::yield_now().await;
+        assert!(near.0.queued() > count << 20, "the link's own task has written");
+        std::thread::spawn(|| drop(writes)).join().unwrap();
+        assert_eq!(near.0.queued(), 0);
+        for n in 0..count {
+            assert!(far.1.recv().await.unwrap() == text(n));
+        }
+    }
+    drop(near);
+    assert!(matches!(far.1.recv().await, Err(LinkError::Closed)));
+}
+
+#[tokio::test]
 async fn a_burst_is_bounded_and_what_fitted_still_arrives() {
     let cluster = Cluster::new();
     let (_, mut keeper) = cluster.start(Role::Keeper, "keeper").await;

@@ -124,7 +124,7 @@ impl Volume {
         sync_data(file);
         if let Some(turn) = turn {
             thread::sleep(started.elapsed().min(LONGEST_REST));
-            turn.map(MutexGuard::unlock_fair);
+            turn.into_iter().for_each(MutexGuard::unlock_fair);
         }
         Ok(())
     }

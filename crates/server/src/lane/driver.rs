@@ -11,6 +11,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::task::yield_now;
 use tokio::time::sleep_until;
 use twinrun_keeper::{Config, Input, Lane, LaneAddress, Output, Tuning};
+use twinrun_net::Writes;
 use twinrun_proto::disk::Disk;
 use twinrun_proto::view::View;
 use twinrun_proto::{Moment, Now};
@@ -20,6 +21,10 @@ use super::outbound::Outbound;
 use super::pace::Pace;
 use super::{Condition, Event, Shared};
 use crate::threads;
+
+/// After a turn this long, a leader leaves encrypting and writing to another thread. For shorter
+/// turns the hand-over costs more than it saves.
+const LONG_TURN: Duration = Duration::from_micros(750);
 
 pub(super) struct Driver {
     shared: Arc<Shared>,
@@ -138,6 +143,16 @@ impl Driver {
         self.publish_view();
         self.publish_condition();
         self.publish_role();
+        let took = self.shared.node.clock().now().moment - now.moment;
+        if self.is_leading && took > LONG_TURN {
+            let writes = Writes::gather(|| self.send_outputs());
+            let _ = self.shared.scribe.send(writes);
+        } else {
+            self.send_outputs();
+        }
+    }
+
+    fn send_outputs(&mut self) {
         let view = self.lane.view();
         for output in self.outputs.drain(..) {
             match output {

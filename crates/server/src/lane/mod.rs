@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use twinrun_keeper::{Input, PeerMessage};
-use twinrun_net::{Connection, LinkError, Message, Node, Peer, Purpose, Receiver};
+use twinrun_net::{Connection, LinkError, Message, Node, Peer, Purpose, Receiver, Writes};
 use twinrun_proto::view::View;
 use twinrun_storage::Storage;
 
@@ -59,6 +59,8 @@ struct Shared {
     view: watch::Sender<Arc<View>>,
     /// The main thread's runtime, for work that would hold up a lane.
     background: Handle,
+    /// To a thread that writes to the links of lanes that are short of time.
+    scribe: std::sync::mpsc::Sender<Writes>,
 }
 
 impl Lanes {
@@ -71,12 +73,17 @@ impl Lanes {
         let count = view.shape.lanes;
         let (inboxes, events): (Vec<_>, Vec<_>) =
             (0..count).map(|_| mpsc::unbounded_channel()).unzip();
+        let (scribe, writes) = std::sync::mpsc::channel();
+        std::thread::Builder::new()
+            .name("scribe".into())
+            .spawn(|| writes.into_iter().for_each(drop))?;
         let lanes = Self(Arc::new(Shared {
             node: node.clone(),
             inboxes,
             conditions: watch::Sender::new(vec![Condition::Recovering; count.into()]),
             view: watch::Sender::new(view.clone()),
             background: Handle::current(),
+            scribe,
         }));
         for (number, events) in (0..count).zip(events) {
             let inbox = lanes.0.inboxes[usize::from(number)].clone();
