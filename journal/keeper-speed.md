@@ -39,7 +39,9 @@ within a row.
 small, and that pacing the lanes would fix the tail. Pacing saved CPU at low rates and nothing at 120,000,
 where turns were already over 2 ms long (`threads-and-batches.md`).
 
-## What still stands between 120,000 a second and 20 ms
+## What we then thought stood between 120,000 a second and 20 ms
+
+[The tail on one host](tail-latency.md) has what it turned out to be.
 
 - **The disk.** Three logs and three keepers' checkpoints share one virtual device with one queue. Without
   it the tail is about a third shorter.

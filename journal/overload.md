@@ -24,6 +24,24 @@ messages a link. Offered three times its capacity, the cluster then committed 96
 refusal was a 429 (`scenarios.md`). The price is that a shard whose work is always late, as on a starved
 host, holds only 1,024 invocations open.
 
-**Open.** At `65dc638` the same scenario kept only 67 to 71% of a higher peak, and one run had 16,434 errors
-that were not 429. The cause was not looked for. Between the two measurements came nine lanes in place of
-four, and a floor of 1,024 open invocations in place of 512.
+## The second collapse
+
+At `65dc638` the same scenario kept only 67 to 71% of a higher peak, and one run had 16,434 errors that were
+not 429. We suspected the new floor of 1,024, and that was wrong. There were four causes. Each figure is one
+run on the development machine.
+
+| Cause | How it showed | Cure |
+| --- | --- | --- |
+| A leader decodes a request and looks its ID up before it may refuse it, and it serves every read. | Read from the code: two thirds of all requests are refused, and reads triple. | A shard with no room says `Full`. A client then sends it an eighth more than it finishes, and refuses the rest itself (`e90e18b`, `f2ed1ef`). |
+| When `risk` fell behind, each waiting lookup opened a connection, and `risk` fell further behind. | p50 of 807 ms in the first second at the peak, and the mocks' memory at 270 MB against 21. | Workers pace new connections (`cdf50f0`). |
+| One of `risk`'s two threads had most of the connections. | Preludes took 30 ms for seconds after the overload, while every other stage was quick. | Four threads (`c71b4e8`). |
+| Busy leaders took their disks for slow, and handed over. | Eight hand-overs within 100 ms. The calls that were sent again could no longer be told that they never started. | See [the tail](tail-latency.md#stalls). |
+
+With all four, two runs kept 94 and 93% of their peaks, and every error was a 429.
+
+A throttle that reacted to every refusal was considered and not built: callers who retry one stuck entity
+would have slowed their calls to all the others. `Full` is said only when no entity has room.
+
+**Open.** A 429 should take under 100 ms at p99, counted from when the request was due. The last of those
+runs took 194 ms, and its generator sent 153 ms late at p99: it makes 760,000 requests a second on the cores
+that the cluster is using. With its threads kept to six cores it was 1.6 s late.
