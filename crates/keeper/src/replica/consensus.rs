@@ -2,6 +2,7 @@
 //!
 //! Raft is never ticked. [`Election`](super::election::Election) decides when to campaign.
 
+use std::cmp::Reverse;
 use std::collections::VecDeque;
 
 use raft::eraftpb::Message;
@@ -98,7 +99,10 @@ impl Consensus {
     /// Goes on sending old entries, if a follower waits for its allowance of them.
     pub fn catch_up(&mut self, now: Moment, seats: &Seats) {
         if self.node.mut_store().allowance.poll(now) && self.is_leader() {
-            seats.peers().into_iter().for_each(|seat| self.node.raft.send_append(raft_id(seat)));
+            // The first may use it all up, and commits wait for the one that is least behind.
+            let (raft, mut peers) = (&mut self.node.raft, seats.peers().map(raft_id));
+            peers.sort_by_key(|peer| Reverse(raft.prs().get(*peer).map(|it| it.matched)));
+            peers.into_iter().for_each(|peer| raft.send_append(peer));
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use twinrun_check::Operation;
 use twinrun_proto::{NodeId, ShardId};
 use twinrun_sim::{Cluster, Damage, Failure, Host, Image, Plan};
 
@@ -99,4 +100,39 @@ fn an_announcement_of_a_leader_comes_with_too_high_a_term() -> Result<(), Failur
     let seats = cluster.views().next().unwrap().placement[&ShardId::DIRECTORY].seats;
     assert!(seats.contains(&NodeId::of("keeper-2")));
     cluster.audit()
+}
+
+#[test]
+fn a_follower_far_behind_does_not_starve_the_one_that_commits_wait_for() -> Result<(), Failure> {
+    (0..2).try_for_each(|which| {
+        let mut cluster = Cluster::start(Plan::calm(0));
+        assert_eq!(deposit(&mut cluster, 100), Some(100));
+        let leader = crate::leader(&cluster);
+        let followers: Vec<Host> = cluster.keepers().into_iter().filter(|k| *k != leader).collect();
+        let (far, near) = (followers[which], followers[1 - which]);
+        cluster.block(&[leader], &[far]);
+        for _ in 0..300 {
+            (0..100).for_each(|_| _ = cluster.invoke("bob", Operation::Deposit { amount: 1 }));
+            cluster.await_calls();
+        }
+        // A leader that logs anything counts as busy, and sends old entries slowly.
+        let trickle = |cluster: &mut Cluster| {
+            cluster.read("ann");
+            cluster.run_for(MOMENT / 2);
+        };
+        cluster.heal();
+        (0..10).for_each(|_| trickle(&mut cluster));
+        cluster.block(&[leader], &[near]);
+        let key = cluster.invoke("ann", Operation::Deposit { amount: 1 });
+        trickle(&mut cluster);
+        cluster.heal();
+
+        let mut waited = Duration::ZERO;
+        while cluster.answer(&key).is_none() {
+            trickle(&mut cluster);
+            waited += MOMENT / 2;
+        }
+        assert!(waited <= MOMENT, "{waited:?}");
+        cluster.audit()
+    })
 }
