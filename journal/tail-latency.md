@@ -78,8 +78,8 @@ this leader, and there are no cores for their leaders.
 
 ## HTTP
 
-p99 was 82 ms at 30,000 a second. Each keeper had nine HTTP threads, each with a link to every leader, so
-leaders spent their turns on writes. Two threads are now the default. Then the generator fell behind: its
+p99 was 82 ms at 30,000 a second. Each keeper had nine HTTP threads, each with a link to every leader, and
+every link costs a leader a write in each turn. Two threads are now the default. Then the generator fell behind: its
 general-purpose client took 65 µs a request, and more while it opened connections.
 
 | The generator at 45,000 a second | Its CPU s per 1,000 | p99 in ms |
