@@ -13,7 +13,7 @@ use twinrun_net::{DialError, Dialer, Peer, Purpose, Token};
 use twinrun_proto::admin::{AdminAnswer, AdminAsk};
 use twinrun_proto::client::{Ask, Call, Reply, ToClient};
 use twinrun_proto::view::{Change, Node, REPLICAS, Role, View};
-use twinrun_proto::{NodeId, ShardId};
+use twinrun_proto::{Entity, NodeId, ShardId};
 
 use crate::Client;
 use crate::driver::Running;
@@ -54,6 +54,11 @@ impl Access {
             unusable(format!("line {}: expected JSON with `seeds`, `ca` and `token`", error.line()))
         })
     }
+
+    fn dialer(&self) -> Result<Dialer, ConnectError> {
+        Dialer::client(&self.ca, self.token.expose())
+            .map_err(|error| ConnectError::Settings(format!("{error:#}")))
+    }
 }
 
 impl Client {
@@ -64,20 +69,27 @@ impl Client {
 
     /// Tries every seed at once, for a few seconds at most.
     pub async fn connect(access: &Access) -> Result<Self, ConnectError> {
-        let dialer = Dialer::client(&access.ca, access.token.expose())
-            .map_err(|error| ConnectError::Settings(format!("{error:#}")))?;
-        Self::discover(dialer, &access.seeds).await
+        Self::discover(access.dialer()?, &access.seeds).await
+    }
+
+    /// For a short-lived caller with one entity. It opens 3 links and not one to every lane, so a
+    /// call about any other entity may end as unavailable.
+    pub async fn connect_for(access: &Access, entity: &Entity) -> Result<Self, ConnectError> {
+        let dialer = access.dialer()?;
+        let (view, seed) = find_view(&dialer, &access.seeds, Duration::ZERO).await?;
+        let shard = view.shard_of(entity);
+        Ok(Self::new(Running::start(view, dialer, seed, Some(shard))))
     }
 
     /// Like [`Client::connect`], for a node that dials with its own certificate.
     pub async fn discover(dialer: Dialer, seeds: &[String]) -> Result<Self, ConnectError> {
         let (view, seed) = find_view(&dialer, seeds, Duration::ZERO).await?;
-        Ok(Self::new(Running::start(view, dialer, seed)))
+        Ok(Self::new(Running::start(view, dialer, seed, None)))
     }
 
     /// For a caller that has a view, however old. It does not wait for the network.
     pub fn from_view(view: Arc<View>, dialer: Dialer) -> Self {
-        Self::new(Running::start(view, dialer, None))
+        Self::new(Running::start(view, dialer, None, None))
     }
 }
 

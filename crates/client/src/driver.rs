@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use twinrun_net::{Dialer, QUEUE_BYTES, Sender};
 use twinrun_proto::client::Call;
 use twinrun_proto::view::{Shape, View};
-use twinrun_proto::{Moment, NodeId};
+use twinrun_proto::{Moment, NodeId, ShardId};
 
 use crate::calls::{Calls, Link};
 use crate::{Answer, Error, Patience, Question, link};
@@ -34,6 +34,8 @@ pub(crate) struct Driver {
     pub dialer: Dialer,
     /// The keeper that gave the first view, and the address at which it did.
     pub seed: Option<(NodeId, String)>,
+    /// If set, links are kept only to the replicas of this shard.
+    only: Option<ShardId>,
     epoch: Instant,
     timer_moved: Notify,
     view_changed: Notify,
@@ -49,11 +51,17 @@ struct State {
 }
 
 impl Running {
-    pub fn start(view: Arc<View>, dialer: Dialer, seed: Option<(NodeId, String)>) -> Self {
+    pub fn start(
+        view: Arc<View>,
+        dialer: Dialer,
+        seed: Option<(NodeId, String)>,
+        only: Option<ShardId>,
+    ) -> Self {
         let driver = Arc::new(Driver {
             shape: view.shape,
             dialer,
             seed,
+            only,
             epoch: Instant::now(),
             timer_moved: Notify::new(),
             view_changed: Notify::new(),
@@ -151,7 +159,16 @@ impl Driver {
         let mut tasks = tokio::task::JoinSet::new();
         let mut kept = BTreeMap::<Link, AbortHandle>::new();
         loop {
-            let wanted: Vec<Link> = self.inspect(|calls| calls.links().collect());
+            let wanted: Vec<Link> = self.inspect(|calls| {
+                let view = calls.view();
+                let serves = |link: &Link, shard| {
+                    link.lane == view.lane_of(shard) && view.replicas(shard).contains(&link.keeper)
+                };
+                calls
+                    .links()
+                    .filter(|link| self.only.is_none_or(|shard| serves(link, shard)))
+                    .collect()
+            });
             for (link, task) in kept.extract_if(.., |link, _| wanted.binary_search(link).is_err()) {
                 task.abort();
                 self.link_lost(link, None);

@@ -118,7 +118,7 @@ impl Live {
     #[tokio::main(flavor = "current_thread")]
     async fn take(&self, dir: &Path) -> anyhow::Result<Backup> {
         let source = Source {
-            client: self.target.connect().await?,
+            client: self.target.connect(None).await?,
             cluster: cluster_named_in(&self.target.access()?.ca)?,
             bytes_per_second: NonZeroU64::new(self.rate * 1_000_000)
                 .expect("clap checks the range"),

@@ -10,7 +10,7 @@ use super::output::{Output, fields};
 #[derive(clap::Args)]
 pub struct Args {
     /// Such as account/alice
-    entity: Entity,
+    pub entity: Entity,
     /// Show how the invocation with this idempotency key ended, without starting anything
     #[arg(long, short)]
     key: Option<String>,

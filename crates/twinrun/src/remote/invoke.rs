@@ -12,7 +12,7 @@ use super::output::{Output, fields, remark};
 #[derive(clap::Args)]
 pub struct Args {
     /// Such as account/alice
-    entity: Entity,
+    pub entity: Entity,
     handler: String,
     /// The handler's input as JSON, or - to read it from standard input
     #[arg(default_value = "null", allow_negative_numbers = true)]

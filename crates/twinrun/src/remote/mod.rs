@@ -18,7 +18,7 @@ mod status;
 mod target;
 
 use serde::de::DeserializeOwned;
-use twinrun_client::Client;
+use twinrun_client::{Client, Entity};
 
 pub use self::output::{Output, fields, remark};
 pub use self::target::Target;
@@ -65,8 +65,8 @@ pub struct Remote<A: clap::Args> {
 /// Ends the process with the status that the outcome calls for.
 pub fn run(command: Command) -> ! {
     std::process::exit(match command {
-        Command::Invoke(remote) => remote.run(invoke::run),
-        Command::Get(remote) => remote.run(get::run),
+        Command::Invoke(remote) => remote.run_about(|args| Some(&args.entity), invoke::run),
+        Command::Get(remote) => remote.run_about(|args| Some(&args.entity), get::run),
         Command::Status(remote) => remote.run(status::run),
         Command::Effects(remote) => remote.run(effects::run),
         Command::Sends(remote) => remote.run(sends::run),
@@ -82,8 +82,19 @@ pub fn run(command: Command) -> ! {
 
 impl<A: clap::Args> Remote<A> {
     fn run(self, command: impl AsyncFnOnce(A, Client, Output) -> anyhow::Result<()>) -> i32 {
+        self.run_about(|_| None, command)
+    }
+
+    fn run_about(
+        self,
+        entity: fn(&A) -> Option<&Entity>,
+        command: impl AsyncFnOnce(A, Client, Output) -> anyhow::Result<()>,
+    ) -> i32 {
         let Self { args, output, target } = self;
-        let connected = async { command(args, target.connect().await?, output).await };
+        let connected = async {
+            let client = target.connect(entity(&args)).await?;
+            command(args, client, output).await
+        };
         let result = match tokio::runtime::Builder::new_current_thread().enable_all().build() {
             Ok(runtime) => runtime.block_on(connected),
             Err(error) => Err(error.into()),

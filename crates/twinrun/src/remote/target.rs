@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use twinrun_client::{Access, Client, ConnectError, Patience};
+use twinrun_client::{Access, Client, ConnectError, Entity, Patience};
 use twinrun_net::{Token, files};
 
 #[derive(clap::Args)]
@@ -28,8 +28,13 @@ pub struct Target {
 }
 
 impl Target {
-    pub async fn connect(&self) -> Result<Client, ConnectError> {
-        Ok(Client::connect(&self.access()?).await?.with_patience(Patience::insisting(self.wait)))
+    /// `entity` is given if the command is about no other.
+    pub async fn connect(&self, entity: Option<&Entity>) -> Result<Client, ConnectError> {
+        let client = match entity {
+            Some(entity) => Client::connect_for(&self.access()?, entity).await?,
+            None => Client::connect(&self.access()?).await?,
+        };
+        Ok(client.with_patience(Patience::insisting(self.wait)))
     }
 
     pub fn access(&self) -> Result<Access, ConnectError> {
