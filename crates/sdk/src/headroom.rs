@@ -15,7 +15,7 @@ use std::time::Duration;
 use rustix::mm::{Advice, madvise};
 use rustix::time::{ClockId, clock_gettime};
 
-/// mimalloc gives out its address space in aligned chunks of this size, each to blocks of like size.
+/// mimalloc divides its address space into aligned chunks of this size, each for similar blocks.
 const CHUNK_BYTES: usize = 32 << 20;
 /// Where these would be put is where the heap grows next. Each of the largest needs a free chunk.
 const PROBES: [usize; 7] = [1 << 10, 32 << 10, 256 << 10, 2 << 20, 24 << 20, 24 << 20, 24 << 20];

@@ -17,6 +17,8 @@ const RECHECK: Duration = Duration::from_millis(50);
 const DELETE_STEP_BYTES: u64 = 8 << 20;
 /// Between those steps a busy log is left alone for this long, unless room is short.
 const DELETE_PATIENCE: Duration = Duration::from_secs(5);
+/// That shrinks to nothing as a file waits this long, so unwanted files cannot pile up.
+const DELETE_WITHIN: Duration = Duration::from_secs(600);
 const BUSY_SYNCS_PER_RECHECK: usize = 10;
 const AMPLE_BYTES: u64 = 4 << 30;
 /// A sync of the log waits for whatever the device has been given. So other files are written and
@@ -130,10 +132,11 @@ impl Volume {
     }
 
     /// Deletes a file a piece at a time, as freeing blocks holds up everyone's syncs.
-    pub fn delete_gently(&self, path: &Path, file: &File) {
+    pub fn delete_gently(&self, path: &Path, file: &File, unwanted_since: Instant) {
         delete(path);
         let mut length = file.metadata().map_or(0, |metadata| metadata.len());
-        while length > DELETE_STEP_BYTES / 8 && self.await_lull() {
+        while length > DELETE_STEP_BYTES / 8 && self.await_lull(patience(unwanted_since.elapsed()))
+        {
             length = length.saturating_sub(DELETE_STEP_BYTES);
             if file.set_len(length).is_err() {
                 return;
@@ -147,14 +150,14 @@ impl Volume {
     }
 
     /// Returns false if there is no time to be gentle.
-    fn await_lull(&self) -> bool {
+    fn await_lull(&self, patience: Duration) -> bool {
         let started = Instant::now();
         while !self.is_closed() && !self.is_full() {
             let before = self.log_syncs.load(Relaxed);
             thread::sleep(RECHECK);
             let is_busy =
                 self.log_syncs.load(Relaxed).wrapping_sub(before) >= BUSY_SYNCS_PER_RECHECK;
-            if !is_busy || started.elapsed() > DELETE_PATIENCE || !self.has_room_for(AMPLE_BYTES) {
+            if !is_busy || started.elapsed() > patience || !self.has_room_for(AMPLE_BYTES) {
                 return true;
             }
         }
@@ -169,6 +172,10 @@ impl Volume {
     pub fn is_closed(&self) -> bool {
         self.closed.load(Relaxed)
     }
+}
+
+fn patience(waited: Duration) -> Duration {
+    DELETE_PATIENCE.mul_f64(DELETE_WITHIN.saturating_sub(waited).div_duration_f64(DELETE_WITHIN))
 }
 
 pub fn sync_data(file: &File) {

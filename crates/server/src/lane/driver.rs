@@ -183,7 +183,7 @@ impl Driver {
         });
     }
 
-    /// The thread's name tells an operator, or `twinrun dev`, which lanes deserve a core of their own.
+    /// The thread's name tells an operator, or `twinrun dev`, which lanes need a core of their own.
     fn publish_role(&mut self) {
         let is_leading = self.lane.leads_entities();
         if std::mem::replace(&mut self.is_leading, is_leading) != is_leading {

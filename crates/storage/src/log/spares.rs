@@ -19,23 +19,29 @@ use crate::volume::{self, Volume};
 /// Longer than the time between two checkpoints, so a steady load never needs a new file.
 const KEEP_FOR: Duration = Duration::from_secs(60);
 
+/// With the time of its retirement.
+type Spare = (Instant, Arc<Segment>);
+
 pub struct Spares {
     dir: PathBuf,
     dir_handle: File,
-    /// With the time of their retirement, oldest first.
-    spares: VecDeque<(Instant, Arc<Segment>)>,
+    /// Oldest first.
+    spares: VecDeque<Spare>,
     blanks: Blanks,
-    deleter: Worker<Arc<Segment>>,
+    deleter: Worker<Spare>,
 }
 
 impl Spares {
     pub fn new(dir: PathBuf, volume: &Arc<Volume>, segment_bytes: u64) -> io::Result<Self> {
         let blanks = Blanks::new(dir.clone(), volume.clone(), segment_bytes)?;
         let (from, volume) = (dir.clone(), volume.clone());
-        let deleter = Worker::<Arc<Segment>>::spawn("log-deleter", move |segments| {
-            for segment in segments {
-                volume
-                    .delete_gently(&numbered_file(&from, segment.number, EXTENSION), &segment.file);
+        let deleter = Worker::<Spare>::spawn("log-deleter", move |segments| {
+            for (retired, segment) in segments {
+                volume.delete_gently(
+                    &numbered_file(&from, segment.number, EXTENSION),
+                    &segment.file,
+                    retired + KEEP_FOR,
+                );
             }
         })?;
         Ok(Self { dir_handle: File::open(&dir)?, dir, spares: VecDeque::new(), blanks, deleter })
@@ -80,7 +86,7 @@ impl Spares {
         while is_full && let Some((blank, _)) = self.blanks.take() {
             volume::delete(&blank);
         }
-        while let Some((_, spare)) = self.spares.pop_front_if(|(retired, spare)| {
+        while let Some(spare) = self.spares.pop_front_if(|(retired, spare)| {
             (is_full || retired.elapsed() > KEEP_FOR) && has_no_reader(spare)
         }) {
             self.deleter.send(spare);

@@ -90,7 +90,7 @@ fn sweep(spares: &Spares, volume: &Volume, news: &Receiver<()>) {
             Some(spares.remove(at))
         };
         while let Some(spare) = take_unwanted() {
-            volume.delete_gently(&spare.path, &spare.file);
+            volume.delete_gently(&spare.path, &spare.file, spare.until);
         }
         if is_closing {
             return;
