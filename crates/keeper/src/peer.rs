@@ -181,6 +181,19 @@ pub struct RaftMessage {
     pub commit: u64,
     /// With the index at which to probe next, if an append is rejected.
     pub rejected: Option<u64>,
+    /// Only in elections. See [`RaftMessage::vote_seal`].
+    pub seal: Option<Seal>,
+}
+
+impl RaftMessage {
+    /// One flipped bit in a vote could elect a replica that lacks committed entries. Other messages
+    /// need no seal: entries carry their own, and no reply rests on an acknowledgement alone.
+    pub fn vote_seal(&self, shard: ShardId) -> Option<Seal> {
+        use RaftKind::{PreVote, PreVoteResponse, Vote, VoteResponse};
+        let Self { kind, term, mark, commit, rejected, .. } = self;
+        matches!(kind, PreVote | PreVoteResponse | Vote | VoteResponse)
+            .then(|| Seal::of(&(shard, kind, term, mark, commit, rejected)))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

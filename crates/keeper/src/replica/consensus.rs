@@ -185,7 +185,10 @@ impl Consensus {
     /// Raft compares only indexes and terms, so it would let a damaged entry fork the replicas. And
     /// it panics on positions that no correct peer sends.
     fn check(&self, shard: ShardId, message: &RaftMessage) -> Result<(), &'static str> {
-        let RaftMessage { kind, term, mark, entries, commit, rejected } = message;
+        let RaftMessage { kind, term, mark, entries, commit, rejected, seal } = message;
+        if *seal != message.vote_seal(shard) {
+            return Err("a vote fails its seal");
+        }
         let log = &self.node.raft.raft_log;
         if *term < self.term() && *term > 0 {
             return Ok(());
@@ -236,6 +239,7 @@ pub fn check_entries(
 fn send(messages: Vec<Message>, seats: &mut Seats) {
     for (to, mut message) in messages.into_iter().filter_map(from_raft) {
         message.entries.iter_mut().for_each(|entry| seal_if_empty(seats.shard, entry));
+        message.seal = message.vote_seal(seats.shard);
         seats.send(to, ReplicaMessage::Raft(message));
     }
 }
@@ -275,12 +279,10 @@ mod tests {
         let mut consensus = Consensus::new(seats.mine, log, 0);
         for kind in [RaftKind::Vote, RaftKind::PreVote] {
             for rejected in [None, Some(0)] {
-                let (term, mark, entries, commit) = Default::default();
-                consensus.step(
-                    &seats,
-                    1,
-                    RaftMessage { kind, term, mark, entries, commit, rejected },
-                );
+                let (term, mark, entries, commit, seal) = Default::default();
+                let mut vote = RaftMessage { kind, term, mark, entries, commit, rejected, seal };
+                vote.seal = vote.vote_seal(seats.shard);
+                consensus.step(&seats, 1, vote);
                 assert!(!consensus.node.has_ready());
             }
         }

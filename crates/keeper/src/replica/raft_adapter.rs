@@ -33,7 +33,7 @@ pub fn seat_of(raft_id: u64) -> Option<usize> {
 }
 
 pub fn to_raft(from: usize, to: usize, message: RaftMessage) -> Message {
-    let RaftMessage { kind, term, mark, entries, commit, rejected } = message;
+    let RaftMessage { kind, term, mark, entries, commit, rejected, seal: _ } = message;
     let (_, msg_type) = KINDS.into_iter().find(|pair| pair.0 == kind).expect("all are listed");
     Message {
         msg_type,
@@ -60,6 +60,7 @@ pub fn from_raft(message: Message) -> Option<(usize, RaftMessage)> {
         entries: message.entries.into_iter().map(entry_from_raft).collect(),
         commit: message.commit,
         rejected: message.reject.then_some(message.reject_hint),
+        seal: None,
     };
     Some((seat_of(message.to)?, ours))
 }

@@ -136,3 +136,26 @@ fn a_follower_far_behind_does_not_starve_the_one_that_commits_wait_for() -> Resu
         cluster.audit()
     })
 }
+
+#[test]
+fn a_candidate_seems_to_hold_more_than_it_does() -> Result<(), Failure> {
+    (0..2).try_for_each(|which| {
+        script(|cluster, leader, followers| {
+            let stale = followers[which];
+            cluster.block(&[leader], &[stale]);
+            assert_eq!(deposit(cluster, 10), Some(110));
+            cluster.tamper(move |from, _, message| {
+                if let Some(raft) = message.pointer_mut("/Replica/1/Raft")
+                    && from == stale
+                    && (raft["kind"] == "PreVote" || raft["kind"] == "Vote")
+                {
+                    raft["mark"]["index"] = (raft["mark"]["index"].as_u64().unwrap() ^ 4096).into();
+                }
+            });
+            cluster.isolate(&[leader]);
+            cluster.run_for(2 * SECOND);
+            cluster.calm_down();
+            assert_eq!(balance(cluster), Some(110));
+        })
+    })
+}
