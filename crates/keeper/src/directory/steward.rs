@@ -183,6 +183,7 @@ impl Survey<'_> {
             let evens = zones == 0 && gain > 0.0 && seat != usize::from(placement.preferred);
             if (must || zones > 0 || evens)
                 && has_dead == self.is_dead(from)
+                && !self.leads_without_heir(shard, seat)
                 && !self.shares_machine(placement, seat, to)
                 && best.is_none_or(|(best, _)| (must, zones, gain) > best)
             {
@@ -276,10 +277,20 @@ impl Survey<'_> {
     /// The other two replicas must be whole, and a leader hands over before it leaves.
     fn may_give_up(&self, shard: ShardId, seat: usize) -> bool {
         let placement = &self.view.placement[&shard];
-        let leads = self.census(self.lane(placement.seats[seat], shard));
         (0..REPLICAS).all(|other| other == seat || self.is_member(shard, other))
             && placement.filling.is_none_or(|filling| usize::from(filling) == seat)
-            && leads.is_none_or(|census| !census.leads.contains_key(&shard))
+            && !self.leads(shard, seat)
+    }
+
+    fn leads(&self, shard: ShardId, seat: usize) -> bool {
+        let census = self.census(self.lane(self.view.placement[&shard].seats[seat], shard));
+        census.is_some_and(|census| census.leads.contains_key(&shard))
+    }
+
+    /// As when all three holders are drained. The leader cannot go until a follower is replaced.
+    fn leads_without_heir(&self, shard: ShardId, seat: usize) -> bool {
+        let holders = self.view.placement[&shard].seats;
+        self.leads(shard, seat) && holders.iter().all(|it| self.view.draining.contains(it))
     }
 
     /// How much moving `weight` narrows the gap between two keepers, in units of that weight.
@@ -403,5 +414,24 @@ mod tests {
         assert_eq!(reseats(steward, &view, 300, 0), 0);
         assert_eq!(reseats(steward, &view, 120, 20_000), 0);
         assert!(reseats(steward, &view, 60, 20_000) > 0);
+    }
+
+    #[test]
+    fn an_understudy_does_not_wait_for_a_leader_that_has_no_heir() {
+        let keeper = |number: usize| Node {
+            zone: Some(["a", "b", "c"][number % 3].into()),
+            ..Node::named(&format!("keeper-{number}"), Role::Keeper)
+        };
+        let shape = Shape { copies: 3, shards: 1, lanes: 1 };
+        let mut view = View::founding(shape, (0..4).map(keeper).collect());
+        // It is in the leader's zone, so that is the seat that it would best take.
+        let (shard, understudy) = (ShardId(0), keeper(3).id());
+        view.placement.get_mut(&shard).unwrap().successor = Some(understudy);
+        view.draining.extend(view.placement[&shard].seats);
+        let steward = &mut Steward::new(Moment::default());
+        reseats(steward, &view, 1, 0);
+        let now = steward.planned_at;
+        let survey = Survey { steward, now, view: &view, dead_after: Duration::MAX };
+        assert!(matches!(survey.seat_for(&view.placement, shard, understudy), Some(1 | 2)));
     }
 }

@@ -139,6 +139,11 @@ impl Consensus {
         self.node.ping();
     }
 
+    /// Whether a follower has acknowledged the whole log.
+    pub fn is_matched_by(&self, seat: usize) -> bool {
+        self.node.raft.prs().get(raft_id(seat)).is_some_and(|it| it.matched == self.last().index)
+    }
+
     /// Probes a follower afresh. Raft would otherwise trust all that it once acknowledged.
     pub fn forget_progress(&mut self, seat: usize) {
         let next = self.last().index + 1;

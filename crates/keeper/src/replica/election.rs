@@ -169,7 +169,9 @@ impl Election {
         let silence = if self.is_quiet(now) { QUIET_BEAT * 2 } else { BUSY_TIMEOUT / 2 };
         let well_for = |seat: usize| {
             let peer = &seats.peer[seat];
-            let is_current = now - peer.heard < silence && tally.is_caught_up(seat);
+            // One that was restored from a snapshot of a quiet shard has nothing to give verdicts on.
+            let is_level = self.is_quiet(now) && consensus.is_matched_by(seat);
+            let is_current = now - peer.heard < silence && (tally.is_caught_up(seat) || is_level);
             peer.fit_since.filter(|_| is_current).map(|since| now - since)
         };
         let preferred = usize::from(seats.placement.preferred);

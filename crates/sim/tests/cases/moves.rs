@@ -133,3 +133,19 @@ fn one_snapshot_is_enough_although_the_log_moves_on_during_the_copy() -> Result<
         cluster.audit()
     })
 }
+
+#[test]
+fn all_three_holders_of_an_idle_shard_can_be_drained_at_once() -> Result<(), Failure> {
+    // Few orders of events leave the leader without an heir.
+    (0..60).try_for_each(|seed| {
+        let mut cluster = stocked(seed, 6);
+        let before = placement(&cluster).seats;
+        let holders = cluster.keepers().into_iter().take(3);
+        holders.for_each(|holder| cluster.evacuate(holder, true));
+        let has_moved =
+            |cluster: &Cluster| placement(cluster).seats.iter().all(|it| !before.contains(it));
+        assert!(cluster.run_until(60 * SECOND, has_moved), "seed {seed}");
+        assert_eq!(deposit(&mut cluster, 1), Some(201));
+        cluster.audit()
+    })
+}
