@@ -30,7 +30,7 @@ came to rest. A new leader's load starts from zero, so each move made its shard 
 the next, and Zipf traffic always offered one more move that was barely worthwhile. Leaders now go by
 a 20-second median, and lanes within a quarter of the mean are left alone (4f8aa54).
 
-The 60-machine runs had the first two of these three changes.
+The earlier 60-machine runs had the first two of these three changes.
 
 ### The repeat at 65dc638
 
@@ -90,19 +90,71 @@ The design that would remove this cost is one link for each pair of keepers, sha
 or sends routed over a fixed few neighbours. The first costs a hand-off between threads, and the
 second a hop. Neither was built.
 
-## Why growth is not linear
+## Growth
 
-With 3 keepers a lane's offers for one peer fill a packet. With 24 they are spread over 23 links, and
-its replies over as many more clients, so a commit costs more system calls. Shards are also spread
-evenly over machines that are not equally fast, and a transfer needs two shards, so the slowest keeper
-sets the pace for all. The two causes were not measured apart.
+The first runs, with one lane on each keeper, reached 74% of linear for deposits and 62% for transfers at 24
+keepers (823,000 and 240,000 a second, from 139,000 and 48,000 at three). The suspects were more packets for
+each commit, machines of unequal speed, and the generators or workers. A second set, on other machines at 979641e,
+sampled every keeper's threads and counters:
+
+| Keepers, one lane each | `deposit` | `transfer` | Packets sent by a keeper, under transfers | Commits of the slowest and fastest keeper, under transfers |
+| --- | --- | --- | --- | --- |
+| 3 | 85,000 | 29,600 | 4,000 to 6,000 | 21,000 and 23,000 |
+| 6 | 186,000 | 60,900 | 4,000 to 8,000 | 17,000 and 26,000 |
+| 12 | 392,000 | 137,000 | 4,000 to 13,000 | 16,000 and 28,000 |
+| 24 | 755,000 | 285,000 | 5,000 to 18,000 | 14,000 and 31,000 |
+
+- **Packets** for each commit about doubled, but a lane's time in the kernel only went from about 0.12 to 0.14 of a core.
+- **Machines** differed by a factor of two within one run, which is more than any effect of size.
+- **The sampled worker machine** was two thirds idle. The sampled generator sent deposits 12 ms late at 24 keepers, so it was near its limit.
+
+This set is better than linear, but mostly because its three keepers were slow: against the first set's three it
+would be 68% and 74%. Whether the machines or the build made them slower is not known. The shares of the first
+set probably had the same weakness the other way round.
+
+What helped at every size was to stop leaders from following. The lanes above were 0.7 to 0.8 busy, partly with
+other shards' replicas. With as many lanes as shards, three keepers committed half as much again,
+and 24 committed 52% more deposits and 27% more transfers. That build also has the thread that writes to sockets,
+so the gain is not the lanes' alone. Those figures are in `docs/deployment.md`, and they pass 80% against either set's three keepers.
+
+One idea was dropped unbuilt. Links between lanes carry data one way, so acknowledgements travel alone: on one host
+they grew from 0.4 to 1.1 for each transfer between 3 and 24 keepers, beside 2.2 to 2.7 packets of data. Sending offers
+and receipts back over the peer's link would save some, but a backup's marker relies on their order with other messages.
+
+## A drain that never ended
+
+A script failed to start its load, and so drained three keepers of six on an idle cluster. Half the shards
+moved, and then nothing did for 95 s. Under load the same steps had always passed. There were two faults (0e36813).
+
+- A leader hands over only to a follower whose verdicts show that it has caught up. One that was restored from a
+  snapshot of an idle shard has nothing to give verdicts on. A quiet leader now also accepts one that holds its whole log.
+  The logs show this one, and the simulator hangs on it within 60 seeds.
+- An understudy chose the seat in its own zone, even if that was the leader's and both followers were draining too.
+  The leader then had no heir. It now takes a follower's seat. This one fits a third stuck shard, and has a unit test.
+
+The idle drain was not repeated on real machines.
 
 ## The run that did not happen
 
-The plan was 600 worker machines, 48 keepers and 40 million accounts. The provider of the machines
-refused it, and then refused 256 and 60 machines, each ten minutes after the last refusal. So the largest run
-is its rehearsal, with 150 workers and 3 million accounts, in which the steward was still moving
-shards throughout. How 600 real joins load the directory is not known.
+The plan was 600 worker machines. The provider of the machines refused it on two occasions. Before the second it had also
+refused 11, 10 and 5 machines, and then gave 44 of 52. So the largest run has 600 worker processes on those. How 600
+real machines load the directory is not known.
+
+It was run three times on 18 keepers, with 40 million accounts at 120,000 a second, and every audit passed:
+
+| Build, lanes, turn | Faults | Refused | p50, p99 in ms | Extra executions | Quarantine |
+| --- | --- | --- | --- | --- | --- |
+| 979641e, 1, 2,000 µs | none | 964 in 30 s | 44, 110 | | |
+| the same | pause, corruption, power | 37,690 in 40 s | 48, 182 | 0.17% before and 0.09% during | 0.2 s |
+| 3e10659, 18, 1,000 µs | the same | none | see `docs/deployment.md` | | |
+
+In the first, the only keeper that refused anything while sampled led the house account, and committed 31,000 a second.
+A keeper then had about 430 sockets, 1.2 GB of memory and 1.7 to 3 GB of files. The last run had more extra
+executions, even before its faults. Its shorter turn probably makes keepers less patient with workers that share a machine.
+It was not repeated without faults.
+
+600 workers and 6 keepers were also tried on one host that other work kept full. They committed half of the 30,000
+a second that were offered, and passed the audit. That says nothing of their speed.
 
 ## 300 workers at once, on one host
 
@@ -126,7 +178,6 @@ found the directory with no leader, and joined at a later try.
 
 | Goal | Result | Cause |
 | --- | --- | --- |
-| 600 machines and 40 million accounts | 60 machines and 3 million | See above. |
-| p99 within 20 ms | 73 ms, and 136 ms with faults | A transfer's 6 round trips take 18 to 22 ms here, and each hop also waits for a lane's turn and in a tunnel's queue. No round trip was removed: `commit.md` has the design that would. |
-| 80% of linear growth to 24 keepers | 74% for deposits, 62% for transfers | See above. |
-| 1,200,000 a second | 406,000, on 24 keepers with a house share of 2% | Probably packets. The keeper of the hottest account was not among those sampled by name, so it is not ruled out. At the usual 20%, 24 single lanes committed 195,000 of 240,000. |
+| 600 worker machines | 600 processes on 17 or 18 | See above. |
+| p99 within 20 ms | 79 ms, with faults | A transfer's 6 round trips take 21 ms here, and each hop also waits for a lane's turn and in a tunnel's queue. No round trip was removed: `commit.md` has the design that would. |
+| 1,200,000 a second | 346,000 on 24 keepers with a house share of 2%, and 406,000 in the earlier runs above | Delay in the tunnels makes leaders refuse work before their lanes are full. With one lane each, 18 keepers committed 191,000, and there the lanes were the limit at 0.8 of a core. Two lanes that both lead, as in the earlier runs, were not tried again. |
