@@ -112,6 +112,7 @@ impl Pinner {
             for round in (0..THOROUGH_EVERY).cycle() {
                 match news.recv_timeout(LOOK_EVERY) {
                     Ok(running) => processes = running,
+                    Err(RecvTimeoutError::Timeout) if round > 0 && is_host_idle() => {}
                     Err(RecvTimeoutError::Timeout) => {
                         look(&layout, &processes, &mut jobs, round == 0)
                     }
@@ -125,6 +126,13 @@ impl Pinner {
     pub fn follow(&self, processes: impl Iterator<Item = u32>) {
         let _ = self.0.send(processes.collect());
     }
+}
+
+/// Whether hardly any other thread is running now. An idle cluster should cost next to nothing.
+fn is_host_idle() -> bool {
+    let load = fs::read_to_string("/proc/loadavg").unwrap_or_default();
+    let running = load.split([' ', '/']).nth(3).and_then(|count| count.parse::<u32>().ok());
+    running.is_some_and(|running| running <= 2)
 }
 
 /// `jobs` is what the last look found, by thread.

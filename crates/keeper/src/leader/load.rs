@@ -17,6 +17,7 @@ const LATE_ONE_IN: u32 = 8;
 const OVERLOAD_AFTER: Duration = Duration::from_millis(400);
 /// The limit is never less than its ceiling divided by this.
 const FLOOR_DIVISOR: usize = 16;
+const AVERAGED_WINDOWS: u32 = 32;
 
 pub struct Load {
     ceiling: usize,
@@ -29,6 +30,8 @@ pub struct Load {
     late_since: Option<Moment>,
     /// A moving average of `finished`.
     per_window: f64,
+    /// How many windows that covers. A new leader must not look idle, or the steward moves others.
+    averaged: u32,
 }
 
 impl Load {
@@ -43,6 +46,7 @@ impl Load {
             very_late,
             late_since,
             per_window,
+            averaged: 0,
         }
     }
 
@@ -64,7 +68,8 @@ impl Load {
         if now < self.window_ends {
             return;
         }
-        self.per_window += (f64::from(self.finished) - self.per_window) / 32.0;
+        self.averaged = AVERAGED_WINDOWS.min(self.averaged + 1);
+        self.per_window += (f64::from(self.finished) - self.per_window) / f64::from(self.averaged);
         let is_late = self.late * LATE_ONE_IN > self.finished;
         self.late_since = is_late.then(|| self.late_since.unwrap_or(now));
         let has_lasted = self.late_since.is_some_and(|since| now - since >= OVERLOAD_AFTER);
