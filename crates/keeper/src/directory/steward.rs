@@ -24,6 +24,8 @@ const WORTHWHILE: f64 = 0.3;
 const REPLICA_HISTORY: usize = 300;
 /// Leaders cost little to move, but a new one takes some seconds to report its true load.
 const LEADER_HISTORY: usize = 20;
+/// When load starts or stops, shards report it a turn apart. So leaders move only after so many.
+const UNEVEN_TURNS: u32 = 3;
 /// No replica moves between two lanes whose loads are both within this share of the mean.
 const TOLERANCE: f64 = 0.25;
 
@@ -45,11 +47,19 @@ pub struct Steward {
     censuses: BTreeMap<LaneAddress, (Census, Moment)>,
     /// Each shard's load at every turn, oldest first.
     history: BTreeMap<ShardId, VecDeque<u32>>,
+    /// For how many turns on end some leader has been worth moving.
+    uneven_turns: u32,
 }
 
 impl Steward {
     pub fn new(now: Moment) -> Self {
-        Self { since: now, planned_at: now, censuses: BTreeMap::new(), history: BTreeMap::new() }
+        Self {
+            since: now,
+            planned_at: now,
+            censuses: BTreeMap::new(),
+            history: BTreeMap::new(),
+            uneven_turns: 0,
+        }
     }
 
     /// Whether it has missed its turns, and so cannot tell a silent keeper from its own pause.
@@ -87,7 +97,10 @@ impl Steward {
                 None => Change::Prepare { at, to },
             });
         }
-        changes.extend(survey.best_leader_move(&placements).map(Change::Prefer));
+        let leader_move = survey.best_leader_move(&placements);
+        self.uneven_turns = leader_move.map_or(0, |_| self.uneven_turns.saturating_add(1));
+        changes
+            .extend(leader_move.filter(|_| self.uneven_turns >= UNEVEN_TURNS).map(Change::Prefer));
         changes
     }
 
