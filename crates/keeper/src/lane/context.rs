@@ -169,6 +169,14 @@ impl Context {
         self.broadcast(&Peer::Leader(Sealed::new(leadership)));
     }
 
+    /// Forgets a supposed leader that itself names another. Its term may have come from a damaged
+    /// message, and then no true one would be news.
+    pub fn note_denial(&mut self, by: NodeId, named: Leadership) {
+        if named.leader != by && self.leaders.get(&named.shard).is_some_and(|it| it.leader == by) {
+            self.leaders.remove(&named.shard);
+        }
+    }
+
     pub fn learn_leader(&mut self, leadership: Leadership) {
         let shard = leadership.shard;
         let is_news = self.leaders.get(&shard).is_none_or(|known| known.term < leadership.term);

@@ -178,6 +178,7 @@ impl Lane {
             }
             Peer::Leader(sealed) => {
                 if let Some(leadership) = sealed.open() {
+                    self.cx.note_denial(from.node, leadership);
                     self.cx.learn_leader(leadership);
                 }
             }

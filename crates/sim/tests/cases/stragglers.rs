@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use twinrun_check::Operation;
-use twinrun_proto::{NodeId, ShardId};
+use twinrun_proto::client::Leadership;
+use twinrun_proto::{NodeId, Sealed, ShardId};
 use twinrun_sim::{Cluster, Damage, Failure, Host, Image, Plan};
 
 use crate::{SECOND, balance, count, deposit, script, slow_disk};
@@ -158,4 +159,30 @@ fn a_candidate_seems_to_hold_more_than_it_does() -> Result<(), Failure> {
             assert_eq!(balance(cluster), Some(110));
         })
     })
+}
+
+#[test]
+fn a_lane_believes_in_a_leader_that_never_was() -> Result<(), Failure> {
+    let mut plan = Plan::calm(0);
+    plan.keepers = 4;
+    let mut cluster = Cluster::start(plan);
+    cluster.run_for(5 * SECOND);
+    let [_, _, outsider, director] = cluster.keepers().try_into().unwrap();
+
+    // As if the term had been damaged before it was sealed. The keeper named is not leading by then.
+    let leader = NodeId::of("keeper-3");
+    let rumour = Sealed::new(Leadership { shard: ShardId::DIRECTORY, term: 1_000_000, leader });
+    cluster.tamper(move |_, to, message| {
+        if let Some(announced) = message.pointer_mut("/Leader").filter(|_| to == outsider) {
+            *announced = serde_json::to_value(&rumour).unwrap();
+        }
+    });
+    cluster.kill(director);
+    cluster.run_for(2 * SECOND);
+    cluster.calm_down();
+    cluster.evacuate(director, true);
+    cluster.run_for(20 * SECOND);
+    let seats = cluster.views().next().unwrap().placement[&ShardId::DIRECTORY].seats;
+    assert!(seats.contains(&NodeId::of("keeper-2")));
+    cluster.audit()
 }
