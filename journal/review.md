@@ -49,7 +49,7 @@ afterwards, and the code agrees with both. Digests in trailers are ignored, whic
 - IDs have no retention. The manual says that they are kept for ever.
 - `tracestate` is not passed on, as that needs a new field in stored requests.
 - Two operators who edit one service's policy at once can undo each other: it is read, changed and set.
-- Any token with the `invoke` scope can make a leader hand over for 10 s, by distrusting a reply.
+- Any token with the `invoke` scope can make a leader hand over, ever more seldom, by distrusting a reply.
 
 ## Design
 
@@ -58,3 +58,51 @@ afterwards, and the code agrees with both. Digests in trailers are ignored, whic
 - Of the 40 closest pairs of repeated lines, one was a type written twice (`PayoutOutcome`). The others
   are imports, signatures, fields of the same shape, or test handlers.
 - Two unused dependencies and one unused parameter are gone. No public item is without a second mention.
+
+# Second review
+
+A model that wrote none of it read what changed from b559fb3 to 35b4fba in `keeper`, `storage`, `client`,
+`net`, `server` and `sdk`, and then ran the fault tests. It did not review the pinning in `local`. Its own
+four fixes have had no second reader.
+
+## Fixed
+
+| Finding | How it showed | Cure | Test, which failed before |
+| --- | --- | --- | --- |
+| One flipped bit in a vote could lose an acknowledged write. | Simulator seed 56793 on abd6c81. A candidate's index 307 arrived as 4403, it won, and its shard never served again. In a script, a balance of 110 went back to 100. Votes had never been sealed. | Votes and their answers are sealed (d7d800d). | `a_candidate_seems_to_hold_more_than_it_does` |
+| A seat's move could hang for good. | Seed 144261 on 0e36813. A lane believed in the wrong leader of the directory, so the true one's term was no news to it, and its resignation never arrived. | A supposed leader that names another is forgotten (35b4fba). That seed passes with only this added. | `a_lane_believes_in_a_leader_that_never_was` |
+| Lookups never recovered from a service's stall. | By reading, and then with 2,000 lookups a second and a 1 s timeout. After the stall none succeeded: each got its paced connection just in time to be cancelled. A service that closed its connections fell to under 10 a second. | Only the pool's growth is paced (04ac9e9). Both cases then served all 2,000. | That probe was not kept. `more_connections_are_paced_and_lost_ones_are_replaced_at_once` holds the rule, and was not run on the old code. |
+| A follower far behind could use up the allowance of the one that commits waited for. | By reading. In a script a commit waited 30 virtual ms, and now 10. | The one that is least behind goes first (abd6c81). | `a_follower_far_behind_does_not_starve_the_one_that_commits_wait_for` |
+
+The client's throttle can give a 429 to the repeat of a key that has committed. That is true of the
+request and not of the key, and the manual now says so.
+
+The simulator's two findings were one seed in 100,000 each, and both needed a flipped bit in a message.
+Sealing votes moved the bits of every Raft message, so seed 56793 no longer replays: the script stands for it.
+Seeds 0 to 99,999 passed on d7d800d, and 200,000 to 299,999 on 35b4fba.
+
+## Runs beside the chaos test
+
+All were `twinrun dev` under `halvard`, on a host that also ran the simulator, and each ended with
+`twinrun bench`'s audit, which passed.
+
+| Run | Commit | What happened |
+| --- | --- | --- |
+| Upgrade | 35b4fba | b559fb3 was killed under load with 1.5 million accounts. Each build opened a copy of its files. Their exports were equal but for the time, with 2,122,315 IDs, and repeated keys got their old answers. |
+| Kills at large state | abd6c81 | 8 million accounts, 80,000 a second offered for 200 s. 14 SIGKILLs, two of them of all keepers, while at least 417 run files were reused. No keeper found damage or needed a snapshot. |
+| Moves | 35b4fba | 4 million accounts on 4 keepers, two of them drained in turn. Seven SIGKILLs during copies and hand-overs: of the understudy, the holder, a peer, and all at once. |
+| Full disk | d7d800d | One keeper's tmpfs was filled to the last byte twice, and the keeper was killed and restarted while it was full. Spares and blanks were deleted, and it carried on when there was room. |
+| Overload | d7d800d | 600,000 a second offered for 12 s, and for 15 s with a keeper killed. 17 million 429s, none of which had moved a balance. |
+
+## Changed tests
+
+None became weaker. The edits follow new signatures or share a helper. The steward's test counts `Prepare`
+where it counted `Vacate`, which is now a move's first step. The fuzzer's mutations of votes now mostly stop at the seal.
+
+## Left
+
+- No run cut the power under real files. The simulator cuts it under its own disk, so the reuse of run
+  files and blank segments after a power cut rests on reading.
+- A keeper that misjudges a log before it seals its vote, or after it has checked one, can still elect a stale leader.
+  The manual states it. The other Raft counters and a recovery's answers travel unsealed.
+- Random seeds reach a retry that waits for its budget once or twice in 100,000.
