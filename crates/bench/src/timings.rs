@@ -4,7 +4,9 @@ use std::fmt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
+use http_body_util::Full;
+use hyper::Request;
 use serde::Serialize;
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
@@ -13,7 +15,6 @@ use twinrun_client::{Client, Committed, Ended, Entity, Invocation};
 
 use crate::Site;
 use crate::audit::Banks;
-use crate::load::Http;
 use crate::measure::{Latencies, Millis};
 use crate::progress::showing;
 use crate::web::Web;
@@ -53,17 +54,27 @@ type Call<'a> = Option<(&'static str, &'a Value)>;
 
 struct Ways<'a> {
     client: Client,
-    http: Http,
+    /// Not the load's HTTP client, which refuses an answer as large as the largest state.
+    web: Web,
+    keeper_url: String,
+    authorization: String,
     program: &'a Path,
     cluster_file: &'a Path,
 }
 
 /// The cluster must serve the specimens. Any call that does not succeed is an error.
 pub async fn measure(site: &Site, program: &Path, samples: u32) -> anyhow::Result<Timings> {
-    let (client, http) = (Client::connect(&site.access()).await?, Http::new(site)?);
-    let ways = Ways { client, http, program, cluster_file: site.cluster_file() };
+    let access = site.access();
+    let ways = Ways {
+        client: Client::connect(&access).await?,
+        web: Web::new(&access.ca)?,
+        keeper_url: site.keeper_urls().pop().context("no keeper has an `http` address")?,
+        authorization: format!("Bearer {}", access.token.expose()),
+        program,
+        cluster_file: site.cluster_file(),
+    };
     // Or `payout_now` would time the bank.
-    let banks = Banks::from_now(Web::new(&site.access().ca)?, site.banks()?).await?;
+    let banks = Banks::from_now(ways.web.clone(), site.banks()?).await?;
     banks.set_delay(Duration::ZERO).await?;
     let mut handlers = Vec::new();
     for state_bytes in STATE_SIZES {
@@ -132,8 +143,18 @@ impl Ways<'_> {
     }
 
     async fn by_http(&self, entity: &Entity, call: Call<'_>) -> anyhow::Result<()> {
-        let call = call.map(|(handler, body)| (handler, body.to_string().into()));
-        let status = self.http.send(0, entity.key(), call, &fresh_key()).await?.status;
+        let url = format!("{}/v1/entities/account/{}", self.keeper_url, entity.key());
+        let request = Request::builder().header("authorization", &self.authorization);
+        let request = match call {
+            None => request.uri(url).body(Full::default())?,
+            Some((handler, body)) => request
+                .method("POST")
+                .uri(format!("{url}/{handler}"))
+                .header("idempotency-key", fresh_key())
+                .header("content-type", "application/json")
+                .body(Full::from(body.to_string()))?,
+        };
+        let status = self.web.send(request).await?.status();
         ensure!(status == 200, "a call on {entity} got the status {status}");
         Ok(())
     }
