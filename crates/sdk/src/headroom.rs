@@ -24,6 +24,7 @@ const STEP_BYTES: usize = 2 << 20;
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A process that used less CPU time between two looks is idle, and stays small.
 const BUSY: Duration = Duration::from_millis(25);
+const LONGER_THAN_A_START: u32 = 15;
 
 pub(crate) fn keep() {
     let cpu_time =
@@ -33,8 +34,8 @@ pub(crate) fn keep() {
         let before = cpu_time();
         std::thread::sleep(LOOK_EVERY);
         busy_looks = if cpu_time() > before + BUSY { busy_looks + 1 } else { 0 };
-        // Starting up is not being busy.
-        if busy_looks > 3 {
+
+        if busy_looks > LONGER_THAN_A_START {
             next_chunks().into_iter().filter(|chunk| prepared.insert(*chunk)).for_each(prepare);
         }
     }
