@@ -58,6 +58,12 @@ unused. So a keeper only names its threads by their role, and `twinrun dev` pins
 
 Syncs of 10 to 37 ms still come a few times a minute, on all three keepers at once. We did not find their cause.
 
+**Open: `keeper-cut`.** Other shards' worst second passed 20 ms in three of four runs on the benchmark machine. We first
+blamed needless moves of leaders, and two runs with no such move missed too. Then we found that a leader that is cut
+off keeps its thread's name, and took another lane's core. With that fixed, five runs on the development machine
+gave 161, 32, 11, 11 and 11 ms. In the two that missed, the slow seconds were the first three after funding, before
+the fault. What slows those is not known.
+
 ## The house account's leader
 
 It commits about 43,000 times a second where the others commit 24,000. Its turns take 0.6 ms, but for seconds

@@ -81,16 +81,16 @@ impl Layout {
 
     /// The cores of each thread, for jobs in their order.
     fn assign(&self, jobs: impl Iterator<Item = Job>) -> impl Iterator<Item = &[usize]> {
-        let mut vacant: Vec<&[usize]> = self.leaders.chunks(1).collect();
+        let jobs: Vec<Job> = jobs.collect();
+        // A leader that is cut off shares its number with its successor, and must not displace a third.
+        let is_spoken_for = |lane: usize| jobs.contains(&Job::Leader { lane: lane as u16 });
+        let (mut own, mut vacant): (BTreeMap<_, _>, BTreeMap<_, _>) =
+            self.leaders.chunks(1).enumerate().partition(|(lane, _)| is_spoken_for(*lane));
         let mut loads = vec![0; self.shared.len()];
-        jobs.map(move |job| {
+        jobs.into_iter().map(move |job| {
             let weight = match job {
-                Job::Leader { lane } if !vacant.is_empty() => {
-                    // By its number if it can be, so that one leader's fall moves no other.
-                    let own = self.leaders.get(usize::from(lane));
-                    let at = vacant.iter().position(|core| core.first() == own);
-                    return vacant.remove(at.unwrap_or(0));
-                }
+                Job::Leader { lane } if let Some(core) = own.remove(&lane.into()) => return core,
+                Job::Leader { .. } if let Some((_, core)) = vacant.pop_first() => return core,
                 Job::Leader { .. } => 6,
                 Job::Handlers => 3,
                 Job::Follower | Job::Http => 2,
@@ -197,6 +197,13 @@ mod tests {
         let expected: [&[usize]; 9] =
             [&[10], &[11], &[12], &[13], &[14], &[15], &[13], &[17], &[16]];
         assert!(layout.assign(jobs).eq(expected));
+    }
+
+    #[test]
+    fn a_second_leader_of_one_lane_displaces_no_other() {
+        let layout = Layout::divide((10..18).collect(), 2).unwrap();
+        let jobs = [0, 0, 1].map(|lane| Job::Leader { lane });
+        assert!(layout.assign(jobs.into_iter()).eq([[10], [12], [11]]));
     }
 
     #[test]
