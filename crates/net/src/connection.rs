@@ -61,6 +61,8 @@ impl fmt::Display for Peer {
 pub struct Connection {
     pub purpose: Purpose,
     pub peer: Peer,
+    /// If a node dialled this link to us, the address at which that node is reached.
+    pub dialled_from: Option<String>,
     stream: Box<Stream>,
     evidence: Evidence,
     /// This end, unless it is a client.
@@ -82,7 +84,7 @@ impl Connection {
             Evidence::Certificate(_, identity) => Peer::Node(identity.clone()),
             Evidence::Token(_, scope) => Peer::Client(*scope),
         };
-        Self { purpose, peer, stream: Box::new(stream), evidence, node }
+        Self { purpose, peer, dialled_from: None, stream: Box::new(stream), evidence, node }
     }
 
     /// A second handle on the socket, with which another thread can shut the link down.

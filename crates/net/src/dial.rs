@@ -104,7 +104,8 @@ impl Dialer {
         access.map_or(Ok(()), |access| access.admit(&peer)).map_err(DialError::Untrusted)?;
 
         let founding = access.and_then(Access::founding);
-        hello::write(&mut stream, &Hello { purpose, token, founding }).await?;
+        let address = node.map(|node| node.address().to_owned());
+        hello::write(&mut stream, &Hello { purpose, token, founding, address }).await?;
         hello::read::<Welcome>(&mut stream).await?.flatten().map_err(DialError::Rejected)?;
         Ok(Connection::new(stream, purpose, evidence, node.cloned()))
     }

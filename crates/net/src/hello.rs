@@ -19,7 +19,7 @@ const HELLO_BYTES: usize = 1024;
 pub enum Purpose {
     /// To a keeper's lane: `Call` out, `ToClient` back.
     Client { lane: u16 },
-    /// From one keeper's lane to another's.
+    /// Between two keepers' lanes, in both directions.
     Peer { from: u16, to: u16 },
     /// From this lane of a keeper to a worker: `ToWorker` out, `FromWorker` back.
     Work { lane: u16 },
@@ -33,6 +33,8 @@ pub(crate) struct Hello {
     pub token: Option<Token>,
     /// See [`Config::founding_seal`](crate::config::Config::founding_seal).
     pub founding: Option<Seal>,
+    /// Where the node that dials is itself reached.
+    pub address: Option<String>,
 }
 
 /// The answer to a [`Hello`]. An error gives the reason for refusing it.

@@ -107,12 +107,14 @@ async fn greet(node: &Node, socket: TcpStream) -> anyhow::Result<Connection> {
         if matches!(hello.purpose, Purpose::Peer { .. }) && hello.founding != access.founding() {
             return Err(format!("{FOUNDING} must be the same in every keeper's configuration"));
         }
-        Ok((hello.purpose, evidence))
+        Ok((hello, evidence))
     });
     let welcome: Welcome = admitted.as_ref().map(drop).map_err(String::clone);
     hello::write(&mut stream, &welcome).await?;
-    let (purpose, evidence) = admitted.map_err(|why| anyhow!(why))?;
-    Ok(Connection::new(stream, purpose, evidence, Some(node.clone())))
+    let (hello, evidence) = admitted.map_err(|why| anyhow!(why))?;
+    let mut link = Connection::new(stream, hello.purpose, evidence, Some(node.clone()));
+    link.dialled_from = hello.address;
+    Ok(link)
 }
 
 fn authenticate(access: &Access, stream: &Stream, hello: &Hello) -> Result<Evidence, String> {

@@ -125,10 +125,12 @@ impl Driver {
                 }
                 self.lane.handle(now, input);
             }
-            Event::Accepted(link) => self.inbound.adopt(link),
+            Event::Client(link) => self.inbound.adopt(link),
+            Event::Keeper(from, link) => self.outbound.adopt(self.lane.view(), from, link),
             Event::Ended(ended) => {
-                let input = self.outbound.ended(self.lane.view(), ended);
-                self.lane.handle(now, input);
+                if let Some(input) = self.outbound.ended(self.lane.view(), ended) {
+                    self.lane.handle(now, input);
+                }
             }
             Event::DiskProgress => {}
             Event::Drain => {

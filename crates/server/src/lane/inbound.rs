@@ -1,16 +1,16 @@
-//! The links that clients and other keepers have dialled to a lane.
+//! The links that clients have dialled to a lane.
 
 use std::sync::Arc;
 
 use foldhash::HashMap;
 use tokio::sync::Semaphore;
-use twinrun_keeper::{ClientId, Input, LaneAddress};
-use twinrun_net::{Connection, Peer, Purpose, Receiver, Sender, ops};
+use twinrun_keeper::{ClientId, Input};
+use twinrun_net::{Connection, Peer, Receiver, Sender, ops};
 use twinrun_proto::NodeId;
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, NodeAsk};
 use twinrun_proto::client::{Ask, Call, Reply, ToClient};
 
-use super::{Event, KeeperMessage, Shared, read_all};
+use super::{Event, Shared, read_all};
 use crate::permission;
 
 /// Questions for other nodes that one link may have open. Each holds a socket.
@@ -30,22 +30,12 @@ impl Inbound {
 
     pub fn adopt(&mut self, link: Connection) {
         let (shared, lane) = (self.shared.clone(), self.lane);
-        if let (Purpose::Peer { from, .. }, Some(node)) = (link.purpose, link.peer.id()) {
-            let from = LaneAddress { node, lane: from };
-            let keeper = link.peer.clone();
-            // Answers go by the link that this lane dials.
-            let (_, messages) = link.split::<KeeperMessage, KeeperMessage>();
-            tokio::spawn(read_all(keeper, messages, move |KeeperMessage(message)| {
-                shared.tell(lane, Event::Input(Input::Keeper(from, message)));
-            }));
-        } else {
-            self.accepted += 1;
-            let (id, caller) = (ClientId(self.accepted), link.peer.clone());
-            let (replies, calls) = link.split();
-            self.clients.insert(id, replies.clone());
-            let relays = Arc::new(Semaphore::new(RELAYS_PER_CLIENT));
-            tokio::spawn(Client { shared, lane, id, caller, replies, relays }.serve(calls));
-        }
+        self.accepted += 1;
+        let (id, caller) = (ClientId(self.accepted), link.peer.clone());
+        let (replies, calls) = link.split();
+        self.clients.insert(id, replies.clone());
+        let relays = Arc::new(Semaphore::new(RELAYS_PER_CLIENT));
+        tokio::spawn(Client { shared, lane, id, caller, replies, relays }.serve(calls));
     }
 
     pub fn send(&self, client: ClientId, message: &ToClient) {

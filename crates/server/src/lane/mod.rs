@@ -12,7 +12,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
-use twinrun_keeper::{Input, PeerMessage};
+use twinrun_keeper::{Input, LaneAddress, PeerMessage};
 use twinrun_net::{Connection, LinkError, Message, Node, Peer, Purpose, Receiver, Writes};
 use twinrun_proto::view::View;
 use twinrun_storage::Storage;
@@ -29,7 +29,10 @@ const MESSAGES_PER_TURN: u32 = 8192;
 /// Everything that wakes a lane, but its timer.
 enum Event {
     Input(Input),
-    Accepted(Connection),
+    /// A link that a client has dialled.
+    Client(Connection),
+    /// A link that another keeper's lane has dialled.
+    Keeper(LaneAddress, Connection),
     Ended(Ended),
     DiskProgress,
     Drain,
@@ -97,8 +100,12 @@ impl Lanes {
 
     /// Gives a link to the lane that it was dialled for.
     pub fn adopt(&self, link: Connection) {
-        if let Purpose::Client { lane } | Purpose::Peer { to: lane, .. } = link.purpose {
-            self.0.tell(lane, Event::Accepted(link));
+        match (link.purpose, link.peer.id()) {
+            (Purpose::Client { lane }, _) => self.0.tell(lane, Event::Client(link)),
+            (Purpose::Peer { from, to }, Some(node)) => {
+                self.0.tell(to, Event::Keeper(LaneAddress { node, lane: from }, link))
+            }
+            _ => {}
         }
     }
 

@@ -1,14 +1,17 @@
-//! The links that a lane dials: to workers, and to other keepers' lanes.
+//! A lane's links to workers, and to other keepers' lanes.
 //!
 //! A link is dialled when there is first something to send, and messages queue behind the dial.
 //! The lane is told when the dial fails or the link breaks.
+//!
+//! Two lanes share one link, whichever of them dialled it. TCP's acknowledgements then ride on the
+//! answers, where a link for each direction would send a packet for each.
 
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use twinrun_keeper::{Input, LaneAddress, PeerMessage};
-use twinrun_net::{Backoff, DialError, Message, Outbox, Purpose, Sender, outbox};
+use twinrun_net::{Backoff, Connection, DialError, Message, Outbox, Purpose, Sender, outbox};
 use twinrun_proto::NodeId;
 use twinrun_proto::codec;
 use twinrun_proto::view::View;
@@ -103,8 +106,26 @@ impl Outbound {
         self.last_dispatch = (last, encoded);
     }
 
-    /// Returns what the lane is to be told.
-    pub fn ended(&mut self, view: &View, Ended { target, ending }: Ended) -> Input {
+    /// Reads a link that another lane has dialled, and answers by it too. If both have dialled, the
+    /// lower keeper's link is kept, and a few messages may pass those that were sent on the other.
+    pub fn adopt(&mut self, view: &View, from: LaneAddress, mut connection: Connection) {
+        let (sender, outbox) = outbox();
+        let link = self.keepers.entry(from).or_default();
+        let is_wanted = link.open.is_none() || from.node < self.caller.shared.node.id();
+        // A process that has been replaced may still call, and must not take its successor's mail.
+        let is_current = |address: &String| is_at(view, from.node, address);
+        if let Some(address) = connection.dialled_from.take().filter(is_current)
+            && is_wanted
+        {
+            link.open.iter().for_each(|(superseded, _)| superseded.close());
+            *link = Link { open: Some((sender, address)), ..Link::default() };
+        }
+        let input = move |KeeperMessage(message)| Input::Keeper(from, message);
+        tokio::spawn(self.caller.clone().carry(Target::Keeper(from), connection, outbox, input));
+    }
+
+    /// Returns what the lane is to be told, which is nothing if it was not sending by that link.
+    pub fn ended(&mut self, view: &View, Ended { target, ending }: Ended) -> Option<Input> {
         let complain = |why: &DialError| {
             let (lane, node) = (self.caller.lane, view.name_of(target.node()));
             tracing::warn!(lane, node, %why, "cannot reach a node");
@@ -112,16 +133,16 @@ impl Outbound {
         let failures = match target {
             Target::Keeper(to) => self.keepers.entry(to).or_default().ended(&ending, complain),
             Target::Worker(to) => self.workers.entry(to).or_default().ended(&ending, complain),
-        };
+        }?;
         if matches!(ending, Ending::NotMade(DialError::Refused)) {
-            return Input::Refused(target.node());
+            return Some(Input::Refused(target.node()));
         }
         match target {
             _ if failures >= PROBES => {}
             Target::Keeper(to) => _ = self.keeper(view, to),
             Target::Worker(to) => _ = self.worker(view, to),
         }
-        Input::LinkLost(target.node())
+        Some(Input::LinkLost(target.node()))
     }
 
     /// Closes the links to nodes that have left or moved.
@@ -161,15 +182,15 @@ impl<Out: Message> Link<Out> {
             let pause = if self.failures == 0 { Duration::ZERO } else { self.backoff.next_pause() };
             let (sender, outbox) = outbox();
             let outbox = outbox.between(&caller.shared.node, target.node());
-            tokio::spawn(caller.clone().carry(pause, target, address.clone(), outbox, input));
+            tokio::spawn(caller.clone().dial(pause, target, address.clone(), outbox, input));
             self.open = Some((sender, address));
         }
         self.open.as_ref().map(|(sender, _)| sender)
     }
 
     /// Complains once for each outage, and returns the failures in a row.
-    fn ended(&mut self, ending: &Ending, complain: impl FnOnce(&DialError)) -> u32 {
-        self.open = None;
+    fn ended(&mut self, ending: &Ending, complain: impl FnOnce(&DialError)) -> Option<u32> {
+        self.open.take_if(|(sender, _)| sender.is_closed())?;
         self.failures = self.failures.saturating_add(1);
         match ending {
             Ending::NotMade(why) if !self.is_unreachable => complain(why),
@@ -177,21 +198,24 @@ impl<Out: Message> Link<Out> {
             _ => {}
         }
         self.is_unreachable = matches!(ending, Ending::NotMade(_));
-        self.failures
+        Some(self.failures)
     }
 
     fn close_if_outdated(&self, view: &View, node: NodeId) {
         if let Some((sender, address)) = &self.open
-            && view.nodes.get(&node).is_none_or(|node| node.address != *address)
+            && !is_at(view, node, address)
         {
             sender.close();
         }
     }
 }
 
+fn is_at(view: &View, node: NodeId, address: &str) -> bool {
+    view.nodes.get(&node).is_some_and(|node| node.address == address)
+}
+
 impl Caller {
-    /// One link's whole life.
-    async fn carry<Out: Message, In: Message + Send>(
+    async fn dial<Out: Message, In: Message + Send>(
         self,
         pause: Duration,
         target: Target,
@@ -199,7 +223,7 @@ impl Caller {
         outbox: Outbox<Out>,
         input: impl Fn(In) -> Input,
     ) {
-        let Self { shared, lane } = self;
+        let (shared, lane) = (&self.shared, self.lane);
         let purpose = match target {
             Target::Keeper(to) => Purpose::Peer { from: lane, to: to.lane },
             Target::Worker(_) => Purpose::Work { lane },
@@ -211,16 +235,27 @@ impl Caller {
             }
             dialer.dial(&address, Some(target.node()), purpose).await
         });
-        let Ok(dialled) = dial.await else { return };
-        let ending = match dialled {
-            Ok(link) => {
-                let (shared, made) = (&shared, Instant::now());
-                let deliver = move |message| shared.tell(lane, Event::Input(input(message)));
-                read_all(link.peer.clone(), link.attach(outbox), deliver).await;
-                Ending::Broke { after: made.elapsed() }
+        match dial.await {
+            Ok(Ok(link)) => self.carry(target, link, outbox, input).await,
+            Ok(Err(why)) => {
+                shared.tell(lane, Event::Ended(Ended { target, ending: Ending::NotMade(why) }))
             }
-            Err(why) => Ending::NotMade(why),
-        };
+            Err(_stopping) => {}
+        }
+    }
+
+    /// Carries messages both ways until the link ends.
+    async fn carry<Out: Message, In: Message + Send>(
+        self,
+        target: Target,
+        link: Connection,
+        outbox: Outbox<Out>,
+        input: impl Fn(In) -> Input,
+    ) {
+        let (shared, lane, made) = (&self.shared, self.lane, Instant::now());
+        let deliver = move |message| shared.tell(lane, Event::Input(input(message)));
+        read_all(link.peer.clone(), link.attach(outbox), deliver).await;
+        let ending = Ending::Broke { after: made.elapsed() };
         shared.tell(lane, Event::Ended(Ended { target, ending }));
     }
 }
