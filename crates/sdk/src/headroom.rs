@@ -10,6 +10,7 @@
 
 use std::collections::BTreeSet;
 use std::hint::black_box;
+use std::thread::sleep;
 use std::time::Duration;
 
 use rustix::mm::{Advice, madvise};
@@ -24,19 +25,32 @@ const STEP_BYTES: usize = 2 << 20;
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A process that used less CPU time between two looks is idle, and stays small.
 const BUSY: Duration = Duration::from_millis(25);
-const LONGER_THAN_A_START: u32 = 15;
+/// Starting is work too, and says nothing of what is to come.
+const START: Duration = Duration::from_millis(1500);
 
 pub(crate) fn keep() {
+    sleep(START);
+    wait_until_busy();
+
+    let mut prepared = BTreeSet::new();
+    loop {
+        // The heap grows upwards, and may have passed some chunks since the last look.
+        for next in next_chunks() {
+            let mut below = (0..=next).rev().step_by(CHUNK_BYTES);
+            below.find(|chunk| !prepared.insert(*chunk) || prepare(*chunk).is_err());
+        }
+        sleep(LOOK_EVERY);
+    }
+}
+
+fn wait_until_busy() {
     let cpu_time =
         || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
-    let (mut busy_looks, mut prepared) = (0, BTreeSet::new());
     loop {
         let before = cpu_time();
-        std::thread::sleep(LOOK_EVERY);
-        busy_looks = if cpu_time() > before + BUSY { busy_looks + 1 } else { 0 };
-
-        if busy_looks > LONGER_THAN_A_START {
-            next_chunks().into_iter().filter(|chunk| prepared.insert(*chunk)).for_each(prepare);
+        sleep(LOOK_EVERY);
+        if cpu_time() > before + BUSY {
+            return;
         }
     }
 }
@@ -46,11 +60,11 @@ fn next_chunks() -> [usize; PROBES.len()] {
     blocks.map(|block| block.as_ptr().addr() / CHUNK_BYTES * CHUNK_BYTES)
 }
 
-fn prepare(chunk: usize) {
-    for step in (chunk..chunk + CHUNK_BYTES).step_by(STEP_BYTES) {
+/// Fails where the heap ends.
+fn prepare(chunk: usize) -> rustix::io::Result<()> {
+    (chunk..chunk + CHUNK_BYTES).step_by(STEP_BYTES).try_for_each(|step| {
         let step = std::ptr::without_provenance_mut(step);
-        // SAFETY: this advice changes no content, whoever has the pages by now. If they are not
-        // mapped it fails, and then their first user pays, as it would have anyway.
-        let _ = unsafe { madvise(step, STEP_BYTES, Advice::LinuxPopulateWrite) };
-    }
+        // SAFETY: this advice changes no content, whoever has the pages by now.
+        unsafe { madvise(step, STEP_BYTES, Advice::LinuxPopulateWrite) }
+    })
 }
