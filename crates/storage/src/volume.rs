@@ -119,14 +119,15 @@ impl Volume {
         is_behind: bool,
         write: impl FnOnce() -> Result<(), E>,
     ) -> Result<(), E> {
-        // One that waits for room keeps its turn, so nobody waits for that for long.
-        let turn = (!is_behind).then(|| self.turn.try_lock_for(RECHECK));
-        let started = Instant::now();
+        // Filling the page cache can take longer than the sync, and does not occupy the disk.
         write()?;
+
+        let turn = (!is_behind).then(|| self.turn.lock());
+        let started = Instant::now();
         sync_data(file);
         if let Some(turn) = turn {
             thread::sleep(started.elapsed().min(LONGEST_REST));
-            turn.into_iter().for_each(MutexGuard::unlock_fair);
+            MutexGuard::unlock_fair(turn);
         }
         Ok(())
     }
