@@ -40,3 +40,28 @@ On two starved cores leaders changed faster than that, each new one started the 
 request never ended. A worker's watchdog knows which request held its thread, so it now says so to
 every lane, and a crew's worth of such reports fails the request (86536ed). An abort leaves nobody to
 tell, so its count is still lost with its leader.
+
+## What a hang costs the others
+
+`request-hangs` at 84,000 a second gave 75 other requests a 429, and one second a p99 of 514 ms. A wholly silent
+crew was waited for for 500 ms, and any hot entity in its dispatch stood still meanwhile. The simulator shows the same with
+`twinrun-sim --time hang --calls 3000 --seed N`. These are the longest waits of an innocent call, over seeds 1 to 100:
+
+| Step | Median at round trips of 0.2 and 1.5 ms | Seeds with a wait of 4 s or more |
+| --- | --- | --- |
+| Before | 508 and 519 ms | 2 and 1 |
+| A crew gets 40 ms, and one entity's steps share a probe | 48 and 59 ms | 0 and 4 |
+| An effect's account is no sign of life, and a prelude that survives its probe is cleared | 47 and 56 ms | 7 and 4 |
+| A ping goes ahead of each probe | 47 and 56 ms, and at most 66 and 77 | 0 and 0 |
+
+The hang held 4 workers in each run that was looked at, before and after: its crew and one probe.
+
+A short wait alone would have every handler that computes for 50 ms run twice. A budget would still do that to a
+quiet cluster's every call, so each silent crew doubles the wait instead: 50 handlers of 200 ms cost 3 setbacks.
+
+Two things were not foreseen. A hung worker's effects thread goes on sending accounts, each of which began its silence
+again. And a second lane often has a dispatch on the very same crew. Both then probe at the same moment, and
+an innocent probe that lands behind the deadly one waited until the worker counted as lost. The accounts had been hiding
+that, by spreading the lanes out in time. A random delay would only have made it rarer, and a second probe for every silent one
+would cost a fifth worker. So a worker now answers a ping before it starts what came behind it, and a probe
+whose ping ahead goes unanswered was not the cause.

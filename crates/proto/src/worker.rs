@@ -17,7 +17,8 @@ use crate::{BuildId, Incarnation, NodeId, Seal, Sealed, Timestamp};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToWorker {
-    /// Answered with [`FromWorker::Pong`] by the thread that runs this link's handlers.
+    /// Answered with [`FromWorker::Pong`] by the thread that runs this link's handlers, before it
+    /// starts any work that was sent later.
     Ping(u64),
     Dispatch(Arc<Dispatch>),
     /// The lead's events, passed on to the other copies.

@@ -58,7 +58,7 @@ impl Cluster {
     pub fn start(plan: Plan) -> Self {
         let _listening = marks::listen();
         let mut network = Network::default();
-        network.latency = plan.latency;
+        (network.latency, network.is_steady) = (plan.latency, plan.is_steady);
         let mut world = World::new(Dice::seed_from_u64(plan.seed), network);
         let names = |role, count| (0..count).map(move |nth| Name::from(format!("{role}-{nth}")));
 

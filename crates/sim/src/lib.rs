@@ -11,6 +11,7 @@
 //! | `audit` | everything must finish, and the record must pass every check |
 //! | [`fuzz`] | what the fuzz targets run |
 //! | `scale` | one scripted run with hundreds of workers |
+//! | `timing` | latencies of the ledger's handlers at a chosen round trip |
 
 mod audit;
 mod cluster;
@@ -27,6 +28,7 @@ mod outside;
 mod plan;
 mod record;
 mod scale;
+mod timing;
 mod trouble;
 mod verbs;
 mod workload;
@@ -40,6 +42,7 @@ pub use network::{Traffic, Weather};
 pub use outside::Services;
 pub use plan::Plan;
 pub use scale::{Scale, scale};
+pub use timing::{Load, Timing, Trial, time};
 pub use trouble::Trouble;
 pub use world::Host;
 

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use parking_lot::Mutex;
-use twinrun_sim::{Failure, Plan, Scale, Tally};
+use twinrun_sim::{Failure, Load, Plan, Scale, Tally, Timing, Trial};
 
 /// Simulates Twinrun clusters under faults, and checks every promise.
 #[derive(Parser)]
@@ -45,6 +45,11 @@ struct Arguments {
     /// Calls a second on the large cluster.
     #[arg(long, default_value_t = 10_000, requires = "workers", value_parser = clap::value_parser!(u32).range(1..))]
     rate: u32,
+    /// In place of random seeds, time the ledger's handlers under this load.
+    #[arg(long, value_name = "LOAD", conflicts_with = "workers")]
+    time: Option<Load>,
+    #[command(flatten)]
+    trial: Trial,
 }
 
 #[derive(Default)]
@@ -73,6 +78,11 @@ fn main() -> ExitCode {
         let scale = twinrun_sim::scale(seed, keepers.into(), workers.into(), rate as usize);
         println!("{}", scale.as_ref().map_or_else(Failure::to_string, Scale::to_string));
         return ExitCode::from(u8::from(scale.is_err()));
+    }
+    if let Some(load) = arguments.time {
+        let timing = twinrun_sim::time(arguments.seed, load, arguments.trial);
+        println!("{}", timing.as_ref().map_or_else(Failure::to_string, Timing::to_string));
+        return ExitCode::from(u8::from(timing.is_err()));
     }
     // Some handlers panic on purpose, so a panic is shown only if it ends its simulation.
     if arguments.verbose == 0 {

@@ -66,6 +66,7 @@ pub(crate) type Tampering = Box<dyn FnMut(Host, Host, &mut serde_json::Value)>;
 pub(crate) struct Network {
     /// One way.
     pub latency: Duration,
+    pub is_steady: bool,
     pub weather: Weather,
     /// A machine that flips a bit in this share of the messages that pass through its memory.
     pub scribbler: Option<(Host, f64)>,

@@ -29,6 +29,8 @@ pub struct Plan {
     pub tuning: Tuning,
     /// A message's way from one machine to another.
     pub latency: Duration,
+    /// Delays stay within a tenth of their typical length, and have no long tail.
+    pub is_steady: bool,
     /// How long a lane gathers inputs before it flushes.
     pub batching: Duration,
     /// A sync of the log.
@@ -60,6 +62,7 @@ impl Plan {
             bank_deduplicates: false,
             tuning: Tuning::default(),
             latency: Duration::from_micros(500),
+            is_steady: false,
             batching: Duration::ZERO,
             sync: Duration::from_micros(500),
             save: Duration::from_millis(20),

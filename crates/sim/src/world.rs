@@ -138,6 +138,9 @@ impl World {
 
     /// Mostly near `typical`, with a long tail.
     pub fn about(&mut self, typical: Duration) -> Duration {
+        if self.network.is_steady {
+            return typical.mul_f32(self.dice.random_range(0.9..1.1));
+        }
         let tail = if self.dice.random_ratio(1, 50) { 10.0 } else { 1.5 };
         typical.mul_f32(self.dice.random_range(0.5..tail))
     }

@@ -59,11 +59,11 @@ impl Invocation {
         Candidate { subject: self.request.subject.clone(), warrant: self.warrant, retried }
     }
 
-    /// One with a past needs a crew chosen for it. A repair may be called off, which would void
-    /// any steps after it.
+    /// A retry needs a crew chosen for it, and only a first probe is shared. A repair may be called
+    /// off, which would void any steps after it.
     fn runs_alone(&self) -> bool {
         !self.past.diverged.is_empty()
-            || self.past.casualties > 0
+            || self.past.casualties > 1
             || matches!(self.request.subject.purpose(), Some(Purpose::Repair(_)))
     }
 
@@ -182,7 +182,8 @@ impl Queues {
         events: Vec<Event>,
     ) {
         let Some(invocation) = self.open.get_mut(&id) else { return };
-        invocation.queued = now;
+        // It has survived its probe, so what took down the worker was not its prelude.
+        (invocation.queued, invocation.past.casualties) = (now, 0);
         if events.is_empty() {
             self.with_prelude.remove(&invocation.kind());
         }
@@ -337,7 +338,8 @@ impl Queue {
         {
             let invocation = &open[id];
             let is_alone = invocation.runs_alone();
-            if is_alone && !ids.is_empty() {
+            let differs = |first| open[first].past.casualties != invocation.past.casualties;
+            if ids.first().is_some_and(|first| is_alone || differs(first)) {
                 break;
             }
             let events = invocation.prelude.iter().flat_map(|(tape, _)| &tape.events);

@@ -1,9 +1,12 @@
 //! Contains a request that hangs or aborts every worker that runs it.
 //!
 //! When workers are lost, any request that they held may be the cause, and most often none is. So
-//! each is *probed*: run alone, on one worker that has just answered, with a ping behind it. The
+//! each is *probed*: run alone, on one worker that has just answered, between two pings. The
 //! rest of its crew follows only once that worker has survived. A request is given up when its own
 //! probes keep being lost, which a neighbour or a killed machine cannot bring about.
+//!
+//! The steps of one run share their first probe, as a hot entity could not afford one for each in
+//! turn. If it is lost, it counts as the first lost probe of them all, and they go on singly.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -29,7 +32,9 @@ const COOL_OFF: Duration = Duration::from_millis(250);
 const COOL_OFF_SPREAD_MS: u64 = 1000;
 /// A send that was given up is offered again and again. It may cost one worker so often.
 const BAN: Duration = Duration::from_secs(600);
-const RECORDS_KEPT: usize = 1024;
+/// So that one lost probe cannot crowd out the scores of all others.
+pub const PROBE_STEPS: usize = 256;
+const RECORDS_KEPT: usize = 4 * PROBE_STEPS;
 const PING_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
@@ -40,6 +45,8 @@ pub struct Hazards {
     probes: BTreeMap<u64, Probe>,
     /// The latest requests that workers say have hung them.
     hangs: VecDeque<(Seal, MachineId)>,
+    /// The latest requests whose probe found its worker already held.
+    excused: VecDeque<Seal>,
 }
 
 #[derive(Clone, Copy)]
@@ -50,8 +57,11 @@ struct Record {
 }
 
 struct Probe {
-    request: Seal,
+    /// More than one only if none has a score.
+    requests: Vec<Seal>,
     worker: Assignment,
+    began: Moment,
+    ping_ahead: u64,
     ping: u64,
     acknowledged: bool,
 }
@@ -78,11 +88,23 @@ impl Hazards {
         self.hangs.clear();
     }
 
-    /// Call right after sending the request to the worker.
-    pub fn start(&mut self, pool: &mut Pool, attempt: u64, request: Seal, worker: Assignment) {
-        pool.update(worker.member.node, |worker| worker.probe = Some(attempt));
+    /// Call right after sending the requests to the worker, and ping it right before.
+    pub fn start(
+        &mut self,
+        pool: &mut Pool,
+        attempt: u64,
+        requests: Vec<Seal>,
+        worker: Assignment,
+    ) {
+        let (began, mut ping_ahead) = (pool.now(), 0);
+        pool.update(worker.member.node, |worker| {
+            (worker.probe, ping_ahead) = (Some(attempt), worker.last_ping());
+        });
         let ping = pool.ping(worker.member.node);
-        self.probes.insert(attempt, Probe { request, worker, ping, acknowledged: false });
+        self.probes.insert(
+            attempt,
+            Probe { requests, worker, began, ping_ahead, ping, acknowledged: false },
+        );
     }
 
     pub fn handle_pong(&mut self, pool: &mut Pool, from: NodeId) {
@@ -90,7 +112,7 @@ impl Hazards {
         let Some(probe) = worker.probe.and_then(|n| self.probes.get_mut(&n)) else { return };
         probe.acknowledged |= worker.epoch == probe.worker.epoch && worker.has_answered(probe.ping);
         // One dead worker leaves hundreds of slow lookups to probe, so those with no score share.
-        if probe.acknowledged && !self.records.contains_key(&probe.request) {
+        if probe.acknowledged && !self.records.contains_key(&probe.requests[0]) {
             pool.update(from, |worker| worker.probe = None);
         }
     }
@@ -117,19 +139,32 @@ impl Hazards {
     pub fn review(&mut self, pool: &mut Pool, attempt: u64) -> Option<Setback> {
         let probe = self.probes.get(&attempt)?;
         let Assignment { member, process, epoch, .. } = probe.worker;
-        let (node, request) = (member.node, probe.request);
+        let (node, requests) = (member.node, probe.requests.clone());
         let weight = if probe.acknowledged { LOST_LATER } else { LOST_AT_ONCE };
         if pool.is_gone(node, process) || pool.is_silent(node, PING_INTERVAL, BUSY_TIME) {
-            return Some(self.charge(pool, request, weight));
+            return Some(self.charge(pool, &requests, weight));
         }
         let worker = pool.get(node)?;
         if worker.epoch != epoch && worker.process.is_some() {
             // Only the link was lost, unless the worker closed it in order to restart.
-            let restarting = worker.draining.then(|| self.charge(pool, request, weight));
+            let restarting = worker.draining.then(|| self.charge(pool, &requests, weight));
             return restarting.or(Some(Setback::Abandoned));
         }
+        // Lanes probe at the same time, and another's request may have hung the worker first. Once
+        // is enough for that, and bounds the workers that a pong which is merely late can cost.
+        let since = worker.unanswered_since();
+        if worker.epoch == epoch
+            && !worker.has_answered(probe.ping_ahead)
+            && !self.excused.contains(&requests[0])
+            && pool.clock.reached(probe.began + pool.patience.for_lookups())
+        {
+            self.excused.truncate(RECORDS_KEPT);
+            requests.into_iter().for_each(|request| self.excused.push_front(request));
+            tracing::debug!("a probe finds its worker already held");
+            return Some(Setback::Abandoned);
+        }
         // Silence says nothing of the request if this keeper hears nobody else either.
-        let since = worker.unanswered_since()?;
+        let since = since?;
         if pool.clock.reached(since + DOWN_AFTER) {
             pool.survey(since + DOWN_AFTER / 2);
         }
@@ -147,17 +182,19 @@ impl Hazards {
     }
 
     /// The probe survived, and the copies that followed it did not.
-    pub fn charge_followers(&mut self, pool: &Pool, request: Seal) -> Setback {
-        self.charge(pool, request, LOST_LATER)
+    pub fn charge_followers(&mut self, pool: &Pool, requests: &[Seal]) -> Setback {
+        self.charge(pool, requests, LOST_LATER)
     }
 
-    fn charge(&mut self, pool: &Pool, request: Seal, weight: u8) -> Setback {
-        let before = self.records.get(&request).map(|record| record.score);
-        self.set_score(
-            pool,
-            request,
-            before.map_or(LOST_LATER, |score| score.saturating_add(weight)),
-        )
+    fn charge(&mut self, pool: &Pool, requests: &[Seal], weight: u8) -> Setback {
+        let mut setback = Setback::Casualty;
+        // A setback speaks of the first step.
+        for request in requests.iter().rev() {
+            let before = self.records.get(request).map(|record| record.score);
+            let score = before.map_or(LOST_LATER, |score| score.saturating_add(weight));
+            setback = self.set_score(pool, *request, score);
+        }
+        setback
     }
 
     fn set_score(&mut self, pool: &Pool, request: Seal, score: u8) -> Setback {

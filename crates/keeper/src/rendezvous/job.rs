@@ -20,7 +20,7 @@ pub struct Ticket {
 pub struct Job {
     pub ticket: Ticket,
     pub run: Run,
-    /// Of the first step. An invocation with a past is always the only step of its run.
+    /// Of the first step. Steps share a run only if they have no past, or one casualty each.
     pub past: Past,
     /// Who recorded the prelude of each step that has one, by the step's index.
     pub recorders: SmallVec<[(u32, Member); 1]>,
@@ -97,7 +97,7 @@ pub enum Stop {
     Diverged,
     /// A copy was slow, dead or skewed. Nobody is charged.
     Abandoned,
-    /// The whole crew hung or died. The steps that are left come back one at a time.
+    /// The whole crew hung or died. The steps that are left come back to be probed.
     Casualty,
     /// The next step keeps taking down its workers, or passed its deadline. It ends as failed.
     Fatal(String),

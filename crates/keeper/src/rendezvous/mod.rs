@@ -30,7 +30,7 @@ use std::time::Duration;
 
 use attempt::{CrewAttempt, PreludeAttempt, Setback};
 use blame::Court;
-use hazard::Hazards;
+use hazard::{Hazards, PROBE_STEPS};
 pub use job::*;
 use pool::Pool;
 use queue::{Batch, Queue, Work};
@@ -106,7 +106,8 @@ impl Rendezvous {
         }
         let is_hazard = |step: &Step| hazards.is_known(step.request.subject.seal);
         let is_probe = job.past.casualties > 0 || steps.first().is_some_and(is_hazard);
-        let safe = if is_probe { 1 } else { steps.iter().take_while(|s| !is_hazard(s)).count() };
+        let unscored = steps.iter().take_while(|step| !is_hazard(step)).count();
+        let safe = if is_probe { unscored.clamp(1, PROBE_STEPS) } else { unscored };
         steps.truncate(safe.min(queue::steps_that_fit(steps)));
 
         let Some(first) = job.run.steps.first() else {
@@ -156,7 +157,7 @@ impl Rendezvous {
         self.cx.ended.retain(|ended| ended.ticket().shard != shard);
     }
 
-    /// Gets every message from a worker. An `Account` counts only as a sign of life.
+    /// Gets every message from a worker.
     pub fn handle(&mut self, now: Now, from: NodeId, message: FromWorker) {
         let cx = &mut self.cx;
         cx.pool.clock.advance(now);

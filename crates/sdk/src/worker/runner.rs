@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use tokio::sync::mpsc;
-use tokio::task::{AbortHandle, spawn_blocking, spawn_local};
+use tokio::task::{AbortHandle, spawn_blocking, spawn_local, yield_now};
 use tokio::time::sleep_until;
 use twinrun_handler::engine::{Identity, LinkId, Output, TaskId};
 use twinrun_handler::{App, Engine};
@@ -51,6 +51,12 @@ enum Input {
     Finished(TaskId, Observed),
 }
 
+impl Input {
+    fn is_ping(&self) -> bool {
+        matches!(self, Self::Message(_, ToWorker::Ping(_)))
+    }
+}
+
 pub struct Runner {
     setting: Arc<Setting>,
     engine: Engine,
@@ -79,7 +85,15 @@ pub async fn run(
     let mut timer = std::pin::pin!(sleep_until(clock.instant(armed).into()));
     loop {
         tokio::select! {
-            _ = waiting.recv_many(&mut batch, BACKLOG) => runner.handle(batch.drain(..)),
+            _ = waiting.recv_many(&mut batch, BACKLOG) => {
+                // A pong leaves before the work behind its ping starts, as that work may hang.
+                while let Some(at) = batch.iter().position(Input::is_ping) {
+                    runner.handle(batch.drain(..=at));
+                    runner.act();
+                    yield_now().await;
+                }
+                runner.handle(batch.drain(..));
+            }
             order = orders.recv() => match order {
                 Some(order) => runner.obey(order),
                 None => return,
@@ -89,9 +103,7 @@ pub async fn run(
                 runner.pulse.during(|| runner.engine.wake(clock.now()));
             }
         }
-        while let Some(output) = runner.pulse.during(|| runner.engine.poll_output()) {
-            runner.perform(output);
-        }
+        runner.act();
         idle.store(runner.engine.is_idle(), Ordering::Relaxed);
         // Most deadlines are lookups' timeouts, which never come. Waking early costs less than
         // moving the timer for each.
@@ -145,6 +157,12 @@ impl Runner {
                     engine.finish(clock.now(), task, observed);
                 }
             });
+        }
+    }
+
+    fn act(&mut self) {
+        while let Some(output) = self.pulse.during(|| self.engine.poll_output()) {
+            self.perform(output);
         }
     }
 

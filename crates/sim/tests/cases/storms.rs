@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use twinrun_proto::ShardId;
-use twinrun_sim::{Cluster, Failure, Plan};
+use twinrun_sim::{Cluster, Failure, Load, Plan, Trial};
 
 use crate::{SECOND, count, deposit};
 
@@ -38,6 +38,17 @@ fn retries_that_wait_for_their_budget_outlive_their_leader() -> Result<(), Failu
     assert!(cluster.run_until(3 * SECOND, waits));
     cluster.kill(crate::leader(&cluster));
     cluster.audit()
+}
+
+#[test]
+fn a_request_that_hangs_costs_the_others_tens_of_milliseconds() -> Result<(), Failure> {
+    for seed in 0..20 {
+        let trial = Trial { round_trip_us: 200, rough: false, calls: 3000 };
+        let timing = twinrun_sim::time(seed, Load::Hang, trial)?;
+        assert!(timing.percentile("mix", 100) < Duration::from_millis(70), "{timing}");
+        assert_eq!(timing.hung_workers, 4, "its crew and one probe");
+    }
+    Ok(())
 }
 
 #[test]

@@ -12,7 +12,7 @@ use twinrun_proto::outcome::{AttemptId, Member, input_seal};
 use twinrun_proto::request::Record;
 use twinrun_proto::tape::Event;
 use twinrun_proto::worker::{Dispatch, Events, FromWorker, Report, RunReport, Step, ToWorker};
-use twinrun_proto::{BuildId, Moment, NodeId, ShardId};
+use twinrun_proto::{BuildId, Moment, NodeId, Seal, ShardId};
 
 use super::compare::{Comparison, Reported};
 use super::{Age, Assignment, Setback};
@@ -65,6 +65,11 @@ impl OpenRun {
         self.reports.iter().find(|reported| reported.copy == copy).map(|r| r.steps.as_slice())
     }
 
+    /// No copy has finished it, or has said that it waits.
+    pub fn is_unheard(&self) -> bool {
+        self.reports.is_empty() && self.waiting == 0
+    }
+
     pub fn is_tape_closed(&self) -> bool {
         self.events.last().is_some_and(|last| last.events.is_empty())
     }
@@ -104,10 +109,12 @@ impl CrewAttempt {
         let (probe, age) = (crew.len() == 1, Age::new(&mut cx.pool));
         let (copies, reported) = Default::default();
         let mut this = Self { dispatch, build, demand, copies, runs, probe, age, open, reported };
+        if probe {
+            cx.pool.ping(lead);
+        }
         crew.into_iter().for_each(|member| this.enlist(cx, member));
         if probe {
-            let request = this.dispatch.runs[0].steps[0].request.subject.seal;
-            cx.hazards.start(&mut cx.pool, attempt.number, request, this.copies[LEAD]);
+            cx.hazards.start(&mut cx.pool, attempt.number, this.suspects(), this.copies[LEAD]);
         }
         this
     }
@@ -118,6 +125,11 @@ impl CrewAttempt {
 
     pub fn is_open(&self) -> bool {
         self.open > 0
+    }
+
+    /// The requests that a probe tries.
+    pub(super) fn suspects(&self) -> Vec<Seal> {
+        self.dispatch.runs[0].steps.iter().map(|step| step.request.subject.seal).collect()
     }
 
     /// The clock, the seeds and the events are all a copy needs, so one may join at any time.

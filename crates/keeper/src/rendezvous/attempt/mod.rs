@@ -59,6 +59,8 @@ struct Age {
     began: Moment,
     began_monotonic: Moment,
     next_roll_call: Moment,
+    /// Of the patience for crews.
+    doublings: u32,
 }
 
 impl Setback {
@@ -145,7 +147,12 @@ impl Age {
     fn new(pool: &mut Pool) -> Self {
         let began = pool.now();
         pool.clock.wake_by(began + pool.patience.for_copies());
-        Self { began, began_monotonic: pool.clock.monotonic(), next_roll_call: began + ROLL_CALL.0 }
+        Self {
+            began,
+            began_monotonic: pool.clock.monotonic(),
+            next_roll_call: began + ROLL_CALL.0,
+            doublings: pool.patience.doublings(began),
+        }
     }
 
     /// Nearly every attempt ends while it is this young, and costs its review nothing.

@@ -30,9 +30,12 @@ impl PreludeAttempt {
         let (open, request) = (batch.len(), batch[0].step.request.subject.seal);
         let (tickets, steps) = batch.into_iter().map(|p| (Some(p.ticket), p.step)).unzip();
         let worker = Assignment::new(&mut cx.pool, by, open);
+        if probe {
+            cx.pool.ping(by.node);
+        }
         cx.pool.send(by.node, ToWorker::Preludes(Preludes { attempt: id, steps }));
         if probe {
-            cx.hazards.start(&mut cx.pool, id.number, request, worker);
+            cx.hazards.start(&mut cx.pool, id.number, vec![request], worker);
         }
         Self { id, worker, tickets, open, unfinished: false, age: Age::new(&mut cx.pool) }
     }

@@ -4,20 +4,16 @@
 //! for by a spare. Until then nothing shows that the run is safe to give to another worker, so only
 //! silence counts, and the run goes back to be probed.
 
-use std::time::Duration;
-
 use smallvec::SmallVec;
 use twinrun_proto::worker::{Events, ToWorker};
 
 use super::crew::{CrewAttempt, LEAD, OpenRun};
 use super::{Assignment, Presence, Setback};
 use crate::rendezvous::Context;
-use crate::rendezvous::pool::{Demand, Shortage};
+use crate::rendezvous::pool::{Demand, MOST_FOR_CREWS, Shortage};
 
 /// Bounds the copies of one attempt, and so the workers that one bad dispatch can reach.
 const MOST_COPIES: usize = 6;
-/// A whole crew that is silent for so long has hung, or is paused.
-const CREW_PATIENCE: Duration = Duration::from_millis(500);
 
 /// What is known of one copy at a review.
 #[derive(Clone, Copy)]
@@ -41,8 +37,9 @@ impl CrewAttempt {
             return;
         }
         let standings = self.standings(cx);
+        let is_silent = self.is_silent(cx, &standings);
         for index in 0..self.runs.len() {
-            if let Some(setback) = self.setback(cx, index, &standings) {
+            if let Some(setback) = self.setback(cx, index, &standings, is_silent) {
                 self.end(cx, index, Some(setback));
             }
         }
@@ -67,12 +64,38 @@ impl CrewAttempt {
         self.copies.iter().enumerate().map(standing).collect()
     }
 
+    /// Whether to give up on the runs that no copy has finished, as every copy ignores pings.
+    fn is_silent(&self, cx: &mut Context, standings: &[Standing]) -> bool {
+        let Context { pool, hazards, .. } = cx;
+        if hazards.is_probing(self.id().number)
+            || !self.open_runs().any(|(_, run)| run.is_unheard())
+        {
+            return false;
+        }
+        let patience = pool.patience.for_crews(self.age.doublings);
+        let mut copies = self.copies.iter().zip(standings);
+        let is_silent = copies.all(|(copy, standing)| {
+            standing.presence != Presence::Present || copy.is_silent(pool, patience)
+        });
+        if is_silent && standings.iter().any(|standing| standing.presence == Presence::Present) {
+            tracing::debug!("a silent crew is given up");
+            pool.patience.note_silent_crew(pool.now(), self.age.doublings);
+        }
+        is_silent
+    }
+
     fn is_owed_by(&self, copy: usize) -> bool {
         self.open_runs().any(|(_, run)| run.report_of(copy).is_none())
     }
 
     /// Why a run cannot end in this attempt, if it cannot.
-    fn setback(&self, cx: &mut Context, index: usize, standings: &[Standing]) -> Option<Setback> {
+    fn setback(
+        &self,
+        cx: &mut Context,
+        index: usize,
+        standings: &[Standing],
+        is_silent: bool,
+    ) -> Option<Setback> {
         let run = self.runs[index].as_ref()?;
         let copies = || (0..standings.len()).filter(|copy| run.report_of(*copy).is_none());
         let count = |presence| copies().filter(|c| standings[*c].presence == presence).count();
@@ -85,8 +108,8 @@ impl CrewAttempt {
                 return Some(setback);
             }
         } else if count(Presence::Vanished) > 1 {
-            let request = self.dispatch.runs[index].steps[0].request.subject.seal;
-            let charged = self.probe.then(|| cx.hazards.charge_followers(&cx.pool, request));
+            let charged =
+                self.probe.then(|| cx.hazards.charge_followers(&cx.pool, &self.suspects()));
             return charged.or(Some(Setback::Casualty));
         } else if run.report_of(LEAD).is_none() && copies().any(|copy| run.is_waiting(copy)) {
             let lead = &self.copies[LEAD];
@@ -103,8 +126,7 @@ impl CrewAttempt {
             if count(Presence::Excused) == standings.len() {
                 return Some(Setback::Abandoned);
             }
-            let mut present = copies().filter(|c| standings[*c].presence == Presence::Present);
-            if present.all(|copy| self.copies[copy].is_silent(&mut cx.pool, CREW_PATIENCE)) {
+            if is_silent {
                 return Some(Setback::Casualty);
             }
         }
@@ -129,7 +151,7 @@ impl CrewAttempt {
         if self.enlist_spares(cx, spares) == Err(Shortage::Lasting) {
             // On a pool with nobody better, waiting a while for a laggard beats starting again.
             let last_joined = self.copies[self.copies.len() - 1].since;
-            let has_waited = cx.pool.clock.reached(last_joined + CREW_PATIENCE);
+            let has_waited = cx.pool.clock.reached(last_joined + MOST_FOR_CREWS);
             for short in short.iter().filter(|short| has_waited || !short.could_end) {
                 self.end(cx, short.run, Some(Setback::Abandoned));
             }

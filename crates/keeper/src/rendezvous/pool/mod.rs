@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use draw::{Demand, Shortage};
+pub use patience::MOST_FOR_CREWS;
 use patience::Patience;
 use twinrun_proto::admin::Health;
 use twinrun_proto::outcome::{AttemptId, Member};
@@ -228,7 +229,10 @@ impl Pool {
 
     pub fn handle_message(&mut self, from: NodeId, message: &FromWorker) {
         let Some(worker) = self.workers.get_mut(&from) else { return };
-        worker.handle_message(self.clock.now());
+        // Effects have a thread of their own, which goes on while a handler hangs.
+        if !matches!(message, FromWorker::Account(_)) {
+            worker.handle_message(self.clock.now());
+        }
         if let FromWorker::Pong(pong) = message
             && pong.member.node == from
             && pong.is_intact()

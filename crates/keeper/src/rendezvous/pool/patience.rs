@@ -1,7 +1,8 @@
 //! How long a lane waits for a worker before it acts.
 //!
 //! A spare costs one more copy and loses nothing, so one is sent early. Giving up on a worker's
-//! lookups repeats them, so that waits for a lag which no healthy worker shows.
+//! lookups repeats them, so that waits for a lag which no healthy worker shows. Giving up on
+//! a whole crew means probing all that it held, so each time makes the lane wait longer for the next.
 
 use std::time::Duration;
 
@@ -12,6 +13,13 @@ use crate::rendezvous::budget::Budget;
 const LEAST: Duration = Duration::from_millis(3);
 const MOST: Duration = Duration::from_millis(250);
 const LEAST_FOR_LOOKUPS: Duration = Duration::from_millis(20);
+/// Added to the wait for lookups. Those that a hung worker held are probed first, in every lane, and
+/// so do not meet the probe of the request that hung it.
+const MORE_FOR_CREWS: Duration = Duration::from_millis(20);
+pub const MOST_FOR_CREWS: Duration = Duration::from_millis(500);
+const DOUBLINGS_FOR_CREWS: u32 = 4;
+/// One doubling is forgotten in this time.
+const DOUBLING_LASTS: Duration = Duration::from_secs(60);
 /// Patience settles where this share of the dispatches gets a spare,
 const SPARE_SHARE: f64 = 0.02;
 /// by steps of this much at each spare.
@@ -24,12 +32,14 @@ pub struct Patience {
     /// A lag that is unusual even for a busy pool.
     unusual: Duration,
     spares: Budget,
+    /// When every silent crew so far is forgotten.
+    wary_until: Moment,
 }
 
 impl Patience {
     pub fn new() -> Self {
         let spares = Budget::new(SPARE_LIMIT.1, SPARE_LIMIT.2);
-        Self { for_copies: LEAST, unusual: LEAST, spares }
+        Self { for_copies: LEAST, unusual: LEAST, spares, wary_until: Moment::default() }
     }
 
     /// How far a copy may lag behind its crew.
@@ -40,6 +50,21 @@ impl Patience {
     /// How long a worker that is performing lookups may ignore a ping.
     pub fn for_lookups(&self) -> Duration {
         LEAST_FOR_LOOKUPS.max(4 * self.unusual)
+    }
+
+    /// How long a whole crew may ignore a ping. It has hung, or its handlers compute for that long.
+    pub fn for_crews(&self, doublings: u32) -> Duration {
+        ((self.for_lookups() + MORE_FOR_CREWS) * (1 << doublings)).min(MOST_FOR_CREWS)
+    }
+
+    /// An attempt keeps those that it started with, so that one hang counts once.
+    pub fn doublings(&self, now: Moment) -> u32 {
+        (self.wary_until - now).as_secs().div_ceil(DOUBLING_LASTS.as_secs()) as u32
+    }
+
+    pub fn note_silent_crew(&mut self, now: Moment, doublings: u32) {
+        let span = DOUBLING_LASTS * DOUBLINGS_FOR_CREWS.min(doublings + 1);
+        self.wary_until = self.wary_until.max(now + span);
     }
 
     /// Takes each worker's worst recent lag. The median rises when all are busy, and a few bad

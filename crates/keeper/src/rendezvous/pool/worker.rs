@@ -128,6 +128,10 @@ impl Worker {
         self.unanswered_since
     }
 
+    pub fn last_ping(&self) -> u64 {
+        self.last_ping
+    }
+
     pub fn has_answered(&self, ping: u64) -> bool {
         self.process.is_some() && self.last_pong >= ping
     }

@@ -140,6 +140,18 @@ fn a_handler_that_computes_for_seconds_still_commits() {
 }
 
 #[test]
+fn handlers_that_compute_for_long_are_soon_waited_for() {
+    let mut rig = Rig::new(3, 15);
+    rig.hosts.iter_mut().for_each(|host| host.dispatch_time = ms(200));
+    for _ in 0..50 {
+        rig.invoke("a", "add", "1");
+        rig.run_for(ms(1000));
+    }
+    rig.assert_all_committed();
+    assert_eq!(rig.total(|invocation| invocation.setbacks), 3);
+}
+
+#[test]
 fn a_handler_that_waits_past_its_deadline_fails() {
     let mut rig = Rig::new(3, 6);
     rig.invoke("a", "oversleep", "1");
