@@ -3,12 +3,14 @@
 //! Overload is refused here, before anything is started. Sends are let in where clients are not,
 //! because each finishes work that is already paid for.
 
+use std::time::Duration;
+
 use twinrun_proto::client::Reply;
 use twinrun_proto::disk::{Damaged, Table};
 use twinrun_proto::outcome::Refusal;
 use twinrun_proto::proof::{Proof, Statement};
 use twinrun_proto::request::{Origin, Purpose, Request};
-use twinrun_proto::{Entity, InvocationId, Name, NodeId, Seal, limits, names};
+use twinrun_proto::{Entity, InvocationId, Moment, Name, NodeId, Seal, limits, names};
 
 use super::Leader;
 use super::queues::Invocation;
@@ -18,6 +20,12 @@ use crate::machine::{Tables, Unused, WARM_KEYS};
 
 /// How many callers may wait on one ID. Any more are told to ask again.
 const ASKERS: usize = 1024;
+/// A new leader is sent at once all that waited for the election. Let in together, it would reach
+/// the workers and the other shards in one lump, and hold up their own work.
+const EASES_IN_FOR: Duration = Duration::from_secs(1);
+/// So meanwhile a flush admits this many, or one in so many of those that wait.
+const LEAST_PORTION: usize = 64;
+const PORTIONS: usize = 32;
 
 impl Leader {
     pub fn invoke(&mut self, cx: &mut Context, asker: Asker, request: Request) {
@@ -34,7 +42,7 @@ impl Leader {
         tables: &mut Tables,
     ) -> Result<(), Damaged> {
         let mut arrivals = std::mem::take(&mut self.arrivals);
-        let mut rest = arrivals.drain(..);
+        let mut rest = arrivals.drain(..portion(cx.now.moment - self.took_office, arrivals.len()));
         while rest.len() > 0 {
             tables.warm(
                 Table::Ids,
@@ -186,6 +194,15 @@ impl Leader {
     }
 }
 
+/// How many of the waiting arrivals this flush takes.
+fn portion(in_office: Duration, waiting: usize) -> usize {
+    if in_office < EASES_IN_FOR {
+        waiting.min(LEAST_PORTION).max(waiting / PORTIONS)
+    } else {
+        waiting
+    }
+}
+
 fn still_running() -> Reply {
     Reply::Unavailable { message: "this invocation is still running".into() }
 }
@@ -208,4 +225,15 @@ fn check(request: &Request) -> Result<(), Box<Reply>> {
         return Err(Box::new(Reply::refused(Refusal::TooLarge, message)));
     }
     Ok(())
+}
+
+#[test]
+fn only_a_new_leader_spreads_a_backlog_over_many_flushes() {
+    let flushes = |in_office, backlog| {
+        let rest = |waiting: &usize| Some(waiting - portion(in_office, *waiting));
+        std::iter::successors(Some(backlog), rest).take(1000).position(|waiting| waiting == 0)
+    };
+    assert_eq!(flushes(Duration::ZERO, 50), Some(1));
+    assert!(matches!(flushes(Duration::ZERO, 4000), Some(40..80)));
+    assert_eq!(flushes(EASES_IN_FOR, 4000), Some(1));
 }

@@ -44,7 +44,8 @@ use crate::replica::Proofs;
 
 pub struct Leader {
     proposal: Proposal,
-    /// Clients' requests that have come since the last flush.
+    took_office: Moment,
+    /// Clients' requests that are yet to be admitted or refused.
     arrivals: Vec<(Asker, InvocationId, Request)>,
     load: Load,
     queues: Queues,
@@ -73,6 +74,7 @@ impl Leader {
             queues: Queues::load(cx, tables, shard, term)?,
             courier: Courier::load(cx, tables, &mut proposal)?,
             claims: Claims::load(cx, tables)?,
+            took_office: cx.now.moment,
             arrivals: Vec::new(),
             load: Load::new(cx.config.tuning.open_invocations),
             replies: Replies::default(),
@@ -163,7 +165,7 @@ impl Leader {
     }
 
     pub fn next_wake(&self, cx: &Context) -> Moment {
-        if !self.proposal.is_empty() || self.queues.has_ready() {
+        if !self.proposal.is_empty() || self.queues.has_ready() || !self.arrivals.is_empty() {
             return cx.now.moment;
         }
         let timers =
