@@ -1,21 +1,30 @@
-//! The two files that the shell keeps beside the shards: whose they are, and the last view.
+//! The files that the shell keeps beside the shards: whose they are, the last view, and each lane's
+//! divergence reports.
 //!
-//! Either may be missing, old or damaged, like anything else on a keeper's disk. The founding view
+//! Any may be missing, old or damaged, like anything else on a keeper's disk. The founding view
 //! comes from the configuration, so nothing here is needed in order to start.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
 use std::{fs, io};
 
 use anyhow::ensure;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use twinrun_net::files;
+use tokio::sync::watch;
+use twinrun_net::{Backoff, files};
+use twinrun_proto::divergence::Divergence;
 use twinrun_proto::view::View;
 use twinrun_proto::{Name, Seal, codec};
 
 const FORMAT: u32 = 1;
+const VIEW: &str = "view";
 /// Exists while a restore fills the folder. A keeper would take its missing shards for empty ones.
 const RESTORING: &str = "restoring";
+/// These bound what a wave of joining workers, or of divergences, asks of the disk.
+const VIEW_PAUSE: Duration = Duration::from_millis(100);
+const DIVERGENCES_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub struct Owner {
@@ -66,11 +75,43 @@ impl DataDir {
     }
 
     pub fn view(&self) -> Option<View> {
-        self.load("view")
+        self.load(VIEW)
     }
 
     pub fn save_view(&self, view: &View) -> anyhow::Result<()> {
-        self.save("view", view)
+        self.save(VIEW, view)
+    }
+
+    pub async fn keep_view(self, views: watch::Receiver<Arc<View>>) {
+        self.keep(VIEW.into(), views, VIEW_PAUSE).await;
+    }
+
+    pub fn divergences(&self, lane: u16) -> Vec<Divergence> {
+        self.load(&divergences_file(lane)).unwrap_or_default()
+    }
+
+    pub async fn keep_divergences(self, lane: u16, reports: watch::Receiver<Vec<Arc<Divergence>>>) {
+        self.keep(divergences_file(lane), reports, DIVERGENCES_PAUSE).await;
+    }
+
+    /// Saves the newest value whenever there is one, and then pauses.
+    async fn keep<T>(self, name: String, mut values: watch::Receiver<T>, pause: Duration)
+    where
+        T: Clone + Serialize + Send + 'static,
+    {
+        let mut backoff = Backoff::up_to(Duration::from_secs(10));
+        while values.changed().await.is_ok() {
+            let (dir, name, value) =
+                (self.clone(), name.clone(), values.borrow_and_update().clone());
+            if let Ok(Err(error)) =
+                tokio::task::spawn_blocking(move || dir.save(&name, &value)).await
+            {
+                tracing::warn!(error = format!("{error:#}"), "cannot save a file; trying again");
+                values.mark_changed();
+                backoff.wait().await;
+            }
+            tokio::time::sleep(pause).await;
+        }
     }
 
     fn save(&self, name: &str, value: &impl Serialize) -> anyhow::Result<()> {
@@ -95,6 +136,10 @@ impl DataDir {
         }
         value
     }
+}
+
+fn divergences_file(lane: u16) -> String {
+    format!("divergences-{lane}")
 }
 
 #[cfg(test)]

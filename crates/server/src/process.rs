@@ -4,8 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use twinrun_client::Client;
 use twinrun_net::{Backoff, Listener, Node, shutdown_signal};
 use twinrun_proto::fault::FaultKind;
@@ -18,7 +17,6 @@ use crate::{Args, http, threads};
 
 /// How long a keeper that was told to stop waits for its peers to take over.
 const DRAIN_TIME: Duration = Duration::from_secs(10);
-const SAVE_PAUSE: Duration = Duration::from_millis(100);
 
 /// Serves until SIGINT or SIGTERM, and then hands over its leaderships. The process should exit
 /// when this returns: the lanes keep running.
@@ -59,10 +57,11 @@ async fn serve(
     let told_to_stop = shutdown_signal();
     let (listener, http_listener) = (node.listen().await?, twinrun_net::bind(args.http)?);
     tracing::info!(node = %node.name(), links = %listener.address(), http = %args.http, "starting");
-    let lanes = Lanes::start(&node, storage, view.clone(), Duration::from_micros(args.turn_us))?;
+    let turn = Duration::from_micros(args.turn_us);
+    let lanes = Lanes::start(&node, storage, &data_dir, view.clone(), turn)?;
     let http = http::Server::start(args, http_listener, &node, &lanes)?;
     tokio::spawn(deal_links(listener, lanes.clone()));
-    tokio::spawn(save_views(lanes.watch_view(), data_dir));
+    tokio::spawn(data_dir.keep_view(lanes.watch_view()));
     tokio::spawn(join(node, view));
 
     told_to_stop.await;
@@ -93,21 +92,6 @@ fn storage_options(node: &Node) -> Options {
 async fn deal_links(mut listener: Listener, lanes: Lanes) {
     loop {
         lanes.adopt(listener.accept().await);
-    }
-}
-
-/// Saves the newest view, at a pace that a wave of joining workers cannot raise.
-async fn save_views(mut views: watch::Receiver<Arc<View>>, data_dir: DataDir) {
-    let mut backoff = Backoff::up_to(Duration::from_secs(10));
-    while views.changed().await.is_ok() {
-        let (view, data_dir) = (views.borrow_and_update().clone(), data_dir.clone());
-        if let Ok(Err(error)) = tokio::task::spawn_blocking(move || data_dir.save_view(&view)).await
-        {
-            tracing::warn!(error = format!("{error:#}"), "cannot save the view");
-            views.mark_changed();
-            backoff.wait().await;
-        }
-        sleep(SAVE_PAUSE).await;
     }
 }
 

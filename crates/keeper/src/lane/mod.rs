@@ -13,6 +13,7 @@ use std::time::Duration;
 
 pub use context::{Asker, Context};
 use twinrun_proto::disk::{Damaged, Disk};
+use twinrun_proto::divergence::Divergence;
 use twinrun_proto::effect::{EffectKey, Token};
 use twinrun_proto::request::Origin;
 use twinrun_proto::view::View;
@@ -105,6 +106,15 @@ impl Lane {
     /// The shell saves this whenever its version changes.
     pub fn view(&self) -> &Arc<View> {
         &self.cx.view
+    }
+
+    /// The divergence reports, if they have changed since the last call. The shell saves them.
+    pub fn changed_divergences(&mut self) -> Option<Vec<Arc<Divergence>>> {
+        self.cx.rendezvous.reports().take_if_changed()
+    }
+
+    pub fn restore_divergences(&mut self, saved: Vec<Divergence>) {
+        self.cx.rendezvous.reports().restore(saved);
     }
 
     /// Whether every replica here has recovered and knows its leader.

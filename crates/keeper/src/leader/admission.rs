@@ -10,7 +10,7 @@ use twinrun_proto::disk::{Damaged, Table};
 use twinrun_proto::outcome::Refusal;
 use twinrun_proto::proof::{Proof, Statement};
 use twinrun_proto::request::{Origin, Purpose, Request};
-use twinrun_proto::{Entity, InvocationId, Moment, Name, NodeId, Seal, limits, names};
+use twinrun_proto::{Entity, InvocationId, Name, NodeId, Seal, limits, names};
 
 use super::Leader;
 use super::queues::Invocation;

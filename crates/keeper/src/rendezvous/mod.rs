@@ -288,6 +288,10 @@ impl Rendezvous {
         self.cx.court.answer(ask)
     }
 
+    pub fn reports(&mut self) -> &mut blame::Reports {
+        &mut self.cx.court.reports
+    }
+
     /// Tapes in the queue were stamped by a clock that has since jumped, perhaps back to the truth.
     fn return_queued(&mut self) {
         let jobs = self.jobs.take_all().map(|job| unrun(&job, Setback::Abandoned.into()));

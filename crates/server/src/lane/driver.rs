@@ -8,11 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::sync::watch;
 use tokio::task::yield_now;
 use tokio::time::sleep_until;
 use twinrun_keeper::{Config, Input, Lane, LaneAddress, Output, Tuning};
 use twinrun_net::Writes;
 use twinrun_proto::disk::Disk;
+use twinrun_proto::divergence::Divergence;
 use twinrun_proto::view::View;
 use twinrun_proto::{Moment, Now};
 
@@ -29,7 +31,7 @@ const LONG_TURN: Duration = Duration::from_micros(750);
 pub(super) struct Driver {
     shared: Arc<Shared>,
     address: LaneAddress,
-    lane: Lane,
+    pub lane: Lane,
     inbound: Inbound,
     outbound: Outbound,
     outputs: Vec<Output>,
@@ -39,6 +41,7 @@ pub(super) struct Driver {
     condition: Condition,
     view_version: u64,
     is_leading: bool,
+    divergences: watch::Sender<Vec<Arc<Divergence>>>,
 }
 
 impl Driver {
@@ -48,6 +51,7 @@ impl Driver {
         view: Arc<View>,
         disk: Box<dyn Disk>,
         turn: Duration,
+        divergences: watch::Sender<Vec<Arc<Divergence>>>,
     ) -> Self {
         let node = &shared.node;
         let config = Config {
@@ -69,6 +73,7 @@ impl Driver {
             is_draining: false,
             is_leading: false,
             condition: Condition::Recovering,
+            divergences,
             shared,
         }
     }
@@ -145,6 +150,9 @@ impl Driver {
         self.publish_view();
         self.publish_condition();
         self.publish_role();
+        if let Some(reports) = self.lane.changed_divergences() {
+            self.divergences.send_replace(reports);
+        }
         let took = self.shared.node.clock().now().moment - now.moment;
         if self.is_leading && took > LONG_TURN {
             let writes = Writes::gather(|| self.send_outputs());

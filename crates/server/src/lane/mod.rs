@@ -19,6 +19,7 @@ use twinrun_storage::Storage;
 
 use self::driver::Driver;
 use self::outbound::Ended;
+use crate::data_dir::DataDir;
 use crate::threads;
 
 /// A reader lets the lane take a turn after this many messages, so that one busy link cannot delay
@@ -70,6 +71,7 @@ impl Lanes {
     pub fn start(
         node: &Node,
         storage: &Storage,
+        data_dir: &DataDir,
         view: Arc<View>,
         turn: Duration,
     ) -> io::Result<Self> {
@@ -92,7 +94,14 @@ impl Lanes {
             let inbox = lanes.0.inboxes[usize::from(number)].clone();
             let disk = Box::new(storage.lane(move || drop(inbox.send(Event::DiskProgress))));
             let (shared, view) = (lanes.0.clone(), view.clone());
-            let start = move || Driver::new(shared, number, view, disk, turn).run(events);
+            let (divergences, to_save) = watch::channel(Vec::new());
+            let saved = data_dir.divergences(number);
+            tokio::spawn(data_dir.clone().keep_divergences(number, to_save));
+            let start = move || {
+                let mut driver = Driver::new(shared, number, view, disk, turn, divergences);
+                driver.lane.restore_divergences(saved);
+                driver.run(events)
+            };
             threads::spawn(format!("lane-{number}"), start)?;
         }
         Ok(lanes)

@@ -157,3 +157,25 @@ fn a_panic_ends_its_invocation_and_nothing_else() {
     assert_eq!(rig.invoke("specimen/s/panic", "k", json!(null)).body, failure);
     assert_eq!(rig.invoke("specimen/s/note", "next", json!("x")).ok()["version"], 1);
 }
+
+#[test]
+fn a_divergence_report_outlasts_its_keeper() {
+    let mut rig = Rig::faulty(3, 12);
+    corrupt_one_copy(&rig, "flip_write", "withdraw", &json!({"amount": 30}));
+    let id = rig.await_list("/v1/divergences", "divergences", 1)[0]["id"].clone();
+    let keepers: Vec<_> = rig.cluster.manifest().keepers().cloned().collect();
+    eventually("a keeper saves the report", || {
+        let mut files =
+            keepers.iter().flat_map(|it| it.data_dir.as_ref().unwrap().read_dir().unwrap());
+        files.find(|file| {
+            file.as_ref().unwrap().file_name().to_string_lossy().starts_with("divergences")
+        })
+    })
+    .unwrap();
+
+    keepers.iter().for_each(|keeper| rig.cluster.kill(&keeper.name).unwrap());
+    keepers.iter().for_each(|keeper| rig.cluster.restart(&keeper.name).unwrap());
+    rig.cluster.wait_until_ready().unwrap();
+    let report = &rig.await_list("/v1/divergences", "divergences", 1)[0];
+    assert_eq!((&report["id"], &report["handler"]), (&id, &json!("withdraw")));
+}

@@ -15,7 +15,7 @@ use std::time::Duration;
 pub use dispute::Dispute;
 use finding::Finding;
 use hearing::Hearing;
-use reports::Reports;
+pub use reports::Reports;
 use twinrun_proto::admin::{AdminAnswer, LaneAsk};
 use twinrun_proto::divergence::Cause;
 use twinrun_proto::view::Change;
@@ -43,7 +43,7 @@ pub struct Court {
     budget: Budget,
     /// When each handler was last found nondeterministic.
     erratic: BTreeMap<Seal, Moment>,
-    reports: Reports,
+    pub reports: Reports,
     changes: Vec<Change>,
 }
 

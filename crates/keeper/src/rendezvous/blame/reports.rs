@@ -1,11 +1,12 @@
-//! A lane's latest divergence reports, in memory and bounded.
+//! A lane's latest divergence reports, bounded in number and size. The shell saves them.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use twinrun_proto::difference::Difference;
 use twinrun_proto::divergence::{Cause, Divergence, DivergenceId};
-use twinrun_proto::{Seal, codec};
+use twinrun_proto::{BuildId, Entity, Name, Seal, codec};
 
 use super::Dispute;
 use crate::Config;
@@ -20,12 +21,23 @@ pub struct Reports {
     /// Newest first.
     kept: VecDeque<Kept>,
     last_id: Seal,
+    has_changed: bool,
 }
 
 struct Kept {
-    report: Divergence,
-    handler: Seal,
+    report: Arc<Divergence>,
     bytes: usize,
+}
+
+impl Kept {
+    fn new(report: Divergence) -> Self {
+        Self { bytes: codec::with_encoded(&report, <[u8]>::len), report: Arc::new(report) }
+    }
+
+    fn is_of(&self, build: BuildId, entity: &Entity, handler: &Name) -> bool {
+        let report = &self.report;
+        report.build == build && report.entity.kind() == entity.kind() && report.handler == handler
+    }
 }
 
 impl Reports {
@@ -33,7 +45,24 @@ impl Reports {
         Self {
             kept: VecDeque::new(),
             last_id: Seal::of(&(config.node, config.lane, config.incarnation)),
+            has_changed: false,
         }
+    }
+
+    /// Takes back what an earlier process saved. Its hearings ended with it.
+    pub fn restore(&mut self, saved: Vec<Divergence>) {
+        for mut report in saved {
+            if report.cause == Cause::Pending {
+                report.cause = Cause::Undecided("its keeper stopped during the replays".into());
+            }
+            self.kept.push_back(Kept::new(report));
+        }
+    }
+
+    /// All of them, newest first, if any has changed since the last call.
+    pub fn take_if_changed(&mut self) -> Option<Vec<Arc<Divergence>>> {
+        let all = self.kept.iter().map(|kept| kept.report.clone());
+        std::mem::take(&mut self.has_changed).then(|| all.collect())
     }
 
     pub fn file(&mut self, pool: &Pool, dispute: &Dispute, cause: Cause) -> DivergenceId {
@@ -55,21 +84,21 @@ impl Reports {
             replay: Some(Box::new(dispute.replay(dispute.attempt))),
         };
         log(pool, &report);
-        let bytes = codec::with_encoded(&report, <[u8]>::len);
-        self.kept.push_front(Kept { report, handler: dispute.handler(), bytes });
+        self.kept.push_front(Kept::new(report));
+        self.has_changed = true;
         self.trim();
         id
     }
 
     pub fn file_similar(&mut self, pool: &Pool, dispute: &Dispute, cause: Cause) {
-        let (handler, now) = (dispute.handler(), pool.clock.wall());
-        let stands_for = |report: &Divergence| {
-            now - report.at < SIMILAR_WITHIN
-                && (matches!(cause, Cause::Undecided(_)) || report.cause == cause)
+        let (request, now) = (&dispute.step.request, pool.clock.wall());
+        let stands_for = |kept: &Kept| {
+            kept.is_of(dispute.build, &request.subject.entity, &request.handler)
+                && now - kept.report.at < SIMILAR_WITHIN
+                && (matches!(cause, Cause::Undecided(_)) || kept.report.cause == cause)
         };
-        match self.kept.iter_mut().find(|kept| kept.handler == handler && stands_for(&kept.report))
-        {
-            Some(kept) => kept.report.similar += 1,
+        match self.amend(stands_for) {
+            Some(report) => report.similar += 1,
             None => drop(self.file(pool, dispute, cause)),
         }
     }
@@ -81,18 +110,27 @@ impl Reports {
         cause: Cause,
         call: Option<Difference>,
     ) {
-        if let Some(Kept { report, .. }) = self.kept.iter_mut().find(|kept| kept.report.id == id) {
+        if let Some(report) = self.amend(|kept| kept.report.id == id) {
             (report.cause, report.call) = (cause, call);
             log(pool, report);
         }
     }
 
     pub fn list(&self) -> Vec<Divergence> {
-        self.kept.iter().map(|kept| Divergence { replay: None, ..kept.report.clone() }).collect()
+        self.kept
+            .iter()
+            .map(|kept| Divergence { replay: None, ..Divergence::clone(&kept.report) })
+            .collect()
     }
 
     pub fn get(&self, id: DivergenceId) -> Option<&Divergence> {
-        self.kept.iter().map(|kept| &kept.report).find(|report| report.id == id)
+        self.kept.iter().map(|kept| &*kept.report).find(|report| report.id == id)
+    }
+
+    fn amend(&mut self, is_it: impl Fn(&Kept) -> bool) -> Option<&mut Divergence> {
+        let kept = self.kept.iter_mut().find(|kept| is_it(kept))?;
+        self.has_changed = true;
+        Some(Arc::make_mut(&mut kept.report))
     }
 
     /// A handler that diverges all day must not push out the one report of a rare fault, so the
@@ -101,10 +139,10 @@ impl Reports {
         let bytes = |kept: &VecDeque<Kept>| kept.iter().map(|kept| kept.bytes).sum::<usize>();
         while self.kept.len() > MOST_REPORTS || bytes(&self.kept) > MOST_BYTES {
             let is_repeated = |at: &usize| {
-                let old = &self.kept[*at];
-                self.kept
-                    .range(..*at)
-                    .any(|new| new.handler == old.handler && new.report.cause == old.report.cause)
+                let old = &self.kept[*at].report;
+                self.kept.range(..*at).any(|new| {
+                    new.is_of(old.build, &old.entity, &old.handler) && new.report.cause == old.cause
+                })
             };
             let oldest = self.kept.len() - 1;
             self.kept.remove((0..=oldest).rev().find(is_repeated).unwrap_or(oldest));
