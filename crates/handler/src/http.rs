@@ -175,10 +175,8 @@ macro_rules! digested_wire {
 digested_wire!(HttpRequest, HttpResponse);
 
 fn check_digests(headers: &[(Name, String)], body: &[u8]) -> Result<(), BadWire> {
-    // Writing the usual field costs far less than parsing one.
-    let mut unusual =
-        values(headers, CONTENT_DIGEST).filter(|field| *field != content_digest(body));
-    unusual.try_for_each(|field| check_content_digest(field, body)).map_err(BadWire::new)
+    let check = |field| check_content_digest(field, body);
+    values(headers, CONTENT_DIGEST).try_for_each(check).map_err(BadWire::new)
 }
 
 fn values<'a>(headers: &'a [(Name, String)], name: &str) -> impl Iterator<Item = &'a str> {
