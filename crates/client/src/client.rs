@@ -108,6 +108,19 @@ impl Client {
         result.await.unwrap_or_else(|_| Err(Error::Unavailable("the client has stopped".into())))
     }
 
+    /// Whether an invocation or a read of this entity would end at once as [`Error::Overloaded`].
+    ///
+    /// A caller that asks first is spared building and sealing a request that would not be sent.
+    pub fn would_refuse(&self, entity: &Entity) -> bool {
+        let (driver, shard) = (self.driver(), self.shard_of(entity));
+        driver.inspect(|calls| calls.would_refuse(shard, || driver.now()))
+    }
+
+    /// The calls of this client and its clones that have not ended.
+    pub fn open_calls(&self) -> usize {
+        self.driver().inspect(|calls| calls.open_calls())
+    }
+
     /// An operator's commands.
     pub fn admin(&self) -> Admin {
         Admin::new(self.clone())

@@ -91,13 +91,17 @@ impl Driver {
         self.step(|calls, now| calls.submit(now, question, patience, done));
     }
 
+    pub fn now(&self) -> Moment {
+        Moment(0) + self.epoch.elapsed()
+    }
+
     pub fn inspect<R>(&self, look: impl FnOnce(&Calls<Callback>) -> R) -> R {
         look(&self.state.lock().calls)
     }
 
     /// Gives the core an input, and does all that it then asks for.
     pub fn step(&self, input: impl FnOnce(&mut Calls<Callback>, Moment)) {
-        let now = Moment(0) + self.epoch.elapsed();
+        let now = self.now();
         let finished: Vec<_> = {
             let State { calls, senders, armed, view_version } = &mut *self.state.lock();
             input(calls, now);

@@ -89,6 +89,11 @@ impl<T> Calls<T> {
         self.open.len()
     }
 
+    /// Whether an invocation or a read of this shard would be refused as overloaded, unsent.
+    pub fn would_refuse(&self, shard: ShardId, now: impl FnOnce() -> Moment) -> bool {
+        self.open.len() >= OPEN_CALLS || self.throttle.refuses(shard, now)
+    }
+
     /// The call finishes exactly once, and no later than `patience` allows.
     pub fn submit(&mut self, now: Moment, question: Question, patience: Patience, tag: T) {
         let is_throttled = match &question {

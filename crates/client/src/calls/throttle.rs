@@ -35,7 +35,12 @@ impl Throttle {
         }
     }
 
-    /// Whether an invocation or a read may be sent now.
+    /// Whether [`Self::admits`] would say no. The clock is read only if it matters.
+    pub fn refuses(&self, shard: ShardId, now: impl FnOnce() -> Moment) -> bool {
+        self.0.get(&shard).is_some_and(|full| full.credit < PARTS && now() < full.until)
+    }
+
+    /// Whether an invocation or a read may be sent now. If so, it is counted.
     pub fn admits(&mut self, shard: ShardId, now: Moment) -> bool {
         match self.0.get_mut(&shard) {
             Some(full) if now < full.until => {
@@ -52,6 +57,7 @@ fn a_full_shard_gets_a_little_more_than_it_finishes_and_only_for_a_while() {
     throttle.note_full(full, now);
     (0..80).for_each(|_| throttle.note_ended(full));
     assert_eq!((0..500).filter(|_| throttle.admits(full, now)).count(), 90);
-    assert!(throttle.admits(ShardId(4), now));
+    assert!(throttle.refuses(full, || now) && !throttle.refuses(full, || now + FULL_FOR));
+    assert!(!throttle.refuses(ShardId(4), || now) && throttle.admits(ShardId(4), now));
     assert!(throttle.admits(full, now + FULL_FOR));
 }
