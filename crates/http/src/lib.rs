@@ -12,6 +12,7 @@ mod problem;
 mod request;
 mod response;
 mod route;
+mod turns;
 
 use std::sync::Arc;
 
@@ -26,6 +27,7 @@ pub use crate::problem::{Code, Problem};
 use crate::request::Request;
 use crate::response::Response;
 use crate::route::Route;
+pub use crate::turns::take_turns;
 
 /// What the API needs to know of the keeper that serves it.
 pub struct Host {

@@ -6,6 +6,7 @@ use std::str::FromStr;
 
 use hyper::Method;
 use percent_encoding::percent_decode_str;
+use smallvec::SmallVec;
 use twinrun_net::Scope;
 use twinrun_proto::divergence::DivergenceId;
 use twinrun_proto::effect::EffectKey;
@@ -55,7 +56,7 @@ pub(crate) enum Command {
 impl Route {
     pub fn parse(method: &Method, path: &str) -> Result<Self, Problem> {
         // Split before decoding, so that a key may hold an encoded slash.
-        let segments: Vec<&str> = path.split('/').skip(1).collect();
+        let segments: SmallVec<[&str; 8]> = path.split('/').skip(1).collect();
         let method = if method == Method::HEAD { "GET" } else { method.as_str() };
         Self::find(method, &segments)?.ok_or_else(|| {
             let serves = |method: &&str| !matches!(Self::find(method, &segments), Ok(None));
@@ -152,6 +153,9 @@ fn identify<T: FromStr<Err: Display>>(segment: &str) -> Result<T, Problem> {
 
 /// A stray `%` is refused, as the caller forgot to encode its key and may be naming another entity.
 fn decode(segment: &str) -> Result<Cow<'_, str>, Problem> {
+    if !segment.contains('%') {
+        return Ok(segment.into());
+    }
     let is_escape = |rest: &str| rest.bytes().take(2).filter(u8::is_ascii_hexdigit).count() == 2;
     if !segment.split('%').skip(1).all(is_escape) {
         return Err(Problem::bad_request("the path has a '%' without two hexadecimal digits"));

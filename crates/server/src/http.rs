@@ -1,10 +1,11 @@
 //! The HTTP port: its threads and its TLS. `twinrun_http` answers the requests.
 
 use std::io;
-
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Builder;
 use tokio::sync::{mpsc, watch};
 use tokio::task::AbortHandle;
 use tokio::time::timeout;
@@ -12,8 +13,8 @@ use twinrun_client::Client;
 use twinrun_http::{Api, Host};
 use twinrun_net::{Node, accept_tcp};
 
+use crate::Args;
 use crate::lane::Lanes;
-use crate::{Args, threads};
 
 pub(crate) const THREAD_NAME: &str = "http";
 /// Any more are closed at once. Strangers can open these, and must not use up the memory.
@@ -40,8 +41,14 @@ impl Server {
     ) -> io::Result<Self> {
         let start_thread = |number| {
             let (hand_over, accepted) = mpsc::unbounded_channel();
-            let serve = serve_all(accepted, node.clone(), lanes.clone(), args.serves_https());
-            threads::spawn(format!("{THREAD_NAME}-{number}"), || serve).map(|()| hand_over)
+            // Made at the first connection, as its links cost every keeper something.
+            let api = Arc::new(OnceLock::new());
+            let mut runtime = Builder::new_current_thread();
+            twinrun_http::take_turns(&mut runtime, api.clone());
+            let runtime = runtime.enable_all().build()?;
+            let serve = serve_all(accepted, api, node.clone(), lanes.clone(), args.serves_https());
+            let thread = std::thread::Builder::new().name(format!("{THREAD_NAME}-{number}"));
+            thread.spawn(move || runtime.block_on(serve)).map(|_| hand_over)
         };
         let count = args.http_threads;
         let threads = (0..count.get()).map(start_thread).collect::<io::Result<_>>()?;
@@ -75,14 +82,13 @@ async fn deal(
 
 async fn serve_all(
     mut accepted: mpsc::UnboundedReceiver<Accepted>,
+    api: Arc<OnceLock<Api>>,
     node: Node,
     lanes: Lanes,
     is_https: bool,
 ) {
-    // Made at the first connection, as its links cost every keeper something.
-    let mut api = None;
     while let Some(connection) = accepted.recv().await {
-        let api = api.get_or_insert_with(|| make_api(&node, &lanes)).clone();
+        let api = api.get_or_init(|| make_api(&node, &lanes)).clone();
         let tls = is_https.then(|| node.clone());
         tokio::spawn(async move {
             if let Err(error) = serve(&api, connection, tls).await {
