@@ -14,6 +14,7 @@ use twinrun_net::provision::{Folder, private_folder};
 use crate::pinning::Pinner;
 use crate::plan::{Plan, config_folder, log_file};
 use crate::ports::Ports;
+use crate::process::Needs;
 use crate::{Manifest, Member, Options, process, readiness};
 
 const MOCKS: &str = "mocks";
@@ -59,7 +60,7 @@ impl Cluster {
             fs::remove_file(cluster.manifest_file())?;
         }
         if let Some(argv) = mocks {
-            let child = process::spawn(&argv, &log_file(&cluster.dir, MOCKS), false)?;
+            let child = process::spawn(&argv, &log_file(&cluster.dir, MOCKS), Needs::default())?;
             cluster.running.insert(MOCKS.into(), child);
         }
         for node in cluster.manifest.nodes.clone() {
@@ -148,7 +149,8 @@ impl Cluster {
     pub fn restart(&mut self, name: &str) -> anyhow::Result<()> {
         let Member { argv, log, data_dir, .. } = self.manifest.node(name)?.clone();
         self.kill(name)?;
-        let child = process::spawn(&argv, &log, data_dir.is_some())?;
+        let needs = Needs { stores_data: data_dir.is_some(), gives_way: self.pinner.is_some() };
+        let child = process::spawn(&argv, &log, needs)?;
         let nodes = self.manifest.nodes.iter_mut();
         nodes.filter(|node| node.name == name).for_each(|node| node.pid = child.id());
         self.running.insert(name.into(), child);

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::process::Pid;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
@@ -15,15 +15,25 @@ use serde::{Deserialize, Serialize};
 /// Threads start, and leaders change, without telling us.
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 const THOROUGH_EVERY: u32 = 16;
+/// The API is in use once its threads' mean share of a core is over this, and for so long after.
+const BUSY_SHARE: f64 = 0.1;
+const BUSY_FOR: Duration = Duration::from_secs(10);
+/// The unit of CPU time in `/proc`.
+const TICK: Duration = Duration::from_millis(10);
 
 /// What a thread does, as its name shows. The heavier go first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Job {
-    Leader { lane: u16 },
+    Leader {
+        lane: u16,
+    },
+    /// While the API is in use, these are the heaviest that share a core.
+    BusyHttp,
     Handlers,
     Follower,
-    Http,
+    IdleHttp,
     Log,
+    Mock,
     Other,
 }
 
@@ -43,7 +53,7 @@ pub(crate) struct Layout {
 /// Where callers of a cluster with pinned threads should run.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CallerCores {
-    /// No thread is pinned to these.
+    /// No node has a busy thread on these.
     free: Vec<usize>,
     /// These have time to spare, unlike the leaders' cores.
     shared: Vec<usize>,
@@ -52,9 +62,15 @@ pub struct CallerCores {
 impl CallerCores {
     /// Moves the calling thread, which is the caller's busy thread of this `number`, from 0.
     pub fn enter(&self, number: usize) -> std::io::Result<()> {
-        let fits = number < self.free.len() * 2 / 3;
-        pin(None, &[&self.free[..], if fits { &[] } else { &self.shared }].concat())
+        let own = split_free(&self.free).0.get(number);
+        pin(None, own.map_or(&self.shared, std::slice::from_ref))
     }
+}
+
+/// The free cores for callers' threads, and those for the mocks'. Left to itself, the scheduler
+/// would often put two of these on one core.
+fn split_free(free: &[usize]) -> (&[usize], &[usize]) {
+    free.split_at(free.len() * 2 / 3)
 }
 
 /// Pins the threads of the processes that it was last told of, until it is dropped.
@@ -91,10 +107,14 @@ impl Layout {
             let weight = match job {
                 Job::Leader { lane } if let Some(core) = own.remove(&lane.into()) => return core,
                 Job::Leader { .. } if let Some((_, core)) = vacant.pop_first() => return core,
-                Job::Leader { .. } => 6,
-                Job::Handlers => 3,
-                Job::Follower | Job::Http => 2,
+                // In proportion to their CPU time on the `halvard` mix.
+                Job::Leader { .. } => 8,
+                Job::BusyHttp => 6,
+                Job::Handlers => 4,
+                Job::Follower => 2,
+                Job::IdleHttp => 1,
                 Job::Log => return &self.logs[..],
+                Job::Mock => return split_free(&self.free).1,
                 Job::Other => return &self.free[..],
             };
             let least = (0..loads.len()).min_by_key(|at| loads[*at]).expect("some are shared");
@@ -108,14 +128,12 @@ impl Pinner {
     pub fn start(layout: Layout) -> Self {
         let (sender, news) = mpsc::channel();
         std::thread::spawn(move || {
-            let (mut processes, mut jobs) = (Vec::new(), BTreeMap::new());
+            let (mut processes, mut seen) = (Vec::new(), Seen::default());
             for round in (0..THOROUGH_EVERY).cycle() {
                 match news.recv_timeout(LOOK_EVERY) {
                     Ok(running) => processes = running,
                     Err(RecvTimeoutError::Timeout) if round > 0 && is_host_idle() => {}
-                    Err(RecvTimeoutError::Timeout) => {
-                        look(&layout, &processes, &mut jobs, round == 0)
-                    }
+                    Err(RecvTimeoutError::Timeout) => seen.look(&layout, &processes, round == 0),
                     Err(RecvTimeoutError::Disconnected) => return,
                 }
             }
@@ -135,27 +153,71 @@ fn is_host_idle() -> bool {
     running.is_some_and(|running| running <= 2)
 }
 
-/// `jobs` is what the last look found, by thread.
-fn look(layout: &Layout, processes: &[u32], jobs: &mut BTreeMap<i32, Job>, is_thorough: bool) {
-    let folders = processes.iter().flat_map(|pid| fs::read_dir(format!("/proc/{pid}/task")));
-    let find = |folder: fs::DirEntry| {
-        let thread = folder.file_name().to_str()?.parse().ok()?;
-        let job = match jobs.get(&thread) {
+/// What the last look found.
+#[derive(Default)]
+struct Seen {
+    /// By thread.
+    jobs: BTreeMap<i32, Job>,
+    http: HttpUse,
+}
+
+impl Seen {
+    fn look(&mut self, layout: &Layout, processes: &[u32], is_thorough: bool) {
+        let folders = processes.iter().flat_map(|pid| fs::read_dir(format!("/proc/{pid}/task")));
+        let mut http_times = Vec::new();
+        let find = |folder: fs::DirEntry| {
+            let thread = folder.file_name().to_str()?.parse().ok()?;
             // A new thread has its parent's name for a moment, so all are read now and then.
-            Some(job @ (Job::Handlers | Job::Http | Job::Log | Job::Other)) if !is_thorough => *job,
-            _ => job_in(&fs::read_to_string(folder.path().join("stat")).ok()?)?,
+            if let Some(job @ (Job::Handlers | Job::Log | Job::Mock | Job::Other)) =
+                self.jobs.get(&thread)
+                && !is_thorough
+            {
+                return Some((thread, *job));
+            }
+            let stat = fs::read_to_string(folder.path().join("stat")).ok()?;
+            let job = job_in(&stat)?;
+            http_times.extend(cpu_time_in(&stat).filter(|_| job == Job::IdleHttp));
+            Some((thread, job))
         };
-        Some((thread, job))
-    };
-    let found: BTreeMap<i32, Job> = folders.flatten().flatten().filter_map(find).collect();
-    if found != *jobs {
-        let mut threads: Vec<_> = found.iter().map(|(thread, job)| (*job, *thread)).collect();
-        threads.sort_unstable();
-        for ((_, thread), cores) in threads.iter().zip(layout.assign(threads.iter().map(|t| t.0))) {
-            // It may have ended since.
-            let _ = pin(Pid::from_raw(*thread), cores);
+        let mut found: BTreeMap<i32, Job> = folders.flatten().flatten().filter_map(find).collect();
+        if self.http.is_busy(Instant::now(), &http_times) {
+            found
+                .values_mut()
+                .filter(|job| **job == Job::IdleHttp)
+                .for_each(|job| *job = Job::BusyHttp);
         }
-        *jobs = found;
+        if found != self.jobs {
+            let mut threads: Vec<_> = found.iter().map(|(thread, job)| (*job, *thread)).collect();
+            threads.sort_unstable();
+            for ((_, thread), cores) in
+                threads.iter().zip(layout.assign(threads.iter().map(|t| t.0)))
+            {
+                // It may have ended since.
+                let _ = pin(Pid::from_raw(*thread), cores);
+            }
+            self.jobs = found;
+        }
+    }
+}
+
+#[derive(Default)]
+struct HttpUse {
+    /// When the threads were last seen, how many there were, and their mean CPU time.
+    last: Option<(Instant, usize, Duration)>,
+    busy_until: Option<Instant>,
+}
+
+impl HttpUse {
+    /// `times` is the CPU time of each HTTP thread so far.
+    fn is_busy(&mut self, now: Instant, times: &[Duration]) -> bool {
+        let mean = times.iter().sum::<Duration>() / times.len().max(1) as u32;
+        if let Some((then, count, before)) = self.last.replace((now, times.len(), mean))
+            && count == times.len()
+            && mean.saturating_sub(before) > (now - then).mul_f64(BUSY_SHARE)
+        {
+            self.busy_until = Some(now + BUSY_FOR);
+        }
+        self.busy_until.is_some_and(|until| now < until)
     }
 }
 
@@ -165,12 +227,19 @@ fn job_in(stat: &str) -> Option<Job> {
     let job = match name.split_once('-') {
         Some(("leader", lane)) => Job::Leader { lane: lane.parse().ok()? },
         Some(("lane", _)) => Job::Follower,
-        Some(("http", _)) => Job::Http,
+        Some(("http", _)) => Job::IdleHttp,
+        Some(("risk" | "bank", _)) => Job::Mock,
         Some(("log", "writer")) => Job::Log,
         None if name == "handlers" => Job::Handlers,
         _ => Job::Other,
     };
     (!state.starts_with('T')).then_some(job)
+}
+
+/// The time in user and in system mode, which are the 12th and 13th fields after the name.
+fn cpu_time_in(stat: &str) -> Option<Duration> {
+    let ticks = stat.rsplit_once(") ")?.1.split(' ').skip(11).take(2);
+    ticks.map(|ticks| Some(TICK * ticks.parse().ok()?)).sum()
 }
 
 fn pin(thread: Option<Pid>, cores: &[usize]) -> std::io::Result<()> {
@@ -204,6 +273,26 @@ mod tests {
         let layout = Layout::divide((10..18).collect(), 2).unwrap();
         let jobs = [0, 0, 1].map(|lane| Job::Leader { lane });
         assert!(layout.assign(jobs.into_iter()).eq([[10], [12], [11]]));
+    }
+
+    #[test]
+    fn busy_http_threads_share_no_core_with_workers() {
+        let layout = Layout::divide((0..32).collect(), 9).unwrap();
+        let jobs = [Job::BusyHttp; 6].into_iter().chain([Job::Handlers; 12]);
+        let cores: Vec<_> = layout.assign(jobs).collect();
+        assert!(cores[6..].iter().all(|worker| !cores[..6].contains(worker)));
+    }
+
+    #[test]
+    fn http_counts_as_busy_from_its_first_busy_moment_until_well_after_its_last() {
+        let stat = |ticks| format!("71 (http-0) S 1 71 71 0 -1 64 9 0 0 0 {ticks} {ticks} 5 5 20");
+        let (mut http, start) = (HttpUse::default(), Instant::now());
+        let mut is_busy = |second, ticks: u32| {
+            let time = cpu_time_in(&stat(ticks)).unwrap();
+            http.is_busy(start + Duration::from_secs(second), &[time, time])
+        };
+        let looks = [(0, 900), (1, 902), (2, 910), (11, 910), (13, 910)];
+        assert_eq!(looks.map(|(at, ticks)| is_busy(at, ticks)), [false, false, true, true, false]);
     }
 
     #[test]

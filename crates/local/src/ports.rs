@@ -4,7 +4,6 @@ use std::net::{Ipv4Addr, TcpListener, UdpSocket};
 use std::ops::Range;
 
 use anyhow::Context;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// Below the ports that the kernel gives to outgoing connections, which could take a dead node's.
 const SEARCHED: Range<u16> = 20_000..32_000;
@@ -30,8 +29,7 @@ impl Ports {
         let end = first.checked_add(count).filter(|_| first > 0);
         let range = first..end.with_context(|| format!("{count} ports cannot start at {first}"))?;
         // Each claim holds a descriptor.
-        let limit = getrlimit(Resource::Nofile);
-        setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
+        twinrun_net::allow_many_sockets()?;
         let claim = |port| {
             let address = (Ipv4Addr::LOCALHOST, port);
             let claimed =

@@ -9,21 +9,39 @@ use std::sync::{LazyLock, mpsc};
 
 use anyhow::Context;
 
+/// What a process needs of the host.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Needs {
+    pub stores_data: bool,
+    /// Callers and the mocks stand in for other machines, which a busy node would not hold up.
+    pub gives_way: bool,
+}
+
 /// Starts `argv` with its output appended to `log`.
-pub(crate) fn spawn(argv: &[String], log: &Path, stores_data: bool) -> anyhow::Result<Child> {
+pub(crate) fn spawn(argv: &[String], log: &Path, needs: Needs) -> anyhow::Result<Child> {
     let open = File::options().create(true).append(true).open(log);
     let output = open.with_context(|| format!("cannot write {}", log.display()))?;
     let mut command = Command::new(&argv[0]);
     command.args(&argv[1..]).stdin(Stdio::null()).stdout(output.try_clone()?).stderr(output);
-    if !stores_data {
+    if !needs.stores_data {
         // Huge pages would double the size of each small process, and there are many.
         command.env("MIMALLOC_ALLOW_THP", "0");
     }
     // Out of the terminal's reach, so that Ctrl-C leaves the order of stopping to us.
     command.process_group(0);
+    if needs.gives_way {
+        give_way(&mut command);
+    }
     #[cfg(target_os = "linux")]
     die_with_parent(&mut command);
     spawn_on_lasting_thread(command).with_context(|| format!("cannot start {}", argv[0]))
+}
+
+/// Done before the program starts, so that all its threads inherit it.
+#[allow(unsafe_code)]
+fn give_way(command: &mut Command) {
+    // SAFETY: between fork and exec, this makes system calls that neither lock nor allocate.
+    unsafe { command.pre_exec(|| Ok(rustix::process::nice(5).map(drop)?)) };
 }
 
 /// The kernel does it, so it works when we get SIGKILL, and on a child that is paused.
