@@ -12,17 +12,16 @@ use serde::{Deserialize, Serialize};
 use twinrun_client::Client;
 
 use crate::audit::{Audit, Auditor, Banks, Books};
-use crate::load::{Http, Lanes, Pacer};
+use crate::load::{Http, Lane, Lanes, Pacer};
 use crate::measure::{Tally, Usage, Watch};
 use crate::parts::Part;
 use crate::progress::showing;
-use crate::web::Web;
 use crate::workload::{Account, Arrivals, Mix, Schedule, Workload};
 use crate::{Site, ledger};
 
 /// What one thread is given to send, unless the number of threads is set.
-const CLIENT_RATE_PER_THREAD: u32 = 40_000;
-const HTTP_RATE_PER_THREAD: u32 = 15_000;
+const CLIENT_RATE_PER_THREAD: u32 = 60_000;
+const HTTP_RATE_PER_THREAD: u32 = 20_000;
 
 /// How the audit learns what each account held before the load.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -69,6 +68,8 @@ pub struct Stage {
     pub schedule: Schedule,
     pub watch: Option<Watch>,
     streams: std::ops::Range<u64>,
+    /// One for each stream, if the load goes over HTTP.
+    pools: Vec<Arc<Http>>,
     /// When the warm-up starts.
     start: Instant,
 }
@@ -103,7 +104,7 @@ impl Bench {
         let bench = Self {
             client: Client::connect(&access).await?,
             books: Arc::new(Books::new(options.workload.accounts.clone())),
-            banks: Banks::from_now(Web::new(&access.ca)?, banks).await?,
+            banks: Banks::from_now(&access.ca, banks).await?,
             lanes: Lanes::start(&site, threads).await?,
             streams: AtomicU64::new(u64::from(options.part.index()) << 32),
             options,
@@ -126,9 +127,13 @@ impl Bench {
         };
         let first = self.streams.fetch_add(threads, Ordering::Relaxed);
         let streams = first..first + threads;
-        let mut stage = Stage { schedule, watch: None, streams, start: Instant::now() };
+        let mut stage =
+            Stage { schedule, watch: None, streams, pools: Vec::new(), start: Instant::now() };
         if self.options.opening == Opening::Read {
             self.read_openings(&stage).await?;
+        }
+        if self.options.http {
+            stage.pools = self.open_pools(&stage).await?;
         }
         stage.start = Instant::now() + Duration::from_millis(20);
         Ok(stage)
@@ -136,7 +141,7 @@ impl Bench {
 
     /// Returns once every request has ended or has been given up.
     pub async fn run(&self, stage: &Stage) -> anyhow::Result<Measured> {
-        let Stage { schedule, watch, start, .. } = stage;
+        let Stage { schedule, watch, pools, start, .. } = stage;
         let (mut pacers, mut running) = (Vec::new(), Vec::new());
         for (lane, arrivals) in self.lanes.0.iter().zip(self.arrivals(stage)) {
             let pacer = Arc::new(Pacer {
@@ -144,10 +149,9 @@ impl Bench {
                 books: self.books.clone(),
                 tally: Mutex::new(Tally::new(schedule, watch.clone())),
                 client: lane.client.clone(),
-                http: self.options.http.then(|| Http::new(&self.site)).transpose()?,
+                http: pools.get(pacers.len()).cloned(),
             });
-            let rate = f64::from(schedule.highest_rate()) * self.share(stage);
-            let task = lane.runtime.spawn(pacer.clone().run(arrivals, rate));
+            let task = lane.runtime.spawn(pacer.clone().run(arrivals, self.thread_rate(stage)));
             running.push(async { anyhow::Ok(task.await??) });
             pacers.push(pacer);
         }
@@ -214,9 +218,26 @@ impl Bench {
         self.lanes.bulk("reading opening balances", count, read).await.map(drop)
     }
 
+    async fn open_pools(&self, stage: &Stage) -> anyhow::Result<Vec<Arc<Http>>> {
+        let open = async |(lane, _): (&Lane, _)| {
+            let (http, rate) = (Arc::new(Http::new(&self.site)?), self.thread_rate(stage));
+            let filling = lane.runtime.spawn(async move {
+                http.fill_pools(rate).await;
+                http
+            });
+            anyhow::Ok(filling.await?)
+        };
+        try_join_all(self.lanes.0.iter().zip(stage.streams.clone()).map(open)).await
+    }
+
     fn arrivals(&self, stage: &Stage) -> impl Iterator<Item = Arrivals> {
         let (workload, share) = (&self.options.workload, self.share(stage));
         stage.streams.clone().map(move |it| Arrivals::new(workload, &stage.schedule, it, share))
+    }
+
+    /// The most that one thread sends in a second of the stage.
+    fn thread_rate(&self, stage: &Stage) -> f64 {
+        f64::from(stage.schedule.highest_rate()) * self.share(stage)
     }
 
     /// One thread's part of the stage's rate.

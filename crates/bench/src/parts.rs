@@ -10,7 +10,6 @@ use serde::{Deserialize, Serialize};
 use twinrun_client::proto::{Seal, codec};
 
 use crate::audit::{Banks, Extract};
-use crate::web::Web;
 use crate::workload::{Account, Workload};
 use crate::{Bench, Measured, Opening, Options, Site};
 
@@ -107,7 +106,7 @@ pub async fn merge(site: Site, paths: &[PathBuf]) -> anyhow::Result<(Bench, Meas
         }
         bench.books.absorb(saved.books);
     }
-    bench.banks = Banks::new(Web::new(&bench.site.access().ca)?, logs);
+    bench.banks = Banks::new(&bench.site.access().ca, logs);
     Ok((bench, measured))
 }
 

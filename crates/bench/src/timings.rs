@@ -4,9 +4,7 @@ use std::fmt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail, ensure};
-use http_body_util::Full;
-use hyper::Request;
+use anyhow::{bail, ensure};
 use serde::Serialize;
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
@@ -15,9 +13,9 @@ use twinrun_client::{Client, Committed, Ended, Entity, Invocation};
 
 use crate::Site;
 use crate::audit::Banks;
+use crate::load::{Http, Post};
 use crate::measure::{Latencies, Millis};
 use crate::progress::showing;
-use crate::web::Web;
 use crate::workload::Accounts;
 
 const STATE_SIZES: [usize; 3] = [100, 10_000, STATE_BYTES];
@@ -54,10 +52,7 @@ type Call<'a> = Option<(&'static str, &'a Value)>;
 
 struct Ways<'a> {
     client: Client,
-    /// Not the load's HTTP client, which refuses an answer as large as the largest state.
-    web: Web,
-    keeper_url: String,
-    authorization: String,
+    http: Http,
     program: &'a Path,
     cluster_file: &'a Path,
 }
@@ -67,14 +62,12 @@ pub async fn measure(site: &Site, program: &Path, samples: u32) -> anyhow::Resul
     let access = site.access();
     let ways = Ways {
         client: Client::connect(&access).await?,
-        web: Web::new(&access.ca)?,
-        keeper_url: site.keeper_urls().pop().context("no keeper has an `http` address")?,
-        authorization: format!("Bearer {}", access.token.expose()),
+        http: Http::new(site)?,
         program,
         cluster_file: site.cluster_file(),
     };
     // Or `payout_now` would time the bank.
-    let banks = Banks::from_now(ways.web.clone(), site.banks()?).await?;
+    let banks = Banks::from_now(&access.ca, site.banks()?).await?;
     banks.set_delay(Duration::ZERO).await?;
     let mut handlers = Vec::new();
     for state_bytes in STATE_SIZES {
@@ -143,18 +136,9 @@ impl Ways<'_> {
     }
 
     async fn by_http(&self, entity: &Entity, call: Call<'_>) -> anyhow::Result<()> {
-        let url = format!("{}/v1/entities/account/{}", self.keeper_url, entity.key());
-        let request = Request::builder().header("authorization", &self.authorization);
-        let request = match call {
-            None => request.uri(url).body(Full::default())?,
-            Some((handler, body)) => request
-                .method("POST")
-                .uri(format!("{url}/{handler}"))
-                .header("idempotency-key", fresh_key())
-                .header("content-type", "application/json")
-                .body(Full::from(body.to_string()))?,
-        };
-        let status = self.web.send(request).await?.status();
+        let (key, body) = (fresh_key(), call.map(|(_, body)| body.to_string()).unwrap_or_default());
+        let post = call.map(|(handler, _)| Post { handler, key: &key, body: body.as_bytes() });
+        let status = self.http.send(0, entity.key(), post).await?.status;
         ensure!(status == 200, "a call on {entity} got the status {status}");
         Ok(())
     }

@@ -1,41 +1,283 @@
-//! A pooled HTTP client, for the keepers and for the bank.
+//! An HTTP/1.1 client for the keepers and the bank, which both state the length of every answer.
+//!
+//! The generator shares its cores with the cluster that it measures, so a request costs one write
+//! and one read here, and no task or channel of its own.
 
-use anyhow::Context;
-use bytes::Bytes;
-use http_body_util::{BodyExt, Full};
-use hyper::{Request, Response};
-use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
-use hyper_util::client::legacy::Client;
-use hyper_util::client::legacy::connect::HttpConnector;
-use hyper_util::rt::TokioExecutor;
-use rustls::crypto::ring;
-use rustls::pki_types::CertificateDer;
+use std::io::ErrorKind;
+use std::ops::Range;
+use std::sync::Arc;
+
+use anyhow::{Context, bail, ensure};
+use http::Uri;
+use parking_lot::Mutex;
+use rustls::ClientConfig;
 use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, ServerName};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
+use twinrun_client::proto::digest::{CONTENT_DIGEST, content_digest};
 
-#[derive(Clone)]
-pub struct Web(Client<HttpsConnector<HttpConnector>, Full<Bytes>>);
+const USUAL_BYTES: usize = 768;
+const ANSWER_BYTES: usize = 256 << 20;
+const HEADERS: usize = 32;
+
+/// One server, and the connections to it that are idle.
+pub struct Web {
+    host: String,
+    port: u16,
+    tls: Option<(TlsConnector, ServerName<'static>)>,
+    /// The URL's path, with no slash at its end.
+    prefix: String,
+    /// The header lines that every request has.
+    headers: String,
+    /// The newest is reused, as the processor's caches still have it.
+    idle: Mutex<Vec<Connection>>,
+}
+
+/// The parts of a request are sent as they are, so they must need no escaping.
+pub struct Request<'a> {
+    pub method: &'static str,
+    pub path: &'a [&'a str],
+    pub idempotency_key: Option<&'a str>,
+    /// JSON, or empty.
+    pub body: &'a [u8],
+}
+
+pub struct Answer {
+    pub status: u16,
+    bytes: Vec<u8>,
+    body: Range<usize>,
+}
+
+enum Connection {
+    Plain(TcpStream),
+    Secure(Box<TlsStream<TcpStream>>),
+}
 
 impl Web {
     /// For `https` it trusts the cluster's authority alone.
-    pub fn new(ca_pem: &str) -> anyhow::Result<Self> {
-        let mut roots = rustls::RootCertStore::empty();
-        for certificate in CertificateDer::pem_slice_iter(ca_pem.as_bytes()) {
-            roots.add(certificate.context("the cluster's `ca` is not a PEM certificate")?)?;
-        }
-        #[allow(deprecated, reason = "the keepers use this provider too")]
-        let tls = rustls::ClientConfig::builder_with_provider(ring::default_provider().into());
-        let tls = tls.with_safe_default_protocol_versions()?;
-        let tls = tls.with_root_certificates(roots).with_no_client_auth();
-        let mut tcp = HttpConnector::new();
-        tcp.set_nodelay(true);
-        tcp.enforce_http(false);
-        let connector = HttpsConnectorBuilder::new().with_tls_config(tls).https_or_http();
-        let connector = connector.enable_http1().wrap_connector(tcp);
-        Ok(Self(Client::builder(TokioExecutor::new()).http1_writev(false).build(connector)))
+    pub fn new(url: &str, ca_pem: &str) -> anyhow::Result<Self> {
+        let uri: Uri = url.parse().with_context(|| format!("{url} is not a URL"))?;
+        let (Some(scheme @ ("http" | "https")), Some(authority)) =
+            (uri.scheme_str(), uri.authority())
+        else {
+            bail!("{url} must start with http:// or https://");
+        };
+        let host = authority.host().trim_matches(['[', ']']).to_owned();
+        let (tls, usual_port) = match scheme {
+            "https" => (Some((trusting(ca_pem)?, host.clone().try_into()?)), 443),
+            _ => (None, 80),
+        };
+        Ok(Self {
+            host,
+            port: authority.port_u16().unwrap_or(usual_port),
+            tls,
+            prefix: uri.path().trim_end_matches('/').into(),
+            headers: format!("host: {authority}\r\n"),
+            idle: Mutex::default(),
+        })
     }
 
-    pub async fn send(&self, request: Request<Full<Bytes>>) -> anyhow::Result<Response<Bytes>> {
-        let (head, body) = self.0.request(request).await?.into_parts();
-        Ok(Response::from_parts(head, body.collect().await?.to_bytes()))
+    pub fn with_token(mut self, token: &str) -> anyhow::Result<Self> {
+        ensure!(!token.contains(char::is_control), "the token holds a control character");
+        self.headers += &format!("authorization: Bearer {token}\r\n");
+        Ok(self)
+    }
+
+    /// Opens one more connection, and leaves it idle once it has carried `request`.
+    pub async fn add_connection(&self, request: &Request<'_>) -> anyhow::Result<()> {
+        self.send_on(self.connect().await?, request).await.map(drop)
+    }
+
+    /// Sends the request once. Dropping the future closes its connection.
+    pub async fn send(&self, request: &Request<'_>) -> anyhow::Result<Answer> {
+        let idle = std::iter::from_fn(|| self.idle.lock().pop()).find(Connection::is_open);
+        let connection = match idle {
+            Some(connection) => connection,
+            // Boxed, or every request would have room for a TLS handshake.
+            None => Box::pin(self.connect()).await?,
+        };
+        self.send_on(connection, request).await
+    }
+
+    async fn send_on(
+        &self,
+        mut connection: Connection,
+        request: &Request<'_>,
+    ) -> anyhow::Result<Answer> {
+        let bytes = self.encode(request);
+        let answer = match &mut connection {
+            Connection::Plain(stream) => exchange(stream, bytes).await?,
+            Connection::Secure(stream) => exchange(stream, bytes).await?,
+        };
+        self.idle.lock().push(connection);
+        Ok(answer)
+    }
+
+    async fn connect(&self) -> anyhow::Result<Connection> {
+        let stream = TcpStream::connect((&*self.host, self.port)).await?;
+        stream.set_nodelay(true)?;
+        Ok(match &self.tls {
+            None => Connection::Plain(stream),
+            Some((tls, name)) => {
+                Connection::Secure(tls.connect(name.clone(), stream).await?.into())
+            }
+        })
+    }
+
+    fn encode(&self, Request { method, path, idempotency_key, body }: &Request) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(USUAL_BYTES);
+        let mut put = |parts: &[&str]| parts.iter().for_each(|it| bytes.extend(it.as_bytes()));
+        put(&[method, " ", &self.prefix]);
+        put(path);
+        put(&[" HTTP/1.1\r\n", &self.headers]);
+        if let Some(key) = idempotency_key {
+            put(&["idempotency-key: ", key, "\r\n"]);
+        }
+        if !body.is_empty() {
+            put(&["content-type: application/json\r\ncontent-length: "]);
+            put(&[itoa::Buffer::new().format(body.len()), "\r\n"]);
+            put(&[CONTENT_DIGEST, ": ", &content_digest(body), "\r\n"]);
+        }
+        put(&["\r\n"]);
+        bytes.extend(*body);
+        bytes
+    }
+}
+
+impl<'a> Request<'a> {
+    pub fn get(path: &'a [&'a str]) -> Self {
+        Self { method: "GET", path, idempotency_key: None, body: &[] }
+    }
+}
+
+impl Answer {
+    pub fn body(&self) -> &[u8] {
+        &self.bytes[self.body.clone()]
+    }
+
+    pub fn header(&self, name: &str) -> Option<&str> {
+        let mut headers = [httparse::EMPTY_HEADER; HEADERS];
+        let mut head = httparse::Response::new(&mut headers);
+        head.parse(&self.bytes).ok()?;
+        value_of(&head, name)
+    }
+}
+
+impl Connection {
+    /// An idle connection has nothing to read, unless the server has closed it.
+    fn is_open(&self) -> bool {
+        let socket = match self {
+            Self::Plain(socket) => socket,
+            Self::Secure(stream) => stream.get_ref().0,
+        };
+        socket.try_read(&mut [0]).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
+    }
+}
+
+/// The request's buffer takes the answer.
+async fn exchange(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    mut bytes: Vec<u8>,
+) -> anyhow::Result<Answer> {
+    stream.write_all(&bytes).await?;
+    stream.flush().await?;
+    bytes.clear();
+    let mut head = None;
+    loop {
+        ensure!(stream.read_buf(&mut bytes).await? > 0, "the server closed the connection");
+        if head.is_none() {
+            head = parse_head(&bytes)?;
+        }
+        if let Some((status, body)) = head.take_if(|(_, body)| body.end <= bytes.len()) {
+            ensure!(body.end == bytes.len(), "the answer is longer than it says");
+            return Ok(Answer { status, bytes, body });
+        }
+    }
+}
+
+/// The status, and where the body will be, once the whole head is there.
+fn parse_head(bytes: &[u8]) -> anyhow::Result<Option<(u16, Range<usize>)>> {
+    let mut headers = [httparse::EMPTY_HEADER; HEADERS];
+    let mut head = httparse::Response::new(&mut headers);
+    let httparse::Status::Complete(start) = head.parse(bytes)? else {
+        ensure!(bytes.len() <= ANSWER_BYTES, "the answer is over {ANSWER_BYTES} bytes");
+        return Ok(None);
+    };
+    let length = value_of(&head, "content-length").and_then(|length| length.parse::<usize>().ok());
+    let length = length.context("the answer has no Content-Length")?;
+    ensure!(length <= ANSWER_BYTES, "the answer is over {ANSWER_BYTES} bytes");
+    Ok(head.code.map(|status| (status, start..start + length)))
+}
+
+fn value_of<'a>(head: &httparse::Response<'_, 'a>, name: &str) -> Option<&'a str> {
+    let header = head.headers.iter().find(|header| header.name.eq_ignore_ascii_case(name))?;
+    str::from_utf8(header.value).ok()
+}
+
+fn trusting(ca_pem: &str) -> anyhow::Result<TlsConnector> {
+    let mut roots = rustls::RootCertStore::empty();
+    for certificate in CertificateDer::pem_slice_iter(ca_pem.as_bytes()) {
+        roots.add(certificate.context("the cluster's `ca` is not a PEM certificate")?)?;
+    }
+    #[allow(deprecated, reason = "the keepers use this provider too")]
+    let tls = ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
+    let tls = tls.with_safe_default_protocol_versions()?;
+    Ok(Arc::new(tls.with_root_certificates(roots).with_no_client_auth()).into())
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    /// The server sends `answer` a byte at a time, and then hangs up.
+    async fn hear(answer: &'static str) -> anyhow::Result<Answer> {
+        let (mut near, mut far) = tokio::io::duplex(1);
+        tokio::spawn(async move { far.write_all(answer.as_bytes()).await });
+        exchange(&mut near, Vec::new()).await
+    }
+
+    #[tokio::test]
+    async fn an_answer_may_come_in_pieces_and_must_come_whole() {
+        let answer = hear("HTTP/1.1 409 No\r\nContent-Length: 2\r\nA: b\r\n\r\n{}").await.unwrap();
+        assert_eq!((answer.status, answer.body()), (409, &b"{}"[..]));
+        assert_eq!(answer.header("a"), Some("b"));
+        for (answer, cause) in [
+            ("HTTP/1.1 200 OK\r\ncontent-length: 3\r\n\r\n{}", "closed"),
+            ("HTTP/1.1 200 OK\r\ntransfer-encoding: chunked\r\n\r\n0\r\n\r\n", "Content-Length"),
+            ("HTTP/1.1 200 OK\r\ncontent-length: 999999999999\r\n\r\n", "over"),
+        ] {
+            let error = hear(answer).await.err().expect(answer).to_string();
+            assert!(error.contains(cause), "{error}");
+        }
+    }
+
+    #[tokio::test]
+    async fn a_connection_is_reused_until_the_server_closes_it() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let web = Web::new(&format!("http://{}", listener.local_addr().unwrap()), "").unwrap();
+        for _connection in 0..2 {
+            let serve = async {
+                let (mut socket, _) = listener.accept().await.unwrap();
+                for _request in 0..2 {
+                    assert!(socket.read(&mut [0; 999]).await.unwrap() > 0);
+                    socket.write_all(b"HTTP/1.1 200 \r\ncontent-length: 0\r\n\r\n").await.unwrap();
+                }
+                socket
+            };
+            let ask = async {
+                for _request in 0..2 {
+                    assert_eq!(web.send(&Request::get(&["/"])).await.unwrap().status, 200);
+                }
+            };
+            drop(tokio::join!(serve, ask));
+            let Some(Connection::Plain(idle)) = web.idle.lock().pop() else { panic!("none idles") };
+            idle.readable().await.unwrap();
+            web.idle.lock().push(Connection::Plain(idle));
+        }
     }
 }

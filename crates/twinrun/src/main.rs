@@ -69,7 +69,7 @@ fn main() -> ExitCode {
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
-    if matches!(command, Command::Keeper(_) | Command::Bench(_)) {
+    if matches!(command, Command::Keeper(_) | Command::Bench(_) | Command::Mocks(_)) {
         twinrun_sdk::Allocator::keep_headroom()?;
     }
     match command {

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use bytes::Bytes;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use tokio::sync::Semaphore;
@@ -13,11 +12,11 @@ use twinrun_client::proto::client::Sends;
 use twinrun_client::proto::{Name, NodeId};
 use twinrun_client::{Client, Error, Invocation};
 use twinrun_mocks::{content_digest, risk};
-use twinrun_sdk::http::HttpResponse;
 
 use super::findings::Findings;
 use super::workload::{Request, entity};
-use crate::load::Http;
+use crate::load::{Http, Post};
+use crate::web;
 
 /// One exchange in this many goes over HTTP, while a connection is free.
 const HTTP_EVERY: u32 = 20;
@@ -60,7 +59,7 @@ struct Problem {
 enum Carried {
     NotTried,
     Lost,
-    Answered(HttpResponse),
+    Answered(web::Answer),
 }
 
 impl Exchange {
@@ -87,10 +86,18 @@ impl Exchange {
 
     async fn try_ask(&self, verb: Verb, request: &Request) -> anyhow::Result<Answer> {
         let Request { account, key, operation } = request;
-        let (handler, body) = (operation.handler(), operation.body());
-        let carried = self.carry(|| match verb {
-            Verb::Invoke => (account.to_string(), Some((handler, body.to_string().into())), key),
-            Verb::Recall => (format!("{account}/invocations/{key}"), None, key),
+        let (handler, body) = (operation.handler(), &operation.body());
+        let carried = self.carry(|keeper| async move {
+            match verb {
+                Verb::Invoke => {
+                    let body = body.to_string();
+                    let post = Post { handler, key, body: body.as_bytes() };
+                    self.http.send(keeper, account, Some(post)).await
+                }
+                Verb::Recall => {
+                    self.http.send(keeper, &format!("{account}/invocations/{key}"), None).await
+                }
+            }
         });
         let outcome = match (carried.await, verb) {
             (Carried::Answered(response), _) => return answer_of(&response, verb),
@@ -99,7 +106,7 @@ impl Exchange {
                 self.client.recall_raw(&entity(account), key).await
             }
             (Carried::NotTried, Verb::Invoke) => {
-                let invocation = Invocation::new(entity(account), handler, key, &body)?;
+                let invocation = Invocation::new(entity(account), handler, key, body)?;
                 self.client.invoke_raw(invocation).await.map(Some)
             }
         };
@@ -114,8 +121,7 @@ impl Exchange {
     }
 
     async fn try_read(&self, account: &str) -> anyhow::Result<Option<State>> {
-        let no_key = Name::default();
-        match self.carry(|| (account.into(), None, &no_key)).await {
+        match self.carry(|keeper| self.http.send(keeper, account, None)).await {
             Carried::Answered(response) => state_of(&response),
             Carried::Lost => Ok(None),
             Carried::NotTried => match self.client.get_raw(&entity(account)).await {
@@ -126,17 +132,16 @@ impl Exchange {
         }
     }
 
-    /// `describe` gives the path below the entity type, the handler with its body, and the key.
-    async fn carry<'a>(
-        &self,
-        describe: impl FnOnce() -> (String, Option<(&'a str, Bytes)>, &'a Name),
-    ) -> Carried {
+    /// `send` is given the number of a keeper.
+    async fn carry<F>(&self, send: impl FnOnce(usize) -> F) -> Carried
+    where
+        F: Future<Output = anyhow::Result<web::Answer>>,
+    {
         let chosen = rand::random_ratio(1, HTTP_EVERY);
         let Some(Ok(_connection)) = chosen.then(|| self.connections.try_acquire()) else {
             return Carried::NotTried;
         };
-        let (path, call, key) = describe();
-        let sending = self.http.send(rand::random::<u16>().into(), &path, call, key);
+        let sending = send(rand::random::<u16>().into());
         // Boxed, or every open call would be as large as an HTTP request's state.
         match tokio::time::timeout(HTTP_TIME, Box::pin(sending)).await {
             Ok(Ok(response)) => Carried::Answered(response),
@@ -165,7 +170,7 @@ fn vet(answer: &Answer, Request { account, operation, .. }: &Request) -> anyhow:
     Ok(())
 }
 
-fn answer_of(response: &HttpResponse, verb: Verb) -> anyhow::Result<Answer> {
+fn answer_of(response: &web::Answer, verb: Verb) -> anyhow::Result<Answer> {
     let (status, body) = (response.status, checked_body(response)?);
     let ids = |names: &[Name]| names.iter().map(|name| NodeId::of(name)).collect::<Vec<_>>();
     if let 200 | 202 = status {
@@ -184,11 +189,11 @@ fn answer_of(response: &HttpResponse, verb: Verb) -> anyhow::Result<Answer> {
         (404, "not_found") if verb == Verb::Recall => Answer::Unused,
         (429, "overloaded") => Answer::NotRun,
         (503, "unavailable") => Answer::Unknown,
-        _ => bail!("{status} {body:?}"),
+        _ => bail!("{status} {}", body.escape_ascii()),
     })
 }
 
-fn state_of(response: &HttpResponse) -> anyhow::Result<Option<State>> {
+fn state_of(response: &web::Answer) -> anyhow::Result<Option<State>> {
     #[derive(Deserialize)]
     struct Found {
         version: u64,
@@ -202,15 +207,19 @@ fn state_of(response: &HttpResponse) -> anyhow::Result<Option<State>> {
         }
         404 => Some(State::default()),
         429 | 503 => None,
-        status => bail!("{status} {body:?}"),
+        status => bail!("{status} {}", body.escape_ascii()),
     })
 }
 
-fn checked_body(response: &HttpResponse) -> anyhow::Result<&Bytes> {
-    let body = &response.body;
+fn checked_body(response: &web::Answer) -> anyhow::Result<&[u8]> {
+    let body = response.body();
     if (200..300).contains(&response.status) {
         let digest = response.header("content-digest").context("no Content-Digest")?;
-        ensure!(*digest == content_digest(body), "{body:?} does not match its Content-Digest");
+        ensure!(
+            digest == content_digest(body),
+            "{} does not match its Content-Digest",
+            body.escape_ascii()
+        );
     }
     Ok(body)
 }

@@ -30,7 +30,6 @@ use crate::Site;
 use crate::audit::Banks;
 use crate::load::{Http, Lanes};
 use crate::progress::showing;
-use crate::web::Web;
 
 /// How many invocations a second one thread of callers sends.
 const RATE_PER_THREAD: u32 = 6000;
@@ -53,7 +52,7 @@ pub struct Options {
 pub async fn run(site: &Site, options: Options) -> anyhow::Result<Report> {
     let (access, findings) = (site.access(), Arc::new(Findings::default()));
     let lanes = Lanes::start(site, options.rate.div_ceil(RATE_PER_THREAD) as usize).await?;
-    let banks = Banks::from_now(Web::new(&access.ca)?, site.banks()?).await?;
+    let banks = Banks::from_now(&access.ca, site.banks()?).await?;
     let (start, mut callers, mut offering) = (Instant::now(), Vec::new(), Vec::new());
     for (number, lane) in lanes.0.iter().enumerate() {
         let exchange = Exchange::new(lane.client.clone(), Http::new(site)?, findings.clone());

@@ -2,33 +2,38 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
-use hyper::StatusCode;
+use futures_util::future::join_all;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::value::RawValue;
 use tokio::sync::Semaphore;
-use tokio::time::{sleep, timeout};
-use twinrun_sdk::Service;
-use twinrun_sdk::http::{HttpRequest, HttpResponse};
-use twinrun_sdk::service::{self, Call};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+use uuid::Uuid;
 
 use super::WAIT;
 use crate::Site;
 use crate::reply::Reply;
-
+use crate::web::{Answer, Request, Web};
 use crate::workload::{Accounts, Kind, Operation};
 
-/// Each open request holds a connection. Others wait, and their wait counts as latency.
-const CONNECTIONS: usize = 1024;
+/// To each keeper. Each open request holds one. Others wait, and their wait counts as latency.
+const CONNECTIONS: usize = 384;
+/// Connections for this much of the load are opened before it starts.
+const READY_FOR: Duration = Duration::from_millis(30);
 /// After this, the same request goes to the next keeper, as this one may be paused.
 const TRY: Duration = Duration::from_secs(2);
 const PAUSE: Duration = Duration::from_millis(10);
 
 pub struct Http {
-    /// The workers' own HTTP client. A general one took twice the CPU, and fell behind in bursts.
-    keepers: Vec<service::Http>,
-    room: Semaphore,
+    keepers: Vec<(Web, Semaphore)>,
+}
+
+/// What makes a request an invocation, and not a read.
+#[derive(Clone, Copy)]
+pub struct Post<'a> {
+    pub handler: &'a str,
+    pub key: &'a str,
+    pub body: &'a [u8],
 }
 
 #[derive(Deserialize)]
@@ -49,78 +54,87 @@ impl Http {
         let keepers = site.keeper_urls();
         anyhow::ensure!(!keepers.is_empty(), "the cluster file gives no keeper's `http` address");
         let access = site.access();
-        let authority = tempfile::NamedTempFile::new()?;
-        std::fs::write(&authority, &access.ca)?;
         let connect = |url: &String| {
-            let keeper = match url.starts_with("https:") {
-                true => service::Http::trusting(url, authority.path()),
-                false => service::Http::new(url),
-            };
-            keeper?.header("authorization", &format!("Bearer {}", access.token.expose()))
+            let web = Web::new(url, &access.ca)?.with_token(access.token.expose())?;
+            anyhow::Ok((web, Semaphore::new(CONNECTIONS)))
         };
-        let keepers = keepers.iter().map(connect).collect::<Result<_, _>>()?;
-        Ok(Self { keepers, room: Semaphore::new(CONNECTIONS) })
+        Ok(Self { keepers: keepers.iter().map(connect).collect::<Result<_, _>>()? })
+    }
+
+    /// Fills the pools for so many requests a second, as those of a running service are.
+    pub(crate) async fn fill_pools(&self, rate: f64) {
+        let count = (rate * READY_FOR.as_secs_f64()) as usize / self.keepers.len();
+        let fill = async |web: &Web| {
+            for _ in 0..count.clamp(1, CONNECTIONS) {
+                timeout(TRY, web.add_connection(&Request::get(&["/healthz"]))).await??;
+            }
+            anyhow::Ok(())
+        };
+        // The load will find out about a keeper that does not answer.
+        join_all(self.keepers.iter().map(|(web, _)| fill(web))).await;
     }
 
     pub(crate) async fn perform(&self, operation: &Operation, accounts: &Accounts) -> Reply {
         let (name, body) = (accounts.name(operation.account), operation.body(accounts));
-        let call = (operation.kind != Kind::Read).then(|| (operation.kind.name(), body));
-        let key = operation.key.to_string();
-        let tries = async {
-            let _connection = self.room.acquire().await;
-            let first = rand::random_range(0..self.keepers.len());
-            for tried in 0.. {
-                let sending = self.send(first + tried, &name, call.clone(), &key);
-                if let Ok(Ok(response)) = timeout(TRY, sending).await {
-                    match read(operation.kind, &response) {
-                        Reply::InDoubt(_) => {}
-                        // An earlier try may have started it, whatever this one did not.
-                        Reply::Overloaded | Reply::NotRun(_) if tried > 0 => {}
-                        reply => return reply,
-                    }
+        let mut key = Uuid::encode_buffer();
+        let key = operation.key.hyphenated().encode_lower(&mut key);
+        let post = Post { handler: operation.kind.name(), key, body: &body };
+        let post = (operation.kind != Kind::Read).then_some(post);
+        let (first, mut now) = (rand::random_range(0..self.keepers.len()), Instant::now());
+        let deadline = now + WAIT;
+        for tried in 0.. {
+            let sending = self.send(first + tried, &name, post);
+            if let Ok(Ok(answer)) = timeout_at(deadline.min(now + TRY), sending).await {
+                match read(operation.kind, &answer) {
+                    Reply::InDoubt(_) => {}
+                    // An earlier try may have started it, whatever this one did not.
+                    Reply::Overloaded | Reply::NotRun(_) if tried > 0 => {}
+                    reply => return reply,
                 }
-                sleep(PAUSE).await;
             }
-            unreachable!("the wait ends first")
-        };
-        timeout(WAIT, tries).await.unwrap_or_else(|_| Reply::InDoubt("unavailable".into()))
+            sleep(PAUSE).await;
+            now = Instant::now();
+            if now >= deadline {
+                break;
+            }
+        }
+        Reply::InDoubt("unavailable".into())
     }
 
-    /// One request about an account, to one keeper. With no handler and body, it is a read.
+    /// One request about an account, to one keeper.
     pub async fn send(
         &self,
         keeper: usize,
         account: &str,
-        call: Option<(&str, Bytes)>,
-        key: &str,
-    ) -> anyhow::Result<HttpResponse> {
-        let request = match call {
-            None => HttpRequest::get(["/v1/entities/account/", account].concat()),
-            Some((handler, body)) => {
-                HttpRequest::post(["/v1/entities/account/", account, "/", handler].concat())
-                    .header("idempotency-key", key)
-                    .body("application/json", body)
+        post: Option<Post<'_>>,
+    ) -> anyhow::Result<Answer> {
+        let (web, connections) = &self.keepers[keeper % self.keepers.len()];
+        let path = ["/v1/entities/account/", account, "/", post.map_or("", |post| post.handler)];
+        let request = match post {
+            None => Request::get(&path[..2]),
+            Some(Post { key, body, .. }) => {
+                Request { method: "POST", path: &path, idempotency_key: Some(key), body }
             }
         };
-        Ok(self.keepers[keeper % self.keepers.len()].call(request, &Call::lookup()).await?)
+        let _connection = connections.acquire().await;
+        web.send(&request).await
     }
 }
 
-fn read(kind: Kind, response: &HttpResponse) -> Reply {
-    let status = StatusCode::from_u16(response.status).expect("hyper has parsed it");
-    let body = &response.body;
+fn read(kind: Kind, answer: &Answer) -> Reply {
+    let (status, body) = (answer.status, answer.body());
     let reply = match status {
-        StatusCode::OK if kind == Kind::Read => Ok(Reply::Read),
-        StatusCode::OK => serde_json::from_slice(body)
+        200 if kind == Kind::Read => Ok(Reply::Read),
+        200 => serde_json::from_slice(body)
             .map(|Success { result }| Reply::committed(kind, result.get().as_bytes())),
-        StatusCode::ACCEPTED => Ok(Reply::credit_outstanding()),
+        202 => Ok(Reply::credit_outstanding()),
         _ => serde_json::from_slice(body).map(|Problem { code, effects }| match code.as_str() {
             "declined" => Reply::Declined,
             "overloaded" => Reply::Overloaded,
             "diverged" | "handler_failed" => {
                 Reply::Rejected { cause: code, orphans: !effects.is_empty() }
             }
-            _ if status.is_client_error() => Reply::NotRun(code),
+            _ if (400..500).contains(&status) => Reply::NotRun(code),
             _ => Reply::InDoubt(code),
         }),
     };

@@ -4,7 +4,7 @@ mod http;
 mod lanes;
 mod pacer;
 
-pub use http::Http;
+pub use http::{Http, Post};
 pub use lanes::{Lane, Lanes, insist};
 pub use pacer::Pacer;
 

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::Semaphore;
+use tokio::task::yield_now;
 use twinrun_client::{Client, Question};
 use twinrun_mocks::Alarm;
 
@@ -18,6 +19,9 @@ use crate::workload::{Arrivals, Kind, Operation};
 const MAX_OPEN: u32 = 500_000;
 /// A thread that has fallen behind reads its replies after sending this many.
 const BURST: usize = 256;
+const LONGEST_TURN: Duration = Duration::from_micros(500);
+/// The system would overshoot a shorter sleep by too much.
+const SHORTEST_NAP: Duration = Duration::from_micros(200);
 
 pub struct Pacer {
     /// When the warm-up starts.
@@ -26,7 +30,7 @@ pub struct Pacer {
     pub tally: Mutex<Tally>,
     pub client: Client,
     /// If set, used in place of `client`.
-    pub http: Option<Http>,
+    pub http: Option<Arc<Http>>,
 }
 
 impl Pacer {
@@ -34,16 +38,21 @@ impl Pacer {
     pub async fn run(self: Arc<Self>, arrivals: Arrivals, rate: f64) -> std::io::Result<()> {
         // A write to a socket costs as much as several requests, so a busy thread lets some gather.
         // Their wait counts as latency.
-        let grain = Duration::from_nanos((rate * 8.0) as u64).min(Duration::from_micros(500));
+        let turn = Duration::from_nanos((rate * 16.0) as u64).min(LONGEST_TURN);
         let (mut alarm, mut arrivals) = (Alarm::new()?, arrivals.peekable());
         let room = Arc::new(Semaphore::new(MAX_OPEN as usize));
         let mut woke = Instant::now();
         while let Some((next, _)) = arrivals.peek() {
             let due = self.start + *next;
             if due <= woke {
-                tokio::task::yield_now().await;
+                yield_now().await;
+            } else if turn >= SHORTEST_NAP && due < woke + turn {
+                // A thread that naps is not waiting on its sockets, so no reply has to wake it.
+                yield_now().await;
+                std::thread::sleep(turn.saturating_sub(woke.elapsed()));
+                yield_now().await;
             } else {
-                alarm.sleep_until(due.max(woke + grain)).await;
+                alarm.sleep_until(due.max(woke + turn)).await;
             }
             woke = Instant::now();
             let now = woke - self.start;
@@ -51,9 +60,8 @@ impl Pacer {
                 std::iter::from_fn(|| arrivals.next_if(|(due, _)| *due <= now)).take(BURST)
             {
                 self.tally.lock().send_lag.record(now - due);
-                match room.clone().try_acquire_owned() {
-                    Ok(slot) => self.clone().send(operation, due, slot),
-                    Err(_) => self.finish(&operation, due, &Reply::NotRun("too many open".into())),
+                if let Err(refusal) = self.send(operation, due, &room) {
+                    self.finish(&operation, due, &refusal);
                 }
             }
         }
@@ -61,24 +69,44 @@ impl Pacer {
         Ok(())
     }
 
-    fn send(self: Arc<Self>, operation: Operation, due: Duration, slot: OwnedSemaphorePermit) {
+    /// An error is the reply to a request that ends here.
+    fn send(
+        self: &Arc<Self>,
+        operation: Operation,
+        due: Duration,
+        room: &Arc<Semaphore>,
+    ) -> Result<(), Reply> {
+        let open = || {
+            let slot = room.clone().try_acquire_owned();
+            Ok((self.clone(), slot.map_err(|_| Reply::NotRun("too many open".into()))?))
+        };
         if self.http.is_some() {
+            let (pacer, slot) = open()?;
             tokio::spawn(async move {
-                let http = self.http.as_ref().expect("checked above");
-                self.finish(&operation, due, &http.perform(&operation, &self.books.accounts).await);
+                let http = pacer.http.as_ref().expect("checked above");
+                pacer.finish(
+                    &operation,
+                    due,
+                    &http.perform(&operation, &pacer.books.accounts).await,
+                );
                 drop(slot);
             });
-            return;
+            return Ok(());
         }
+        let entity = self.books.accounts.entity(operation.account);
+        if self.client.would_refuse(&entity) {
+            return Err(Reply::Overloaded);
+        }
+        let (pacer, slot) = open()?;
         let question = match operation.kind {
-            Kind::Read => Question::Read(self.books.accounts.entity(operation.account)),
-            _ => operation.invocation(&self.books.accounts).into(),
+            Kind::Read => Question::Read(entity),
+            _ => operation.invocation_of(entity, &self.books.accounts).into(),
         };
-        let pacer = self.clone();
         self.client.submit(question, move |answer| {
             pacer.finish(&operation, due, &Reply::of_answer(operation.kind, answer));
             drop(slot);
         });
+        Ok(())
     }
 
     fn finish(&self, operation: &Operation, due: Duration, reply: &Reply) {

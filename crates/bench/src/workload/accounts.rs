@@ -1,6 +1,6 @@
 //! The accounts of a run, and which of them are popular.
 
-use compact_str::{CompactString, CompactStringExt, ToCompactString};
+use compact_str::CompactString;
 use rand::Rng;
 use rand_distr::{Distribution, Zipf};
 use serde::{Deserialize, Serialize};
@@ -31,7 +31,9 @@ impl Accounts {
     }
 
     pub fn name(&self, account: Account) -> CompactString {
-        [&self.prefix[..], &account.to_compact_string()].concat_compact()
+        let mut name = CompactString::new(&self.prefix);
+        name.push_str(itoa::Buffer::new().format(account));
+        name
     }
 
     pub fn entity(&self, account: Account) -> Entity {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use twinrun_client::Invocation;
+use twinrun_client::{Entity, Invocation};
 use twinrun_mocks::bank::REFUSED_PREFIX;
 use uuid::Uuid;
 
@@ -47,7 +47,8 @@ pub struct Operation {
 
 impl Operation {
     pub fn new(kind: Kind, account: Account, payee: Option<Account>, amount: i64) -> Self {
-        let key = uuid::Builder::from_random_bytes(rand::random()).into_uuid();
+        let key =
+            uuid::Builder::from_random_bytes(rand::random::<u128>().to_ne_bytes()).into_uuid();
         Self { kind, account, payee, amount, key }
     }
 
@@ -58,26 +59,27 @@ impl Operation {
 
     /// Canonical JSON.
     pub fn body(&self, accounts: &Accounts) -> Bytes {
-        let amount = self.amount;
         let payee = self.payee.map(|payee| accounts.name(payee)).unwrap_or_default();
-        Bytes::from(match self.kind {
-            Kind::Deposit | Kind::Withdraw => format!(r#"{{"amount":{amount}}}"#),
-            Kind::Transfer => format!(r#"{{"amount":{amount},"to":"{payee}"}}"#),
-            Kind::Authorize => {
-                format!(r#"{{"amount":{amount},"currency":"EUR","merchant":"{payee}"}}"#)
-            }
-            Kind::Payout | Kind::PayoutNow => {
-                format!(r#"{{"amount":{amount},"destination":"{}"}}"#, self.destination())
-            }
-            Kind::Read => String::new(),
-        })
+        let [before, text, after] = match self.kind {
+            Kind::Deposit | Kind::Withdraw => ["", "", "}"],
+            Kind::Transfer => [r#","to":""#, &payee, r#""}"#],
+            Kind::Authorize => [r#","currency":"EUR","merchant":""#, &payee, r#""}"#],
+            Kind::Payout | Kind::PayoutNow => [r#","destination":""#, self.destination(), r#""}"#],
+            Kind::Read => return Bytes::new(),
+        };
+        let mut digits = itoa::Buffer::new();
+        [r#"{"amount":"#, digits.format(self.amount), before, text, after].concat().into()
     }
 
     pub fn invocation(&self, accounts: &Accounts) -> Invocation {
+        self.invocation_of(accounts.entity(self.account), accounts)
+    }
+
+    /// For a caller that has this operation's entity already.
+    pub fn invocation_of(&self, entity: Entity, accounts: &Accounts) -> Invocation {
         let mut key = Uuid::encode_buffer();
         let key = self.key.hyphenated().encode_lower(&mut key);
-        let (entity, body) = (accounts.entity(self.account), self.body(accounts));
-        Invocation::from_canonical_json(entity, self.kind.name(), key, body)
+        Invocation::from_canonical_json(entity, self.kind.name(), key, self.body(accounts))
             .expect("generated requests are within the limits")
     }
 }

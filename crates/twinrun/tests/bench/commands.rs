@@ -66,6 +66,23 @@ fn a_bench_starts_its_own_cluster_and_plots_several_rates() {
     assert_eq!(dir.path().read_dir().unwrap().count(), 1);
 }
 
+#[test]
+fn timings_cover_each_call_at_each_size_by_each_way_in() {
+    let dir = TempDir::new().unwrap();
+    let line = "bench timings --samples 5 --copies 2 --workers 4 --json";
+    let text = success(twinrun(dir.path(), line).output().unwrap());
+    let report: Value = serde_json::from_str(text.lines().last().unwrap()).unwrap();
+    let rows = report["handlers"].as_array().unwrap();
+    assert_eq!((rows.len(), &report["copies"]), (3 * 8, &2.into()));
+    assert!(rows.iter().any(|row| row["call"] == "read" && row["state_bytes"] == 1 << 20));
+    for row in rows {
+        for way in ["client", "http", "cli"] {
+            assert!(row[way]["p50_ms"].as_f64() > Some(0.0), "{row}");
+        }
+    }
+    assert_eq!(report["runtime_calls"][1][0], 500);
+}
+
 #[tokio::test]
 async fn every_mix_passes_on_a_cluster_that_has_balances_already() {
     let site = small_cluster().await;

@@ -62,8 +62,9 @@ impl Connection {
     async fn over(
         stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
     ) -> io::Result<Self> {
-        let handshake =
-            http1::Builder::new().max_buf_size(HEAD_BYTES).handshake(TokioIo::new(stream));
+        let mut http = http1::Builder::new();
+        // Copying a small request beside its head is cheaper than a vectored write.
+        let handshake = http.max_buf_size(HEAD_BYTES).writev(false).handshake(TokioIo::new(stream));
         let (sender, socket) = handshake.await.map_err(io::Error::other)?;
         Ok(Self { sender, socket: Socket(Some(Box::pin(socket))) })
     }
