@@ -5,10 +5,9 @@ use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::volume::sync_all;
+use crate::volume::{self, sync_all};
 use crate::{Error, Result};
 
 /// The version of every file under the directory.
@@ -38,7 +37,6 @@ impl Directory {
             None => directory.write_format().map_err(failed)?,
         }
         directory.lay_out().map_err(failed)?;
-        allow_many_open_files();
         Ok(directory)
     }
 
@@ -96,15 +94,6 @@ pub fn format_line(version: u32) -> String {
     format!("twinrun-storage {version} {:016x}\n", xxh3_64(&version.to_le_bytes()))
 }
 
-/// Every stored file stays open, so that a process short of descriptors never takes a failed
-/// `open` for damage. A hundred shards need more than the customary soft limit of 1,024.
-fn allow_many_open_files() {
-    let limit = getrlimit(Resource::Nofile);
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
-        tracing::warn!(%error, "cannot raise the limit on open files");
-    }
-}
-
 /// The files in `dir` that are named by a hexadecimal number and `extension`, in numeric order.
 pub fn numbered_files(dir: &Path, extension: &str) -> io::Result<Vec<u64>> {
     let mut numbers = Vec::new();
@@ -115,6 +104,13 @@ pub fn numbered_files(dir: &Path, extension: &str) -> io::Result<Vec<u64>> {
     }
     numbers.sort_unstable();
     Ok(numbers)
+}
+
+pub fn delete_numbered_files(dir: &Path, extension: &str) -> io::Result<()> {
+    for number in numbered_files(dir, extension)? {
+        volume::delete(&numbered_file(dir, number, extension));
+    }
+    Ok(())
 }
 
 pub fn numbered_file(dir: &Path, number: u64, extension: &str) -> PathBuf {

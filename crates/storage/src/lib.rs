@@ -11,6 +11,7 @@ mod directory;
 mod frame;
 mod lane;
 mod log;
+mod spares;
 mod store;
 mod threads;
 mod volume;
@@ -89,7 +90,8 @@ impl Drop for Shared {
 impl Storage {
     /// Locks `dir`, creating it if needed, and loads the log and every shard's last checkpoint.
     ///
-    /// Also raises the process's soft limit on open files to its hard limit.
+    /// Every stored file stays open, so that a process short of descriptors never takes a failed
+    /// `open` for damage. The caller should raise the customary limit of 1,024.
     pub fn open(dir: impl AsRef<Path>, options: Options) -> Result<Self> {
         Self::open_sized(dir.as_ref(), options, Sizes::production())
     }

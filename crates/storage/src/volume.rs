@@ -68,11 +68,24 @@ impl Volume {
     }
 
     /// Whether `bytes` fit without touching the reserve.
-    pub fn has_room_for(&self, bytes: u64) -> bool {
+    fn has_room_for(&self, bytes: u64) -> bool {
         rustix::fs::fstatvfs(&self.dir).is_ok_and(|stats| {
             let reserve = (stats.f_blocks * stats.f_frsize / RESERVE_SHARE).min(RESERVE_BYTES_MAX);
             stats.f_bavail * stats.f_frsize >= reserve + bytes
         })
+    }
+
+    /// Whether a file that is only an optimisation may take `bytes`.
+    pub fn can_spare(&self, bytes: u64) -> bool {
+        !self.is_full() && self.has_room_for(bytes)
+    }
+
+    /// Waits at least a moment, and then until [`Volume::can_spare`] or the storage closes.
+    pub fn await_room_for(&self, bytes: u64) {
+        thread::sleep(RECHECK);
+        while !self.is_closed() && !self.can_spare(bytes) {
+            thread::sleep(RECHECK);
+        }
     }
 
     pub fn write(&self, file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {

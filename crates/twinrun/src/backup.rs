@@ -79,6 +79,7 @@ pub fn backup(BackupArgs { backup, verify, output, live }: BackupArgs) -> anyhow
 
 pub fn restore(RestoreArgs { backup, dir, output, keeper }: RestoreArgs) -> anyhow::Result<()> {
     twinrun_net::logging::init();
+    twinrun_net::allow_many_sockets()?;
     let backup = Backup::open(&backup)?;
     let keepers = match keeper {
         Some(keeper) => vec![keeper.load()?],

@@ -4,11 +4,10 @@
 //! have queued, syncs once, and only then shows the records in the index and advances the lanes'
 //! tickets. Recovery applies the same records to the same index.
 
-mod blanks;
 mod index;
 mod recovery;
 mod segment;
-mod spares;
+mod supply;
 mod writer;
 
 use std::io;
@@ -23,7 +22,7 @@ use twinrun_proto::ShardId;
 use twinrun_proto::disk::{Ballot, Damaged, LogEntry, LogWrite};
 
 use self::index::Index;
-use self::spares::Spares;
+use self::supply::Supply;
 use self::writer::{Job, Writer};
 use crate::threads::Worker;
 use crate::volume::Volume;
@@ -70,12 +69,12 @@ impl Log {
     ) -> io::Result<Self> {
         let recovered = recovery::recover(&dir)?;
         let index = Arc::new(Mutex::new(recovered.index));
-        let mut spares = Spares::new(dir, volume, segment_bytes)?;
-        spares.add(recovered.retired);
+        let mut supply = Supply::new(dir, volume, segment_bytes)?;
+        supply.take_back(recovered.retired);
         let writer = Writer::new(
             index.clone(),
             recovered.end,
-            spares,
+            supply,
             volume.clone(),
             options,
             segment_bytes,

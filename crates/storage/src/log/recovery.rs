@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use super::index::Index;
 use super::segment::{self, Contents, EXTENSION, End, Record, Segment};
-use crate::directory::{numbered_file, numbered_files};
+use crate::directory::{delete_numbered_files, numbered_file, numbered_files};
 use crate::threads::map_parallel;
 use crate::volume::{self, sync_all, sync_data};
 
@@ -109,9 +109,7 @@ fn set_aside(dir: &Path, numbers: &[u64]) -> io::Result<()> {
     if numbers.is_empty() {
         return Ok(());
     }
-    for number in numbered_files(dir, SET_ASIDE)? {
-        volume::delete(&numbered_file(dir, number, SET_ASIDE));
-    }
+    delete_numbered_files(dir, SET_ASIDE)?;
     numbers.iter().try_for_each(|&number| {
         fs::rename(numbered_file(dir, number, EXTENSION), numbered_file(dir, number, SET_ASIDE))
     })

@@ -11,7 +11,7 @@ use twinrun_proto::disk::{LogEntry, LogWrite};
 use super::Progress;
 use super::index::Index;
 use super::segment::{End, Placed, Record, Segment};
-use super::spares::Spares;
+use super::supply::Supply;
 use crate::Options;
 use crate::frame;
 use crate::volume::{Closed, Volume, sync_data};
@@ -26,7 +26,7 @@ const SPARSE_RATIO: u64 = 4;
 /// ...plus this many segments.
 const SPARSE_SLACK_SEGMENTS: u64 = 4;
 const MOVE_BYTES_PER_BATCH: usize = 128 << 10;
-const TRIM_INTERVAL: Duration = Duration::from_secs(1);
+const READERS_PATIENCE: Duration = Duration::from_secs(1);
 
 pub enum Job {
     Write { writes: Vec<(ShardId, LogWrite)>, lane: Arc<Progress>, ticket: u64 },
@@ -35,7 +35,7 @@ pub enum Job {
 
 pub struct Writer {
     index: Arc<Mutex<Index>>,
-    spares: Spares,
+    supply: Supply,
     volume: Arc<Volume>,
     options: Options,
     segment_bytes: u64,
@@ -58,7 +58,7 @@ impl Writer {
     pub fn new(
         index: Arc<Mutex<Index>>,
         end: End,
-        spares: Spares,
+        supply: Supply,
         volume: Arc<Volume>,
         options: Options,
         segment_bytes: u64,
@@ -66,7 +66,7 @@ impl Writer {
         let batch = Batch::default();
         Self {
             index,
-            spares,
+            supply,
             volume,
             options,
             segment_bytes,
@@ -84,9 +84,7 @@ impl Writer {
                 Err(RecvTimeoutError::Timeout) => None,
                 Err(RecvTimeoutError::Disconnected) => return,
             };
-            if !self.spares.is_empty() {
-                self.spares.trim(self.volume.is_full());
-            }
+            self.supply.take_back(Vec::new());
             if (first.is_some() || self.can_shrink())
                 && self.write_batch(first.into_iter().chain(jobs.try_iter())).is_err()
             {
@@ -100,10 +98,10 @@ impl Writer {
     fn patience(&self) -> Duration {
         if self.can_shrink() {
             Duration::ZERO
-        } else if self.spares.is_empty() {
-            Duration::MAX
+        } else if self.supply.awaits_readers() {
+            READERS_PATIENCE
         } else {
-            TRIM_INTERVAL
+            Duration::MAX
         }
     }
 
@@ -124,7 +122,7 @@ impl Writer {
             _ => self.start_segment()?,
         };
         if self.end.offset > self.segment_bytes / 8 {
-            self.spares.look_ahead();
+            self.supply.look_ahead();
         }
         // These describe the durable state, so they go before the jobs that change it.
         let floor = self.add_floor();
@@ -143,15 +141,16 @@ impl Writer {
 
         let mut index = self.index.lock();
         self.batch.records.drain(..).for_each(|placed| index.apply(placed));
-        self.spares.add(index.retire_below(floor));
+        let retired = index.retire_below(floor);
         drop(index);
         self.batch.tickets.drain(..).for_each(|(lane, ticket)| lane.advance(ticket, took));
+        self.supply.take_back(retired);
         Ok(())
     }
 
     fn start_segment(&mut self) -> Result<Arc<Segment>, Closed> {
         let number = self.end.number + 1;
-        let file = self.volume.retry("start a log segment", || self.spares.take(number))?;
+        let file = self.volume.retry("start a log segment", || self.supply.take(number))?;
         self.file_bytes = self.volume.retry("start a log segment", || file.metadata())?.len();
         let segment = Arc::new(Segment { number, salt: rand::random(), file });
         segment.append_header(&mut self.batch.buffer, self.end);
@@ -241,16 +240,15 @@ impl Writer {
         }
         self.file_bytes = self.file_bytes.max(start + buffer.len() as u64);
 
-        self.volume.retry("write to the log", || {
-            self.volume.write(&segment.file, buffer, start).inspect_err(|_| self.spares.trim(true))
-        })?;
+        self.volume
+            .retry("write to the log", || self.volume.write(&segment.file, buffer, start))?;
         if let Some(before_sync) = &self.options.before_sync {
             before_sync();
         }
         sync_data(&segment.file);
         self.volume.note_log_sync();
         if start == 0 {
-            self.spares.sync_names();
+            self.supply.sync_names();
         }
         buffer.clear();
         buffer.shrink_to(2 * BATCH_BYTES_MAX);

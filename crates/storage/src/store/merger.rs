@@ -67,7 +67,7 @@ fn merge_if_due(
     }
     let runs = layers.runs(table);
     let sizes: Vec<u64> = runs.iter().map(|run| run.bytes()).collect();
-    let fits = |bytes| bytes <= MERGE_BYTES_MAX && volume.has_room_for(bytes);
+    let fits = |bytes| bytes <= MERGE_BYTES_MAX && volume.can_spare(bytes);
     let Some(start) = first_to_merge(&sizes, is_resident(table), fits) else { return };
     let sources: Vec<Layer> = runs.into_iter().skip(start).map(Layer::Run).collect();
     let plan = RunPlan {
