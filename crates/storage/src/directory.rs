@@ -10,8 +10,10 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::volume::{self, sync_all};
 use crate::{Error, Result};
 
-/// The version of every file under the directory.
-pub const FORMAT: u32 = 1;
+/// The version of the newest files under the directory. Older ones are read as they are.
+///
+/// Format 2 gives an ID run a locator where format 1 gave it a filter.
+pub const FORMAT: u32 = 2;
 
 pub struct Directory {
     path: PathBuf,
@@ -33,8 +35,8 @@ impl Directory {
             Some(found) if found > FORMAT => {
                 return Err(Error::NewerFormat { path: path.to_owned(), found });
             }
-            Some(_) => {}
-            None => directory.write_format().map_err(failed)?,
+            Some(FORMAT) => {}
+            found => directory.write_format(found).map_err(failed)?,
         }
         directory.lay_out().map_err(failed)?;
         Ok(directory)
@@ -59,8 +61,10 @@ impl Directory {
     }
 
     /// Overwrites in place, which needs no room on a full disk.
-    fn write_format(&self) -> io::Result<()> {
-        if self.log().exists() {
+    fn write_format(&self, found: Option<u32>) -> io::Result<()> {
+        if let Some(from) = found {
+            tracing::info!(from, to = FORMAT, "raising the data directory's format");
+        } else if self.log().exists() {
             tracing::error!(path = ?self.format_file(), "rewriting a damaged format file");
         } else {
             sync_all(&File::open(self.path.join(".."))?);

@@ -75,6 +75,17 @@ impl<'a> Lane<'a> {
         }
     }
 
+    pub fn scan(&mut self) {
+        for Shard { store, .. } in &mut self.shards {
+            let mut scan = store.scan();
+            while let Some(rows) = scan.next(128 << 10).expect("the store is intact") {
+                if rows.is_empty() {
+                    thread::park_timeout(Duration::from_millis(10));
+                }
+            }
+        }
+    }
+
     pub fn run(&mut self) -> Tally {
         let mut tally = Tally::new();
         let (started, cpu_before) = (Instant::now(), cpu_time(ClockId::ThreadCPUTime));

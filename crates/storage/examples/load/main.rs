@@ -51,6 +51,9 @@ struct Load {
     /// Announce each step's keys with `Store::warm`.
     #[arg(long)]
     warm: bool,
+    /// Read every row before the timed run, as a scrub or a snapshot does.
+    #[arg(long)]
+    scan: bool,
 }
 
 fn main() -> anyhow::Result<()> {
@@ -67,6 +70,9 @@ fn main() -> anyhow::Result<()> {
         if load.fill {
             lane.fill();
         }
+        if load.scan {
+            lane.scan();
+        }
         barrier.wait();
         (lane.run(), lane)
     };
@@ -74,7 +80,7 @@ fn main() -> anyhow::Result<()> {
         let lanes: Vec<_> = (0..LANES).map(|n| scope.spawn(move || run_lane(n))).collect();
         barrier.wait();
         let before = Usage::now();
-        println!("ready after {:.2?}, {} MB resident", started.elapsed(), before.resident_mb);
+        report::print_start(started.elapsed(), &before);
         let lanes = lanes.into_iter().map(|lane| lane.join().expect("a lane does not panic"));
         // The lanes stay alive until their memory has been measured.
         let (tallies, _lanes): (Vec<_>, Vec<_>) = lanes.unzip();

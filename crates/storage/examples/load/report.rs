@@ -77,6 +77,13 @@ fn proc_field(file: &str, name: &str) -> u64 {
     value.and_then(|value| value.parse().ok()).expect("the field is a number")
 }
 
+pub fn print_start(took: Duration, usage: &Usage) {
+    let Usage { cpu, written_mb, resident_mb, .. } = usage;
+    println!(
+        "ready after {took:.2?}: {cpu:.2?} of CPU, {written_mb} MB written, {resident_mb} MB resident"
+    );
+}
+
 pub fn print(tallies: &[Tally], before: &Usage, after: &Usage) {
     let seconds = (after.at - before.at).as_secs_f64();
     let print_cost = |name, of: fn(&Tally) -> &Cost| {

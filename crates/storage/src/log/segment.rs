@@ -113,7 +113,7 @@ pub fn read(dir: &Path, number: u64, buffer: &mut Vec<u8>) -> io::Result<(Segmen
 
 pub fn parse(bytes: &[u8], number: u64) -> Option<Contents> {
     let body = frame::parse(bytes, Place { salt: number, offset: 0 })?;
-    let Header { format: FORMAT, salt, previous } = postcard::from_bytes(body).ok()? else {
+    let Header { format: ..=FORMAT, salt, previous } = postcard::from_bytes(body).ok()? else {
         return None;
     };
     let mut place = Place { salt, offset: 0 }.after(frame::HEADER_BYTES + body.len());

@@ -21,6 +21,7 @@ pub struct Changes {
     /// Each key's latest entry. Only for a table that is not resident.
     latest: Option<HashTable<Slot>>,
     bytes: usize,
+    expected_rows: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -28,7 +29,6 @@ struct Entry {
     hash: u64,
     chunk: u32,
     offset: u32,
-
     bytes: u32,
 }
 
@@ -44,10 +44,12 @@ impl Changes {
         Self { latest: Some(HashTable::new()), ..Self::default() }
     }
 
-    /// An empty list of the same kind, whose table need not grow if the load stays the same.
+    /// An empty list of the same kind, whose table need not grow if the load stays the same, even
+    /// if a checkpoint has cut this one short.
     pub fn successor(&self) -> Self {
-        let latest = self.latest.as_ref().map(|latest| HashTable::with_capacity(latest.len()));
-        Self { latest, ..Self::default() }
+        let expected_rows = self.rows().max(self.expected_rows * 3 / 4);
+        let latest = self.latest.as_ref().map(|_| HashTable::with_capacity(expected_rows));
+        Self { latest, expected_rows, ..Self::default() }
     }
 
     /// Counts overwritten rows too.

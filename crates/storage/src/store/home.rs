@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use twinrun_proto::ShardId;
 use twinrun_proto::disk::Damaged;
 
+use super::bundle::Bundle;
 use super::layers::{Layer, Layers, TABLES};
 use super::recycler::Recycler;
 use super::row::Hasher;
@@ -20,6 +21,9 @@ use crate::frame::{self, Place};
 use crate::volume::{self, Closed, Volume, sync_all};
 
 pub const MANIFEST: &str = "manifest";
+/// Joining holds its parts and its result at once, and all shards load together. So the rest is
+/// left to the bundler, which takes one shard at a time.
+const RUNS_JOINED_AT_THE_START: usize = if cfg!(test) { 3 } else { 16 };
 
 #[derive(Serialize, Deserialize)]
 pub struct Manifest {
@@ -38,7 +42,7 @@ impl Manifest {
 
     pub fn parse(bytes: &[u8], shard: ShardId) -> Option<Self> {
         let manifest: Self = postcard::from_bytes(frame::parse(bytes, Self::place(shard))?).ok()?;
-        (manifest.format == FORMAT).then_some(manifest)
+        (manifest.format <= FORMAT).then_some(manifest)
     }
 }
 
@@ -121,15 +125,25 @@ impl Home {
     fn load_intact(&self, manifest: &Manifest) -> Result<Loaded, Damaged> {
         let mut tables: [Vec<Layer>; 3] = Default::default();
         for (layers, runs) in tables.iter_mut().zip(&manifest.runs) {
-            for info in runs {
-                let file = self.files.iter().find(|file| file.id == info.id);
-                let missing = || Damaged(format!("{:?} lacks run {:016x}", self.dir, info.id));
-                let run = Run::open(file.ok_or_else(missing)?.clone(), info.clone())?;
-                layers.push(Layer::Run(Arc::new(run)));
+            for some in runs.chunks(RUNS_JOINED_AT_THE_START) {
+                let bundles = some.iter().map(|info| self.open_run(info).map(Arc::new));
+                let bundles = bundles.collect::<Result<Vec<_>, _>>()?;
+                for alike in bundles.chunk_by(|a, b| a.is_spilled() && b.is_spilled()) {
+                    layers.push(Layer::Saved(match alike {
+                        [alone] => alone.clone(),
+                        several => Arc::new(Bundle::join(several)),
+                    }));
+                }
             }
         }
         let layers = Arc::new(Layers::new(self.shard, manifest.hasher, tables));
         Ok(Loaded { tables: Tables::load(&layers)?, layers, head: Some(manifest.head.clone()) })
+    }
+
+    fn open_run(&self, info: &RunInfo) -> Result<Bundle, Damaged> {
+        let file = self.files.iter().find(|file| file.id == info.id);
+        let missing = || Damaged(format!("{:?} lacks run {:016x}", self.dir, info.id));
+        Run::open(file.ok_or_else(missing)?.clone(), info.clone())
     }
 
     /// Creates the folder if this is the shard's first file.

@@ -3,12 +3,13 @@
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use twinrun_proto::ShardId;
 use twinrun_proto::disk::{Damaged, Table};
 
+use super::bundle::Bundle;
 use super::changes::Changes;
+use super::merge::Source;
 use super::row::{Hasher, Key};
 use super::run::Run;
 
@@ -20,59 +21,36 @@ pub fn is_resident(table: Table) -> bool {
     table != Table::Ids
 }
 
-/// Encoded rows in key order.
-pub type Blocks<'a> = Box<dyn Iterator<Item = Result<Bytes, Damaged>> + 'a>;
-
 /// A set of changes to one table.
 #[derive(Clone)]
 pub enum Layer {
     /// Waiting to be written as a run.
     Frozen(Arc<Changes>),
-    Run(Arc<Run>),
+    Saved(Arc<Bundle>),
 }
 
 impl Layer {
-    pub fn rows(&self) -> u64 {
-        match self {
-            Self::Frozen(changes) => changes.rows() as u64,
-            Self::Run(run) => run.info.rows,
-        }
-    }
-
-    pub fn bytes(&self) -> u64 {
-        match self {
-            Self::Frozen(changes) => changes.bytes() as u64,
-            Self::Run(run) => run.bytes(),
-        }
-    }
-
-    pub fn blocks(&self) -> Blocks<'_> {
-        match self {
-            Self::Frozen(changes) => Box::new(changes.sorted_blocks().map(Ok)),
-            Self::Run(run) => Box::new(run.blocks()),
-        }
+    /// The rows of `layers`, without the memory that searching them takes.
+    pub fn sources(layers: &[Self]) -> Vec<Source> {
+        let of_one = |layer: &Self| match layer {
+            Self::Frozen(changes) => vec![Source::Frozen(changes.clone())],
+            Self::Saved(bundle) => bundle.runs.iter().cloned().map(Source::Run).collect(),
+        };
+        layers.iter().flat_map(of_one).collect()
     }
 
     fn is(&self, other: &Self) -> bool {
         match (self, other) {
             (Self::Frozen(this), Self::Frozen(other)) => Arc::ptr_eq(this, other),
-            (Self::Run(this), Self::Run(other)) => Arc::ptr_eq(this, other),
+            (Self::Saved(this), Self::Saved(other)) => Arc::ptr_eq(this, other),
             _ => false,
-        }
-    }
-
-    #[inline]
-    fn may_hold(&self, hash: u64) -> bool {
-        match self {
-            Self::Frozen(_) => true,
-            Self::Run(run) => run.may_hold(hash),
         }
     }
 
     fn get(&self, key: Key) -> Result<Option<Option<Vec<u8>>>, Damaged> {
         match self {
             Self::Frozen(changes) => Ok(changes.get(key).map(|value| value.map(<[u8]>::to_vec))),
-            Self::Run(run) => run.get(key),
+            Self::Saved(bundle) => bundle.get(key),
         }
     }
 }
@@ -80,7 +58,7 @@ impl Layer {
 pub struct Layers {
     pub shard: ShardId,
     pub hasher: Hasher,
-    /// For each table, oldest first: its runs, and then its frozen changes.
+    /// For each table, oldest first: its bundles of runs, and then its frozen changes.
     tables: [Mutex<Vec<Layer>>; 3],
     pub frozen_bytes: AtomicUsize,
     pub is_saving: AtomicBool,
@@ -106,12 +84,16 @@ impl Layers {
         self.tables[table as usize].lock().clone()
     }
 
-    pub fn runs(&self, table: Table) -> Vec<Arc<Run>> {
-        let runs = self.of(table).into_iter().map_while(|layer| match layer {
-            Layer::Run(run) => Some(run),
+    pub fn bundles(&self, table: Table) -> Vec<Arc<Bundle>> {
+        let bundles = self.of(table).into_iter().map_while(|layer| match layer {
+            Layer::Saved(bundle) => Some(bundle),
             Layer::Frozen(_) => None,
         });
-        runs.collect()
+        bundles.collect()
+    }
+
+    pub fn runs(&self, table: Table) -> Vec<Arc<Run>> {
+        self.bundles(table).iter().flat_map(|bundle| bundle.runs.clone()).collect()
     }
 
     pub fn push_frozen(&self, table: Table, changes: Arc<Changes>) {
@@ -119,37 +101,26 @@ impl Layers {
         self.tables[table as usize].lock().push(Layer::Frozen(changes));
     }
 
-    /// Puts `run` in the place of the adjacent layers that it was made from. The caller's
+    /// Puts `bundle` in the place of the adjacent layers that it was made from. The caller's
     /// references keep those from being freed under the lock.
-    pub fn replace(&self, table: Table, sources: &[Layer], run: Run) {
+    pub fn replace(&self, table: Table, sources: &[Layer], bundle: Bundle) {
         let mut layers = self.tables[table as usize].lock();
         let start = layers.iter().position(|layer| layer.is(&sources[0]));
         let start = start.expect("a layer is replaced by one thread only");
-        layers.splice(start..start + sources.len(), [Layer::Run(Arc::new(run))]);
+        layers.splice(start..start + sources.len(), [Layer::Saved(Arc::new(bundle))]);
     }
 
     pub fn get(&self, table: Table, key: Key) -> Result<Option<Vec<u8>>, Damaged> {
         let layers = self.tables[table as usize].lock();
-        for group in layers.rchunks(u64::BITS as usize) {
-            // Each filter costs a cache miss. Asking them all first lets the misses overlap.
-            let may_hold = |layer: &Layer| u64::from(layer.may_hold(key.hash));
-            let mut candidates = group.iter().fold(0, |bits, layer| bits << 1 | may_hold(layer));
-            while candidates != 0 {
-                let newest = group.len() - 1 - candidates.trailing_zeros() as usize;
-                if let Some(value) = group[newest].get(key)? {
-                    return Ok(value);
-                }
-                candidates &= candidates - 1;
-            }
-        }
-        Ok(None)
+        let newest = layers.iter().rev().find_map(|layer| layer.get(key).transpose());
+        Ok(newest.transpose()?.flatten())
     }
 
     pub fn warm(&self, table: Table, hashes: &[u64]) {
         for layer in self.tables[table as usize].lock().iter() {
             match layer {
                 Layer::Frozen(changes) => changes.warm(hashes),
-                Layer::Run(run) => run.footer.filter.iter().for_each(|filter| filter.warm(hashes)),
+                Layer::Saved(bundle) => bundle.warm(hashes),
             }
         }
     }

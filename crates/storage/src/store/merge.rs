@@ -1,75 +1,108 @@
-//! One pass in key order over several layers, in which the newest version of each row wins.
+//! One pass in hash order over several layers, in which the newest version of each row wins.
 
-use std::cmp::Ordering;
-use std::collections::BinaryHeap;
-use std::collections::binary_heap::PeekMut;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 use twinrun_proto::disk::Damaged;
 
-use super::layers::{Blocks, Layer};
+use super::changes::Changes;
 use super::row::{self, Hasher, Key};
+use super::run::Run;
+use super::tournament::Tournament;
 
-/// Visits each key of `layers`, which are oldest first, once. A `None` value is a deletion.
+/// A pass reads this far ahead in all its runs together, and at most the second in each.
+const READ_AHEAD_BYTES: u64 = 2 << 20;
+const READ_BYTES_MAX: u64 = 128 << 10;
+
+/// Encoded rows in hash order.
+type Blocks<'a> = Box<dyn Iterator<Item = Result<Bytes, Damaged>> + 'a>;
+
+pub enum Source {
+    Frozen(Arc<Changes>),
+    Run(Arc<Run>),
+}
+
+impl Source {
+    pub fn rows(&self) -> u64 {
+        match self {
+            Self::Frozen(changes) => changes.rows() as u64,
+            Self::Run(run) => run.info.rows,
+        }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        match self {
+            Self::Frozen(changes) => changes.bytes() as u64,
+            Self::Run(run) => run.bytes(),
+        }
+    }
+
+    fn blocks(&self, ahead_bytes: u64) -> Blocks<'_> {
+        match self {
+            Self::Frozen(changes) => Box::new(changes.sorted_blocks().map(Ok)),
+            Self::Run(run) => Box::new(run.read_blocks(ahead_bytes)),
+        }
+    }
+}
+
+/// Visits each key of `sources`, which are oldest first, once. A `None` value is a deletion.
 pub fn merge<E: From<Damaged>>(
-    layers: &[Layer],
+    sources: &[Source],
     hasher: Hasher,
     mut visit: impl FnMut(Key, Option<&[u8]>) -> Result<(), E>,
 ) -> Result<(), E> {
-    let mut heap = BinaryHeap::new();
-    for (recency, layer) in layers.iter().enumerate() {
-        let mut cursor = Box::new(Cursor::new(layer.blocks(), recency));
-        if cursor.advance(hasher)? {
-            heap.push(cursor);
+    let ahead_bytes = READ_BYTES_MAX.min(READ_AHEAD_BYTES / sources.len().max(1) as u64);
+    // The newest comes first, and so wins among equal hashes.
+    let cursors = sources.iter().rev().map(|source| Cursor::new(source.blocks(ahead_bytes)));
+    let mut cursors: Vec<_> = cursors.collect();
+    let hashes = cursors.iter_mut().map(|cursor| cursor.advance(hasher));
+    let mut heads = Tournament::new(hashes.collect::<Result<Vec<_>, _>>()?);
+    let (mut last_hash, mut keys_with_last_hash) = (0, Vec::<SmallVec<[u8; 64]>>::new());
+    while let Some((hash, at)) = heads.winner() {
+        if hash < last_hash {
+            return Err(Damaged("a store's rows are out of order".into()).into());
+        } else if hash > last_hash {
+            keys_with_last_hash.clear();
+            last_hash = hash;
         }
-    }
-    let (mut last_hash, mut last_key) = (None, Vec::new());
-    while let Some(mut cursor) = heap.peek_mut() {
-        let key = cursor.key();
-        if last_hash != Some(key.hash) || last_key != key.bytes {
-            if last_hash > Some(key.hash) {
-                return Err(Damaged("a store's rows are out of order".into()).into());
-            }
-            visit(key, cursor.value())?;
-            last_hash = Some(key.hash);
-            key.bytes.clone_into(&mut last_key);
+        let cursor = &mut cursors[at];
+        let bytes = cursor.key();
+        if !keys_with_last_hash.iter().any(|visited| **visited == *bytes) {
+            visit(Key { hash, bytes }, cursor.value())?;
+            keys_with_last_hash.push(SmallVec::from_slice(bytes));
         }
-        if !cursor.advance(hasher)? {
-            PeekMut::pop(cursor);
-        }
+        heads.advance(cursor.advance(hasher)?);
     }
     Ok(())
 }
 
 struct Cursor<'a> {
     blocks: Blocks<'a>,
-    recency: usize,
     block: Bytes,
-    hash: u64,
     key: Range<usize>,
     is_deletion: bool,
     row_end: usize,
 }
 
 impl<'a> Cursor<'a> {
-    fn new(blocks: Blocks<'a>, recency: usize) -> Self {
-        let block = Bytes::new();
-        Self { blocks, recency, block, hash: 0, key: 0..0, is_deletion: false, row_end: 0 }
+    fn new(blocks: Blocks<'a>) -> Self {
+        Self { blocks, block: Bytes::new(), key: 0..0, is_deletion: false, row_end: 0 }
     }
 
-    fn key(&self) -> Key<'_> {
-        Key { hash: self.hash, bytes: &self.block[self.key.clone()] }
+    fn key(&self) -> &[u8] {
+        &self.block[self.key.clone()]
     }
 
     fn value(&self) -> Option<&[u8]> {
         (!self.is_deletion).then(|| &self.block[self.key.end..self.row_end])
     }
 
-    /// Returns false at the end.
-    fn advance(&mut self, hasher: Hasher) -> Result<bool, Damaged> {
+    /// The hash of the next row, if there is one.
+    fn advance(&mut self, hasher: Hasher) -> Result<Option<u64>, Damaged> {
         while self.row_end == self.block.len() {
-            let Some(block) = self.blocks.next() else { return Ok(false) };
+            let Some(block) = self.blocks.next() else { return Ok(None) };
             (self.block, self.row_end) = (block?, 0);
         }
         let row = row::decode(&self.block[self.row_end..])
@@ -77,31 +110,7 @@ impl<'a> Cursor<'a> {
         self.row_end += row.encoded_bytes;
         let key_end = self.row_end - row.value.map_or(0, <[u8]>::len);
         self.key = key_end - row.key.len()..key_end;
-        self.hash = hasher.key(row.key).hash;
         self.is_deletion = row.value.is_none();
-        Ok(true)
+        Ok(Some(hasher.key(row.key).hash))
     }
 }
-
-/// The greatest cursor has the lowest key and, among equal keys, the newest layer.
-impl Ord for Cursor<'_> {
-    fn cmp(&self, other: &Self) -> Ordering {
-        let on_equal_hashes =
-            || other.key().cmp(&self.key()).then(self.recency.cmp(&other.recency));
-        other.hash.cmp(&self.hash).then_with(on_equal_hashes)
-    }
-}
-
-impl PartialOrd for Cursor<'_> {
-    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
-        Some(self.cmp(other))
-    }
-}
-
-impl PartialEq for Cursor<'_> {
-    fn eq(&self, other: &Self) -> bool {
-        self.cmp(other).is_eq()
-    }
-}
-
-impl Eq for Cursor<'_> {}

@@ -1,12 +1,14 @@
-//! The threads that merge runs, so that lookups ask few filters and old versions are dropped.
+//! The threads that bundle runs so that lookups are quick, and merge them so that files are few and
+//! old versions are dropped.
 
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 
 use twinrun_proto::disk::Table;
 
+use super::bundle::{Bundle, due_to_join, split_settled};
 use super::home::folder;
 use super::layers::{Layer, Layers, is_resident};
 use super::recycler::Recycler;
@@ -20,13 +22,16 @@ const RUNS_PER_MERGE_MIN: usize = 8;
 const GROWTH_MIN: u64 = 6;
 const RUNS_PER_REWRITE_MIN: usize = 3;
 /// Bounds the room that one merge needs, and the size of a footer.
-const MERGE_BYTES_MAX: u64 = 16 << 30;
+const MERGE_BYTES_MAX: u64 = 32 << 30;
 
-/// One thread for the resident tables and one for the IDs, whose merges can take minutes. So no
+type Job = (Weak<Layers>, Table);
+
+/// One thread merges the resident tables and one the IDs, whose merges can take minutes. So no
 /// table is ever merged by two threads.
 pub struct Mergers {
-    resident: Worker<(Weak<Layers>, Table)>,
-    on_disk: Worker<(Weak<Layers>, Table)>,
+    resident: Worker<Job>,
+    /// It passes each job on to the merger of IDs.
+    bundler: Worker<Job>,
 }
 
 impl Mergers {
@@ -35,53 +40,85 @@ impl Mergers {
         volume: &Arc<Volume>,
         recycler: &Arc<Recycler>,
     ) -> io::Result<Self> {
-        let spawn = || {
-            let (stores, volume, recycler) = (stores.to_owned(), volume.clone(), recycler.clone());
-            Worker::<(Weak<Layers>, Table)>::spawn("store-merger", move |jobs| {
-                give_way();
-                for (layers, table) in jobs {
-                    if let Some(layers) = layers.upgrade() {
-                        merge_if_due(&stores, &volume, &recycler, &layers, table);
-                    }
-                }
-            })
+        let spawn_merger = || {
+            let (volume, recycler) = (volume.clone(), recycler.clone());
+            let merger = Merger { stores: stores.to_owned(), volume, recycler };
+            spawn("store-merger", move |layers, table| merger.merge_if_due(layers, table))
         };
-        Ok(Self { resident: spawn()?, on_disk: spawn()? })
+        let of_ids = spawn_merger()?;
+        let bundler = spawn("store-bundler", move |layers, table| {
+            while let Some(parts) = due_to_join(&layers.bundles(table)) {
+                layers.replace(table, &as_layers(parts), Bundle::join(parts));
+            }
+            of_ids.send((Arc::downgrade(layers), table));
+        })?;
+        Ok(Self { resident: spawn_merger()?, bundler })
     }
 
     pub fn consider(&self, layers: &Arc<Layers>, table: Table) {
-        let merger = if is_resident(table) { &self.resident } else { &self.on_disk };
-        merger.send((Arc::downgrade(layers), table));
+        let first = if is_resident(table) { &self.resident } else { &self.bundler };
+        first.send((Arc::downgrade(layers), table));
     }
 }
 
-fn merge_if_due(
-    stores: &Path,
-    volume: &Volume,
-    recycler: &Arc<Recycler>,
-    layers: &Layers,
-    table: Table,
-) {
-    if layers.is_abandoned.load(Ordering::Relaxed) || layers.check().is_err() {
-        return;
+/// A thread that does `work` for the stores that are still in use.
+fn spawn(
+    name: &str,
+    work: impl Fn(&Arc<Layers>, Table) + Send + 'static,
+) -> io::Result<Worker<Job>> {
+    Worker::<Job>::spawn(name, move |jobs| {
+        give_way();
+        for (layers, table) in jobs {
+            if let Some(layers) = layers.upgrade()
+                && !layers.is_abandoned.load(Ordering::Relaxed)
+                && layers.check().is_ok()
+            {
+                work(&layers, table);
+            }
+        }
+    })
+}
+
+fn as_layers(bundles: &[Arc<Bundle>]) -> Vec<Layer> {
+    bundles.iter().cloned().map(Layer::Saved).collect()
+}
+
+struct Merger {
+    stores: PathBuf,
+    volume: Arc<Volume>,
+    recycler: Arc<Recycler>,
+}
+
+impl Merger {
+    fn merge_if_due(&self, layers: &Layers, table: Table) {
+        let Some((sources, is_oldest)) = self.choose(layers, table) else { return };
+        let plan = RunPlan {
+            volume: &self.volume,
+            recycler: &self.recycler,
+            dir: &folder(&self.stores, layers.shard),
+            urgency: Urgency::Optional,
+            is_searched: !is_resident(table),
+            keeps_deletions: !is_oldest,
+        };
+        match plan.write(&sources, layers.hasher) {
+            Ok(bundle) => layers.replace(table, &sources, bundle),
+            Err(Failure::Damaged(damage)) => layers.report(damage),
+            Err(Failure::GaveUp) => {}
+        }
     }
-    let runs = layers.runs(table);
-    let sizes: Vec<u64> = runs.iter().map(|run| run.bytes()).collect();
-    let fits = |bytes| bytes <= MERGE_BYTES_MAX && volume.can_spare(bytes);
-    let Some(start) = first_to_merge(&sizes, is_resident(table), fits) else { return };
-    let sources: Vec<Layer> = runs.into_iter().skip(start).map(Layer::Run).collect();
-    let plan = RunPlan {
-        volume,
-        recycler,
-        dir: &folder(stores, layers.shard),
-        urgency: Urgency::Optional,
-        has_filter: !is_resident(table),
-        keeps_deletions: start > 0,
-    };
-    match plan.write(&sources, layers.hasher) {
-        Ok(run) => layers.replace(table, &sources, run),
-        Err(Failure::Damaged(damage)) => layers.report(damage),
-        Err(Failure::GaveUp) => {}
+
+    /// The layers to merge, and whether they include the table's oldest.
+    fn choose(&self, layers: &Layers, table: Table) -> Option<(Vec<Layer>, bool)> {
+        let bundles = layers.bundles(table);
+        let (settled, _) = split_settled(&bundles);
+        let sizes: Vec<u64> = settled.iter().map(|bundle| bundle.bytes()).collect();
+        let fits = |bytes| bytes <= MERGE_BYTES_MAX && self.volume.can_spare(bytes);
+        let unmerged = (0..settled.len()).find(|&at| settled[at].is_spilled() && fits(sizes[at]));
+        let range = match first_to_merge(&sizes, is_resident(table), fits) {
+            Some(start) => start..settled.len(),
+            None => unmerged.map(|at| at..at + 1)?,
+        };
+        Some((as_layers(&settled[range.clone()]), range.start == 0))
     }
 }
 

@@ -5,13 +5,16 @@
 //! writes it as a run, and the mergers combine runs. The Raft log is the only write-ahead log.
 //!
 //! State and book rows are also held in memory, so their runs are only ever read in sequence. IDs
-//! are looked up in their runs, behind filters.
+//! are looked up in their runs, and a locator in memory says in which.
 
+mod bits;
 mod book;
+mod bundle;
 mod changes;
 mod filter;
 mod home;
 mod layers;
+mod locator;
 mod merge;
 mod merger;
 mod page;
@@ -24,6 +27,7 @@ mod saver;
 mod scan;
 mod shard_store;
 mod tables;
+mod tournament;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};

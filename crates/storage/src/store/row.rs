@@ -25,8 +25,8 @@ impl Hasher {
     }
 }
 
-/// A key with its hash. Files are sorted in this type's order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// A key with its hash, by which files are sorted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Key<'a> {
     pub hash: u64,
     pub bytes: &'a [u8],

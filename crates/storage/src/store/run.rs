@@ -1,4 +1,4 @@
-//! A run: an immutable file of rows in key order.
+//! A run: an immutable file of rows, in the order of their hashes.
 //!
 //! ```text
 //! block | block | ... | footer
@@ -19,7 +19,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twinrun_proto::disk::Damaged;
 
-use super::filter::Filter;
+use super::bundle::{Bundle, Guide};
 use super::recycler::Recycler;
 use super::row::{self, Key};
 use crate::directory::numbered_file;
@@ -27,7 +27,6 @@ use crate::frame::{self, Place};
 use crate::volume;
 
 pub const EXTENSION: &str = "run";
-const READ_AHEAD_BYTES: u64 = 128 << 10;
 
 /// Goes to the recycler when its last user lets go, unless the saved checkpoint includes it.
 /// So only background threads may drop one.
@@ -99,8 +98,7 @@ pub struct RunInfo {
 #[derive(Serialize, Deserialize)]
 pub struct Footer {
     pub blocks: Box<[BlockStart]>,
-    /// Only for a table that is not held in memory.
-    pub filter: Option<Filter>,
+    pub guide: Guide,
 }
 
 /// Rows with one hash are never split between blocks.
@@ -113,28 +111,24 @@ pub struct BlockStart {
 pub struct Run {
     pub file: Arc<RunFile>,
     pub info: RunInfo,
-    pub footer: Footer,
+    pub blocks: Box<[BlockStart]>,
 }
 
 impl Run {
-    pub fn open(file: Arc<RunFile>, info: RunInfo) -> Result<Self, Damaged> {
+    pub fn open(file: Arc<RunFile>, info: RunInfo) -> Result<Bundle, Damaged> {
         let body = file.body(&file.read(info.footer.clone())?, info.footer.start)?;
-        let footer = postcard::from_bytes(&body).map_err(|error| file.damaged(error))?;
-        Ok(Self { file, info, footer })
+        let Footer { blocks, guide } =
+            postcard::from_bytes(&body).map_err(|error| file.damaged(error))?;
+        Ok(Bundle::of_one(Self { file, info, blocks }, guide))
     }
 
     pub fn bytes(&self) -> u64 {
         self.info.footer.end
     }
 
-    #[inline]
-    pub fn may_hold(&self, hash: u64) -> bool {
-        self.footer.filter.as_ref().is_none_or(|filter| filter.may_hold(hash))
-    }
-
     /// Reads one block. `Some(None)` is a deletion.
     pub fn get(&self, key: Key) -> Result<Option<Option<Vec<u8>>>, Damaged> {
-        let after = self.footer.blocks.partition_point(|block| block.hash <= key.hash);
+        let after = self.blocks.partition_point(|block| block.hash <= key.hash);
         let Some(at) = after.checked_sub(1) else { return Ok(None) };
         let start = self.offset_of(at);
         let block = self.file.body(&self.file.read(start..self.offset_of(after))?, start)?;
@@ -150,16 +144,16 @@ impl Run {
     }
 
     fn offset_of(&self, block: usize) -> u64 {
-        self.footer.blocks.get(block).map_or(self.info.footer.start, |block| block.offset)
+        self.blocks.get(block).map_or(self.info.footer.start, |block| block.offset)
     }
 
-    pub fn blocks(&self) -> impl Iterator<Item = Result<Bytes, Damaged>> {
+    pub fn read_blocks(&self, ahead_bytes: u64) -> impl Iterator<Item = Result<Bytes, Damaged>> {
         let mut ahead = Bytes::new();
-        (0..self.footer.blocks.len()).map(move |block| {
+        (0..self.blocks.len()).map(move |block| {
             let (start, end) = (self.offset_of(block), self.offset_of(block + 1));
             let length = (end - start) as usize;
             if ahead.len() < length {
-                let far = (start + READ_AHEAD_BYTES).clamp(end, self.info.footer.start);
+                let far = (start + ahead_bytes).clamp(end, self.info.footer.start);
                 ahead = self.file.read(start..far)?;
             }
             self.file.body(&ahead.split_to(length), start)

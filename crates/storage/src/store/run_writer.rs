@@ -6,9 +6,10 @@ use std::sync::Arc;
 
 use twinrun_proto::disk::Damaged;
 
-use super::filter::Filter;
+use super::bundle::{Bundle, Guide};
 use super::layers::Layer;
-use super::merge::merge;
+use super::locator;
+use super::merge::{Source, merge};
 use super::recycler::Recycler;
 use super::row::{self, Hasher, Key};
 use super::run::{BlockStart, Footer, Run, RunFile, RunInfo};
@@ -16,6 +17,10 @@ use crate::frame;
 use crate::volume::{Closed, PIECE_BYTES, Volume};
 
 const BLOCK_BYTES: usize = if cfg!(test) { 256 } else { 8 << 10 };
+/// A full bundle has about 2^25 rows, so one absent key in 1,000 is mistaken for one of them.
+const SPILLED_PREFIX_BITS: u32 = if cfg!(test) { 10 } else { 35 };
+/// A merged run mistakes at most one absent key in 2 to this power.
+const MERGED_MARGIN_BITS: u32 = if cfg!(test) { 2 } else { 13 };
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Urgency {
@@ -50,20 +55,25 @@ pub struct RunPlan<'a> {
     pub recycler: &'a Arc<Recycler>,
     pub dir: &'a Path,
     pub urgency: Urgency,
-    pub has_filter: bool,
+    pub is_searched: bool,
     /// False when there are no older rows left for a deletion to hide.
     pub keeps_deletions: bool,
 }
 
 impl RunPlan<'_> {
     /// Writes the newest version of each row in `layers`, and syncs the file but not its name.
-    pub fn write(&self, layers: &[Layer], hasher: Hasher) -> Result<Run, Failure> {
-        let rows_max = layers.iter().map(Layer::rows).sum();
-        let bytes = layers.iter().map(Layer::bytes).sum();
+    pub fn write(&self, layers: &[Layer], hasher: Hasher) -> Result<Bundle, Failure> {
+        let sources = Layer::sources(layers);
+        let rows_max: u64 = sources.iter().map(Source::rows).sum();
+        let bytes = sources.iter().map(Source::bytes).sum();
+        let prefix_bits = match self.urgency {
+            Urgency::Needed | Urgency::Overdue => SPILLED_PREFIX_BITS,
+            Urgency::Optional => rows_max.next_power_of_two().ilog2() + MERGED_MARGIN_BITS,
+        };
         let mut writer = RunWriter {
             plan: self,
             file: self.attempt(|| RunFile::create(self.dir, bytes, self.recycler))?,
-            filter: self.has_filter.then(|| Filter::for_keys(rows_max)),
+            locator: self.is_searched.then(|| locator::Builder::new(rows_max, 1, prefix_bits)),
             blocks: Vec::new(),
             block: Vec::new(),
             last_hash: 0,
@@ -71,7 +81,7 @@ impl RunPlan<'_> {
             unwritten: Vec::new(),
             written: 0,
         };
-        merge(layers, hasher, |key, value| match value {
+        merge(&sources, hasher, |key, value| match value {
             None if !self.keeps_deletions => Ok(()),
             _ => writer.add(key, value),
         })?;
@@ -97,7 +107,7 @@ impl RunPlan<'_> {
 struct RunWriter<'a> {
     plan: &'a RunPlan<'a>,
     file: RunFile,
-    filter: Option<Filter>,
+    locator: Option<locator::Builder>,
     blocks: Vec<BlockStart>,
     /// The rows of the last of `blocks`.
     block: Vec<u8>,
@@ -119,8 +129,8 @@ impl RunWriter<'_> {
             self.blocks.push(BlockStart { hash: key.hash, offset: self.offset() });
         }
         row::append(&mut self.block, key.bytes, value);
-        if let Some(filter) = &mut self.filter {
-            filter.insert(key.hash);
+        if let Some(locator) = &mut self.locator {
+            locator.push(key.hash, 0);
         }
         self.last_hash = key.hash;
         self.rows += 1;
@@ -149,16 +159,22 @@ impl RunWriter<'_> {
         Ok(())
     }
 
-    fn finish(mut self) -> Result<Run, Failure> {
+    fn finish(mut self) -> Result<Bundle, Failure> {
         if !self.block.is_empty() {
             self.end_block();
         }
-        let footer = Footer { blocks: self.blocks[..].into(), filter: self.filter.take() };
+        let guide = match (self.locator.take(), self.plan.urgency) {
+            (None, _) => Guide::None,
+            (Some(locator), Urgency::Needed | Urgency::Overdue) => Guide::Spilled(locator.finish()),
+            (Some(locator), Urgency::Optional) => Guide::Merged(locator.finish()),
+        };
+        let footer = Footer { blocks: self.blocks[..].into(), guide };
         let footer_start = self.offset();
         frame::append(&mut self.unwritten, self.file.place(self.written), &footer, &[]);
         self.write_out()?;
         let info =
             RunInfo { id: self.file.id, rows: self.rows, footer: footer_start..self.written };
-        Ok(Run { file: Arc::new(self.file), info, footer })
+        let run = Run { file: Arc::new(self.file), info, blocks: footer.blocks };
+        Ok(Bundle::of_one(run, footer.guide))
     }
 }

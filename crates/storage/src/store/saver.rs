@@ -108,6 +108,7 @@ impl Saver {
 
     fn adopt(&mut self, layers: &Arc<Layers>) {
         self.owners.insert(layers.shard, Arc::downgrade(layers));
+        self.mergers.consider(layers, Table::Ids);
     }
 
     fn spill(
@@ -127,14 +128,14 @@ impl Saver {
             recycler: &recycler,
             dir: self.home(layers.shard).prepare(&volume)?,
             urgency,
-            has_filter: !is_resident(table),
+            is_searched: !is_resident(table),
             keeps_deletions: true,
         };
         let bytes = changes.bytes();
         let sources = [Layer::Frozen(changes)];
         match plan.write(&sources, layers.hasher) {
-            Ok(run) => {
-                layers.replace(table, &sources, run);
+            Ok(bundle) => {
+                layers.replace(table, &sources, bundle);
                 layers.frozen_bytes.fetch_sub(bytes, Ordering::Relaxed);
                 self.mergers.consider(layers, table);
             }

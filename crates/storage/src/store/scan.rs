@@ -10,7 +10,7 @@ use bytes::BytesMut;
 use twinrun_proto::disk::{Damaged, Row, Scan, Table};
 
 use super::layers::{Layer, Layers, TABLES};
-use super::merge::merge;
+use super::merge::{Source, merge};
 use super::row::Hasher;
 use crate::Wake;
 use crate::threads::Starter;
@@ -35,7 +35,10 @@ impl LayerScan {
         let is_waiting = Arc::new(AtomicBool::new(false));
         let reader = Reader { sender, is_waiting: is_waiting.clone(), wake };
         let (tables, hasher) = (TABLES.map(|table| (table, layers.of(table))), layers.hasher);
-        starter.start(move || reader.run(&tables, hasher));
+        starter.start(move || {
+            // A scrub takes minutes, and must not keep locators alive that have been replaced.
+            reader.run(&tables.map(|(table, layers)| (table, Layer::sources(&layers))), hasher)
+        });
         Self { batches, ready: VecDeque::new(), end: None, is_waiting }
     }
 
@@ -93,8 +96,9 @@ impl From<Damaged> for Stop {
 }
 
 impl Reader {
-    fn run(&self, tables: &[(Table, Vec<Layer>)], hasher: Hasher) {
-        let read = tables.iter().try_for_each(|(table, layers)| self.read(*table, layers, hasher));
+    fn run(&self, tables: &[(Table, Vec<Source>)], hasher: Hasher) {
+        let read =
+            tables.iter().try_for_each(|(table, sources)| self.read(*table, sources, hasher));
         let _ = match read {
             Ok(()) => self.send(Ok(None)),
             Err(Stop::Damaged(damage)) => self.send(Err(damage)),
@@ -102,11 +106,11 @@ impl Reader {
         };
     }
 
-    fn read(&self, table: Table, layers: &[Layer], hasher: Hasher) -> Result<(), Stop> {
+    fn read(&self, table: Table, sources: &[Source], hasher: Hasher) -> Result<(), Stop> {
         let mut rows = Vec::new();
         // The rows of a batch share one allocation.
         let mut buffer = BytesMut::new();
-        merge::<Stop>(layers, hasher, |key, value| {
+        merge::<Stop>(sources, hasher, |key, value| {
             let Some(value) = value else { return Ok(()) };
             let bytes = key.bytes.len() + value.len();
             if buffer.capacity() < bytes {

@@ -8,7 +8,7 @@ use twinrun_proto::disk::{Damaged, Row, Table};
 use super::book::Book;
 use super::changes::Changes;
 use super::layers::{Layer, Layers, TABLES, is_resident};
-use super::merge::merge;
+use super::merge::{Source, merge};
 use super::row::{Hasher, Key};
 use super::row_map::RowMap;
 
@@ -31,8 +31,8 @@ impl Tables {
     pub fn load(layers: &Layers) -> Result<Self, Damaged> {
         let hasher = layers.hasher;
         let mut tables = Self::new(hasher);
-        let state = layers.of(Table::State);
-        let rows = state.iter().map(Layer::rows).max().unwrap_or(0);
+        let state = Layer::sources(&layers.of(Table::State));
+        let rows = state.iter().map(Source::rows).max().unwrap_or(0);
         tables.state = RowMap::for_rows(hasher, rows as usize);
         merge(&state, hasher, |key, value| {
             if let Some(value) = value {
@@ -40,7 +40,7 @@ impl Tables {
             }
             Ok(())
         })?;
-        merge(&layers.of(Table::Book), hasher, |key, value| {
+        merge(&Layer::sources(&layers.of(Table::Book)), hasher, |key, value| {
             if let Some(value) = value {
                 tables.book.load(key.bytes, value);
             }
