@@ -158,6 +158,11 @@ impl Index {
         self.segments.len()
     }
 
+    /// Oldest first.
+    pub fn live_bytes_by_segment(&self) -> impl Iterator<Item = u64> {
+        self.segments.iter().map(|usage| usage.live_bytes)
+    }
+
     pub fn oldest_segment(&self) -> Option<u64> {
         Some(self.segments.front()?.segment.number)
     }

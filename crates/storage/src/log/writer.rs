@@ -25,6 +25,8 @@ const PADDED_BATCH_BYTES_MAX: usize = 16 << 10;
 const SPARSE_RATIO: u64 = 4;
 /// ...plus this many segments.
 const SPARSE_SLACK_SEGMENTS: u64 = 4;
+/// Or sooner, if that is sure to free this many times what it copies.
+const BARGAIN_RATIO: u64 = 64;
 const MOVE_BYTES_PER_BATCH: usize = 128 << 10;
 const READERS_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -113,7 +115,13 @@ impl Writer {
     /// True when a few entries of quiet shards hold on to many segments.
     fn is_sparse(&self, index: &Index) -> bool {
         let needed = (SPARSE_RATIO * index.live_bytes()).div_ceil(self.segment_bytes);
-        index.segment_count() as u64 > needed + SPARSE_SLACK_SEGMENTS
+        let old = (index.segment_count() as u64).saturating_sub(SPARSE_SLACK_SEGMENTS);
+        let mut copied = 0;
+        let is_a_bargain = |(segments, live_bytes)| {
+            copied += live_bytes;
+            BARGAIN_RATIO * copied <= segments * self.segment_bytes
+        };
+        old > needed || (1..=old).zip(index.live_bytes_by_segment()).any(is_a_bargain)
     }
 
     fn write_batch(&mut self, jobs: impl Iterator<Item = Job>) -> Result<(), Closed> {

@@ -159,3 +159,18 @@ fn a_quiet_shard_does_not_hold_on_to_old_segments() {
     assert!(files(dir.path(), ".segment").len() < 15);
     assert_eq!(ModelLog::read(&mut *lane(dir.path()), SHARD), quiet);
 }
+
+#[test]
+fn a_few_old_entries_do_not_make_a_long_log_longer() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut disk = lane(dir.path());
+    write(&mut *disk, SHARD, LogWrite::Append(vec![entry(1, 1, 10)]));
+    for index in 1..=100 {
+        // Each fills a segment, and the last 30 are live.
+        write(&mut *disk, ShardId(0), LogWrite::Append(vec![entry(index, 1, 4096)]));
+        write(&mut *disk, ShardId(0), LogWrite::Compact(index.saturating_sub(30)));
+    }
+    drop(disk);
+    assert!(files(dir.path(), ".segment").len() < 40);
+    assert_eq!(ModelLog::read(&mut *lane(dir.path()), SHARD).entries, [entry(1, 1, 10)]);
+}
