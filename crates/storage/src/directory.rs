@@ -12,7 +12,7 @@ use crate::{Error, Result};
 
 /// The version of the newest files under the directory. Older ones are read as they are.
 ///
-/// Format 2 gives an ID run a locator where format 1 gave it a filter.
+/// Format 2 compresses a run's blocks, and gives an ID run a locator in place of a filter.
 pub const FORMAT: u32 = 2;
 
 pub struct Directory {

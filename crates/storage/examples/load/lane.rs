@@ -41,6 +41,13 @@ fn account(number: u64) -> Vec<u8> {
     format!("account/{number:012}").into_bytes()
 }
 
+/// Like a keeper's rows, it compresses to about half with its key.
+fn value<const BYTES: usize>() -> [u8; BYTES] {
+    let mut value = [b'0'; BYTES];
+    rand::fill(&mut value[..16]);
+    value
+}
+
 fn warm(store: &mut dyn Store, table: Table, keys: &[impl AsRef<[u8]>]) {
     store.warm(table, &mut keys.iter().map(AsRef::as_ref));
 }
@@ -60,10 +67,10 @@ impl<'a> Lane<'a> {
 
     pub fn fill(&mut self) {
         for Shard { store, .. } in &mut self.shards {
-            let accounts = (0..self.load.accounts / SHARDS).map(|n| (Table::State, account(n), 40));
-            let id = |_| (Table::Ids, rand::random::<[u8; 16]>().to_vec(), 80);
+            let accounts = (0..self.load.accounts / SHARDS).map(|n| (Table::State, account(n), 44));
+            let id = |_| (Table::Ids, rand::random::<[u8; 16]>().to_vec(), 52);
             for (table, key, bytes) in accounts.chain((0..self.load.ids / SHARDS).map(id)) {
-                store.put(table, &key, Some(&self.noise[..bytes]));
+                store.put(table, &key, Some(&value::<52>()[..bytes]));
                 while store.is_congested() {
                     thread::park_timeout(Duration::from_millis(10));
                 }
@@ -131,7 +138,6 @@ impl<'a> Lane<'a> {
             0..if self.load.parts.contains(&part) { count } else { 0 }
         };
         let mut rng = rand::rng();
-        let value = |bytes| Some(&self.noise[..bytes]);
 
         let accounts = (self.load.accounts / SHARDS) as f64;
         let mut rank = || (accounts * rng.random::<f64>().powf(1.0 / (1.0 - ZIPF_EXPONENT))) as u64;
@@ -142,7 +148,8 @@ impl<'a> Lane<'a> {
         tally.state.time(&keys, |key| {
             store.get(Table::State, key).expect("the store is intact");
             // Now and then a balance gains or loses a digit.
-            store.put(Table::State, key, value(40 + usize::from(rng.random_ratio(1, 16))));
+            let bytes = 44 + usize::from(rng.random_ratio(1, 16));
+            store.put(Table::State, key, Some(&value::<45>()[..bytes]));
         });
 
         let keys: Vec<[u8; 16]> = share(Part::Ids, 8, 15).map(|_| rng.random()).collect();
@@ -151,13 +158,13 @@ impl<'a> Lane<'a> {
         }
         tally.ids.time(&keys, |key| {
             assert_eq!(store.get(Table::Ids, key), Ok(None));
-            store.put(Table::Ids, key, value(80));
+            store.put(Table::Ids, key, Some(&value::<52>()));
         });
 
         let keys: Vec<_> = share(Part::Book, 5, 9).map(|n| *next_book_row + n).collect();
         *next_book_row += keys.len() as u64;
         tally.book.time(&keys, |row| {
-            store.put(Table::Book, &(row + BOOK_ROWS_ALIVE).to_be_bytes(), value(100));
+            store.put(Table::Book, &(row + BOOK_ROWS_ALIVE).to_be_bytes(), Some(&value::<100>()));
             store.put(Table::Book, &row.to_be_bytes(), None);
         });
     }

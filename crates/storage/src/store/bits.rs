@@ -28,6 +28,7 @@ impl Bits {
         (pair >> (position % 64)) as u64
     }
 
+    #[cfg(test)]
     pub fn words(&self) -> impl Iterator<Item = u64> {
         self.chunks.iter().flatten().copied()
     }

@@ -19,10 +19,10 @@ use super::run::Run;
 const RUNS_WHEN_FULL: usize = if cfg!(test) { 12 } else { 256 };
 /// The checkpoints of a quiet shard make small runs, which cost little to merge sooner.
 const SMALL_RUNS_WHEN_FULL: usize = if cfg!(test) { 6 } else { 16 };
-const SMALL_RUN_BYTES: u64 = if cfg!(test) { 512 } else { 2 << 20 };
+pub const SMALL_RUN_BYTES: u64 = if cfg!(test) { 256 } else { 1 << 20 };
 /// A bundle is rebuilt when the newer ones hold this share of its rows. A higher number means
 /// fewer bundles to search, and more rebuilding.
-const REBUILD_SHARE: u64 = 16;
+const REBUILD_SHARE: u64 = 8;
 
 /// How to tell which runs may hold a key. A run's footer holds its own, so the order is fixed.
 #[derive(Serialize, Deserialize)]
@@ -64,6 +64,10 @@ impl Bundle {
 
     pub fn bytes(&self) -> u64 {
         self.runs.iter().map(|run| run.bytes()).sum()
+    }
+
+    pub fn row_bytes(&self) -> u64 {
+        self.runs.iter().map(|run| run.trailer.row_bytes).sum()
     }
 
     pub fn is_spilled(&self) -> bool {

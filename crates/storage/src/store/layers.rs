@@ -1,6 +1,6 @@
 //! The immutable part of a store, which its lane shares with the background threads.
 
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -61,6 +61,8 @@ pub struct Layers {
     /// For each table, oldest first: its bundles of runs, and then its frozen changes.
     tables: [Mutex<Vec<Layer>>; 3],
     pub frozen_bytes: AtomicUsize,
+    /// Of the keys and values of the live state rows, when a table was last frozen.
+    pub state_bytes: AtomicU64,
     pub is_saving: AtomicBool,
     /// Set when the lane has dropped the store, so that no more is written for it.
     pub is_abandoned: AtomicBool,
@@ -74,6 +76,7 @@ impl Layers {
             hasher,
             tables: tables.map(Mutex::new),
             frozen_bytes: AtomicUsize::new(0),
+            state_bytes: AtomicU64::new(0),
             is_saving: AtomicBool::new(false),
             is_abandoned: AtomicBool::new(false),
             damage: OnceLock::new(),

@@ -14,12 +14,14 @@ use smallvec::SmallVec;
 
 use super::bits::{BitWriter, Bits};
 use super::row_map::Batch;
-use super::tournament::Tournament;
 
 /// An entry in transit is one word, with the prefix at the top and this much for the run.
 const RUN_BITS_MAX: u32 = 18;
 const PREFIX_BITS_MAX: u32 = u64::BITS - RUN_BITS_MAX;
 const BUCKETS_PER_GROUP: u64 = 64;
+/// A merge sorts a slice of the hashes at a time, small enough to stay in the cache.
+const ENTRIES_PER_SLICE: u64 = if cfg!(test) { 64 } else { 1024 };
+const GUESS_ERROR: u64 = 8;
 const START_BITS: u32 = 32;
 
 #[derive(Serialize, Deserialize)]
@@ -88,8 +90,13 @@ impl Locator {
             (bucket, start + (end - start) * (bucket % BUCKETS_PER_GROUP) / BUCKETS_PER_GROUP)
         };
         for (bucket, entry) in hashes.iter().map(guess).collect::<Batch<_>>() {
+            // The guess is a few entries out, so either of two cache lines may be the one.
+            for entry in [entry.saturating_sub(GUESS_ERROR), self.entries.min(entry + GUESS_ERROR)]
+            {
+                black_box(self.fields.word_at(entry * u64::from(self.shape.field_bits())));
+            }
             black_box(self.sizes.word_at(entry + bucket));
-            black_box(self.fields.word_at(entry * u64::from(self.shape.field_bits())));
+            black_box(self.sizes.word_at((entry + bucket).saturating_sub(2 * BUCKETS_PER_GROUP)));
         }
     }
 
@@ -100,32 +107,20 @@ impl Locator {
         let entries = parts.iter().map(|(part, _)| part.entries).sum();
         let (mut lists, mut runs) = (Vec::new(), 0);
         for (part, count) in parts {
-            lists.push(part.entries(runs as u64));
+            lists.push(Reader::new(part, runs as u64));
             runs += count;
         }
         let mut builder = Builder::new(entries, runs, prefix_bits.expect("there is a part"));
-        let mut heads = Tournament::new(lists.iter_mut().map(Iterator::next));
-        while let Some((entry, list)) = heads.winner() {
-            builder.push(entry, low_bits(entry, RUN_BITS_MAX));
-            heads.advance(lists[list].next());
+        let slice_bits = (entries / ENTRIES_PER_SLICE).max(2).ilog2();
+        let mut slice = Vec::new();
+        for number in 0..1 << slice_bits {
+            let last = number << (u64::BITS - slice_bits) | u64::MAX >> slice_bits;
+            lists.iter_mut().for_each(|list| list.read_through(last, &mut slice));
+            // A stable sort, as it merges what is in order already.
+            slice.sort();
+            slice.drain(..).for_each(|entry| builder.push(entry, low_bits(entry, RUN_BITS_MAX)));
         }
         builder.finish()
-    }
-
-    /// Each entry as one word, with `first_run` added to its run.
-    fn entries(&self, first_run: u64) -> impl Iterator<Item = u64> {
-        let mut words = self.sizes.words();
-        let (mut ones, mut word_end) = (0_u64, 0);
-        (0..self.entries).map(move |entry| {
-            while ones == 0 {
-                (ones, word_end) = (words.next().expect("each entry has a one"), word_end + 64);
-            }
-            let bucket = word_end - 64 + u64::from(ones.trailing_zeros()) - entry;
-            ones &= ones - 1;
-            let (rest, run) = self.field(entry);
-            let prefix = bucket << self.shape.rest_bits | rest;
-            prefix << (u64::BITS - self.shape.prefix_bits()) | (first_run + run)
-        })
     }
 
     #[inline]
@@ -153,6 +148,41 @@ impl Locator {
             }
         }
         position
+    }
+}
+
+/// Reads a list in order, each entry as one word.
+struct Reader<'a> {
+    list: &'a Locator,
+    first_run: u64,
+    entry: u64,
+    /// A word of `sizes` without the ones that have been read, and its position.
+    ones: (u64, u64),
+}
+
+impl<'a> Reader<'a> {
+    fn new(list: &'a Locator, first_run: u64) -> Self {
+        Self { list, first_run, entry: 0, ones: (list.sizes.word_at(0), 0) }
+    }
+
+    fn read_through(&mut self, last: u64, words: &mut Vec<u64>) {
+        let Self { list, first_run, mut entry, ones: (mut ones, mut position) } = *self;
+        while entry < list.entries {
+            while ones == 0 {
+                position += 64;
+                ones = list.sizes.word_at(position);
+            }
+            let bucket = position + u64::from(ones.trailing_zeros()) - entry;
+            let (rest, run) = list.field(entry);
+            let prefix = bucket << list.shape.rest_bits | rest;
+            let word = prefix << (u64::BITS - list.shape.prefix_bits()) | (first_run + run);
+            if word > last {
+                break;
+            }
+            words.push(word);
+            (entry, ones) = (entry + 1, ones & (ones - 1));
+        }
+        (self.entry, self.ones) = (entry, (ones, position));
     }
 }
 
@@ -189,7 +219,7 @@ impl Builder {
         self.entries += 1;
     }
 
-    #[inline]
+    #[inline(always)]
     fn advance_to(&mut self, bucket: u64) {
         while self.groups <= bucket / BUCKETS_PER_GROUP {
             self.starts.push(self.entries, START_BITS);

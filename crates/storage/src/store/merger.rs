@@ -2,13 +2,14 @@
 //! old versions are dropped.
 
 use std::io;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 
 use twinrun_proto::disk::Table;
 
-use super::bundle::{Bundle, due_to_join, split_settled};
+use super::bundle::{Bundle, SMALL_RUN_BYTES, due_to_join, split_settled};
 use super::home::folder;
 use super::layers::{Layer, Layers, is_resident};
 use super::recycler::Recycler;
@@ -17,10 +18,15 @@ use crate::threads::{Worker, give_way};
 use crate::volume::Volume;
 
 const RUNS_PER_MERGE_MIN: usize = 8;
+/// Runs that are never searched are merged only for their number, unless they are small or stale.
+const RESIDENT_RUNS_PER_MERGE_MIN: usize = if cfg!(test) { 10 } else { 128 };
 /// A run is rewritten only with this many times its size in newer runs, which bounds how often a
 /// row is copied.
 const GROWTH_MIN: u64 = 6;
 const RUNS_PER_REWRITE_MIN: usize = 3;
+/// A resident table is rewritten when its runs hold this many times its live rows, which bounds its
+/// files and the time to load them. Stores that fill alike must not all do so at once.
+const STORED_PER_LIVE: Range<f64> = 1.7..2.5;
 /// Bounds the room that one merge needs, and the size of a footer.
 const MERGE_BYTES_MAX: u64 = 32 << 30;
 
@@ -113,28 +119,42 @@ impl Merger {
         let (settled, _) = split_settled(&bundles);
         let sizes: Vec<u64> = settled.iter().map(|bundle| bundle.bytes()).collect();
         let fits = |bytes| bytes <= MERGE_BYTES_MAX && self.volume.can_spare(bytes);
-        let unmerged = (0..settled.len()).find(|&at| settled[at].is_spilled() && fits(sizes[at]));
-        let range = match first_to_merge(&sizes, is_resident(table), fits) {
-            Some(start) => start..settled.len(),
-            None => unmerged.map(|at| at..at + 1)?,
+        let start = if is_stale(layers, table, settled) && fits(sizes.iter().sum()) {
+            Some(0)
+        } else {
+            first_of_full_tier(&sizes, is_resident(table), fits)
         };
+        let full_bundle =
+            (0..settled.len()).find(|&at| settled[at].is_spilled() && fits(sizes[at]));
+        let range = start.map(|start| start..settled.len()).or(full_bundle.map(|at| at..at + 1))?;
         Some((as_layers(&settled[range.clone()]), range.start == 0))
     }
 }
 
+fn is_stale(layers: &Layers, table: Table, bundles: &[Arc<Bundle>]) -> bool {
+    let live = match table {
+        Table::State => layers.state_bytes.load(Ordering::Relaxed),
+        // What was live when it was last rewritten.
+        Table::Book => bundles.first().map_or(0, |oldest| oldest.row_bytes()),
+        Table::Ids => return false,
+    };
+    let stored: u64 = bundles.iter().map(|bundle| bundle.row_bytes()).sum();
+    let Range { start, end } = STORED_PER_LIVE;
+    let limit = start + (end - start) * layers.hasher.jitter();
+    bundles.len() >= RUNS_PER_REWRITE_MIN && stored as f64 >= limit * live as f64
+}
+
 /// Chooses the oldest run of a merge, which takes all newer runs too. `sizes` is oldest first.
-fn first_to_merge(
+fn first_of_full_tier(
     sizes: &[u64],
-    is_overwritten: bool,
+    is_resident: bool,
     fits: impl Fn(u64) -> bool,
 ) -> Option<usize> {
     (0..sizes.len()).find(|&start| {
         let (count, oldest) = (sizes.len() - start, sizes[start]);
         let newer: u64 = sizes[start + 1..].iter().sum();
-        let is_a_full_tier = count >= RUNS_PER_MERGE_MIN && newer >= GROWTH_MIN * oldest;
-        // Keeps the files, and the time to load them, within about twice the live rows.
-        let may_be_half_stale =
-            is_overwritten && start == 0 && count >= RUNS_PER_REWRITE_MIN && newer >= oldest;
-        (is_a_full_tier || may_be_half_stale) && fits(oldest + newer)
+        let can_wait = is_resident && oldest + newer >= count as u64 * SMALL_RUN_BYTES;
+        let count_min = if can_wait { RESIDENT_RUNS_PER_MERGE_MIN } else { RUNS_PER_MERGE_MIN };
+        count >= count_min && newer >= GROWTH_MIN * oldest && fits(oldest + newer)
     })
 }

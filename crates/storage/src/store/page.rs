@@ -77,20 +77,24 @@ impl Page {
         (row.key, value)
     }
 
-    pub fn put(&mut self, key: Key, value: &[u8], hasher: Hasher) {
+    /// Returns the length of the value that it replaces.
+    pub fn put(&mut self, key: Key, value: &[u8], hasher: Hasher) -> Option<usize> {
+        let mut replaced = None;
         if let Some(&slot) = self.slots.find(slot_hash(key.hash), holds(&self.packed, key)) {
             let old = decode(&self.packed, slot);
             if slot & LARGE == 0 && old.value.map(<[u8]>::len) == Some(value.len()) {
                 let end = slot as usize + old.encoded_bytes;
-                return self.packed[end - value.len()..end].copy_from_slice(value);
+                self.packed[end - value.len()..end].copy_from_slice(value);
+                return Some(value.len());
             }
-            self.remove(key);
+            replaced = self.remove(key);
         }
         if value.len() > INLINE_BYTES_MAX {
             self.insert_absent(key, Value::Large(&Bytes::copy_from_slice(value)), hasher);
         } else {
             self.insert_absent(key, Value::Small(value), hasher);
         }
+        replaced
     }
 
     pub fn insert_absent(&mut self, key: Key, value: Value, hasher: Hasher) {
@@ -102,14 +106,15 @@ impl Page {
         self.slots.insert_unique(slot_hash(key.hash), slot, rehash);
     }
 
-    pub fn remove(&mut self, key: Key) {
-        if let Ok(entry) = self.slots.find_entry(slot_hash(key.hash), holds(&self.packed, key)) {
-            let (slot, _) = entry.remove();
-            let old = decode(&self.packed, slot);
-            self.garbage += old.encoded_bytes;
-            if slot & LARGE != 0 {
-                self.large[large_position(&old)] = Bytes::new();
-            }
+    /// Returns the length of the value.
+    pub fn remove(&mut self, key: Key) -> Option<usize> {
+        let entry = self.slots.find_entry(slot_hash(key.hash), holds(&self.packed, key)).ok()?;
+        let (slot, _) = entry.remove();
+        let old = decode(&self.packed, slot);
+        self.garbage += old.encoded_bytes;
+        match slot & LARGE {
+            0 => old.value.map(<[u8]>::len),
+            _ => Some(mem::take(&mut self.large[large_position(&old)]).len()),
         }
     }
 

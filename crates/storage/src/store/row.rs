@@ -20,6 +20,11 @@ impl Hasher {
         Self { seed: rand::random() }
     }
 
+    /// From 0 to 1, and different on each replica.
+    pub fn jitter(self) -> f64 {
+        self.seed as f64 / u64::MAX as f64
+    }
+
     pub fn key(self, bytes: &[u8]) -> Key<'_> {
         Key { hash: xxh3_64_with_seed(bytes, self.seed), bytes }
     }

@@ -22,6 +22,8 @@ pub struct RowMap {
     /// The page for each value of a hash's top bits. A page's slots are adjacent.
     directory: Vec<u32>,
     pages: Vec<Page>,
+    /// Of all keys and values.
+    row_bytes: usize,
 }
 
 impl RowMap {
@@ -30,7 +32,11 @@ impl RowMap {
         let pages = rows.div_ceil(PAGE_ROWS_MAX).next_power_of_two() as u32;
         let directory: Vec<u32> = (0..pages).collect();
         let pages = directory.iter().map(|_| Page::default()).collect();
-        Self { hasher, directory, pages }
+        Self { hasher, directory, pages, row_bytes: 0 }
+    }
+
+    pub fn row_bytes(&self) -> u64 {
+        self.row_bytes as u64
     }
 
     fn slot(&self, hash: u64) -> usize {
@@ -61,12 +67,14 @@ impl RowMap {
             self.split(key.hash);
         }
         let page = self.page(key.hash);
-        self.pages[page].put(key, value, self.hasher);
+        let replaced = self.pages[page].put(key, value, self.hasher);
+        self.row_bytes += key.bytes.len() + value.len();
+        self.row_bytes -= replaced.map_or(0, |bytes| key.bytes.len() + bytes);
     }
 
     pub fn remove(&mut self, key: Key) {
         let page = self.page(key.hash);
-        self.pages[page].remove(key);
+        self.row_bytes -= self.pages[page].remove(key).map_or(0, |bytes| key.bytes.len() + bytes);
     }
 
     fn split(&mut self, hash: u64) {

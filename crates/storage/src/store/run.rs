@@ -4,7 +4,9 @@
 //! block | block | ... | footer
 //! ```
 //!
-//! Each is a frame, salted with the file's random ID. The manifest says where the footer is.
+//! Each is a frame, salted with the file's random ID. The manifest says where the footer is, and
+//! a trailer in the same frame gives the run's format. A block is compressed with LZ4, which about
+//! halves it. In format 1 it was not, and there was no trailer.
 
 use std::fmt::Display;
 use std::fs::File;
@@ -101,6 +103,13 @@ pub struct Footer {
     pub guide: Guide,
 }
 
+#[derive(Serialize, Deserialize)]
+pub struct Trailer {
+    pub format: u32,
+    /// Of all keys and values, before compression.
+    pub row_bytes: u64,
+}
+
 /// Rows with one hash are never split between blocks.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct BlockStart {
@@ -112,14 +121,19 @@ pub struct Run {
     pub file: Arc<RunFile>,
     pub info: RunInfo,
     pub blocks: Box<[BlockStart]>,
+    pub trailer: Trailer,
 }
 
 impl Run {
     pub fn open(file: Arc<RunFile>, info: RunInfo) -> Result<Bundle, Damaged> {
         let body = file.body(&file.read(info.footer.clone())?, info.footer.start)?;
-        let Footer { blocks, guide } =
-            postcard::from_bytes(&body).map_err(|error| file.damaged(error))?;
-        Ok(Bundle::of_one(Self { file, info, blocks }, guide))
+        let (Footer { blocks, guide }, rest) =
+            postcard::take_from_bytes(&body).map_err(|error| file.damaged(error))?;
+        let trailer = match rest {
+            [] => Trailer { format: 1, row_bytes: info.footer.start },
+            _ => postcard::from_bytes(rest).map_err(|error| file.damaged(error))?,
+        };
+        Ok(Bundle::of_one(Self { file, info, blocks, trailer }, guide))
     }
 
     pub fn bytes(&self) -> u64 {
@@ -131,7 +145,7 @@ impl Run {
         let after = self.blocks.partition_point(|block| block.hash <= key.hash);
         let Some(at) = after.checked_sub(1) else { return Ok(None) };
         let start = self.offset_of(at);
-        let block = self.file.body(&self.file.read(start..self.offset_of(after))?, start)?;
+        let block = self.rows_in(&self.file.read(start..self.offset_of(after))?, start)?;
         let mut rest = &block[..];
         while !rest.is_empty() {
             let row = row::decode(rest).ok_or_else(|| self.file.damaged("a row is malformed"))?;
@@ -141,6 +155,16 @@ impl Run {
             rest = &rest[row.encoded_bytes..];
         }
         Ok(None)
+    }
+
+    /// The rows of the block that was read at `offset`.
+    fn rows_in(&self, block: &Bytes, offset: u64) -> Result<Bytes, Damaged> {
+        let body = self.file.body(block, offset)?;
+        if self.trailer.format == 1 {
+            return Ok(body);
+        }
+        let rows = lz4_flex::block::decompress_size_prepended(&body);
+        Ok(rows.map_err(|error| self.file.damaged(error))?.into())
     }
 
     fn offset_of(&self, block: usize) -> u64 {
@@ -156,7 +180,7 @@ impl Run {
                 let far = (start + ahead_bytes).clamp(end, self.info.footer.start);
                 ahead = self.file.read(start..far)?;
             }
-            self.file.body(&ahead.split_to(length), start)
+            self.rows_in(&ahead.split_to(length), start)
         })
     }
 }

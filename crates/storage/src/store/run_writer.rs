@@ -12,7 +12,8 @@ use super::locator;
 use super::merge::{Source, merge};
 use super::recycler::Recycler;
 use super::row::{self, Hasher, Key};
-use super::run::{BlockStart, Footer, Run, RunFile, RunInfo};
+use super::run::{BlockStart, Footer, Run, RunFile, RunInfo, Trailer};
+use crate::directory::FORMAT;
 use crate::frame;
 use crate::volume::{Closed, PIECE_BYTES, Volume};
 
@@ -78,6 +79,7 @@ impl RunPlan<'_> {
             block: Vec::new(),
             last_hash: 0,
             rows: 0,
+            row_bytes: 0,
             unwritten: Vec::new(),
             written: 0,
         };
@@ -113,6 +115,7 @@ struct RunWriter<'a> {
     block: Vec<u8>,
     last_hash: u64,
     rows: u64,
+    row_bytes: u64,
     unwritten: Vec<u8>,
     written: u64,
 }
@@ -134,6 +137,7 @@ impl RunWriter<'_> {
         }
         self.last_hash = key.hash;
         self.rows += 1;
+        self.row_bytes += (key.bytes.len() + value.map_or(0, <[u8]>::len)) as u64;
         Ok(())
     }
 
@@ -142,7 +146,8 @@ impl RunWriter<'_> {
     }
 
     fn end_block(&mut self) {
-        frame::append(&mut self.unwritten, self.file.place(self.written), &(), &self.block);
+        let packed = lz4_flex::block::compress_prepend_size(&self.block);
+        frame::append(&mut self.unwritten, self.file.place(self.written), &(), &packed);
         self.block.clear();
     }
 
@@ -169,12 +174,18 @@ impl RunWriter<'_> {
             (Some(locator), Urgency::Optional) => Guide::Merged(locator.finish()),
         };
         let footer = Footer { blocks: self.blocks[..].into(), guide };
+        let trailer = Trailer { format: FORMAT, row_bytes: self.row_bytes };
         let footer_start = self.offset();
-        frame::append(&mut self.unwritten, self.file.place(self.written), &footer, &[]);
+        frame::append(
+            &mut self.unwritten,
+            self.file.place(self.written),
+            &(&footer, &trailer),
+            &[],
+        );
         self.write_out()?;
         let info =
             RunInfo { id: self.file.id, rows: self.rows, footer: footer_start..self.written };
-        let run = Run { file: Arc::new(self.file), info, blocks: footer.blocks };
+        let run = Run { file: Arc::new(self.file), info, blocks: footer.blocks, trailer };
         Ok(Bundle::of_one(run, footer.guide))
     }
 }

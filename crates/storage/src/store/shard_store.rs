@@ -54,6 +54,7 @@ impl ShardStore {
     /// Turns a table's changes into a layer, in constant time, and has it written.
     fn freeze(&mut self, table: Table) {
         let Some(changes) = self.tables.take_changes(table).map(Arc::new) else { return };
+        self.layers.state_bytes.store(self.tables.state_bytes(), Ordering::Relaxed);
         self.layers.push_frozen(table, changes.clone());
         let (layers, wake) = (self.layers.clone(), self.wake.clone());
         self.queue(Job::Spill { layers, table, changes, wake });

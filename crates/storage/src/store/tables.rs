@@ -32,7 +32,8 @@ impl Tables {
         let hasher = layers.hasher;
         let mut tables = Self::new(hasher);
         let state = Layer::sources(&layers.of(Table::State));
-        let rows = state.iter().map(Source::rows).max().unwrap_or(0);
+        // Between half and all of the stored rows are live.
+        let rows = state.iter().map(Source::rows).sum::<u64>() * 2 / 3;
         tables.state = RowMap::for_rows(hasher, rows as usize);
         merge(&state, hasher, |key, value| {
             if let Some(value) = value {
@@ -79,6 +80,10 @@ impl Tables {
 
     pub fn book(&mut self, keys: Range<&[u8]>, limit: usize) -> Vec<Row> {
         self.book.list(keys, limit, &mut self.changes[Table::Book as usize])
+    }
+
+    pub fn state_bytes(&self) -> u64 {
+        self.state.row_bytes()
     }
 
     pub fn changed_bytes(&self, table: Table) -> usize {

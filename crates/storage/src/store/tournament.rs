@@ -2,6 +2,8 @@
 //!
 //! With hashes for keys, a heap mispredicts a branch at every level. This tree has none to predict.
 
+use std::hint::select_unpredictable;
+
 /// A head above the number of its list, which breaks ties.
 type Entrant = u128;
 const ENDED: Entrant = Entrant::MAX;
@@ -42,7 +44,8 @@ impl Tournament {
         let mut at = (self.tree.len() + list) / 2;
         while at > 0 {
             let rival = self.tree[at];
-            (winner, self.tree[at]) = (winner.min(rival), winner.max(rival));
+            let better = select_unpredictable(rival < winner, rival, winner);
+            (winner, self.tree[at]) = (better, rival ^ winner ^ better);
             at /= 2;
         }
         self.tree[0] = winner;

@@ -24,12 +24,7 @@ fn damage(path: &Path, rng: &mut ChaCha8Rng) {
 }
 
 fn damaged_copy(original: &Path, part: &str, seed: u64) -> tempfile::TempDir {
-    let copy = tempfile::tempdir().unwrap();
-    for file in files(original, "") {
-        let target = copy.path().join(file.strip_prefix(original).unwrap());
-        fs::create_dir_all(target.parent().unwrap()).unwrap();
-        fs::copy(file, target).unwrap();
-    }
+    let copy = copy_of(original);
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     for _ in 0..rng.random_range(1..=2) {
         let mut victims = files(copy.path(), part);

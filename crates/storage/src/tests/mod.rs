@@ -1,12 +1,15 @@
 //! Tests of the whole crate through its public traits, with tiny segments, pages and runs.
 
 mod damage;
+mod formats;
 mod full_disk;
 mod log;
+mod merges;
 mod store;
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -63,13 +66,26 @@ fn save(store: &mut dyn Store, head: impl Into<Bytes>) {
     eventually(|| !store.is_saving());
 }
 
-/// Puts one row in each table for each of `keys`.
-fn fill(store: &mut dyn Store, keys: std::ops::Range<u64>, rows: &mut Rows) {
-    for (key, table) in keys.flat_map(|key| TABLES.map(|table| (key, table))) {
-        let (key, value) = (filler(key, 16), filler(!key, 40));
+/// One row in each table for each of `keys`.
+fn numbered_rows(keys: Range<u64>) -> impl Iterator<Item = ((Table, Bytes), Bytes)> {
+    keys.flat_map(|key| TABLES.map(|table| ((table, filler(key, 16)), filler(!key, 40))))
+}
+
+fn fill(store: &mut dyn Store, keys: Range<u64>, rows: &mut Rows) {
+    for ((table, key), value) in numbered_rows(keys) {
         store.put(table, &key, Some(&value));
         rows.insert((table, key), value);
     }
+}
+
+/// Each of `rows` can be looked up, and a scan finds them and no others.
+#[track_caller]
+fn assert_rows(store: &mut dyn Store, rows: &Rows) {
+    for ((table, key), value) in rows {
+        store.warm(*table, &mut [&key[..]].into_iter());
+        assert_eq!(store.get(*table, key).unwrap().as_deref(), Some(&value[..]));
+    }
+    assert!(drain(store.scan()).unwrap() == *rows);
 }
 
 fn drain(mut scan: Box<dyn Scan>) -> Result<Rows, Damaged> {
@@ -83,6 +99,16 @@ fn drain(mut scan: Box<dyn Scan>) -> Result<Rows, Damaged> {
         }
     }
     Ok(rows)
+}
+
+fn copy_of(original: &Path) -> tempfile::TempDir {
+    let copy = tempfile::tempdir().unwrap();
+    for file in files(original, "") {
+        let target = copy.path().join(file.strip_prefix(original).unwrap());
+        fs::create_dir_all(target.parent().unwrap()).unwrap();
+        fs::copy(file, target).unwrap();
+    }
+    copy
 }
 
 /// Every file under `dir` whose path contains `part`, in order.

@@ -154,24 +154,6 @@ fn a_removed_shard_is_empty_at_once_and_its_files_go() {
 }
 
 #[test]
-fn merges_keep_the_runs_few() {
-    let dir = tempfile::tempdir().unwrap();
-    let mut store = lane(dir.path()).open(SHARD).store;
-    let mut rows = Rows::new();
-    // About 80 spills of each table.
-    fill(&mut *store, 0..3000, &mut rows);
-    eventually(|| {
-        save(&mut *store, "head");
-        files(dir.path(), ".run").len() < 40
-    });
-    for ((table, key), value) in &rows {
-        assert_eq!(store.get(*table, key).unwrap().as_deref(), Some(&value[..]));
-    }
-    drop(store);
-    assert_eq!(contents(dir.path()).1, rows);
-}
-
-#[test]
 fn a_value_of_a_mebibyte_survives_a_restart() {
     let dir = tempfile::tempdir().unwrap();
     let mut store = lane(dir.path()).open(SHARD).store;

@@ -1,0 +1,33 @@
+use super::log::ModelLog;
+use super::*;
+use crate::directory::{FORMAT, format_line};
+
+/// Written by the last build of that format, and never to be made again.
+const FORMAT_1: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/src/tests/format-1");
+
+#[test]
+fn a_directory_of_format_1_opens_whole_and_grows() {
+    let dir = copy_of(Path::new(FORMAT_1));
+    let old_runs = files(dir.path(), ".run");
+    let mut rows: Rows = numbered_rows(0..40).collect();
+    let deleted = filler(0, 16);
+    rows.remove(&(Table::Ids, deleted.clone()));
+
+    let mut head = "first format";
+    for keys in [40..100, 100..200, 200..6000, 6000..6001] {
+        let mut disk = lane(dir.path());
+        assert_eq!(ModelLog::read(&mut *disk, SHARD).entries, [entry(1, 1, 100)]);
+        let mut opened = disk.open(SHARD);
+        assert_eq!(opened.head, Some(head.into()));
+        assert_rows(&mut *opened.store, &rows);
+        assert_eq!(opened.store.get(Table::Ids, &deleted), Ok(None));
+
+        fill(&mut *opened.store, keys.clone(), &mut rows);
+        head = "second format";
+        eventually(|| {
+            save(&mut *opened.store, head);
+            keys.end < 6000 || !old_runs.iter().any(|run| run.exists())
+        });
+    }
+    assert_eq!(fs::read_to_string(dir.path().join("format")).unwrap(), format_line(FORMAT));
+}
