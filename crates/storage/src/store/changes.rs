@@ -113,15 +113,13 @@ impl Changes {
         row::decode(self.encoded(entry)).expect("an entry points at a row")
     }
 
-    /// Each key's latest change, encoded and in key order.
+    /// Every change, encoded and in hash order. Among equal hashes the latest comes first.
+    ///
+    /// Dropping the overwritten ones here would miss the cache for one row after another, where
+    /// copying a block's rows lets the misses overlap.
     pub fn sorted_blocks(&self) -> impl Iterator<Item = Bytes> {
         let mut entries: Vec<Entry> = self.entries.iter().rev().copied().collect();
-        // Stable sorts, which leave the latest change to a key first.
         entries.sort_by_key(|entry| entry.hash);
-        for same_hash in entries.chunk_by_mut(|a, b| a.hash == b.hash) {
-            same_hash.sort_by_key(|entry| self.row(entry).key);
-        }
-        entries.dedup_by(|a, b| a.hash == b.hash && self.row(a).key == self.row(b).key);
         (0..entries.len()).step_by(ROWS_PER_BLOCK).map(move |start| {
             let block = entries[start..].iter().take(ROWS_PER_BLOCK);
             block.map(|entry| self.encoded(entry)).collect::<Vec<_>>().concat().into()
@@ -142,5 +140,6 @@ fn keys_with_one_hash_stay_apart() {
     }
     let found = ["a", "b", "c"].map(|name| changes.get(key(name)));
     assert_eq!(found, [Some(Some(&b"only"[..])), Some(Some(b"new")), None]);
-    assert_eq!(changes.sorted_blocks().collect::<Vec<_>>(), ["\x01\x05aonly\x01\x04bnew"]);
+    let latest_first = "\x01\x04bnew\x01\x05aonly\x01\x04bold";
+    assert_eq!(changes.sorted_blocks().collect::<Vec<_>>(), [latest_first]);
 }
