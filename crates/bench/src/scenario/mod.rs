@@ -4,6 +4,7 @@ mod corruption;
 mod handlers;
 mod overload;
 mod payouts;
+mod rebuild;
 mod requirement;
 mod script;
 mod soak;
@@ -32,6 +33,8 @@ pub enum Scenario {
     KeeperKilled,
     /// One keeper is cut off from the other nodes for 10 s
     KeeperCut,
+    /// One keeper is rebuilt from an empty disk
+    KeeperRebuilt,
     /// One worker corrupts every handler
     WorkerCorrupt,
     /// One worker corrupts 1 handler in 10,000
@@ -92,6 +95,7 @@ impl Scenario {
             Self::KeeperPaused => stalls::keeper(bench, load, KeeperFault::Pause).await,
             Self::KeeperKilled => stalls::keeper(bench, load, KeeperFault::Kill).await,
             Self::KeeperCut => stalls::keeper(bench, load, KeeperFault::Cut).await,
+            Self::KeeperRebuilt => rebuild::play(bench, load).await,
             Self::WorkerCorrupt => corruption::constant(bench, load).await,
             Self::WorkerRarelyCorrupt => corruption::rare(bench, load).await,
             Self::Nondeterministic => handlers::nondeterministic(bench, load).await,

@@ -79,10 +79,8 @@ impl<'a> Script<'a> {
         nodes(&self.bench.client.view(), role)
     }
 
-    /// The seed picks it.
     pub fn victim(&self, role: Role) -> String {
-        let mut nodes = self.nodes(role);
-        nodes.swap_remove(self.bench.options.workload.seed as usize % nodes.len())
+        victim(self.bench, role)
     }
 
     pub async fn pause(&self, node: &str, length: Duration) -> anyhow::Result<()> {
@@ -142,6 +140,12 @@ impl<'a> Script<'a> {
             |answer: &_| matches!(answer, Ok(Answer::View(view)) if is_quarantined(view, worker));
         answers.await.iter().all(knows)
     }
+}
+
+/// The seed picks it.
+pub fn victim(bench: &Bench, role: Role) -> String {
+    let mut nodes = nodes(&bench.client.view(), role);
+    nodes.swap_remove(bench.options.workload.seed as usize % nodes.len())
 }
 
 fn nodes(view: &View, role: Role) -> Vec<String> {
