@@ -234,7 +234,7 @@ impl Replica {
         for (seat, feed) in self.feeds.iter_mut().enumerate() {
             feed.take_if(|feed| feed.is_abandoned(now));
             if let Some(feed) = feed {
-                feed.poll(cx, &mut self.seats, seat)?;
+                feed.poll(cx, &mut self.seats, &self.machine, seat)?;
             }
         }
         if let Some(departure) = &mut self.departure {

@@ -28,6 +28,8 @@ const SESSION_TIMEOUT: Duration = Duration::from_secs(10);
 const KEEP_ALIVE: Duration = Duration::from_secs(2);
 /// How many chunks may be on their way, so that a round trip does not set the pace.
 const WINDOW: usize = 8;
+/// While its shard is at work, a source pauses this long for each byte: 25 MB a second at most.
+const BUSY_PACE: Duration = Duration::from_nanos(40);
 
 /// A store as it was at one moment, in numbered chunks.
 pub struct Export {
@@ -68,7 +70,7 @@ impl Export {
     }
 }
 
-/// The source's side. It sends one chunk a turn, which leaves the lane to its requests.
+/// The source's side. It sends one chunk a turn at most, which leaves the lane to its requests.
 pub struct Feed {
     export: Export,
     /// From the chunk that was last pulled.
@@ -79,6 +81,8 @@ pub struct Feed {
     send_at: Moment,
     pulled_at: Moment,
     needs_log_after: u64,
+    /// How far the replica had got when it read the last chunk.
+    index_at_last_chunk: u64,
 }
 
 impl Feed {
@@ -105,15 +109,22 @@ impl Feed {
         }
     }
 
-    pub fn poll(&mut self, cx: &Context, seats: &mut Seats, to: usize) -> Result<(), Damaged> {
+    pub fn poll(
+        &mut self,
+        cx: &Context,
+        seats: &mut Seats,
+        machine: &Machine,
+        to: usize,
+    ) -> Result<(), Damaged> {
         if cx.now.moment < self.next_wake() {
             return Ok(());
         }
         if self.sent == self.unacknowledged.len() {
             let chunk = self.export.pull(cx, self.export.last.number + 1)?;
-            if chunk.rows.as_ref().is_some_and(Vec::is_empty) {
-                self.send_at = cx.now.moment + BREATHER;
-            }
+            let index = machine.head().index();
+            let is_busy = std::mem::replace(&mut self.index_at_last_chunk, index) < index;
+            self.send_at = cx.now.moment
+                + chunk.rows.as_ref().map_or(Duration::ZERO, |rows| pause_after(rows, is_busy));
             self.unacknowledged.push_back(chunk.clone());
         }
         seats.send(to, ReplicaMessage::Chunk(Box::new(self.unacknowledged[self.sent].clone())));
@@ -142,6 +153,7 @@ impl Feed {
             send_at: now,
             pulled_at: now,
             needs_log_after: export.head().index(),
+            index_at_last_chunk: export.head().index(),
             export,
         }
     }
@@ -155,6 +167,16 @@ impl Feed {
         self.unacknowledged.drain(..count as usize);
         self.sent = if count == 0 { 0 } else { self.sent.saturating_sub(count as usize) };
         (self.pulled, self.pulled_at) = (chunk, now);
+    }
+}
+
+fn pause_after(rows: &[Row], is_busy: bool) -> Duration {
+    match rows {
+        [] => BREATHER,
+        _ if is_busy => {
+            rows.iter().map(|row| BUSY_PACE * (row.key.len() + row.value.len()) as u32).sum()
+        }
+        _ => Duration::ZERO,
     }
 }
 
