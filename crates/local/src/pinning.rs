@@ -33,7 +33,7 @@ enum Job {
     Follower,
     IdleHttp,
     Log,
-    Mock,
+    Scribe,
     Other,
 }
 
@@ -44,7 +44,8 @@ pub(crate) struct Layout {
     leaders: Vec<usize>,
     /// For workers, followers and HTTP, each of which stays on one.
     shared: Vec<usize>,
-    /// For the threads that write the keepers' logs.
+    /// One for each of three keepers' log writer and scribe. A keeper that is catching up keeps its
+    /// writer busy for seconds, and must not hold up the others' syncs.
     logs: Vec<usize>,
     /// For everything else, callers included.
     free: Vec<usize>,
@@ -62,15 +63,10 @@ pub struct CallerCores {
 impl CallerCores {
     /// Moves the calling thread, which is the caller's busy thread of this `number`, from 0.
     pub fn enter(&self, number: usize) -> std::io::Result<()> {
-        let own = split_free(&self.free).0.get(number);
+        // Left to itself, the scheduler would often put two of them on one core.
+        let own = self.free[..self.free.len() * 2 / 3].get(number);
         pin(None, own.map_or(&self.shared, std::slice::from_ref))
     }
-}
-
-/// The free cores for callers' threads, and those for the mocks'. Left to itself, the scheduler
-/// would often put two of these on one core.
-fn split_free(free: &[usize]) -> (&[usize], &[usize]) {
-    free.split_at(free.len() * 2 / 3)
 }
 
 /// Pins the threads of the processes that it was last told of, until it is dropped.
@@ -89,7 +85,7 @@ impl Layout {
 
     fn divide(mut cores: Vec<usize>, leaders: usize) -> Option<Self> {
         let count = cores.len();
-        let logs = cores.split_off(count - count.div_ceil(16));
+        let logs = cores.split_off(count - count.div_ceil(11).min(3));
         let free = cores.split_off((count - count.div_ceil(4)).min(cores.len().saturating_sub(1)));
         let shared = (cores.len() >= 2 * leaders).then(|| cores.split_off(leaders))?;
         Some(Self { leaders: cores, shared, logs, free })
@@ -102,6 +98,7 @@ impl Layout {
         let is_spoken_for = |lane: usize| jobs.contains(&Job::Leader { lane: lane as u16 });
         let (mut own, mut vacant): (BTreeMap<_, _>, BTreeMap<_, _>) =
             self.leaders.chunks(1).enumerate().partition(|(lane, _)| is_spoken_for(*lane));
+        let (mut logs, mut scribes) = (self.logs.chunks(1).cycle(), self.logs.chunks(1).cycle());
         let mut loads = vec![0; self.shared.len()];
         jobs.into_iter().map(move |job| {
             let weight = match job {
@@ -113,8 +110,8 @@ impl Layout {
                 Job::Handlers => 4,
                 Job::Follower => 2,
                 Job::IdleHttp => 1,
-                Job::Log => return &self.logs[..],
-                Job::Mock => return split_free(&self.free).1,
+                Job::Log => return logs.next().expect("there is one at least"),
+                Job::Scribe => return scribes.next().expect("there is one at least"),
                 Job::Other => return &self.free[..],
             };
             let least = (0..loads.len()).min_by_key(|at| loads[*at]).expect("some are shared");
@@ -168,7 +165,7 @@ impl Seen {
         let find = |folder: fs::DirEntry| {
             let thread = folder.file_name().to_str()?.parse().ok()?;
             // A new thread has its parent's name for a moment, so all are read now and then.
-            if let Some(job @ (Job::Handlers | Job::Log | Job::Mock | Job::Other)) =
+            if let Some(job @ (Job::Handlers | Job::Log | Job::Scribe | Job::Other)) =
                 self.jobs.get(&thread)
                 && !is_thorough
             {
@@ -228,8 +225,8 @@ fn job_in(stat: &str) -> Option<Job> {
         Some(("leader", lane)) => Job::Leader { lane: lane.parse().ok()? },
         Some(("lane", _)) => Job::Follower,
         Some(("http", _)) => Job::IdleHttp,
-        Some(("risk" | "bank", _)) => Job::Mock,
         Some(("log", "writer")) => Job::Log,
+        None if name == "scribe" => Job::Scribe,
         None if name == "handlers" => Job::Handlers,
         _ => Job::Other,
     };
@@ -273,6 +270,13 @@ mod tests {
         let layout = Layout::divide((10..18).collect(), 2).unwrap();
         let jobs = [0, 0, 1].map(|lane| Job::Leader { lane });
         assert!(layout.assign(jobs.into_iter()).eq([[10], [12], [11]]));
+    }
+
+    #[test]
+    fn each_of_three_log_writers_has_a_core_with_its_scribe() {
+        let layout = Layout::divide((0..32).collect(), 9).unwrap();
+        let jobs = [Job::Log; 3].into_iter().chain([Job::Scribe; 3]);
+        assert!(layout.assign(jobs).eq([[29], [30], [31], [29], [30], [31]]));
     }
 
     #[test]
