@@ -19,7 +19,6 @@ use crate::workload::{Arrivals, Kind, Operation};
 const MAX_OPEN: u32 = 500_000;
 /// A thread that has fallen behind reads its replies after sending this many.
 const BURST: usize = 256;
-const LONGEST_TURN: Duration = Duration::from_micros(500);
 /// The system would overshoot a shorter sleep by too much.
 const SHORTEST_NAP: Duration = Duration::from_micros(200);
 
@@ -37,8 +36,8 @@ impl Pacer {
     /// Returns once every request has ended. `rate` is this thread's highest.
     pub async fn run(self: Arc<Self>, arrivals: Arrivals, rate: f64) -> std::io::Result<()> {
         // A write to a socket costs as much as several requests, so a busy thread lets some gather.
-        // Their wait counts as latency.
-        let turn = Duration::from_nanos((rate * 16.0) as u64).min(LONGEST_TURN);
+        // Their wait counts as latency. A turn is 0.5 ms at 60,000 a second, and 1 ms at 250,000.
+        let turn = Duration::from_micros(2 * rate.sqrt() as u64);
         let (mut alarm, mut arrivals) = (Alarm::new()?, arrivals.peekable());
         let room = Arc::new(Semaphore::new(MAX_OPEN as usize));
         let mut woke = Instant::now();
