@@ -56,13 +56,17 @@ fn an_understudy_fills_its_seat_without_another_copy() -> Result<(), Failure> {
         let mut cluster = stocked(seed, 4);
         let [first, leaving, _, successor] = cluster.keepers().try_into().unwrap();
         cluster.evacuate(leaving, true);
-        let mut balance = 200;
-        while !placement(&cluster).is_vacating(1) {
+        let (holder, mut balance, mut copies) = (placement(&cluster).seats[1], 200, 0);
+        // The seat may be vacated and taken within one deposit.
+        while let now = placement(&cluster)
+            && !now.is_vacating(1)
+            && now.seats[1] == holder
+        {
+            copies = count(&cluster, "a snapshot is installed");
             balance += 1;
             assert_eq!(deposit(&mut cluster, 1), Some(balance));
             assert!(balance < 5000, "the move never begins");
         }
-        let copies = count(&cluster, "a snapshot is installed");
         cluster.run_for(SECOND / 5);
         assert!(cluster.is_ready(successor) && placement(&cluster).successor.is_none());
         assert_eq!(count(&cluster, "a snapshot is installed"), copies);
