@@ -15,7 +15,9 @@ use twinrun_client::admin::wall_clock;
 use twinrun_client::calls::{Destination, Link};
 use twinrun_client::{Client, Error, Patience};
 use twinrun_keeper::image::Head;
-use twinrun_proto::admin::{AdminAnswer, AdminAsk, BackupAsk, CutId, LaneAsk, ReplicaRole};
+use twinrun_proto::admin::{
+    AdminAnswer, AdminAsk, BackupAsk, CutId, LaneAsk, ReplicaRole, ShardAsk,
+};
 use twinrun_proto::disk::Row;
 use twinrun_proto::view::REPLICAS;
 use twinrun_proto::{Name, NodeId, Seal, ShardId, codec};
@@ -74,12 +76,14 @@ fn may_pass(error: &anyhow::Error) -> bool {
 
 async fn attempt(source: &Source, dir: &Path) -> anyhow::Result<Backup> {
     let view = source.client.admin().view().await?;
+    let shards = || (0..view.shape.shards).map(ShardId);
+    let terms = try_join_all(shards().map(|shard| catch_up(&source.client, shard))).await?;
     let (cut, taken) = (CutId(rand::random()), wall_clock());
-    let find = |shard| async move {
-        let found = Part::find(&source.client, cut, ShardId(shard)).await;
+    let find = |(shard, term)| async move {
+        let found = Part::find(&source.client, cut, shard, term).await;
         found.with_context(|| format!("shard {shard} is not in the cut"))
     };
-    let parts = try_join_all((0..view.shape.shards).map(find)).await?;
+    let parts = try_join_all(shards().zip(terms).map(find)).await?;
 
     let pace = Pace { bytes_per_second: source.bytes_per_second, next: Mutex::new(Instant::now()) };
     let copy = async |part: &Part| {
@@ -100,6 +104,16 @@ async fn attempt(source: &Source, dir: &Path) -> anyhow::Result<Backup> {
     Ok(Backup { dir: dir.into(), manifest, cut })
 }
 
+/// A client can hear of a commit from a follower before the leader does. Returns the leader's term.
+async fn catch_up(client: &Client, shard: ShardId) -> anyhow::Result<u64> {
+    let ask = AdminAsk::Shard(shard, ShardAsk::CatchUp);
+    let answer = client.admin().ask(Destination::Leader(shard), ask).await;
+    match answer.with_context(|| format!("shard {shard} is not in the cut"))? {
+        AdminAnswer::CaughtUp { term } => Ok(term),
+        _ => bail!("an unexpected answer"),
+    }
+}
+
 /// One shard's part of a cut, and the keeper that holds it.
 struct Part<'a> {
     client: &'a Client,
@@ -110,12 +124,17 @@ struct Part<'a> {
 }
 
 impl<'a> Part<'a> {
-    async fn find(client: &'a Client, cut: CutId, shard: ShardId) -> anyhow::Result<Self> {
+    async fn find(
+        client: &'a Client,
+        cut: CutId,
+        shard: ShardId,
+        term: u64,
+    ) -> anyhow::Result<Self> {
         let ask = AdminAsk::Backup(cut, shard, BackupAsk::Cut);
         let answer = client.admin().ask(Destination::Leader(shard), ask).await?;
         let AdminAnswer::Cut { keeper, head } = answer else { bail!("an unexpected answer") };
         let part = Self { client, cut, shard, keeper, head: Head::decode(shard, &head)? };
-        ensure!(part.is_current().await, "its leader has changed");
+        ensure!(part.head.mark().term == term && part.is_current().await, "its leader has changed");
         Ok(part)
     }
 

@@ -57,6 +57,8 @@ pub enum ShardAsk {
     },
     /// Makes an effect that waits to be sent unknown instead, so that it can be settled.
     Withhold(EffectKey),
+    /// Answered once the leader's store has every commit that a follower may have told a client of.
+    CatchUp,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -97,6 +99,9 @@ pub enum AdminAnswer {
     },
     /// An encoded list of rows, or `None` after the last.
     Rows(Option<Bytes>),
+    CaughtUp {
+        term: u64,
+    },
 }
 
 /// A page may be short, or even empty, and still have a next.

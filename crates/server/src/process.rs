@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use tokio::time::timeout;
 use twinrun_client::Client;
+use twinrun_keeper::Tuning;
 use twinrun_net::{Backoff, Listener, Node, shutdown_signal};
 use twinrun_proto::fault::FaultKind;
 use twinrun_proto::view::{Change, Role, View};
@@ -57,8 +58,10 @@ async fn serve(
     let told_to_stop = shutdown_signal();
     let (listener, http_listener) = (node.listen().await?, twinrun_net::bind(args.http)?);
     tracing::info!(node = %node.name(), links = %listener.address(), http = %args.http, "starting");
-    let turn = Duration::from_micros(args.turn_us);
-    let lanes = Lanes::start(&node, storage, &data_dir, view.clone(), turn)?;
+    let forwards = args.forward.unwrap_or(!listener.address().ip().is_loopback());
+    let (turn, tuning) =
+        (Duration::from_micros(args.turn_us), Tuning { forwards, ..Tuning::default() });
+    let lanes = Lanes::start(&node, storage, &data_dir, view.clone(), turn, tuning)?;
     let http = http::Server::start(args, http_listener, &node, &lanes)?;
     tokio::spawn(deal_links(listener, lanes.clone()));
     tokio::spawn(data_dir.keep_view(lanes.watch_view()));

@@ -57,6 +57,8 @@ pub struct Weather {
 pub struct Traffic {
     pub messages: u64,
     pub bytes: usize,
+    /// Messages that leave for another machine together, on one link, count as one.
+    pub packets: u64,
 }
 
 /// Given the sender, the receiver and a message between keepers as JSON, which it may change.
@@ -81,6 +83,7 @@ pub(crate) struct Network {
     pub tap: Option<Vec<Bytes>>,
     /// When the last message on each link arrives.
     pub arrivals: HashMap<(Port, Port), Moment, FixedState>,
+    departures: HashMap<(Port, Port), Moment, FixedState>,
     redials: HashMap<(Port, Host), Moment, FixedState>,
 }
 
@@ -182,6 +185,8 @@ impl World {
         assert!(bytes <= limits::FRAME_BYTES, "a message of {bytes} bytes fits in no frame");
         let traffic = self.network.sent.entry(message.kind()).or_default();
         (traffic.messages, traffic.bytes) = (traffic.messages + 1, traffic.bytes + bytes);
+        let is_first = self.network.departures.insert((from, to.port), self.now) != Some(self.now);
+        traffic.packets += u64::from(is_first && from.host != to.port.host);
         self.network.tap.iter_mut().for_each(|tap| tap.push(codec::encode(&message)));
         let mut packet = Packet { from: self.end(from), to, message };
         let Weather { loss, duplication, reordering, detour, garbling } = self.network.weather;

@@ -107,7 +107,7 @@ impl fmt::Display for Scale {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         for (name, took, traffic) in &self.phases {
             write!(f, "{name:6} {took:7.2?}")?;
-            for (kind, Traffic { messages, bytes }) in traffic {
+            for (kind, Traffic { messages, bytes, .. }) in traffic {
                 write!(f, "  {kind} {messages} ({} kB)", bytes / 1000)?;
             }
             writeln!(f)?;

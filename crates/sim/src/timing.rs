@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use twinrun_check::{Answer, Call, Operation};
+use twinrun_keeper::Tuning;
 use twinrun_proto::fault::{Fault, FaultKind};
 use twinrun_proto::view::Shape;
 
@@ -40,6 +41,9 @@ pub struct Trial {
     /// Each delay is 0.5 to 1.5 times its typical length, and one in 50 up to 10 times.
     #[arg(long, requires = "time")]
     pub rough: bool,
+    /// Leaders send every reply and offer themselves.
+    #[arg(long, requires = "time")]
+    pub no_forwarding: bool,
     /// How many calls are timed.
     #[arg(long, default_value_t = 6000, requires = "time")]
     pub calls: u32,
@@ -50,6 +54,7 @@ pub struct Timing {
     latencies: BTreeMap<&'static str, Vec<Duration>>,
     /// For each call.
     pub messages: f64,
+    pub packets: f64,
     pub bytes: f64,
     pub hung_workers: u64,
 }
@@ -89,6 +94,7 @@ pub fn time(seed: u64, load: Load, trial: Trial) -> Result<Timing, Failure> {
     let sent = || cluster.world.network.sent.values();
     let per_call = |total: f64| total / f64::from(trial.calls.max(1));
     let messages = per_call(sent().map(|sent| sent.messages as f64).sum());
+    let packets = per_call(sent().map(|sent| sent.packets as f64).sum());
     let bytes = per_call(sent().map(|sent| sent.bytes as f64).sum());
     let faults = cluster.workers.iter().flat_map(|worker| worker.faults.list());
     let hung_workers = faults.map(|fault| fault.fired).sum();
@@ -96,7 +102,7 @@ pub fn time(seed: u64, load: Load, trial: Trial) -> Result<Timing, Failure> {
     cluster.await_calls();
     let latencies = latencies(&cluster.history().calls[first..])?;
     cluster.audit()?;
-    Ok(Timing { latencies, messages, bytes, hung_workers })
+    Ok(Timing { latencies, messages, packets, bytes, hung_workers })
 }
 
 /// Every account has money, and every leader has learned that `authorize` has a prelude.
@@ -106,6 +112,7 @@ fn warm_cluster(seed: u64, load: Load, trial: Trial, dice: &mut Dice) -> Cluster
         workers: 12,
         worker_machines: 12,
         latency: Duration::from_micros(trial.round_trip_us.into()) / 2,
+        tuning: Tuning { forwards: !trial.no_forwarding, ..Tuning::default() },
         is_steady: !trial.rough,
         sync: Duration::from_micros(300),
         batching: Duration::from_micros(if load == Load::Idle { 0 } else { 100 }),
@@ -185,7 +192,11 @@ impl fmt::Display for Timing {
             let slow = sorted.iter().filter(|took| **took > SLOW).count();
             writeln!(f, "{handler:10} {:8.2} {:8.2} {:8.2} {slow:11}", ms(50), ms(99), ms(100))?;
         }
-        let Self { messages, bytes, hung_workers, .. } = self;
-        write!(f, "{messages:.2} messages and {bytes:.0} bytes a call; {hung_workers} workers hung")
+        let Self { messages, packets, bytes, hung_workers, .. } = self;
+        write!(f, "a call: {messages:.2} messages, {packets:.2} packets, {bytes:.0} bytes")?;
+        match hung_workers {
+            0 => Ok(()),
+            _ => write!(f, "\n{hung_workers} workers hung"),
+        }
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tracing::info;
 use twinrun_client::calls::{Destination, Link, Patience};
 use twinrun_client::{Answer, Question};
-use twinrun_proto::admin::{AdminAnswer, AdminAsk, LaneAsk};
+use twinrun_proto::admin::{AdminAnswer, AdminAsk, LaneAsk, ShardAsk};
 use twinrun_proto::client::{Ask, Call};
 use twinrun_proto::fault::{Fault, FaultKind, Faults};
 use twinrun_proto::view::{Change, Role, ServicePolicy, View};
@@ -250,6 +250,13 @@ impl Cluster {
             _ => 0,
         };
         self.ask(PATIENT, asks).into_iter().map(count).sum()
+    }
+
+    /// Whether the shard's leader says within `wait` that its store has all that clients were told.
+    pub fn catches_up(&mut self, shard: ShardId, wait: Duration) -> bool {
+        let ask = Box::new(AdminAsk::Shard(shard, ShardAsk::CatchUp));
+        let question = Question::Admin(Destination::Leader(shard), ask);
+        self.ask(Patience::insisting(wait), [question])[0].is_ok()
     }
 
     /// How many accounts of effects the workers have not been told are committed.

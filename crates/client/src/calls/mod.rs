@@ -119,6 +119,7 @@ impl<T> Calls<T> {
         self.refusal = None;
         self.subscribed.remove(&link);
         self.subscribe(now, link);
+        self.unawaited.push((link, Ask::Introduce(Seal(self.seed).then(Seal(UNAWAITED)))));
         self.resend(now, |open, routes| {
             open.sent_on.is_none() && routes.pick(open.destination, open.tries) == Some(link)
         });
@@ -203,8 +204,8 @@ impl<T> Calls<T> {
             return;
         }
         // A reply to a call that was sent twice does not say which send it answers.
-        if open.tries == 1 {
-            self.progress.entry(link).or_default().note_reply(open.sent_at, now);
+        if let Some(sent_on) = open.sent_on.filter(|_| open.tries == 1) {
+            self.progress.entry(sent_on).or_default().note_reply(open.sent_at, now);
         }
         match (&reply, destination) {
             (Reply::Full, Destination::Leader(shard)) => self.throttle.note_full(shard, now),
@@ -222,9 +223,8 @@ impl<T> Calls<T> {
                 if let Destination::Leader(shard) = destination {
                     self.unawaited.push((link, Ask::Distrust(shard)));
                 }
-                if is_current {
-                    self.retry_later(now, number);
-                }
+                // Even if another keeper brought it, as the leader may count on that one's reply.
+                self.retry_later(now, number);
             }
         }
         if let (Some(hint), Destination::Leader(shard)) = (redirect, destination) {

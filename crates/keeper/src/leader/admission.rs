@@ -17,6 +17,10 @@ use super::queues::Invocation;
 use crate::lane::{Asker, Context};
 use crate::machine::entry::Item;
 use crate::machine::{Tables, Unused, WARM_KEYS};
+use crate::peer::Owed;
+
+/// A send, its warrant, and any reply that travels with it.
+pub type Offer = (Request, Proof, Option<Box<Owed>>);
 
 /// How many callers may wait on one ID. Any more are told to ask again.
 const ASKERS: usize = 1024;
@@ -120,8 +124,10 @@ impl Leader {
         (entity, key, nonce): (Entity, Name, Seal),
     ) -> Result<(), Damaged> {
         let id = InvocationId::of(&entity, &key);
-        if self.queues.open.contains_key(&id) || self.arrivals.iter().any(|arrival| arrival.1 == id)
-        {
+        // A follower may already have told the caller of an end that is in the log.
+        let is_running =
+            self.queues.open.contains_key(&id) && tables.conclusion(&entity, id)?.is_none();
+        if is_running || self.arrivals.iter().any(|arrival| arrival.1 == id) {
             cx.reply(asker, still_running());
             return Ok(());
         }
@@ -133,7 +139,8 @@ impl Leader {
         &mut self,
         cx: &mut Context,
         tables: &mut Tables,
-        (sender, request, warrant): (NodeId, Request, Proof),
+        sender: NodeId,
+        (request, warrant, owed): Offer,
     ) -> Result<(), Damaged> {
         let Origin::Send { from, position, purpose, .. } = request.subject.origin else {
             return Ok(());
@@ -156,7 +163,8 @@ impl Leader {
             || self.queues.waiting_for(&request.subject.entity) >= limit / 2;
         // A repair is what empties the queue of an entity that is held.
         if !is_crowded || matches!(purpose, Purpose::Repair(_)) {
-            self.queues.admit(cx, id, Invocation::new(request, Some(warrant), cx.now.moment));
+            let invocation = Invocation::new(request, Some(warrant), cx.now.moment);
+            self.queues.admit(cx, id, Invocation { owed, ..invocation });
         }
         Ok(())
     }

@@ -7,6 +7,7 @@ mod admission;
 mod claims;
 mod courier;
 mod endings;
+mod forwarding;
 mod gate;
 mod load;
 mod operator;
@@ -18,6 +19,7 @@ mod timers;
 
 use std::collections::VecDeque;
 
+use twinrun_proto::admin::AdminAnswer;
 use twinrun_proto::client::{Leadership, Reply};
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::Account;
@@ -26,16 +28,19 @@ use twinrun_proto::request::Request;
 use twinrun_proto::worker::ToWorker;
 use twinrun_proto::{Entity, InvocationId, Moment, NodeId, Seal, ShardId};
 
+pub use self::admission::Offer;
 use self::claims::Claims;
 use self::courier::Courier;
+use self::forwarding::Forwarding;
 use self::load::Load;
 pub use self::operator::describe_effect;
 use self::proposal::Proposal;
 use self::queues::Queues;
 use self::replies::{Askers, Replies, answer_read};
+pub use self::replies::{answer, sends_of};
 use self::timers::Timers;
 use crate::Map;
-use crate::lane::{Asker, Context};
+use crate::lane::{Asker, Caller, Context};
 use crate::machine::entry::{Entry, Item};
 use crate::machine::rows::SendKey;
 use crate::machine::{Answer, Note, Said, Tables};
@@ -51,6 +56,7 @@ pub struct Leader {
     queues: Queues,
     replies: Replies,
     courier: Courier,
+    forwarding: Forwarding,
     timers: Timers,
     claims: Claims,
     /// The keeper that last offered a send of each shard, and so gets the receipts.
@@ -78,6 +84,7 @@ impl Leader {
             arrivals: Vec::new(),
             load: Load::new(cx.config.tuning.open_invocations),
             replies: Replies::default(),
+            forwarding: Forwarding::default(),
             timers: Timers::new(),
             senders: Map::default(),
             resumptions: VecDeque::new(),
@@ -106,10 +113,35 @@ impl Leader {
         self.open() > 0 || !self.replies.is_empty()
     }
 
-    pub fn handle_receipt(&mut self, cx: &mut Context, receipt: Proven<Receipt>) {
+    pub fn handle_receipt(
+        &mut self,
+        cx: &mut Context,
+        receipt: Proven<Receipt>,
+        answered: Option<Caller>,
+    ) {
+        let send = SendKey { to: receipt.proof.place.shard, position: receipt.statement.position };
+        match self.courier.carries(send) {
+            true => self.take_receipt(cx, receipt, answered),
+            false => self.forwarding.keep_receipt(receipt, answered),
+        }
+    }
+
+    pub fn handle_forwarded(&mut self, from: NodeId, index: u64, undone: &[u32]) {
+        self.forwarding.handle_answer(from, index, undone);
+    }
+
+    fn take_receipt(
+        &mut self,
+        cx: &mut Context,
+        receipt: Proven<Receipt>,
+        answered: Option<Caller>,
+    ) {
         if let Some(id) =
             self.courier.handle_receipt(cx, &mut self.proposal, &mut self.load, receipt)
         {
+            if let Some(asker) = answered.and_then(|caller| cx.callers.find(caller)) {
+                self.replies.note_answered(id, asker);
+            }
             self.replies.note_send_ended(cx, id, false);
         }
     }
@@ -120,6 +152,7 @@ impl Leader {
 
     pub fn handle_new_leader(&mut self, cx: &mut Context, shard: ShardId) {
         self.courier.handle_new_leader(cx, shard);
+        self.forwarding.handle_new_leader();
     }
 
     pub fn handle_account(
@@ -137,6 +170,7 @@ impl Leader {
 
     /// Acts on timers. The slow ones rely on the heartbeat to wake the lane.
     pub fn poll(&mut self, cx: &mut Context, tables: &mut Tables) -> Result<(), Damaged> {
+        self.act(cx, tables)?;
         while let Some((_, entity)) = self.resumptions.pop_front_if(|(at, _)| *at <= cx.now.moment)
         {
             self.queues.wake(entity);
@@ -170,7 +204,8 @@ impl Leader {
         }
         let timers =
             if self.may_fire_timers(cx) { self.timers.next_wake(cx) } else { Moment::NEVER };
-        if cx.is_wall_confirmed() { timers.min(self.claims.next_wake()) } else { Moment::NEVER }
+        let claims = if cx.is_wall_confirmed() { self.claims.next_wake() } else { Moment::NEVER };
+        timers.min(claims).min(self.forwarding.next_wake())
     }
 
     /// Lets out what a proven entry gave rise to.
@@ -180,11 +215,24 @@ impl Leader {
         tables: &mut Tables,
         proofs: Proofs,
     ) -> Result<(), Damaged> {
-        for (said, seal, proof) in proofs.said {
-            self.say(cx, tables, said, seal, proof)?;
-        }
-        for note in proofs.notes {
-            self.note(cx, tables, note)?;
+        self.forwarding.push(cx.now.moment, proofs);
+        self.act(cx, tables)
+    }
+
+    fn act(&mut self, cx: &mut Context, tables: &mut Tables) -> Result<(), Damaged> {
+        while let Some((proofs, sequel)) = self.forwarding.pop(cx.now.moment) {
+            for (at, proven) in proofs.said.into_iter().enumerate() {
+                self.say(cx, tables, proven, sequel.is_forwarded(at))?;
+            }
+            for note in proofs.notes {
+                self.note(cx, tables, note)?;
+            }
+            for (receipt, answered) in sequel.receipts {
+                self.take_receipt(cx, receipt, answered);
+            }
+            for asker in sequel.askers {
+                cx.reply_admin(asker, AdminAnswer::CaughtUp { term: self.proposal.term });
+            }
         }
         Ok(())
     }
@@ -193,9 +241,8 @@ impl Leader {
         &mut self,
         cx: &mut Context,
         tables: &mut Tables,
-        said: Said,
-        seal: Seal,
-        proof: Proof,
+        (said, seal, proof): (Said, Seal, Proof),
+        is_forwarded: bool,
     ) -> Result<(), Damaged> {
         match said {
             Said::Concluded(statement) => {
@@ -205,20 +252,27 @@ impl Leader {
                 if !invocation.is_suspended {
                     self.load.note_finished(cx.now.moment - invocation.queued);
                 }
-                let askers = invocation.askers.iter().map(|(asker, _)| *asker).collect();
+                let askers = invocation
+                    .askers
+                    .iter()
+                    .skip(is_forwarded.into())
+                    .map(|(asker, _)| *asker)
+                    .collect();
                 let entity = invocation.request.subject.entity;
                 cx.meter.record(cx.now.moment, &entity, cx.now.moment - invocation.arrived);
                 self.conclude(cx, tables, Proven { statement, proof }, (askers, Some(entity)))?;
             }
-            Said::Send(request) => self.courier.carry(cx, request, proof),
+            Said::Send(request) => self.courier.carry(cx, request, proof, is_forwarded),
             Said::Receipt(statement) => {
                 let Receipt { from, position, .. } = statement;
-                self.queues.open.remove(&InvocationId::of_send(
-                    from,
-                    self.proposal.shard,
-                    position,
-                ));
-                self.tell_sender(cx, from, Peer::Receipt(Proven { statement, proof }));
+                let id = InvocationId::of_send(from, self.proposal.shard, position);
+                let owed = self.queues.open.remove(&id).and_then(|invocation| invocation.owed);
+                let receipt = Proven { statement, proof };
+                let message = match owed.filter(|_| is_forwarded) {
+                    Some(owed) => Peer::Answered(receipt, owed.caller),
+                    None => Peer::Receipt(receipt),
+                };
+                self.tell_sender(cx, from, message);
             }
             Said::Claim(statement) => {
                 cx.send_to_worker(

@@ -73,6 +73,16 @@ impl Replies {
         Ok(())
     }
 
+    /// Another keeper has answered. If that asker has asked again, it is still owed a reply.
+    pub fn note_answered(&mut self, id: InvocationId, asker: Asker) {
+        if let Some(waiting) = self.waiting.get_mut(&id)
+            && waiting.askers.first() == Some(&asker)
+        {
+            waiting.askers.remove(0);
+            waiting.told = waiting.told.saturating_sub(1);
+        }
+    }
+
     pub fn note_send_ended(&mut self, cx: &mut Context, id: InvocationId, bounced: bool) {
         let Some(waiting) = self.waiting.get_mut(&id) else { return };
         waiting.sends_left -= 1;
@@ -122,7 +132,7 @@ impl Waiting {
     }
 }
 
-fn sends_of(concluded: &Concluded) -> impl Iterator<Item = SendKey> {
+pub fn sends_of(concluded: &Concluded) -> impl Iterator<Item = SendKey> {
     let sends: &[(ShardId, u64)] = match &concluded.conclusion.end {
         End::Committed { sends, .. } => sends,
         _ => &[],
@@ -130,20 +140,25 @@ fn sends_of(concluded: &Concluded) -> impl Iterator<Item = SendKey> {
     sends.iter().map(|&(to, position)| SendKey { to, position })
 }
 
-fn answer(
+pub fn answer(
     cx: &mut Context,
     asker: Asker,
     mut outcome: Proven<Concluded>,
     sends: Sends,
     entity: Option<&Entity>,
 ) {
+    damage(cx, &mut outcome.statement, entity);
+    cx.reply(asker, Reply::Concluded { outcome, sends });
+}
+
+/// Offers a chance to an injected fault.
+pub fn damage(cx: &Context, reply: &mut Concluded, entity: Option<&Entity>) {
     if let Some(hit) = cx.config.faults.chance(FaultKind::FlipReply, entity) {
-        match &mut outcome.statement.conclusion.end {
+        match &mut reply.conclusion.end {
             End::Committed { result, .. } => *result = hit.corrupt(result),
-            _ => outcome.statement.conclusion.attempts ^= 1,
+            _ => reply.conclusion.attempts ^= 1,
         }
     }
-    cx.reply(asker, Reply::Concluded { outcome, sends });
 }
 
 pub fn answer_read(cx: &mut Context, asker: Asker, mut reading: Proven<Reading>) {

@@ -52,6 +52,7 @@ impl Driver {
         disk: Box<dyn Disk>,
         turn: Duration,
         divergences: watch::Sender<Vec<Arc<Divergence>>>,
+        tuning: Tuning,
     ) -> Self {
         let node = &shared.node;
         let config = Config {
@@ -60,7 +61,7 @@ impl Driver {
             incarnation: node.incarnation(),
             seed: rand::random(),
             faults: node.faults().clone(),
-            tuning: Tuning::default(),
+            tuning,
         };
         Self {
             address: LaneAddress { node: node.id(), lane },

@@ -12,7 +12,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
-use twinrun_keeper::{Input, LaneAddress, PeerMessage};
+use twinrun_keeper::{Input, LaneAddress, PeerMessage, Tuning};
 use twinrun_net::{Connection, LinkError, Message, Node, Peer, Purpose, Receiver, Writes};
 use twinrun_proto::view::View;
 use twinrun_storage::Storage;
@@ -74,6 +74,7 @@ impl Lanes {
         data_dir: &DataDir,
         view: Arc<View>,
         turn: Duration,
+        tuning: Tuning,
     ) -> io::Result<Self> {
         let count = view.shape.lanes;
         let (inboxes, events): (Vec<_>, Vec<_>) =
@@ -93,12 +94,12 @@ impl Lanes {
         for (number, events) in (0..count).zip(events) {
             let inbox = lanes.0.inboxes[usize::from(number)].clone();
             let disk = Box::new(storage.lane(move || drop(inbox.send(Event::DiskProgress))));
-            let (shared, view) = (lanes.0.clone(), view.clone());
+            let (shared, view, tuning) = (lanes.0.clone(), view.clone(), tuning.clone());
             let (divergences, to_save) = watch::channel(Vec::new());
             let saved = data_dir.divergences(number);
             tokio::spawn(data_dir.clone().keep_divergences(number, to_save));
             let start = move || {
-                let mut driver = Driver::new(shared, number, view, disk, turn, divergences);
+                let mut driver = Driver::new(shared, number, view, disk, turn, divergences, tuning);
                 driver.lane.restore_divergences(saved);
                 driver.run(events)
             };
