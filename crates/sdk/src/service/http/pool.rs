@@ -19,6 +19,8 @@ const IDLE_MAX: Duration = Duration::from_secs(20);
 /// that falls behind would otherwise be sent thousands, and fall further behind accepting them.
 const BURST: u32 = 64;
 const OPENING: Duration = Duration::from_millis(2);
+/// So many are closed in each such time. All that a flood left would hold up the thread's handlers.
+const CLOSING: usize = 4;
 
 #[derive(Default)]
 pub struct Pool(ThreadLocal<Local>);
@@ -99,15 +101,36 @@ impl Pool {
 
 /// Ends once the pool is empty, so an idle worker has no timer.
 async fn reap(idle: Weak<Mutex<Idle>>) {
+    let mut pause = IDLE_MAX / 4;
     loop {
-        sleep(IDLE_MAX / 4).await;
+        sleep(pause).await;
         let Some(idle) = idle.upgrade() else { return };
         let mut idle = idle.lock();
-        idle.connections.retain(|(since, _)| since.elapsed() < IDLE_MAX);
+        let is_stale = |(since, _): &&(Instant, _)| since.elapsed() >= IDLE_MAX;
+        let closing = idle.connections.iter().take(CLOSING).take_while(is_stale).count();
+        idle.connections.drain(..closing);
         if idle.connections.is_empty() {
             idle.reaper = None;
             return;
         }
+        pause = if closing == CLOSING { OPENING } else { IDLE_MAX / 4 };
+    }
+}
+
+#[tokio::test]
+async fn what_a_flood_left_is_closed_a_few_at_a_time() {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let port = listener.local_addr().unwrap().port();
+    let endpoint = super::Endpoint { host: "127.0.0.1".into(), port, tls: None };
+    let pool = Pool::default();
+    for _ in 0..5 * CLOSING {
+        pool.put(Connection::open(&endpoint).await.unwrap(), None);
+    }
+    tokio::time::pause();
+    let left = || pool.0.get().unwrap().idle.lock().connections.len();
+    while let before @ 1.. = left() {
+        sleep(OPENING / 2).await;
+        assert!(before - left() <= CLOSING);
     }
 }
 
