@@ -60,7 +60,8 @@ impl Cluster {
             fs::remove_file(cluster.manifest_file())?;
         }
         if let Some(argv) = mocks {
-            let child = process::spawn(&argv, &log_file(&cluster.dir, MOCKS), Needs::default())?;
+            let child =
+                process::spawn(&argv, &log_file(&cluster.dir, MOCKS), cluster.needs(false))?;
             cluster.running.insert(MOCKS.into(), child);
         }
         for node in cluster.manifest.nodes.clone() {
@@ -149,8 +150,7 @@ impl Cluster {
     pub fn restart(&mut self, name: &str) -> anyhow::Result<()> {
         let Member { argv, log, data_dir, .. } = self.manifest.node(name)?.clone();
         self.kill(name)?;
-        let needs = Needs { stores_data: data_dir.is_some(), gives_way: self.pinner.is_some() };
-        let child = process::spawn(&argv, &log, needs)?;
+        let child = process::spawn(&argv, &log, self.needs(data_dir.is_some()))?;
         let nodes = self.manifest.nodes.iter_mut();
         nodes.filter(|node| node.name == name).for_each(|node| node.pid = child.id());
         self.running.insert(name.into(), child);
@@ -184,6 +184,10 @@ impl Cluster {
             sleep(POLL);
             self.reap();
         }
+    }
+
+    fn needs(&self, stores_data: bool) -> Needs {
+        Needs { stores_data, gives_way: self.pinner.is_some() }
     }
 
     fn tell_pinner(&self) {

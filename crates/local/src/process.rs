@@ -10,10 +10,10 @@ use std::sync::{LazyLock, mpsc};
 use anyhow::Context;
 
 /// What a process needs of the host.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub(crate) struct Needs {
     pub stores_data: bool,
-    /// Callers and the mocks stand in for other machines, which a busy node would not hold up.
+    /// Callers on this host stand in for other machines, which a busy cluster would not hold up.
     pub gives_way: bool,
 }
 
