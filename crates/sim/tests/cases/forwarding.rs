@@ -5,9 +5,9 @@ use std::time::Duration;
 use twinrun_check::{Answer, Operation};
 use twinrun_proto::ShardId;
 use twinrun_proto::fault::{Fault, FaultKind};
-use twinrun_sim::{Cluster, Failure, Load, Plan, Trial};
+use twinrun_sim::{Cluster, Failure, Image, Load, Plan, Trial};
 
-use crate::{SECOND, balance, count, deposit, leader, script};
+use crate::{SECOND, balance, count, deposit, leader, script, slow_disk};
 
 const MS: Duration = Duration::from_millis(1);
 
@@ -74,6 +74,20 @@ fn a_commit_that_its_leader_never_hears_of_is_answered_and_kept() -> Result<(), 
         cluster.keepers().into_iter().for_each(|keeper| cluster.cut_power(keeper));
         cluster.calm_down();
         assert_eq!(balance(cluster), Some(110));
+    })
+}
+
+#[test]
+fn a_follower_passes_on_nothing_that_only_its_leader_has_synced() -> Result<(), Failure> {
+    script(|cluster, leader, followers| {
+        followers.into_iter().for_each(|follower| cluster.inject(follower, slow_disk(1000)));
+        let key = cluster.invoke("ann", Operation::Deposit { amount: 10 });
+        cluster.run_for(30 * MS);
+        assert_eq!(cluster.answer(&key), None);
+
+        // The deposit may now be on no disk at all.
+        cluster.swap_disk(leader, Image::default());
+        followers.into_iter().for_each(|follower| cluster.cut_power(follower));
     })
 }
 
