@@ -56,6 +56,10 @@ crew was waited for for 500 ms, and any hot entity in its dispatch stood still m
 
 The hang held 4 workers in each run that was looked at, before and after: its crew and one probe.
 
+On the real cluster the scenario was run three times, with no error in any. The longest wait in the second of the hang was 81 ms in one,
+and at most 56 ms in another. The remaining run had a p99 of 110 to 440 ms for six seconds, from the second before the hang. Its cause is
+not known, and the host was shared.
+
 A short wait alone would have every handler that computes for 50 ms run twice. A budget would still do that to a
 quiet cluster's every call, so each silent crew doubles the wait instead: 50 handlers of 200 ms cost 3 setbacks.
 
