@@ -108,3 +108,17 @@ impl RowMap {
             ..slot + after.iter().take_while(is_same).count()
     }
 }
+
+#[test]
+fn row_bytes_follow_puts_and_removals() {
+    let hasher = Hasher::random();
+    let (mut map, key) = (RowMap::for_rows(hasher, 0), hasher.key(b"key"));
+    map.put(hasher.key(b"other"), b"stays");
+    for bytes in [Some(9), Some(9), Some(20), Some(1000), Some(2000), None, None, Some(0), None] {
+        match bytes {
+            Some(bytes) => map.put(key, &vec![0; bytes]),
+            None => map.remove(key),
+        }
+        assert_eq!(map.row_bytes(), 10 + bytes.map_or(0, |bytes| 3 + bytes as u64));
+    }
+}
