@@ -11,7 +11,8 @@ All figures come from the `load` example, on a 32-core virtual machine that othe
 were using. Its load average was 3 to 14 for the comparisons with libraries, and 30 to 120 later.
 They are single runs with the system allocator, unless said otherwise. Trust the ratios and medians
 more than the tails. The rivals and our first version are in commit 45fe259 (`--contender`); the
-rivals were removed in 1f7d2ba.
+rivals were removed in 1f7d2ba. [Format 2](#format-2-ids-that-stay-where-they-are) later replaced the filters and
+most merges.
 
 ## State: memory with snapshots, against an engine on disk
 
@@ -88,6 +89,98 @@ Filters and block indexes come to 2.7 bytes an ID by calculation, and the proces
 after opening. The goal of memory bounded by a cache is missed on purpose. Random IDs have no
 locality, so a filter that is not in memory means a disk read for every new ID.
 
+## Format 2: IDs that stay where they are
+
+On a whole cluster, 200 million IDs cost 40% of the rate and 7.3 bytes each, and three replicas took 71 GB.
+
+### What the profile showed
+
+We filled one store with 120 million IDs and kept adding 240,000 a second. A shard had 52 files when the fill ended.
+The merger took 0.68 cores and wrote 170 MB/s, for 23 MB/s of new rows, and a fifth of all samples were the kernel
+preparing fresh pages for it. The filters, which we had blamed, took 15%. So the cost was the merges, and the merges
+existed only to keep the filters few. A scrub also kept the filters of replaced runs alive, for minutes. We read that
+in the code, and did not measure its share of the 7.3 bytes.
+
+### Designs
+
+| Design | Result |
+| --- | --- |
+| A filter for each run, and merges of eight (format 1, at 57fc46a) | Below |
+| The same with no merges | 4.3 µs a new ID with 125 runs, as measured above. Each run adds 3 block reads for 10,000 IDs. |
+| Filters interleaved, so that one page answers for 64 runs | Not built. Their mistakes still add up, to 2% for 64 runs. |
+| Rows in a file that is only appended to, and an index on disk that is merged | Not built. By our estimate the index, at 8 bytes an ID and ten rewrites, costs as much as one more copy of the rows. |
+| One table of fingerprints that the lane updates in place | Not built. It would have to grow on the lane. |
+| Locators that name the run, joined in memory with a heap and then with a tournament tree (03dba2a) | Opening 200 million IDs took 8.2 to 11.6 s of CPU, nearly all of it in joins. Each entry waited for the one before. |
+| **The same, joined by sorting 1,024 entries at a time (177ba45)** | 5.7 s |
+
+Format 1 and the winner then ran side by side,
+in memory-backed folders, with 68-byte rows and freed memory kept, on a machine that other work kept busy:
+
+| 200 million IDs, and 240,000 more a second | Format 1 | Format 2 |
+| --- | --- | --- |
+| Get and put, empty and full | 0.35 and 1.08 µs | 0.39 and 0.89 µs |
+| Background cores | 0.57 | 0.09 |
+| Written a second | 187 MB | 9 MB |
+| Written by the end of the fill | 23 GB, with merges still owed | 8.7 GB |
+| On disk | 14 GiB | 8.3 GiB |
+| Growth in memory for each ID | 4.0 bytes | 3.0 bytes |
+| Opening | 0.2 s | 1.2 s |
+| CPU for a scan of every row, opening and the merges or joins that followed included | 29 s | 50 s |
+
+Format 1's figures for the background are its backlog, which ends in time. That backlog is also what the cluster met.
+A lookup gained little: a locator takes three or four cache lines where a filter took one. Scans and opening lost.
+
+Rebuilding a bundle when the newer ones hold a sixteenth of its rows, not an eighth, showed no gain in lookups.
+
+Past 256 runs a bundle is merged after all, or its files would be too many. With 490 million IDs, and those merges
+under way, a new ID took 0.80 µs and memory had grown by 3.4 bytes an ID.
+
+Memory is still not bounded by a cache. A locator could be paged like anything else, but each new ID would
+then wait for a disk read on the lane.
+
+### Compression
+
+These are 8 KiB blocks of a real cluster's runs, through the libraries' Python bindings:
+
+| | IDs | State | Time for each byte |
+| --- | --- | --- | --- |
+| **LZ4** | 57% | 49% | 1.3 to 1.6 ns |
+| Zstandard, level 1 | 50% | 36% | 3.2 ns |
+
+A byte of fresh page cache costs about 3 ns here, so LZ4 roughly pays for itself. It is a fifth of a saver's profile.
+Another quarter was dropping overwritten changes while sorting, a cache miss at a time, and is gone (231a6b2).
+
+### State and the log
+
+State was rewritten whenever its files had doubled. Funding overwrites nothing, so those merges dropped nothing, and every
+shard of every keeper reached the point together. The store now counts its live bytes (177ba45).
+
+The directory's few entries kept the log's oldest segment alive, so the log grew towards four times its live size, and
+each new segment cost a blank. They are now moved when that is cheap (8b0115b). Three keepers' segments took 7.8 GB
+after 32 s at 400,000 deposits a second before, and 5.0 to 6.4 GB in runs of up to three minutes after.
+
+### On a cluster
+
+These are single runs on the development machine, in builds without LTO. They include other changes of the same day.
+
+For 200 million IDs we wrote 183 million made-up ones into each keeper's stopped store, with their files in memory, and started
+the cluster again. So this run has no fill before it, and no scrub.
+
+| Deposits a second, for 3 s each | 200,000 | 300,000 | 400,000 | 500,000 | 650,000 | 750,000 | A keeper's memory |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| p99 in ms, from empty | 3.8 | 3.8 | 4.6 | 5.1 | 6.4 | 27 | 926 MB |
+| With about 200 million IDs | 3.2 | 3.8 | 4.5 | 4.9 | 6.7 | 8.6 | 1,429 MB |
+
+| `halvard` at 120,000 a second | p99 in ms |
+| --- | --- |
+| 40 million accounts, for 110 s straight after funding. The disk held 18 GB. | 13, and 81 in the worst second |
+| The same data, in a build that rewrites all state without pause: seven stages of 4 s | 11 to 12 |
+| 10 million accounts, in a build whose replicas all scrub without pause: three stages of 3 s | 10 to 11 |
+| That run's next five stages, in which a keeper was killed, and rebuilt from nothing in 3 s | 72 with the kill, 14, 13, 73, 14 |
+
+We do not know the cause of the 81 or of the 73. The first of those runs had almost no merges. With 40 million accounts a keeper served 1.3 s
+after a restart, and 8.9 s after losing its disk.
+
 ## The log
 
 | Load | Ours: p50, p99 | `raft-engine` 0.4: p50, p99 |
@@ -131,5 +224,12 @@ Each of these was planted in turn.
 | Every merge drops deletions | `a_store_matches_a_model` |
 | A saved book row is deleted without a trace | `a_store_matches_a_model`, and the kill test |
 | A replaced store may still save | `a_staged_store_takes_over_at_its_first_checkpoint` |
+| The oldest run that a locator names wins | `the_newest_version_of_an_id_wins_in_bundles_and_merged_runs`, and the model |
+| A join does not renumber runs, or a search stops at its first match | `merged_lists_match_a_plain_search`, and five or six more |
+| A filter of format 1 is asked about another hash | `a_directory_of_format_1_opens_whole_and_grows` |
+| State always counts as stale | `new_rows_are_written_once_until_their_files_are_many` |
+| A deleted row still counts as live | None at first. Now `row_bytes_follow_puts_and_removals` |
+| Old entries are moved only from a log of four times its live size | `a_few_old_entries_do_not_make_a_long_log_longer` |
+| A blank is begun on a full disk | `no_blank_is_begun_on_a_full_disk` |
 
 None of this crate's tests cuts the power, so none would notice a missing sync.
