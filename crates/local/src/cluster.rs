@@ -14,7 +14,7 @@ use twinrun_net::provision::{Folder, private_folder};
 use crate::pinning::Pinner;
 use crate::plan::{Plan, config_folder, log_file};
 use crate::ports::Ports;
-use crate::process::Needs;
+use crate::process::Kind;
 use crate::{Manifest, Member, Options, process, readiness};
 
 const MOCKS: &str = "mocks";
@@ -60,8 +60,8 @@ impl Cluster {
             fs::remove_file(cluster.manifest_file())?;
         }
         if let Some(argv) = mocks {
-            let child =
-                process::spawn(&argv, &log_file(&cluster.dir, MOCKS), cluster.needs(false))?;
+            let log = log_file(&cluster.dir, MOCKS);
+            let child = process::spawn(&argv, &log, Kind::Mocks, cluster.pinner.is_some())?;
             cluster.running.insert(MOCKS.into(), child);
         }
         for node in cluster.manifest.nodes.clone() {
@@ -150,7 +150,8 @@ impl Cluster {
     pub fn restart(&mut self, name: &str) -> anyhow::Result<()> {
         let Member { argv, log, data_dir, .. } = self.manifest.node(name)?.clone();
         self.kill(name)?;
-        let child = process::spawn(&argv, &log, self.needs(data_dir.is_some()))?;
+        let kind = if data_dir.is_some() { Kind::Keeper } else { Kind::Worker };
+        let child = process::spawn(&argv, &log, kind, self.pinner.is_some())?;
         let nodes = self.manifest.nodes.iter_mut();
         nodes.filter(|node| node.name == name).for_each(|node| node.pid = child.id());
         self.running.insert(name.into(), child);
@@ -184,10 +185,6 @@ impl Cluster {
             sleep(POLL);
             self.reap();
         }
-    }
-
-    fn needs(&self, stores_data: bool) -> Needs {
-        Needs { stores_data, gives_way: self.pinner.is_some() }
     }
 
     fn tell_pinner(&self) {

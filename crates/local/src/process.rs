@@ -9,28 +9,35 @@ use std::sync::{LazyLock, mpsc};
 
 use anyhow::Context;
 
-/// What a process needs of the host.
-#[derive(Clone, Copy)]
-pub(crate) struct Needs {
-    pub stores_data: bool,
-    /// Callers on this host stand in for other machines, which a busy cluster would not hold up.
-    pub gives_way: bool,
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Kind {
+    Keeper,
+    Worker,
+    Mocks,
 }
 
 /// Starts `argv` with its output appended to `log`.
-pub(crate) fn spawn(argv: &[String], log: &Path, needs: Needs) -> anyhow::Result<Child> {
+///
+/// A cluster that `fills_host` gives way to its callers, and its nodes give way to the mocks. Those
+/// stand in for other machines, which a busy cluster would not hold up.
+pub(crate) fn spawn(
+    argv: &[String],
+    log: &Path,
+    kind: Kind,
+    fills_host: bool,
+) -> anyhow::Result<Child> {
     let open = File::options().create(true).append(true).open(log);
     let output = open.with_context(|| format!("cannot write {}", log.display()))?;
     let mut command = Command::new(&argv[0]);
     command.args(&argv[1..]).stdin(Stdio::null()).stdout(output.try_clone()?).stderr(output);
-    if !needs.stores_data {
+    if kind != Kind::Keeper {
         // Huge pages would double the size of each small process, and there are many.
         command.env("MIMALLOC_ALLOW_THP", "0");
     }
     // Out of the terminal's reach, so that Ctrl-C leaves the order of stopping to us.
     command.process_group(0);
-    if needs.gives_way {
-        give_way(&mut command);
+    if fills_host {
+        give_way(&mut command, if kind == Kind::Mocks { 3 } else { 5 });
     }
     #[cfg(target_os = "linux")]
     die_with_parent(&mut command);
@@ -39,9 +46,9 @@ pub(crate) fn spawn(argv: &[String], log: &Path, needs: Needs) -> anyhow::Result
 
 /// Done before the program starts, so that all its threads inherit it.
 #[allow(unsafe_code)]
-fn give_way(command: &mut Command) {
+fn give_way(command: &mut Command, niceness: i32) {
     // SAFETY: between fork and exec, this makes system calls that neither lock nor allocate.
-    unsafe { command.pre_exec(|| Ok(rustix::process::nice(5).map(drop)?)) };
+    unsafe { command.pre_exec(move || Ok(rustix::process::nice(niceness).map(drop)?)) };
 }
 
 /// The kernel does it, so it works when we get SIGKILL, and on a child that is paused.
