@@ -11,7 +11,7 @@
 use std::collections::BTreeSet;
 use std::hint::black_box;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::mm::{Advice, madvise};
 use rustix::time::{ClockId, clock_gettime};
@@ -23,14 +23,16 @@ const PROBES: [usize; 7] = [1 << 10, 32 << 10, 256 << 10, 2 << 20, 24 << 20, 24 
 /// Each step holds a lock on the address space.
 const STEP_BYTES: usize = 2 << 20;
 const LOOK_EVERY: Duration = Duration::from_millis(100);
-/// A process that used less CPU time between two looks is idle, and stays small.
-const BUSY: Duration = Duration::from_millis(25);
-/// Starting is work too, and says nothing of what is to come.
+const IDLE_LOOK_EVERY: Duration = Duration::from_millis(250);
+/// An idle process should stay small. One is at work if it uses this much CPU time between two looks,
+const BUSY: Duration = Duration::from_millis(60);
+/// once its start is over,
 const START: Duration = Duration::from_millis(1500);
+/// or as soon as it has grown to this size.
+const GROWN_BYTES: usize = 128 << 20;
 
 pub(crate) fn keep() {
-    sleep(START);
-    wait_until_busy();
+    wait_for_work();
 
     let mut prepared = BTreeSet::new();
     loop {
@@ -43,16 +45,22 @@ pub(crate) fn keep() {
     }
 }
 
-fn wait_until_busy() {
+fn wait_for_work() {
     let cpu_time =
         || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
-    loop {
-        let before = cpu_time();
-        sleep(LOOK_EVERY);
-        if cpu_time() > before + BUSY {
+    let started = Instant::now();
+    while resident_bytes().is_none_or(|bytes| bytes < GROWN_BYTES) {
+        let (has_started, before) = (started.elapsed() > START, cpu_time());
+        sleep(IDLE_LOOK_EVERY);
+        if has_started && cpu_time() > before + BUSY {
             return;
         }
     }
+}
+
+fn resident_bytes() -> Option<usize> {
+    let sizes = std::fs::read_to_string("/proc/self/statm").ok()?;
+    Some(sizes.split(' ').nth(1)?.parse::<usize>().ok()? * rustix::param::page_size())
 }
 
 fn next_chunks() -> [usize; PROBES.len()] {
