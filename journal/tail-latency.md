@@ -56,13 +56,35 @@ unused. So a keeper only names its threads by their role, and `twinrun dev` pins
 | Leaders moved 3 s after the start | The first keeper up had won shards that prefer another. | It gives way at once in the first term (`d12faf4`). |
 | The generator sent 627 ms late at 40 million accounts | Most likely the first touch of its own tables. | It writes them first (`f2ed1ef`). |
 
-Syncs of 10 to 37 ms still come a few times a minute, on all three keepers at once. We did not find their cause.
+## Stalls that came back
 
-**Open: `keeper-cut`.** Other shards' worst second passed 20 ms in three of four runs on the benchmark machine. We first
-blamed needless moves of leaders, and two runs with no such move missed too. Then we found that a leader that is cut
-off keeps its thread's name, and took another lane's core. With that fixed, five runs on the development machine
-gave 161, 32, 11, 11 and 11 ms. In the two that missed, the slow seconds were the first three after funding, before
-the fault. What slows those is not known.
+The first table's cures left three gaps, and a fourth stall belongs to failovers. On a good hour of the host,
+closing the first took 240,000 a second on a million accounts from a p99 of about 23 ms to 15 and 17.
+
+| Seen | Cause | Cure |
+| --- | --- | --- |
+| Turns of 7 to 26 ms for the first two seconds of any load, and then about one a second | The headroom thread waited for 1.5 s of load, a rule that we had added to keep an idle keeper small. It also touched only the chunks where its probes landed, and mimalloc starts each thread's search at another chunk. | Prepare every chunk below a probe (`3f7b3d7`), from the moment that the process is busy or has grown (`c28c749`). At 200,000 a second, no turn took 4 ms in the next 12 s. |
+| At 20 million accounts the log took 3 ms at the median, against 1.3. Over half of its writer's time went on allocating page cache. | The log outgrew its blank segments. Their maker rested as long as its write and sync had taken, and the write is mostly first touches. | Only the sync takes a turn and earns a rest (`d099869`). |
+| The other shards' p99 was 30 to 35 ms in the second of a failover | Each new leader got 200 ms of calls at once, and passed them on in one lump to the workers, and as credits to the other leaders. | For its first second a leader admits 64 calls a turn, or a 32nd of those waiting (`d443a64`). That second's p99 was 31 ms with no limit (20 before the fault), 14 with 64 (13 before) and 18 with 32 (16 before). |
+| 25 ms in the worst second of a rebuild, and 48 with the new keeper not pinned | Nine snapshots at 650 MB/s in all kept the new keeper's lanes on cores that workers use. | A shard that is at work sends 25 MB/s (`e0415e5`). The seconds of the copy then had 17 ms in two runs, and it took 6 s, not 3. |
+
+The first row explains the slow seconds before the fault in `keeper-cut`, which we had blamed on moves of leaders
+and then on the pinning. Funding a million accounts takes about as long as that wait.
+
+A limit on admissions at all times was not built. One hot account needs more than 64 calls a turn, and a backlog that
+nobody has looked at cannot be refused.
+
+**Open.** One keeper's sync now and then takes 15 to 60 ms. A trace of the block layer showed no request over 4 ms
+at those moments, so the wait is inside the kernel. The other two replicas hide it, unless one of them is down.
+Stalls on all three keepers at once may come from other work on the machine deleting files. We did not show that.
+
+## One link for two lanes
+
+Each lane dialled the other, so each link carried data one way, and TCP answered every batch with a packet of its
+own. That was 8.5% of a leader's time, inside its reads. With one link for both directions (`16ee470`) it is 2%.
+
+Turning off TCP's quick acknowledgements would have been less code. We did not try it: a sender's window is counted
+in packets, so one that ran out would wait for the 40 ms timer.
 
 ## The house account's leader
 
@@ -79,5 +101,10 @@ cannot see that from inside. This is what is left of the tail.
 | The same after 1,200 µs | 19, 23, 32 and 71 ms | no |
 | A turn every 100 or 300 µs, not 500 | About 1 ms less at p50 for 42,000 a second, for 12 to 37% more CPU. Nothing at 120,000. | no |
 
-Not tried: decoding entries in place, and profile-guided builds. More shards would take only an eighth off
-this leader, and there are no cores for their leaders.
+A build for `x86-64-v3`, which copies larger values inline, used the same CPU time as the plain one in two alternated
+runs each (0.097 and 0.098 s per 1,000, against 0.098 and 0.100).
+
+At 280,000 a second this leader is the limit. A quarter of its time goes on sockets, a sixth on applying entries,
+and no other part takes more than a seventh. Decoding its own entries is under 2%, so we did not try to avoid it.
+Profile-guided builds were not tried, as a plain `cargo build` cannot use them. Nor was giving the house account's
+lane fewer other accounts, which needs more shards than lanes and a steward that keeps a lane's leaders together.
