@@ -234,6 +234,8 @@ mod tests {
 
     use super::*;
 
+    const EMPTY_ANSWER: &[u8] = b"HTTP/1.1 200 OK\r\ncontent-length: 0\r\n\r\n";
+
     /// The server sends `answer` a byte at a time, and then hangs up.
     async fn hear(answer: &'static str) -> anyhow::Result<Answer> {
         let (mut near, mut far) = tokio::io::duplex(1);
@@ -265,7 +267,7 @@ mod tests {
                 let (mut socket, _) = listener.accept().await.unwrap();
                 for _request in 0..2 {
                     assert!(socket.read(&mut [0; 999]).await.unwrap() > 0);
-                    socket.write_all(b"HTTP/1.1 200 \r\ncontent-length: 0\r\n\r\n").await.unwrap();
+                    socket.write_all(EMPTY_ANSWER).await.unwrap();
                 }
                 socket
             };
@@ -278,6 +280,32 @@ mod tests {
             let Some(Connection::Plain(idle)) = web.idle.lock().pop() else { panic!("none idles") };
             idle.readable().await.unwrap();
             web.idle.lock().push(Connection::Plain(idle));
+        }
+    }
+
+    #[tokio::test]
+    #[allow(deprecated, reason = "ring is the provider that the client uses")]
+    async fn https_trusts_the_given_authority_alone() {
+        let [ours, theirs] =
+            [(); 2].map(|()| rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap());
+        let config = rustls::ServerConfig::builder().with_no_client_auth();
+        let config =
+            config.with_single_cert(vec![ours.cert.der().clone()], ours.signing_key.into());
+        let acceptor = tokio_rustls::TlsAcceptor::from(Arc::new(config.unwrap()));
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("https://{}", listener.local_addr().unwrap());
+        tokio::spawn(async move {
+            assert!(acceptor.accept(listener.accept().await.unwrap().0).await.is_err());
+            let mut stream = acceptor.accept(listener.accept().await.unwrap().0).await.unwrap();
+            while stream.read(&mut [0; 999]).await.is_ok_and(|count| count > 0) {
+                stream.write_all(EMPTY_ANSWER).await.unwrap();
+            }
+        });
+        let get = Request::get(&["/"]);
+        assert!(Web::new(&url, &theirs.cert.pem()).unwrap().send(&get).await.is_err());
+        let web = Web::new(&url, &ours.cert.pem()).unwrap();
+        for _request in 0..2 {
+            assert_eq!(web.send(&get).await.unwrap().status, 200);
         }
     }
 }

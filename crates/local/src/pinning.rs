@@ -24,10 +24,7 @@ const TICK: Duration = Duration::from_millis(10);
 /// What a thread does, as its name shows. The heavier go first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Job {
-    Leader {
-        lane: u16,
-    },
-    /// While the API is in use, these are the heaviest that share a core.
+    Leader { lane: u16 },
     BusyHttp,
     Handlers,
     Follower,
