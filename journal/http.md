@@ -1,15 +1,78 @@
 # HTTP at the peak
 
-## Links and clients
+**The problem.** Over HTTP the host held 30,000 to 60,000 invocations a second within 20 ms, depending on its other
+tenants, where the Rust client held 120,000 or more. An HTTP/1.1 request cannot share a system call with another.
+
+Figures are from the development machine, in builds without LTO, with a million accounts and stages of 2 to 4 s. CPU
+is in µs for each invocation, reads included. **Most are single runs**, so they show causes and not sizes.
+[Performance](../docs/performance.md) has the results.
+
+## Links
 
 p99 was 82 ms at 30,000 a second. Each keeper had nine HTTP threads, each with a link to every leader, and
-every link costs a leader a write in each turn. Two threads are now the default. Then the generator fell behind: its
-general-purpose client took 65 µs a request, and more while it opened connections.
+every link costs a leader a write in each turn. Two threads are now the default. One cannot do: at 120,000 each of
+the two takes 0.6 to 0.7 of a core.
 
-| The generator at 45,000 a second | Its CPU s per 1,000 | p99 in ms |
+## The generator's client
+
+| Client | Rate | Its CPU | p99 in ms |
+| --- | --- | --- | --- |
+| hyper-util's pooled client | 45,000 | 70 | 33 |
+| HTTP/2, and keepers that serve it (`e7b46b5`, removed in `6bc4d72`) | 45,000 | 78 | 31 |
+| The workers' client, on hyper's connections (removed from the bench in `7d3a4f1`) | 45,000 | 57 | 15 |
+| The same, on a quieter day | 90,000 | 38 | 31 |
+| A write, a read and `httparse` | 90,000 | 20 | 21 |
+| **The same, napping between turns** (`7d3a4f1`) | 90,000 | 18 | 19 |
+
+HTTP/2 saves system calls on both sides, and spends as much again on headers and streams. Two thirds of what is left
+is the kernel's. The lean client needs a `Content-Length`, so workers keep hyper, which they need for other people's
+servers. hyper's own share of a worker is about 4%.
+
+The nap helps the Rust client too, as a leader's write has nobody to wake: at 200,000 the generator fell from 12 to 10.
+Three threads in place of five, each with fuller writes, took that to 7.
+
+## The keeper's HTTP threads
+
+They took 48 at 60,000. Writes to leaders were 17% of that, and waking other threads and being woken about 14%.
+
+| Option | Result | Kept |
 | --- | --- | --- |
-| hyper-util's pooled client, HTTP/1.1 | 0.070 | 33 |
-| HTTP/2, and keepers that serve it (`e7b46b5`, removed in `6bc4d72`) | 0.078 | 31 |
-| **The workers' own client, HTTP/1.1** | 0.057 | 15 |
+| **A nap before the thread parks, longer with more open calls** (`751801a`) | At 120,000 they take 29, and writes to leaders are 9%. At 90,000, p50 went from 6.8 to 8.6 ms and p99.9 from 30 to 24, and keepers' CPU did not change. | yes |
+| Turns of 0.5 ms at most, not 1 | p50 of 8.8 against 9.7 ms at 120,000. p99 was 17 and 71 against 26 and 44, with the faults below still there. | no |
+| Tokio's poll of the sockets every 512 tasks, not 61, with longer turns in the generator | Keepers' CPU of 115 against 124 | the first |
+| No parser for the usual `Content-Digest` (`2912669`), and no allocation for a route | 4% of the profile before. Too small to measure after. | yes |
+| A server of our own in place of hyper | Not built. hyper is about a sixth of the profile, and this port faces strangers. | no |
 
-HTTP/2 saves system calls on both sides, and spends as much again on headers and streams.
+So turns gave less than we had guessed. Most of the gain came from where threads run.
+
+## Where threads run
+
+At 120,000, ten cores were idle while followers waited 3.9 core-seconds a second. The pinner took an HTTP thread for
+as light as a follower, and three cores each had one of them, a worker and a follower: 1.1 cores of work. It now
+notices when the API is busy, and weighs its threads as the heaviest (`c47369b`). Fixed weights would waste six cores
+whenever callers use the Rust client.
+
+Then the generator sent 17 to 190 ms late. Logging its late turns showed two causes.
+
+1. It opened thousands of connections at the start of a stage. Each was cold in the caches when its turn came, so
+   requests cost more, and the backlog outlasted the warm-up. It now fills its pools first, as a running service has.
+2. It waited for a core behind compaction and the mocks. The cluster now runs at a lower priority.
+
+| Three stages at 120,000 | p99 in ms |
+| --- | --- |
+| Four generator threads, left to the scheduler on six cores | 27, 18, 71 |
+| A core for each, the mocks on two others, and nodes at niceness 5 | 17, 13, 14 |
+| Six threads left to the scheduler, and nodes at niceness 5 | 15, 15, 18 |
+| Six threads, four with a core each (`7d3a4f1`) | 14, 16, 15 |
+| **The same with three, and a core for each log writer** (`e699efa`) | 14, 14, 14 |
+
+## Open
+
+The host has little to spare at 120,000. While its other tenants were busy, the same code took 1.5 times the CPU, and
+with 7% steal p99 was 24 ms at 60,000 and the most committed was 101,000. The old code committed 72,000 in such a spell,
+and its p99 at 60,000 was 301 ms.
+
+The generator does not avoid a keeper that is down, as a load balancer would. So with `--http`, `keeper-killed` sends a
+third of all requests there first, and misses its limit for other shards: their worst second was 340 ms at 60,000.
+
+Not tried: pipelining, which few callers use, and `io_uring`, since the time goes in TCP and not in entering the kernel.
