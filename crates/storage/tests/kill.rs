@@ -1,11 +1,12 @@
-//! Kills a process that is writing, and checks that all it had confirmed is there.
+//! Kills a process that is writing, or cuts its power, and checks that all it had confirmed is there.
 //!
 //! The victim is this test binary, run again with a directory in its environment.
 
 use std::io::{BufRead, BufReader};
+use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::Duration;
-use std::{env, thread};
+use std::{env, fs, thread};
 
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
@@ -56,7 +57,7 @@ fn write_until_killed(dir: &str) {
     }
 }
 
-fn check(dir: &std::path::Path, confirmed: u64) -> u64 {
+fn check(dir: &Path, confirmed: u64) -> u64 {
     let mut disk = Storage::open(dir, Options::default()).unwrap().lane(|| {});
     let mut opened = disk.open(SHARD);
     let saved = checkpointed(&opened);
@@ -75,6 +76,20 @@ fn check(dir: &std::path::Path, confirmed: u64) -> u64 {
     saved
 }
 
+/// Returns the last entry that the victim confirmed.
+fn kill_a_writer(dir: &Path, most_entries: usize, rng: &mut ChaCha8Rng) -> u64 {
+    let mut victim = Command::new(env::current_exe().unwrap());
+    victim.args(["--nocapture", "--quiet"]).env(VICTIM_DIR, dir).stdout(Stdio::piped());
+    let mut victim = victim.spawn().unwrap();
+    let lines = BufReader::new(victim.stdout.take().unwrap()).lines().map(Result::unwrap);
+    let mut confirmed = lines.filter_map(|line| line.strip_prefix("confirmed ")?.parse().ok());
+    let seen = confirmed.nth(rng.random_range(0..most_entries)).expect("the victim keeps writing");
+    thread::sleep(Duration::from_micros(rng.random_range(0..2000)));
+    victim.kill().unwrap();
+    victim.wait().unwrap();
+    confirmed.last().unwrap_or(seen)
+}
+
 #[test]
 fn a_killed_process_loses_nothing_that_it_confirmed() {
     if let Ok(dir) = env::var(VICTIM_DIR) {
@@ -84,16 +99,54 @@ fn a_killed_process_loses_nothing_that_it_confirmed() {
     let mut rng = ChaCha8Rng::seed_from_u64(1);
     let mut saved = 0;
     for _ in 0..20 {
-        let mut victim = Command::new(env::current_exe().unwrap());
-        victim.args(["--nocapture", "--quiet"]).env(VICTIM_DIR, dir.path()).stdout(Stdio::piped());
-        let mut victim = victim.spawn().unwrap();
-        let lines = BufReader::new(victim.stdout.take().unwrap()).lines().map(Result::unwrap);
-        let mut confirmed = lines.filter_map(|line| line.strip_prefix("confirmed ")?.parse().ok());
-        let seen = confirmed.nth(rng.random_range(0..100)).expect("the victim keeps writing");
-        thread::sleep(Duration::from_micros(rng.random_range(0..2000)));
-        victim.kill().unwrap();
-        victim.wait().unwrap();
-        saved = check(dir.path(), confirmed.last().unwrap_or(seen));
+        saved = check(dir.path(), kill_a_writer(dir.path(), 100, &mut rng));
+    }
+    assert!(saved > 0, "no checkpoint was ever saved");
+}
+
+fn run(command: &mut Command) {
+    assert!(command.status().unwrap().success(), "{command:?} failed");
+}
+
+/// An ext4 file system that writes to its image only when it is told to sync.
+struct Mounted<'a>(&'a Path);
+
+impl<'a> Mounted<'a> {
+    fn new(image: &Path, at: &'a Path) -> Self {
+        run(Command::new("mount").args(["-o", "loop,commit=600"]).args([image, at]));
+        Self(at)
+    }
+}
+
+impl Drop for Mounted<'_> {
+    fn drop(&mut self) {
+        run(Command::new("umount").arg(self.0));
+    }
+}
+
+/// A copy of a mounted image lacks all that was not synced, as a disk does after a power cut.
+#[test]
+#[ignore = "mounts images, and so needs root"]
+fn a_power_cut_loses_nothing_that_was_confirmed() {
+    let scratch = tempfile::tempdir().unwrap();
+    let [image, cut, at] = ["image", "cut", "at"].map(|name| scratch.path().join(name));
+    let copy = |from: &Path, to: &Path| run(Command::new("cp").args([from, to]));
+    fs::create_dir(&at).unwrap();
+    let eager = "lazy_itable_init=0,lazy_journal_init=0";
+    run(Command::new("mkfs.ext4").args(["-q", "-E", eager]).arg(&cut).arg("1G"));
+
+    let (dir, mut rng, mut saved) = (at.join("data"), ChaCha8Rng::seed_from_u64(1), 0);
+    for _ in 0..100 {
+        // Not the image that was checked, as closing deletes the files that would be reused.
+        copy(&cut, &image);
+        let powered = Mounted::new(&image, &at);
+        let confirmed = kill_a_writer(&dir, 1000, &mut rng);
+        copy(&image, &cut);
+        drop(powered);
+
+        copy(&cut, &image);
+        let _powered = Mounted::new(&image, &at);
+        saved = check(&dir, confirmed);
     }
     assert!(saved > 0, "no checkpoint was ever saved");
 }
