@@ -37,11 +37,11 @@ They took 48 at 60,000. Writes to leaders were 17% of that, and waking other thr
 
 | Option | Result | Kept |
 | --- | --- | --- |
-| **A nap before the thread parks, longer with more open calls** (`751801a`) | At 120,000 they take 29, and writes to leaders are 9%. At 90,000, p50 went from 6.8 to 8.6 ms and p99.9 from 30 to 24, and keepers' CPU did not change. | yes |
+| **A nap before the thread parks, longer with more open calls** (`751801a`) | At 120,000, where batches are fuller anyway, they take 29, and writes to leaders are 9%. At 90,000, p50 went from 6.8 to 8.6 ms and p99.9 from 30 to 24, and keepers' CPU did not change. | yes |
 | Turns of 0.5 ms at most, not 1 | p50 of 8.8 against 9.7 ms at 120,000. p99 was 17 and 71 against 26 and 44, with the faults below still there. | no |
 | Tokio's poll of the sockets every 512 tasks, not 61, with longer turns in the generator | Keepers' CPU of 115 against 124 | the first |
 | No parser for the usual `Content-Digest` (`2912669`), and no allocation for a route | 4% of the profile before. Too small to measure after. | yes |
-| A server of our own in place of hyper | Not built. hyper is about a sixth of the profile, and this port faces strangers. | no |
+| A server of our own in place of hyper | Not built. hyper is about a fifth of the profile, and this port faces strangers. | no |
 
 So turns gave less than we had guessed. Most of the gain came from where threads run.
 
@@ -68,9 +68,9 @@ Then the generator sent 17 to 190 ms late. Logging its late turns showed two cau
 
 ## Open
 
-The host has little to spare at 120,000. While its other tenants were busy, the same code took 1.5 times the CPU, and
-with 7% steal p99 was 24 ms at 60,000 and the most committed was 101,000. The old code committed 72,000 in such a spell,
-and its p99 at 60,000 was 301 ms.
+The host has little to spare at 120,000. While its other tenants were busy, the very build that had held 14 ms took 1.4 times
+the CPU, and committed 104,000 at most. Five runs at 60,000 then gave a p99 of 19 to 45 ms, and those that recorded
+steal had 2 to 7%. The old code committed 72,000 at most in that spell, and its p99 at 60,000 was 301 ms.
 
 The generator does not avoid a keeper that is down, as a load balancer would. So with `--http`, `keeper-killed` sends a
 third of all requests there first, and misses its limit for other shards: their worst second was 340 ms at 60,000.

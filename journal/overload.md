@@ -42,6 +42,32 @@ With all four, two runs kept 94 and 93% of their peaks, and every error was a 42
 A throttle that reacted to every refusal was considered and not built: callers who retry one stuck entity
 would have slowed their calls to all the others. `Full` is said only when no entity has room.
 
-**Open.** A 429 should take under 100 ms at p99, counted from when the request was due. The last of those
-runs took 194 ms, and its generator sent 153 ms late at p99: it makes 760,000 requests a second on the cores
-that the cluster is using. With its threads kept to six cores it was 1.6 s late.
+## A quick 429
+
+A 429 should take under 100 ms at p99, counted from when the request was due. It took 99 to 324 ms, and nearly all of
+that was the generator sending late: it makes a million requests a second on the cores that the cluster is using.
+We took that for a matter of its cost. It was mostly a matter of its turn: its threads ran for 3.4 core-seconds a
+second, and waited for 4.4. Every run on the development machine is listed, and none changed the scenario.
+
+| Design | Sent late, p99 ms | p99 of a 429 | Committed, of the peak | Other misses |
+| --- | --- | --- | --- | --- |
+| At `57fc46a` | 111 | 125 | 94% | |
+| Ask `would_refuse` before building a request (`3b1cf46`), and build it with less work | 163 | 260 | 140% of a peak measured too low | Memory grew 27% |
+| Nodes at niceness 5 | 76 | 102 | 104% | |
+| A core each for four generator threads, and the mocks on two others (`c47369b`, removed in `e699efa`) | 5 | 34 | 93% | None, but `risk` fell behind and one account waited 3.5 s |
+| The mocks on any free core (`e699efa`) | 14, 41, 22 | 53, 52, 69 | 98, 102, 110% | Recovery, twice |
+| The mocks at niceness 5 too (`55495fd`, removed in `8ac0285`) | 6, 7, 7, 5 | 29, 29, 36, 32 | 99, 103, 99, **87**% | Recovery, twice |
+| **The mocks at niceness 3** (`8ac0285`) | 23, 20 | 81, 78 | **82**, 94% | Recovery, twice. p99 was over 20 ms before the flood too |
+
+In the flood the generator now takes 2.8 µs a request, against 3.3. The last two rows cannot be compared: the host
+was slowing down through them, until every role's CPU time for an invocation had doubled. Steal was 5% in the last run.
+The peak is measured once, before the flood, so a host that slows in between fails the 90%. The last design has not run on a quiet host.
+
+**Open: recovery.** The scenario asks for a p99 within 20 ms in all seconds from the third after the flood. On the quieter host,
+four runs of seven had a later second that missed: 23, 42 and 52 ms in the three whose timelines we kept. Two
+causes were found, and may not be all.
+
+1. Workers closed the connections that the flood had left, a thousand in one moment, on the thread that runs handlers.
+   They now close a few at a time (`b1965d2`).
+2. In the one slow second that we traced, all three keepers' syncs took 14 to 18 ms at once, while another program
+   wrote to the same disk. [The tail](tail-latency.md#stalls) has more of those.
