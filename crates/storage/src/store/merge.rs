@@ -116,3 +116,29 @@ impl<'a> Cursor<'a> {
         Ok(Some(hasher.key(row.key).hash))
     }
 }
+
+#[test]
+fn each_of_several_keys_with_one_hash_is_visited_once_with_its_newest_value() {
+    // With a seed of 0, XXH3 multiplies by zero the eight bytes that follow these.
+    const VOIDING: [u8; 8] = [0xb8, 0xfe, 0x6c, 0x39, 0x23, 0xa4, 0x4b, 0xbe];
+    let hasher: Hasher = postcard::from_bytes(&[0]).unwrap();
+    let [a, b, c] = [b'a', b'b', b'c'].map(|name| [VOIDING, [name; 8], [0; 8], [0; 8]].concat());
+    assert!([&b, &c].iter().all(|other| hasher.key(other).hash == hasher.key(&a).hash));
+
+    let source = |rows: &[(&[u8], Option<&[u8]>)]| {
+        let mut changes = Changes::default();
+        rows.iter().for_each(|(key, value)| changes.push(hasher.key(key), *value));
+        Source::Frozen(Arc::new(changes))
+    };
+    let (old, new) = (Some(&b"old"[..]), Some(&b"new"[..]));
+    let older = source(&[(&a, old), (&b, old), (&c, old), (&a, new)]);
+    let newer = source(&[(&b, old), (&c, None), (&b, new)]);
+    let mut visited = Vec::new();
+    merge::<Damaged>(&[older, newer], hasher, |key, value| {
+        visited.push((key.bytes.to_vec(), value.map(<[u8]>::to_vec)));
+        Ok(())
+    })
+    .unwrap();
+    visited.sort();
+    assert_eq!(visited, [(a, new.map(Vec::from)), (b, new.map(Vec::from)), (c, None)]);
+}
