@@ -3,7 +3,11 @@
 //! A burst, such as the requests that gathered during a failover, is let in and drains. A queue that
 //! stands is only delay: it adds nothing to throughput, and it outgrows the processor's caches. So
 //! while work keeps finishing late the limit shrinks, and otherwise it grows back.
+//!
+//! Refusing work cannot shorten a slow network's round trips. So the leader learns how long work
+//! takes while little is open, and takes only a much longer wait for a queue.
 
+use std::mem;
 use std::time::Duration;
 
 use twinrun_proto::Moment;
@@ -11,6 +15,10 @@ use twinrun_proto::Moment;
 const WINDOW: Duration = Duration::from_millis(50);
 /// Work is late if it waited this long for the cluster. Waits for outside services do not count.
 const LATE: Duration = Duration::from_millis(50);
+/// It must also have waited this many times as long as work does with no queue.
+const LATE_FACTOR: u32 = 2;
+/// How far that wait is corrected in a window. A stall must not pass for a slow network.
+const UNQUEUED_STEP: Duration = Duration::from_millis(2);
 /// A window is late if more than one in so many of the things finished in it were.
 const LATE_ONE_IN: u32 = 8;
 /// Late windows for this long on end are an overload.
@@ -22,32 +30,31 @@ const AVERAGED_WINDOWS: u32 = 32;
 pub struct Load {
     ceiling: usize,
     limit: usize,
-    window_ends: Moment,
-    finished: u32,
-    late: u32,
-    /// How many of the late ones waited several times too long.
-    very_late: u32,
+    window: Window,
+    /// What one in `LATE_ONE_IN` waits even while no more is open than the limit's floor.
+    unqueued: Duration,
     late_since: Option<Moment>,
-    /// A moving average of `finished`.
+    /// A moving average of how much a window finishes.
     per_window: f64,
     /// How many windows that covers. A new leader must not look idle, or the steward moves others.
     averaged: u32,
 }
 
+#[derive(Default)]
+struct Window {
+    ends: Moment,
+    finished: u32,
+    /// How many waited longer than `Load::unqueued`.
+    slow: u32,
+    late: u32,
+    /// How many of the late ones waited several times too long.
+    very_late: u32,
+}
+
 impl Load {
     pub fn new(ceiling: usize) -> Self {
-        let (window_ends, finished, late, very_late, late_since, per_window) = Default::default();
-        Self {
-            ceiling,
-            limit: ceiling,
-            window_ends,
-            finished,
-            late,
-            very_late,
-            late_since,
-            per_window,
-            averaged: 0,
-        }
+        let (window, unqueued, late_since, per_window, averaged) = Default::default();
+        Self { ceiling, limit: ceiling, window, unqueued, late_since, per_window, averaged }
     }
 
     pub fn limit(&self) -> usize {
@@ -59,33 +66,44 @@ impl Load {
     }
 
     pub fn note_finished(&mut self, waited: Duration) {
-        self.finished += 1;
-        self.late += u32::from(waited > LATE);
-        self.very_late += u32::from(waited > 4 * LATE);
+        let late = LATE.max(self.unqueued * LATE_FACTOR);
+        self.window.finished += 1;
+        self.window.slow += u32::from(waited > self.unqueued);
+        self.window.late += u32::from(waited > late);
+        self.window.very_late += u32::from(waited > 4 * late);
     }
 
     pub fn poll(&mut self, now: Moment, open: usize) {
-        if now < self.window_ends {
+        if now < self.window.ends {
             return;
         }
+        let next = Window { ends: now + WINDOW, ..Window::default() };
+        let Window { finished, slow, late, very_late, .. } = mem::replace(&mut self.window, next);
         self.averaged = AVERAGED_WINDOWS.min(self.averaged + 1);
-        self.per_window += (f64::from(self.finished) - self.per_window) / f64::from(self.averaged);
-        let is_late = self.late * LATE_ONE_IN > self.finished;
+        self.per_window += (f64::from(finished) - self.per_window) / f64::from(self.averaged);
+
+        let floor = self.ceiling.div_ceil(FLOOR_DIVISOR);
+        if slow * LATE_ONE_IN <= finished {
+            self.unqueued = self.unqueued.saturating_sub(UNQUEUED_STEP);
+        } else if open.min(self.limit) <= floor {
+            // Never above the floor, or each queue would excuse a longer one.
+            self.unqueued += UNQUEUED_STEP;
+        }
+
+        let is_late = late * LATE_ONE_IN > finished;
         self.late_since = is_late.then(|| self.late_since.unwrap_or(now));
         let has_lasted = self.late_since.is_some_and(|since| now - since >= OVERLOAD_AFTER);
         // A limit that is in use has been lowered for an overload that is still on.
         let is_shedding = self.limit < self.ceiling && open > self.limit / 2;
         if is_late && (is_shedding || has_lasted) {
-            let eighths = if self.very_late * 2 > self.finished { 4 } else { 7 };
-            self.limit =
-                (self.limit.min(open) / 8 * eighths).max(self.ceiling.div_ceil(FLOOR_DIVISOR));
+            let eighths = if very_late * 2 > finished { 4 } else { 7 };
+            self.limit = (self.limit.min(open) / 8 * eighths).max(floor);
         } else if is_shedding {
             self.limit += self.limit.div_ceil(16);
         } else {
             self.limit *= 2;
         }
         self.limit = self.limit.min(self.ceiling);
-        (self.window_ends, self.finished, self.late, self.very_late) = (now + WINDOW, 0, 0, 0);
     }
 }
 
@@ -110,5 +128,32 @@ mod tests {
         assert_eq!(load.limit(), 200);
         run(&mut load, &mut now, 5, LATE / 2);
         assert_eq!(load.limit(), 3200);
+    }
+
+    /// The mean limit once it has settled, for a leader that is offered more than it can finish.
+    fn limit_in_overload(per_second: u32, network: Duration) -> usize {
+        let (mut load, mut now) = (Load::new(16_384), Moment::default());
+        let window = |_| {
+            now = now + WINDOW;
+            let open = load.limit();
+            load.note_finished(network.max(Duration::from_secs(open as u64) / per_second));
+            load.poll(now, open);
+            open
+        };
+        let limits: Vec<usize> = (0..2000).map(window).collect();
+        limits[1000..].iter().sum::<usize>() / 1000
+    }
+
+    #[test]
+    fn a_slow_network_is_kept_full() {
+        // It holds 3,000 at that pace.
+        let limit = limit_in_overload(30_000, Duration::from_millis(100));
+        assert!((3000..7000).contains(&limit), "{limit}");
+    }
+
+    #[test]
+    fn a_queue_that_stands_never_becomes_the_usual_wait() {
+        let limit = limit_in_overload(50_000, Duration::from_millis(1));
+        assert!((2000..3000).contains(&limit), "{limit}");
     }
 }
