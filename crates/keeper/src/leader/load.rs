@@ -4,8 +4,9 @@
 //! stands is only delay: it adds nothing to throughput, and it outgrows the processor's caches. So
 //! while work keeps finishing late the limit shrinks, and otherwise it grows back.
 //!
-//! Refusing work cannot shorten a slow network's round trips. So the leader learns how long work
-//! takes while little is open, and takes only a much longer wait for a queue.
+//! Refusing work cannot shorten a slow network's round trips, so they do not make work late. They
+//! are read off the quickest thing that this leader has ever finished. A more recent measure would
+//! grow with the queue on a host that is short of processors, and each queue would excuse a longer one.
 
 use std::mem;
 use std::time::Duration;
@@ -13,12 +14,12 @@ use std::time::Duration;
 use twinrun_proto::Moment;
 
 const WINDOW: Duration = Duration::from_millis(50);
-/// Work is late if it waited this long for the cluster. Waits for outside services do not count.
+/// Work is late if it waited this long for the cluster, beyond the network's share. Waits for outside
+/// services do not count.
 const LATE: Duration = Duration::from_millis(50);
-/// It must also have waited this many times as long as work does with no queue.
-const LATE_FACTOR: u32 = 2;
-/// How far that wait is corrected in a window. A stall must not pass for a slow network.
-const UNQUEUED_STEP: Duration = Duration::from_millis(2);
+/// The network's share is this many times the quickest wait. A send takes more round trips than that
+/// did, and they are slower under load.
+const NETWORK_FACTOR: u32 = 3;
 /// A window is late if more than one in so many of the things finished in it were.
 const LATE_ONE_IN: u32 = 8;
 /// Late windows for this long on end are an overload.
@@ -31,8 +32,7 @@ pub struct Load {
     ceiling: usize,
     limit: usize,
     window: Window,
-    /// What one in `LATE_ONE_IN` waits even while no more is open than the limit's floor.
-    unqueued: Duration,
+    quickest: Option<Duration>,
     late_since: Option<Moment>,
     /// A moving average of how much a window finishes.
     per_window: f64,
@@ -44,8 +44,6 @@ pub struct Load {
 struct Window {
     ends: Moment,
     finished: u32,
-    /// How many waited longer than `Load::unqueued`.
-    slow: u32,
     late: u32,
     /// How many of the late ones waited several times too long.
     very_late: u32,
@@ -53,8 +51,8 @@ struct Window {
 
 impl Load {
     pub fn new(ceiling: usize) -> Self {
-        let (window, unqueued, late_since, per_window, averaged) = Default::default();
-        Self { ceiling, limit: ceiling, window, unqueued, late_since, per_window, averaged }
+        let (window, quickest, late_since, per_window, averaged) = Default::default();
+        Self { ceiling, limit: ceiling, window, quickest, late_since, per_window, averaged }
     }
 
     pub fn limit(&self) -> usize {
@@ -66,9 +64,10 @@ impl Load {
     }
 
     pub fn note_finished(&mut self, waited: Duration) {
-        let late = LATE.max(self.unqueued * LATE_FACTOR);
+        let quickest = self.quickest.map_or(waited, |before| before.min(waited));
+        self.quickest = Some(quickest);
+        let late = LATE + quickest * NETWORK_FACTOR;
         self.window.finished += 1;
-        self.window.slow += u32::from(waited > self.unqueued);
         self.window.late += u32::from(waited > late);
         self.window.very_late += u32::from(waited > 4 * late);
     }
@@ -78,17 +77,9 @@ impl Load {
             return;
         }
         let next = Window { ends: now + WINDOW, ..Window::default() };
-        let Window { finished, slow, late, very_late, .. } = mem::replace(&mut self.window, next);
+        let Window { finished, late, very_late, .. } = mem::replace(&mut self.window, next);
         self.averaged = AVERAGED_WINDOWS.min(self.averaged + 1);
         self.per_window += (f64::from(finished) - self.per_window) / f64::from(self.averaged);
-
-        let floor = self.ceiling.div_ceil(FLOOR_DIVISOR);
-        if slow * LATE_ONE_IN <= finished {
-            self.unqueued = self.unqueued.saturating_sub(UNQUEUED_STEP);
-        } else if open.min(self.limit) <= floor {
-            // Never above the floor, or each queue would excuse a longer one.
-            self.unqueued += UNQUEUED_STEP;
-        }
 
         let is_late = late * LATE_ONE_IN > finished;
         self.late_since = is_late.then(|| self.late_since.unwrap_or(now));
@@ -97,6 +88,7 @@ impl Load {
         let is_shedding = self.limit < self.ceiling && open > self.limit / 2;
         if is_late && (is_shedding || has_lasted) {
             let eighths = if very_late * 2 > finished { 4 } else { 7 };
+            let floor = self.ceiling.div_ceil(FLOOR_DIVISOR);
             self.limit = (self.limit.min(open) / 8 * eighths).max(floor);
         } else if is_shedding {
             self.limit += self.limit.div_ceil(16);
@@ -122,6 +114,7 @@ mod tests {
     #[test]
     fn a_burst_is_let_in_an_overload_is_cut_and_the_limit_comes_back() {
         let (mut load, mut now) = (Load::new(3200), Moment::default());
+        run(&mut load, &mut now, 1, Duration::from_millis(1));
         run(&mut load, &mut now, 8, LATE * 2);
         assert_eq!(load.limit(), 3200);
         run(&mut load, &mut now, 40, LATE * 2);
@@ -133,6 +126,7 @@ mod tests {
     /// The mean limit once it has settled, for a leader that is offered more than it can finish.
     fn limit_in_overload(per_second: u32, network: Duration) -> usize {
         let (mut load, mut now) = (Load::new(16_384), Moment::default());
+        run(&mut load, &mut now, 1, network);
         let window = |_| {
             now = now + WINDOW;
             let open = load.limit();
@@ -148,12 +142,17 @@ mod tests {
     fn a_slow_network_is_kept_full() {
         // It holds 3,000 at that pace.
         let limit = limit_in_overload(30_000, Duration::from_millis(100));
-        assert!((3000..7000).contains(&limit), "{limit}");
+        assert!((3000..12_000).contains(&limit), "{limit}");
     }
 
     #[test]
     fn a_queue_that_stands_never_becomes_the_usual_wait() {
         let limit = limit_in_overload(50_000, Duration::from_millis(1));
         assert!((2000..3000).contains(&limit), "{limit}");
+    }
+
+    #[test]
+    fn a_starved_host_stays_at_the_floor() {
+        assert_eq!(limit_in_overload(5000, Duration::from_millis(1)), 1024);
     }
 }
