@@ -115,7 +115,8 @@ set probably had the same weakness the other way round.
 What helped at every size was to stop leaders from following. The lanes above were 0.7 to 0.8 busy, partly with
 other shards' replicas. With as many lanes as shards, three keepers committed half as much again,
 and 24 committed 52% more deposits and 27% more transfers. That build also has the thread that writes to sockets,
-so the gain is not the lanes' alone. Those figures are in `docs/deployment.md`, and they pass 80% against either set's three keepers.
+so the gain is not the lanes' alone. At 3, 6, 12 and 24 keepers it committed 128,000, 271,000, 524,000 and 1,150,000 deposits a second,
+or 47,300, 95,300, 168,000 and 361,000 transfers. Those pass 80% against either set's three keepers.
 
 One idea was dropped unbuilt. Links between lanes carry data one way, so acknowledgements travel alone: on one host
 they grew from 0.4 to 1.1 for each transfer between 3 and 24 keepers, beside 2.2 to 2.7 packets of data. Sending offers
@@ -132,21 +133,19 @@ moved, and then nothing did for 95 s. Under load the same steps had always passe
 - An understudy chose the seat in its own zone, even if that was the leader's and both followers were draining too.
   The leader then had no heir. It now takes a follower's seat. This one fits a third stuck shard, and has a unit test.
 
-The idle drain was not repeated on real machines.
+The idle drain was repeated on real machines at 6fab9a9, and finished.
 
-## The run that did not happen
+## 600 processes, and then 600 machines
 
-The plan was 600 worker machines. The provider of the machines refused it on two occasions. Before the second it had also
-refused 11, 10 and 5 machines, and then gave 44 of 52. So the largest run has 600 worker processes on those. How 600
-real machines load the directory is not known.
+The provider of the machines refused 600 of them on two occasions, so the first large runs had 600 worker processes on 17 or 18.
 
-It was run three times on 18 keepers, with 40 million accounts at 120,000 a second, and every audit passed:
+There were three, on 18 keepers, with 40 million accounts at 120,000 a second, and every audit passed:
 
 | Build, lanes, turn | Faults | Refused | p50, p99 in ms | Extra executions | Quarantine |
 | --- | --- | --- | --- | --- | --- |
 | 979641e, 1, 2,000 µs | none | 964 in 30 s | 44, 110 | | |
 | the same | pause, corruption, power | 37,690 in 40 s | 48, 182 | 0.17% before and 0.09% during | 0.2 s |
-| 3e10659, 18, 1,000 µs | the same | none | see `docs/deployment.md` | | |
+| 3e10659, 18, 1,000 µs | the same | none | 38, 79 | 0.95% before and 0.80% during | 0.3 s |
 
 In the first, the only keeper that refused anything while sampled led the house account, and committed 31,000 a second.
 A keeper then had about 430 sockets, 1.2 GB of memory and 1.7 to 3 GB of files. The last run had more extra
@@ -155,6 +154,56 @@ It was not repeated without faults.
 
 600 workers and 6 keepers were also tried on one host that other work kept full. They committed half of the 30,000
 a second that were offered, and passed the audit. That says nothing of their speed.
+
+On the third occasion it refused 622 machines and then 41. It gave 2, and later 38 and 600 more. That run passed at the first try
+(`docs/deployment.md`), and showed no fault in Twinrun. Extra executions fell once workers had machines of their own.
+The directory was no concern: 600 joins became at most ten views. A repeat with a shorter turn was lost to a
+script that restarted keepers before the old processes had exited.
+
+## A slow network is not an overload
+
+`halvard` had stopped at 346,000 a second on 24 keepers. We had inferred that the network's delay alone made work later
+than the fixed 50 ms, so that leaders [refused it](overload.md). A build that logged each leader's limit, and read the threshold
+from a file, confirmed that. With two leading lanes on each of 24 keepers and 700,000 offered, the median leader was at its floor of
+1,024 and the busiest lane of a typical keeper at 0.4 of a core. They committed 355,000, and 596,000 with a threshold of one second.
+That run took 0.7 s at the median and left 2,941 payouts unknown, so a long threshold is no cure.
+
+Other thresholds were tried. The first column has three keepers with 20 ms added to each round trip, and 100,000 offered. The second
+has 24 keepers, 500,000 offered, and five generators whose tunnels were full, so its differences are small. The last is the `overload`
+scenario on a whole cluster squeezed into 8 cores.
+
+| Work is late after | Slow network | 24 keepers | Runs with errors that were not 429s |
+| --- | --- | --- | --- |
+| 50 ms | 18,600 | 473,000 | 1 of 6, with one |
+| 50 ms, not counting sends | | 458,000 | |
+| 50 ms and three times the last second's quickest wait | | 488,000 | |
+| Twice the wait at the limit's floor (dd1d8f4) | 42,100 | | 7 of 7, with 3,000 to 102,000 |
+| **50 ms and three times the term's quickest wait** (1598675) | 64,700 | | 2 of 8, with 176 and 848 |
+
+The wait at the floor looked principled, as refusing more cannot shorten it. But it is just as long on a host that is short of processors, and
+there it doubled the queues. Any recent minimum has that weakness. The quickest wait of a whole term does not, unless the leader
+takes office in an overload. Its price is that a network which slows down during a term is still taken for an overload.
+
+On 8 cores every build missed the scenario's 100 ms for a 429. On the 32-core host at `--rate 100000`, the chosen design ran twice. The first run
+missed only the recovery, with a slow second 6 s after the flood, and we did not find why. The second met everything, as did one run of the fixed threshold.
+
+## What else limited the peak
+
+| Suspect | Finding |
+| --- | --- |
+| The generators | Yes, at first. With five of them, each one's tunnel was at 1.0 of a core, and the median latency was 180 ms while leaders took 30. Fourteen were at 0.5. |
+| Many clients | 28 in place of 14 cost 7%, as each has a link to every leader. |
+| Forwarding | It cost 17% and 23% in two pairs of runs. Keepers sent a quarter to a third more packets, and the round trip grew from 5.5 to 9 ms. It stays on, as it helps below the peak. |
+| The leading lanes | Yes. With a threshold of one second and one lane on each keeper, 495,000 of 500,000 committed, with the busiest lane at 0.97 of a core. |
+| Two leading lanes on a keeper | With forwarding and 28 clients, 187,000 at the fixed threshold and 194,000 at dd1d8f4, with a round trip of 23 ms. It was not repeated without forwarding. |
+| 48 keepers with 48 lanes | Funding 4 million accounts took 138 s, and the first load never ended. By the count at smaller sizes each keeper needed over 23,000 open files, and those machines allow 20,000. The logs were lost, so that is an inference. |
+
+That count is high because every client dials every lane of every keeper, and each keeper's HTTP threads are clients.
+
+**Not fixed: founders are dealt shards unevenly.** `View::founding` gives a shard to the founder numbered `shard / lanes + shard % lanes`. That is even for three
+founders, or with as many lanes as shards, which were the shapes that we had measured. Of 24 founders with 24 shards and 4 lanes, nine led everything. They committed 962,000
+deposits a second at once, and 1,350,000 after the steward had had a minute. `shard + shard / lcm(lanes, founders)` would be even. But a keeper that has lost its view
+derives this one from the configuration, so the change needs a new format of that file.
 
 ## 300 workers at once, on one host
 
@@ -178,6 +227,5 @@ found the directory with no leader, and joined at a later try.
 
 | Goal | Result | Cause |
 | --- | --- | --- |
-| 600 worker machines | 600 processes on 17 or 18 | See above. |
-| p99 within 20 ms | 79 ms, with faults | A transfer's 6 round trips take 21 ms here, and each hop also waits for a lane's turn and in a tunnel's queue. No round trip was removed: `commit.md` has the design that would. |
-| 1,200,000 a second | 346,000 on 24 keepers with a house share of 2%, and 406,000 in the earlier runs above | Delay in the tunnels makes leaders refuse work before their lanes are full. With one lane each, 18 keepers committed 191,000, and there the lanes were the limit at 0.8 of a core. Two lanes that both lead, as in the earlier runs, were not tried again. |
+| p99 within 20 ms | 77 ms on 600 machines, and 92 with faults | A round trip takes 2.7 ms here, and 16 at p99. Each hop also waits for a lane's turn. Forwarding removed a quarter of a transfer's round trips, and a tenth of p99. |
+| 1,200,000 a second | 435,000 on 24 keepers, with a house share of 2% | One leading lane on each keeper is nearly full, and a second fills the tunnel. The one run with 48 keepers failed. |
