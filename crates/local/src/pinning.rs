@@ -24,13 +24,17 @@ const TICK: Duration = Duration::from_millis(10);
 /// What a thread does, as its name shows. The heavier go first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Job {
-    Leader { lane: u16 },
+    Leader {
+        lane: u16,
+    },
     BusyHttp,
     Handlers,
     Follower,
     IdleHttp,
     Log,
     Scribe,
+    /// Prepares memory or files, and cannot be interrupted for milliseconds at a time.
+    Background,
     Other,
 }
 
@@ -109,6 +113,8 @@ impl Layout {
                 Job::IdleHttp => 1,
                 Job::Log => return logs.next().expect("there is one at least"),
                 Job::Scribe => return scribes.next().expect("there is one at least"),
+                // The last to get a worker. A follower that waits there is covered by the other one.
+                Job::Background => return &self.shared[self.shared.len() * 4 / 5..],
                 Job::Other => return &self.free[..],
             };
             let least = (0..loads.len()).min_by_key(|at| loads[*at]).expect("some are shared");
@@ -162,8 +168,9 @@ impl Seen {
         let find = |folder: fs::DirEntry| {
             let thread = folder.file_name().to_str()?.parse().ok()?;
             // A new thread has its parent's name for a moment, so all are read now and then.
-            if let Some(job @ (Job::Handlers | Job::Log | Job::Scribe | Job::Other)) =
-                self.jobs.get(&thread)
+            if let Some(
+                job @ (Job::Handlers | Job::Log | Job::Scribe | Job::Background | Job::Other),
+            ) = self.jobs.get(&thread)
                 && !is_thorough
             {
                 return Some((thread, *job));
@@ -223,6 +230,8 @@ fn job_in(stat: &str) -> Option<Job> {
         Some(("lane", _)) => Job::Follower,
         Some(("http", _)) => Job::IdleHttp,
         Some(("log", "writer")) => Job::Log,
+        Some(("log" | "store", _)) => Job::Background,
+        None if name == "headroom" => Job::Background,
         None if name == "scribe" => Job::Scribe,
         None if name == "handlers" => Job::Handlers,
         _ => Job::Other,
@@ -274,6 +283,15 @@ mod tests {
         let layout = Layout::divide((0..32).collect(), 9).unwrap();
         let jobs = [Job::Log; 3].into_iter().chain([Job::Scribe; 3]);
         assert!(layout.assign(jobs).eq([[29], [30], [31], [29], [30], [31]]));
+    }
+
+    #[test]
+    fn background_work_shares_no_core_with_workers_or_callers() {
+        let layout = Layout::divide((0..32).collect(), 9).unwrap();
+        let jobs = [Job::Handlers; 12].into_iter().chain([Job::Other, Job::Background]);
+        let cores: Vec<_> = layout.assign(jobs).collect();
+        assert!(cores[..13].concat().iter().all(|core| !cores[13].contains(core)));
+        assert_eq!(job_in("71 (store-saver) R 1 71"), Some(Job::Background));
     }
 
     #[test]

@@ -119,7 +119,7 @@ impl Plan {
         let mut services = options.services.clone();
         let mocks = mock_missing(options, mocks, &mut services)?;
 
-        let planner = Planner { options, dir, folder: &folder };
+        let planner = Planner { options, dir, folder: &folder, is_pinned: layout.is_some() };
         let keepers = seeds.iter().zip(https).enumerate();
         let keepers = keepers.map(|(n, (address, http))| planner.keeper(n, address, http));
         let workers = workers.iter().enumerate().map(|(n, it)| planner.worker(n, it, &services));
@@ -183,6 +183,7 @@ struct Planner<'a> {
     options: &'a Options,
     dir: &'a Path,
     folder: &'a Folder,
+    is_pinned: bool,
 }
 
 impl Planner<'_> {
@@ -191,6 +192,10 @@ impl Planner<'_> {
         let mut keeper = self.node(Role::Keeper, keeper_name(n), command, address)?;
         let data_dir = self.dir.join(&keeper.name);
         keeper.argv.extend(["--data-dir".into(), text(&data_dir)?, "--http".into(), http.into()]);
+        // Its leaders have cores to themselves, and packets cost little, so they can gather less.
+        if self.is_pinned && std::env::var_os("TWINRUN_TURN_US").is_none() {
+            keeper.argv.extend(["--turn-us", "300"].map(String::from));
+        }
         keeper.argv.extend_from_slice(&self.options.keeper_args);
         Ok(Member { http: Some(format!("http://{http}")), data_dir: Some(data_dir), ..keeper })
     }
