@@ -159,14 +159,7 @@ impl Pool {
                 let resting = worker.is_resting(now) && (may_rest || worker.is_ailing(now));
                 let is_borrowed = self.view.is_quarantined(worker.member.machine);
                 let tier = (is_borrowed, is_last_resort(worker), worker.is_suspect(now), resting);
-                let is_apart = count == 1 && worker.last_drawn != now;
-                (
-                    tier,
-                    is_apart,
-                    worker.load,
-                    (position + size - self.turn % size) % size,
-                    worker.member,
-                )
+                (tier, worker.load, (position + size - self.turn % size) % size, worker.member)
             })
             .collect();
         ranked.sort_unstable();
