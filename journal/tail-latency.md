@@ -78,6 +78,32 @@ nobody has looked at cannot be refused.
 at those moments, so the wait is inside the kernel. The other two replicas hide it, unless one of them is down.
 Stalls on all three keepers at once may come from other work on the machine deleting files. We did not show that.
 
+## A slow host
+
+For an hour the host took about 1.45 times the usual CPU time for the same work, with 2 to 7% steal, and 120,000 a second
+was at the edge of 20 ms. A transfer's time is a count of turns, and the generator sent 4 to 5 ms late. These are
+runs of 3 or 4 s, alternated within each row.
+
+| Tried | Result | Kept |
+| --- | --- | --- |
+| Turns of 300, 500, 700 and 850 µs, at 120,000 | p50 of 7.8, 9.3, 10.8 and 12.0 ms, for 0.202, 0.184, 0.178 and 0.173 s of CPU per 1,000. At 150,000, 300 µs was 2 ms quicker than 500. At 200,000 no lane sleeps, and they were alike. | 300, where leaders are pinned |
+| A prelude goes to a member of that turn's crew, which saves a write (`340c379`, removed in `25cb0e9`) | Workers used 4% less CPU. p99.9 was 26, 51 and 47 ms, against 26, 23 and 27. | no |
+
+The generator and `risk` shared five cores with the threads that touch memory and write files, which the kernel does
+not interrupt for 7 ms at a time. We moved those, at 150,000 a second:
+
+| Where they run | The generator's lateness at p99, ms | p99, ms |
+| --- | --- | --- |
+| With the callers, as before | 19, 4.4, 3.4, 4.0 | 50, 25, 18, 19 |
+| On the logs' cores, with every other minor thread | 1.3, 1.2 | 27, 42 |
+| On any of the 15 shared cores, likewise | 1.1, 1.5 | 30, 25 |
+| On three cores that have only followers, likewise | 1.3, 1.1 | 27, 19 |
+| On those three, with only the workers' effect threads | 0.9, 0.9, 0.9 | 16, 51, 41 |
+| **On those three, alone** (`2310f71`) | 1.0, 1.0, 0.9 | 14, 15, 20 |
+
+The last two rows, and the last two runs of the first, are from a quieter ten minutes. The losing layouts were lists of cores
+behind a switch, and were not committed.
+
 ## One link for two lanes
 
 Each lane dialled the other, so each link carried data one way, and TCP answered every batch with a packet of its
