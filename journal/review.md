@@ -106,3 +106,55 @@ where it counted `Vacate`, which is now a move's first step. The fuzzer's mutati
 - A keeper that misjudges a log before it seals its vote, or after it has checked one, can still elect a stale leader.
   The manual states it. The other Raft counters and a recovery's answers travel unsealed.
 - Random seeds reach a retry that waits for its budget once or twice in 100,000.
+
+# Third review
+
+A model that wrote none of it read what changed from 57fc46a to 7ddffc3: forwarding, the second storage format,
+shared links, probes, admission, paced snapshots, the generator and pinning. It did not read the simulator's
+`timing.rs` or the storage's `load` example. It found no wrong answer, loss, hang or leak, and changed no product code.
+
+## Suspicions, and why each failed
+
+| Suspicion | Answer |
+| --- | --- |
+| A forwarded reply comes before its leader knows of the commit, so a later read or recall misses it. | Both go through the log, behind that entry. A recall now looks in the overlay before it says "still running". |
+| The entry is not yet committed. | It is synced on two replicas in its own term, which is Raft's condition. |
+| A backup that starts after such a reply lacks it. | `CatchUp` waits for every entry that was delegated, and the cut must be of the same term. With that wait removed, `a_commit_that_its_leader_never_hears_of_is_answered_and_kept` fails. |
+| A forwarded offer overtakes a cut's marker. | It can, as it leaves from another keeper. So can a message on a link that is being replaced. The cut is checked on its rows and taken again. 14 backups under load all passed at the first cut. |
+| One client gets another's replies. | Its name is 64 random bits that only keepers see. A client refuses a conclusion of any other ID. |
+| The bundler and the merger take the same runs. | Only the bundler can make a growing bundle settled, and it is one thread. |
+| A locator misses an ID. | Joining only shortens prefixes, and a lookup compares the whole key. A damaged locator fails its frame's checksum, and the replica is rebuilt. |
+| A shared link ends, and nobody dials again. | A link's end closes its sender before the lane is told, and only a superseded link ends unannounced. |
+| The generator flatters the cluster. | Latency still runs from the intended time, naps included. A cheap refusal is the one that `submit` would have given, and counts as an error. What does help the figures is stated in the manual: connections opened beforehand, and niceness. |
+
+## Runs beside the chaos test
+
+| Run | Commit | What happened |
+| --- | --- | --- |
+| Upgrade | 55495fd | 57fc46a was killed under 40,000 a second, with 246 run files. Each build opened a copy, with no error and no snapshot. Their exports were equal but for the first line's time and size, with a million accounts and a count of 3,922,681 IDs. The new build then passed an audit under load. |
+| Power cuts under the storage | 55495fd, 81a1b87 | 100 cuts on ext4 with the production sizes, and 100 with segments of 32 KiB and the unit tests' bundles, so that files are reused often. Nothing was lost. Without the log's sync, or the runs', the test fails within a second. |
+| Power cuts under a cluster | 55495fd | All three keepers lost their unsynced writes together, three times in 72 s, at 30,000 a second with forwarding. The audit passed, with 10,967 requests resolved by ID, and no keeper found damage. |
+| Full disk | 08ba523 | The storage's own test on a tmpfs of 8 MiB passed. No cluster was run on a full disk. |
+
+Six more chaos runs of 70 to 75 s, on 55495fd and f8b6710, had no violation. Two had five keepers, with forwarding.
+
+## Changed tests
+
+| Test | Judgement |
+| --- | --- |
+| `an_understudy_fills_its_seat_without_another_copy` | As strict. It missed a move that began and ended within one deposit. It now counts snapshots from a deposit earlier, and fails when the understudy throws its copy away. |
+| `a_follower_that_stops_is_not_waited_for_twice` | Sound. It fails when the leader keeps the stopped follower. |
+| `a_burst_is_let_in_an_overload_is_cut_and_the_limit_comes_back` | The same assertions, but narrower: its leader first finishes something quickly. The case that it dropped is under "Left". |
+| `keys_with_one_hash_stay_apart` | Weaker, as dropping overwritten rows moved to the merge, where no test had two keys with one hash. `each_of_several_keys_with_one_hash_is_visited_once_with_its_newest_value` now does, with real collisions. |
+| `holds_its_keys_and_few_others` | Removed with the code that made filters. The locator's two tests are as strict, but allow 1,200 mistakes in a million for a whole bundle, where it allowed 400 for each run. Old filters are read by the fixtures. |
+| `merges_keep_the_runs_few`, and the throttle's and the permissions' tests | Stricter. |
+| The planted bugs | `forward-sync` was added and then removed, as seeds miss it. Its script does fail with it. `forward-receipt` was rewritten, and plants the same bug. |
+
+## Left
+
+- A leader that takes office in an overload, and never finishes anything quickly, takes its queue for the network. Then
+  only the ceiling on open invocations bounds the wait. That is by reading, and it costs time alone.
+- The power-cut test drops every unsynced write. A real disk may keep some of them, and ext4 saves names sooner than it
+  has to, so a missing sync of a folder would pass.
+- None of these runs reached the production size of a full bundle, 256 runs, and then crashed.
+- Under `bench`, the generator checks no `Content-Digest` on answers, and did not before. `chaos` checks it.
