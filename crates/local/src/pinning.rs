@@ -101,6 +101,9 @@ impl Layout {
             self.leaders.chunks(1).enumerate().partition(|(lane, _)| is_spoken_for(*lane));
         let (mut logs, mut scribes) = (self.logs.chunks(1).cycle(), self.logs.chunks(1).cycle());
         let mut loads = vec![0; self.shared.len()];
+        // These cores are the last to get a worker, and the last to get a follower too. So they
+        // have none while a keeper is down, when no other follower covers for one that waits.
+        let background = self.shared.len() * 4 / 5;
         jobs.into_iter().map(move |job| {
             let weight = match job {
                 Job::Leader { lane } if let Some(core) = own.remove(&lane.into()) => return core,
@@ -113,11 +116,12 @@ impl Layout {
                 Job::IdleHttp => 1,
                 Job::Log => return logs.next().expect("there is one at least"),
                 Job::Scribe => return scribes.next().expect("there is one at least"),
-                // The last to get a worker. A follower that waits there is covered by the other one.
-                Job::Background => return &self.shared[self.shared.len() * 4 / 5..],
+                Job::Background => return &self.shared[background..],
                 Job::Other => return &self.free[..],
             };
-            let least = (0..loads.len()).min_by_key(|at| loads[*at]).expect("some are shared");
+            let floor = |at| if job == Job::Follower && at >= background { 5 } else { 0 };
+            let least = (0..loads.len()).min_by_key(|at| (loads[*at].max(floor(*at)), loads[*at]));
+            let least = least.expect("some are shared");
             loads[least] += weight;
             &self.shared[least..=least]
         })
@@ -286,11 +290,12 @@ mod tests {
     }
 
     #[test]
-    fn background_work_shares_no_core_with_workers_or_callers() {
+    fn background_work_is_apart_from_workers_callers_and_two_keepers_followers() {
         let layout = Layout::divide((0..32).collect(), 9).unwrap();
-        let jobs = [Job::Handlers; 12].into_iter().chain([Job::Other, Job::Background]);
-        let cores: Vec<_> = layout.assign(jobs).collect();
-        assert!(cores[..13].concat().iter().all(|core| !cores[13].contains(core)));
+        let jobs = [Job::Background, Job::Other].into_iter().chain([Job::Handlers; 12]);
+        let cores: Vec<_> = layout.assign(jobs.chain([Job::Follower; 18])).collect();
+        assert!(cores[1..26].concat().iter().all(|core| !cores[0].contains(core)));
+        assert_eq!(cores[26..].concat(), cores[0].repeat(2));
         assert_eq!(job_in("71 (store-saver) R 1 71"), Some(Job::Background));
     }
 
