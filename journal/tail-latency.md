@@ -75,8 +75,10 @@ A limit on admissions at all times was not built. One hot account needs more tha
 nobody has looked at cannot be refused.
 
 **Open.** One keeper's sync now and then takes 15 to 60 ms. A trace of the block layer showed no request over 4 ms
-at those moments, so the wait is inside the kernel. The other two replicas hide it, unless one of them is down.
-Stalls on all three keepers at once may come from other work on the machine deleting files. We did not show that.
+at such moments. In two that we caught, the log's writer had been woken, and waited 37 and 47 ms for its own core. In the one that
+we could match with a profile, that core took almost no samples meanwhile. So we think that the host was slow to run a
+virtual core that had been idle. The other two replicas hide it, unless one of them is down, and it is what
+breaks 20 ms in single seconds of a rebuild.
 
 ## A slow host
 
@@ -100,6 +102,10 @@ not interrupt for 7 ms at a time. We moved those, at 150,000 a second:
 | On three cores that have only followers, likewise | 1.3, 1.1 | 27, 19 |
 | On those three, with only the workers' effect threads | 0.9, 0.9, 0.9 | 16, 51, 41 |
 | **On those three, alone** (`2310f71`) | 1.0, 1.0, 0.9 | 14, 15, 20 |
+
+That layout first put two followers on each of those cores even while a keeper was down, when nobody covers for them. A rebuild
+of 20 million accounts then had a p99 of 15 to 30 ms in every second. Followers now go there last (`94aab4d`), and the
+median second fell from 24 to 20 ms.
 
 The last two rows, and the last two runs of the first, are from a quieter ten minutes. The losing layouts were lists of cores
 behind a switch, and were not committed.
