@@ -193,7 +193,7 @@ missed only the recovery, with a slow second 6 s after the flood, and we did not
 | --- | --- |
 | The generators | Yes, at first. With five of them, each one's tunnel was at 1.0 of a core, and the median latency was 180 ms while leaders took 30. Fourteen were at 0.5. |
 | Many clients | 28 in place of 14 cost 7%, as each has a link to every leader. |
-| Forwarding | It cost 17% and 23% in two pairs of runs. Keepers sent a quarter to a third more packets, and the round trip grew from 5.5 to 9 ms. It stays on, as it helps below the peak. |
+| Forwarding | It cost 17% and 23% in two pairs of runs. Keepers sent a quarter to a third more packets, and the round trip grew from 5.5 to 9 ms. At 120,000 a second it helped with 54 workers and hurt with 600. It is still on by default, which these tunnels do not settle. |
 | The leading lanes | Yes. With a threshold of one second and one lane on each keeper, 495,000 of 500,000 committed, with the busiest lane at 0.97 of a core. |
 | Two leading lanes on a keeper | With forwarding and 28 clients, 187,000 at the fixed threshold and 194,000 at dd1d8f4, with a round trip of 23 ms. It was not repeated without forwarding. |
 | 48 keepers with 48 lanes | Funding 4 million accounts took 138 s, and the first load never ended. By the count at smaller sizes each keeper needed over 23,000 open files, and those machines allow 20,000. The logs were lost, so that is an inference. |
@@ -204,6 +204,13 @@ That count is high because every client dials every lane of every keeper, and ea
 founders, or with as many lanes as shards, which were the shapes that we had measured. Of 24 founders with 24 shards and 4 lanes, nine led everything. They committed 962,000
 deposits a second at once, and 1,350,000 after the steward had had a minute. `shard + shard / lcm(lanes, founders)` would be even. But a keeper that has lost its view
 derives this one from the configuration, so the change needs a new format of that file.
+
+## A new cluster that ran nothing
+
+The first attempt at 7ddffc3 with 600 worker processes executed no handler, and its audits failed for want of answers. The script had wiped
+and restarted the keepers while others, of the cluster before, still ran with the same credentials. The new cluster's view had the old one's
+build, registered minutes before its own start, so it had learned that view from them. We did not trace why the new workers then got no work.
+With every node stopped first, the same build ran and passed. A cluster that is founded anew needs new credentials, or none of the old nodes running.
 
 ## 300 workers at once, on one host
 
@@ -227,5 +234,5 @@ found the directory with no leader, and joined at a later try.
 
 | Goal | Result | Cause |
 | --- | --- | --- |
-| p99 within 20 ms | 77 ms on 600 machines, and 92 with faults | A round trip takes 2.7 ms here, and 16 at p99. Each hop also waits for a lane's turn. Forwarding removed a quarter of a transfer's round trips, and a tenth of p99. |
+| p99 within 20 ms | 77 ms on 600 machines, and 92 with faults | A round trip takes 2.7 ms here, and 16 at p99. Each hop also waits for a lane's turn. Forwarding removed a quarter of a transfer's round trips, and at best a tenth of p99. It has not run on 600 machines. |
 | 1,200,000 a second | 435,000 on 24 keepers, with a house share of 2% | One leading lane on each keeper is nearly full, and a second fills the tunnel. The one run with 48 keepers failed. |
