@@ -168,7 +168,14 @@ wait in that table:
 | Keepers' CPU seconds for each 1,000 | 0.105, 0.104 | 0.113, 0.110 |
 
 The tail's cause was not traced. A follower dials a receiver with its first offer, which these short runs may show. CPU limits one
-host, so forwarding is off on loopback. Choosing by the measured round trip was dropped, as a busy host's pings are as slow as a network's.
+host, so forwarding was made the default only between machines. Choosing by the measured round trip was dropped, as a busy host's pings are as slow as a network's.
+
+### On real machines
+
+The simulator's packets are free, and real ones were not. At 120,000 a second forwarding took a tenth off p99 with 54 workers.
+With 600 it put p99 at 148 ms against 87, and it lowered the peak by 17 and 23% ([the runs](../docs/deployment.md#shapes-and-forwarding)).
+So it is off by default everywhere. It stays as an option for links whose delay is distance and not queues, where only the
+simulator has compared it.
 
 ### What it took to keep the promises
 

@@ -69,7 +69,8 @@ closing the first took 240,000 a second on a million accounts from a p99 of abou
 | 25 ms in the worst second of a rebuild, and 48 with the new keeper not pinned | Nine snapshots at 650 MB/s in all kept the new keeper's lanes on cores that workers use. | A shard that is at work sends 25 MB/s (`e0415e5`). The seconds of the copy then had 17 ms in two runs, and it took 6 s, not 3. |
 
 The first row explains the slow seconds before the fault in `keeper-cut`, which we had blamed on moves of leaders
-and then on the pinning. Funding a million accounts takes about as long as that wait.
+and then on the pinning. Funding a million accounts takes about as long as that wait. The cure is partial there: such a young heap grows faster than
+one thread can touch it, and the first second of load still passed 20 ms in about one run of three.
 
 A limit on admissions at all times was not built. One hot account needs more than 64 calls a turn, and a backlog that
 nobody has looked at cannot be refused.

@@ -58,9 +58,11 @@ async fn serve(
     let told_to_stop = shutdown_signal();
     let (listener, http_listener) = (node.listen().await?, twinrun_net::bind(args.http)?);
     tracing::info!(node = %node.name(), links = %listener.address(), http = %args.http, "starting");
-    let forwards = args.forward.unwrap_or(!listener.address().ip().is_loopback());
-    let (turn, tuning) =
-        (Duration::from_micros(args.turn_us), Tuning { forwards, ..Tuning::default() });
+
+    let (turn, tuning) = (
+        Duration::from_micros(args.turn_us),
+        Tuning { forwards: args.forward, ..Tuning::default() },
+    );
     let lanes = Lanes::start(&node, storage, &data_dir, view.clone(), turn, tuning)?;
     let http = http::Server::start(args, http_listener, &node, &lanes)?;
     tokio::spawn(deal_links(listener, lanes.clone()));
