@@ -193,7 +193,7 @@ missed only the recovery, with a slow second 6 s after the flood, and we did not
 | --- | --- |
 | The generators | Yes, at first. With five of them, each one's tunnel was at 1.0 of a core, and the median latency was 180 ms while leaders took 30. Fourteen were at 0.5. |
 | Many clients | 28 in place of 14 cost 7%, as each has a link to every leader. |
-| Forwarding | It cost 17% and 23% in two pairs of runs. Keepers sent a quarter to a third more packets, and the round trip grew from 5.5 to 9 ms. At 120,000 a second it helped with 54 workers and hurt with 600. It is still on by default, which these tunnels do not settle. |
+| Forwarding | It cost 17% and 23% in two pairs of runs. Keepers sent a quarter to a third more packets, and the round trip grew from 5.5 to 9 ms. At 120,000 a second it helped with 54 workers and hurt with 600. So it is off by default. |
 | The leading lanes | Yes. With a threshold of one second and one lane on each keeper, 495,000 of 500,000 committed, with the busiest lane at 0.97 of a core. |
 | Two leading lanes on a keeper | With forwarding and 28 clients, 187,000 at the fixed threshold and 194,000 at dd1d8f4, with a round trip of 23 ms. It was not repeated without forwarding. |
 | 48 keepers with 48 lanes | Funding 4 million accounts took 138 s, and the first load never ended. By the count at smaller sizes each keeper needed over 23,000 open files, and those machines allow 20,000. The logs were lost, so that is an inference. |

@@ -25,7 +25,7 @@ pub enum Input {
     ClientGone(ClientId),
     Keeper(LaneAddress, PeerMessage),
     Worker(NodeId, FromWorker),
-    /// A link that this lane dialled broke, or could not be made. Messages on it may be lost.
+    /// A link that this lane sends by broke, or could not be made. Messages on it may be lost.
     LinkLost(NodeId),
     /// The node's host refused a connection, so its process is gone.
     Refused(NodeId),

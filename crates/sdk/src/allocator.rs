@@ -38,7 +38,7 @@ impl Allocator {
         unsafe { mi_option_set_default(mi_option_purge_delay, -1) };
     }
 
-    /// Starts a thread that touches the heap's next 100 MiB or so once the process has been busy.
+    /// Starts a thread that touches the heap's next 100 MiB or so once the process is at work.
     pub fn keep_headroom() -> std::io::Result<()> {
         Self::keep_freed_memory();
         std::thread::Builder::new().name("headroom".into()).spawn(crate::headroom::keep).map(drop)

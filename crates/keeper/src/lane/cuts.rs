@@ -8,8 +8,8 @@
 //! made its own. What is on the links need not be recorded: a send stays in its sender's store
 //! until its receipt is logged.
 //!
-//! A lost marker or a change of leader can spoil a cut. So nothing rests on this argument: whoever
-//! asked for the cut checks it on the rows, and asks for another if it fails.
+//! A lost marker, or a change of leader or of link, can spoil a cut. So nothing rests on this
+//! argument: whoever asked for the cut checks it on the rows, and asks for another if it fails.
 
 use std::collections::{BTreeMap, VecDeque};
 
