@@ -5,7 +5,7 @@ use twinrun_proto::evidence::Testimony;
 use twinrun_proto::outcome::{AttemptId, Ending, Execution, Member, Outcome, input_seal};
 use twinrun_proto::request::Record;
 use twinrun_proto::worker::{Replay, Report, Step};
-use twinrun_proto::{BuildId, NodeId, Seal, codec};
+use twinrun_proto::{BuildId, Entity, Name, NodeId, Seal, codec};
 
 use crate::rendezvous::pool::Pool;
 
@@ -25,11 +25,15 @@ pub struct Dispute {
     pub relayed_from: Option<NodeId>,
 }
 
+/// Names the code that ran.
+pub fn handler_seal(build: BuildId, entity: &Entity, handler: &Name) -> Seal {
+    Seal::of(&(build, entity.kind(), handler))
+}
+
 impl Dispute {
-    /// Names the code that ran.
     pub fn handler(&self) -> Seal {
         let request = &self.step.request;
-        Seal::of(&(self.build, request.subject.entity.kind(), &request.handler))
+        handler_seal(self.build, &request.subject.entity, &request.handler)
     }
 
     pub fn replay(&self, attempt: AttemptId) -> Replay {

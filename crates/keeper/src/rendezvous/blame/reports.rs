@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use twinrun_proto::difference::Difference;
 use twinrun_proto::divergence::{Cause, Divergence, DivergenceId};
-use twinrun_proto::{BuildId, Entity, Name, Seal, codec};
+use twinrun_proto::{Seal, codec};
 
-use super::Dispute;
+use super::dispute::{Dispute, handler_seal};
 use crate::Config;
 use crate::rendezvous::pool::Pool;
 
@@ -26,17 +26,15 @@ pub struct Reports {
 
 struct Kept {
     report: Arc<Divergence>,
+    handler: Seal,
     bytes: usize,
 }
 
 impl Kept {
     fn new(report: Divergence) -> Self {
-        Self { bytes: codec::with_encoded(&report, <[u8]>::len), report: Arc::new(report) }
-    }
-
-    fn is_of(&self, build: BuildId, entity: &Entity, handler: &Name) -> bool {
-        let report = &self.report;
-        report.build == build && report.entity.kind() == entity.kind() && report.handler == handler
+        let handler = handler_seal(report.build, &report.entity, &report.handler);
+        let bytes = codec::with_encoded(&report, <[u8]>::len);
+        Self { report: Arc::new(report), handler, bytes }
     }
 }
 
@@ -91,9 +89,9 @@ impl Reports {
     }
 
     pub fn file_similar(&mut self, pool: &Pool, dispute: &Dispute, cause: Cause) {
-        let (request, now) = (&dispute.step.request, pool.clock.wall());
+        let (handler, now) = (dispute.handler(), pool.clock.wall());
         let stands_for = |kept: &Kept| {
-            kept.is_of(dispute.build, &request.subject.entity, &request.handler)
+            kept.handler == handler
                 && now - kept.report.at < SIMILAR_WITHIN
                 && (matches!(cause, Cause::Undecided(_)) || kept.report.cause == cause)
         };
@@ -139,10 +137,10 @@ impl Reports {
         let bytes = |kept: &VecDeque<Kept>| kept.iter().map(|kept| kept.bytes).sum::<usize>();
         while self.kept.len() > MOST_REPORTS || bytes(&self.kept) > MOST_BYTES {
             let is_repeated = |at: &usize| {
-                let old = &self.kept[*at].report;
-                self.kept.range(..*at).any(|new| {
-                    new.is_of(old.build, &old.entity, &old.handler) && new.report.cause == old.cause
-                })
+                let old = &self.kept[*at];
+                self.kept
+                    .range(..*at)
+                    .any(|new| new.handler == old.handler && new.report.cause == old.report.cause)
             };
             let oldest = self.kept.len() - 1;
             self.kept.remove((0..=oldest).rev().find(is_repeated).unwrap_or(oldest));
