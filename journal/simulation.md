@@ -92,7 +92,7 @@ stayed out for good. An earlier, unfinished run had failed one more.
 
 Only the first fix leaves its seed's history unchanged up to the failure. The others change the run
 from early on, so that those seeds now pass shows little. Each has a script in
-`crates/sim/tests/cases/stragglers.rs` that fails with its fix taken out.
+`testing/sim/tests/cases/stragglers.rs` that fails with its fix taken out.
 
 The last cause remained possible if a store was lost between a snapshot and the next commit, as a log
 that starts from a snapshot has no base entry to keep. A script showed the stall. Such a log now begins
