@@ -4,10 +4,9 @@
 //! | --- | --- |
 //! | `lane` | One thread's share of a keeper. Routes every input to one of the parts below. |
 //! | `replica` | One shard's log: Raft, verdicts, recovery, snapshots and the scrub. |
-//! | `machine` | What every replica does with a log entry: the checks, and the rows. |
 //! | `leader` | What only the leader does: queues, replies, sends, timers and claims. |
 //! | `rendezvous` | Runs work on crews, compares the copies, and finds slow and corrupt workers. |
-//! | `directory` | How a change alters the view. |
+//! | `directory` | Where shards and leaders should be. |
 //! | [`image`] | What a copy of a store means, for backups. |
 
 mod config;
@@ -18,7 +17,6 @@ pub mod image;
 mod io;
 mod lane;
 mod leader;
-mod machine;
 mod peer;
 mod rendezvous;
 mod replica;
@@ -27,6 +25,7 @@ pub use config::{Config, Tuning};
 pub use io::{ClientId, Input, LaneAddress, Output};
 pub use lane::Lane;
 pub use peer::PeerMessage;
+use twinrun_shard as machine;
 
 // Seeded alike in every process, so that a simulation replays exactly.
 type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

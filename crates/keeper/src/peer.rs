@@ -98,12 +98,7 @@ pub struct Envelope {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Life(pub u64);
 
-/// The last entry of a log. The greater of two marks is the more up-to-date log.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Mark {
-    pub term: u64,
-    pub index: u64,
-}
+pub use twinrun_proto::disk::LogId as Mark;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ReplicaMessage {

@@ -26,6 +26,13 @@ pub struct LogEntry {
     pub data: Bytes,
 }
 
+/// Names a log entry. Of two logs, the one whose last entry has the greater ID is more up to date.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogId {
+    pub term: u64,
+    pub index: u64,
+}
+
 /// The highest term that a replica has seen, and whom it voted for in that term (0 for nobody).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ballot {

@@ -122,6 +122,9 @@ pub struct Member {
     pub machine: MachineId,
 }
 
+/// The workers that run the copies of one invocation.
+pub type Crew = smallvec::SmallVec<[Member; 3]>;
+
 /// What every copy of one handler must have in common. Each copy attests to it in its own name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Execution(Seal);

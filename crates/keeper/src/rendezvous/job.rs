@@ -7,7 +7,7 @@ use twinrun_proto::tape::Event;
 use twinrun_proto::worker::{Run, Step};
 use twinrun_proto::{BuildId, InvocationId, Moment, Seal, ShardId};
 
-pub type Crew = SmallVec<[Member; 3]>;
+pub use twinrun_proto::outcome::Crew;
 
 /// Names a job or a prelude. The leader of `shard` in `term` chooses `number`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -11,7 +11,9 @@ use twinrun_proto::{Entity, InvocationId, Seal, codec};
 
 use super::overlay::{Address, Overlay};
 use super::rows::{BookKey, Hold, HoldKey, Key, RawKey};
-use crate::Map;
+
+// Seeded alike in every process, so that a simulation replays exactly.
+type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
 
 /// How many keys to [`Tables::warm`] at a time: about as many cache misses as a core overlaps.
 pub const WARM_KEYS: usize = 32;

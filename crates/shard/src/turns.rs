@@ -5,7 +5,7 @@
 use smallvec::SmallVec;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::{EffectKey, Ruling};
-use twinrun_proto::outcome::{Commit, Ending, Execution, Outcome, input_seal};
+use twinrun_proto::outcome::{Commit, Crew, Ending, Execution, Outcome, input_seal};
 
 use twinrun_proto::proof::{Concluded, Conclusion, End, Proof, Receipt, Statement};
 use twinrun_proto::request::{Origin, Purpose, Record, Subject};
@@ -16,7 +16,6 @@ use super::entry::{Candidate, Turn, Witnesses};
 use super::rows::{Hold, Stage, Strikes, StrikesKey};
 use super::tables::Slot;
 use super::{Note, Said, Unused};
-use crate::rendezvous::Crew;
 
 /// An invocation that is new to this shard, and that its entity's hold lets through.
 pub struct Admitted {

@@ -5,14 +5,13 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use twinrun_proto::disk::{Damaged, LogEntry};
 use twinrun_proto::effect::{Account, EffectKey, Settlement, Token};
-use twinrun_proto::outcome::AttemptId;
+use twinrun_proto::outcome::{AttemptId, Crew};
 use twinrun_proto::proof::{Place, Proof, Proven, Receipt};
 use twinrun_proto::request::{Request, Subject};
 use twinrun_proto::view::{Change, View};
 use twinrun_proto::{BuildId, Entity, InvocationId, Name, Seal, ShardId, Timestamp, codec};
 
 use super::rows::{SendKey, TimerKey};
-use crate::rendezvous::Crew;
 
 /// The first byte of every entry.
 const FORMAT: u8 = 1;

@@ -6,6 +6,7 @@
 //! uncommitted, or that only its own machine computed.
 
 mod apply;
+pub mod directory;
 mod effects;
 pub mod entry;
 mod holds;
@@ -27,13 +28,11 @@ pub use inbox::{Block, Inbox, Unused};
 pub use said::{Answer, Note, Said};
 use serde::{Deserialize, Serialize};
 pub use tables::{Sum, Tables, WARM_KEYS};
-use twinrun_proto::disk::{Damaged, LogEntry, Store};
+use twinrun_proto::disk::{Damaged, LogEntry, LogId, Store};
 use twinrun_proto::fault::Faults;
 use twinrun_proto::proof::Proof;
 use twinrun_proto::view::Shape;
 use twinrun_proto::{Seal, ShardId, codec};
-
-use crate::peer::Mark;
 
 /// The version of the head and of every row beneath it.
 const STORE_FORMAT: u8 = 1;
@@ -53,8 +52,8 @@ impl Head {
         self.proof.map_or(0, |proof| proof.place.index)
     }
 
-    pub fn mark(&self) -> Mark {
-        Mark { term: self.proof.map_or(0, |proof| proof.place.term), index: self.index() }
+    pub fn mark(&self) -> LogId {
+        LogId { term: self.proof.map_or(0, |proof| proof.place.term), index: self.index() }
     }
 
     pub fn agreement(&self) -> Option<Agreement> {

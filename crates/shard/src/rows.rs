@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use twinrun_proto::disk::Table;
 use twinrun_proto::effect::{Effect, EffectKey, Settlement, Token};
-use twinrun_proto::outcome::Outgoing;
+use twinrun_proto::outcome::{Crew, Outgoing};
 use twinrun_proto::positions::Positions;
 use twinrun_proto::proof::{Conclusion, Proof};
 use twinrun_proto::request::{Origin, Record, Request};
@@ -15,7 +15,6 @@ use twinrun_proto::view::View;
 use twinrun_proto::{BuildId, Entity, InvocationId, Name, Seal, ShardId, Timestamp, codec};
 
 use super::inbox::Block;
-use crate::rendezvous::Crew;
 
 pub type RawKey = SmallVec<[u8; 32]>;
 
