@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use twinrun_net::{Backoff, DialError, LinkError, Purpose, Receiver};
+use twinrun_net::{DialError, LinkError, Purpose, Receiver, Retries};
 use twinrun_proto::client::ToClient;
 
 use crate::calls::Link;
@@ -13,7 +13,7 @@ use crate::driver::Driver;
 const MESSAGES_PER_STEP: usize = 64;
 
 pub(crate) async fn keep_up(driver: Arc<Driver>, link: Link) {
-    let mut backoff = Backoff::default();
+    let mut retries = Retries::default();
     loop {
         let address = driver
             .inspect(|calls| calls.view().nodes.get(&link.keeper).map(|node| node.address.clone()));
@@ -30,7 +30,7 @@ pub(crate) async fn keep_up(driver: Arc<Driver>, link: Link) {
         }
         match dialled {
             Ok(connection) => {
-                backoff.reset();
+                retries.reset();
                 let (sender, receiver) = connection.split();
                 driver.link_up(link, sender);
                 let Err(why) = receive(&driver, link, receiver).await;
@@ -42,7 +42,7 @@ pub(crate) async fn keep_up(driver: Arc<Driver>, link: Link) {
                 driver.link_lost(link, is_refusal.then(|| format!("{address}: {why}")));
             }
         }
-        backoff.wait().await;
+        retries.wait().await;
     }
 }
 

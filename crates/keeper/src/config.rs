@@ -37,8 +37,6 @@ pub struct Tuning {
     pub answer_bytes: usize,
     /// How long a keeper may be silent before its shards are given to other keepers.
     pub keeper_dead_after: Duration,
-    /// Whether leaders have a follower pass on replies and offers, which saves round trips.
-    pub forwards: bool,
 }
 
 impl Default for Tuning {
@@ -53,7 +51,6 @@ impl Default for Tuning {
             open_invocations: 16_384,
             answer_bytes: 16 << 20,
             keeper_dead_after: Duration::from_secs(120),
-            forwards: true,
         }
     }
 }

@@ -7,13 +7,12 @@ use twinrun_proto::admin::CutId;
 use twinrun_proto::client::Leadership;
 use twinrun_proto::disk::{LogEntry, Row};
 use twinrun_proto::effect::{EffectKey, Token};
-use twinrun_proto::proof::{Concluded, Proof, Proven, Receipt};
+use twinrun_proto::proof::{Proof, Proven, Receipt};
 use twinrun_proto::request::Request;
 use twinrun_proto::view::{Change, View};
-use twinrun_proto::{NodeId, Seal, Sealed, ShardId};
+use twinrun_proto::{Seal, Sealed, ShardId};
 
 use crate::directory::Census;
-use crate::lane::Caller;
 use crate::machine::Head;
 use crate::machine::rows::SendKey;
 
@@ -61,21 +60,6 @@ pub enum Peer {
     Cut(Sealed<CutId>),
     /// For the effect's leader, from a lane that a stopping worker has asked about it.
     Unforgotten(Sealed<(Token, EffectKey)>),
-    /// An offer from a follower. The first of the warrant's verdicts is its leader's.
-    ForwardedOffer {
-        request: Request,
-        warrant: Proof,
-        owed: Option<Box<Owed>>,
-    },
-    /// A receipt, for a send whose caller has been given the reply that came with the offer.
-    Answered(Proven<Receipt>, Caller),
-}
-
-/// A reply that is due once its invocation's only send is committed.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Owed {
-    pub caller: Caller,
-    pub outcome: Proven<Concluded>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -151,56 +135,6 @@ pub enum ReplicaMessage {
     NoSnapshot {
         session: u64,
     },
-
-    Forward(Forward),
-    /// The answer to `Forward`, with the [`Errand::at`] of each errand that was not run, in order.
-    Forwarded {
-        term: u64,
-        index: u64,
-        undone: Vec<u32>,
-    },
-}
-
-/// What a leader asks a follower to pass on, of an entry that is on the leader's disk.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Forward {
-    pub term: u64,
-    pub index: u64,
-    pub digest: Seal,
-    pub errands: Vec<Errand>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Errand {
-    /// Answer an invocation that has no sends.
-    Reply(Caller, Vouched<Concluded>),
-    /// Offer a send to the keeper that leads its receiver.
-    Offer {
-        leader: NodeId,
-        request: Vouched<Request>,
-        awaited_by: Option<(Caller, Vouched<Concluded>)>,
-    },
-    /// Give the reply that came with a send, which this entry commits.
-    Finish(Vouched<Receipt>, Owed),
-}
-
-/// A statement with half of its proof: the leader's verdict.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Vouched<S> {
-    /// Its place among the things that its entry said.
-    pub at: u32,
-    pub verdict: Seal,
-    pub statement: S,
-}
-
-impl Errand {
-    pub fn at(&self) -> u32 {
-        match self {
-            Self::Reply(_, Vouched { at, .. })
-            | Self::Offer { request: Vouched { at, .. }, .. }
-            | Self::Finish(Vouched { at, .. }, _) => *at,
-        }
-    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -6,7 +6,6 @@
 
 mod access;
 mod authority;
-mod backoff;
 mod clock;
 pub mod config;
 mod connection;
@@ -22,13 +21,13 @@ pub mod logging;
 mod node;
 pub mod ops;
 pub mod provision;
+mod retries;
 mod signal;
 mod tls;
 mod token;
 mod writing;
 
 pub use authority::Authority;
-pub use backoff::Backoff;
 pub use clock::Clock;
 pub use connection::{Connection, Peer};
 pub use descriptors::allow_many_sockets;
@@ -38,6 +37,7 @@ pub use identity::Identity;
 pub use link::{LinkError, Message, Outbox, QUEUE_BYTES, Receiver, Sender, outbox};
 pub use listen::{Listener, accept_tcp, bind};
 pub use node::{Node, NodeArgs};
+pub use retries::Retries;
 pub use signal::shutdown_signal;
 pub use tls::{cluster_named_in, identity_in};
 pub use token::{Scope, Token, TokenDigest};

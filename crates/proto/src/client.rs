@@ -38,9 +38,6 @@ pub enum Ask {
     /// This leader sent a reply whose proof failed, so it should hand over. Not answered.
     Distrust(ShardId),
     Admin(Box<AdminAsk>),
-    /// A client that gives the same random name on all its links may get the [`Reply::Concluded`] of
-    /// an `Invoke` on any of them, which is sooner. Not answered.
-    Introduce(Seal),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -14,6 +14,7 @@
 
 pub mod activity;
 pub mod admin;
+mod backoff;
 pub mod client;
 pub mod codec;
 pub mod difference;
@@ -37,6 +38,7 @@ pub mod view;
 pub mod word;
 pub mod worker;
 
+pub use backoff::Backoff;
 pub use names::{BuildId, Entity, Incarnation, InvocationId, MachineId, Name, NodeId, ShardId};
 pub use seal::{Seal, Sealed};
 pub use time::{Moment, Now, Timestamp};

@@ -26,10 +26,6 @@ pub struct Args {
     #[arg(long, value_name = "MICROSECONDS", env = "TWINRUN_TURN_US", default_value_t = 500)]
     #[arg(value_parser = clap::value_parser!(u64).range(100..=5000))]
     pub turn_us: u64,
-    /// Have followers pass on replies and sends, which saves round trips and costs packets
-    #[arg(long, value_name = "true|false", env = "TWINRUN_FORWARD", default_value_t = false)]
-    #[arg(action = clap::ArgAction::Set)]
-    pub forward: bool,
 }
 
 impl Args {

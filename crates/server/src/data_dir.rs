@@ -13,7 +13,7 @@ use anyhow::ensure;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use twinrun_net::{Backoff, files};
+use twinrun_net::{Retries, files};
 use twinrun_proto::divergence::Divergence;
 use twinrun_proto::view::View;
 use twinrun_proto::{Name, Seal, codec};
@@ -99,7 +99,7 @@ impl DataDir {
     where
         T: Clone + Serialize + Send + 'static,
     {
-        let mut backoff = Backoff::up_to(Duration::from_secs(10));
+        let mut retries = Retries::up_to(Duration::from_secs(10));
         while values.changed().await.is_ok() {
             let (dir, name, value) =
                 (self.clone(), name.clone(), values.borrow_and_update().clone());
@@ -108,7 +108,7 @@ impl DataDir {
             {
                 tracing::warn!(error = format!("{error:#}"), "cannot save a file; trying again");
                 values.mark_changed();
-                backoff.wait().await;
+                retries.wait().await;
             }
             tokio::time::sleep(pause).await;
         }

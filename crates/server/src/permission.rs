@@ -30,7 +30,7 @@ pub(crate) fn check(caller: &Peer, ask: &Ask) -> Result<(), String> {
 fn scope_needed(ask: &Ask) -> Scope {
     match ask {
         Ask::Read { .. } | Ask::Recall { .. } | Ask::Subscribe => Scope::Read,
-        Ask::Invoke(_) | Ask::Distrust(_) | Ask::Introduce(_) => Scope::Invoke,
+        Ask::Invoke(_) | Ask::Distrust(_) => Scope::Invoke,
         Ask::Admin(admin) => match **admin {
             AdminAsk::Lane(LaneAsk::Status)
             | AdminAsk::Shard(
@@ -85,7 +85,6 @@ mod tests {
             (admin(AdminAsk::Lane(LaneAsk::Status)), "riak"),
             (Ask::Invoke(deposit), "iak"),
             (Ask::Distrust(ShardId(0)), "iak"),
-            (Ask::Introduce(Seal(0)), "iak"),
             (admin(AdminAsk::Lane(LaneAsk::ForceRecovery(ShardId(0)))), "ak"),
             (admin(AdminAsk::Node(NodeId(1), NodeAsk::ClearFaults)), "ak"),
             (admin(AdminAsk::Directory(pause)), "ak"),

@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use tokio::time::timeout;
 use twinrun_client::Client;
 use twinrun_keeper::Tuning;
-use twinrun_net::{Backoff, Listener, Node, shutdown_signal};
+use twinrun_net::{Listener, Node, Retries, shutdown_signal};
 use twinrun_proto::fault::FaultKind;
 use twinrun_proto::view::{Change, Role, View};
 use twinrun_storage::{Options, Storage};
@@ -59,10 +59,7 @@ async fn serve(
     let (listener, http_listener) = (node.listen().await?, twinrun_net::bind(args.http)?);
     tracing::info!(node = %node.name(), links = %listener.address(), http = %args.http, "starting");
 
-    let (turn, tuning) = (
-        Duration::from_micros(args.turn_us),
-        Tuning { forwards: args.forward, ..Tuning::default() },
-    );
+    let (turn, tuning) = (Duration::from_micros(args.turn_us), Tuning::default());
     let lanes = Lanes::start(&node, storage, &data_dir, view.clone(), turn, tuning)?;
     let http = http::Server::start(args, http_listener, &node, &lanes)?;
     tokio::spawn(deal_links(listener, lanes.clone()));
@@ -102,7 +99,7 @@ async fn deal_links(mut listener: Listener, lanes: Lanes) {
 
 /// Tells the directory where this keeper is. Its shards serve without waiting for that.
 async fn join(node: Node, view: Arc<View>) {
-    let mut backoff = Backoff::up_to(Duration::from_secs(5));
+    let mut retries = Retries::up_to(Duration::from_secs(5));
     loop {
         // The seeds know better than an old view, in which every keeper may since have left.
         let found = Client::discover(node.dialer(), node.seeds()).await.ok();
@@ -111,6 +108,6 @@ async fn join(node: Node, view: Arc<View>) {
             Ok(()) => return tracing::info!("joined the cluster"),
             Err(error) => tracing::warn!(%error, "cannot join the cluster yet"),
         }
-        backoff.wait().await;
+        retries.wait().await;
     }
 }

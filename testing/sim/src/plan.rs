@@ -131,7 +131,6 @@ fn tuning(dice: &mut Dice) -> Tuning {
         scrub_interval: Duration::from_millis(pick(dice, &[300, 2000, 10_000])),
         open_invocations: pick(dice, &[8, 1000, 1000, 1000]),
         keeper_dead_after: Duration::from_secs(pick(dice, &[1, 3, 120])),
-        forwards: dice.random_ratio(3, 4),
         ..Tuning::default()
     }
 }

@@ -41,9 +41,6 @@ pub struct Trial {
     /// Each delay is 0.5 to 1.5 times its typical length, and one in 50 up to 10 times.
     #[arg(long, requires = "time")]
     pub rough: bool,
-    /// Leaders send every reply and offer themselves.
-    #[arg(long, requires = "time")]
-    pub no_forwarding: bool,
     /// How many calls are timed.
     #[arg(long, default_value_t = 6000, requires = "time")]
     pub calls: u32,
@@ -112,7 +109,7 @@ fn warm_cluster(seed: u64, load: Load, trial: Trial, dice: &mut Dice) -> Cluster
         workers: 12,
         worker_machines: 12,
         latency: Duration::from_micros(trial.round_trip_us.into()) / 2,
-        tuning: Tuning { forwards: !trial.no_forwarding, ..Tuning::default() },
+        tuning: Tuning::default(),
         is_steady: !trial.rough,
         sync: Duration::from_micros(300),
         batching: Duration::from_micros(if load == Load::Idle { 0 } else { 100 }),

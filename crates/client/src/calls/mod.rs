@@ -119,7 +119,6 @@ impl<T> Calls<T> {
         self.refusal = None;
         self.subscribed.remove(&link);
         self.subscribe(now, link);
-        self.unawaited.push((link, Ask::Introduce(Seal(self.seed).then(Seal(UNAWAITED)))));
         self.resend(now, |open, routes| {
             open.sent_on.is_none() && routes.pick(open.destination, open.tries) == Some(link)
         });
@@ -223,7 +222,6 @@ impl<T> Calls<T> {
                 if let Destination::Leader(shard) = destination {
                     self.unawaited.push((link, Ask::Distrust(shard)));
                 }
-                // Even if another keeper brought it, as the leader may count on that one's reply.
                 self.retry_later(now, number);
             }
         }

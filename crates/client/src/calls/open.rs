@@ -6,7 +6,7 @@ use std::time::Duration;
 use twinrun_proto::admin::{AdminAsk, NodeAsk};
 use twinrun_proto::client::{Ask, Call, Reply, Sends};
 use twinrun_proto::view::View;
-use twinrun_proto::{Moment, Seal};
+use twinrun_proto::{Backoff, Moment, Seal};
 
 use super::{Answer, Destination, Link, Outcome, Patience, Question, verify};
 use crate::Error;
@@ -15,8 +15,9 @@ const UNANSWERED: &str = "no answer came within the wait";
 /// How long a call waits in silence before it is sent again. Links do not lose single messages and
 /// new leaders are announced, so this is a last resort, and long enough not to feed an overload.
 pub(super) const SILENCE: Duration = Duration::from_millis(500);
-/// The pause after a reply that says to try again. Both waits double with each try.
-const PAUSE: Duration = Duration::from_millis(10);
+const RESEND: Backoff = Backoff::new(SILENCE, LONGEST_WAIT);
+/// The pause after a reply that says to try again.
+const RETRY: Backoff = Backoff::new(Duration::from_millis(10), LONGEST_WAIT);
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
 
 pub(super) struct Open<T> {
@@ -90,7 +91,7 @@ impl<T> Open<T> {
 
     /// Returns how long to wait for a reply.
     pub fn note_send(&mut self, now: Moment, link: Link) -> Duration {
-        let silence = self.backoff(SILENCE);
+        let silence = RESEND.pause(self.tries);
         (self.sent_on, self.sent_at) = (Some(link), now);
         if self.tries == 0 {
             // Whatever kept it from being sent, such as a link that was not up yet, is past.
@@ -102,11 +103,7 @@ impl<T> Open<T> {
     }
 
     pub fn pause(&self) -> Duration {
-        self.backoff(PAUSE)
-    }
-
-    fn backoff(&self, first: Duration) -> Duration {
-        (first * (1 << self.tries.min(8))).min(LONGEST_WAIT)
+        RETRY.pause(self.tries)
     }
 
     pub fn judge(&mut self, reply: Reply) -> Next {

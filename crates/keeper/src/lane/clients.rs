@@ -40,10 +40,7 @@ impl Lane {
                 }
             }
             Ask::Subscribe => self.subscribe(client, asker),
-            Ask::Introduce(name) => self.cx.callers.introduce(client, name),
             Ask::Distrust(shard) => {
-                // If the reply was one that this lane forwarded, it forwards no more to that client.
-                self.cx.callers.forget(client);
                 if self.replicas.get(&shard).is_some_and(|replica| replica.is_leader())
                     && self.cx.fitness.note_distrust(self.cx.now.moment)
                 {

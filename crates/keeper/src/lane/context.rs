@@ -14,7 +14,6 @@ use twinrun_proto::view::{Role, View};
 use twinrun_proto::worker::ToWorker;
 use twinrun_proto::{Moment, NodeId, Now, Seal, Sealed, ShardId, Timestamp};
 
-use super::callers::Callers;
 use super::fitness::Fitness;
 use crate::peer::{Peer, PeerMessage};
 use crate::rendezvous::Rendezvous;
@@ -51,7 +50,6 @@ pub struct Context {
     /// The latest leader heard of, for each shard of the cluster.
     pub leaders: BTreeMap<ShardId, Leadership>,
     pub subscribers: BTreeSet<ClientId>,
-    pub callers: Callers,
     pub outputs: Vec<Output>,
     /// Shards whose leader has changed, for the lane to pass on.
     pub new_leaders: Vec<ShardId>,
@@ -79,7 +77,6 @@ impl Context {
             meter: Meter::default(),
             leaders: BTreeMap::new(),
             subscribers: BTreeSet::new(),
-            callers: Callers::default(),
             outputs: Vec::new(),
             new_leaders: Vec::new(),
             published: None,

@@ -1,6 +1,5 @@
 //! One thread's share of a keeper: some replicas, and the crews that their leaders use.
 
-mod callers;
 mod census;
 mod clients;
 mod context;
@@ -12,13 +11,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use callers::Caller;
 pub use context::{Asker, Context};
 use twinrun_proto::disk::{Damaged, Disk};
 use twinrun_proto::divergence::Divergence;
 use twinrun_proto::effect::{EffectKey, Token};
-use twinrun_proto::proof::{Proven, Receipt};
-use twinrun_proto::request::Origin;
+use twinrun_proto::proof::Proof;
+use twinrun_proto::request::{Origin, Request};
 use twinrun_proto::view::View;
 use twinrun_proto::worker::FromWorker;
 use twinrun_proto::{Moment, NodeId, Now, Sealed, ShardId};
@@ -26,7 +24,7 @@ use twinrun_proto::{Moment, NodeId, Now, Sealed, ShardId};
 use self::census::Stewardship;
 use self::cuts::Cuts;
 use self::views::Views;
-use crate::leader::{Leader, Offer};
+use crate::leader::Leader;
 use crate::machine::Tables;
 use crate::peer::{Peer, PeerMessage};
 use crate::rendezvous::Ended;
@@ -63,10 +61,7 @@ impl Lane {
         self.set_time(now);
         match input {
             Input::Client(client, call) => self.handle_call(client, call),
-            Input::ClientGone(client) => {
-                self.cx.subscribers.remove(&client);
-                self.cx.callers.forget(client);
-            }
+            Input::ClientGone(client) => _ = self.cx.subscribers.remove(&client),
             Input::Keeper(from, PeerMessage(message)) => self.handle_peer(from, message),
             Input::Worker(worker, message) => self.handle_worker(worker, message),
             Input::LinkLost(node) => self.handle_link_lost(node, false),
@@ -177,13 +172,11 @@ impl Lane {
                     replica.handle(&mut self.cx, from.node, envelope, message);
                 }
             }
-            Peer::Offer { request, warrant } => self.handle_offer(from, (request, warrant, None)),
-            Peer::ForwardedOffer { request, warrant, owed } => {
-                let leader = LaneAddress { node: warrant.verdicts[0].keeper, ..from };
-                self.handle_offer(leader, (request, warrant, owed));
+            Peer::Offer { request, warrant } => self.handle_offer(from, (request, warrant)),
+            Peer::Receipt(receipt) => {
+                let shard = receipt.statement.from;
+                self.tell_leader(shard, |leader, cx| leader.handle_receipt(cx, receipt));
             }
-            Peer::Receipt(receipt) => self.handle_receipt(receipt, None),
-            Peer::Answered(receipt, caller) => self.handle_receipt(receipt, Some(caller)),
             Peer::Refused { from, send, reason } => {
                 self.tell_leader(from, |leader, cx| leader.handle_refusal(cx, send, reason));
             }
@@ -205,16 +198,11 @@ impl Lane {
         }
     }
 
-    fn handle_offer(&mut self, sender: LaneAddress, offer: Offer) {
+    fn handle_offer(&mut self, sender: LaneAddress, offer: (Request, Proof)) {
         let Origin::Send { to, .. } = offer.0.subject.origin else { return };
         self.ask_leader(Asker::Keeper(sender, 0), to, |leader, cx, tables| {
             leader.receive_offer(cx, tables, sender.node, offer)
         });
-    }
-
-    fn handle_receipt(&mut self, receipt: Proven<Receipt>, answered: Option<Caller>) {
-        let shard = receipt.statement.from;
-        self.tell_leader(shard, |leader, cx| leader.handle_receipt(cx, receipt, answered));
     }
 
     fn handle_worker(&mut self, worker: NodeId, message: FromWorker) {

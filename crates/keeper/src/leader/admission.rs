@@ -17,10 +17,6 @@ use super::queues::Invocation;
 use crate::lane::{Asker, Context};
 use crate::machine::entry::Item;
 use crate::machine::{Tables, Unused, WARM_KEYS};
-use crate::peer::Owed;
-
-/// A send, its warrant, and any reply that travels with it.
-pub type Offer = (Request, Proof, Option<Box<Owed>>);
 
 /// How many callers may wait on one ID. Any more are told to ask again.
 const ASKERS: usize = 1024;
@@ -124,9 +120,7 @@ impl Leader {
         (entity, key, nonce): (Entity, Name, Seal),
     ) -> Result<(), Damaged> {
         let id = InvocationId::of(&entity, &key);
-        // A follower may already have told the caller of an end that is in the log.
-        let is_running =
-            self.queues.open.contains_key(&id) && tables.conclusion(&entity, id)?.is_none();
+        let is_running = self.queues.open.contains_key(&id);
         if is_running || self.arrivals.iter().any(|arrival| arrival.1 == id) {
             cx.reply(asker, still_running());
             return Ok(());
@@ -140,7 +134,7 @@ impl Leader {
         cx: &mut Context,
         tables: &mut Tables,
         sender: NodeId,
-        (request, warrant, owed): Offer,
+        (request, warrant): (Request, Proof),
     ) -> Result<(), Damaged> {
         let Origin::Send { from, position, purpose, .. } = request.subject.origin else {
             return Ok(());
@@ -164,7 +158,7 @@ impl Leader {
         // A repair is what empties the queue of an entity that is held.
         if !is_crowded || matches!(purpose, Purpose::Repair(_)) {
             let invocation = Invocation::new(request, Some(warrant), cx.now.moment);
-            self.queues.admit(cx, id, Invocation { owed, ..invocation });
+            self.queues.admit(cx, id, invocation);
         }
         Ok(())
     }

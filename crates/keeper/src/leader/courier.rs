@@ -24,8 +24,6 @@ const SILENT_RETRY: Duration = Duration::from_secs(2);
 const REFUSED_RETRY: Duration = Duration::from_secs(60);
 /// A send with no receipt after this long is parked, so that it is listed and holds no room.
 const PARK_AFTER: Duration = Duration::from_secs(5);
-/// After a forwarded offer goes unanswered, as the follower may be cut off from its receiver.
-const UNFORWARDED_FOR: Duration = Duration::from_secs(5);
 const SWEEP_EVERY: Duration = Duration::from_millis(100);
 
 struct Carried {
@@ -40,8 +38,6 @@ struct Carried {
     is_parked: bool,
     /// It is in `Courier::overdue`.
     is_overdue: bool,
-    /// Its latest offer was made by a follower.
-    is_forwarded: bool,
 }
 
 #[derive(Default)]
@@ -49,8 +45,6 @@ pub struct Courier {
     carried: Map<SendKey, Box<Carried>>,
     /// By receiver: the positions of sends that have gone unanswered, oldest first.
     overdue: Map<ShardId, VecDeque<u64>>,
-    /// By receiver: until when the leader makes every offer itself.
-    unforwarded: Map<ShardId, Moment>,
     parked: usize,
     sweep_at: Moment,
 }
@@ -77,29 +71,12 @@ impl Courier {
         self.carried.len() - self.parked
     }
 
-    pub fn carries(&self, key: SendKey) -> bool {
-        self.carried.get(&key).is_some_and(|carried| carried.offer.is_some())
-    }
-
-    pub fn may_forward(&self, cx: &Context, to: ShardId) -> bool {
-        self.unforwarded.get(&to).is_none_or(|until| *until <= cx.now.moment)
-    }
-
-    pub fn carry(
-        &mut self,
-        cx: &mut Context,
-        request: Request,
-        warrant: Proof,
-        is_forwarded: bool,
-    ) {
+    pub fn carry(&mut self, cx: &mut Context, request: Request, warrant: Proof) {
         let key = SendKey::of(&request);
         let carried =
             self.carried.entry(key).or_insert_with(|| Box::new(Carried::new(cx.now.moment)));
         carried.offer = Some((request, warrant));
-        match is_forwarded {
-            true => (carried.is_forwarded, carried.retry_at) = (true, cx.now.moment + FIRST_RETRY),
-            false => carried.offer(cx, key.to),
-        }
+        carried.offer(cx, key.to);
     }
 
     /// Returns false if the send has already ended.
@@ -161,7 +138,6 @@ impl Courier {
 
     /// Whatever the last leader of that shard had not finished, it has forgotten.
     pub fn handle_new_leader(&mut self, cx: &mut Context, shard: ShardId) {
-        self.unforwarded.remove(&shard);
         let is_due = |(key, carried): &(&SendKey, &mut Box<Carried>)| {
             key.to == shard && carried.refusals == 0
         };
@@ -180,10 +156,6 @@ impl Courier {
         tighten(&mut self.carried);
         for (key, carried) in self.carried.iter_mut().filter(|(_, carried)| carried.retry_at <= now)
         {
-            if carried.is_forwarded && carried.refusals == 0 {
-                tracing::debug!("a forwarded offer goes unanswered");
-                self.unforwarded.insert(key.to, now + UNFORWARDED_FOR);
-            }
             carried.silences += 1;
             carried.offer(cx, key.to);
             if !std::mem::replace(&mut carried.is_overdue, true) {
@@ -235,14 +207,12 @@ impl Carried {
             refusals: 0,
             is_parked: false,
             is_overdue: false,
-            is_forwarded: false,
         }
     }
 
     fn offer(&mut self, cx: &mut Context, to: ShardId) {
         if let Some((request, warrant)) = self.offer.clone() {
             cx.send_to_leader(to, self.silences, Peer::Offer { request, warrant });
-            self.is_forwarded = false;
             self.retry_at = cx.now.moment + doubled(self.silences).min(SILENT_RETRY);
         }
     }

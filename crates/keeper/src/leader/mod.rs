@@ -7,7 +7,6 @@ mod admission;
 mod claims;
 mod courier;
 mod endings;
-mod forwarding;
 mod gate;
 mod load;
 mod operator;
@@ -19,7 +18,6 @@ mod timers;
 
 use std::collections::VecDeque;
 
-use twinrun_proto::admin::AdminAnswer;
 use twinrun_proto::client::{Leadership, Reply};
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::Account;
@@ -28,19 +26,16 @@ use twinrun_proto::request::Request;
 use twinrun_proto::worker::ToWorker;
 use twinrun_proto::{Entity, InvocationId, Moment, NodeId, Seal, ShardId};
 
-pub use self::admission::Offer;
 use self::claims::Claims;
 use self::courier::Courier;
-use self::forwarding::Forwarding;
 use self::load::Load;
 pub use self::operator::describe_effect;
 use self::proposal::Proposal;
 use self::queues::Queues;
 use self::replies::{Askers, Replies, answer_read};
-pub use self::replies::{answer, sends_of};
 use self::timers::Timers;
 use crate::Map;
-use crate::lane::{Asker, Caller, Context};
+use crate::lane::{Asker, Context};
 use crate::machine::entry::{Entry, Item};
 use crate::machine::rows::SendKey;
 use crate::machine::{Answer, Note, Said, Tables};
@@ -56,7 +51,6 @@ pub struct Leader {
     queues: Queues,
     replies: Replies,
     courier: Courier,
-    forwarding: Forwarding,
     timers: Timers,
     claims: Claims,
     /// The keeper that last offered a send of each shard, and so gets the receipts.
@@ -84,7 +78,6 @@ impl Leader {
             arrivals: Vec::new(),
             load: Load::new(cx.config.tuning.open_invocations),
             replies: Replies::default(),
-            forwarding: Forwarding::default(),
             timers: Timers::new(),
             senders: Map::default(),
             resumptions: VecDeque::new(),
@@ -113,35 +106,10 @@ impl Leader {
         self.open() > 0 || !self.replies.is_empty()
     }
 
-    pub fn handle_receipt(
-        &mut self,
-        cx: &mut Context,
-        receipt: Proven<Receipt>,
-        answered: Option<Caller>,
-    ) {
-        let send = SendKey { to: receipt.proof.place.shard, position: receipt.statement.position };
-        match self.courier.carries(send) {
-            true => self.take_receipt(cx, receipt, answered),
-            false => self.forwarding.keep_receipt(receipt, answered),
-        }
-    }
-
-    pub fn handle_forwarded(&mut self, from: NodeId, index: u64, undone: &[u32]) {
-        self.forwarding.handle_answer(from, index, undone);
-    }
-
-    fn take_receipt(
-        &mut self,
-        cx: &mut Context,
-        receipt: Proven<Receipt>,
-        answered: Option<Caller>,
-    ) {
+    pub fn handle_receipt(&mut self, cx: &mut Context, receipt: Proven<Receipt>) {
         if let Some(id) =
             self.courier.handle_receipt(cx, &mut self.proposal, &mut self.load, receipt)
         {
-            if let Some(asker) = answered.and_then(|caller| cx.callers.find(caller)) {
-                self.replies.note_answered(id, asker);
-            }
             self.replies.note_send_ended(cx, id, false);
         }
     }
@@ -152,7 +120,6 @@ impl Leader {
 
     pub fn handle_new_leader(&mut self, cx: &mut Context, shard: ShardId) {
         self.courier.handle_new_leader(cx, shard);
-        self.forwarding.handle_new_leader();
     }
 
     pub fn handle_account(
@@ -170,7 +137,6 @@ impl Leader {
 
     /// Acts on timers. The slow ones rely on the heartbeat to wake the lane.
     pub fn poll(&mut self, cx: &mut Context, tables: &mut Tables) -> Result<(), Damaged> {
-        self.act(cx, tables)?;
         while let Some((_, entity)) = self.resumptions.pop_front_if(|(at, _)| *at <= cx.now.moment)
         {
             self.queues.wake(entity);
@@ -205,7 +171,7 @@ impl Leader {
         let timers =
             if self.may_fire_timers(cx) { self.timers.next_wake(cx) } else { Moment::NEVER };
         let claims = if cx.is_wall_confirmed() { self.claims.next_wake() } else { Moment::NEVER };
-        timers.min(claims).min(self.forwarding.next_wake())
+        timers.min(claims)
     }
 
     /// Lets out what a proven entry gave rise to.
@@ -215,26 +181,10 @@ impl Leader {
         tables: &mut Tables,
         proofs: Proofs,
     ) -> Result<(), Damaged> {
-        self.forwarding.push(cx.now.moment, proofs);
-        self.act(cx, tables)
-    }
-
-    fn act(&mut self, cx: &mut Context, tables: &mut Tables) -> Result<(), Damaged> {
-        while let Some((proofs, sequel)) = self.forwarding.pop(cx.now.moment) {
-            for (at, proven) in proofs.said.into_iter().enumerate() {
-                self.say(cx, tables, proven, sequel.is_forwarded(at))?;
-            }
-            for note in proofs.notes {
-                self.note(cx, tables, note)?;
-            }
-            for (receipt, answered) in sequel.receipts {
-                self.take_receipt(cx, receipt, answered);
-            }
-            for asker in sequel.askers {
-                cx.reply_admin(asker, AdminAnswer::CaughtUp { term: self.proposal.term });
-            }
+        for proven in proofs.said {
+            self.say(cx, tables, proven)?;
         }
-        Ok(())
+        proofs.notes.into_iter().try_for_each(|note| self.note(cx, tables, note))
     }
 
     fn say(
@@ -242,7 +192,6 @@ impl Leader {
         cx: &mut Context,
         tables: &mut Tables,
         (said, seal, proof): (Said, Seal, Proof),
-        is_forwarded: bool,
     ) -> Result<(), Damaged> {
         match said {
             Said::Concluded(statement) => {
@@ -252,27 +201,17 @@ impl Leader {
                 if !invocation.is_suspended {
                     self.load.note_finished(cx.now.moment - invocation.queued);
                 }
-                let askers = invocation
-                    .askers
-                    .iter()
-                    .skip(is_forwarded.into())
-                    .map(|(asker, _)| *asker)
-                    .collect();
+                let askers = invocation.askers.iter().map(|(asker, _)| *asker).collect();
                 let entity = invocation.request.subject.entity;
                 cx.meter.record(cx.now.moment, &entity, cx.now.moment - invocation.arrived);
                 self.conclude(cx, tables, Proven { statement, proof }, (askers, Some(entity)))?;
             }
-            Said::Send(request) => self.courier.carry(cx, request, proof, is_forwarded),
+            Said::Send(request) => self.courier.carry(cx, request, proof),
             Said::Receipt(statement) => {
                 let Receipt { from, position, .. } = statement;
                 let id = InvocationId::of_send(from, self.proposal.shard, position);
-                let owed = self.queues.open.remove(&id).and_then(|invocation| invocation.owed);
-                let receipt = Proven { statement, proof };
-                let message = match owed.filter(|_| is_forwarded) {
-                    Some(owed) => Peer::Answered(receipt, owed.caller),
-                    None => Peer::Receipt(receipt),
-                };
-                self.tell_sender(cx, from, message);
+                self.queues.open.remove(&id);
+                self.tell_sender(cx, from, Peer::Receipt(Proven { statement, proof }));
             }
             Said::Claim(statement) => {
                 cx.send_to_worker(

@@ -50,7 +50,6 @@ impl Leader {
                 }
                 return Ok(());
             }
-            ShardAsk::CatchUp if self.forwarding.keep_asker(asker) => return Ok(()),
             ShardAsk::CatchUp => AdminAnswer::CaughtUp { term: self.proposal.term },
             ShardAsk::Effect(key) => match tables.get(&key)? {
                 Some(row) => AdminAnswer::Effect(describe_effect(row)),

@@ -16,7 +16,6 @@ use crate::lane::{Asker, Context};
 use crate::machine::entry::Candidate;
 use crate::machine::rows::{HoldKey, StrikesKey};
 use crate::machine::{Tables, WARM_KEYS};
-use crate::peer::Owed;
 use crate::rendezvous::{Crew, Job, Past, Prelude, Ticket};
 use crate::{Map, Set, tighten};
 
@@ -30,8 +29,6 @@ pub struct Invocation {
     pub warrant: Option<Proof>,
     /// The clients that wait for it, each with the seal of the request that it sent.
     pub askers: SmallVec<[(Asker, Seal); 1]>,
-    /// For a send: the reply that waits for it.
-    pub owed: Option<Box<Owed>>,
     pub arrived: Moment,
     /// When it joined its entity's queue, which is after any prelude.
     pub queued: Moment,
@@ -44,12 +41,11 @@ pub struct Invocation {
 
 impl Invocation {
     pub fn new(request: Request, warrant: Option<Proof>, arrived: Moment) -> Self {
-        let (askers, owed, past) = Default::default();
+        let (askers, past) = Default::default();
         Self {
             request,
             warrant,
             askers,
-            owed,
             arrived,
             queued: arrived,
             past,

@@ -73,16 +73,6 @@ impl Replies {
         Ok(())
     }
 
-    /// Another keeper has answered. If that asker has asked again, it is still owed a reply.
-    pub fn note_answered(&mut self, id: InvocationId, asker: Asker) {
-        if let Some(waiting) = self.waiting.get_mut(&id)
-            && waiting.askers.first() == Some(&asker)
-        {
-            waiting.askers.remove(0);
-            waiting.told = waiting.told.saturating_sub(1);
-        }
-    }
-
     pub fn note_send_ended(&mut self, cx: &mut Context, id: InvocationId, bounced: bool) {
         let Some(waiting) = self.waiting.get_mut(&id) else { return };
         waiting.sends_left -= 1;
@@ -132,7 +122,7 @@ impl Waiting {
     }
 }
 
-pub fn sends_of(concluded: &Concluded) -> impl Iterator<Item = SendKey> {
+fn sends_of(concluded: &Concluded) -> impl Iterator<Item = SendKey> {
     let sends: &[(ShardId, u64)] = match &concluded.conclusion.end {
         End::Committed { sends, .. } => sends,
         _ => &[],
@@ -140,7 +130,7 @@ pub fn sends_of(concluded: &Concluded) -> impl Iterator<Item = SendKey> {
     sends.iter().map(|&(to, position)| SendKey { to, position })
 }
 
-pub fn answer(
+fn answer(
     cx: &mut Context,
     asker: Asker,
     mut outcome: Proven<Concluded>,
@@ -152,7 +142,7 @@ pub fn answer(
 }
 
 /// Offers a chance to an injected fault.
-pub fn damage(cx: &Context, reply: &mut Concluded, entity: Option<&Entity>) {
+fn damage(cx: &Context, reply: &mut Concluded, entity: Option<&Entity>) {
     if let Some(hit) = cx.config.faults.chance(FaultKind::FlipReply, entity) {
         match &mut reply.conclusion.end {
             End::Committed { result, .. } => *result = hit.corrupt(result),

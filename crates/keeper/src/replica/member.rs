@@ -9,7 +9,6 @@ use twinrun_proto::{Moment, limits};
 
 use super::consensus::Consensus;
 use super::election::Election;
-use super::forwarder::Forwarder;
 use super::log::Log;
 use super::seats::Seats;
 use super::tally::{Tally, verdicts_on};
@@ -17,7 +16,7 @@ use super::upkeep::Upkeep;
 use crate::lane::Context;
 use crate::leader::Leader;
 use crate::machine::Machine;
-use crate::peer::{EntryVerdicts, Envelope, Forward, RaftKind, RaftMessage, ReplicaMessage};
+use crate::peer::{EntryVerdicts, Envelope, RaftKind, RaftMessage, ReplicaMessage};
 
 const LEADERLESS_GRACE: Duration = Duration::from_secs(1);
 
@@ -29,9 +28,6 @@ pub struct Member {
     term: u64,
     /// The last entry that this replica has given its verdicts on.
     voiced: u64,
-    /// The last entry that it has, as leader, thought of having forwarded.
-    delegated: u64,
-    forwarder: Forwarder,
     /// While Raft says that this replica leads.
     tally: Option<Tally>,
     /// From when an entry of its term is proven until it hands over.
@@ -51,8 +47,6 @@ impl Member {
             upkeep,
             term,
             voiced: 0,
-            delegated: 0,
-            forwarder: Forwarder::default(),
             tally: None,
             leader: None,
             served_at: None,
@@ -87,13 +81,6 @@ impl Member {
     pub fn handle_verdicts(&mut self, from: usize, term: u64, entries: Vec<EntryVerdicts>) {
         if let Some(tally) = self.tally.as_mut().filter(|tally| tally.term() == term) {
             tally.record(from, entries, self.consensus.last().index);
-        }
-    }
-
-    pub fn handle_forward(&mut self, from: usize, forward: Forward) {
-        let is_held = forward.index <= self.consensus.last().index;
-        if is_held && forward.term == self.term && self.consensus.leader() == Some(from) {
-            self.forwarder.push(from, forward);
         }
     }
 
@@ -142,7 +129,6 @@ impl Member {
         self.write_log(cx, seats, machine);
         self.voice(seats, machine);
         self.prove(cx, seats, machine)?;
-        self.forward(cx, seats, machine);
         if let Some(tally) = &mut self.tally {
             let is_beat = self.election.poll_leader(cx, seats, &mut self.consensus, tally);
             if is_beat && tally.chase(now, seats, machine) {
@@ -193,7 +179,6 @@ impl Member {
         }
         self.voice(seats, machine);
         self.prove(cx, seats, machine)?;
-        self.forward(cx, seats, machine);
         match &mut self.leader {
             // A run starts from the state that the run before it left, so that must be applied.
             Some(leader) if machine.applied() == self.consensus.last().index => {
@@ -242,7 +227,6 @@ impl Member {
         let is_new_term = self.term != self.consensus.term();
         if is_new_term || self.tally.is_some() && !self.consensus.is_leader() {
             (self.term, self.voiced, self.tally) = (self.consensus.term(), 0, None);
-            (self.delegated, self.forwarder) = Default::default();
             self.election.note_new_term(cx, seats);
         }
         if self.tally.is_none() || self.election.is_handing_over() {
@@ -277,23 +261,6 @@ impl Member {
             self.handle_verdicts(leader, self.term, entries);
         } else {
             seats.send(leader, ReplicaMessage::Verdicts { term: self.term, entries });
-        }
-    }
-
-    /// Uses the verdicts just given, on entries that no proof has yet come for.
-    fn forward(&mut self, cx: &mut Context, seats: &mut Seats, machine: &Machine) {
-        let Some(leader) = self.leader.as_mut().filter(|_| cx.config.tuning.forwards) else {
-            return self.forwarder.poll(cx, seats, machine, self.voiced);
-        };
-        let first = machine.pending.partition_point(|applied| applied.index <= self.delegated);
-        for applied in machine.pending.range(first..).take_while(|it| it.index <= self.voiced) {
-            self.delegated = applied.index;
-            let verdicts = verdicts_on(applied, seats);
-            if let Some((follower, forward)) = leader.delegate(cx, applied, &verdicts)
-                && let Some(seat) = seats.placement.seat_of(follower)
-            {
-                seats.send(seat, ReplicaMessage::Forward(forward));
-            }
         }
     }
 

@@ -70,14 +70,6 @@ impl Replica {
             (Phase::Member(member), M::Verdicts { term, entries }) => {
                 member.handle_verdicts(from, term, entries);
             }
-            (Phase::Member(member), M::Forward(forward)) => member.handle_forward(from, forward),
-            (Phase::Member(member), M::Forwarded { term, index, undone })
-                if term == member.consensus.term() =>
-            {
-                if let Some(leader) = &mut member.leader {
-                    leader.handle_forwarded(seats.node(from), index, &undone);
-                }
-            }
             (Phase::Member(member), M::RepeatVerdicts { after }) => member.repeat_verdicts(after),
             (Phase::Member(member), M::Abdicate { term }) if term == member.consensus.term() => {
                 member.note_link_lost(cx, seats, from);

@@ -7,7 +7,6 @@ mod catch_up;
 mod consensus;
 mod departure;
 mod election;
-mod forwarder;
 mod log;
 mod member;
 mod messages;

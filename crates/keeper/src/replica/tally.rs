@@ -21,9 +21,6 @@ const RECHECK_AFTER: Duration = Duration::from_millis(500);
 
 /// What a proven entry gave rise to.
 pub struct Proofs {
-    pub index: u64,
-    /// One whose verdicts are in the proofs.
-    pub follower: NodeId,
     pub said: Vec<(Said, Seal, Proof)>,
     pub notes: Vec<Note>,
 }
@@ -115,7 +112,6 @@ impl Tally {
             let verdicts = pair.map(|(keeper, verdicts)| Verdict { keeper, seal: pick(verdicts) });
             Proof { place, verdicts }
         };
-        let follower = pair[usize::from(pair[0].0 == seats.node(seats.mine))].0;
         let agreement = Agreement { digest: next.digest(), proof: proof(&|v| v.on_digest) };
         let Some(Applied { said, seals, notes, .. }) = machine.agree(agreement)? else {
             return Ok(None);
@@ -128,7 +124,7 @@ impl Tally {
         for verdicts in &mut self.verdicts {
             while verdicts.pop_front_if(|verdicts| verdicts.index <= place.index).is_some() {}
         }
-        Ok(Some(Proofs { index: place.index, follower, said, notes }))
+        Ok(Some(Proofs { said, notes }))
     }
 
     /// Called at each heartbeat. Chases verdicts that are overdue, and returns true if the replicas

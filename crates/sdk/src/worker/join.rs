@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use twinrun_client::announce;
-use twinrun_net::{Backoff, Node};
+use twinrun_net::{Node, Retries};
 use twinrun_proto::view;
 
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
 /// Tries until the directory has committed the announcement.
 pub async fn join(node: Node, description: view::Node) {
-    let mut backoff = Backoff::up_to(LONGEST_PAUSE);
+    let mut retries = Retries::up_to(LONGEST_PAUSE);
     let mut last_complaint = String::new();
     while let Err(error) = announce(&node.dialer(), node.seeds(), description.clone()).await {
         let complaint = error.to_string();
@@ -18,7 +18,7 @@ pub async fn join(node: Node, description: view::Node) {
             tracing::warn!(error = complaint, "cannot join the cluster yet; still trying");
             last_complaint = complaint;
         }
-        backoff.wait().await;
+        retries.wait().await;
     }
     tracing::info!("joined the cluster");
 }

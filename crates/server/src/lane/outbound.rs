@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use twinrun_keeper::{Input, LaneAddress, PeerMessage};
-use twinrun_net::{Backoff, Connection, DialError, Message, Outbox, Purpose, Sender, outbox};
+use twinrun_net::{Connection, DialError, Message, Outbox, Purpose, Retries, Sender, outbox};
 use twinrun_proto::NodeId;
 use twinrun_proto::codec;
 use twinrun_proto::view::View;
@@ -70,7 +70,7 @@ struct Link<T> {
     /// Since the last sound link.
     failures: u32,
     is_unreachable: bool,
-    backoff: Backoff,
+    retries: Retries,
 }
 
 impl Outbound {
@@ -164,7 +164,7 @@ impl Outbound {
 
 impl<T> Default for Link<T> {
     fn default() -> Self {
-        Self { open: None, failures: 0, is_unreachable: false, backoff: Backoff::default() }
+        Self { open: None, failures: 0, is_unreachable: false, retries: Retries::default() }
     }
 }
 
@@ -179,7 +179,7 @@ impl<Out: Message> Link<Out> {
     ) -> Option<&Sender<Out>> {
         if self.open.is_none() {
             let address = view.nodes.get(&target.node())?.address.clone();
-            let pause = if self.failures == 0 { Duration::ZERO } else { self.backoff.next_pause() };
+            let pause = if self.failures == 0 { Duration::ZERO } else { self.retries.next_pause() };
             let (sender, outbox) = outbox();
             let outbox = outbox.between(&caller.shared.node, target.node());
             tokio::spawn(caller.clone().dial(pause, target, address.clone(), outbox, input));

@@ -1,6 +1,5 @@
 //! The hardest known orders of events, one script each. Each ends with the full audit.
 
-mod forwarding;
 mod moves;
 mod storms;
 mod stragglers;
