@@ -5,7 +5,7 @@
 //! | [`author`] | all that a handler's author uses |
 //! | `context` | the runtime calls |
 //! | `invocation` | one copy of one handler: its tasks, its calls and its place on the tape |
-//! | [`engine`] | a worker's side of the rendezvous |
+//! | [`engine`] | a worker's side of the scheduler |
 //! | [`claims`] | the tokens that let a worker send each effect once |
 //! | [`testing`] | a cluster in miniature, for unit tests of handlers |
 

@@ -5,7 +5,6 @@
 //! | `lane` | One thread's share of a keeper. Routes every input to one of the parts below. |
 //! | `replica` | One shard's log: Raft, verdicts, recovery, snapshots and the scrub. |
 //! | `leader` | What only the leader does: queues, replies, sends, timers and claims. |
-//! | `rendezvous` | Runs work on crews, compares the copies, and finds slow and corrupt workers. |
 //! | `directory` | Where shards and leaders should be. |
 //! | [`image`] | What a copy of a store means, for backups. |
 
@@ -18,7 +17,6 @@ mod io;
 mod lane;
 mod leader;
 mod peer;
-mod rendezvous;
 mod replica;
 
 pub use config::{Config, Tuning};

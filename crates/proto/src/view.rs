@@ -321,6 +321,12 @@ impl View {
         matches!(self.trust(machine), Trust::Quarantined { .. })
     }
 
+    /// The machines that are not quarantined and have a worker that is `wanted`.
+    pub fn machines_in_service(&self, wanted: impl Fn(&Node) -> bool) -> BTreeSet<MachineId> {
+        let workers = self.with_role(Role::Worker).filter(|(_, node)| wanted(node));
+        workers.map(|(_, node)| node.machine_id()).filter(|id| !self.is_quarantined(*id)).collect()
+    }
+
     /// A node's name, or its ID in hexadecimal if this view does not know it.
     pub fn name_of(&self, id: NodeId) -> String {
         self.nodes.get(&id).map_or_else(|| format!("{:08x}", id.0), |node| node.name.to_string())

@@ -1,4 +1,4 @@
-//! A worker's side of the rendezvous.
+//! A worker's side of the scheduler.
 
 mod errands;
 mod io;

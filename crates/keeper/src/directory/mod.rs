@@ -3,6 +3,3 @@
 mod steward;
 
 pub use steward::{Census, Steward};
-#[cfg(test)]
-pub use twinrun_shard::directory::apply;
-pub use twinrun_shard::directory::machines_in_service;

@@ -98,7 +98,7 @@ impl Lane {
                 Some(_) => AdminAnswer::Refused(format!("shard {shard} is not recovering here")),
                 None => AdminAnswer::NotFound(format!("this keeper does not hold shard {shard}")),
             },
-            AdminAsk::Lane(ask) => self.cx.rendezvous.answer(&ask).expect("all others are its own"),
+            AdminAsk::Lane(ask) => self.cx.scheduler.answer(&ask).expect("all others are its own"),
             AdminAsk::Node(..) => {
                 AdminAnswer::Refused("a lane does not speak for its process".into())
             }
@@ -110,9 +110,9 @@ impl Lane {
         let cx = &mut self.cx;
         let seated = self.replicas.values().filter(|replica| !replica.is_understudy());
         LaneStatus {
-            counters: Counters { executions: cx.rendezvous.executions(), ..cx.counters },
+            counters: Counters { executions: cx.scheduler.executions(), ..cx.counters },
             shards: seated.map(|replica| replica.status(cx)).collect(),
-            workers: cx.rendezvous.health(),
+            workers: cx.scheduler.health(),
             activity: cx.meter.read(cx.now.moment),
             is_disk_full: cx.is_disk_full,
         }

@@ -16,9 +16,9 @@ use twinrun_proto::{Moment, NodeId, Now, Seal, Sealed, ShardId, Timestamp};
 
 use super::fitness::Fitness;
 use crate::peer::{Peer, PeerMessage};
-use crate::rendezvous::Rendezvous;
 use crate::replica::SharedDisk;
 use crate::{ClientId, Config, LaneAddress, Output};
+use twinrun_scheduler::Scheduler;
 
 /// Whoever waits for an answer, with the number that they gave their question.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,7 +39,7 @@ pub struct Context {
     /// The seal that the directory's replicas gave the view. It is passed on, never made again.
     pub view_seal: Seal,
     pub rng: ChaCha12Rng,
-    pub rendezvous: Rendezvous,
+    pub scheduler: Scheduler,
     pub disk: SharedDisk,
     /// The disk's state, read once a flush.
     pub synced: u64,
@@ -61,8 +61,14 @@ impl Context {
     pub fn new(config: Config, view: Arc<View>, disk: Box<dyn Disk>, now: Now) -> Self {
         let mut rng = ChaCha12Rng::from_seed(config.seed);
         rng.set_stream(config.lane.into());
+        let scheduling = twinrun_scheduler::Config {
+            keeper: config.node,
+            thread: config.lane,
+            incarnation: config.incarnation,
+            faults: config.faults.clone(),
+        };
         Self {
-            rendezvous: Rendezvous::new(&config, view.clone(), now),
+            scheduler: Scheduler::new(&scheduling, view.clone(), now),
             config,
             now,
             resumed_at: now.moment,
@@ -86,11 +92,11 @@ impl Context {
     /// The time to log and to decide by. One machine's wrong clock must not reach an entity, whose
     /// time could then never be put back.
     pub fn wall(&self) -> Timestamp {
-        self.rendezvous.confirmed_wall(self.now).unwrap_or(self.now.wall)
+        self.scheduler.confirmed_wall(self.now).unwrap_or(self.now.wall)
     }
 
     pub fn is_wall_confirmed(&self) -> bool {
-        self.rendezvous.confirmed_wall(self.now).is_some()
+        self.scheduler.confirmed_wall(self.now).is_some()
     }
 
     /// Whether this lane should lead.
@@ -103,7 +109,7 @@ impl Context {
         self.fitness.is_fit(self.now.moment)
             && !self.is_disk_full
             && !self.view.draining.contains(&self.config.node)
-            && !self.rendezvous.clock_is_wrong()
+            && !self.scheduler.clock_is_wrong()
     }
 
     pub fn reply(&mut self, asker: Asker, reply: Reply) {

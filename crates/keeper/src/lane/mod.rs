@@ -27,9 +27,9 @@ use self::views::Views;
 use crate::leader::Leader;
 use crate::machine::Tables;
 use crate::peer::{Peer, PeerMessage};
-use crate::rendezvous::Ended;
 use crate::replica::Replica;
 use crate::{Config, Input, LaneAddress, Output};
+use twinrun_scheduler::Ended;
 
 /// A lane that wakes this much later than it meant to was paused.
 const PAUSE: Duration = Duration::from_millis(20);
@@ -76,7 +76,7 @@ impl Lane {
         drop(disk);
 
         let mut ended = std::mem::take(&mut self.ended);
-        self.cx.rendezvous.poll(now, &mut ended);
+        self.cx.scheduler.poll(now, &mut ended);
         for ended in ended.drain(..) {
             self.with_leader(ended.ticket().shard, |leader, cx, _| leader.handle_ended(cx, ended));
         }
@@ -90,11 +90,11 @@ impl Lane {
         self.cuts.drop_abandoned(now.moment);
 
         let cx = &mut self.cx;
-        cx.rendezvous.flush(now, outputs);
+        cx.scheduler.flush(now, |worker, message| outputs.push(Output::Worker(worker, message)));
         outputs.append(&mut cx.outputs);
         let replicas = self.replicas.values().map(|replica| replica.next_wake(cx));
         self.next_wake = replicas.fold(
-            cx.rendezvous.next_wake().min(self.views.next_wake()).min(self.stewardship.next_census),
+            cx.scheduler.next_wake().min(self.views.next_wake()).min(self.stewardship.next_census),
             Moment::min,
         );
     }
@@ -111,11 +111,11 @@ impl Lane {
 
     /// The divergence reports, if they have changed since the last call. The shell saves them.
     pub fn changed_divergences(&mut self) -> Option<Vec<Arc<Divergence>>> {
-        self.cx.rendezvous.reports().take_if_changed()
+        self.cx.scheduler.reports().take_if_changed()
     }
 
     pub fn restore_divergences(&mut self, saved: Vec<Divergence>) {
-        self.cx.rendezvous.reports().restore(saved);
+        self.cx.scheduler.reports().restore(saved);
     }
 
     /// Whether every replica here has recovered and knows its leader.
@@ -221,7 +221,7 @@ impl Lane {
                 }
             }
         }
-        self.cx.rendezvous.handle(self.cx.now, worker, message);
+        self.cx.scheduler.handle(self.cx.now, worker, message);
     }
 
     /// Returns false if this lane does not lead the effect's shard.
@@ -230,7 +230,7 @@ impl Lane {
     }
 
     fn handle_link_lost(&mut self, node: NodeId, refused: bool) {
-        self.cx.rendezvous.handle_link_lost(self.cx.now, node, refused);
+        self.cx.scheduler.handle_link_lost(self.cx.now, node, refused);
         for replica in self.replicas.values_mut() {
             replica.handle_link_lost(&self.cx, node);
         }

@@ -76,7 +76,7 @@ impl Lane {
             }
         }
         (cx.view, cx.view_seal) = (view.clone(), seal);
-        cx.rendezvous.set_view(cx.now, view);
+        cx.scheduler.set_view(cx.now, view);
         self.take_seats();
         true
     }
@@ -123,7 +123,7 @@ impl Lane {
                 cx.send_to_shard(node, ShardId::DIRECTORY, Peer::ViewVersion(cx.view.version));
             }
         }
-        for change in cx.rendezvous.take_changes() {
+        for change in cx.scheduler.take_changes() {
             if views.changes.len() < PENDING_CHANGES {
                 views.changes.insert(views.next_change, (change, 0, now));
                 views.next_change += 1;

@@ -92,7 +92,7 @@ impl Claims {
         let is_sound = account.is_intact() && account.token.worker == worker;
         if !is_sound || account.fate == Fate::Unsent(Unsent::Corrupted) {
             tracing::warn!(is_sound, "a worker damaged an effect or its answer");
-            cx.rendezvous.distrust_sender(cx.now, worker);
+            cx.scheduler.distrust_sender(cx.now, worker);
         }
         // A damaged account is asked for again.
         let Some(row) = tables.get(&account.key)?.filter(|_| is_sound) else { return Ok(()) };
@@ -184,7 +184,7 @@ impl Claims {
                 };
                 let last_sender = row.claim.map(|token| token.worker);
                 // With no worker at hand, its next check queues it again.
-                let Some((worker, incarnation)) = cx.rendezvous.pick_sender(last_sender) else {
+                let Some((worker, incarnation)) = cx.scheduler.pick_sender(last_sender) else {
                     break;
                 };
                 let next = self.tokens.entry((worker, incarnation)).or_default();
@@ -249,7 +249,7 @@ pub fn fence_gone_workers(cx: &mut Context, proposal: &mut Proposal, row: &Effec
     for &token in &row.unfenced {
         // A name that was removed before the claim has since come back.
         let is_removed = cx.view.removed.get(&token.worker).copied() > row.first_sent;
-        if is_removed || cx.rendezvous.is_gone(token.worker, token.incarnation) {
+        if is_removed || cx.scheduler.is_gone(token.worker, token.incarnation) {
             let fate = Fate::Unknown { why: "its worker's process has ended".into(), fenced: true };
             log_account(cx, proposal, row, Account::new(token, row.key, fate));
         }

@@ -1,4 +1,4 @@
-//! What a leader does when a run or a prelude comes back from the rendezvous.
+//! What a leader does when a run or a prelude comes back from the scheduler.
 
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ use crate::lane::Context;
 use crate::machine::entry::{Item, Turn, Witnesses};
 use crate::machine::rows::SendKey;
 use crate::peer::Peer;
-use crate::rendezvous::{Agreed, Crew, Ended, PreludeEnd, Retry, RunEnded, Stop, Ticket};
+use twinrun_scheduler::{Agreed, Crew, Ended, PreludeEnd, Retry, RunEnded, Stop, Ticket};
 
 /// The pause before a suspended invocation that asked to be tried again is.
 const RESUME_AFTER: Duration = Duration::from_millis(250);
@@ -106,7 +106,7 @@ impl Leader {
         Agreed { mut outcome, uncommitted, attestations }: Agreed,
     ) -> Result<(), Damaged> {
         let invocation = self.invocation(id);
-        cx.rendezvous.note_agreed(&invocation.request);
+        cx.scheduler.note_agreed(&invocation.request);
         let mut request = None;
         match uncommitted.map(|ending| *ending) {
             None => cx.counters.committed += 1,
@@ -198,7 +198,7 @@ impl Leader {
     /// One that is suspended holds its entity, so making it wait would hold up others.
     fn may_retry(&mut self, cx: &mut Context, ticket: Ticket, id: InvocationId) -> bool {
         let Invocation { request, arrived, is_suspended, .. } = self.invocation(id);
-        *is_suspended || cx.rendezvous.may_retry(request, Retry { ticket, id, arrived: *arrived })
+        *is_suspended || cx.scheduler.may_retry(request, Retry { ticket, id, arrived: *arrived })
     }
 
     fn shed(&mut self, cx: &mut Context, id: InvocationId) {

@@ -90,7 +90,7 @@ impl Leader {
     }
 
     pub fn resign(self, cx: &mut Context) {
-        cx.rendezvous.cancel(self.proposal.shard);
+        cx.scheduler.cancel(self.proposal.shard);
     }
 
     /// The work in hand. A send counts until it is received, so a slow receiver slows its senders.

@@ -16,8 +16,8 @@ use crate::lane::{Asker, Context};
 use crate::machine::entry::Candidate;
 use crate::machine::rows::{HoldKey, StrikesKey};
 use crate::machine::{Tables, WARM_KEYS};
-use crate::rendezvous::{Crew, Job, Past, Prelude, Ticket};
 use crate::{Map, Set, tighten};
+use twinrun_scheduler::{Crew, Job, Past, Prelude, Ticket};
 
 /// The most steps in one run. It bounds how long a run keeps a worker's thread.
 const LONGEST_RUN: usize = 1024;
@@ -166,7 +166,7 @@ impl Queues {
         let tape = blank_tape(cx, cx.wall());
         invocation.prelude = Some((tape.clone(), None));
         let step = Step { request: invocation.request.clone(), tape, resumed: false };
-        cx.rendezvous.run_prelude(Prelude { ticket, step, past: invocation.past.clone() });
+        cx.scheduler.run_prelude(Prelude { ticket, step, past: invocation.past.clone() });
         self.preludes.insert(ticket.number, id);
     }
 
@@ -301,7 +301,7 @@ impl Queues {
         };
         let steps = ids.iter().enumerate().map(step).collect();
         let run = Run { record: tables.record(&entity)?.row, steps };
-        cx.rendezvous.run(Job {
+        cx.scheduler.run(Job {
             ticket,
             run,
             past: Past { build, ..first.past.clone() },

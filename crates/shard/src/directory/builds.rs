@@ -3,8 +3,6 @@
 use twinrun_proto::view::{Builds, Trial, View};
 use twinrun_proto::{BuildId, Timestamp};
 
-use super::machines_in_service;
-
 /// How many builds stay registered once no worker runs them.
 const RETIRED_BUILDS: usize = 16;
 
@@ -68,7 +66,7 @@ fn check_staffed(view: &View, build: BuildId) -> Result<(), String> {
 }
 
 fn machines(view: &View, build: BuildId) -> usize {
-    machines_in_service(view, |node| node.build == Some(build)).len()
+    view.machines_in_service(|node| node.build == Some(build)).len()
 }
 
 fn two_crews(view: &View) -> usize {

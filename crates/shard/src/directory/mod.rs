@@ -10,11 +10,9 @@ mod seats;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
-
+use twinrun_proto::Timestamp;
 use twinrun_proto::names::check_policy_name;
-use twinrun_proto::view::{Change, Node, Role, View};
-use twinrun_proto::{MachineId, Timestamp};
+use twinrun_proto::view::{Change, View};
 
 /// Applies a change that was logged at `at`, or says why it is refused and leaves `view` as it was.
 /// The caller raises the view's version.
@@ -48,10 +46,4 @@ pub fn apply(view: &mut View, change: &Change, at: Timestamp) -> Result<(), Stri
         Change::Dismiss { shard, to } => seats::dismiss(view, *shard, *to),
         Change::Prefer(at) => seats::prefer(view, *at),
     }
-}
-
-/// The machines that are not quarantined and have a worker that is `wanted`.
-pub fn machines_in_service(view: &View, wanted: impl Fn(&Node) -> bool) -> BTreeSet<MachineId> {
-    let workers = view.with_role(Role::Worker).filter(|(_, node)| wanted(node));
-    workers.map(|(_, node)| node.machine_id()).filter(|id| !view.is_quarantined(*id)).collect()
 }

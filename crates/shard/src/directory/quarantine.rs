@@ -6,8 +6,6 @@ use twinrun_proto::evidence::Evidence;
 use twinrun_proto::view::{Alarm, Role, Standing, Strike, Trust, View};
 use twinrun_proto::{MachineId, Timestamp, limits};
 
-use super::machines_in_service;
-
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 /// How long a strike counts. A machine that errs once a week is still a bad machine.
 const STRIKE_LIFE: Duration = DAY.saturating_mul(90);
@@ -65,7 +63,7 @@ enum Sentence {
 /// like a rare fault. What gives it away is that its strikes fall on machine after machine.
 fn sentence(view: &View, evidence: &Evidence, handler: &str, at: Timestamp) -> Sentence {
     let machine = evidence.accused.machine;
-    let in_service = machines_in_service(view, |_| true);
+    let in_service = view.machines_in_service(|_| true);
     let by_strikes = |s: &&Standing| matches!(s.trust, Trust::Quarantined { note: None, .. });
     let quarantined = view.machines.values().filter(by_strikes).count();
     let cap = ((in_service.len() + quarantined) / CAP_DIVISOR).max(1);
@@ -105,7 +103,7 @@ pub fn impose(view: &mut View, name: &str, note: &str, at: Timestamp) -> Result<
     if view.is_quarantined(machine) {
         return Ok(());
     }
-    if machines_in_service(view, |_| true).len() <= usize::from(view.shape.copies) {
+    if view.machines_in_service(|_| true).len() <= usize::from(view.shape.copies) {
         return Err(format!("without {name}, too few machines would be left for one crew"));
     }
     set_trust(view, machine, Trust::Quarantined { since: at, note: Some(note.to_owned()) });

@@ -39,7 +39,7 @@ fn a_deadly_send_that_is_offered_again_costs_no_more() {
     let mut rig = Rig::new(3, 15);
     for _ in 0..3 {
         let now = rig.now();
-        let id = rig.leader.invoke(&mut rig.rendezvous, now, step(now, ABORTS, "add", "1", 0));
+        let id = rig.leader.invoke(&mut rig.scheduler, now, step(now, ABORTS, "add", "1", 0));
         rig.settle();
         assert_eq!((&rig.leader.invocations[id].end, lost(&rig)), (&Some(End::Failed), 6));
     }
@@ -52,7 +52,7 @@ fn a_request_that_hung_a_crew_under_another_leader_is_not_run_again() {
         let (now, step) = (rig.now(), step(rig.now(), "a", "add", "1", 0));
         (0..named_by).for_each(|at| rig.hosts[at].engine.report_hang(step.request.subject.seal));
         rig.run_for(ms(10_000));
-        rig.leader.invoke(&mut rig.rendezvous, now, step);
+        rig.leader.invoke(&mut rig.scheduler, now, step);
         rig.settle();
         assert_eq!(rig.leader.invocations[0].end, Some(end));
     }
@@ -119,8 +119,8 @@ fn probes_that_are_lost_while_nobody_answers_are_not_held_against_a_request() {
     let mut rig = Rig::new(3, 15);
     rig.invoke("a", "add", "1");
     for _ in 0..6 {
-        let dispatched = rig.rendezvous.executions();
-        while rig.rendezvous.executions() == dispatched && rig.leader.open > 0 {
+        let dispatched = rig.scheduler.executions();
+        while rig.scheduler.executions() == dispatched && rig.leader.open > 0 {
             rig.run_for(std::time::Duration::from_micros(50));
         }
         rig.muted.extend(0..15);
@@ -136,7 +136,7 @@ fn a_handler_that_computes_for_seconds_still_commits() {
     rig.hosts.iter_mut().for_each(|host| host.dispatch_time = ms(3000));
     rig.invoke("a", "add", "1");
     rig.assert_all_committed();
-    assert!(rig.rendezvous.executions() <= 6);
+    assert!(rig.scheduler.executions() <= 6);
 }
 
 #[test]

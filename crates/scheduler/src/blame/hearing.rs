@@ -15,7 +15,7 @@ use twinrun_proto::{Moment, NodeId, Seal};
 
 use super::Dispute;
 use super::finding::{self, Finding};
-use crate::rendezvous::pool::Pool;
+use crate::pool::Pool;
 
 const WITNESSES: usize = 8;
 /// A handler with two equally likely outcomes passes this many replays once in 16 million times.

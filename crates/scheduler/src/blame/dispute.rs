@@ -7,7 +7,7 @@ use twinrun_proto::request::Record;
 use twinrun_proto::worker::{Replay, Report, Step};
 use twinrun_proto::{BuildId, Entity, Name, NodeId, Seal, codec};
 
-use crate::rendezvous::pool::Pool;
+use crate::pool::Pool;
 
 pub struct Dispute {
     pub attempt: AttemptId,

@@ -8,7 +8,7 @@ use twinrun_proto::outcome::Member;
 use twinrun_proto::worker::Pong;
 use twinrun_proto::{BuildId, Incarnation, Moment, Now};
 
-use crate::rendezvous::clock::Clock;
+use crate::clock::Clock;
 
 /// A worker that ignores pings for this long is taken for down, and nothing waits for it.
 pub const DOWN_AFTER: Duration = Duration::from_secs(1);

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use twinrun_proto::Moment;
 
-use crate::rendezvous::budget::Budget;
+use crate::budget::Budget;
 
 const LEAST: Duration = Duration::from_millis(3);
 const MOST: Duration = Duration::from_millis(250);

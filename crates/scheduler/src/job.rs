@@ -1,13 +1,12 @@
-//! What leaders hand to the rendezvous, and what they get back.
+//! What leaders hand to the scheduler, and what they get back.
 
 use bytes::Bytes;
 use smallvec::SmallVec;
+pub use twinrun_proto::outcome::Crew;
 use twinrun_proto::outcome::{AttemptId, Ending, Member};
 use twinrun_proto::tape::Event;
 use twinrun_proto::worker::{Run, Step};
 use twinrun_proto::{BuildId, InvocationId, Moment, Seal, ShardId};
-
-pub use twinrun_proto::outcome::Crew;
 
 /// Names a job or a prelude. The leader of `shard` in `term` chooses `number`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -6,7 +6,7 @@ use twinrun_proto::worker::{FromWorker, Preludes, ToWorker};
 use twinrun_proto::{NodeId, ShardId};
 
 use super::{Age, Assignment, Presence, Setback};
-use crate::rendezvous::{Context, Ended, Prelude, PreludeEnd, Ticket};
+use crate::{Context, Ended, Prelude, PreludeEnd, Ticket};
 
 pub struct PreludeAttempt {
     id: AttemptId,

@@ -1,21 +1,22 @@
 //! Runs work on crews of workers and compares what the copies did.
 //!
-//! A lane has one rendezvous for all the shards that it leads. Leaders hand in jobs and preludes,
+//! A lane has one scheduler for all the shards that it leads. Leaders hand in jobs and preludes,
 //! and get each one back exactly once as an [`Ended`], unless they cancel their shard first.
 //!
 //! | Part | Job |
 //! | --- | --- |
-//! | [`queue`] | gathers waiting work into batches |
-//! | [`pool`] | knows which workers are well, and draws crews |
-//! | [`attempt`] | follows one batch: relays events, compares reports, makes up for stalls |
-//! | [`hazard`] | contains requests that take down their workers |
-//! | [`retries`] | paces the retries of handlers that keep diverging |
-//! | [`blame`] | replays divergences to find their cause |
+//! | `queue` | gathers waiting work into batches |
+//! | `pool` | knows which workers are well, and draws crews |
+//! | `attempt` | follows one batch: relays events, compares reports, makes up for stalls |
+//! | `hazard` | contains requests that take down their workers |
+//! | `retries` | paces the retries of handlers that keep diverging |
+//! | `blame` | replays divergences to find their cause |
 
 mod attempt;
 mod blame;
 mod budget;
 mod clock;
+mod config;
 mod hazard;
 mod job;
 mod pool;
@@ -30,6 +31,7 @@ use std::time::Duration;
 
 use attempt::{CrewAttempt, PreludeAttempt, Setback};
 use blame::Court;
+pub use config::Config;
 use hazard::{Hazards, PROBE_STEPS};
 pub use job::*;
 use pool::Pool;
@@ -40,14 +42,12 @@ use twinrun_proto::fault::Faults;
 use twinrun_proto::outcome::AttemptId;
 use twinrun_proto::request::Request;
 use twinrun_proto::view::{Change, View};
-use twinrun_proto::worker::{FromWorker, Step};
+use twinrun_proto::worker::{FromWorker, Step, ToWorker};
 use twinrun_proto::{BuildId, Incarnation, Moment, NodeId, Now, ShardId, Timestamp};
-
-use crate::{Config, Output};
 
 const BAD_SENDER_PAUSE: Duration = Duration::from_secs(60);
 
-pub struct Rendezvous {
+pub struct Scheduler {
     cx: Context,
     jobs: Queue<Job>,
     preludes: Queue<Prelude>,
@@ -69,7 +69,7 @@ struct Context {
     executions: u64,
 }
 
-impl Rendezvous {
+impl Scheduler {
     pub fn new(config: &Config, view: Arc<View>, now: Now) -> Self {
         let cx = Context {
             pool: Pool::new(config, view, now),
@@ -214,7 +214,7 @@ impl Rendezvous {
     }
 
     /// Dispatches what was queued. Called at the end of each flush.
-    pub fn flush(&mut self, now: Now, outputs: &mut Vec<Output>) {
+    pub fn flush(&mut self, now: Now, send: impl FnMut(NodeId, ToWorker)) {
         let cx = &mut self.cx;
         cx.pool.clock.advance(now);
         let copies = cx.pool.copies();
@@ -229,7 +229,7 @@ impl Rendezvous {
             self.recorders.insert(id.number, batch);
         }
         cx.pool.note_backlog(!(self.jobs.is_empty() && self.preludes.is_empty()));
-        cx.pool.drain_output(outputs);
+        cx.pool.drain_output(send);
         self.has_news = false;
     }
 

@@ -1,4 +1,4 @@
-//! The rendezvous against real worker engines, on virtual time.
+//! The scheduler against real worker engines, on virtual time.
 
 mod agreement;
 mod blame;

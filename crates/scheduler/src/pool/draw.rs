@@ -6,7 +6,7 @@ use twinrun_proto::view::Trust;
 use twinrun_proto::{BuildId, Entity, Incarnation, MachineId, Moment, NodeId};
 
 use super::{Listed, Pool, Worker};
-use crate::rendezvous::{Crew, Past};
+use crate::{Crew, Past};
 
 /// What a piece of work asks of its workers. Work with equal demands can share a dispatch.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

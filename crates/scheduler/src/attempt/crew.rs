@@ -16,9 +16,9 @@ use twinrun_proto::{BuildId, Moment, NodeId, Seal, ShardId};
 
 use super::compare::{Comparison, Reported};
 use super::{Age, Assignment, Setback};
-use crate::rendezvous::blame::Dispute;
-use crate::rendezvous::pool::Demand;
-use crate::rendezvous::{Context, Crew, Ended, Job, RunEnded, Stop, Ticket};
+use crate::blame::Dispute;
+use crate::pool::Demand;
+use crate::{Context, Crew, Ended, Job, RunEnded, Stop, Ticket};
 
 /// The lead's place among the copies.
 pub(super) const LEAD: usize = 0;

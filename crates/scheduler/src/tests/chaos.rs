@@ -53,7 +53,7 @@ fn without_corruption_all_commits_and_nobody_is_blamed() {
         assert_eq!(other.map(|invocation| &invocation.end), None, "seed {seed}");
         assert_eq!(rig.divergences(), 0, "seed {seed}: {:?}", rig.reports());
         assert!(rig.view.machines.is_empty(), "seed {seed}: {:?}", rig.reports());
-        let pool = &rig.rendezvous.cx.pool;
+        let pool = &rig.scheduler.cx.pool;
         let is_free = |at| pool.get(rig.id(at)).is_some_and(|w| w.load == 0 && w.probe.is_none());
         assert!((0..rig.hosts.len()).all(is_free), "seed {seed}");
     }

@@ -23,8 +23,7 @@ use twinrun_proto::{BuildId, Incarnation, Moment, NodeId, Now, ShardId, Timestam
 pub use worker::{DOWN_AFTER, Worker};
 
 use super::clock::Clock;
-use crate::directory::machines_in_service;
-use crate::{Config, LaneAddress, Output};
+use crate::Config;
 
 /// The bounds on how many workers of each build a lane keeps in reach.
 const STRETCH: (usize, usize) = (16, 64);
@@ -40,7 +39,8 @@ const PATIENCE_REFRESH: Duration = Duration::from_millis(20);
 pub struct Pool {
     pub clock: Clock,
     pub patience: Patience,
-    home: LaneAddress,
+    keeper: NodeId,
+    thread: u16,
     view: Arc<View>,
     /// Every worker that may be given work, beginning with this lane's stretch.
     ring: Vec<Listed>,
@@ -54,7 +54,7 @@ pub struct Pool {
     attempts: u64,
     /// Since when work has been waiting for workers.
     backlog_since: Option<Moment>,
-    outbox: Vec<Output>,
+    outbox: Vec<(NodeId, ToWorker)>,
 }
 
 #[derive(Clone, Copy)]
@@ -67,7 +67,8 @@ impl Pool {
     pub fn new(config: &Config, view: Arc<View>, now: Now) -> Self {
         let mut pool = Self {
             clock: Clock::new(now),
-            home: LaneAddress { node: config.node, lane: config.lane },
+            keeper: config.keeper,
+            thread: config.thread,
             view: view.clone(),
             ring: Vec::new(),
             stretch: 0,
@@ -92,7 +93,7 @@ impl Pool {
         });
         // With fewer than two crews in service, a retry would hold its entity for ever. So it may
         // borrow a machine that strikes put in quarantine, whose work is compared like any other's.
-        let is_short = machines_in_service(&view, |_| true).len() < 2 * self.copies();
+        let is_short = view.machines_in_service(|_| true).len() < 2 * self.copies();
         let is_usable = |listed: &Listed| match view.trust(listed.member.machine) {
             Trust::Quarantined { note, .. } => is_short && note.is_none(),
             _ => true,
@@ -101,9 +102,9 @@ impl Pool {
 
         let lanes = usize::from(view.shape.lanes);
         let keepers: Vec<_> = view.with_role(Role::Keeper).map(|(node, _)| node).collect();
-        let rank = keepers.iter().position(|node| *node == self.home.node).unwrap_or(0);
+        let rank = keepers.iter().position(|node| *node == self.keeper).unwrap_or(0);
         let slots = (keepers.len() * lanes).max(1);
-        let slot = (usize::from(self.home.lane) * keepers.len() + rank) % slots;
+        let slot = (usize::from(self.thread) * keepers.len() + rank) % slots;
         let workers = self.ring.len();
         self.ring.rotate_left(slot * workers / slots);
         // Stretches overlap, so that every worker serves at least two lanes.
@@ -128,7 +129,7 @@ impl Pool {
     }
 
     pub fn keeper(&self) -> NodeId {
-        self.home.node
+        self.keeper
     }
 
     pub fn copies(&self) -> usize {
@@ -164,7 +165,7 @@ impl Pool {
                 .filter(|w| w.is_ready(now, self.patience.for_copies()))
                 .count();
             tracing::warn!(
-                lane = self.home.lane,
+                lane = self.thread,
                 ready,
                 needed = 2 * self.copies(),
                 "handlers wait for workers: the active build needs two crews' worth of machines"
@@ -173,15 +174,15 @@ impl Pool {
     }
 
     pub fn send(&mut self, node: NodeId, message: ToWorker) {
-        self.outbox.push(Output::Worker(node, message));
+        self.outbox.push((node, message));
     }
 
     pub fn has_output(&self) -> bool {
         !self.outbox.is_empty()
     }
 
-    pub fn drain_output(&mut self, outputs: &mut Vec<Output>) {
-        outputs.append(&mut self.outbox);
+    pub fn drain_output(&mut self, mut send: impl FnMut(NodeId, ToWorker)) {
+        self.outbox.drain(..).for_each(|(node, message)| send(node, message));
     }
 
     /// Returns the ping's number.

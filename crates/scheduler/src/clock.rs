@@ -1,4 +1,4 @@
-//! Time as the rendezvous counts it.
+//! Time as the scheduler counts it.
 //!
 //! A keeper that was paused or starved wakes to find every timer overdue, and the answers still
 //! unread in its sockets. So timers run on *attentive* time, which stands nearly still whenever the
@@ -39,7 +39,7 @@ impl Clock {
         self.real = now;
     }
 
-    /// Attentive time. It means nothing outside the rendezvous.
+    /// Attentive time. It means nothing outside the scheduler.
     pub fn now(&self) -> Moment {
         self.attentive
     }

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::rendezvous::Agreed;
+use crate::Agreed;
 use twinrun_proto::codec;
 use twinrun_proto::limits::RETRIES;
 use twinrun_proto::outcome::Outcome;
@@ -14,7 +14,7 @@ use twinrun_proto::tape::Tape;
 use twinrun_proto::worker::{Run, Step};
 use twinrun_proto::{BuildId, Entity, Moment, Now, Seal, ShardId};
 
-use crate::rendezvous::*;
+use crate::*;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum End {
@@ -58,7 +58,7 @@ pub fn step(now: Now, key: &str, handler: &str, body: &str, id: usize) -> Step {
 }
 
 impl Leader {
-    pub fn invoke(&mut self, rendezvous: &mut Rendezvous, now: Now, step: Step) -> usize {
+    pub fn invoke(&mut self, scheduler: &mut Scheduler, now: Now, step: Step) -> usize {
         let (end, past, latency, crew, setbacks, recorder) = Default::default();
         let (build, began, id) = (BuildId(0), now.moment, self.invocations.len());
         self.invocations.push(Invocation {
@@ -73,11 +73,11 @@ impl Leader {
             began,
         });
         self.open += 1;
-        self.hand_in(rendezvous, id, false);
+        self.hand_in(scheduler, id, false);
         id
     }
 
-    pub fn handle(&mut self, rendezvous: &mut Rendezvous, now: Now, ended: Ended) {
+    pub fn handle(&mut self, scheduler: &mut Scheduler, now: Now, ended: Ended) {
         let ticket = ended.ticket();
         let id = self.tickets.remove(&ticket.number).expect("a ticket comes back once");
         let invocation = &mut self.invocations[id];
@@ -86,7 +86,7 @@ impl Leader {
             Ended::Prelude(_, PreludeEnd::Recorded { by, events }) => {
                 invocation.step.tape.prelude = Some(events.len() as u32);
                 (invocation.step.tape.events, invocation.recorder) = (events, Some(by));
-                return self.hand_in(rendezvous, id, false);
+                return self.hand_in(scheduler, id, false);
             }
             Ended::Prelude(_, PreludeEnd::Abandoned) => Stop::Abandoned,
             Ended::Prelude(_, PreludeEnd::Casualty) => Stop::Casualty,
@@ -113,23 +113,23 @@ impl Leader {
         };
         invocation.note(stop);
         if invocation.end.is_none() {
-            return self.hand_in(rendezvous, id, needs_prelude);
+            return self.hand_in(scheduler, id, needs_prelude);
         }
         invocation.latency = now.moment - invocation.began;
         self.open -= 1;
     }
 
-    fn hand_in(&mut self, rendezvous: &mut Rendezvous, id: usize, as_prelude: bool) {
+    fn hand_in(&mut self, scheduler: &mut Scheduler, id: usize, as_prelude: bool) {
         self.issued += 1;
         self.tickets.insert(self.issued, id);
         let ticket = Ticket { shard: ShardId(0), term: 1, number: self.issued };
         let Invocation { step, past, recorder, .. } = &self.invocations[id];
         let (step, past) = (step.clone(), past.clone());
         if as_prelude {
-            return rendezvous.run_prelude(Prelude { ticket, step, past });
+            return scheduler.run_prelude(Prelude { ticket, step, past });
         }
         let recorders = recorder.iter().map(|by| (0, *by)).collect();
-        rendezvous.run(Job {
+        scheduler.run(Job {
             ticket,
             run: Run { record: None, steps: vec![step] },
             past,

@@ -14,7 +14,7 @@ use twinrun_proto::{Incarnation, Seal, ShardId};
 use super::leader::{End, step};
 use super::ms;
 use super::rig::Rig;
-use crate::rendezvous::{Ended, Job, Past, RunEnded, Stop, Ticket};
+use crate::{Ended, Job, Past, RunEnded, Stop, Ticket};
 
 const MIX: &[&str] = &["add", "ask_first", "ask_in_turn"];
 
@@ -24,7 +24,7 @@ fn run_of(rig: &mut Rig, bodies: &[&str]) -> RunEnded {
     let run = Run { record: None, steps: steps.collect() };
     let ticket = Ticket { shard: ShardId(0), term: 1, number: 1 };
     rig.captured = Some(Vec::new());
-    rig.rendezvous.run(Job { ticket, run, past: Past::default(), recorders: Default::default() });
+    rig.scheduler.run(Job { ticket, run, past: Past::default(), recorders: Default::default() });
     rig.run_for(ms(2));
     match rig.captured.take().unwrap().pop() {
         Some(Ended::Run(ended)) => ended,
@@ -39,7 +39,7 @@ fn healthy_crews_commit_with_no_waste_and_an_even_load() {
         rig.load(MIX, ms(500));
         rig.assert_all_committed();
         assert_eq!(rig.hosts.iter().map(|host| host.lookups).sum::<usize>(), 3 * 500);
-        assert_eq!(rig.rendezvous.executions(), u64::from(copies) * 4 * 500);
+        assert_eq!(rig.scheduler.executions(), u64::from(copies) * 4 * 500);
         let shares = || rig.hosts.iter().map(|host| host.dispatches);
         assert!(shares().max().unwrap() < 2 * shares().min().unwrap());
     }
@@ -78,7 +78,7 @@ fn a_worker_that_restarted_with_another_build_is_no_divergence() {
     rig.hosts[2].restart();
     rig.invoke("a", "add", "1");
     rig.run_for(Duration::from_secs(1));
-    assert_eq!((rig.divergences(), rig.rendezvous.executions()), (0, 3));
+    assert_eq!((rig.divergences(), rig.scheduler.executions()), (0, 3));
 }
 
 #[test]
@@ -87,12 +87,12 @@ fn only_the_lead_may_add_to_the_tape() {
     rig.invoke("a", "ask_in_turn", "1");
     rig.run_for(Duration::from_micros(500));
     let follower = rig.hosts.iter().position(|host| host.lookups == 0).unwrap();
-    let (attempt, now) = (rig.rendezvous.crews.values().next().unwrap().id(), rig.now());
+    let (attempt, now) = (rig.scheduler.crews.values().next().unwrap().id(), rig.now());
     let events = vec![Event::new(1, Seal(0), now.wall, Observed::Done)];
     let forged = FromWorker::Events(Events { attempt, run: 0, step: 0, first: 0, events });
-    rig.rendezvous.handle(now, rig.id(follower), forged);
+    rig.scheduler.handle(now, rig.id(follower), forged);
     rig.assert_all_committed();
-    assert_eq!((rig.divergences(), rig.rendezvous.executions()), (0, 3));
+    assert_eq!((rig.divergences(), rig.scheduler.executions()), (0, 3));
 }
 
 #[test]
@@ -108,7 +108,7 @@ fn workers_on_one_machine_never_share_a_crew() {
     (0..8).for_each(|index| rig.add_worker(&format!("m{}", index % 2), 1));
     rig.invoke("a", "add", "1");
     rig.run_for(ms(2000));
-    assert_eq!(rig.rendezvous.executions(), 0, "two machines cannot make a crew of three");
+    assert_eq!(rig.scheduler.executions(), 0, "two machines cannot make a crew of three");
     rig.add_worker("m2", 1);
     rig.load(&["add"], ms(50));
     rig.assert_all_committed();
@@ -154,7 +154,7 @@ fn a_small_cluster_reuses_machines_but_never_the_last_crew() {
 fn a_large_cluster_is_reached_only_as_far_as_needed() {
     let mut rig = Rig::new(3, 600);
     rig.run_for(Duration::from_secs(40));
-    let near: Vec<_> = rig.rendezvous.health().into_iter().map(|(node, _)| node).collect();
+    let near: Vec<_> = rig.scheduler.health().into_iter().map(|(node, _)| node).collect();
     assert_eq!(near.len(), 16);
     (0..600)
         .filter(|at| near.contains(&rig.id(*at)))
@@ -163,7 +163,7 @@ fn a_large_cluster_is_reached_only_as_far_as_needed() {
         .for_each(|at| rig.kill(at));
     rig.load(&["add"], ms(20));
     rig.assert_all_committed();
-    assert!(rig.rendezvous.health().len() <= 3 * 16);
+    assert!(rig.scheduler.health().len() <= 3 * 16);
 }
 
 #[test]
@@ -204,11 +204,11 @@ fn a_cancelled_shard_gets_nothing_back() {
     let mut rig = Rig::new(3, 6);
     rig.load(MIX, ms(5));
     rig.invoke("queued", "add", "1");
-    rig.rendezvous.cancel(ShardId(0));
+    rig.scheduler.cancel(ShardId(0));
     rig.captured = Some(Vec::new());
     rig.run_for(ms(2000));
     assert!(rig.captured.as_ref().unwrap().is_empty());
-    assert!((0..6).all(|at| rig.rendezvous.cx.pool.get(rig.id(at)).unwrap().load == 0));
+    assert!((0..6).all(|at| rig.scheduler.cx.pool.get(rig.id(at)).unwrap().load == 0));
 }
 
 #[test]
@@ -227,8 +227,7 @@ fn nonsense_from_workers_is_survived() {
     for round in 0..3000 {
         rig.invoke(&round.to_string(), MIX[round % 3], "1");
         rig.run_for(Duration::from_micros(50));
-        let Some(number) =
-            rig.rendezvous.crews.keys().chain(rig.rendezvous.recorders.keys()).last()
+        let Some(number) = rig.scheduler.crews.keys().chain(rig.scheduler.recorders.keys()).last()
         else {
             continue;
         };
@@ -253,7 +252,7 @@ fn nonsense_from_workers_is_survived() {
             4 => FromWorker::Preludes { attempt, ended: vec![(run, events)] },
             _ => FromWorker::Skewed(attempt),
         };
-        rig.rendezvous.handle(now, rig.id(from as usize), message);
+        rig.scheduler.handle(now, rig.id(from as usize), message);
     }
     rig.settle();
     assert_eq!(rig.total(|i| usize::from(matches!(i.end, Some(End::Other | End::Failed)))), 0);
@@ -268,26 +267,26 @@ fn a_process_is_gone_only_on_proof() {
     rig.kill(2);
     rig.hosts[2].restart();
     rig.run_for(ms(10_000));
-    assert!(!rig.rendezvous.is_gone(paused, met));
-    assert!(rig.rendezvous.is_gone(killed, met) && rig.rendezvous.is_gone(restarted, met));
+    assert!(!rig.scheduler.is_gone(paused, met));
+    assert!(rig.scheduler.is_gone(killed, met) && rig.scheduler.is_gone(restarted, met));
 
     // Another keeper may know of a process that started after this one was last refused.
     rig.hosts[1].restart();
-    assert!(!rig.rendezvous.is_gone(killed, Incarnation(2)));
+    assert!(!rig.scheduler.is_gone(killed, Incarnation(2)));
     rig.run_for(ms(10));
-    assert!(!rig.rendezvous.is_gone(killed, Incarnation(2)));
-    assert!(!rig.rendezvous.is_gone(restarted, Incarnation(99)));
+    assert!(!rig.scheduler.is_gone(killed, Incarnation(2)));
+    assert!(!rig.scheduler.is_gone(restarted, Incarnation(99)));
     rig.run_for(ms(10));
-    assert!(rig.rendezvous.is_gone(restarted, Incarnation(99)));
+    assert!(rig.scheduler.is_gone(restarted, Incarnation(99)));
 }
 
 #[test]
 fn effects_avoid_a_distrusted_sender_while_there_is_another() {
     let mut rig = Rig::new(2, 2);
     let (bad, good) = (rig.id(0), rig.id(1));
-    rig.rendezvous.distrust_sender(rig.now(), bad);
-    assert!((0..10).all(|_| rig.rendezvous.pick_sender(None) == Some((good, Incarnation(1)))));
+    rig.scheduler.distrust_sender(rig.now(), bad);
+    assert!((0..10).all(|_| rig.scheduler.pick_sender(None) == Some((good, Incarnation(1)))));
     rig.kill(1);
     rig.run_for(ms(1));
-    assert_eq!(rig.rendezvous.pick_sender(Some(bad)), Some((bad, Incarnation(1))));
+    assert_eq!(rig.scheduler.pick_sender(Some(bad)), Some((bad, Incarnation(1))));
 }

@@ -6,7 +6,7 @@ use twinrun_proto::request::Record;
 use twinrun_proto::worker::{Reports, Run};
 use twinrun_proto::{BuildId, codec};
 
-use crate::rendezvous::Agreed;
+use crate::Agreed;
 
 /// One copy's reports on the first steps of a run.
 pub struct Reported {

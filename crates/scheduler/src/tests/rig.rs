@@ -16,8 +16,8 @@ use twinrun_proto::{BuildId, Incarnation, Moment, NodeId, Now, Timestamp};
 use super::host::Host;
 use super::leader::{End, Invocation, Leader, step};
 use super::ms;
-use crate::rendezvous::{Ended, Rendezvous};
-use crate::{Config, Output, Tuning, directory};
+use crate::Config;
+use crate::{Ended, Scheduler};
 
 const EPOCH: u64 = 1_800_000_000_000_000;
 
@@ -28,7 +28,7 @@ enum Packet {
 }
 
 pub struct Rig {
-    pub rendezvous: Rendezvous,
+    pub scheduler: Scheduler,
     pub leader: Leader,
     pub hosts: Vec<Host>,
     pub view: View,
@@ -60,13 +60,12 @@ impl Rig {
     pub fn new(copies: u8, workers: usize) -> Self {
         let keepers = ["k0", "k1", "k2"].map(|name| node(name, Role::Keeper, name, None));
         let view = View::founding(Shape { copies, shards: 64, lanes: 32 }, keepers.into());
-        let (faults, tuning) = (Faults::new(0), Tuning::default());
-        let (node, incarnation) = (NodeId::of("k0"), Incarnation(1));
-        let config =
-            Config { node, lane: 0, incarnation, seed: [0; 32], faults: faults.clone(), tuning };
+        let faults = Faults::new(0);
+        let (keeper, incarnation) = (NodeId::of("k0"), Incarnation(1));
+        let config = Config { keeper, thread: 0, incarnation, faults: faults.clone() };
         let now = Now { moment: Moment(0), wall: Timestamp(EPOCH) };
         let mut rig = Self {
-            rendezvous: Rendezvous::new(&config, Arc::new(view.clone()), now),
+            scheduler: Scheduler::new(&config, Arc::new(view.clone()), now),
             leader: Leader::default(),
             hosts: Vec::new(),
             view,
@@ -97,8 +96,8 @@ impl Rig {
 
     pub fn change(&mut self, change: Change) {
         let now = self.now();
-        directory::apply(&mut self.view, &change, now.wall).unwrap();
-        self.rendezvous.set_view(now, Arc::new(self.view.clone()));
+        twinrun_shard::directory::apply(&mut self.view, &change, now.wall).unwrap();
+        self.scheduler.set_view(now, Arc::new(self.view.clone()));
     }
 
     /// As the keeper reads it.
@@ -110,7 +109,7 @@ impl Rig {
     pub fn invoke(&mut self, key: &str, handler: &str, body: &str) -> usize {
         let now = self.now();
         let step = step(now, key, handler, body, self.leader.invocations.len());
-        self.leader.invoke(&mut self.rendezvous, now, step)
+        self.leader.invoke(&mut self.scheduler, now, step)
     }
 
     /// Invokes each of `handlers` once a millisecond, each time on a new entity.
@@ -164,7 +163,7 @@ impl Rig {
     }
 
     pub fn health(&self, worker: usize) -> Health {
-        self.rendezvous.health().into_iter().find(|(node, _)| *node == self.id(worker)).unwrap().1
+        self.scheduler.health().into_iter().find(|(node, _)| *node == self.id(worker)).unwrap().1
     }
 
     pub fn quarantined(&self) -> Vec<usize> {
@@ -174,7 +173,7 @@ impl Rig {
     }
 
     pub fn reports(&self) -> Vec<Divergence> {
-        match self.rendezvous.answer(&LaneAsk::Divergences) {
+        match self.scheduler.answer(&LaneAsk::Divergences) {
             Some(AdminAnswer::Divergences(reports)) => reports,
             other => panic!("{other:?}"),
         }
@@ -188,12 +187,12 @@ impl Rig {
             let packet =
                 packets.take(if self.moment < self.paused_until { usize::MAX } else { 1 }).min();
             let hosts = self.hosts.iter().map(Host::next_wake).chain(packet);
-            let next = hosts.fold(self.rendezvous.next_wake().max(self.paused_until), Moment::min);
+            let next = hosts.fold(self.scheduler.next_wake().max(self.paused_until), Moment::min);
             if next > until {
                 return self.moment = until;
             }
             turns_at_once = if next <= self.moment { turns_at_once + 1 } else { 0 };
-            assert!(turns_at_once < 1000, "the rendezvous spins");
+            assert!(turns_at_once < 1000, "the scheduler spins");
             self.moment = self.moment.max(next);
             self.turn();
         }
@@ -218,10 +217,8 @@ impl Rig {
                     self.post(worker, Packet::LinkLost { refused: true });
                 }
                 Packet::To(message) => self.hosts[worker].inbox.push_back(message),
-                Packet::From(message) => self.rendezvous.handle(now, node, message),
-                Packet::LinkLost { refused } => {
-                    self.rendezvous.handle_link_lost(now, node, refused)
-                }
+                Packet::From(message) => self.scheduler.handle(now, node, message),
+                Packet::LinkLost { refused } => self.scheduler.handle_link_lost(now, node, refused),
             }
         }
         for worker in 0..self.hosts.len() {
@@ -243,17 +240,14 @@ impl Rig {
 
     fn flush(&mut self) {
         let (now, mut ended, mut outputs) = (self.now(), Vec::new(), Vec::new());
-        self.rendezvous.poll(now, &mut ended);
+        self.scheduler.poll(now, &mut ended);
         match &mut self.captured {
             Some(captured) => captured.extend(ended),
-            None => {
-                ended.into_iter().for_each(|e| self.leader.handle(&mut self.rendezvous, now, e))
-            }
+            None => ended.into_iter().for_each(|e| self.leader.handle(&mut self.scheduler, now, e)),
         }
-        self.rendezvous.take_changes().into_iter().for_each(|change| self.change(change));
-        self.rendezvous.flush(now, &mut outputs);
-        for output in outputs {
-            let Output::Worker(to, message) = output else { panic!("only workers are written to") };
+        self.scheduler.take_changes().into_iter().for_each(|change| self.change(change));
+        self.scheduler.flush(now, |to, message| outputs.push((to, message)));
+        for (to, message) in outputs {
             let worker =
                 self.hosts.iter().position(|host| host.identity.member.node == to).unwrap();
             if matches!(message, ToWorker::Dispatch(_) | ToWorker::Preludes(_)) {

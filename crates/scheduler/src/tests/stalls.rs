@@ -81,7 +81,7 @@ fn waiting_on_a_service_is_not_a_stall() {
     rig.load(MIX, ms(20));
     rig.assert_all_committed();
     assert_eq!(rig.total(|invocation| invocation.setbacks), 0);
-    assert_eq!(rig.rendezvous.executions(), 3 * 4 * 20);
+    assert_eq!(rig.scheduler.executions(), 3 * 4 * 20);
 }
 
 #[test]
@@ -96,7 +96,7 @@ fn a_pool_that_is_late_all_over_starts_no_storm() {
     }
     rig.assert_all_committed();
     let lookups: usize = rig.hosts.iter().map(|host| host.lookups).sum();
-    let executions = rig.rendezvous.executions();
+    let executions = rig.scheduler.executions();
     assert!(executions < 3 * 4 * 3000 * 102 / 100, "{executions}");
     assert!(lookups < 3 * 3000 * 101 / 100, "{lookups}");
 }
@@ -109,11 +109,11 @@ fn a_keeper_that_was_paused_blames_nobody() {
         rig.paused_until = rig.moment + ms(pause);
         rig.run_for(ms(pause + 5));
         assert!((0..15).all(|worker| rig.health(worker) == Health::Up));
-        assert!(!rig.rendezvous.clock_is_wrong());
+        assert!(!rig.scheduler.clock_is_wrong());
     }
     rig.assert_all_committed();
     assert_eq!(rig.total(|invocation| invocation.setbacks), 0);
-    assert_eq!(rig.rendezvous.executions(), 3 * 3 * 5 * 30);
+    assert_eq!(rig.scheduler.executions(), 3 * 3 * 5 * 30);
 }
 
 #[test]
@@ -122,7 +122,7 @@ fn a_skewed_worker_is_left_out_and_costs_no_retry() {
     rig.hosts[5].skew_s = -3600;
     rig.load(MIX, ms(200));
     rig.assert_all_committed();
-    assert!(!rig.rendezvous.clock_is_wrong());
+    assert!(!rig.scheduler.clock_is_wrong());
     assert_eq!((rig.health(5), rig.divergences()), (Health::Slow, 0));
     assert!(rig.longest_wait() < ms(10));
 }
@@ -132,10 +132,10 @@ fn a_skewed_keeper_finds_out_that_it_is_the_odd_one() {
     let mut rig = busy_rig(MIX);
     rig.skew_s = 3600;
     rig.load(MIX, ms(10));
-    assert!(rig.rendezvous.clock_is_wrong());
+    assert!(rig.scheduler.clock_is_wrong());
     rig.skew_s = 0;
     rig.run_for(ms(600));
-    assert!(!rig.rendezvous.clock_is_wrong());
+    assert!(!rig.scheduler.clock_is_wrong());
     rig.assert_all_committed();
     assert_eq!(rig.divergences(), 0);
 }

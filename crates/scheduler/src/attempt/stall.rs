@@ -9,8 +9,8 @@ use twinrun_proto::worker::{Events, ToWorker};
 
 use super::crew::{CrewAttempt, LEAD, OpenRun};
 use super::{Assignment, Presence, Setback};
-use crate::rendezvous::Context;
-use crate::rendezvous::pool::{Demand, MOST_FOR_CREWS, Shortage};
+use crate::Context;
+use crate::pool::{Demand, MOST_FOR_CREWS, Shortage};
 
 /// Bounds the copies of one attempt, and so the workers that one bad dispatch can reach.
 const MOST_COPIES: usize = 6;

@@ -67,7 +67,7 @@ fn other_lanes_avoid_a_machine_while_its_first_strike_waits() {
     assert!(rig.view.machines.is_empty());
 
     let mut other_lane = Rig::new(3, 15);
-    other_lane.rendezvous.set_view(other_lane.now(), rig.view.clone().into());
+    other_lane.scheduler.set_view(other_lane.now(), rig.view.clone().into());
     other_lane.load(&["add"], ms(1200));
     assert_eq!(other_lane.hosts[4].dispatches, 0);
     other_lane.load(&["add"], ms(1000));
@@ -184,7 +184,7 @@ fn a_report_shows_the_field_and_keeps_the_replay() {
     let field = listed.field.as_ref().unwrap();
     assert_eq!(field.place, "state.total");
     assert!(field.values.iter().all(|(node, value)| (*node == rig.id(1)) == (value != "1000")));
-    let answer = rig.rendezvous.answer(&LaneAsk::Divergence(listed.id));
+    let answer = rig.scheduler.answer(&LaneAsk::Divergence(listed.id));
     let Some(AdminAnswer::Divergence(full)) = answer else { panic!("{answer:?}") };
     assert_eq!(
         (full.replay.unwrap().step.request.handler.as_str(), &listed.replay),

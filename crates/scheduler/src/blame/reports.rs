@@ -10,7 +10,7 @@ use twinrun_proto::{Seal, codec};
 
 use super::dispute::{Dispute, handler_seal};
 use crate::Config;
-use crate::rendezvous::pool::Pool;
+use crate::pool::Pool;
 
 const MOST_REPORTS: usize = 128;
 const MOST_BYTES: usize = 16 << 20;
@@ -42,7 +42,7 @@ impl Reports {
     pub fn new(config: &Config) -> Self {
         Self {
             kept: VecDeque::new(),
-            last_id: Seal::of(&(config.node, config.lane, config.incarnation)),
+            last_id: Seal::of(&(config.keeper, config.thread, config.incarnation)),
             has_changed: false,
         }
     }

@@ -1,0 +1,13 @@
+//! What a scheduler is told when it starts.
+
+use twinrun_proto::fault::Faults;
+use twinrun_proto::{Incarnation, NodeId};
+
+#[derive(Clone)]
+pub struct Config {
+    pub keeper: NodeId,
+    /// Tells apart the schedulers of one keeper, which has one for each shard thread.
+    pub thread: u16,
+    pub incarnation: Incarnation,
+    pub faults: Faults,
+}
