@@ -137,7 +137,7 @@ impl Client {
     }
 
     fn shard_of(&self, entity: &Entity) -> ShardId {
-        entity.shard(self.driver().shape.shards)
+        self.driver().inspect(|calls| calls.view().shard_of(entity))
     }
 
     fn driver(&self) -> &Driver {

@@ -196,6 +196,6 @@ async fn ask_once(
 
 fn usable(view: Arc<View>) -> Result<Arc<View>, DialError> {
     let has_keepers = view.with_role(Role::Keeper).next().is_some();
-    let is_usable = has_keepers && view.shape.shards > 0 && view.shape.lanes > 0;
+    let is_usable = has_keepers && view.slots.is_sound() && view.shape.lanes > 0;
     is_usable.then_some(view).ok_or_else(|| DialError::Lost("it sent a damaged view".into()))
 }

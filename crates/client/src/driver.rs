@@ -14,7 +14,7 @@ use tokio::task::AbortHandle;
 use tokio::time::Instant;
 use twinrun_net::{Dialer, QUEUE_BYTES, Sender};
 use twinrun_proto::client::Call;
-use twinrun_proto::view::{Shape, View};
+use twinrun_proto::view::View;
 use twinrun_proto::{Moment, NodeId, ShardId};
 
 use crate::calls::{Calls, Link};
@@ -30,7 +30,6 @@ pub(crate) type Callback = Box<dyn FnOnce(Result<Answer, Error>) + Send>;
 pub(crate) struct Running(pub Arc<Driver>, AbortHandle);
 
 pub(crate) struct Driver {
-    pub shape: Shape,
     pub dialer: Dialer,
     /// The keeper that gave the first view, and the address at which it did.
     pub seed: Option<(NodeId, String)>,
@@ -58,7 +57,6 @@ impl Running {
         only: Option<ShardId>,
     ) -> Self {
         let driver = Arc::new(Driver {
-            shape: view.shape,
             dialer,
             seed,
             only,

@@ -7,6 +7,7 @@
 //! | [`request`], [`tape`], [`outcome`], [`effect`] | a handler's inputs and outputs |
 //! | [`proof`] | what two replicas vouch for |
 //! | [`client`], [`admin`], [`activity`], [`worker`] | messages to and from keepers |
+//! | [`history`], [`slots`] | which cluster this is, and which shard holds an entity |
 //! | [`view`] | the directory's picture of the cluster |
 //! | [`divergence`], [`difference`], [`evidence`] | what is said of copies that disagreed |
 //! | [`disk`] | what a keeper needs from storage |
@@ -24,6 +25,7 @@ pub mod divergence;
 pub mod effect;
 pub mod evidence;
 pub mod fault;
+pub mod history;
 pub mod json;
 pub mod limits;
 pub mod names;
@@ -32,6 +34,7 @@ pub mod positions;
 pub mod proof;
 pub mod request;
 pub mod seal;
+pub mod slots;
 pub mod tape;
 pub mod time;
 pub mod view;
@@ -39,6 +42,7 @@ pub mod word;
 pub mod worker;
 
 pub use backoff::Backoff;
+pub use history::HistoryId;
 pub use names::{BuildId, Entity, Incarnation, InvocationId, MachineId, Name, NodeId, ShardId};
 pub use seal::{Seal, Sealed};
 pub use time::{Moment, Now, Timestamp};

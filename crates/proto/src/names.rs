@@ -82,7 +82,7 @@ impl Entity {
 
     /// The shard that holds this entity, in a cluster of `shards` shards.
     pub fn shard(&self, shards: u16) -> ShardId {
-        ShardId((xxh3_64(self.0.as_bytes()) % u64::from(shards)) as u16)
+        crate::slots::Slot::of(self, shards).root
     }
 
     fn parts(&self) -> (&str, &str) {

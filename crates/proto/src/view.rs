@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::evidence::Evidence;
 use crate::outcome::AttemptId;
-use crate::{BuildId, Entity, MachineId, Name, NodeId, Seal, ShardId, Timestamp};
+use crate::slots::SlotMap;
+use crate::{BuildId, Entity, HistoryId, MachineId, Name, NodeId, Seal, ShardId, Timestamp};
 
 /// How many keepers hold each shard.
 pub const REPLICAS: usize = 3;
@@ -16,9 +17,11 @@ pub const OTHER_SERVICES: &str = "*";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct View {
+    pub history: HistoryId,
     /// 0 for the view that a cluster is founded with, and higher after each change.
     pub version: u64,
     pub shape: Shape,
+    pub slots: SlotMap,
     pub nodes: BTreeMap<NodeId, Node>,
     /// When each removed worker was removed. Being absent from `nodes` says nothing, as this view
     /// may be older than the worker.
@@ -265,6 +268,7 @@ impl Node {
 
 impl View {
     /// The first view of a cluster: its keepers, with shards and leaders dealt out in turn.
+    /// Whoever founds the cluster gives it its history.
     pub fn founding(shape: Shape, keepers: Vec<Node>) -> Self {
         let ids: Vec<NodeId> = keepers.iter().map(Node::id).collect();
         let shards = (0..shape.shards).map(ShardId).chain([ShardId::DIRECTORY]);
@@ -275,8 +279,10 @@ impl View {
             Placement { seats, since: [0; REPLICAS], preferred: 0, filling: None, successor: None }
         };
         Self {
+            history: HistoryId::default(),
             version: 0,
             shape,
+            slots: SlotMap::unsplit(shape.shards),
             placement: shards.map(|shard| (shard, place(shard))).collect(),
             nodes: keepers.into_iter().map(|node| (node.id(), node)).collect(),
             draining: BTreeSet::new(),
@@ -290,7 +296,7 @@ impl View {
     }
 
     pub fn shard_of(&self, entity: &Entity) -> ShardId {
-        entity.shard(self.shape.shards)
+        self.slots.shard_of(entity)
     }
 
     /// The lane that holds a shard. It is the same on every keeper.

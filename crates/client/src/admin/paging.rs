@@ -70,7 +70,7 @@ impl Admin {
         if !(1..=PAGE_ITEMS).contains(&limit) {
             return Err(Error::bad_request(format_args!("the limit must be 1 to {PAGE_ITEMS}")));
         }
-        let (shards, start) = (self.client.view().shape.shards, Instant::now());
+        let (shards, start) = (self.client.view().slots.count(), Instant::now());
         let mut items = Vec::new();
         while cursor.shard < shards {
             let room = limit.saturating_sub(items.len() as u32);

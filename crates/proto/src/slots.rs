@@ -1,0 +1,180 @@
+//! Which shard holds an entity.
+//!
+//! An entity hashes to a [`Slot`], for good, and the [`SlotMap`] gives each shard one range of
+//! slots. A cluster starts with a few *root* shards of 65,536 slots each. A split cuts one shard's
+//! range in two, so every later shard descends from exactly one root.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{Entity, ShardId};
+
+/// The unit in which entities move between shards.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Slot {
+    /// The shard that held this slot when the cluster was founded.
+    pub root: ShardId,
+    pub offset: u16,
+}
+
+impl Slot {
+    /// `roots` is the number of shards that the cluster was founded with.
+    pub fn of(entity: &Entity, roots: u16) -> Self {
+        let hash = xxh3_64(entity.as_str().as_bytes());
+        Self { root: ShardId((hash % u64::from(roots)) as u16), offset: (hash >> 48) as u16 }
+    }
+}
+
+/// The slots of one shard: consecutive offsets of one root, with both ends included.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlotRange {
+    pub root: ShardId,
+    pub first: u16,
+    pub last: u16,
+}
+
+impl SlotRange {
+    pub fn whole(root: ShardId) -> Self {
+        Self { root, first: 0, last: u16::MAX }
+    }
+
+    pub fn contains(self, slot: Slot) -> bool {
+        slot.root == self.root && (self.first..=self.last).contains(&slot.offset)
+    }
+
+    pub fn count(self) -> u32 {
+        u32::from(self.last - self.first) + 1
+    }
+
+    /// The slots before `offset`, and those from it on. `None` if either part would be empty.
+    pub fn split_at(self, offset: u16) -> Option<(Self, Self)> {
+        (self.first < offset && offset <= self.last)
+            .then(|| (Self { last: offset - 1, ..self }, Self { first: offset, ..self }))
+    }
+}
+
+impl fmt::Display for SlotRange {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}:{}-{}", self.root, self.first, self.last)
+    }
+}
+
+/// The owner of every slot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlotMap {
+    roots: u16,
+    /// The first slot of each shard, in order. A shard's range ends where the next one starts.
+    starts: Vec<(Slot, ShardId)>,
+}
+
+impl SlotMap {
+    pub fn unsplit(roots: u16) -> Self {
+        let start = |root| (Slot { root, offset: 0 }, root);
+        Self { roots, starts: (0..roots).map(ShardId).map(start).collect() }
+    }
+
+    /// The number of shards that the cluster was founded with.
+    pub fn roots(&self) -> u16 {
+        self.roots
+    }
+
+    /// Shards are numbered from 0 in the order in which they were made, and none ever goes.
+    pub fn count(&self) -> u16 {
+        self.starts.len() as u16
+    }
+
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (0..self.count()).map(ShardId)
+    }
+
+    pub fn slot_of(&self, entity: &Entity) -> Slot {
+        Slot::of(entity, self.roots)
+    }
+
+    pub fn shard_of(&self, entity: &Entity) -> ShardId {
+        self.owner(self.slot_of(entity))
+    }
+
+    pub fn owner(&self, slot: Slot) -> ShardId {
+        self.starts[self.starts.partition_point(|(start, _)| *start <= slot) - 1].1
+    }
+
+    pub fn range_of(&self, shard: ShardId) -> Option<SlotRange> {
+        let at = self.starts.iter().position(|(_, owner)| *owner == shard)?;
+        let Slot { root, offset: first } = self.starts[at].0;
+        let next = self.starts.get(at + 1).filter(|(next, _)| next.root == root);
+        Some(SlotRange { root, first, last: next.map_or(u16::MAX, |(next, _)| next.offset - 1) })
+    }
+
+    /// The root and every shard that descends from it.
+    pub fn family(&self, root: ShardId) -> impl Iterator<Item = ShardId> {
+        self.starts.iter().filter(move |(start, _)| start.root == root).map(|(_, shard)| *shard)
+    }
+
+    /// Gives the slots of `parent` from `offset` on to a new shard, and returns that shard.
+    pub fn split(&mut self, parent: ShardId, offset: u16) -> Option<ShardId> {
+        let (_, moved) = self.range_of(parent)?.split_at(offset)?;
+        let child = Some(ShardId(self.count())).filter(|child| *child != ShardId::DIRECTORY)?;
+        let start = Slot { root: moved.root, offset };
+        self.starts.insert(self.starts.partition_point(|(it, _)| *it < start), (start, child));
+        Some(child)
+    }
+
+    /// Whether every slot has an owner. Check a map that has no proof before routing by it.
+    pub fn is_sound(&self) -> bool {
+        let roots = self.starts.iter().filter(|(start, _)| start.offset == 0);
+        self.roots > 0
+            && self.starts.is_sorted_by(|a, b| a.0 < b.0)
+            && roots.map(|(start, _)| start.root.0).eq(0..self.roots)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn accounts() -> impl Iterator<Item = Entity> {
+        (0..20_000).map(|n| Entity::new("account", &n.to_string()).unwrap())
+    }
+
+    #[test]
+    fn an_unsplit_map_keeps_every_entity_where_format_2_stored_it() {
+        for roots in [1, 7, 12, 4096] {
+            let map = SlotMap::unsplit(roots);
+            for entity in accounts() {
+                let stored = xxh3_64(entity.as_str().as_bytes()) % u64::from(roots);
+                assert_eq!(map.shard_of(&entity), ShardId(stored as u16));
+            }
+        }
+    }
+
+    #[test]
+    fn a_split_moves_only_the_upper_slots_of_its_parent() {
+        let (before, mut map) = (SlotMap::unsplit(4), SlotMap::unsplit(4));
+        assert_eq!(map.split(ShardId(1), 1 << 15), Some(ShardId(4)));
+        let moved: Vec<_> =
+            accounts().filter(|it| map.shard_of(it) != before.shard_of(it)).collect();
+        assert!((2_300..2_700).contains(&moved.len()), "{} moved", moved.len());
+        for entity in &moved {
+            assert_eq!((before.shard_of(entity), map.shard_of(entity)), (ShardId(1), ShardId(4)));
+        }
+        assert_eq!(map.family(ShardId(1)).collect::<Vec<_>>(), [ShardId(1), ShardId(4)]);
+        assert!(map.is_sound());
+    }
+
+    #[test]
+    fn two_splits_give_a_slot_a_shard_to_itself_which_cannot_split_again() {
+        let mut map = SlotMap::unsplit(2);
+        let alone = map.split(ShardId(0), 700).unwrap();
+        let rest = map.split(alone, 701).unwrap();
+        let range = |first, last| Some(SlotRange { root: ShardId(0), first, last });
+        assert_eq!(map.range_of(ShardId(0)), range(0, 699));
+        assert_eq!(map.range_of(alone), range(700, 700));
+        assert_eq!(map.range_of(rest), range(701, u16::MAX));
+        for offset in [0, 700, 701] {
+            assert_eq!(map.split(alone, offset), None);
+        }
+    }
+}
