@@ -89,6 +89,7 @@ fn describe_commit(commit: &Commit) -> Vec<(&'static str, Value)> {
         ("ending", json!("commit")),
         ("state", parse(&commit.record.value)),
         ("result", parse(&commit.result)),
+        ("events", parse(&commit.events)),
         ("sends", sends.collect()),
         ("effects", commit.effects.iter().map(describe_effect).collect()),
         ("version", json!(commit.record.version)),
@@ -124,8 +125,9 @@ mod tests {
     fn commit(state: &'static str) -> Bytes {
         let entity = "account/alice".parse().unwrap();
         let record = Record::new(&entity, 1, 0, Timestamp(0), state.into());
-        let (sends, effects, doubted) = Default::default();
-        let commit = Commit { record, result: "null".into(), sends, effects, doubted };
+        let (handler, events, sends, effects, doubted) = Default::default();
+        let commit =
+            Commit { record, handler, events, result: "null".into(), sends, effects, doubted };
         codec::encode(&Outcome { ending: Ending::Commit(commit), calls: Seal(0) })
     }
 

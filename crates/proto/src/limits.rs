@@ -20,9 +20,11 @@ pub const MESSAGE_BYTES: usize = 1024;
 pub const CALLS: u32 = 10_000;
 /// Sends and effects, together, in one handler.
 pub const SENDS: usize = 1000;
+/// The events that one handler emits, together.
+pub const EVENT_BYTES: usize = 256 << 10;
 /// The answers that one handler receives from outside, together.
 pub const TAPE_BYTES: usize = 1 << 20;
-/// Everything that one handler writes: state, result, sends and effects.
+/// Everything that one handler writes: state, result, events, sends and effects.
 pub const OUTCOME_BYTES: usize = 3 << 20;
 /// How long one attempt may take, waits for outside services included.
 pub const ATTEMPT_TIME: Duration = Duration::from_secs(60);

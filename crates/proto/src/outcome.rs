@@ -74,6 +74,10 @@ pub enum Refusal {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Commit {
     pub record: Record,
+    /// The handler that ran, for the entity's history.
+    pub handler: Name,
+    /// What the handler emitted, as a canonical JSON array. Empty if it emitted nothing.
+    pub events: Bytes,
     /// Canonical JSON.
     pub result: Bytes,
     pub sends: Vec<Outgoing>,

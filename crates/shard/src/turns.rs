@@ -119,7 +119,7 @@ impl Applying<'_> {
         commit: Commit,
         crew: &Crew,
     ) -> Result<(), Halt> {
-        let Commit { record, result, sends, effects, doubted } = commit;
+        let Commit { record, result, sends, effects, doubted, .. } = commit;
         let (version, at) = (record.version, record.at);
         let entity = &admitted.subject.entity;
         ensure(record.is_intact(entity), "the new record fails its seal")?;

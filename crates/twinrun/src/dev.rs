@@ -35,8 +35,10 @@ pub struct Args {
     #[arg(long, value_name = "P", default_value_t = 7400)]
     port: u16,
     /// Your worker binary, in place of the example ledger
-    #[arg(long, value_name = "PATH")]
+    #[arg(long, value_name = "PATH", conflicts_with = "handler_us")]
     app: Option<PathBuf>,
+    #[command(flatten)]
+    cost: crate::worker::HandlerCost,
     /// Let the token inject faults
     #[arg(long)]
     allow_faults: bool,
@@ -67,6 +69,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         app,
         allow_faults,
         pin_threads: !args.no_pinning,
+        worker_args: args.cost.worker_args(),
         services: args.services.into_iter().collect(),
         ..Options::new(std::env::current_exe()?, dir)
     };

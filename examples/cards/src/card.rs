@@ -85,17 +85,20 @@ pub(crate) struct Held {
 }
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(crate) struct Capture {
     hold: u64,
     amount: NonZeroU64,
 }
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(crate) struct Limit {
     per_day: u64,
 }
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(crate) struct Close {}
 
 pub(crate) async fn load(cx: Context<Card>, money: Money) -> Result<Funds> {

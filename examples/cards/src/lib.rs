@@ -31,6 +31,7 @@ pub fn app() -> App {
 
 /// In minor units.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Money {
     amount: NonZeroU64,
 }

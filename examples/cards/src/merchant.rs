@@ -20,6 +20,7 @@ impl State for Merchant {
 }
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(crate) struct Refund {
     card: Key,
     amount: NonZeroU64,

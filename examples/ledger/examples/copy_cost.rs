@@ -1,9 +1,12 @@
 //! Times one copy of each ledger handler on one core, from a decoded dispatch to attested reports.
 //!
 //! `cargo run --release -p twinrun-ledger --example copy_cost`
+//!
+//! Under `valgrind --tool=callgrind --toggle-collect='*::serve'`, pass a line's name, such as
+//! `deposit`. That line alone then runs, for 6,400 copies, so that instructions can be counted.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use twinrun_handler::engine::{Engine, Identity, LinkId, Output};
 use twinrun_ledger::Account;
@@ -40,7 +43,10 @@ fn main() {
     let mut authorize = step("authorize", r#"{"amount":25,"currency":"EUR","merchant":"m-7"}"#);
     let preludes =
         ToWorker::Preludes(Preludes { attempt: ATTEMPT, steps: vec![authorize.clone(); RUNS] });
-    println!("{:>7.0} ns  authorize, its prelude", time(engine, &preludes));
+    let only = std::env::args().nth(1);
+    if only.is_none() {
+        println!("{:>7.0} ns  authorize, its prelude", time(engine, &preludes));
+    }
     let FromWorker::Preludes { mut ended, .. } = serve(engine, preludes) else { unreachable!() };
     (authorize.tape.events, authorize.tape.prelude) = (ended.remove(0).1, Some(1));
 
@@ -52,7 +58,12 @@ fn main() {
         ("transfer", step("transfer", r#"{"amount":25,"to":"a-7654321"}"#), 0),
         ("payout", step("payout", r#"{"amount":25,"destination":"DE89370400440532013000"}"#), 0),
     ] {
-        println!("{:>7.0} ns  {name}", time_commit(engine, step, notes));
+        if only.as_deref().is_none_or(|only| only == name) {
+            println!("{:>7.0} ns  {name}", time_commit(engine, step, notes));
+        }
+    }
+    if only.is_some() {
+        return;
     }
     for call in ["clock", "random"] {
         let [none, many] = [0, CALLS].map(|n| time_commit(engine, step(call, &n.to_string()), 0));
@@ -70,7 +81,7 @@ fn step(handler: &str, body: &str) -> Step {
 }
 
 fn time_commit(engine: &mut Engine, step: Step, notes: usize) -> f64 {
-    let account = Account { balance: 1_000_000, notes: "x".repeat(notes) };
+    let account = Account { balance: 1_000_000, notes: "x".repeat(notes), closed: false };
     let value = twinrun_proto::json::encode(&account).expect("an account is JSON");
     let record = Record::new(&step.request.subject.entity, 1, 1, step.tape.turn, value);
     let (clock, runs) =
@@ -84,10 +95,10 @@ fn time_commit(engine: &mut Engine, step: Step, notes: usize) -> f64 {
     time(engine, &dispatch)
 }
 
-/// The median, over one second of repeats, of the nanoseconds that each run of a message takes.
+/// The median, over 99 repeats, of the nanoseconds that each run of a message takes.
 fn time(engine: &mut Engine, message: &ToWorker) -> f64 {
-    let (encoded, began, mut times) = (codec::encode(message), Instant::now(), Vec::new());
-    while began.elapsed() < Duration::from_secs(1) {
+    let (encoded, mut times) = (codec::encode(message), Vec::new());
+    for _ in 0..99 {
         let message = codec::decode(&encoded).expect("it was just encoded");
         let start = Instant::now();
         drop(serve(engine, message));
@@ -98,6 +109,7 @@ fn time(engine: &mut Engine, message: &ToWorker) -> f64 {
 }
 
 /// Answers each lookup at once, and gives the engine's last message.
+#[inline(never)]
 fn serve(engine: &mut Engine, message: ToWorker) -> FromWorker {
     let score = HttpResponse::new(200, r#"{"score":10}"#).to_bytes().expect("it can be encoded");
     let mut last = None;

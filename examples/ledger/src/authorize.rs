@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 use twinrun_sdk::http::{HttpRequest, HttpResponse};
 use twinrun_sdk::{Context, Key, Lookup, Result, Timestamp, Unavailable};
 
-use crate::account::{Account, Amount, Refusal};
+use crate::account::{Account, Amount, Refusal, post};
+use crate::cost::Cost;
 use crate::transfer::send_credit;
 
 /// The lowest score that is declined.
@@ -21,6 +22,7 @@ const CODE_ALPHABET: &[u8] = b"0123456789ABCDEFGHJKMNPQRSTVWXYZ";
 const CODE_LENGTH: usize = 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Authorize {
     pub merchant: Key,
     pub amount: Amount,
@@ -86,12 +88,16 @@ impl Lookup for Score {
     }
 }
 
-pub(crate) async fn authorize(cx: Context<Account>, payment: Authorize) -> Result<Authorization> {
+pub(crate) async fn authorize(
+    cx: Context<Account>,
+    payment: Authorize,
+    cost: Cost,
+) -> Result<Authorization> {
     // Before the state is touched, so that a slow answer holds up nobody else.
     if cx.lookup(Score::of(cx.key(), &payment)).await? >= RISKY {
         return Err(Refusal::Risk.into());
     }
-    let balance = cx.state().await.debit(payment.amount)?.balance;
+    let balance = cost.after(post(&cx, Account::debit, payment.amount).await)?.balance;
     send_credit(&cx, &payment.merchant, payment.amount);
 
     for _ in 0..RULES {

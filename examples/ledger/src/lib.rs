@@ -2,10 +2,13 @@
 
 mod account;
 mod authorize;
+mod cost;
 mod payout;
 mod transfer;
 
-pub use account::{Account, Amount, Balance, Change, Refusal};
+use std::time::Duration;
+
+pub use account::{Account, Amount, Balance, Change, Close, Posting, Refusal};
 pub use authorize::{Authorization, Authorize, Currency, Score};
 pub use payout::{BankPayout, PaidOut, Payout, PayoutStatus};
 pub use transfer::{Split, Transfer};
@@ -13,13 +16,21 @@ use twinrun_sdk::App;
 
 /// The handlers of the entity type `account`. They use the services `risk` and `bank`.
 pub fn app() -> App {
+    app_with_cost(Duration::ZERO)
+}
+
+/// The same handlers for a benchmark: each copy of `transfer`, `authorize`, `withdraw` and `payout`
+/// spends this much processor time while it holds the payer.
+pub fn app_with_cost(processor_time: Duration) -> App {
+    let cost = cost::Cost(processor_time);
     App::new()
         .public("deposit", account::deposit)
-        .public("withdraw", account::withdraw)
-        .public("transfer", transfer::transfer)
+        .public("withdraw", move |cx, body| account::withdraw(cx, body, cost))
+        .public("close", account::close)
+        .public("transfer", move |cx, body| transfer::transfer(cx, body, cost))
         .public("split", transfer::split)
-        .public("authorize", authorize::authorize)
-        .public("payout", payout::payout)
+        .public("authorize", move |cx, body| authorize::authorize(cx, body, cost))
+        .public("payout", move |cx, body| payout::payout(cx, body, cost))
         .public("payout_now", payout::payout_now)
         .internal("credit", transfer::credit)
         .bounce("refund", transfer::refund)

@@ -6,9 +6,11 @@ use serde::{Deserialize, Serialize};
 use twinrun_sdk::http::{HttpRequest, HttpResponse};
 use twinrun_sdk::{Context, Effect, Error, Finding, Outcome, Result, limits};
 
-use crate::account::{Account, Amount, Balance};
+use crate::account::{Account, Amount, Balance, post};
+use crate::cost::Cost;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Payout {
     pub amount: Amount,
     pub destination: String,
@@ -74,9 +76,9 @@ impl Effect for BankPayout {
     }
 }
 
-pub(crate) async fn payout(cx: Context<Account>, payout: Payout) -> Result<Balance> {
+pub(crate) async fn payout(cx: Context<Account>, payout: Payout, cost: Cost) -> Result<Balance> {
     let payout = BankPayout::new(&cx, payout)?;
-    let balance = cx.state().await.debit(payout.amount)?;
+    let balance = cost.after(post(&cx, Account::debit, payout.amount).await)?;
     cx.effect(payout, payout_settled);
     Ok(balance)
 }
@@ -84,7 +86,7 @@ pub(crate) async fn payout(cx: Context<Account>, payout: Payout) -> Result<Balan
 pub(crate) async fn payout_now(cx: Context<Account>, payout: Payout) -> Result<PaidOut> {
     let payout = BankPayout::new(&cx, payout)?;
     let mut account = cx.state().await;
-    account.debit(payout.amount)?;
+    let debit = account.debit(payout.amount)?;
     let paid = cx.effect_now(payout, payout_settled, payout_orphaned).await;
     let outcome = match paid.finding {
         Finding::Performed => PayoutStatus::Paid,
@@ -94,13 +96,16 @@ pub(crate) async fn payout_now(cx: Context<Account>, payout: Payout) -> Result<P
             PayoutStatus::Refused
         }
     };
+    if outcome != PayoutStatus::Refused {
+        cx.emit(&debit);
+    }
     Ok(PaidOut { balance: account.balance, outcome })
 }
 
 /// Refunds a payout that was debited and did not happen.
 pub(crate) async fn payout_settled(cx: Context<Account>, paid: Outcome<BankPayout>) -> Result<()> {
     if paid.finding == Finding::Refused {
-        cx.state().await.credit(paid.effect.amount)?;
+        post(&cx, Account::refund, paid.effect.amount).await?;
     }
     Ok(())
 }
@@ -109,7 +114,7 @@ pub(crate) async fn payout_settled(cx: Context<Account>, paid: Outcome<BankPayou
 /// was checked against its balance, so the money is still there.
 pub(crate) async fn payout_orphaned(cx: Context<Account>, paid: Outcome<BankPayout>) -> Result<()> {
     if paid.finding != Finding::Refused {
-        cx.state().await.debit(paid.effect.amount)?;
+        post(&cx, Account::debit, paid.effect.amount).await?;
     }
     Ok(())
 }

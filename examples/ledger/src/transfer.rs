@@ -3,22 +3,29 @@
 use serde::{Deserialize, Serialize};
 use twinrun_sdk::{Bounced, Context, Error, Key, Result, limits};
 
-use crate::account::{Account, Amount, Balance, Change, Refusal};
+use crate::account::{Account, Amount, Balance, Change, Refusal, post};
+use crate::cost::Cost;
 
 /// The body of `transfer`, and one leg of a `split`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Transfer {
     pub to: Key,
     pub amount: Amount,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Split {
     pub legs: Vec<Transfer>,
 }
 
-pub(crate) async fn transfer(cx: Context<Account>, transfer: Transfer) -> Result<Balance> {
-    let balance = cx.state().await.debit(transfer.amount)?;
+pub(crate) async fn transfer(
+    cx: Context<Account>,
+    transfer: Transfer,
+    cost: Cost,
+) -> Result<Balance> {
+    let balance = cost.after(post(&cx, Account::debit, transfer.amount).await)?;
     send_credit(&cx, &transfer.to, transfer.amount);
     Ok(balance)
 }
@@ -29,7 +36,7 @@ pub(crate) async fn split(cx: Context<Account>, Split { legs }: Split) -> Result
     }
     let sum = legs.iter().try_fold(0u64, |sum, leg| sum.checked_add(leg.amount.get()));
     let sum = sum.and_then(|sum| Amount::try_from(sum).ok()).ok_or(Refusal::Overflow)?;
-    let balance = cx.state().await.debit(sum)?;
+    let balance = post(&cx, Account::debit, sum).await?;
     for leg in &legs {
         send_credit(&cx, &leg.to, leg.amount);
     }
@@ -41,10 +48,10 @@ pub(crate) fn send_credit(cx: &Context<Account>, to: &Key, amount: Amount) {
 }
 
 pub(crate) async fn credit(cx: Context<Account>, change: Change) -> Result<Balance> {
-    Ok(cx.state().await.credit(change.amount)?)
+    Ok(post(&cx, Account::credit, change.amount).await?)
 }
 
 /// Takes back a credit that its receiver declined. If that overflows too, it is parked until it fits.
 pub(crate) async fn refund(cx: Context<Account>, bounced: Bounced<Change>) -> Result<Balance> {
-    credit(cx, bounced.input).await
+    Ok(post(&cx, Account::refund, bounced.input.amount).await?)
 }

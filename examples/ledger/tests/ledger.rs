@@ -1,11 +1,14 @@
 //! The ledger's handlers, on three copies each.
 
-use twinrun_ledger::{Account, Amount, app};
+use std::time::{Duration, Instant};
+
+use twinrun_ledger::{Account, Amount, app, app_with_cost};
 use twinrun_sdk::http::{HttpRequest, HttpResponse};
 use twinrun_sdk::testing::{Fault, FaultKind, Rejection, Reply, TestKit, Value, json};
 use twinrun_sdk::{MINUTE, SECOND};
 
 const ALICE: &str = "account/alice";
+const DEBITS: [&str; 6] = ["withdraw", "transfer", "split", "authorize", "payout", "payout_now"];
 
 /// Alice has 100, `risk` scores everything 10, and `bank` pays.
 fn funded(copies: usize) -> TestKit {
@@ -40,9 +43,15 @@ fn declined(reason: &str) -> Result<Value, Rejection> {
     Err(Rejection::Declined(reason.into()))
 }
 
-/// A body that suits every handler but `split`.
-fn thirty() -> Value {
-    json!({"amount": 30, "to": "bob", "merchant": "bob", "currency": "EUR", "destination": "DE89"})
+/// A body with which this handler moves 30.
+fn thirty(handler: &str) -> Value {
+    match handler {
+        "transfer" => json!({"amount": 30, "to": "bob"}),
+        "split" => json!({"legs": [thirty("transfer")]}),
+        "authorize" => json!({"amount": 30, "merchant": "bob", "currency": "EUR"}),
+        "payout" | "payout_now" => json!({"amount": 30, "destination": "DE89"}),
+        _ => json!({"amount": 30}),
+    }
 }
 
 #[test]
@@ -65,6 +74,8 @@ fn malformed_bodies_are_refused_with_their_cause() {
         ("deposit", json!({"amount": 1.5}), "amount: invalid type"),
         ("deposit", json!([5]), "expected an object"),
         ("deposit", json!({}), "missing field `amount`"),
+        ("withdraw", json!({"amount": 1, "if_balance": 5}), "unknown field `if_balance`"),
+        ("split", json!({"legs": [{"to": "b", "amount": 1, "fee": 1}]}), "unknown field `fee`"),
         ("transfer", json!({"to": "", "amount": 1}), "to: the entity key must be"),
         ("split", json!({"legs": []}), "1 to 1000 legs"),
         ("split", json!({"legs": [{"to": "b", "amount": 0}]}), "legs[0].amount"),
@@ -96,7 +107,7 @@ fn a_split_debits_the_sum_and_credits_each_leg() {
 fn a_credit_that_would_overflow_is_refunded() {
     let mut kit = funded(3);
     kit.invoke("account/bob", "deposit", json!({"amount": Amount::MAX})).unwrap();
-    assert_eq!(kit.invoke(ALICE, "transfer", thirty()), Ok(json!({"balance": 70})));
+    assert_eq!(kit.invoke(ALICE, "transfer", thirty("transfer")), Ok(json!({"balance": 70})));
     assert_eq!(balances(&kit, ["alice", "bob"]), [100, Amount::MAX]);
     assert!(kit.parked().is_empty());
 }
@@ -120,11 +131,14 @@ fn authorize_asks_risk_once_and_pays_the_merchant() {
 fn authorize_declines_a_risk_but_not_an_outage() {
     let mut kit = funded(3);
     risk_says(&mut kit, Reply::Now(HttpResponse::new(200, r#"{"score":90}"#)));
-    assert_eq!(kit.invoke(ALICE, "authorize", thirty()), declined("risk"));
+    assert_eq!(kit.invoke(ALICE, "authorize", thirty("authorize")), declined("risk"));
     let bad = [HttpResponse::new(503, r#"{"score":1}"#), HttpResponse::new(200, "<html>")];
     for reply in bad.map(Reply::Now).into_iter().chain([Reply::Never]) {
         risk_says(&mut kit, reply);
-        assert!(matches!(kit.invoke(ALICE, "authorize", thirty()), Err(Rejection::Unavailable(_))));
+        assert!(matches!(
+            kit.invoke(ALICE, "authorize", thirty("authorize")),
+            Err(Rejection::Unavailable(_))
+        ));
     }
     assert_eq!(balances(&kit, ["alice", "bob"]), [100, 0]);
 }
@@ -138,7 +152,7 @@ fn the_bank_gets_the_payout_with_its_digest() {
         assert!(request.headers.iter().any(|(name, _)| name == "content-digest"));
         Reply::Now(paid())
     });
-    assert_eq!(kit.invoke(ALICE, "payout", thirty()), Ok(json!({"balance": 70})));
+    assert_eq!(kit.invoke(ALICE, "payout", thirty("payout")), Ok(json!({"balance": 70})));
     assert_eq!((balances(&kit, ["alice"]), kit.calls_to("bank")), ([70], 1));
     assert_eq!(kit.effects_in_doubt(), []);
 }
@@ -158,7 +172,7 @@ fn money_stays_debited_unless_the_bank_provably_refused() {
         for handler in ["payout", "payout_now"] {
             let mut kit = funded(3);
             bank_says(&mut kit, reply.clone());
-            let result = kit.invoke(ALICE, handler, thirty()).unwrap();
+            let result = kit.invoke(ALICE, handler, thirty(handler)).unwrap();
             if handler == "payout_now" {
                 assert_eq!(result, json!({"balance": balance, "outcome": outcome}));
             }
@@ -178,11 +192,14 @@ fn money_stays_debited_unless_the_bank_provably_refused() {
 fn a_late_answer_settles_a_payout_or_contradicts_its_settlement() {
     let mut kit = funded(3);
     bank_says(&mut kit, Reply::After(MINUTE, refused()));
-    assert_eq!(kit.invoke(ALICE, "payout_now", thirty()).unwrap()["outcome"], "unknown");
+    assert_eq!(
+        kit.invoke(ALICE, "payout_now", thirty("payout_now")).unwrap()["outcome"],
+        "unknown"
+    );
     kit.advance(MINUTE);
     assert_eq!((balances(&kit, ["alice"]), kit.effects_in_doubt()), ([100], vec![]));
 
-    kit.invoke(ALICE, "payout", thirty()).unwrap();
+    kit.invoke(ALICE, "payout", thirty("payout")).unwrap();
     kit.settle(kit.effects_in_doubt()[0].key, true);
     kit.advance(MINUTE);
     assert!(kit.effects_in_doubt()[0].conflict);
@@ -197,7 +214,7 @@ fn an_orphaned_payout_is_debited_by_its_repair() {
         let mut kit = funded(3);
         bank_says(&mut kit, reply);
         kit.inject(1, Fault::always(FaultKind::FlipLate));
-        assert_eq!(kit.invoke(ALICE, "payout_now", thirty()), Err(Rejection::Diverged));
+        assert_eq!(kit.invoke(ALICE, "payout_now", thirty("payout_now")), Err(Rejection::Diverged));
         assert_eq!((balances(&kit, ["alice"]), kit.calls_to("bank")), ([balance], 1));
         assert_eq!(kit.effects_in_doubt().len(), in_doubt);
     }
@@ -221,7 +238,7 @@ fn every_corruption_of_any_copy_is_caught() {
                 let (mut kit, mut clean) = (funded(copies), funded(copies));
                 kit.inject(copy, Fault { count: Some(1), ..Fault::always(kind) });
                 for kit in [&mut kit, &mut clean] {
-                    kit.invoke(ALICE, handler, thirty()).unwrap();
+                    kit.invoke(ALICE, handler, thirty(handler)).unwrap();
                 }
                 let books = |kit| (balances(kit, ["alice", "bob"]), kit.calls_to("bank"));
                 assert_eq!(
@@ -239,7 +256,60 @@ fn copies_that_are_all_corrupt_do_not_agree_by_chance() {
     let mut kit = funded(2);
     (0..2).for_each(|copy| kit.inject(copy, Fault::always(FaultKind::FlipWrite)));
     for _ in 0..200 {
-        assert_eq!(kit.invoke(ALICE, "deposit", thirty()), Err(Rejection::Diverged));
+        assert_eq!(kit.invoke(ALICE, "deposit", thirty("deposit")), Err(Rejection::Diverged));
     }
     assert_eq!((balances(&kit, ["alice"]), kit.divergences()), ([100], 800));
+}
+
+#[test]
+fn every_change_of_a_balance_is_emitted() {
+    let posting = |amount: i64, balance: u64| json!({"amount": amount, "balance": balance});
+    for handler in DEBITS {
+        let mut kit = funded(3);
+        kit.invoke(ALICE, handler, thirty(handler)).unwrap();
+        assert_eq!(kit.events::<Account>("alice"), [posting(100, 100), posting(-30, 70)]);
+        let credited = matches!(handler, "transfer" | "split" | "authorize");
+        assert_eq!(kit.events::<Account>("bob"), Vec::from_iter(credited.then(|| posting(30, 30))));
+    }
+    let mut kit = funded(3);
+    bank_says(&mut kit, Reply::Now(refused()));
+    kit.invoke(ALICE, "payout_now", thirty("payout_now")).unwrap();
+    kit.invoke(ALICE, "withdraw", json!({"amount": 101})).unwrap_err();
+    kit.invoke(ALICE, "payout", thirty("payout")).unwrap();
+    assert_eq!(kit.events::<Account>("alice")[1..], [posting(-30, 70), posting(30, 100)]);
+}
+
+#[test]
+fn a_closed_account_declines_credits_and_debits() {
+    let mut kit = funded(3);
+    assert_eq!(kit.invoke(ALICE, "close", json!({})), declined("balance_not_zero"));
+    assert_eq!(kit.invoke("account/bob", "close", json!({})), Ok(json!({"balance": 0})));
+    for handler in DEBITS.into_iter().chain(["deposit"]) {
+        let answer = kit.invoke("account/bob", handler, thirty(handler));
+        assert_eq!(answer, declined("account_closed"), "{handler}");
+    }
+    kit.invoke(ALICE, "transfer", thirty("transfer")).unwrap();
+    assert_eq!((balances(&kit, ["alice", "bob"]), kit.parked().len()), ([100, 0], 0));
+}
+
+#[test]
+fn a_refund_reopens_an_account_that_was_closed_meanwhile() {
+    let mut kit = funded(3);
+    bank_says(&mut kit, Reply::After(SECOND, refused()));
+    kit.invoke(ALICE, "payout", json!({"amount": 100, "destination": "DE89"})).unwrap();
+    kit.invoke(ALICE, "close", json!({})).unwrap();
+    kit.advance(SECOND);
+    assert_eq!(kit.invoke(ALICE, "withdraw", thirty("withdraw")), Ok(json!({"balance": 70})));
+}
+
+#[test]
+fn each_copy_of_a_costly_handler_spends_its_time() {
+    let cost = Duration::from_millis(10);
+    for handler in ["withdraw", "transfer", "authorize", "payout"] {
+        let mut kit = funded(3);
+        kit.deploy(app_with_cost(cost));
+        let began = Instant::now();
+        kit.invoke(ALICE, handler, thirty(handler)).unwrap();
+        assert!(began.elapsed() >= 3 * cost, "{handler}");
+    }
 }

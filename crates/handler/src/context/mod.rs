@@ -91,6 +91,12 @@ impl<S: State> Context<S> {
         now
     }
 
+    /// Adds an event to this commit's entry in the entity's history. If the handler does not
+    /// commit, the event is dropped with its other writes.
+    pub fn emit(&self, event: &(impl Serialize + ?Sized)) {
+        self.invocation.emit(event);
+    }
+
     fn load(&self) -> S {
         let invocation = &*self.invocation;
         let record = invocation.record.as_ref();

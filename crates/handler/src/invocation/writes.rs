@@ -1,9 +1,11 @@
 //! The writes that are held until every copy has asked for them.
 
 use bytes::Bytes;
+use serde::Serialize;
 use twinrun_proto::effect::Effect;
 use twinrun_proto::fault::FaultKind;
-use twinrun_proto::limits::{OUTCOME_BYTES, SENDS};
+use twinrun_proto::json;
+use twinrun_proto::limits::{EVENT_BYTES, OUTCOME_BYTES, SENDS};
 use twinrun_proto::outcome::{Commit, Outgoing};
 use twinrun_proto::request::Record;
 
@@ -17,6 +19,8 @@ pub(crate) struct Writes {
     pub doubted: Vec<u16>,
     /// Whether an inline effect has been answered.
     pub after_effect: bool,
+    /// A JSON array that lacks its closing bracket, or nothing.
+    events: Vec<u8>,
     ordinals: u16,
     held: usize,
     held_bytes: usize,
@@ -43,10 +47,31 @@ impl Invocation {
         self.limit("what the handler writes", writes.held_bytes, OUTCOME_BYTES);
     }
 
+    /// An event is not a numbered call: nothing comes back from it, and the copies compare it as
+    /// part of the commit.
+    pub fn emit(&self, event: &(impl Serialize + ?Sized)) {
+        let appended = json::with_encoded(event, |encoded| {
+            self.calls.note(|| format!("emit {}", text(encoded)));
+            let events = &mut self.writes.borrow_mut().events;
+            // Exact for a first event, so that the vector becomes `Bytes` without an allocation.
+            if events.is_empty() {
+                events.reserve_exact(encoded.len() + 2);
+            }
+            events.push(if events.is_empty() { b'[' } else { b',' });
+            events.extend_from_slice(encoded);
+            events.len() + 1
+        });
+        let bytes = self.require(appended.map_err(|why| format!("cannot encode an event: {why}")));
+        self.limit("the list of events", bytes, EVENT_BYTES);
+    }
+
     pub fn commit(&self, schema: u32, mut value: Bytes, mut result: Bytes) -> Commit {
-        let Writes { sends, effects, doubted, after_effect, held, held_bytes, .. } =
+        let Writes { sends, effects, doubted, after_effect, mut events, held, held_bytes, .. } =
             self.writes.take();
-        let total = held_bytes + value.len() + result.len();
+        if !events.is_empty() {
+            events.push(b']');
+        }
+        let total = held_bytes + events.len() + value.len() + result.len();
         self.limit("what the handler writes", total, OUTCOME_BYTES);
 
         let late = || after_effect.then(|| self.chance(FaultKind::FlipLate)).flatten();
@@ -63,6 +88,7 @@ impl Invocation {
 
         let version = self.record.as_ref().map_or(1, |record| record.version.saturating_add(1));
         let record = Record::new(self.entity(), version, schema, self.clock.get(), value);
-        Commit { record, result, sends, effects, doubted }
+        let (handler, events) = (self.step.request.handler.clone(), events.into());
+        Commit { record, handler, events, result, sends, effects, doubted }
     }
 }

@@ -11,7 +11,7 @@ use twinrun_proto::worker::Step;
 use twinrun_proto::{Entity, Name, ShardId, codec};
 
 use super::crew::Attempted;
-use super::{Due, Parked, Rejection, TestKit};
+use super::{Due, Parked, Rejection, TestKit, Value};
 
 pub(super) const SHARD: ShardId = ShardId(0);
 
@@ -115,9 +115,13 @@ impl TestKit {
     }
 
     fn commit(&mut self, request: &Request, commit: Commit, inline: &[EffectKey]) -> Done {
-        let Commit { record, result, sends, effects, doubted } = commit;
+        let Commit { record, events, result, sends, effects, doubted, .. } = commit;
         let (entity, at) = (&request.subject.entity, record.at);
         self.records.insert(entity.clone(), record);
+        if !events.is_empty() {
+            let events: Vec<Value> = serde_json::from_slice(&events).expect("events are JSON");
+            self.events.entry(entity.clone()).or_default().extend(events);
+        }
         for send in sends {
             let purpose = if send.bounce.is_some() { Purpose::Bouncing } else { Purpose::Plain };
             let request = self.send(send.to, send.handler, send.body, purpose);

@@ -62,6 +62,7 @@ pub struct TestKit {
     fakes: Fakes,
     rng: ChaCha8Rng,
     records: BTreeMap<Entity, Record>,
+    events: BTreeMap<Entity, Vec<Value>>,
     /// What is still to happen, by its time and then by its order of arrival.
     agenda: BTreeMap<(Timestamp, u64), Due>,
     parked: Vec<Parked>,
@@ -92,6 +93,7 @@ impl TestKit {
             fakes: Fakes::default(),
             rng: ChaCha8Rng::seed_from_u64(seed),
             records: BTreeMap::new(),
+            events: BTreeMap::new(),
             agenda: BTreeMap::new(),
             parked: Vec::new(),
             bounces: BTreeMap::new(),
@@ -132,6 +134,11 @@ impl TestKit {
         self.records.get(&entity_of::<S>(key)).map_or_else(S::default, |record| {
             state::decode(record.schema, &record.value).expect("the state is readable")
         })
+    }
+
+    /// The events that an entity's commits have emitted, oldest first.
+    pub fn events<S: State>(&self, key: &str) -> &[Value] {
+        self.events.get(&entity_of::<S>(key)).map_or(&[], Vec::as_slice)
     }
 
     /// Stores state as a build with this schema would have, to test a migration.

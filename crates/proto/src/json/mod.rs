@@ -34,6 +34,14 @@ impl BadJson {
 ///
 /// Refuses NaN and the infinities, which JSON would turn into a `null` that does not read back.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Result<Bytes, BadJson> {
+    with_encoded(value, Bytes::copy_from_slice)
+}
+
+/// Like [`encode`], but only lends the text, which saves an allocation.
+pub fn with_encoded<T: Serialize + ?Sized, R>(
+    value: &T,
+    read: impl FnOnce(&[u8]) -> R,
+) -> Result<R, BadJson> {
     thread_local!(static SCRATCH: Cell<Vec<u8>> = const { Cell::new(Vec::new()) });
     let text = RefCell::new(SCRATCH.take());
     let mut watch = Watch::new(&text);
@@ -44,9 +52,9 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Result<Bytes, BadJson> {
     }
     let mut text = text.take();
     let canonical = if watch.needs_rewrite {
-        rewrite::rewrite(&text)
+        rewrite::rewrite(&text).map(|sorted| read(&sorted))
     } else {
-        Ok(Bytes::copy_from_slice(&text))
+        Ok(read(&text))
     };
     if text.capacity() <= 2 * STATE_BYTES {
         text.clear();
@@ -59,5 +67,5 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Result<Bytes, BadJson> {
 pub fn canonicalize(text: &[u8]) -> Result<Bytes, BadJson> {
     serde_json::from_str::<IgnoredAny>(str::from_utf8(text).map_err(BadJson::new)?)
         .map_err(BadJson::new)?;
-    rewrite::rewrite(text)
+    rewrite::rewrite(text).map(Bytes::from)
 }

@@ -2,17 +2,16 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
 use smallvec::SmallVec;
 
 use super::BadJson;
 use crate::limits::NESTING;
 
 /// `text` must be JSON that `serde_json` has written or accepted.
-pub(super) fn rewrite(text: &[u8]) -> Result<Bytes, BadJson> {
+pub(super) fn rewrite(text: &[u8]) -> Result<Vec<u8>, BadJson> {
     let mut rewriter = Rewriter { rest: text, out: Vec::with_capacity(text.len()) };
     rewriter.value(0)?;
-    Ok(rewriter.out.into())
+    Ok(rewriter.out)
 }
 
 struct Rewriter<'a> {

@@ -69,7 +69,7 @@ pub struct Run {
     pub threads: Option<NonZeroUsize>,
 
     /// Use the running cluster of this cluster.json, in place of starting one
-    #[arg(long, value_name = "FILE", conflicts_with = "own", help_heading = RUNNING)]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["own", "handler_us"], help_heading = RUNNING)]
     pub cluster: Option<PathBuf>,
     /// Where the workers' `bank` is, if not in that file. Repeatable
     #[arg(long = "bank", value_name = "URL", requires = "cluster", help_heading = RUNNING)]
@@ -130,6 +130,8 @@ pub struct OwnCluster {
     /// Leave every thread to the scheduler, as suits a host that is busy with other work
     #[arg(long)]
     no_pinning: bool,
+    #[command(flatten)]
+    cost: crate::worker::HandlerCost,
 }
 
 #[derive(clap::Args)]
@@ -210,6 +212,7 @@ impl OwnCluster {
             lanes,
             port,
             pin_threads: !self.no_pinning,
+            worker_args: self.cost.worker_args(),
             ..usual
         };
         adjust(&mut options);
