@@ -41,6 +41,8 @@ pub enum FaultKind {
     FalseMatch,
     FlipReply,
     SlowDisk,
+    /// Part of a write to the log is lost, its sync fails, and the keeper stops.
+    FailedSync,
     ClockSkew,
     /// Drops traffic to and from other nodes.
     Cut,
@@ -52,9 +54,8 @@ impl FaultKind {
         match self {
             FlipRead | FlipWrite | FlipCall | WrongResult | FlipEffect | FlipOutcome | FlipLate
             | Stall => role == Role::Worker,
-            FlipState | StaleState | ForgetId | FlipEntry | FalseMatch | FlipReply | SlowDisk => {
-                role == Role::Keeper
-            }
+            FlipState | StaleState | ForgetId | FlipEntry | FalseMatch | FlipReply | SlowDisk
+            | FailedSync => role == Role::Keeper,
             ClockSkew | Cut => true,
         }
     }

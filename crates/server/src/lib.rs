@@ -8,6 +8,7 @@
 
 mod args;
 mod data_dir;
+mod disk_faults;
 mod http;
 mod lane;
 mod permission;

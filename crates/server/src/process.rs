@@ -8,11 +8,11 @@ use tokio::time::timeout;
 use twinrun_client::Client;
 use twinrun_keeper::Tuning;
 use twinrun_net::{Listener, Node, Retries, shutdown_signal};
-use twinrun_proto::fault::FaultKind;
 use twinrun_proto::view::{Change, Role, View};
-use twinrun_storage::{Options, Storage};
+use twinrun_storage::Storage;
 
 use crate::data_dir::{DataDir, Owner};
+use crate::disk_faults::storage_options;
 use crate::lane::Lanes;
 use crate::{Args, http, threads};
 
@@ -35,7 +35,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let owner = Owner { cluster, node: node.name().clone(), founding };
     let is_marked = data_dir.check(&owner)?;
     // The ports stay closed while this loads, which tells the peers not to wait for us.
-    let storage = Storage::open(&args.data_dir, storage_options(&node))?;
+    let storage = Storage::open(&args.data_dir, storage_options(node.faults().clone()))?;
     if !is_marked {
         data_dir.mark(&owner)?;
     }
@@ -79,16 +79,6 @@ async fn serve(
         () = shutdown_signal() => tracing::warn!("stopping at once"),
     }
     Ok(())
-}
-
-fn storage_options(node: &Node) -> Options {
-    let faults = node.faults().clone();
-    let slow_disk = move || {
-        if let Some(hit) = faults.chance(FaultKind::SlowDisk, None) {
-            std::thread::sleep(Duration::from_millis(hit.ms.try_into().unwrap_or(0)));
-        }
-    };
-    Options { before_sync: Some(Arc::new(slow_disk)) }
 }
 
 async fn deal_links(mut listener: Listener, lanes: Lanes) {

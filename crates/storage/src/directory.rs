@@ -1,19 +1,20 @@
 //! The data directory: its lock, its format version and its layout.
 
-use std::fs::{self, DirBuilder, File, TryLockError};
+use std::fs::{self, File, Permissions, TryLockError};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
+use walkdir::WalkDir;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::volume::{self, sync_all};
 use crate::{Error, Result};
 
 /// The version of the newest files under the directory. Older ones are read as they are.
-///
-/// Format 2 compresses a run's blocks, and gives an ID run a locator in place of a filter.
 pub const FORMAT: u32 = 2;
+/// The first format that was released.
+pub const OLDEST_FORMAT: u32 = 2;
 
 pub struct Directory {
     path: PathBuf,
@@ -23,7 +24,7 @@ pub struct Directory {
 impl Directory {
     pub fn lock(path: &Path) -> Result<Self> {
         let failed = |cause| Error::Io { path: path.to_owned(), cause };
-        DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(failed)?;
+        volume::create_folder(path).map_err(failed)?;
         let lock = File::open(path).map_err(failed)?;
         match lock.try_lock() {
             Ok(()) => {}
@@ -32,8 +33,8 @@ impl Directory {
         }
         let directory = Self { path: path.to_owned(), lock };
         match directory.read_format() {
-            Some(found) if found > FORMAT => {
-                return Err(Error::NewerFormat { path: path.to_owned(), found });
+            Some(found) if !(OLDEST_FORMAT..=FORMAT).contains(&found) => {
+                return Err(Error::UnknownFormat { path: path.to_owned(), found });
             }
             Some(FORMAT) => {}
             found => directory.write_format(found).map_err(failed)?,
@@ -55,7 +56,9 @@ impl Directory {
     }
 
     fn read_format(&self) -> Option<u32> {
-        let line = fs::read_to_string(self.format_file()).ok()?;
+        let mut line = Vec::new();
+        volume::read_durable(&File::open(self.format_file()).ok()?, &mut line).ok()?;
+        let line = String::from_utf8(line).ok()?;
         let version = line.split(' ').nth(1)?.parse().ok()?;
         (line == format_line(version)).then_some(version)
     }
@@ -66,12 +69,14 @@ impl Directory {
             tracing::info!(from, to = FORMAT, "raising the data directory's format");
         } else if self.log().exists() {
             tracing::error!(path = ?self.format_file(), "rewriting a damaged format file");
-        } else {
-            sync_all(&File::open(self.path.join(".."))?);
+        } else if let Ok(parent) = File::open(self.path.join("..")) {
+            // This makes the directory's own name durable. If the parent is closed to us, then
+            // somebody else made the directory.
+            sync_all(&parent);
         }
         let line = format_line(FORMAT);
-        let file =
-            File::options().write(true).create(true).truncate(false).open(self.format_file())?;
+        let path = self.format_file();
+        let file = volume::open(&path).or_else(|_| volume::create(&path))?;
         file.write_all_at(line.as_bytes(), 0)?;
         file.set_len(line.len() as u64)?;
         sync_all(&file);
@@ -79,11 +84,30 @@ impl Directory {
     }
 
     fn lay_out(&self) -> io::Result<()> {
-        fs::create_dir_all(self.log())?;
-        fs::create_dir_all(self.stores())?;
+        volume::create_folder(&self.log())?;
+        volume::create_folder(&self.stores())?;
         sync_all(&self.lock);
-        Ok(())
+        [self.format_file(), self.log(), self.stores()].iter().try_for_each(|it| make_private(it))
     }
+}
+
+/// Closes a file, or a folder and all in it, to other users. The data directory's own mode is left
+/// to the operator, as it may be a mount point that somebody else owns.
+fn make_private(path: &Path) -> io::Result<()> {
+    // What cannot be listed is damage, which is not a reason to stop.
+    for entry in WalkDir::new(path).follow_links(true).into_iter().flatten() {
+        if let Some(mode) = entry.metadata().ok().map(|it| it.mode()).filter(|it| it & 0o077 != 0) {
+            fs::set_permissions(entry.path(), Permissions::from_mode(mode & 0o700)).map_err(
+                |why| {
+                    io::Error::other(format!(
+                        "cannot close {:?} to other users: {why}",
+                        entry.path()
+                    ))
+                },
+            )?;
+        }
+    }
+    Ok(())
 }
 
 impl Drop for Directory {

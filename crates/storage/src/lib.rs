@@ -16,7 +16,9 @@ mod store;
 mod threads;
 mod volume;
 
+use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -34,11 +36,12 @@ pub enum Error {
     #[error("the data directory {0:?} is in use by another keeper")]
     Locked(PathBuf),
     #[error(
-        "the data directory {path:?} has format {found}, and this build reads up to format {}; \
-         run a newer build",
+        "the data directory {path:?} has format {found}, and this build reads formats {} to {}; \
+         run the build that wrote it, or a newer one",
+        directory::OLDEST_FORMAT,
         directory::FORMAT
     )]
-    NewerFormat { path: PathBuf, found: u32 },
+    UnknownFormat { path: PathBuf, found: u32 },
     #[error("cannot use the data directory {path:?}: {cause}")]
     Io { path: PathBuf, cause: io::Error },
 }
@@ -47,9 +50,12 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 #[derive(Clone, Default)]
 pub struct Options {
-    /// Runs on the log's writer thread before each sync. The `slow_disk` fault sleeps here.
-    pub before_sync: Option<Arc<dyn Fn() + Send + Sync>>,
+    /// Runs on the log's writer thread before each sync, with the bytes of the file that are not yet
+    /// durable. An error counts as a failed sync. Injected faults go here.
+    pub before_sync: Option<Arc<BeforeSync>>,
 }
+
+pub type BeforeSync = dyn Fn(&File, Range<u64>) -> io::Result<()> + Send + Sync;
 
 /// Sizes that tests shrink, to reach rotation, spilling and merging with little data.
 #[derive(Clone, Copy)]

@@ -1,14 +1,15 @@
 //! The file system under the data directory: its free room, and what a failed write or sync means.
 
-use std::fs::{self, File};
-use std::io;
-use std::os::unix::fs::FileExt;
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, Read};
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
+use rustix::fs::{Advice, fadvise};
 
 /// Room that is kept for the work in flight and for the checkpoints that let the log shrink.
 const RESERVE_BYTES_MAX: u64 = 1 << 30;
@@ -200,13 +201,27 @@ pub fn sync_all(file: &File) {
     abort_on_failure(file.sync_all());
 }
 
-/// After a failed sync the kernel may drop the data and report success the next time.
-fn abort_on_failure(sync: io::Result<()>) {
+/// After a failed sync the kernel never writes that data, and reports success the next time. The
+/// next process must not trust it either: see [`read_durable`].
+pub fn abort_on_failure(sync: io::Result<()>) {
     if let Err(error) = sync {
         tracing::error!(%error, "a sync failed; stopping");
         eprintln!("twinrun: a sync failed, so this keeper stops: {error}");
         std::process::abort();
     }
+}
+
+/// Reads a whole file as it would be found after a power cut.
+///
+/// The page cache can differ from the disk in two ways. A process that was killed leaves dirty
+/// pages, which the sync writes. A sync that failed leaves pages that are marked clean and were
+/// never written. Only dropping them shows what the disk holds, and it also keeps a later write to
+/// this file from building on them.
+pub fn read_durable(mut file: &File, buffer: &mut Vec<u8>) -> io::Result<()> {
+    sync_data(file);
+    fadvise(file, 0, None, Advice::DontNeed)?;
+    buffer.clear();
+    file.read_to_end(buffer).map(drop)
 }
 
 /// Deletes a file that nothing refers to. One that stays is found again at the next start.
@@ -219,7 +234,12 @@ pub fn delete(path: &Path) {
 }
 
 pub fn create(path: &Path) -> io::Result<File> {
-    File::options().read(true).write(true).create(true).truncate(true).open(path)
+    File::options().read(true).write(true).create(true).truncate(true).mode(0o600).open(path)
+}
+
+/// Creates a folder, and its parents, unless they exist.
+pub fn create_folder(path: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(path)
 }
 
 pub fn open(path: &Path) -> io::Result<File> {

@@ -1,10 +1,11 @@
-//! Kills a process that is writing, or cuts its power, and checks that all it had confirmed is there.
+//! Kills a process that is writing, cuts its power or fails its syncs, and checks that all it had
+//! confirmed is there.
 //!
 //! The victim is this test binary, run again with a directory in its environment.
 
 use std::io::{BufRead, BufReader};
 use std::path::Path;
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 use std::{env, fs, thread};
 
@@ -16,6 +17,8 @@ use twinrun_proto::disk::{Disk, LogEntry, LogWrite, Opened, Store, Table};
 use twinrun_storage::{Options, Storage};
 
 const VICTIM_DIR: &str = "TWINRUN_VICTIM_DIR";
+/// Makes the victim save no checkpoints, so that the sync that fails is the log's.
+const LOG_ONLY: &str = "log-only";
 const SHARD: ShardId = ShardId(0);
 
 fn data(index: u64) -> Bytes {
@@ -49,7 +52,7 @@ fn write_until_killed(dir: &str) {
         }
         println!("confirmed {index}");
         apply(&mut *opened.store, index);
-        if !opened.store.is_saving() {
+        if !opened.store.is_saving() && !dir.ends_with(LOG_ONLY) {
             disk.write(vec![(SHARD, LogWrite::Compact(saving))]);
             opened.store.checkpoint(data(index));
             saving = index;
@@ -76,13 +79,18 @@ fn check(dir: &Path, confirmed: u64) -> u64 {
     saved
 }
 
-/// Returns the last entry that the victim confirmed.
-fn kill_a_writer(dir: &Path, most_entries: usize, rng: &mut ChaCha8Rng) -> u64 {
+/// The victim, and the entries that it confirms.
+fn start_a_writer(dir: &Path) -> (Child, impl Iterator<Item = u64> + use<>) {
     let mut victim = Command::new(env::current_exe().unwrap());
     victim.args(["--nocapture", "--quiet"]).env(VICTIM_DIR, dir).stdout(Stdio::piped());
     let mut victim = victim.spawn().unwrap();
     let lines = BufReader::new(victim.stdout.take().unwrap()).lines().map(Result::unwrap);
-    let mut confirmed = lines.filter_map(|line| line.strip_prefix("confirmed ")?.parse().ok());
+    (victim, lines.filter_map(|line| line.strip_prefix("confirmed ")?.parse().ok()))
+}
+
+/// Returns the last entry that the victim confirmed.
+fn kill_a_writer(dir: &Path, most_entries: usize, rng: &mut ChaCha8Rng) -> u64 {
+    let (mut victim, mut confirmed) = start_a_writer(dir);
     let seen = confirmed.nth(rng.random_range(0..most_entries)).expect("the victim keeps writing");
     thread::sleep(Duration::from_micros(rng.random_range(0..2000)));
     victim.kill().unwrap();
@@ -114,6 +122,11 @@ struct Mounted<'a>(&'a Path);
 impl<'a> Mounted<'a> {
     fn new(image: &Path, at: &'a Path) -> Self {
         run(Command::new("mount").args(["-o", "loop,commit=600"]).args([image, at]));
+        Self(at)
+    }
+
+    fn tmpfs(size: &str, at: &'a Path) -> Self {
+        run(Command::new("mount").args(["-t", "tmpfs", "-o", size, "tmpfs"]).arg(at));
         Self(at)
     }
 }
@@ -149,4 +162,36 @@ fn a_power_cut_loses_nothing_that_was_confirmed() {
         saved = check(&dir, confirmed);
     }
     assert!(saved > 0, "no checkpoint was ever saved");
+}
+
+/// The image's free blocks are holes in a file that cannot grow, so writing one of them back fails.
+/// Linux then marks the page clean and keeps it, and a later sync of the file succeeds.
+#[test]
+#[ignore = "mounts images, and so needs root"]
+fn a_failed_sync_loses_nothing_that_is_confirmed_before_or_after_it() {
+    let scratch = tempfile::tempdir().unwrap();
+    let [backing, at] = ["backing", "at"].map(|name| scratch.path().join(name));
+    [&backing, &at].into_iter().for_each(|folder| fs::create_dir(folder).unwrap());
+    let _backing = Mounted::tmpfs("size=300m", &backing);
+    let (image, ballast) = (backing.join("image"), backing.join("ballast"));
+    let eager = "lazy_itable_init=0,lazy_journal_init=0";
+    run(Command::new("mkfs.ext4").args(["-q", "-b", "4096", "-E", eager]).arg(&image).arg("256M"));
+    run(Command::new("fallocate").args(["--length", "256M"]).arg(&image));
+
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    for dir in [LOG_ONLY, "with-checkpoints"].repeat(10).into_iter().map(|name| at.join(name)) {
+        let mounted = Mounted::new(&image, &at);
+        run(Command::new("fstrim").arg(&at));
+        let (mut victim, mut confirmed) = start_a_writer(&dir);
+        confirmed.nth(rng.random_range(0..100)).expect("the victim keeps writing");
+        fs::write(&ballast, vec![0; 300 << 20]).expect_err("the ballast fills the tmpfs");
+        confirmed.for_each(drop);
+        assert!(!victim.wait().unwrap().success());
+        fs::remove_file(&ballast).unwrap();
+
+        let confirmed = kill_a_writer(&dir, 2, &mut rng);
+        drop(mounted);
+        let _remounted = Mounted::new(&image, &at);
+        check(&dir, confirmed);
+    }
 }

@@ -56,3 +56,10 @@ fn a_commit_that_no_caller_asked_for_is_a_violation() {
     assert!(!passed && report["violations"].as_u64() > Some(0), "{report:#}");
     assert!(report["details"].to_string().contains("Books: account \\\"a0\\\""), "{report:#}");
 }
+
+#[test]
+fn a_failed_sync_stops_its_keeper_and_loses_nothing() {
+    let dir = tempfile::tempdir().unwrap();
+    let (passed, report) = finish(start(dir.path(), "--seconds 8 --faults failed-sync"));
+    assert!(passed && total(&report["process_faults"]) >= 3, "{report:#}");
+}

@@ -187,6 +187,15 @@ impl Nemesis<'_> {
             }
             Trouble::SlowDisk => self.delay(keeper, FaultKind::SlowDisk),
             Trouble::Stall => self.delay(worker, FaultKind::Stall),
+            Trouble::FailedSyncs => {
+                for keeper in self.cluster.keepers() {
+                    self.cluster.load(3, Duration::ZERO, Duration::ZERO);
+                    self.cluster.fail_sync(keeper);
+                    self.cluster.restart(keeper);
+                    let rest = self.span();
+                    self.pass(rest);
+                }
+            }
             Trouble::FullDisk => {
                 self.cluster.set_disk_full(keeper, true);
                 self.later(move |it| it.set_disk_full(keeper, false));

@@ -35,6 +35,8 @@ troubles! {
     BadWeather,
     SlowDisk,
     FullDisk,
+    /// On each keeper in turn.
+    FailedSyncs,
     OldDisk,
     EmptyDisk,
     DamagedDisk,

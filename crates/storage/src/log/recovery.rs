@@ -14,7 +14,7 @@ use super::index::Index;
 use super::segment::{self, Contents, EXTENSION, End, Record, Segment};
 use crate::directory::{delete_numbered_files, numbered_file, numbered_files};
 use crate::threads::map_parallel;
-use crate::volume::{self, sync_all, sync_data};
+use crate::volume::{self, sync_all};
 
 const SET_ASIDE: &str = "damaged";
 const READERS: usize = 8;
@@ -54,8 +54,7 @@ pub fn recover(dir: &Path) -> io::Result<Recovered> {
     report_damage(dir, floor, &chain, &cut_off);
     set_aside(dir, &cut_off)?;
 
-    // A process that was killed leaves writes in the page cache, and these now count as durable.
-    chain.iter().for_each(|(segment, _)| sync_data(&segment.file));
+    // A process that was killed may not have synced the name of its last segment.
     sync_all(&File::open(dir)?);
 
     let no_segment = End { number: floor - 1, ..End::default() };

@@ -1,7 +1,7 @@
 //! A segment file: a header, then one frame for each record.
 
 use std::fs::File;
-use std::io::{self, Read};
+use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twinrun_proto::disk::{Ballot, Damaged, LogEntry};
 
-use crate::directory::{FORMAT, numbered_file};
+use crate::directory::{FORMAT, OLDEST_FORMAT, numbered_file};
 use crate::frame::{self, Place};
 use crate::volume;
 
@@ -103,9 +103,8 @@ pub struct Contents {
 }
 
 pub fn read(dir: &Path, number: u64, buffer: &mut Vec<u8>) -> io::Result<(Segment, Contents)> {
-    let mut file = volume::open(&numbered_file(dir, number, EXTENSION))?;
-    buffer.clear();
-    file.read_to_end(buffer)?;
+    let file = volume::open(&numbered_file(dir, number, EXTENSION))?;
+    volume::read_durable(&file, buffer)?;
     let contents =
         parse(buffer, number).ok_or_else(|| io::Error::other("its header is damaged"))?;
     Ok((Segment { number, salt: contents.end.salt, file }, contents))
@@ -113,7 +112,9 @@ pub fn read(dir: &Path, number: u64, buffer: &mut Vec<u8>) -> io::Result<(Segmen
 
 pub fn parse(bytes: &[u8], number: u64) -> Option<Contents> {
     let body = frame::parse(bytes, Place { salt: number, offset: 0 })?;
-    let Header { format: ..=FORMAT, salt, previous } = postcard::from_bytes(body).ok()? else {
+    let Header { format: OLDEST_FORMAT..=FORMAT, salt, previous } =
+        postcard::from_bytes(body).ok()?
+    else {
         return None;
     };
     let mut place = Place { salt, offset: 0 }.after(frame::HEADER_BYTES + body.len());

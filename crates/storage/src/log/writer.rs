@@ -14,7 +14,7 @@ use super::segment::{End, Placed, Record, Segment};
 use super::supply::Supply;
 use crate::Options;
 use crate::frame;
-use crate::volume::{Closed, Volume, sync_data};
+use crate::volume::{Closed, Volume, abort_on_failure, sync_data};
 
 const BATCH_BYTES_MAX: usize = 4 << 20;
 /// A small batch that grows the file writes this many zeros after itself, so that the next
@@ -251,7 +251,7 @@ impl Writer {
         self.volume
             .retry("write to the log", || self.volume.write(&segment.file, buffer, start))?;
         if let Some(before_sync) = &self.options.before_sync {
-            before_sync();
+            abort_on_failure(before_sync(&segment.file, start..self.end.offset));
         }
         sync_data(&segment.file);
         self.volume.note_log_sync();

@@ -10,7 +10,6 @@ use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
 use twinrun_proto::disk::Damaged;
 
-use super::filter::Filter;
 use super::locator::Locator;
 use super::row::Key;
 use super::run::Run;
@@ -29,8 +28,8 @@ const REBUILD_SHARE: u64 = 8;
 pub enum Guide {
     /// The table is resident, and its runs are never searched.
     None,
-    /// Only in runs of format 1.
-    Filter(Filter),
+    /// Never written. It keeps the stored numbers of the variants that follow.
+    Unused,
     /// Its prefixes are long enough for a full bundle.
     Spilled(Locator),
     /// Its prefixes are long enough for this run alone.
@@ -84,8 +83,7 @@ impl Bundle {
     pub fn get(&self, key: Key) -> Result<Option<Option<Vec<u8>>>, Damaged> {
         let mut runs = match &self.guide {
             Guide::Spilled(locator) | Guide::Merged(locator) => locator.runs_of(key.hash),
-            Guide::Filter(filter) if !filter.may_hold(key.hash) => return Ok(None),
-            Guide::Filter(_) | Guide::None => smallvec![0],
+            Guide::None | Guide::Unused => smallvec![0],
         };
         runs.sort_unstable();
         runs.into_iter().rev().find_map(|run| self.runs[run].get(key).transpose()).transpose()
@@ -94,8 +92,7 @@ impl Bundle {
     pub fn warm(&self, hashes: &[u64]) {
         match &self.guide {
             Guide::Spilled(locator) | Guide::Merged(locator) => locator.warm(hashes),
-            Guide::Filter(filter) => filter.warm(hashes),
-            Guide::None => {}
+            Guide::None | Guide::Unused => {}
         }
     }
 }

@@ -16,7 +16,7 @@ use super::recycler::Recycler;
 use super::row::Hasher;
 use super::run::{self, Run, RunFile, RunInfo};
 use super::tables::Tables;
-use crate::directory::{FORMAT, numbered_file, numbered_files};
+use crate::directory::{FORMAT, OLDEST_FORMAT, numbered_file, numbered_files};
 use crate::frame::{self, Place};
 use crate::volume::{self, Closed, Volume, sync_all};
 
@@ -42,7 +42,7 @@ impl Manifest {
 
     pub fn parse(bytes: &[u8], shard: ShardId) -> Option<Self> {
         let manifest: Self = postcard::from_bytes(frame::parse(bytes, Self::place(shard))?).ok()?;
-        (manifest.format <= FORMAT).then_some(manifest)
+        (OLDEST_FORMAT..=FORMAT).contains(&manifest.format).then_some(manifest)
     }
 }
 
@@ -151,7 +151,7 @@ impl Home {
         volume.retry("create a shard's folder", || {
             if !self.dir.is_dir() {
                 let parent = File::open(self.dir.parent().expect("a folder is inside `stores`"))?;
-                fs::create_dir(&self.dir)?;
+                volume::create_folder(&self.dir)?;
                 sync_all(&parent);
             }
             Ok(self.dir.as_path())

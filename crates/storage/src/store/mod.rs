@@ -11,7 +11,6 @@ mod bits;
 mod book;
 mod bundle;
 mod changes;
-mod filter;
 mod home;
 mod layers;
 mod locator;

@@ -6,7 +6,7 @@
 //!
 //! Each is a frame, salted with the file's random ID. The manifest says where the footer is, and
 //! a trailer in the same frame gives the run's format. A block is compressed with LZ4, which about
-//! halves it. In format 1 it was not, and there was no trailer.
+//! halves it.
 
 use std::fmt::Display;
 use std::fs::File;
@@ -127,12 +127,8 @@ pub struct Run {
 impl Run {
     pub fn open(file: Arc<RunFile>, info: RunInfo) -> Result<Bundle, Damaged> {
         let body = file.body(&file.read(info.footer.clone())?, info.footer.start)?;
-        let (Footer { blocks, guide }, rest) =
-            postcard::take_from_bytes(&body).map_err(|error| file.damaged(error))?;
-        let trailer = match rest {
-            [] => Trailer { format: 1, row_bytes: info.footer.start },
-            _ => postcard::from_bytes(rest).map_err(|error| file.damaged(error))?,
-        };
+        let (Footer { blocks, guide }, trailer) =
+            postcard::from_bytes(&body).map_err(|error| file.damaged(error))?;
         Ok(Bundle::of_one(Self { file, info, blocks, trailer }, guide))
     }
 
@@ -160,9 +156,6 @@ impl Run {
     /// The rows of the block that was read at `offset`.
     fn rows_in(&self, block: &Bytes, offset: u64) -> Result<Bytes, Damaged> {
         let body = self.file.body(block, offset)?;
-        if self.trailer.format == 1 {
-            return Ok(body);
-        }
         let rows = lz4_flex::block::decompress_size_prepended(&body);
         Ok(rows.map_err(|error| self.file.damaged(error))?.into())
     }

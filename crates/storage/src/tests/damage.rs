@@ -161,7 +161,7 @@ fn a_newer_format_is_refused_and_a_flipped_bit_is_not() {
 
     fs::write(&format, format_line(FORMAT + 1)).unwrap();
     let refusal = Storage::open(dir.path(), Options::default()).err();
-    assert!(matches!(refusal, Some(Error::NewerFormat { found, .. }) if found == FORMAT + 1));
+    assert!(matches!(refusal, Some(Error::UnknownFormat { found, .. }) if found == FORMAT + 1));
 }
 
 #[test]

@@ -119,7 +119,10 @@ fn a_ticket_waits_for_its_sync_and_then_wakes_the_lane() {
     let (at_sync, reached_sync) = channel();
     let (release, released) = channel();
     let released = Mutex::new(released);
-    let before_sync = move || at_sync.send(()).map(|()| released.lock().recv()).unwrap().unwrap();
+    let before_sync = move |_: &fs::File, _| {
+        at_sync.send(()).unwrap();
+        released.lock().recv().map_err(std::io::Error::other)
+    };
     let options = Options { before_sync: Some(Arc::new(before_sync)) };
     let (wake, woken) = channel();
     let mut disk = Storage::open(dir.path(), options).unwrap().lane(move || wake.send(()).unwrap());

@@ -1,10 +1,10 @@
 //! Tests of the whole crate through its public traits, with tiny segments, pages and runs.
 
 mod damage;
-mod formats;
 mod full_disk;
 mod log;
 mod merges;
+mod privacy;
 mod store;
 
 use std::collections::BTreeMap;

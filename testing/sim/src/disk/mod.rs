@@ -1,5 +1,6 @@
 //! A keeper's disk: what survives a crash, and the writes that are on their way to it.
 
+mod failed_sync;
 mod store;
 
 use std::collections::{BTreeMap, VecDeque};

@@ -81,6 +81,12 @@ impl<'a> Hands<'a> {
         Victim { name: free.expect("there are more nodes than tracks"), taken: &self.taken }
     }
 
+    /// Holds a keeper. Only one track picks keepers, so no other episode has it.
+    pub fn take(&self, name: String) -> Victim<'_> {
+        self.taken.lock().insert(name.clone());
+        Victim { name, taken: &self.taken }
+    }
+
     pub fn note(&self, act: std::fmt::Arguments<'_>) {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         _ = writeln!(&self.diary, "{} {act}", rfc3339(Timestamp(now.as_micros() as u64)));

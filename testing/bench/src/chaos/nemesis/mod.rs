@@ -8,6 +8,7 @@ mod corruption;
 mod disks;
 mod hands;
 mod processes;
+mod syncs;
 mod watch;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -46,6 +47,8 @@ pub enum FaultSet {
     /// A clock is wrong by up to an hour
     Skew,
     SlowDisk,
+    /// A sync fails on each keeper in turn
+    FailedSync,
     /// Every kind of corruption on a worker
     WorkerCorruption,
     /// Every kind of corruption on a keeper
@@ -71,6 +74,7 @@ enum Episode {
     LoneWorker,
     Skew(Role),
     SlowDisk,
+    FailedSyncs,
     Corrupt(Role),
     Epidemic,
     Overload,
@@ -94,6 +98,7 @@ const KEEPERS: Track = &[
     (FaultSet::Cut, Episode::LoneWorker, 1),
     (FaultSet::Skew, Episode::Skew(Role::Keeper), 3),
     (FaultSet::SlowDisk, Episode::SlowDisk, 3),
+    (FaultSet::FailedSync, Episode::FailedSyncs, 2),
     (FaultSet::KeeperCorruption, Episode::Corrupt(Role::Keeper), 24),
 ];
 const WORKERS: Track = &[
@@ -143,6 +148,8 @@ pub struct Nemesis<'a> {
     ever_corrupt: Mutex<BTreeSet<String>>,
     /// The keeper of whose disk there is an older copy.
     backed_up: Mutex<Option<String>>,
+    /// The keeper that is meant to end by itself.
+    doomed: Mutex<Option<String>>,
 }
 
 /// One track's source of choices.
@@ -162,7 +169,17 @@ impl<'a> Nemesis<'a> {
     pub fn new(site: &'a Site, caller: &'a Caller, findings: &'a Findings) -> anyhow::Result<Self> {
         let (harm, stage, corrupting, ever_corrupt, backed_up) = Default::default();
         let hands = Hands::new(site, caller.client())?;
-        Ok(Self { hands, caller, findings, harm, stage, corrupting, ever_corrupt, backed_up })
+        Ok(Self {
+            hands,
+            caller,
+            findings,
+            harm,
+            stage,
+            corrupting,
+            ever_corrupt,
+            backed_up,
+            doomed: Mutex::default(),
+        })
     }
 
     /// How many process faults and corruptions there have been.
@@ -238,6 +255,7 @@ impl<'a> Nemesis<'a> {
             Episode::LoneWorker => self.leave_one_worker(dice).await,
             Episode::Skew(role) => self.skew(role, dice).await,
             Episode::SlowDisk => self.slow_disk(dice).await,
+            Episode::FailedSyncs => self.fail_syncs(dice).await,
             Episode::Corrupt(Role::Worker) => self.corrupt_worker(dice).await,
             Episode::Corrupt(Role::Keeper) => self.corrupt_keeper(dice).await,
             Episode::Epidemic => self.epidemic(dice).await,

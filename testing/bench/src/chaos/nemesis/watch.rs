@@ -25,7 +25,9 @@ impl Nemesis<'_> {
     pub async fn look_around(&self) -> anyhow::Result<()> {
         let ended = self.hands.site.processes()?.reap();
         for (node, status) in ended {
-            self.findings.note(format!("{node} ended by itself ({status})"));
+            if self.doomed.lock().take_if(|doomed| *doomed == node).is_none() {
+                self.findings.note(format!("{node} ended by itself ({status})"));
+            }
             self.hands.start(&node)?;
         }
         let Ok(list) = self.hands.admin.machines().await else { return Ok(()) };
