@@ -80,7 +80,7 @@ impl Backup {
         };
         write(Line::Cut { format: FORMAT, summary: self.summary() })?;
         for shard in (0..self.shape().shards).map(ShardId) {
-            self.read_shard(shard)?.for_each(|rows| {
+            self.read_shard(shard)?.for_each_current(|rows| {
                 for row in rows {
                     self.line(shard, Content::of(row)?)?.map(&mut write).transpose()?;
                 }

@@ -26,7 +26,7 @@ use rayon::prelude::*;
 use serde::Serialize;
 use twinrun_client::admin::rfc3339;
 use twinrun_proto::view::Shape;
-use twinrun_proto::{Name, Seal, ShardId};
+use twinrun_proto::{Name, ShardId};
 
 use self::cut::Cut;
 use self::manifest::Manifest;
@@ -63,8 +63,8 @@ impl Backup {
         let survey = |shard| {
             let reader = read_shard(dir, &manifest, shard)?;
             let mut survey = Survey::new(shard, manifest.shape.shards, reader.head());
-            reader.for_each(|rows| survey.add(rows))?;
-            survey.finish()
+            reader.for_each_current(|rows| survey.note(rows))?;
+            anyhow::Ok(survey)
         };
         let surveys = (0..manifest.shape.shards).into_par_iter().map(|shard| {
             survey(ShardId(shard))
@@ -102,6 +102,6 @@ impl Backup {
 fn read_shard(dir: &Path, manifest: &Manifest, shard: ShardId) -> anyhow::Result<Reader> {
     let reader = Reader::open(dir, shard)?;
     let expected = manifest.heads.get(usize::from(shard.0));
-    ensure!(expected == Some(&Seal::of(&reader.head())), "its file is from another backup");
+    ensure!(expected == Some(&reader.head().seal()), "its file is from another backup");
     Ok(reader)
 }

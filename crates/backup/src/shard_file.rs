@@ -7,8 +7,8 @@ use std::io::{BufReader, BufWriter, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
-use twinrun_keeper::image::Head;
-use twinrun_proto::disk::Row;
+use twinrun_keeper::image::{Head, Sum, convert};
+use twinrun_proto::disk::{Row, Table};
 use twinrun_proto::{Seal, ShardId, codec, limits};
 
 /// A long queue of unsynced pages would hold up the log of a keeper that shares the disk.
@@ -57,6 +57,7 @@ impl Writer {
 }
 
 pub struct Reader {
+    shard: ShardId,
     frames: Frames,
     head: Head,
 }
@@ -69,13 +70,34 @@ impl Reader {
         let mut frames =
             Frames { path, file: BufReader::new(file), chain: Seal::default(), content: vec![] };
         let head = Head::decode(shard, frames.next()?)?;
-        Ok(Self { frames, head })
+        Ok(Self { shard, frames, head })
     }
 
     pub fn head(&self) -> Head {
         self.head
     }
 
+    /// Gives the rows in the current format, and fails at the end unless the stored ones add up.
+    pub fn for_each_current(
+        self,
+        mut visit: impl FnMut(&[Row]) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let (shard, head, mut sum, mut book) = (self.shard, self.head, Sum::default(), Vec::new());
+        self.for_each(|rows| {
+            sum.add_rows(rows);
+            if !head.is_released() {
+                return visit(rows);
+            }
+            let (of_book, others): (Vec<_>, _) =
+                rows.iter().cloned().partition(|row| row.table == Table::Book);
+            book.extend(of_book);
+            visit(&others)
+        })?;
+        ensure!(sum == head.sum, "its rows are not those that two replicas agreed on");
+        if head.is_released() { visit(&convert(shard, &book)?) } else { Ok(()) }
+    }
+
+    /// Gives the rows as they were stored.
     pub fn for_each(
         mut self,
         mut visit: impl FnMut(&[Row]) -> anyhow::Result<()>,

@@ -52,6 +52,11 @@ impl Survey {
 
     pub fn add(&mut self, rows: &[Row]) -> anyhow::Result<()> {
         self.sum.add_rows(rows);
+        self.note(rows)
+    }
+
+    /// For rows whose sum the caller checks.
+    pub fn note(&mut self, rows: &[Row]) -> anyhow::Result<()> {
         for row in rows {
             self.bytes += (row.key.len() + row.value.len()) as u64;
             match Content::of(row)? {

@@ -20,7 +20,7 @@ use twinrun_proto::admin::{
 };
 use twinrun_proto::disk::Row;
 use twinrun_proto::view::REPLICAS;
-use twinrun_proto::{Name, NodeId, Seal, ShardId, codec};
+use twinrun_proto::{Name, NodeId, ShardId, codec};
 
 use crate::Backup;
 use crate::cut::Cut;
@@ -98,7 +98,7 @@ async fn attempt(source: &Source, dir: &Path) -> anyhow::Result<Backup> {
         taken,
         shape: view.shape,
         services: view.services.clone(),
-        heads: parts.iter().map(|part| Seal::of(&part.head)).collect(),
+        heads: parts.iter().map(|part| part.head.seal()).collect(),
     };
     manifest.write(dir)?;
     Ok(Backup { dir: dir.into(), manifest, cut })

@@ -11,6 +11,7 @@ use twinrun_proto::{Entity, InvocationId, ShardId, Timestamp, codec};
 
 pub use crate::leader::describe_effect;
 use crate::machine::entry::{Entry, Item};
+pub use crate::machine::migration::convert;
 use crate::machine::rows::{BlockKey, BookKey, FullBlocksKey, NextPositionKey, TimerKey};
 pub use crate::machine::rows::{Delivery, EffectRow, Parcel, SendKey, Stage, Timer};
 pub use crate::machine::{Block, Head, Inbox, Sum};

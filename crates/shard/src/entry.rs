@@ -14,7 +14,7 @@ use twinrun_proto::{BuildId, Entity, InvocationId, Name, Seal, ShardId, Timestam
 use super::rows::{SendKey, TimerKey};
 
 /// The first byte of every entry.
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Entry {
@@ -133,6 +133,11 @@ pub struct Turn {
     pub request: Option<Box<Request>>,
 }
 
+pub enum Decoded {
+    Current(Entry),
+    Released(twinrun_released::Entry),
+}
+
 impl Entry {
     /// The format, the content, and a seal that ties both to this place in this shard's log.
     pub fn encode(&self, place: Place, size_hint: usize) -> Vec<u8> {
@@ -144,24 +149,27 @@ impl Entry {
         data
     }
 
-    pub fn decode(shard: ShardId, entry: &LogEntry) -> Result<(Self, Seal), Damaged> {
+    pub fn decode(shard: ShardId, entry: &LogEntry) -> Result<(Decoded, Seal), Damaged> {
         let (content, seal) = unseal(shard, entry)?;
         let damaged = |why| Damaged(format!("log entry {}: {why}", entry.index));
-        match content {
-            [] => Ok((Self::default(), seal)),
-            [FORMAT, rest @ ..] => {
-                Ok((codec::decode(rest).map_err(|error| damaged(error.to_string()))?, seal))
+        let decoded = match content {
+            // The release began each term with an empty entry.
+            [] => Ok(Decoded::Released(Default::default())),
+            [twinrun_released::FORMAT, rest @ ..] => codec::decode(rest).map(Decoded::Released),
+            [FORMAT, rest @ ..] => codec::decode(rest).map(Decoded::Current),
+            [format, ..] => {
+                return Err(damaged(format!("format {format} is newer than this program")));
             }
-            [format, ..] => Err(damaged(format!("format {format} is newer than this program"))),
-        }
+        };
+        Ok((decoded.map_err(|error| damaged(error.to_string()))?, seal))
     }
 }
 
-/// Raft begins each term with an empty entry. Its term needs a seal like any other's.
+/// Raft begins each term with an empty entry. This makes it a sealed entry of the current format.
 pub fn seal_if_empty(shard: ShardId, entry: &mut LogEntry) {
     if entry.data.is_empty() {
-        let seal = seal_at(Place { shard, term: entry.term, index: entry.index }, &[]);
-        entry.data = Bytes::copy_from_slice(&seal.0.to_le_bytes());
+        let place = Place { shard, term: entry.term, index: entry.index };
+        entry.data = Entry::default().encode(place, 0).into();
     }
 }
 

@@ -9,8 +9,10 @@ mod apply;
 pub mod directory;
 mod effects;
 pub mod entry;
+mod head;
 mod holds;
 mod inbox;
+pub mod migration;
 mod overlay;
 pub mod rows;
 mod said;
@@ -21,64 +23,18 @@ mod turns;
 use std::collections::VecDeque;
 
 use apply::Applying;
-use bytes::Bytes;
 pub use effects::check_settlement;
-use entry::{Agreement, Entry};
+use entry::{Agreement, Decoded, Entry};
+use head::Basis;
+pub use head::Head;
 pub use inbox::{Block, Inbox, Unused};
 pub use said::{Answer, Note, Said};
-use serde::{Deserialize, Serialize};
 pub use tables::{Sum, Tables, WARM_KEYS};
-use twinrun_proto::disk::{Damaged, LogEntry, LogId, Store};
+use twinrun_proto::disk::{Damaged, LogEntry, Store};
 use twinrun_proto::fault::Faults;
-use twinrun_proto::proof::Proof;
 use twinrun_proto::view::Shape;
-use twinrun_proto::{Seal, ShardId, codec};
-
-/// The version of the head and of every row beneath it.
-const STORE_FORMAT: u8 = 1;
-
-/// Describes a store's content, and proves it: rows with this sum are what two replicas agreed on.
-/// So a snapshot can be taken from any one peer without trusting that peer.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Head {
-    chain: Seal,
-    pub sum: Sum,
-    /// `None` for the empty store.
-    proof: Option<Proof>,
-}
-
-impl Head {
-    pub fn index(&self) -> u64 {
-        self.proof.map_or(0, |proof| proof.place.index)
-    }
-
-    pub fn mark(&self) -> LogId {
-        LogId { term: self.proof.map_or(0, |proof| proof.place.term), index: self.index() }
-    }
-
-    pub fn agreement(&self) -> Option<Agreement> {
-        self.proof.map(|proof| Agreement { digest: self.digest(), proof })
-    }
-
-    pub fn is_valid(&self, shard: ShardId) -> bool {
-        self.proof.map_or(*self == Self::default(), |proof| proof.proves(shard, self.digest()))
-    }
-
-    pub fn encode(&self) -> Bytes {
-        codec::encode(&(STORE_FORMAT, self))
-    }
-
-    pub fn decode(shard: ShardId, bytes: &[u8]) -> Result<Self, Damaged> {
-        match codec::decode::<(u8, Self)>(bytes) {
-            Ok((STORE_FORMAT, head)) if head.is_valid(shard) => Ok(head),
-            _ => Err(Damaged("a checkpoint's head is invalid, or of a newer format".into())),
-        }
-    }
-
-    fn digest(&self) -> Seal {
-        self.chain.then(self.sum.seal())
-    }
-}
+use twinrun_proto::{Seal, ShardId};
+use twinrun_released as released;
 
 /// An entry that is in the overlay.
 pub struct Applied {
@@ -86,6 +42,8 @@ pub struct Applied {
     pub term: u64,
     chain: Seal,
     sum: Sum,
+    /// It is an entry of release 0.1, and left the rows in that release's format.
+    is_released: bool,
     /// The seal of each thing said.
     pub seals: Vec<Seal>,
     pub said: Vec<Said>,
@@ -147,51 +105,42 @@ impl Machine {
     pub fn apply(&mut self, logged: &LogEntry, is_leader: bool) -> Result<&Applied, Damaged> {
         let LogEntry { index, term, ref data } = *logged;
         assert_eq!(index, self.applied() + 1, "entries are applied in order");
-        let (entry, seal) = Entry::decode(self.shard, logged)?;
+        let (decoded, seal) = Entry::decode(self.shard, logged)?;
+        let is_converted = self.is_converted();
+        let entry = match decoded {
+            Decoded::Current(entry) => entry,
+            Decoded::Released(entry) if !is_converted => return self.replay(logged, seal, entry),
+            Decoded::Released(_) => {
+                return Err(Damaged(format!("log entry {index} is older than the one before it")));
+            }
+        };
         if let Some(agreement) = entry.agreement {
             self.agree(agreement)?;
         }
         self.tables.overlay.begin_entry(index);
+        if !is_converted {
+            migration::convert_in_place(self.shard, &mut self.tables)?;
+        }
         let mut applying =
             Applying::new(self.shard, self.shape, (index, entry.at), &mut self.tables);
         applying.said = is_leader.then(|| Vec::with_capacity(data.len() / 128));
         applying.items(entry.items)?;
         let Applying { seals, said, notes, voided, .. } = applying;
 
-        let before = self.pending.back().map_or(self.head.digest(), Applied::digest);
-        let chain = before.then(seal).then(Seal::of(&(&seals, voided)));
-        let (said, sum) = (said.unwrap_or_default(), self.tables.sum);
-        Ok(self.pending.push_back_mut(Applied {
-            index,
-            term,
-            chain,
-            sum,
-            seals,
-            said,
-            notes,
-            voided,
-        }))
+        let chain = self.digest().then(seal).then(Seal::of(&(&seals, voided)));
+        let (said, sum, is_released) = (said.unwrap_or_default(), self.tables.sum, false);
+        let applied = Applied { index, term, chain, sum, is_released, seals, said, notes, voided };
+        Ok(self.pending.push_back_mut(applied))
     }
 
     /// Stores every entry up to the agreed one, and returns that one. Fails if this replica reached
     /// another digest there, for then it stands alone against the other two.
     pub fn agree(&mut self, agreement: Agreement) -> Result<Option<Applied>, Damaged> {
         let Agreement { digest, proof } = agreement;
-        let index = proof.place.index;
-        if index <= self.head.index() || index > self.applied() || !proof.proves(self.shard, digest)
-        {
-            return Ok(None);
+        match proof.proves(self.shard, digest) {
+            true => self.store_through(proof.place.index, digest, Basis::Proven(proof)),
+            false => Ok(None),
         }
-        let count = (index - self.head.index()) as usize;
-        if self.pending[count - 1].digest() != digest {
-            return Err(Damaged(format!(
-                "both other replicas disagree with this one at entry {index}"
-            )));
-        }
-        let agreed = self.pending.drain(..count).next_back().expect("at least one is pending");
-        self.tables.overlay.store_through(index, &mut *self.tables.store);
-        self.head = Head { chain: agreed.chain, sum: agreed.sum, proof: Some(proof) };
-        Ok(Some(agreed))
     }
 
     /// Undoes the entries after `index`, but none that is agreed.
@@ -202,5 +151,64 @@ impl Machine {
             self.tables.overlay.roll_back(self.applied());
             self.tables.sum = sum;
         }
+    }
+
+    /// Applies an entry of release 0.1. Nobody acts on what it gives rise to: its term is over.
+    fn replay(
+        &mut self,
+        logged: &LogEntry,
+        seal: Seal,
+        entry: released::Entry,
+    ) -> Result<&Applied, Damaged> {
+        let LogEntry { index, term, .. } = *logged;
+        if let Some(released::Agreement { digest, proof }) = entry.agreement
+            && proof.proves(self.shard, digest)
+        {
+            self.store_through(proof.place.index, digest, Basis::Released(proof))?;
+        }
+        self.tables.overlay.begin_entry(index);
+        let founding = (self.shape.copies, self.shape.shards);
+        let results = released::replay((self.shard, index), founding, entry, &mut self.tables)?;
+        let (chain, sum) = (self.digest().then(seal).then(results), self.tables.sum);
+        let (is_released, (seals, said, notes, voided)) = (true, Default::default());
+        let applied = Applied { index, term, chain, sum, is_released, seals, said, notes, voided };
+        Ok(self.pending.push_back_mut(applied))
+    }
+
+    fn store_through(
+        &mut self,
+        index: u64,
+        digest: Seal,
+        basis: Basis,
+    ) -> Result<Option<Applied>, Damaged> {
+        if index <= self.head.index() || index > self.applied() {
+            return Ok(None);
+        }
+        let count = (index - self.head.index()) as usize;
+        let ours = &self.pending[count - 1];
+        if ours.digest() != digest {
+            return Err(Damaged(format!(
+                "both other replicas disagree with this one at entry {index}"
+            )));
+        }
+        // The head's basis tells the format of the rows, so the two must match.
+        if ours.is_released != matches!(basis, Basis::Released(_)) {
+            return Ok(None);
+        }
+        let agreed = self.pending.drain(..count).next_back().expect("at least one is pending");
+        self.tables.overlay.store_through(index, &mut *self.tables.store);
+        self.head = Head { chain: agreed.chain, sum: agreed.sum, basis };
+        Ok(Some(agreed))
+    }
+
+    /// Of the last entry applied.
+    fn digest(&self) -> Seal {
+        self.pending.back().map_or(self.head.digest(), Applied::digest)
+    }
+
+    /// Whether any entry of the current format has been applied.
+    fn is_converted(&self) -> bool {
+        let is_stored = matches!(self.head.basis, Basis::Proven(_));
+        self.pending.back().map_or(is_stored, |last| !last.is_released)
     }
 }

@@ -77,6 +77,15 @@ impl Overlay {
         Some(layer.changes[pointer.change].value.clone().map(|value| &layer.buffer[value]))
     }
 
+    /// Every change to one table, oldest first.
+    pub fn changes(&self, table: Table) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
+        self.layers.iter().flat_map(move |Layer { buffer, changes, .. }| {
+            let changes = changes.iter().filter(move |change| change.table == table);
+            changes
+                .map(|it| (&buffer[it.key.clone()], it.value.clone().map(|value| &buffer[value])))
+        })
+    }
+
     /// Changes a row to what `write` appends, or deletes it if there is no `write`.
     pub fn put(
         &mut self,

@@ -1,5 +1,7 @@
 //! A shard's rows: a store that holds only what two replicas agree on, and an overlay above it.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -21,7 +23,7 @@ pub const WARM_KEYS: usize = 32;
 /// An order-free checksum of a set of rows. It is kept up from the values as they were written, so
 /// a pass over the stored rows that gives another sum has found damage.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Sum(u64);
+pub struct Sum(pub(crate) u64);
 
 impl Sum {
     pub fn add_rows(&mut self, rows: &[Row]) {
@@ -197,6 +199,21 @@ impl Tables {
         Ok(self.list::<K>(&[], usize::MAX)?.into_iter().map(|(_, row)| row))
     }
 
+    /// Every row of the book as the overlay shows it, in key order.
+    pub(crate) fn whole_book(&mut self) -> Result<Vec<Row>, Damaged> {
+        let stored = self.store.book(&[0][..]..&[u8::MAX][..], usize::MAX)?;
+        let mut rows: BTreeMap<_, _> = stored.into_iter().map(|row| (row.key, row.value)).collect();
+        for (key, value) in self.overlay.changes(Table::Book) {
+            match value {
+                Some(value) => {
+                    rows.insert(Bytes::copy_from_slice(key), Bytes::copy_from_slice(value))
+                }
+                None => rows.remove(key),
+            };
+        }
+        Ok(rows.into_iter().map(|(key, value)| Row { table: Table::Book, key, value }).collect())
+    }
+
     fn write<R: Serialize>(&mut self, address: Address, old_digest: u64, row: Option<&R>) {
         if row.is_some() || old_digest != 0 {
             let write = row.map(|row| |buffer: &mut _| codec::encode_into(row, buffer));
@@ -233,6 +250,25 @@ impl Tables {
             self.earlier.entry(key).or_insert(value);
         }
         None
+    }
+}
+
+impl twinrun_released::Rows for Tables {
+    fn get(&mut self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, Damaged> {
+        self.read(Address::new(table, key), |value| value.map(<[u8]>::to_vec))
+    }
+
+    fn replace(&mut self, table: Table, key: &[u8], old: Option<&[u8]>, new: Option<&[u8]>) {
+        // `hold` asks only the store, which would not know of a hold that is written here.
+        if table == Table::Book && key.first() == Some(&HoldKey::PREFIX) {
+            self.may_have_holds = Some(true);
+        }
+        if old.is_some() || new.is_some() {
+            let address = Address::new(table, key);
+            self.overlay
+                .put(address, new.map(|new| move |buffer: &mut Vec<u8>| buffer.extend(new)));
+            self.sum.replace(row_digest(address.hash, old), row_digest(address.hash, new));
+        }
     }
 }
 

@@ -1,0 +1,90 @@
+//! The case against a machine, in a form that other keepers can check.
+//!
+//! Every statement in it is a worker's own attestation. A keeper that compares wrongly, or whose
+//! memory is damaged, cannot make one up by accident.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::outcome::{AttemptId, Ending, Execution, Member, Outcome};
+use crate::request::Subject;
+use crate::{BuildId, Name, Seal, codec};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Evidence {
+    /// The attempt that diverged. A machine gets at most one strike for it.
+    pub attempt: AttemptId,
+    pub build: BuildId,
+    pub subject: Subject,
+    pub handler: Name,
+    pub input: Seal,
+    pub accused: Member,
+    pub charge: Charge,
+    /// Replays on other machines, which all had one outcome.
+    pub witnesses: Vec<Testimony>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Charge {
+    /// The accused's copy, and any of its replays, that differ from the witnesses.
+    Differed(Vec<Testimony>),
+    /// The accused recorded a tape that the witnesses cannot follow. This is their encoded outcome.
+    Misrecorded(Bytes),
+}
+
+/// One execution, as its worker attested it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Testimony {
+    pub by: Member,
+    pub attempt: AttemptId,
+    /// The seal of the encoded outcome.
+    pub outcome: Seal,
+    pub attestation: Seal,
+}
+
+impl Evidence {
+    /// Says what is wrong with the evidence, if anything.
+    pub fn check(&self) -> Result<(), &'static str> {
+        let machines: BTreeSet<_> = self.witnesses.iter().map(|w| w.by.machine).collect();
+        if machines.len() < 2 || machines.contains(&self.accused.machine) {
+            return Err("it needs witnesses on two other machines");
+        }
+        let truth = self.witnesses[0].outcome;
+        if !self.witnesses.iter().all(|w| w.outcome == truth && self.is_attested(w)) {
+            return Err("the witnesses did not attest one outcome");
+        }
+        match &self.charge {
+            Charge::Differed(own) => {
+                let differs = |t: &Testimony| {
+                    t.by == self.accused && t.outcome != truth && self.is_attested(t)
+                };
+                (!own.is_empty() && own.iter().all(differs))
+                    .then_some(())
+                    .ok_or("the accused did not attest another outcome")
+            }
+            Charge::Misrecorded(outcome) => (Seal::of_bytes(outcome) == truth
+                && is_off_tape(outcome))
+            .then_some(())
+            .ok_or("the witnesses did not leave the tape"),
+        }
+    }
+
+    /// Whether the machine went wrong at least twice more when it replayed the tape.
+    pub fn is_repeated(&self) -> bool {
+        let Charge::Differed(own) = &self.charge else { return false };
+        own.iter().map(|testimony| testimony.attempt).collect::<BTreeSet<_>>().len() >= 3
+    }
+
+    fn is_attested(&self, said: &Testimony) -> bool {
+        Execution::sealed(said.attempt, self.build, &self.subject, self.input, said.outcome)
+            .attestation(said.by)
+            == said.attestation
+    }
+}
+
+/// Whether an encoded outcome says that the handler made a call which its tape does not answer.
+pub fn is_off_tape(outcome: &[u8]) -> bool {
+    matches!(codec::decode(outcome), Ok(Outcome { ending: Ending::OffTape { .. }, .. }))
+}

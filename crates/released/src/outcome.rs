@@ -1,0 +1,153 @@
+//! How one copy of a handler ended, and how it vouches for that.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::effect::{Effect, Ruling};
+use crate::request::{Record, Subject};
+use crate::tape::Tape;
+use crate::{BuildId, Entity, MachineId, Name, NodeId, Seal, ShardId};
+
+/// All that a copy did. Copies agree if their outcomes encode to the same bytes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outcome {
+    pub ending: Ending,
+    /// The running digest of every runtime call: its kind, its arguments and its result.
+    pub calls: Seal,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ending {
+    Commit(Commit),
+    /// Final, and nothing is written.
+    Decline {
+        reason: String,
+    },
+    /// The handler panicked or passed a limit. Final, and nothing is written.
+    Fail {
+        message: String,
+    },
+    /// The handler waits for an inline effect. Workers keep nothing: once the effect has an answer,
+    /// the handler runs again from the start on `tape` plus one event for `call` and `asked`.
+    Suspend {
+        effect: Box<Effect>,
+        call: u32,
+        asked: Seal,
+        tape: Box<Tape>,
+    },
+    /// An answer to an effect was decoded, and gave the outcome handler nothing to do.
+    Rule(Ruling),
+    /// Not final: the handler asked to be tried again, or this build is too old for the state.
+    Retry {
+        message: String,
+    },
+    /// Not run, and the ID is not used up.
+    Refuse {
+        why: Refusal,
+        message: String,
+    },
+    /// The handler waits on the outside before it touches its state, and no prelude has been run.
+    NeedsPrelude,
+    /// The handler's call number `call` is not the one that the tape answers.
+    OffTape {
+        call: u32,
+        made: String,
+    },
+    /// The request, the state or an event failed its seal, so nothing was run.
+    BadInput {
+        what: String,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    UnknownType,
+    /// No such handler, or one that clients may not invoke.
+    UnknownHandler,
+    BadRequest,
+    TooLarge,
+}
+
+/// The writes that were held until every copy asked for them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Commit {
+    pub record: Record,
+    /// Canonical JSON.
+    pub result: Bytes,
+    pub sends: Vec<Outgoing>,
+    /// On-commit effects.
+    pub effects: Vec<Effect>,
+    /// Ordinals of the inline effects whose answers proved nothing. They are listed as unknown.
+    pub doubted: Vec<u16>,
+}
+
+/// A send as its handler asked for it. The sending shard gives it a position.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outgoing {
+    pub to: Entity,
+    pub handler: Name,
+    pub body: Bytes,
+    /// Counted from the clock reading in the commit's record. A delayed send is a durable timer.
+    pub delay: Option<Duration>,
+    /// The sender's handler that is invoked if the send is declined.
+    pub bounce: Option<Name>,
+}
+
+/// One dispatch of work to one crew. Never reused: a term has one leader, which counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct AttemptId {
+    pub shard: ShardId,
+    pub term: u64,
+    pub number: u64,
+}
+
+/// A worker in a crew.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Member {
+    pub node: NodeId,
+    pub machine: MachineId,
+}
+
+pub type Crew = smallvec::SmallVec<[Member; 3]>;
+
+/// What every copy of one handler must have in common. Each copy attests to it in its own name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Execution(Seal);
+
+impl Execution {
+    /// `input` comes from [`input_seal`], and `outcome` is an encoded [`Outcome`].
+    pub fn new(
+        attempt: AttemptId,
+        build: BuildId,
+        subject: &Subject,
+        input: Seal,
+        outcome: &[u8],
+    ) -> Self {
+        Self::sealed(attempt, build, subject, input, Seal::of_bytes(outcome))
+    }
+
+    /// As [`Execution::new`], for whoever has only the seal of the outcome's bytes.
+    pub fn sealed(
+        attempt: AttemptId,
+        build: BuildId,
+        subject: &Subject,
+        input: Seal,
+        outcome: Seal,
+    ) -> Self {
+        let AttemptId { shard, term, number } = attempt;
+        let subject = Seal::of(subject);
+        Self(Seal::of_words([shard.0.into(), term, number, build.0, subject.0, input.0, outcome.0]))
+    }
+
+    pub fn attestation(self, by: Member) -> Seal {
+        self.0.then(Seal(u64::from(by.node.0) << 32 | u64::from(by.machine.0)))
+    }
+}
+
+/// What a turn started from: the seal of the state, and for an invocation that resumes after an
+/// inline effect, the logged tape that it must replay.
+pub fn input_seal(record: Seal, resumed_on: Option<&Tape>) -> Seal {
+    resumed_on.map_or(record, |tape| record.then(Seal::of(tape)))
+}

@@ -1,0 +1,59 @@
+//! Nodes that join and leave.
+
+use crate::names::{check_identifier, check_key};
+use crate::view::{Node, Role, View};
+use crate::{NodeId, Timestamp};
+
+use super::builds;
+
+pub fn join(view: &mut View, node: &Node, at: Timestamp) -> Result<(), String> {
+    check_identifier("node name", &node.name)
+        .and(check_key("machine name", &node.machine))
+        .and(check_key("address", &node.address))
+        .and(node.zone.as_ref().map_or(Ok(()), |zone| check_key("zone", zone)))?;
+    if let Some(known) = view.nodes.get(&node.id()) {
+        check_return(view, known, node)?;
+    }
+    view.nodes.insert(node.id(), node.clone());
+    if let (Role::Worker, Some(build)) = (node.role, node.build) {
+        builds::register(view, build, at);
+    }
+    Ok(())
+}
+
+fn check_return(view: &View, known: &Node, node: &Node) -> Result<(), String> {
+    let name = &node.name;
+    if known.name != *name {
+        return Err(format!("the name {name} has the same hash as {}: choose another", known.name));
+    }
+    if known.role != node.role {
+        return Err(format!("{name} has joined before in another role: choose another name"));
+    }
+    let shards = view.placement.values().filter(|place| place.seats.contains(&node.id()));
+    let mut peers = shards.flat_map(|place| &place.seats).filter_map(|id| view.nodes.get(id));
+    match peers.find(|peer| peer.name != *name && peer.machine == node.machine) {
+        Some(peer) if known.machine != node.machine => {
+            Err(format!("{name} cannot move to the machine of {}: they share a shard", peer.name))
+        }
+        _ => Ok(()),
+    }
+}
+
+pub fn remove(view: &mut View, name: &str, at: Timestamp) -> Result<(), String> {
+    let id = NodeId::of(name);
+    if view.nodes.get(&id).is_none_or(|node| node.name != name) {
+        return Ok(());
+    }
+    if view.placement.values().any(|place| place.seats.contains(&id)) {
+        return Err(format!("{name} still holds shards: drain it first"));
+    }
+    // The replica that it succeeds has left its group, and only that move lets it be replaced.
+    if view.placement.values().any(|place| place.successor == Some(id)) {
+        return Err(format!("a shard is moving to {name}: drain it first"));
+    }
+    view.draining.remove(&id);
+    if view.nodes.remove(&id).is_some_and(|node| node.role == Role::Worker) {
+        view.removed.insert(id, at);
+    }
+    Ok(())
+}

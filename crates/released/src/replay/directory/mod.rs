@@ -1,0 +1,57 @@
+//! The directory's state machine: how each logged [`Change`] alters the [`View`].
+//!
+//! Every replica applies the same changes with the same timestamps, and so reaches the same view.
+//! A change is offered until its sender hears that it is committed, so a repeat must do nothing.
+
+mod builds;
+mod members;
+mod quarantine;
+mod seats;
+
+use std::collections::BTreeSet;
+
+use crate::names::check_identifier;
+use crate::view::{Change, Node, OTHER_SERVICES, Role, View};
+use crate::{MachineId, Timestamp};
+
+/// Applies a change that was logged at `at`, or says why it is refused and leaves `view` as it was.
+/// The caller raises the view's version.
+pub fn apply(view: &mut View, change: &Change, at: Timestamp) -> Result<(), String> {
+    match change {
+        Change::Join(node) => members::join(view, node, at),
+        Change::Remove(name) => members::remove(view, name, at),
+        Change::SetService(name, policy) => {
+            if name != OTHER_SERVICES {
+                check_identifier("service name", name)?;
+            }
+            view.services.insert(name.clone(), *policy);
+            Ok(())
+        }
+        Change::Strike(evidence) => quarantine::strike(view, evidence, at),
+        Change::Remand(evidence) => quarantine::remand(view, evidence),
+        Change::Quarantine { machine, note } => quarantine::impose(view, machine, note, at),
+        Change::Release { machine } => quarantine::release(view, machine, at),
+        Change::ClearAlarm => {
+            view.alarm = None;
+            Ok(())
+        }
+        Change::ActivateBuild(build) => builds::activate(view, *build),
+        Change::TryBuild(trial) => builds::start_trial(view, *trial),
+        Change::RollBack(build) => builds::roll_back(view, *build),
+        Change::Drain { keeper, is_draining } => seats::drain(view, keeper, *is_draining),
+        Change::Vacate { at, to } => seats::vacate(view, *at, *to),
+        Change::Reseat { at, to } => seats::reseat(view, *at, *to),
+        Change::Filled(at) => seats::filled(view, *at),
+        Change::Resign { at, to } => seats::resign(view, *at, *to),
+        Change::Stay(at) => seats::stay(view, *at),
+        Change::Prepare { at, to } => seats::prepare(view, *at, *to),
+        Change::Dismiss { shard, to } => seats::dismiss(view, *shard, *to),
+        Change::Prefer(at) => seats::prefer(view, *at),
+    }
+}
+
+/// The machines that are not quarantined and have a worker that is `wanted`.
+pub fn machines_in_service(view: &View, wanted: impl Fn(&Node) -> bool) -> BTreeSet<MachineId> {
+    let workers = view.with_role(Role::Worker).filter(|(_, node)| wanted(node));
+    workers.map(|(_, node)| node.machine_id()).filter(|id| !view.is_quarantined(*id)).collect()
+}

@@ -1,0 +1,127 @@
+//! What a handler is asked to do, and the state that it starts from.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::effect::EffectKey;
+use crate::names::{id_of_send, unique};
+use crate::{Entity, InvocationId, Name, Seal, ShardId, Timestamp};
+
+/// One invocation of a handler.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    pub subject: Subject,
+    pub handler: Name,
+    /// Canonical JSON, except where [`Purpose`] says otherwise.
+    pub body: Bytes,
+    /// The caller's W3C `traceparent`. It is outside every seal and digest, so it cannot diverge.
+    pub trace: Option<Box<str>>,
+}
+
+/// All that the log needs to know of a request.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Subject {
+    pub entity: Entity,
+    pub origin: Origin,
+    /// Covers the entity, the origin, the handler and the body.
+    pub seal: Seal,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Origin {
+    /// Only handlers registered as public accept these.
+    Client { key: Name },
+    /// `position` counts the sends from shard `from` to shard `to`.
+    Send { from: ShardId, to: ShardId, position: u64, purpose: Purpose },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    /// A handler's send with no bounce handler. Only a commit ends it.
+    Plain,
+    /// A handler's send with a bounce handler. A decline ends it too.
+    Bouncing,
+    /// Tells a sender that its send was declined. The body is an encoded [`Bounce`].
+    Bounce,
+    /// Tells an entity what came of its effect. The body is an encoded
+    /// [`Notice`](crate::effect::Notice).
+    Outcome(EffectKey),
+    /// Asks an entity to make up for an orphaned effect. The body is as for `Outcome`.
+    Repair(EffectKey),
+}
+
+/// The input of a bounce handler.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bounce {
+    pub to: Entity,
+    pub handler: Name,
+    /// The input of the send that was declined.
+    pub body: Bytes,
+    pub reason: String,
+}
+
+impl Request {
+    pub fn new(entity: Entity, origin: Origin, handler: Name, body: Bytes) -> Self {
+        let seal = Seal::of(&(&entity, &origin, &handler, &body));
+        Self { subject: Subject { entity, origin, seal }, handler, body, trace: None }
+    }
+
+    pub fn is_intact(&self) -> bool {
+        let Subject { entity, origin, seal } = &self.subject;
+        *seal == Seal::of(&(entity, origin, &self.handler, &self.body))
+    }
+}
+
+impl Subject {
+    pub fn id(&self) -> InvocationId {
+        match &self.origin {
+            Origin::Client { key } => InvocationId(unique(&(0u8, &self.entity, key))),
+            Origin::Send { from, to, position, .. } => id_of_send(*from, *to, *position),
+        }
+    }
+
+    pub fn idempotency_key(&self) -> Option<&Name> {
+        match &self.origin {
+            Origin::Client { key } => Some(key),
+            Origin::Send { .. } => None,
+        }
+    }
+
+    pub fn purpose(&self) -> Option<Purpose> {
+        match self.origin {
+            Origin::Client { .. } => None,
+            Origin::Send { purpose, .. } => Some(purpose),
+        }
+    }
+}
+
+/// An entity's state, sealed by the copies that computed it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    /// 1 after the first commit, and one more after each.
+    pub version: u64,
+    /// The version of the state's shape, which the handlers' author chooses.
+    pub schema: u32,
+    /// The last clock reading of the turn that wrote this. Later turns never see an earlier one.
+    pub at: Timestamp,
+    /// Canonical JSON.
+    pub value: Bytes,
+    pub seal: Seal,
+}
+
+impl Record {
+    pub fn is_intact(&self, entity: &Entity) -> bool {
+        self.seal == Self::seal(entity, self.version, self.schema, self.at, &self.value)
+    }
+
+    /// The value is hashed where it lies, as it may be large.
+    fn seal(entity: &Entity, version: u64, schema: u32, at: Timestamp, value: &[u8]) -> Seal {
+        let (entity, value) = (Seal::of_bytes(entity.as_str().as_bytes()), Seal::of_bytes(value));
+        Seal::of_words([entity.0, version, schema.into(), at.0, value.0])
+    }
+
+    /// The seal of a turn's input. An entity that was never written has the default seal.
+    pub fn seal_of(record: Option<&Self>) -> Seal {
+        record.map(|record| record.seal).unwrap_or_default()
+    }
+}

@@ -1,0 +1,56 @@
+//! The recorded reads of an attempt.
+//!
+//! A handler is a deterministic function of its request, its state and its tape. The keeper records
+//! the clock and a random seed ahead and sends them with the dispatch, so clock reads and random
+//! draws cost no message. Everything else that a handler can learn from outside is an [`Event`],
+//! recorded once by the copy that holds the lead. Tasks wake in the order of the events.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Seal, Timestamp};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tape {
+    /// The clock when the handler starts.
+    pub began: Timestamp,
+    /// The clock when it gets its entity's state.
+    pub turn: Timestamp,
+    /// Seeds every random draw.
+    #[serde(with = "crate::word")]
+    pub seed: [u8; 16],
+    /// How many events come before the state is granted, or `None` if no prelude has been run.
+    pub prelude: Option<u32>,
+    pub events: Vec<Event>,
+}
+
+/// One outside read that finished. The clock moves on to `at` when a handler is given it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Event {
+    /// Which of the handler's runtime calls this answers, counted from 0.
+    pub call: u32,
+    /// The seal of that call's kind and arguments. A copy that asked anything else is off the tape.
+    pub asked: Seal,
+    pub at: Timestamp,
+    pub observed: Observed,
+    pub seal: Seal,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Observed {
+    /// A service's raw answer. Every copy decodes it for itself.
+    Answer(Bytes),
+    /// A lookup failed, or an inline effect may or may not have happened.
+    NoAnswer(String),
+    /// A sleep elapsed, or work on a thread finished.
+    Done,
+    /// An inline effect was never sent, and never will be.
+    NotSent(String),
+}
+
+impl Event {
+    pub fn new(call: u32, asked: Seal, at: Timestamp, observed: Observed) -> Self {
+        let seal = Seal::of(&(call, asked, at, &observed));
+        Self { call, asked, at, observed, seal }
+    }
+}
