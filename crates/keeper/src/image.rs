@@ -62,6 +62,7 @@ impl Content {
                 let id = key[..].try_into().map_err(|_| damaged("is not an ID"))?;
                 Ok(Self::Id(InvocationId(id)))
             }
+            Table::History => Ok(Self::Other),
             Table::Book => Self::of_book(key, value).map_err(|_| damaged("is malformed")),
         }
     }

@@ -109,6 +109,13 @@ pub enum Table {
     Ids,
     /// Sends in flight, timers, effects and the like. Ordered. Most rows live for milliseconds.
     Book,
+    /// Pages of past commits. They are written once and seldom read, and stay on the disk.
+    History,
+}
+
+impl Table {
+    /// In the order of their discriminants, which index the arrays that have an item for each.
+    pub const ALL: [Self; 4] = [Self::State, Self::Ids, Self::Book, Self::History];
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -12,7 +12,9 @@ use crate::volume::{self, sync_all};
 use crate::{Error, Result};
 
 /// The version of the newest files under the directory. Older ones are read as they are.
-pub const FORMAT: u32 = 2;
+///
+/// Format 3 adds the history table to the manifest.
+pub const FORMAT: u32 = 3;
 /// The first format that was released.
 pub const OLDEST_FORMAT: u32 = 2;
 

@@ -8,10 +8,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twinrun_proto::ShardId;
-use twinrun_proto::disk::Damaged;
+use twinrun_proto::disk::{Damaged, Table};
 
 use super::bundle::Bundle;
-use super::layers::{Layer, Layers, TABLES};
+use super::layers::{Layer, Layers, PerTable};
 use super::recycler::Recycler;
 use super::row::Hasher;
 use super::run::{self, Run, RunFile, RunInfo};
@@ -31,7 +31,7 @@ pub struct Manifest {
     hasher: Hasher,
     head: Bytes,
     /// For each table, oldest first.
-    runs: [Vec<RunInfo>; 3],
+    runs: PerTable<Vec<RunInfo>>,
 }
 
 impl Manifest {
@@ -41,7 +41,9 @@ impl Manifest {
     }
 
     pub fn parse(bytes: &[u8], shard: ShardId) -> Option<Self> {
-        let manifest: Self = postcard::from_bytes(frame::parse(bytes, Self::place(shard))?).ok()?;
+        // Format 2 ends before the list of history runs, and a zero is an empty list.
+        let body = [frame::parse(bytes, Self::place(shard))?, &[0]].concat();
+        let manifest: Self = postcard::from_bytes(&body).ok()?;
         (OLDEST_FORMAT..=FORMAT).contains(&manifest.format).then_some(manifest)
     }
 }
@@ -123,7 +125,7 @@ impl Home {
     }
 
     fn load_intact(&self, manifest: &Manifest) -> Result<Loaded, Damaged> {
-        let mut tables: [Vec<Layer>; 3] = Default::default();
+        let mut tables: PerTable<Vec<Layer>> = Default::default();
         for (layers, runs) in tables.iter_mut().zip(&manifest.runs) {
             for some in runs.chunks(RUNS_JOINED_AT_THE_START) {
                 let bundles = some.iter().map(|info| self.open_run(info).map(Arc::new));
@@ -160,7 +162,7 @@ impl Home {
 
     /// Makes the runs that `layers` has now the shard's checkpoint.
     pub fn save(&mut self, volume: &Volume, layers: &Layers, head: Bytes) -> Result<(), Closed> {
-        let runs = TABLES.map(|table| layers.runs(table));
+        let runs = Table::ALL.map(|table| layers.runs(table));
         let infos = runs.each_ref().map(|runs| runs.iter().map(|run| run.info.clone()).collect());
         let manifest = Manifest { format: FORMAT, hasher: layers.hasher, head, runs: infos };
         let mut bytes = Vec::new();

@@ -13,12 +13,11 @@ use super::merge::Source;
 use super::row::{Hasher, Key};
 use super::run::Run;
 
-/// In the order of their discriminants, which index the arrays that have an item for each.
-pub const TABLES: [Table; 3] = [Table::State, Table::Ids, Table::Book];
+pub type PerTable<T> = [T; Table::ALL.len()];
 
 /// Whether all of a table's rows are also in memory, so that its runs are never searched.
 pub fn is_resident(table: Table) -> bool {
-    table != Table::Ids
+    matches!(table, Table::State | Table::Book)
 }
 
 /// A set of changes to one table.
@@ -59,7 +58,7 @@ pub struct Layers {
     pub shard: ShardId,
     pub hasher: Hasher,
     /// For each table, oldest first: its bundles of runs, and then its frozen changes.
-    tables: [Mutex<Vec<Layer>>; 3],
+    tables: PerTable<Mutex<Vec<Layer>>>,
     pub frozen_bytes: AtomicUsize,
     /// Of the keys and values of the live state rows, when a table was last frozen.
     pub state_bytes: AtomicU64,
@@ -70,7 +69,7 @@ pub struct Layers {
 }
 
 impl Layers {
-    pub fn new(shard: ShardId, hasher: Hasher, tables: [Vec<Layer>; 3]) -> Self {
+    pub fn new(shard: ShardId, hasher: Hasher, tables: PerTable<Vec<Layer>>) -> Self {
         Self {
             shard,
             hasher,

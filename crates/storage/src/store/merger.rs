@@ -18,8 +18,8 @@ use crate::threads::{Worker, give_way};
 use crate::volume::Volume;
 
 const RUNS_PER_MERGE_MIN: usize = 8;
-/// Runs that are never searched are merged only for their number, unless they are small or stale.
-const RESIDENT_RUNS_PER_MERGE_MIN: usize = if cfg!(test) { 10 } else { 128 };
+/// Runs that are seldom searched are merged only for their number, unless they are small or stale.
+const QUIET_RUNS_PER_MERGE_MIN: usize = if cfg!(test) { 10 } else { 128 };
 /// A run is rewritten only with this many times its size in newer runs, which bounds how often a
 /// row is copied.
 const GROWTH_MIN: u64 = 6;
@@ -32,7 +32,7 @@ const MERGE_BYTES_MAX: u64 = 32 << 30;
 
 type Job = (Weak<Layers>, Table);
 
-/// One thread merges the resident tables and one the IDs, whose merges can take minutes. So no
+/// One thread merges the resident tables and one the others, whose merges can take minutes. So no
 /// table is ever merged by two threads.
 pub struct Mergers {
     resident: Worker<Job>,
@@ -122,7 +122,7 @@ impl Merger {
         let start = if is_stale(layers, table, settled) && fits(sizes.iter().sum()) {
             Some(0)
         } else {
-            first_of_full_tier(&sizes, is_resident(table), fits)
+            first_of_full_tier(&sizes, table == Table::Ids, fits)
         };
         let full_bundle =
             (0..settled.len()).find(|&at| settled[at].is_spilled() && fits(sizes[at]));
@@ -136,7 +136,7 @@ fn is_stale(layers: &Layers, table: Table, bundles: &[Arc<Bundle>]) -> bool {
         Table::State => layers.state_bytes.load(Ordering::Relaxed),
         // What was live when it was last rewritten.
         Table::Book => bundles.first().map_or(0, |oldest| oldest.row_bytes()),
-        Table::Ids => return false,
+        Table::Ids | Table::History => return false,
     };
     let stored: u64 = bundles.iter().map(|bundle| bundle.row_bytes()).sum();
     let Range { start, end } = STORED_PER_LIVE;
@@ -147,14 +147,14 @@ fn is_stale(layers: &Layers, table: Table, bundles: &[Arc<Bundle>]) -> bool {
 /// Chooses the oldest run of a merge, which takes all newer runs too. `sizes` is oldest first.
 fn first_of_full_tier(
     sizes: &[u64],
-    is_resident: bool,
+    is_searched_often: bool,
     fits: impl Fn(u64) -> bool,
 ) -> Option<usize> {
     (0..sizes.len()).find(|&start| {
         let (count, oldest) = (sizes.len() - start, sizes[start]);
         let newer: u64 = sizes[start + 1..].iter().sum();
-        let can_wait = is_resident && oldest + newer >= count as u64 * SMALL_RUN_BYTES;
-        let count_min = if can_wait { RESIDENT_RUNS_PER_MERGE_MIN } else { RUNS_PER_MERGE_MIN };
+        let can_wait = !is_searched_often && oldest + newer >= count as u64 * SMALL_RUN_BYTES;
+        let count_min = if can_wait { QUIET_RUNS_PER_MERGE_MIN } else { RUNS_PER_MERGE_MIN };
         count >= count_min && newer >= GROWTH_MIN * oldest && fits(oldest + newer)
     })
 }

@@ -9,7 +9,7 @@ use std::sync::mpsc::{Receiver, SyncSender, TryRecvError, sync_channel};
 use bytes::BytesMut;
 use twinrun_proto::disk::{Damaged, Row, Scan, Table};
 
-use super::layers::{Layer, Layers, TABLES};
+use super::layers::{Layer, Layers};
 use super::merge::{Source, merge};
 use super::row::Hasher;
 use crate::Wake;
@@ -34,7 +34,7 @@ impl LayerScan {
         let (sender, batches) = sync_channel(BATCHES_AHEAD);
         let is_waiting = Arc::new(AtomicBool::new(false));
         let reader = Reader { sender, is_waiting: is_waiting.clone(), wake };
-        let (tables, hasher) = (TABLES.map(|table| (table, layers.of(table))), layers.hasher);
+        let (tables, hasher) = (Table::ALL.map(|table| (table, layers.of(table))), layers.hasher);
         starter.start(move || {
             // A scrub takes minutes, and must not keep locators alive that have been replaced.
             reader.run(&tables.map(|(table, layers)| (table, Layer::sources(&layers))), hasher)

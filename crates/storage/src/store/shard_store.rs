@@ -11,7 +11,7 @@ use twinrun_proto::ShardId;
 use twinrun_proto::disk::{Damaged, Row, Scan, Store, Table};
 
 use super::home::Loaded;
-use super::layers::{Layers, TABLES, is_resident};
+use super::layers::{Layers, is_resident};
 use super::row_map::Batch;
 use super::saver::Job;
 use super::scan::LayerScan;
@@ -61,7 +61,7 @@ impl ShardStore {
     }
 
     fn freeze_all(&mut self) {
-        TABLES.into_iter().for_each(|table| self.freeze(table));
+        Table::ALL.into_iter().for_each(|table| self.freeze(table));
     }
 }
 

@@ -7,23 +7,22 @@ use twinrun_proto::disk::{Damaged, Row, Table};
 
 use super::book::Book;
 use super::changes::Changes;
-use super::layers::{Layer, Layers, TABLES, is_resident};
+use super::layers::{Layer, Layers, PerTable, is_resident};
 use super::merge::{Source, merge};
 use super::row::{Hasher, Key};
 use super::row_map::RowMap;
 
 pub struct Tables {
-    changes: [Changes; 3],
+    changes: PerTable<Changes>,
     state: RowMap,
     book: Book,
 }
 
 impl Tables {
     pub fn new(hasher: Hasher) -> Self {
-        let changes =
-            TABLES.map(
-                |table| if is_resident(table) { Changes::default() } else { Changes::searchable() },
-            );
+        let changes = Table::ALL.map(|table| {
+            if is_resident(table) { Changes::default() } else { Changes::searchable() }
+        });
         Self { changes, state: RowMap::for_rows(hasher, 0), book: Book::default() }
     }
 
@@ -54,7 +53,7 @@ impl Tables {
     pub fn get(&self, table: Table, key: Key) -> Option<Option<&[u8]>> {
         match table {
             Table::State => Some(self.state.get(key)),
-            Table::Ids => self.changes[table as usize].get(key),
+            Table::Ids | Table::History => self.changes[table as usize].get(key),
             Table::Book => Some(self.book.get(key)),
         }
     }
@@ -73,7 +72,7 @@ impl Tables {
             (Table::Book, None) => return self.book.remove(key, changes),
             (Table::State, Some(value)) => self.state.put(key, value),
             (Table::State, None) => self.state.remove(key),
-            (Table::Ids, _) => {}
+            (Table::Ids | Table::History, _) => {}
         }
         changes.push(key, value);
     }

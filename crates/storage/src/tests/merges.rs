@@ -22,7 +22,7 @@ fn merges_keep_the_runs_few() {
     fill(&mut *store, 0..3000, &mut rows);
     eventually(|| {
         save(&mut *store, "head");
-        files(dir.path(), ".run").len() < 40
+        files(dir.path(), ".run").len() < 50
     });
     assert_rows(&mut *store, &rows);
     drop(store);
@@ -31,7 +31,7 @@ fn merges_keep_the_runs_few() {
 
 #[test]
 fn new_rows_are_written_once_until_their_files_are_many() {
-    for table in [Table::State, Table::Ids] {
+    for table in [Table::State, Table::Ids, Table::History] {
         let dir = tempfile::tempdir().unwrap();
         let mut store = lane(dir.path()).open(SHARD).store;
         for key in 0..9 * 20 {

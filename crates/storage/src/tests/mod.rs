@@ -1,6 +1,7 @@
 //! Tests of the whole crate through its public traits, with tiny segments, pages and runs.
 
 mod damage;
+mod formats;
 mod full_disk;
 mod log;
 mod merges;
@@ -23,7 +24,6 @@ use crate::{Options, Sizes, Storage};
 
 const TINY: Sizes = Sizes { segment_bytes: 4096, spill_bytes: 2048 };
 const SHARD: ShardId = ShardId(7);
-const TABLES: [Table; 3] = [Table::State, Table::Ids, Table::Book];
 
 type Rows = BTreeMap<(Table, Bytes), Bytes>;
 
@@ -68,7 +68,7 @@ fn save(store: &mut dyn Store, head: impl Into<Bytes>) {
 
 /// One row in each table for each of `keys`.
 fn numbered_rows(keys: Range<u64>) -> impl Iterator<Item = ((Table, Bytes), Bytes)> {
-    keys.flat_map(|key| TABLES.map(|table| ((table, filler(key, 16)), filler(!key, 40))))
+    keys.flat_map(|key| Table::ALL.map(|table| ((table, filler(key, 16)), filler(!key, 40))))
 }
 
 fn fill(store: &mut dyn Store, keys: Range<u64>, rows: &mut Rows) {

@@ -15,14 +15,12 @@ use twinrun_proto::{Seal, ShardId};
 use super::{Damage, SharedDrive};
 use crate::Dice;
 
-const TABLES: [Table; 3] = [Table::State, Table::Ids, Table::Book];
-
 #[derive(Clone, Default)]
-pub struct Rows([BTreeMap<Bytes, Result<Bytes, Damaged>>; 3]);
+pub struct Rows([BTreeMap<Bytes, Result<Bytes, Damaged>>; Table::ALL.len()]);
 
 impl Rows {
     pub fn damage(&mut self, damage: Damage, dice: &mut Dice) {
-        let table = &mut self.0[dice.random_range(0..TABLES.len())];
+        let table = &mut self.0[dice.random_range(0..Table::ALL.len())];
         let Some((key, Ok(value))) = table.iter().choose(dice) else { return };
         let flip = Hit { ms: 0, pattern: Pattern::Bit, dice: dice.random() };
         let (key, flipped) = (key.clone(), flip.corrupt(value));
@@ -117,7 +115,7 @@ impl Store for VirtualStore {
     }
 
     fn scan(&mut self) -> Box<dyn Scan> {
-        let tables = TABLES.into_iter().zip(&self.rows.0);
+        let tables = Table::ALL.into_iter().zip(&self.rows.0);
         let mut rows: Vec<_> =
             tables.flat_map(|(table, rows)| rows.iter().map(move |r| row(table, r))).collect();
         // A scan promises no order, so each has its own.
