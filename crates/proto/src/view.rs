@@ -167,8 +167,8 @@ pub struct Builds {
     /// The build that was active before, to which a rollback returns.
     pub previous: Option<BuildId>,
     pub trial: Option<Trial>,
-    /// An operator has chosen. Until then, another build takes over when the active one's workers
-    /// are gone. From then on, a build that was not chosen never runs.
+    /// An operator has chosen. Until then, another build becomes active when the active one's
+    /// workers are restarted with it, or are removed.
     pub pinned: bool,
 }
 

@@ -43,13 +43,7 @@ impl Pool {
 
     /// Draws `count` workers of one build, on distinct machines, the least loaded first.
     pub fn draw(&mut self, demand: &Demand, count: usize) -> Result<(BuildId, Crew), Shortage> {
-        let builds = &self.view.builds;
-        let mut choices: SmallVec<[BuildId; 4]> =
-            demand.build.into_iter().chain(builds.active).collect();
-        if !builds.pinned {
-            choices.extend(builds.registered.keys().copied());
-        }
-        for build in choices {
+        for build in demand.build.into_iter().chain(self.view.builds.active) {
             // A lone worker is no use if the rest of a crew cannot follow it on the same build.
             let (copies, allowed) = (self.copies(), |machine| self.allows(demand, machine));
             if count < copies && self.prospects(build, allowed, copies).len() < copies {
@@ -119,9 +113,7 @@ impl Pool {
 
     pub fn draw_sender(&mut self, avoid: Option<NodeId>) -> Option<(NodeId, Incarnation)> {
         let (now, builds) = (self.now(), &self.view.builds);
-        let is_chosen = |build| {
-            !builds.pinned || build == builds.active || build == builds.trial.map(|t| t.build)
-        };
+        let is_chosen = |build| build == builds.active || build == builds.trial.map(|t| t.build);
         let fits = |worker: &Worker| {
             is_chosen(worker.build)
                 && worker.probe.is_none()

@@ -167,8 +167,8 @@ impl Pool {
             tracing::warn!(
                 lane = self.thread,
                 ready,
-                needed = 2 * self.copies(),
-                "handlers wait for workers: the active build needs two crews' worth of machines"
+                needed = self.copies(),
+                "handlers wait for workers of the active build (see `twinrun build`)"
             );
         }
     }

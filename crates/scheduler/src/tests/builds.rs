@@ -1,7 +1,7 @@
 //! Which build a crew is drawn from.
 
 use twinrun_proto::BuildId;
-use twinrun_proto::view::{Change, Trial};
+use twinrun_proto::view::{Change, Node, Trial};
 
 use super::ms;
 use super::rig::Rig;
@@ -37,15 +37,31 @@ fn a_build_is_tried_activated_and_rolled_back() {
 }
 
 #[test]
-fn a_build_that_nobody_chose_runs_only_until_somebody_chooses() {
+fn a_build_that_nobody_chose_never_stands_in_for_the_active_one() {
     let mut rig = two_builds();
-    (0..6).for_each(|worker| rig.kill(worker));
-    assert_eq!(share_of_new(&mut rig), 100);
+    (0..6).for_each(|worker| rig.hosts[worker].paused_until = rig.moment + ms(3000));
+    assert_eq!(share_of_new(&mut rig), 0);
 
-    rig.change(Change::ActivateBuild(OLD));
-    rig.invoke("a", "add", "1");
-    rig.run_for(ms(2000));
-    assert_eq!(rig.leader.open, 1);
+    (0..6).for_each(|worker| rig.kill(worker));
+    rig.load(&["add", "ask_first"], ms(10));
+    rig.run_for(ms(60_000));
+    assert_eq!((rig.leader.open, rig.scheduler.pick_sender(None)), (20, None));
+    rig.change(Change::ActivateBuild(NEW));
+    rig.assert_all_committed();
+}
+
+#[test]
+fn restarting_the_workers_one_by_one_deploys_a_build() {
+    let mut rig = Rig::new(3, 6);
+    for worker in 0..6 {
+        rig.kill(worker);
+        rig.load(&["add", "ask_first"], ms(50));
+        rig.hosts[worker].identity.build = NEW;
+        rig.hosts[worker].restart();
+        rig.change(Change::Join(Node { build: Some(NEW), ..rig.hosts[worker].node.clone() }));
+        rig.assert_all_committed();
+    }
+    assert_eq!(share_of_new(&mut rig), 100);
 }
 
 #[test]

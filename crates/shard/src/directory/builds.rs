@@ -1,22 +1,48 @@
 //! Which builds run handlers.
 
-use twinrun_proto::view::{Builds, Trial, View};
+use std::collections::BTreeSet;
+
+use twinrun_proto::view::{Builds, Node, Trial, View};
 use twinrun_proto::{BuildId, Timestamp};
 
 /// How many builds stay registered once no worker runs them.
 const RETIRED_BUILDS: usize = 16;
 
-pub fn register(view: &mut View, build: BuildId, at: Timestamp) {
+/// A worker has joined with `build`. `before` is the build that it last joined with.
+///
+/// Where nobody manages builds, restarting the workers with a new program is the deployment. Only
+/// such a restart can start a takeover: new names and silent workers show no intent.
+pub fn register(view: &mut View, build: BuildId, before: Option<BuildId>, at: Timestamp) {
     view.builds.registered.entry(build).or_insert(at);
-    // Where nobody manages builds, restarting the workers with a new program is the deployment.
+    let has_left_active = before.is_some() && before == view.builds.active;
+    succeed_active(view, build, if has_left_active { two_crews(view) } else { 1 });
+    forget_retired(view);
+}
+
+/// An operator has removed a worker. If the active build can no longer field a crew, the build with
+/// the most machines takes over.
+pub fn note_removal(view: &mut View) {
+    let builds = view.builds.registered.keys().copied();
+    if let Some(largest) = builds.max_by_key(|build| joined_machines(view, *build)) {
+        succeed_active(view, largest, view.shape.copies.into());
+    }
+}
+
+/// Activates `build` if the active one is left on fewer machines than it, and than `enough`.
+fn succeed_active(view: &mut View, build: BuildId, enough: usize) {
     let takes_over = view.builds.active.is_none_or(|active| {
-        let left = machines(view, active);
-        !view.builds.pinned && left < two_crews(view) && left < machines(view, build)
+        let left = joined_machines(view, active);
+        !view.builds.pinned && left < enough.min(joined_machines(view, build))
     });
     if takes_over {
         view.builds.previous = view.builds.active.replace(build);
     }
-    forget_retired(view);
+}
+
+/// Counts quarantined machines too, so that a fault cannot bring about a takeover.
+fn joined_machines(view: &View, build: BuildId) -> usize {
+    let workers = view.nodes.values().filter(|node| node.build == Some(build));
+    workers.map(Node::machine_id).collect::<BTreeSet<_>>().len()
 }
 
 pub fn activate(view: &mut View, build: BuildId) -> Result<(), String> {

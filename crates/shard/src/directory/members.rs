@@ -15,9 +15,9 @@ pub fn join(view: &mut View, node: &Node, at: Timestamp) -> Result<(), String> {
     if let Some(known) = view.nodes.get(&node.id()) {
         check_return(view, known, node)?;
     }
-    view.nodes.insert(node.id(), node.clone());
+    let before = view.nodes.insert(node.id(), node.clone()).and_then(|known| known.build);
     if let (Role::Worker, Some(build)) = (node.role, node.build) {
-        builds::register(view, build, at);
+        builds::register(view, build, before, at);
     }
     Ok(())
 }
@@ -55,6 +55,7 @@ pub fn remove(view: &mut View, name: &str, at: Timestamp) -> Result<(), String> 
     view.draining.remove(&id);
     if view.nodes.remove(&id).is_some_and(|node| node.role == Role::Worker) {
         view.removed.insert(id, at);
+        builds::note_removal(view);
     }
     Ok(())
 }

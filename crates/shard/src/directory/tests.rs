@@ -196,6 +196,17 @@ fn builds_are_tried_activated_and_rolled_back() {
 }
 
 #[test]
+fn workers_that_join_beside_the_active_build_do_not_take_over() {
+    let mut directory = Directory::new(4);
+    directory.join(4..12, 2);
+    directory.accept(Change::Remove("w0".into()));
+    assert_eq!(directory.view.builds.active, Some(BuildId(1)));
+    // Two machines are less than a crew, so the operator has retired the first build.
+    directory.accept(Change::Remove("w1".into()));
+    assert_eq!(directory.view.builds.active, Some(BuildId(2)));
+}
+
+#[test]
 fn restarting_the_workers_deploys_a_build_unless_one_was_chosen() {
     let mut directory = Directory::new(15);
     (2..100).for_each(|build| directory.join(0..15, build));
