@@ -13,7 +13,7 @@ use twinrun_proto::outcome::{self, AttemptId, Ending, Execution, Member, input_s
 use twinrun_proto::request::{Origin, Record, Request};
 use twinrun_proto::tape::{Event, Observed, Tape};
 use twinrun_proto::worker::{
-    Dispatch, Events, FromWorker, Preludes, Replay, Report, Run, Step, ToWorker,
+    Dispatch, Events, FromWorker, Preludes, Replay, Report, Run, Stamp, Step, ToWorker,
 };
 use twinrun_proto::{BuildId, Incarnation, MachineId, Moment, NodeId, Now, Seal, ShardId, codec};
 
@@ -51,6 +51,11 @@ fn app() -> App {
             Ok(race(cx.thread(|| "first"), cx.thread(|| "second")).await)
         })
         .public("clock", async |cx: Cx, _: u64| Ok(cx.now()))
+        .public("nap", async |cx: Cx, seconds| {
+            let _turn = cx.state().await;
+            cx.sleep(std::time::Duration::from_secs(seconds)).await;
+            Ok(())
+        })
         .public("large", async |_: Cx, n: u64| Ok("x".repeat(n as usize)))
 }
 
@@ -154,8 +159,9 @@ impl Worker {
 }
 
 fn dispatch(record: Option<Record>, steps: Vec<Step>) -> ToWorker {
-    let runs = vec![Run { record, steps }];
-    ToWorker::Dispatch(Arc::new(Dispatch::new(ATTEMPT, BuildId(9), NOW.wall, NodeId(LEAD), runs)))
+    let runs = vec![Run { record, steps: steps.into_iter().map(Into::into).collect() }];
+    let stamp = Stamp { clock: NOW.wall, seed: [0; 16] };
+    ToWorker::Dispatch(Arc::new(Dispatch::new(ATTEMPT, BuildId(9), stamp, NodeId(LEAD), runs)))
 }
 
 /// The step with its prelude recorded, in which the service said 5.
@@ -351,4 +357,23 @@ fn a_stall_is_asked_for_before_the_reports() {
     assert!(matches!(worker.engine.poll_output(), Some(Output::Stall(40))));
     worker.collect();
     assert_eq!((worker.gists(), worker.stalls), (vec!["1".into()], vec![]));
+}
+
+#[test]
+fn a_monotonic_clock_that_jumps_ends_no_sleep() {
+    let mut worker = Worker::running(LEAD, None, vec![step("nap", 50)]);
+    let minute = std::time::Duration::from_secs(60);
+    for (wall, reports) in [(NOW.wall, 0), (NOW.wall + minute, 1)] {
+        worker.engine.wake(Now { moment: worker.engine.next_wake(), wall });
+        worker.collect();
+        assert_eq!(worker.reports.len(), reports);
+    }
+}
+
+#[test]
+fn a_prelude_that_is_dated_in_the_future_moves_no_clock() {
+    let mut step = step("clock", 0);
+    (step.tape.prelude, step.tape.began) = (Some(0), NOW.wall + DAY);
+    let worker = Worker::running(FOLLOWER, None, vec![step]);
+    assert_eq!(gist(&worker.reports[0]), NOW.wall.0.to_string());
 }

@@ -48,6 +48,18 @@ pub enum Observed {
     NotSent(String),
 }
 
+impl Tape {
+    /// The tape of a handler that has not started.
+    pub fn blank(now: Timestamp, seed: [u8; 16]) -> Self {
+        Self { began: now, turn: now, seed, prelude: None, events: Vec::new() }
+    }
+
+    /// The latest clock reading that a handler is given before its turn.
+    pub fn latest_reading(&self) -> Timestamp {
+        self.events.iter().map(|event| event.at).fold(self.began, Ord::max)
+    }
+}
+
 impl Event {
     pub fn new(call: u32, asked: Seal, at: Timestamp, observed: Observed) -> Self {
         let seal = Seal::of(&(call, asked, at, &observed));

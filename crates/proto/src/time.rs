@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::{MachineId, Seal};
+
 /// A wall-clock reading, in microseconds since the Unix epoch. It can be skewed, and can jump.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
@@ -15,6 +17,49 @@ impl Timestamp {
     /// Whether two machines' readings are close enough for either to be believed.
     pub fn is_near(self, other: Self) -> bool {
         Duration::from_micros(self.0.abs_diff(other.0)) <= crate::limits::CLOCK_SKEW
+    }
+}
+
+/// What one machine's wall clock once read, sealed by a worker on that machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClockReading {
+    pub machine: MachineId,
+    pub wall: Timestamp,
+    seal: Seal,
+}
+
+impl ClockReading {
+    pub fn new(machine: MachineId, wall: Timestamp) -> Self {
+        Self { machine, wall, seal: Seal::of_words([machine.0.into(), wall.0]) }
+    }
+
+    pub fn is_intact(&self) -> bool {
+        *self == Self::new(self.machine, self.wall)
+    }
+}
+
+/// A leader's timestamp, with readings from two machines that bear it out.
+///
+/// At most one of the two has a wrong clock, and the other's reading is in the past. So the
+/// timestamp is at most [`CLOCK_SKEW`](crate::limits::CLOCK_SKEW) ahead of the true time, whatever
+/// the leader's own clocks do. A replica checks that without reading any clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WitnessedTime {
+    pub at: Timestamp,
+    pub readings: [ClockReading; 2],
+}
+
+impl WitnessedTime {
+    /// `None` if the readings do not bear it out.
+    pub fn get(&self) -> Option<Timestamp> {
+        let [first, second] = self.readings;
+        let agrees = |reading: ClockReading| reading.is_intact() && reading.wall.is_near(self.at);
+        (first.machine != second.machine && agrees(first) && agrees(second)).then_some(self.at)
+    }
+
+    /// A time on which two made-up machines agree, for tests.
+    pub fn agreed(at: Timestamp) -> Self {
+        Self { at, readings: [0, 1].map(|machine| ClockReading::new(MachineId(machine), at)) }
     }
 }
 

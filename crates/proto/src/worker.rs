@@ -9,10 +9,12 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::effect::{Account, Claim, EffectKey, Token};
+use crate::limits::CLOCK_SKEW;
 use crate::outcome::{AttemptId, Member};
 use crate::proof::Proven;
 use crate::request::{Record, Request};
 use crate::tape::{Event, Tape};
+use crate::time::ClockReading;
 use crate::{BuildId, Incarnation, NodeId, Seal, Sealed, Timestamp};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -62,7 +64,7 @@ pub enum FromWorker {
         attempt: AttemptId,
         ended: Vec<(u32, Vec<Event>)>,
     },
-    /// The dispatch's clock is too far from this worker's. Nothing was run.
+    /// The keeper's clock is too far from this worker's. Nothing was run.
     Skewed(AttemptId),
     Replayed(Box<Replayed>),
     Account(Account),
@@ -82,7 +84,7 @@ pub struct Pong {
     pub member: Member,
     pub incarnation: Incarnation,
     pub build: BuildId,
-    pub clock: Timestamp,
+    pub clock: ClockReading,
     /// It finishes what it has, and wants no more.
     pub draining: bool,
     /// The seal of the request that hung it, if that is why it drains.
@@ -105,8 +107,7 @@ impl Pong {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Dispatch {
     pub attempt: AttemptId,
-    /// The keeper's clock, which each copy checks against its own.
-    pub clock: Timestamp,
+    pub stamp: Stamp,
     /// The one copy that performs reads that are not on the tape.
     pub lead: NodeId,
     pub runs: Vec<Run>,
@@ -119,11 +120,11 @@ impl Dispatch {
     pub fn new(
         attempt: AttemptId,
         build: BuildId,
-        clock: Timestamp,
+        stamp: Stamp,
         lead: NodeId,
         runs: Vec<Run>,
     ) -> Self {
-        let unsealed = Self { attempt, clock, lead, runs, seal: Seal::default() };
+        let unsealed = Self { attempt, stamp, lead, runs, seal: Seal::default() };
         Self { seal: unsealed.seal_for(build), ..unsealed }
     }
 
@@ -132,21 +133,47 @@ impl Dispatch {
     }
 
     fn seal_for(&self, build: BuildId) -> Seal {
-        let steps = self.runs.iter().flat_map(|run| &run.steps);
-        steps.fold(Seal::of(&(build, self.lead)), |seal, Step { tape, resumed, .. }| {
-            let Tape { began, turn, seed, prelude, events } = tape;
+        let steps = (0..).zip(self.runs.iter().flat_map(|run| &run.steps));
+        let taped = steps.filter_map(|(at, step)| Some((at, step.tape.as_ref()?, step.resumed)));
+        let header = Seal::of(&(build, self.attempt, self.stamp, self.lead));
+        taped.fold(header, |seal, (at, tape, resumed)| {
+            let Tape { began, turn, seed, prelude, events } = &**tape;
             let (seed, prelude) = (u128::from_le_bytes(*seed), prelude.map_or(u64::MAX, u64::from));
-            let counts = (events.len() as u64) << 1 | u64::from(*resumed);
-            Seal::of_words([
-                seal.0,
-                began.0,
-                turn.0,
-                seed as u64,
-                (seed >> 64) as u64,
-                prelude,
-                counts,
-            ])
+            let counts = (events.len() as u64) << 1 | u64::from(resumed);
+            let (low, high) = (seed as u64, (seed >> 64) as u64);
+            Seal::of_words([seal.0, at, began.0, turn.0, low, high, prelude, counts])
         })
+    }
+}
+
+/// The clock reading and the random seed of a whole dispatch.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Stamp {
+    /// The time of every turn in it. Each copy checks it against its own clock.
+    pub clock: Timestamp,
+    #[serde(with = "crate::word")]
+    pub seed: [u8; 16],
+}
+
+impl Stamp {
+    /// A blank tape, with a seed that no other step of the dispatch has.
+    pub fn tape(self, run: u32, step: u32) -> Tape {
+        let place = u128::from(run) << 32 | u128::from(step);
+        Tape::blank(self.clock, (u128::from_le_bytes(self.seed) ^ place).to_le_bytes())
+    }
+
+    /// Completes the step at this place in the dispatch. A prelude that is dated in the future is
+    /// dropped, as an entity's time could never be put back. Its handler then asks for another.
+    pub fn complete(self, run: u32, step: u32, spec: StepSpec) -> Step {
+        let StepSpec { request, tape, resumed } = spec;
+        let tape = match tape {
+            Some(logged) if resumed => *logged,
+            Some(prelude) if prelude.latest_reading() <= self.clock + CLOCK_SKEW => {
+                Tape { turn: self.clock, ..*prelude }
+            }
+            _ => self.tape(run, step),
+        };
+        Step { request, tape, resumed }
     }
 }
 
@@ -154,7 +181,37 @@ impl Dispatch {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Run {
     pub record: Option<Record>,
-    pub steps: Vec<Step>,
+    pub steps: Vec<StepSpec>,
+}
+
+/// A [`Step`] as it is dispatched, without what the dispatch's [`Stamp`] supplies.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StepSpec {
+    pub request: Request,
+    /// The tape of its prelude or, if it is resumed, the logged one.
+    pub tape: Option<Box<Tape>>,
+    pub resumed: bool,
+}
+
+impl StepSpec {
+    pub fn fresh(request: Request) -> Self {
+        Self { request, tape: None, resumed: false }
+    }
+
+    pub fn events(&self) -> &[Event] {
+        self.tape.as_ref().map_or(&[], |tape| &tape.events)
+    }
+
+    /// The tape that is part of its input seal.
+    pub fn resumed_on(&self) -> Option<&Tape> {
+        self.tape.as_deref().filter(|_| self.resumed)
+    }
+}
+
+impl From<Step> for StepSpec {
+    fn from(Step { request, tape, resumed }: Step) -> Self {
+        Self { request, tape: Some(Box::new(tape)), resumed }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -12,19 +12,16 @@ use twinrun_proto::{Moment, Now, Timestamp};
 const TOLERANCE: Duration = Duration::from_millis(2);
 /// What a late wake-up counts for, so that a lane which is always late still finds stalls.
 const LATE_STEP: Duration = Duration::from_micros(500);
-/// A larger change between the wall clock and the monotonic one is a jump.
-const JUMP: Duration = Duration::from_secs(1);
 
 pub struct Clock {
     attentive: Moment,
     real: Now,
     alarm: Moment,
-    jumped: bool,
 }
 
 impl Clock {
     pub fn new(now: Now) -> Self {
-        Self { attentive: now.moment, real: now, alarm: now.moment, jumped: false }
+        Self { attentive: now.moment, real: now, alarm: now.moment }
     }
 
     pub fn advance(&mut self, now: Now) {
@@ -33,8 +30,6 @@ impl Clock {
         let overslept = elapsed > remaining + TOLERANCE;
         let counted =
             if overslept { remaining.saturating_sub(TOLERANCE) + LATE_STEP } else { elapsed };
-        let expected = self.real.wall + elapsed;
-        self.jumped |= (now.wall - expected).max(expected - now.wall) > JUMP;
         self.attentive = self.attentive + counted;
         self.real = now;
     }
@@ -56,10 +51,6 @@ impl Clock {
     pub fn believes(&self, reading: Timestamp, span: Duration) -> bool {
         let earliest = Timestamp(self.wall().0.saturating_sub(span.as_micros() as u64));
         reading.is_near(reading.clamp(earliest, self.wall()))
-    }
-
-    pub fn take_jump(&mut self) -> bool {
-        std::mem::take(&mut self.jumped)
     }
 
     /// Whether `deadline` has come. If not, the alarm rings when it does.

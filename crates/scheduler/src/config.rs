@@ -9,5 +9,7 @@ pub struct Config {
     /// Tells apart the schedulers of one keeper, which has one for each shard thread.
     pub thread: u16,
     pub incarnation: Incarnation,
+    /// Seeds the random draws of handlers. It must be secret, and new at each start.
+    pub seed: [u8; 32],
     pub faults: Faults,
 }

@@ -4,8 +4,9 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 pub use twinrun_proto::outcome::Crew;
 use twinrun_proto::outcome::{AttemptId, Ending, Member};
-use twinrun_proto::tape::Event;
-use twinrun_proto::worker::{Run, Step};
+use twinrun_proto::request::Request;
+use twinrun_proto::tape::Tape;
+use twinrun_proto::worker::Run;
 use twinrun_proto::{BuildId, InvocationId, Moment, Seal, ShardId};
 
 /// Names a job or a prelude. The leader of `shard` in `term` chooses `number`.
@@ -27,7 +28,7 @@ pub struct Job {
 
 pub struct Prelude {
     pub ticket: Ticket,
-    pub step: Step,
+    pub request: Request,
     pub past: Past,
 }
 
@@ -108,7 +109,7 @@ pub enum PreludeEnd {
     /// The events are intact, and their clock readings are near this keeper's.
     Recorded {
         by: Member,
-        events: Vec<Event>,
+        tape: Tape,
     },
     /// Its worker was slow, dead or skewed, or damaged an event. The leader hands it in again.
     Abandoned,

@@ -29,21 +29,24 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use attempt::{CrewAttempt, PreludeAttempt, Setback};
+use attempt::{CrewAttempt, PreludeAttempt};
 use blame::Court;
 pub use config::Config;
 use hazard::{Hazards, PROBE_STEPS};
 pub use job::*;
-use pool::Pool;
+use pool::{Demand, Pool};
 use queue::{Batch, Queue, Work};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha12Rng;
 use retries::Retries;
 use twinrun_proto::admin::{AdminAnswer, Health, LaneAsk};
 use twinrun_proto::fault::Faults;
 use twinrun_proto::outcome::AttemptId;
 use twinrun_proto::request::Request;
+use twinrun_proto::time::WitnessedTime;
 use twinrun_proto::view::{Change, View};
-use twinrun_proto::worker::{FromWorker, Step, ToWorker};
-use twinrun_proto::{BuildId, Incarnation, Moment, NodeId, Now, ShardId, Timestamp};
+use twinrun_proto::worker::{FromWorker, Stamp, StepSpec, ToWorker};
+use twinrun_proto::{BuildId, Incarnation, Moment, NodeId, Now, ShardId};
 
 const BAD_SENDER_PAUSE: Duration = Duration::from_secs(60);
 
@@ -67,6 +70,14 @@ struct Context {
     faults: Faults,
     ended: Vec<Ended>,
     executions: u64,
+    rng: ChaCha12Rng,
+}
+
+impl Context {
+    /// Records the clock and a seed ahead, so that no copy has to ask for either.
+    fn stamp(&mut self) -> Stamp {
+        Stamp { clock: self.pool.clock.wall(), seed: self.rng.random() }
+    }
 }
 
 impl Scheduler {
@@ -78,6 +89,7 @@ impl Scheduler {
             faults: config.faults.clone(),
             ended: Vec::new(),
             executions: 0,
+            rng: ChaCha12Rng::from_seed(config.seed),
         };
         let (retries, crews, recorders, has_news) = Default::default();
         Self { cx, jobs: Queue::new(), preludes: Queue::new(), retries, crews, recorders, has_news }
@@ -95,7 +107,7 @@ impl Scheduler {
     pub fn run(&mut self, mut job: Job) {
         let Context { pool, hazards, ended, .. } = &mut self.cx;
         let steps = &mut job.run.steps;
-        let is_shed = |step: &Step| job.past.diverged.is_empty() && self.retries.sheds(step);
+        let is_shed = |step: &StepSpec| job.past.diverged.is_empty() && self.retries.sheds(step);
         match steps.iter().position(is_shed) {
             Some(0) => {
                 let count = steps.iter().take_while(|step| is_shed(step)).count();
@@ -104,7 +116,7 @@ impl Scheduler {
             Some(at) => steps.truncate(at),
             None => {}
         }
-        let is_hazard = |step: &Step| hazards.is_known(step.request.subject.seal);
+        let is_hazard = |step: &StepSpec| hazards.is_known(step.request.subject.seal);
         let is_probe = job.past.casualties > 0 || steps.first().is_some_and(is_hazard);
         let unscored = steps.iter().take_while(|step| !is_hazard(step)).count();
         let safe = if is_probe { unscored.clamp(1, PROBE_STEPS) } else { unscored };
@@ -130,7 +142,8 @@ impl Scheduler {
         if let Some(setback) = hazards.ban(prelude.request(), pool.now()) {
             return ended.push(Ended::Prelude(prelude.ticket, setback.into()));
         }
-        let demand = pool.demand(&prelude.step.request.subject.entity, &prelude.past, None);
+        let demand = pool.demand(&prelude.request.subject.entity, &prelude.past, None);
+        let demand = Demand { away_from_keeper: true, ..demand };
         match prelude.past.casualties > 0 || hazards.is_known(prelude.request()) {
             true => self.preludes.push_probe(pool, hazards, demand, prelude),
             false => self.preludes.push(demand, prelude),
@@ -201,9 +214,6 @@ impl Scheduler {
     /// Acts on timers and appends what has ended. Called at the start of each flush.
     pub fn poll(&mut self, now: Now, ended: &mut Vec<Ended>) {
         self.cx.pool.clock.advance(now);
-        if self.cx.pool.clock.take_jump() {
-            self.return_queued();
-        }
         if self.cx.pool.clock.take_alarm() {
             self.cx.pool.review();
             self.each_attempt(CrewAttempt::review, PreludeAttempt::review);
@@ -270,8 +280,9 @@ impl Scheduler {
         self.cx.pool.clock_is_wrong()
     }
 
-    pub fn confirmed_wall(&self, now: Now) -> Option<Timestamp> {
-        self.cx.pool.confirmed_wall(now)
+    /// The time to decide by: this keeper's if workers on two machines bear it out, and else theirs.
+    pub fn witnessed_time(&self, now: Now) -> Option<WitnessedTime> {
+        self.cx.pool.witnessed_time(now)
     }
 
     pub fn health(&self) -> Vec<(NodeId, Health)> {
@@ -290,15 +301,6 @@ impl Scheduler {
 
     pub fn reports(&mut self) -> &mut blame::Reports {
         &mut self.cx.court.reports
-    }
-
-    /// Tapes in the queue were stamped by a clock that has since jumped, perhaps back to the truth.
-    fn return_queued(&mut self) {
-        let jobs = self.jobs.take_all().map(|job| unrun(&job, Setback::Abandoned.into()));
-        let preludes = self.preludes.take_all();
-        let preludes =
-            preludes.map(|prelude| Ended::Prelude(prelude.ticket, PreludeEnd::Abandoned));
-        self.cx.ended.extend(jobs.chain(preludes));
     }
 
     /// Visits every attempt, and drops those that the visit has ended.

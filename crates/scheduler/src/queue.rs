@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use twinrun_proto::limits::BATCH_BYTES;
+use twinrun_proto::request::Request;
 use twinrun_proto::tape::Event;
-use twinrun_proto::worker::Step;
+use twinrun_proto::worker::StepSpec;
 use twinrun_proto::{BuildId, Moment, Seal};
 
 use super::hazard::Hazards;
@@ -21,16 +22,10 @@ const PROBE_MISSES: usize = 8;
 /// A job or a prelude.
 pub trait Work {
     fn ticket(&self) -> Ticket;
-    fn steps(&self) -> &[Step];
-
-    fn bytes(&self) -> usize {
-        self.steps().iter().map(step_bytes).sum()
-    }
-
+    fn steps(&self) -> usize;
+    fn bytes(&self) -> usize;
     /// The seal of its first request.
-    fn request(&self) -> Seal {
-        self.steps().first().map(|step| step.request.subject.seal).unwrap_or_default()
-    }
+    fn request(&self) -> Seal;
 }
 
 pub struct Batch<W> {
@@ -64,11 +59,6 @@ impl<W: Work> Queue<W> {
         self.by_demand.is_empty() && self.probes.is_empty()
     }
 
-    pub fn take_all(&mut self) -> impl Iterator<Item = W> + use<W> {
-        let Self { by_demand, probes } = std::mem::replace(self, Self::new());
-        by_demand.into_values().flatten().chain(probes.into_iter().map(|(.., work)| work))
-    }
-
     pub fn retain(&mut self, keep: impl Fn(Ticket) -> bool) {
         self.by_demand.values_mut().for_each(|queue| queue.retain(|work| keep(work.ticket())));
         self.by_demand.retain(|_, queue| !queue.is_empty());
@@ -90,7 +80,7 @@ impl<W: Work> Queue<W> {
         let (mut steps, mut bytes) = (0, 0);
         let has_room = |work: &&W| {
             let room = steps < BATCH_STEPS && bytes < BATCH_BYTES;
-            (steps, bytes) = (steps + work.steps().len(), bytes + work.bytes());
+            (steps, bytes) = (steps + work.steps(), bytes + work.bytes());
             room
         };
         let count = queue.iter().take_while(has_room).count();
@@ -127,13 +117,17 @@ impl Work for Job {
         self.ticket
     }
 
-    fn steps(&self) -> &[Step] {
-        &self.run.steps
+    fn steps(&self) -> usize {
+        self.run.steps.len()
     }
 
     fn bytes(&self) -> usize {
         let record = self.run.record.as_ref().map_or(0, |record| record.value.len());
-        record + self.steps().iter().map(step_bytes).sum::<usize>()
+        record + self.run.steps.iter().map(step_bytes).sum::<usize>()
+    }
+
+    fn request(&self) -> Seal {
+        self.run.steps.first().map(|step| step.request.subject.seal).unwrap_or_default()
     }
 }
 
@@ -142,15 +136,23 @@ impl Work for Prelude {
         self.ticket
     }
 
-    fn steps(&self) -> &[Step] {
-        std::slice::from_ref(&self.step)
+    fn steps(&self) -> usize {
+        1
+    }
+
+    fn bytes(&self) -> usize {
+        request_bytes(&self.request)
+    }
+
+    fn request(&self) -> Seal {
+        self.request.subject.seal
     }
 }
 
 /// How many of a run's first steps fit in one dispatch. It is never less than one.
-pub fn steps_that_fit(steps: &[Step]) -> usize {
+pub fn steps_that_fit(steps: &[StepSpec]) -> usize {
     let mut bytes = 0;
-    let has_room = |step: &&Step| {
+    let has_room = |step: &&StepSpec| {
         let room = bytes < BATCH_BYTES;
         bytes += step_bytes(step);
         room
@@ -158,8 +160,10 @@ pub fn steps_that_fit(steps: &[Step]) -> usize {
     steps.iter().take_while(has_room).count()
 }
 
-fn step_bytes(step: &Step) -> usize {
-    let Step { request, tape, .. } = step;
-    let events: usize = tape.events.iter().map(Event::size).sum();
-    FRAMING_BYTES + request.subject.entity.as_str().len() + request.body.len() + events
+fn step_bytes(step: &StepSpec) -> usize {
+    request_bytes(&step.request) + step.events().iter().map(Event::size).sum::<usize>()
+}
+
+fn request_bytes(request: &Request) -> usize {
+    FRAMING_BYTES + request.subject.entity.as_str().len() + request.body.len()
 }

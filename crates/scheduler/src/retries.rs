@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use twinrun_proto::request::{Origin, Request};
-use twinrun_proto::worker::Step;
+use twinrun_proto::worker::StepSpec;
 use twinrun_proto::{Moment, Seal, ShardId};
 
 use super::budget::Budget;
@@ -56,7 +56,7 @@ impl Retries {
     }
 
     /// Whether a step that has no past is to be refused.
-    pub fn sheds(&self, Step { request, resumed, .. }: &Step) -> bool {
+    pub fn sheds(&self, StepSpec { request, resumed, .. }: &StepSpec) -> bool {
         !self.0.is_empty()
             && !resumed
             && !matches!(request.subject.origin, Origin::Send { .. })

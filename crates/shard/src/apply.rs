@@ -114,7 +114,12 @@ impl<'a> Applying<'a> {
             Item::Reacknowledge { from, position } => self.reacknowledge(from, position)?,
             Item::Delivered { to, receipt } => self.delivered(to, receipt)?,
             Item::Park { send, reason } => self.park(send, reason)?,
-            Item::Fire(timer) => self.fire(timer)?,
+            Item::Fire { timers, time } => {
+                let now =
+                    time.get().ok_or(Halt::Void("a time that two machines do not bear out"))?;
+                ensure(timers.iter().all(|timer| timer.due <= now.0), "a timer that is not due")?;
+                timers.into_iter().try_for_each(|timer| self.fire(timer))?;
+            }
             Item::Claim { key, token } => self.claim(key, token)?,
             Item::Account { account, deduplicates } => self.account(account, deduplicates)?,
             Item::GiveUp { key, why } => self.give_up(key, why)?,

@@ -8,6 +8,7 @@ use twinrun_proto::effect::{Account, EffectKey, Settlement, Token};
 use twinrun_proto::outcome::{AttemptId, Crew};
 use twinrun_proto::proof::{Place, Proof, Proven, Receipt};
 use twinrun_proto::request::{Request, Subject};
+use twinrun_proto::time::WitnessedTime;
 use twinrun_proto::view::{Change, View};
 use twinrun_proto::{BuildId, Entity, InvocationId, Name, Seal, ShardId, Timestamp, codec};
 
@@ -75,7 +76,11 @@ pub enum Item {
         send: SendKey,
         reason: String,
     },
-    Fire(TimerKey),
+    /// Fires timers that are due by `time`.
+    Fire {
+        timers: Vec<TimerKey>,
+        time: WitnessedTime,
+    },
 
     Claim {
         key: EffectKey,

@@ -14,7 +14,7 @@ use twinrun_proto::fault::Faults;
 use twinrun_proto::outcome::{AttemptId, Ending, Member, Outcome};
 use twinrun_proto::request::{Origin, Record, Request};
 use twinrun_proto::tape::{Observed, Tape};
-use twinrun_proto::worker::{Dispatch, FromWorker, Preludes, Run, Step, ToWorker};
+use twinrun_proto::worker::{Dispatch, FromWorker, Preludes, Run, Stamp, Step, ToWorker};
 use twinrun_proto::{BuildId, Incarnation, MachineId, NodeId, Now, ShardId, codec};
 use twinrun_sdk::http::HttpResponse;
 use twinrun_sdk::{Allocator, Context, Entity, Result, Wire};
@@ -84,10 +84,12 @@ fn time_commit(engine: &mut Engine, step: Step, notes: usize) -> f64 {
     let account = Account { balance: 1_000_000, notes: "x".repeat(notes), closed: false };
     let value = twinrun_proto::json::encode(&account).expect("an account is JSON");
     let record = Record::new(&step.request.subject.entity, 1, 1, step.tape.turn, value);
-    let (clock, runs) =
-        (step.tape.turn, vec![Run { record: Some(record), steps: vec![step] }; RUNS]);
+    let (stamp, runs) = (
+        Stamp { clock: step.tape.turn, seed: step.tape.seed },
+        vec![Run { record: Some(record), steps: vec![step.into()] }; RUNS],
+    );
     let dispatch =
-        ToWorker::Dispatch(Arc::new(Dispatch::new(ATTEMPT, BuildId(0), clock, ME.node, runs)));
+        ToWorker::Dispatch(Arc::new(Dispatch::new(ATTEMPT, BuildId(0), stamp, ME.node, runs)));
 
     let FromWorker::Reports { runs, .. } = serve(engine, dispatch.clone()) else { unreachable!() };
     let outcome = codec::decode(&runs[0].steps[0].outcome);

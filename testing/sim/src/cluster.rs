@@ -63,7 +63,7 @@ impl Cluster {
         let names = |role, count| (0..count).map(move |nth| Name::from(format!("{role}-{nth}")));
 
         let founders = names("keeper", plan.keepers - plan.newcomers)
-            .map(|n| node(n.clone(), Role::Keeper, n));
+            .map(|n| node(n.clone(), Role::Keeper, plan.machine_of_keeper(&n)));
         let founding = Arc::new(View::founding(plan.shape, founders.collect()));
         let keepers = names("keeper", plan.keepers).map(|name| {
             Keeper::new(world.add_host(name, plan.shape.lanes), Faults::new(world.dice.random()))

@@ -6,7 +6,7 @@
 //! | `plan` | what a seed's cluster looks like, and which troubles it meets |
 //! | `world`, `network`, `disk`, `outside` | time, links, disks and services |
 //! | `hosts`, `cluster` | processes around the production cores, and the loop that runs them |
-//! | `verbs`, `trouble`, `nemesis`, `garble` | what can be done to a cluster, and who does it at random |
+//! | `verbs`, `trouble`, `nemesis`, `clocks`, `garble` | what can be done to a cluster, and who does it at random |
 //! | `workload`, `errands`, `operator` | what clients and an operator ask |
 //! | `audit` | everything must finish, and the record must pass every check |
 //! | [`fuzz`] | what the fuzz targets run |
@@ -14,6 +14,7 @@
 //! | `timing` | latencies of the ledger's handlers at a chosen round trip |
 
 mod audit;
+mod clocks;
 mod cluster;
 mod disk;
 mod errands;

@@ -226,6 +226,9 @@ impl Nemesis<'_> {
                 workers.iter().for_each(|worker| self.cluster.inject(*worker, fault.clone()));
                 self.later(move |it| workers.into_iter().for_each(|w| it.clear_faults(w)));
             }
+            Trouble::MachineClock => self.jump_clocks(),
+            // Only one machine may have a wrong clock.
+            Trouble::ClockSkew if self.cluster.plan.shares_machine => self.jump_clocks(),
             Trouble::ClockSkew => {
                 let (host, ms) = (self.bad_clock, self.pick(&[300, 4000, 6000, 3_600_000]));
                 let skew_us = self.pick(&[1000, -1000]) * ms;
@@ -236,6 +239,17 @@ impl Nemesis<'_> {
             Trouble::BadServices => self.spoil_services(),
             Trouble::HastyOperator => self.settle_in_haste(),
         }
+    }
+
+    fn jump_clocks(&mut self) {
+        self.cluster.set_timers(2, 12 * SECOND);
+        let (hosts, lull) = (self.cluster.shared_machine(), self.span());
+        self.pass(lull);
+        let jump_ms = self.pick(&[4000, 6000, 70_000, 8 * 86_400_000]);
+        let (wall, monotonic) = self.pick(&[(1, 0), (-1, 0), (1, 1), (0, 1)]);
+        self.cluster.skew_clocks(&hosts, wall * jump_ms);
+        self.cluster.leap_clocks(&hosts, monotonic * Duration::from_millis(jump_ms as u64));
+        self.later(move |it| it.skew_clocks(&hosts, 0));
     }
 
     fn crash(&mut self, host: Host) {

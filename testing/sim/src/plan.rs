@@ -8,6 +8,7 @@ use std::time::Duration;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use twinrun_keeper::Tuning;
+use twinrun_proto::Name;
 use twinrun_proto::view::Shape;
 
 use crate::workload::Kind;
@@ -23,6 +24,8 @@ pub struct Plan {
     pub worker_machines: usize,
     /// Those beyond one for each machine share a machine with another.
     pub workers: usize,
+    /// The first keeper runs on the first machine of the workers.
+    pub shares_machine: bool,
     pub clients: usize,
     pub accounts: usize,
     pub bank_deduplicates: bool,
@@ -57,6 +60,7 @@ impl Plan {
             newcomers: 0,
             worker_machines: 6,
             workers: 6,
+            shares_machine: false,
             clients: 1,
             accounts: 4,
             bank_deduplicates: false,
@@ -92,6 +96,7 @@ impl Plan {
             newcomers: pick(dice, &[0, keepers - 3]),
             worker_machines,
             workers: worker_machines + pick(dice, &[0, 0, 2]),
+            shares_machine: troubles.contains(&Trouble::MachineClock),
             clients: dice.random_range(1..=3),
             accounts: pick(dice, &[1, 3, 6, 20]),
             bank_deduplicates: dice.random_ratio(1, 8),
@@ -112,6 +117,10 @@ impl Plan {
         let mut plan = Self::random(seed);
         plan.troubles.extend(std::iter::repeat_n(Trouble::Garbling, plan.troubles.len()));
         plan
+    }
+
+    pub(crate) fn machine_of_keeper(&self, keeper: &str) -> Name {
+        if self.shares_machine && keeper == "keeper-0" { "machine-0" } else { keeper }.into()
     }
 
     /// Whether nothing but keepers' processes ever fails.

@@ -47,6 +47,8 @@ troubles! {
     Scribbling,
     Stall,
     ClockSkew,
+    /// The wall clock, the monotonic one or both jump on a machine with a keeper and workers.
+    MachineClock,
     BadServices,
     PausedBank,
     /// An operator settles effects while they may still be under way.

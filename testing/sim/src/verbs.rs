@@ -69,7 +69,11 @@ impl Cluster {
             Some(keeper) => {
                 keeper.start(&mut self.world, &self.plan, &self.founding);
                 let name = self.name(host).clone();
-                self.change(Change::Join(node(name.clone(), Role::Keeper, name)));
+                self.change(Change::Join(node(
+                    name.clone(),
+                    Role::Keeper,
+                    self.plan.machine_of_keeper(&name),
+                )));
             }
             None => self.start_worker(host),
         }

@@ -46,6 +46,8 @@ pub(crate) struct Process {
     pub links: u16,
     pub started: Moment,
     pub skew_us: i64,
+    /// How far its monotonic clock has jumped ahead.
+    pub leap: Duration,
     /// What came while it was paused.
     pub backlog: Vec<(Port, Mail)>,
     /// When each of its threads is next woken.
@@ -115,8 +117,9 @@ impl World {
         let (host, id) = (Host(self.processes.len() as u16), NodeId::of(&name));
         self.network.hosts.insert(id, host);
         let (status, wakes) = (Status::Killed, vec![Moment::NEVER; threads.into()]);
-        let (life, links, started, skew_us, backlog) = Default::default();
-        let process = Process { name, id, status, life, links, started, skew_us, backlog, wakes };
+        let (life, links, started, skew_us, leap, backlog) = Default::default();
+        let process =
+            Process { name, id, status, life, links, started, skew_us, leap, backlog, wakes };
         self.processes.push(process);
         host
     }
@@ -131,9 +134,9 @@ impl World {
 
     /// What a host's own clocks read.
     pub fn clocks(&self, host: Host) -> Now {
-        let Process { started, skew_us, .. } = self.process(host);
+        let Process { started, skew_us, leap, .. } = self.process(host);
         let wall = Timestamp((EPOCH.0 + self.now.0).saturating_add_signed(*skew_us));
-        Now { moment: Moment(self.now.0 - started.0), wall }
+        Now { moment: Moment(self.now.0 - started.0) + *leap, wall }
     }
 
     /// Mostly near `typical`, with a long tail.

@@ -25,6 +25,8 @@ pub(super) enum Errand {
     },
     Sleep {
         call: u32,
+        /// By this machine's wall clock.
+        until: Timestamp,
     },
     /// Drops a run whose keeper never cancelled it.
     Deadline,
@@ -37,7 +39,7 @@ impl Errand {
             Self::Lookup { call, timeout } => {
                 Some((call, Observed::NoAnswer(format!("no answer within {timeout:?}"))))
             }
-            Self::Sleep { call } => Some((call, Observed::Done)),
+            Self::Sleep { call, .. } => Some((call, Observed::Done)),
             Self::Thread { .. } | Self::Deadline => None,
         }
     }
@@ -54,11 +56,15 @@ impl Errands {
     pub fn start(&mut self, run: RunId, errand: Errand, due: Moment) -> TaskId {
         let task = TaskId(self.started);
         self.started += 1;
+        self.reopen(task, run, errand, due);
+        task
+    }
+
+    pub fn reopen(&mut self, task: TaskId, run: RunId, errand: Errand, due: Moment) {
         self.open.insert(task, (run, errand, due));
         if due != Moment::NEVER {
             self.timers.insert((due, task));
         }
-        task
     }
 
     pub fn remove(&mut self, task: TaskId) -> Option<(RunId, Errand)> {
@@ -109,7 +115,8 @@ impl Outside for Window<'_> {
     }
 
     fn sleep(&mut self, call: u32, duration: Duration) -> TaskId {
-        self.errands.start(self.run, Errand::Sleep { call }, self.now.moment + duration)
+        let errand = Errand::Sleep { call, until: self.now.wall + duration };
+        self.errands.start(self.run, errand, self.now.moment + duration)
     }
 
     fn thread(&mut self, call: u32, work: Box<dyn FnOnce() + Send>) -> TaskId {

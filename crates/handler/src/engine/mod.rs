@@ -8,16 +8,18 @@ mod run;
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use errands::{Errand, Errands, Window};
 pub use io::{Identity, LinkId, Output, TaskId};
 use outbox::Outbox;
-use run::{RunCopy, RunId};
+use run::{RunCopy, RunId, Steps};
 use twinrun_proto::fault::{FaultKind, Faults};
 use twinrun_proto::limits::ATTEMPT_TIME;
 use twinrun_proto::outcome::AttemptId;
 use twinrun_proto::tape::Observed;
-use twinrun_proto::worker::{Dispatch, Events, FromWorker, Pong, Preludes, Replay, Run, ToWorker};
+use twinrun_proto::time::ClockReading;
+use twinrun_proto::worker::{Dispatch, Events, FromWorker, Pong, Preludes, Replay, ToWorker};
 use twinrun_proto::{Moment, Now, Seal};
 
 use crate::App;
@@ -25,6 +27,8 @@ pub use crate::invocation::Progress;
 use crate::invocation::{Host, Role};
 
 const LED_KEPT: usize = 64;
+/// How far the two clocks of a machine may drift apart during a sleep.
+const SLEEP_SLACK: Duration = Duration::from_millis(100);
 
 /// Runs handlers for the links of one thread. After any input, call [`Self::poll_output`] until it
 /// gives `None`, and call [`Self::wake`] no later than [`Self::next_wake`].
@@ -66,19 +70,15 @@ impl Engine {
             }
             ToWorker::Events(events) => self.on_events(now, link, events),
             ToWorker::Preludes(Preludes { attempt, steps }) => {
-                let alone = |step| Run { record: None, steps: vec![step] };
-                self.start(
-                    now,
-                    link,
-                    attempt,
-                    Role::Prelude,
-                    steps.into_iter().map(alone).collect(),
-                );
+                if !steps.iter().all(|step| step.tape.began.is_near(now.wall)) {
+                    return self.outbox.send(link, FromWorker::Skewed(attempt));
+                }
+                let runs = steps.into_iter().map(|step| Steps::single(None, step));
+                self.start(now, link, attempt, Role::Prelude, runs.collect());
             }
             ToWorker::Replay(replay) => {
                 let Replay { attempt, record, step } = *replay;
-                let run = Run { record, steps: vec![step] };
-                self.start(now, link, attempt, Role::Replay, vec![run]);
+                self.start(now, link, attempt, Role::Replay, vec![Steps::single(record, step)]);
             }
             ToWorker::RollCall(attempt) => {
                 let runs = self.runs_of(link, attempt).map(|run| run.index).collect();
@@ -110,6 +110,14 @@ impl Engine {
     pub fn wake(&mut self, now: Now) {
         while let Some((_, task)) = self.errands.earliest().filter(|(due, _)| *due <= now.moment) {
             let (run, errand) = self.errands.cancel(task, &mut self.outbox).expect("it is open");
+            // A handler's clock moves on to the end of its sleep, so the monotonic clock alone
+            // must not end one. The other copies check the wall clock, in the event.
+            if let Errand::Sleep { until, .. } = errand
+                && until - now.wall > SLEEP_SLACK
+            {
+                self.errands.reopen(task, run, errand, now.moment + (until - now.wall));
+                continue;
+            }
             match errand.expiry() {
                 Some((call, observed)) => self.resume(now, run, |copy| copy.finish(call, observed)),
                 None => self.drop_run(run),
@@ -147,22 +155,24 @@ impl Engine {
 
     pub fn pong(&self, now: Now, number: u64) -> Pong {
         let Identity { member, incarnation, build } = self.identity;
-        let (clock, draining, seal) = (now.wall, self.draining, Seal::default());
+        let clock = ClockReading::new(member.machine, now.wall);
+        let (draining, seal) = (self.draining, Seal::default());
         Pong { number, member, incarnation, build, clock, draining, hung_by: self.hung_by, seal }
             .sealed()
     }
 
     fn on_dispatch(&mut self, now: Now, link: LinkId, dispatch: Dispatch) {
         let is_intact = dispatch.is_intact_for(self.identity.build);
-        let Dispatch { attempt, clock, lead, runs, .. } = dispatch;
+        let Dispatch { attempt, stamp, lead, runs, .. } = dispatch;
         if !is_intact {
             return self.outbox.send(link, FromWorker::Holding { attempt, runs: Vec::new() });
         }
-        if !clock.is_near(now.wall) {
+        if !stamp.clock.is_near(now.wall) {
             return self.outbox.send(link, FromWorker::Skewed(attempt));
         }
         let role = if lead == self.identity.member.node { Role::Lead } else { Role::Follower };
-        let runs = self.start(now, link, attempt, role, runs);
+        let runs = (0..).zip(runs).map(|(index, run)| Steps::dispatched(stamp, index, run));
+        let runs = self.start(now, link, attempt, role, runs.collect());
         if !runs.is_empty() {
             self.outbox.send(link, FromWorker::Waiting { attempt, runs });
         }
@@ -188,7 +198,7 @@ impl Engine {
         link: LinkId,
         attempt: AttemptId,
         role: Role,
-        runs: Vec<Run>,
+        runs: Vec<Steps>,
     ) -> Vec<u32> {
         let mut waiting = Vec::new();
         // A repeated message must not perform its lookups again.
@@ -216,9 +226,8 @@ impl Engine {
         waiting
     }
 
-    fn maybe_stall(&mut self, runs: &[Run]) {
-        let mut entities =
-            runs.iter().filter_map(|run| Some(&run.steps.first()?.request.subject.entity));
+    fn maybe_stall(&mut self, runs: &[Steps]) {
+        let mut entities = runs.iter().filter_map(Steps::entity);
         if let Some(hit) = entities.find_map(|e| self.host.faults.chance(FaultKind::Stall, Some(e)))
         {
             self.outbox.push(Output::Stall(hit.ms.unsigned_abs()));

@@ -1,14 +1,17 @@
 //! One copy of a run: its steps in order, each on the state that the one before left.
 
+use std::iter::Enumerate;
 use std::rc::Rc;
 use std::vec;
 
-use twinrun_proto::codec;
 use twinrun_proto::limits::BATCH_BYTES;
 use twinrun_proto::outcome::{AttemptId, Ending, Execution, Outcome, input_seal};
 use twinrun_proto::request::Record;
 use twinrun_proto::tape::Observed;
-use twinrun_proto::worker::{Events, FromWorker, Replayed, Report, Reports, Run, RunReport, Step};
+use twinrun_proto::worker::{
+    Events, FromWorker, Replayed, Report, Reports, Run, RunReport, Stamp, Step, StepSpec,
+};
+use twinrun_proto::{Entity, codec};
 
 use super::errands::Window;
 use super::{Identity, LinkId};
@@ -22,10 +25,42 @@ pub(super) struct RunId {
     pub index: u32,
 }
 
+/// The steps of a run that have not started, and the state that the first one starts from.
+pub(super) struct Steps {
+    record: Option<Record>,
+    first: Option<Step>,
+    /// The later ones, with what completes them: the dispatch's stamp and the run's index.
+    rest: Option<(Stamp, u32, Enumerate<vec::IntoIter<StepSpec>>)>,
+}
+
+impl Steps {
+    pub fn single(record: Option<Record>, step: Step) -> Self {
+        Self { record, first: Some(step), rest: None }
+    }
+
+    pub fn dispatched(stamp: Stamp, index: u32, Run { record, steps }: Run) -> Self {
+        let rest = Some((stamp, index, steps.into_iter().enumerate()));
+        let mut this = Self { record, first: None, rest };
+        this.first = this.next();
+        this
+    }
+
+    pub fn entity(&self) -> Option<&Entity> {
+        self.first.as_ref().map(|step| &step.request.subject.entity)
+    }
+
+    fn next(&mut self) -> Option<Step> {
+        self.first.take().or_else(|| {
+            let (stamp, run, rest) = self.rest.as_mut()?;
+            rest.next().map(|(at, spec)| stamp.complete(*run, at as u32, spec))
+        })
+    }
+}
+
 pub(super) struct RunCopy {
     role: Role,
     player: Player,
-    later_steps: vec::IntoIter<Step>,
+    later_steps: Steps,
     reports: Reports,
     reported_bytes: usize,
     /// The step at which the lead's run stops, once its events have shown that.
@@ -36,13 +71,13 @@ pub(super) struct RunCopy {
 
 impl RunCopy {
     /// `None` for a run with no steps.
-    pub fn new(host: &Rc<Host>, role: Role, run: Run) -> Option<Self> {
-        let reports = Reports::with_capacity(run.steps.len());
-        let mut later_steps = run.steps.into_iter();
+    pub fn new(host: &Rc<Host>, role: Role, mut steps: Steps) -> Option<Self> {
+        let reports =
+            Reports::with_capacity(1 + steps.rest.as_ref().map_or(0, |rest| rest.2.len()));
         Some(Self {
             role,
-            player: Player::new(host.clone(), role, later_steps.next()?, run.record),
-            later_steps,
+            player: Player::new(host.clone(), role, steps.next()?, steps.record.take()),
+            later_steps: steps,
             reports,
             reported_bytes: 0,
             lead_stops_at: None,

@@ -12,7 +12,9 @@ use twinrun_proto::limits::ATTEMPT_TIME;
 use twinrun_proto::outcome::{AttemptId, Ending, Member, Outcome};
 use twinrun_proto::request::Record;
 use twinrun_proto::tape::{Event, Observed};
-use twinrun_proto::worker::{Dispatch, Events, FromWorker, Preludes, Replay, Run, Step, ToWorker};
+use twinrun_proto::worker::{
+    Dispatch, Events, FromWorker, Preludes, Replay, Run, Stamp, Step, ToWorker,
+};
 use twinrun_proto::{
     BuildId, Incarnation, MachineId, Moment, NodeId, Now, ShardId, Timestamp, codec,
 };
@@ -97,11 +99,11 @@ impl Crew {
         fakes: &mut Fakes,
     ) -> Attempted {
         let (attempt, lead) = (self.next_attempt(), NodeId(LEAD as u32));
-        let runs = vec![Run { record: record.cloned(), steps: vec![step.clone()] }];
+        let runs = vec![Run { record: record.cloned(), steps: vec![step.clone().into()] }];
         let dispatch = ToWorker::Dispatch(Arc::new(Dispatch::new(
             attempt,
             BuildId(0),
-            self.clock,
+            Stamp { clock: self.clock, seed: step.tape.seed },
             lead,
             runs,
         )));

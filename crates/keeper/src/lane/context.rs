@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use rand::SeedableRng;
+use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use twinrun_proto::activity::Meter;
 use twinrun_proto::admin::{AdminAnswer, Counters};
@@ -65,6 +65,7 @@ impl Context {
             keeper: config.node,
             thread: config.lane,
             incarnation: config.incarnation,
+            seed: rng.random(),
             faults: config.faults.clone(),
         };
         Self {
@@ -92,11 +93,11 @@ impl Context {
     /// The time to log and to decide by. One machine's wrong clock must not reach an entity, whose
     /// time could then never be put back.
     pub fn wall(&self) -> Timestamp {
-        self.scheduler.confirmed_wall(self.now).unwrap_or(self.now.wall)
+        self.scheduler.witnessed_time(self.now).map_or(self.now.wall, |time| time.at)
     }
 
     pub fn is_wall_confirmed(&self) -> bool {
-        self.scheduler.confirmed_wall(self.now).is_some()
+        self.scheduler.witnessed_time(self.now).is_some()
     }
 
     /// Whether this lane should lead.

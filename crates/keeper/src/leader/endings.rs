@@ -51,8 +51,8 @@ impl Leader {
 
     fn prelude_ended(&mut self, cx: &mut Context, id: InvocationId, end: PreludeEnd) {
         match end {
-            PreludeEnd::Recorded { by, events } => {
-                self.queues.finish_prelude(cx.now.moment, id, by, events)
+            PreludeEnd::Recorded { by, tape } => {
+                self.queues.finish_prelude(cx.now.moment, id, by, tape)
             }
             PreludeEnd::Fatal(message) => self.fail(cx, id, message),
             PreludeEnd::Abandoned | PreludeEnd::Casualty => {

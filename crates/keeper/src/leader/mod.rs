@@ -23,6 +23,7 @@ use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::Account;
 use twinrun_proto::proof::{Concluded, Proof, Proven, Receipt};
 use twinrun_proto::request::Request;
+use twinrun_proto::time::WitnessedTime;
 use twinrun_proto::worker::ToWorker;
 use twinrun_proto::{Entity, InvocationId, Moment, NodeId, Seal, ShardId};
 
@@ -148,8 +149,8 @@ impl Leader {
         if cx.is_wall_confirmed() {
             self.claims.poll(cx, tables, &mut self.proposal)?;
         }
-        if self.may_fire_timers(cx) {
-            self.timers.poll(cx, tables, &mut self.proposal)?;
+        if let Some(time) = self.time_for_timers(cx) {
+            self.timers.poll(time, tables, &mut self.proposal)?;
         }
         Ok(())
     }
@@ -168,8 +169,8 @@ impl Leader {
         if !self.proposal.is_empty() || self.queues.has_ready() || !self.arrivals.is_empty() {
             return cx.now.moment;
         }
-        let timers =
-            if self.may_fire_timers(cx) { self.timers.next_wake(cx) } else { Moment::NEVER };
+        let timers = self.time_for_timers(cx).and_then(|time| self.timers.wait(time));
+        let timers = timers.map_or(Moment::NEVER, |wait| cx.now.moment + wait);
         let claims = if cx.is_wall_confirmed() { self.claims.next_wake() } else { Moment::NEVER };
         timers.min(claims)
     }
@@ -284,8 +285,9 @@ impl Leader {
         }
     }
 
-    /// A clock that is wrong would fire timers early, and a backlog of them must not swamp the shard.
-    fn may_fire_timers(&self, cx: &Context) -> bool {
-        self.open() < cx.config.tuning.open_invocations / 2 && cx.is_wall_confirmed()
+    /// `None` while the shard is busy, so that a backlog of timers does not swamp it.
+    fn time_for_timers(&self, cx: &Context) -> Option<WitnessedTime> {
+        let has_room = self.open() < cx.config.tuning.open_invocations / 2;
+        cx.scheduler.witnessed_time(cx.now).filter(|_| has_room)
     }
 }

@@ -2,15 +2,14 @@
 
 use std::collections::VecDeque;
 
-use rand::Rng;
 use smallvec::SmallVec;
 use twinrun_proto::disk::{Damaged, Table};
 use twinrun_proto::outcome::Member;
 use twinrun_proto::proof::Proof;
 use twinrun_proto::request::{Purpose, Request};
 use twinrun_proto::tape::{Event, Tape};
-use twinrun_proto::worker::{Run, Step};
-use twinrun_proto::{Entity, InvocationId, Moment, Seal, ShardId, Timestamp, limits};
+use twinrun_proto::worker::{Run, StepSpec};
+use twinrun_proto::{Entity, InvocationId, Moment, Seal, ShardId, limits};
 
 use crate::lane::{Asker, Context};
 use crate::machine::entry::Candidate;
@@ -34,7 +33,7 @@ pub struct Invocation {
     pub queued: Moment,
     pub past: Past,
     /// The tape of its prelude, and who recorded that.
-    pub prelude: Option<(Tape, Option<Member>)>,
+    pub prelude: Option<(Tape, Member)>,
     /// It has issued an inline effect. From then on its entity's hold schedules it, not the queue.
     pub is_suspended: bool,
 }
@@ -162,11 +161,9 @@ impl Queues {
 
     pub fn start_prelude(&mut self, cx: &mut Context, id: InvocationId) {
         let ticket = self.take_ticket();
-        let Some(invocation) = self.open.get_mut(&id) else { return };
-        let tape = blank_tape(cx, cx.wall());
-        invocation.prelude = Some((tape.clone(), None));
-        let step = Step { request: invocation.request.clone(), tape, resumed: false };
-        cx.scheduler.run_prelude(Prelude { ticket, step, past: invocation.past.clone() });
+        let Some(invocation) = self.open.get(&id) else { return };
+        let (request, past) = (invocation.request.clone(), invocation.past.clone());
+        cx.scheduler.run_prelude(Prelude { ticket, request, past });
         self.preludes.insert(ticket.number, id);
     }
 
@@ -174,22 +171,14 @@ impl Queues {
         self.preludes.remove(&ticket.number)
     }
 
-    pub fn finish_prelude(
-        &mut self,
-        now: Moment,
-        id: InvocationId,
-        by: Member,
-        events: Vec<Event>,
-    ) {
+    pub fn finish_prelude(&mut self, now: Moment, id: InvocationId, by: Member, tape: Tape) {
         let Some(invocation) = self.open.get_mut(&id) else { return };
         // It has survived its probe, so what took down the worker was not its prelude.
         (invocation.queued, invocation.past.casualties) = (now, 0);
-        if events.is_empty() {
+        if tape.events.is_empty() {
             self.with_prelude.remove(&invocation.kind());
         }
-        if let Some((tape, recorder)) = &mut invocation.prelude {
-            (tape.prelude, tape.events, *recorder) = (Some(events.len() as u32), events, Some(by));
-        }
+        invocation.prelude = Some((tape, by));
         let entity = invocation.request.subject.entity.clone();
         self.enqueue(id, &entity);
     }
@@ -235,12 +224,10 @@ impl Queues {
 
     /// Starts a run on each entity that can have one.
     pub fn dispatch(&mut self, cx: &mut Context, tables: &mut Tables) -> Result<(), Damaged> {
-        let (mut ready, wall) = (std::mem::take(&mut self.ready), cx.wall());
+        let mut ready = std::mem::take(&mut self.ready);
         for entities in ready.chunks(WARM_KEYS) {
             tables.warm(Table::State, entities.iter().map(|entity| entity.as_str().as_bytes()));
-            entities
-                .iter()
-                .try_for_each(|entity| self.start_run(cx, tables, entity.clone(), wall))?;
+            entities.iter().try_for_each(|entity| self.start_run(cx, tables, entity.clone()))?;
         }
         ready.clear();
         self.ready = ready;
@@ -256,7 +243,6 @@ impl Queues {
         cx: &mut Context,
         tables: &mut Tables,
         entity: Entity,
-        wall: Timestamp,
     ) -> Result<(), Damaged> {
         let ticket = self.take_ticket();
         let Some(queue) = self.queues.get_mut(&entity).filter(|queue| !queue.is_running) else {
@@ -290,14 +276,12 @@ impl Queues {
         let step = |(at, id): (usize, &InvocationId)| {
             let Invocation { request, prelude, .. } = &*self.open[id];
             let is_resumed = resumed.is_some();
-            let tape = resumed.take().unwrap_or_else(|| match prelude {
-                Some((tape, recorder)) => {
-                    recorders.extend(recorder.map(|recorder| (at as u32, recorder)));
-                    Tape { turn: wall, ..tape.clone() }
-                }
-                None => blank_tape(cx, wall),
+            let tape = resumed.take().or_else(|| {
+                let (tape, recorder) = prelude.as_ref()?;
+                recorders.push((at as u32, *recorder));
+                Some(tape.clone())
             });
-            Step { request: request.clone(), tape, resumed: is_resumed }
+            StepSpec { request: request.clone(), tape: tape.map(Box::new), resumed: is_resumed }
         };
         let steps = ids.iter().enumerate().map(step).collect();
         let run = Run { record: tables.record(&entity)?.row, steps };
@@ -351,9 +335,4 @@ impl Queue {
         }
         ids
     }
-}
-
-/// Records the clock and a seed ahead, so that no copy has to ask for either.
-fn blank_tape(cx: &mut Context, now: Timestamp) -> Tape {
-    Tape { began: now, turn: now, seed: cx.rng.random(), prelude: None, events: Vec::new() }
 }

@@ -1,10 +1,12 @@
-//! Fires delayed sends when they are due by the leader's clock.
+//! Fires delayed sends when they are due by a time that two machines bear out.
 
+use std::time::Duration;
+
+use twinrun_proto::Timestamp;
 use twinrun_proto::disk::Damaged;
-use twinrun_proto::{Moment, Timestamp};
+use twinrun_proto::time::WitnessedTime;
 
 use super::proposal::Proposal;
-use crate::lane::Context;
 use crate::machine::Tables;
 use crate::machine::entry::Item;
 use crate::machine::rows::TimerKey;
@@ -34,27 +36,26 @@ impl Timers {
 
     pub fn poll(
         &mut self,
-        cx: &Context,
+        time: WitnessedTime,
         tables: &mut Tables,
         proposal: &mut Proposal,
     ) -> Result<(), Damaged> {
-        if self.next_wake(cx) > cx.now.moment {
+        if self.wait(time) != Some(Duration::ZERO) {
             return Ok(());
         }
-        self.earliest = None;
-        for (_, timer) in tables.list::<TimerKey>(&[], BATCH)? {
-            self.note_set(Timestamp(timer.key.due));
-            if timer.key.due > cx.wall().0 {
-                break;
-            }
-            self.firing += 1;
-            proposal.push(Item::Fire(timer.key));
+        let listed = tables.list::<TimerKey>(&[], BATCH)?.into_iter().map(|(_, timer)| timer.key);
+        let mut timers: Vec<_> = listed.collect();
+        self.earliest = timers.first().map(|timer| Timestamp(timer.due));
+        timers.retain(|timer| timer.due <= time.at.0);
+        self.firing = timers.len();
+        if !timers.is_empty() {
+            proposal.push(Item::Fire { timers, time });
         }
         Ok(())
     }
 
-    pub fn next_wake(&self, cx: &Context) -> Moment {
-        let earliest = self.earliest.filter(|_| self.firing == 0);
-        earliest.map_or(Moment::NEVER, |earliest| cx.now.moment + (earliest - cx.wall()))
+    /// How long from `time` until it should be polled, if it waits for nothing else.
+    pub fn wait(&self, time: WitnessedTime) -> Option<Duration> {
+        self.earliest.filter(|_| self.firing == 0).map(|earliest| earliest - time.at)
     }
 }

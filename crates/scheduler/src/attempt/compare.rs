@@ -35,7 +35,7 @@ impl Comparison {
         for (at, step) in run.steps.iter().enumerate().take(reported) {
             let subject = &step.request.subject;
             let outcome = &copies[0].steps[at].outcome;
-            let input = input_seal(record, step.resumed.then_some(&step.tape));
+            let input = input_seal(record, step.resumed_on());
             let execution = Execution::new(attempt, build, subject, input, outcome);
             let concurs = |copy: &Reported| {
                 let report = &copy.steps[at];

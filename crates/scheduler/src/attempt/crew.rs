@@ -11,7 +11,7 @@ use twinrun_proto::limits::TAPE_BYTES;
 use twinrun_proto::outcome::{AttemptId, Member, input_seal};
 use twinrun_proto::request::Record;
 use twinrun_proto::tape::Event;
-use twinrun_proto::worker::{Dispatch, Events, FromWorker, Report, RunReport, Step, ToWorker};
+use twinrun_proto::worker::{Dispatch, Events, FromWorker, Report, RunReport, ToWorker};
 use twinrun_proto::{BuildId, Moment, NodeId, Seal, ShardId};
 
 use super::compare::{Comparison, Reported};
@@ -104,8 +104,8 @@ impl CrewAttempt {
             (run, Some(open))
         });
         let (work, runs) = split.unzip();
-        let (clock, lead) = (cx.pool.clock.wall(), crew[LEAD].node);
-        let dispatch = Arc::new(Dispatch::new(attempt, build, clock, lead, work));
+        let (stamp, lead) = (cx.stamp(), crew[LEAD].node);
+        let dispatch = Arc::new(Dispatch::new(attempt, build, stamp, lead, work));
         let (probe, age) = (crew.len() == 1, Age::new(&mut cx.pool));
         let (copies, reported) = Default::default();
         let mut this = Self { dispatch, build, demand, copies, runs, probe, age, open, reported };
@@ -220,7 +220,7 @@ impl CrewAttempt {
         let (index, step) = (new.run as usize, new.step as usize);
         let Some(Some(run)) = self.runs.get_mut(index) else { return };
         let Some(work) = self.dispatch.runs[index].steps.get(step) else { return };
-        let expected = work.tape.events.len() + run.events_of(step).count();
+        let expected = work.events().len() + run.events_of(step).count();
         let Some(repeated) = expected.checked_sub(new.first as usize) else {
             return self.end(cx, index, Some(Setback::Abandoned));
         };
@@ -259,10 +259,11 @@ impl CrewAttempt {
         let is_charged = is_disputed && (setback.is_none() || agreed.is_empty());
         if is_disputed {
             let at = agreed.len();
-            let mut step: Step = work.steps[at].clone();
+            let mut step =
+                self.dispatch.stamp.complete(index as u32, at as u32, work.steps[at].clone());
             step.tape.events.extend(run.events_of(at).cloned());
             let record = Comparison::record_after(work, &agreed);
-            let resumed_on = step.resumed.then_some(&work.steps[at].tape);
+            let resumed_on = work.steps[at].resumed_on();
             let dispute = Dispute {
                 attempt,
                 build,

@@ -1,8 +1,8 @@
 //! A batch of preludes on one worker.
 
 use twinrun_proto::outcome::{AttemptId, Member};
-use twinrun_proto::tape::Event;
-use twinrun_proto::worker::{FromWorker, Preludes, ToWorker};
+use twinrun_proto::tape::{Event, Tape};
+use twinrun_proto::worker::{FromWorker, Preludes, Stamp, Step, ToWorker};
 use twinrun_proto::{NodeId, ShardId};
 
 use super::{Age, Assignment, Presence, Setback};
@@ -10,6 +10,7 @@ use crate::{Context, Ended, Prelude, PreludeEnd, Ticket};
 
 pub struct PreludeAttempt {
     id: AttemptId,
+    stamp: Stamp,
     worker: Assignment,
     /// In the order of the batch. `None` once ended.
     tickets: Vec<Option<Ticket>>,
@@ -27,8 +28,14 @@ impl PreludeAttempt {
         batch: Vec<Prelude>,
         probe: bool,
     ) -> Self {
-        let (open, request) = (batch.len(), batch[0].step.request.subject.seal);
-        let (tickets, steps) = batch.into_iter().map(|p| (Some(p.ticket), p.step)).unzip();
+        let (open, request) = (batch.len(), batch[0].request.subject.seal);
+        let stamp = cx.stamp();
+        let (tickets, steps) = (0..)
+            .zip(batch)
+            .map(|(index, Prelude { ticket, request, .. })| {
+                (Some(ticket), Step { request, tape: stamp.tape(index, 0), resumed: false })
+            })
+            .unzip();
         let worker = Assignment::new(&mut cx.pool, by, open);
         if probe {
             cx.pool.ping(by.node);
@@ -37,7 +44,7 @@ impl PreludeAttempt {
         if probe {
             cx.hazards.start(&mut cx.pool, id.number, vec![request], worker);
         }
-        Self { id, worker, tickets, open, unfinished: false, age: Age::new(&mut cx.pool) }
+        Self { id, stamp, worker, tickets, open, unfinished: false, age: Age::new(&mut cx.pool) }
     }
 
     pub fn id(&self) -> AttemptId {
@@ -114,7 +121,11 @@ impl PreludeAttempt {
     fn handle_recording(&mut self, cx: &mut Context, index: usize, events: Vec<Event>) {
         let by = self.worker.member;
         let end = match self.age.accepts(&mut cx.pool, by.node, &events) {
-            true => PreludeEnd::Recorded { by, events },
+            true => {
+                let (blank, prelude) =
+                    (self.stamp.tape(index as u32, 0), Some(events.len() as u32));
+                PreludeEnd::Recorded { by, tape: Tape { prelude, events, ..blank } }
+            }
             false => PreludeEnd::Abandoned,
         };
         self.end(cx, index, Some(end));

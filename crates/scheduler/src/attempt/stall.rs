@@ -210,7 +210,7 @@ impl CrewAttempt {
         }
         let steps = &self.dispatch.runs[index].steps;
         let step = reports.len().min(steps.len()) - 1;
-        let first = (steps[step].tape.events.len() + run.events_of(step).count()) as u32;
+        let first = (steps[step].events().len() + run.events_of(step).count()) as u32;
         let (attempt, run, step) = (self.id(), index as u32, step as u32);
         self.relay(cx, Events { attempt, run, step, first, events: Vec::new() });
     }

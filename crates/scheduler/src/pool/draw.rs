@@ -17,6 +17,9 @@ pub struct Demand {
     pub barred: Vec<MachineId>,
     /// The machines of earlier crews, used only if no others remain in the cluster.
     pub shunned: Vec<MachineId>,
+    /// A prelude's clock readings are checked by its worker and its keeper alone, so those two must
+    /// not share a clock.
+    pub away_from_keeper: bool,
     /// For a probe: only workers that have been heard from since then, and are trying no other.
     pub probe_since: Option<Moment>,
 }
@@ -38,7 +41,7 @@ impl Pool {
         let build = taped_by.or_else(on_trial).filter(|build| Some(*build) != builds.active);
         let machines = |crews: &[Crew]| crews.iter().flatten().map(|m| m.machine).collect();
         let (earlier, last) = past.diverged.split_at(past.diverged.len().saturating_sub(1));
-        Demand { build, barred: machines(last), shunned: machines(earlier), probe_since: None }
+        Demand { build, barred: machines(last), shunned: machines(earlier), ..Demand::default() }
     }
 
     /// Draws `count` workers of one build, on distinct machines, the least loaded first.
@@ -65,7 +68,10 @@ impl Pool {
         taken: &[MachineId],
         count: usize,
     ) -> Result<Crew, Shortage> {
-        let allowed = |machine| self.allows(demand, machine) && !taken.contains(&machine);
+        let own = self.machine().filter(|_| demand.away_from_keeper);
+        let allowed = |machine| {
+            self.allows(demand, machine) && !taken.contains(&machine) && Some(machine) != own
+        };
         let is_shunned =
             |machine| demand.shunned.contains(&machine) || self.view.is_quarantined(machine);
         let fits = |worker: &Worker| {

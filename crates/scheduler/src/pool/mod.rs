@@ -4,6 +4,7 @@
 //! heartbeats do not grow with the size of the cluster. A lane reaches further round the ring when
 //! workers are down or a retry needs fresh machines, and lets go of the extra ones afterwards.
 
+mod clocks;
 mod draw;
 mod patience;
 mod worker;
@@ -19,7 +20,7 @@ use twinrun_proto::admin::Health;
 use twinrun_proto::outcome::{AttemptId, Member};
 use twinrun_proto::view::{Role, Trust, View};
 use twinrun_proto::worker::{FromWorker, ToWorker};
-use twinrun_proto::{BuildId, Incarnation, Moment, NodeId, Now, ShardId, Timestamp};
+use twinrun_proto::{BuildId, Incarnation, MachineId, Moment, NodeId, Now, ShardId};
 pub use worker::{DOWN_AFTER, Worker};
 
 use super::clock::Clock;
@@ -130,6 +131,11 @@ impl Pool {
 
     pub fn keeper(&self) -> NodeId {
         self.keeper
+    }
+
+    /// The machine that this keeper runs on, once it has joined.
+    fn machine(&self) -> Option<MachineId> {
+        self.view.nodes.get(&self.keeper).map(|node| node.machine_id())
     }
 
     pub fn copies(&self) -> usize {
@@ -299,13 +305,6 @@ impl Pool {
         false
     }
 
-    /// Whether most of the workers that answer find this keeper's clock far from theirs.
-    pub fn clock_is_wrong(&self) -> bool {
-        let answering = || self.workers.values().filter(|worker| !worker.is_down(self.now()));
-        let skewed = answering().filter(|worker| worker.skewed).count();
-        skewed >= 2 && 2 * skewed > answering().count()
-    }
-
     /// How many workers in the whole cluster are not known to be out of service.
     pub fn in_service(&self) -> usize {
         self.ring.iter().filter(|listed| !self.is_out(listed.member.node)).count()
@@ -313,16 +312,6 @@ impl Pool {
 
     fn is_out(&self, node: NodeId) -> bool {
         self.get(node).is_some_and(|worker| worker.is_out(self.now()))
-    }
-
-    /// A reading that two workers' last ones bear out: this keeper's own if they do, even though it
-    /// may just have jumped, and otherwise a worker's.
-    pub fn confirmed_wall(&self, now: Now) -> Option<Timestamp> {
-        let readings = self.workers.values().filter_map(|worker| worker.clock);
-        let theirs = readings.map(|read| read.wall + (now.moment - read.moment));
-        let is_confirmed =
-            |wall: &Timestamp| theirs.clone().filter(|t| t.is_near(*wall)).nth(1).is_some();
-        std::iter::once(now.wall).chain(theirs.clone()).find(is_confirmed)
     }
 
     /// How many workers have been heard from `since`.

@@ -5,8 +5,9 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use twinrun_proto::admin::Health;
 use twinrun_proto::outcome::Member;
+use twinrun_proto::time::ClockReading;
 use twinrun_proto::worker::Pong;
-use twinrun_proto::{BuildId, Incarnation, Moment, Now};
+use twinrun_proto::{BuildId, Incarnation, Moment};
 
 use crate::clock::Clock;
 
@@ -45,7 +46,7 @@ pub struct Worker {
     pub draining: bool,
     pub skewed: bool,
     /// Its last reading of the wall clock, with when that arrived here.
-    pub clock: Option<Now>,
+    pub clock: Option<(ClockReading, Moment)>,
     lost: bool,
     unanswered_since: Option<Moment>,
     /// A ping's number is the time at which it was sent, so any pong gives a round trip.
@@ -155,8 +156,8 @@ impl Worker {
         self.process = Some(pong.incarnation);
         (self.member.machine, self.build) = (pong.member.machine, Some(pong.build));
         (self.draining, self.lost) = (pong.draining, false);
-        self.skewed = !clock.believes(pong.clock, clock.monotonic() - Moment(pong.number));
-        self.clock = Some(Now { moment: clock.monotonic(), wall: pong.clock });
+        self.skewed = !clock.believes(pong.clock.wall, clock.monotonic() - Moment(pong.number));
+        self.clock = Some((pong.clock, clock.monotonic()));
         for watched in self.watched.iter_mut().filter(|watched| watched.after_ping < pong.number) {
             watched.ended = watched.process != pong.incarnation;
         }

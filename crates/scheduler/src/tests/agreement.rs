@@ -20,7 +20,7 @@ const MIX: &[&str] = &["add", "ask_first", "ask_in_turn"];
 
 /// Hands in one run of `add`s, and returns how it ended.
 fn run_of(rig: &mut Rig, bodies: &[&str]) -> RunEnded {
-    let steps = bodies.iter().enumerate().map(|(id, body)| step(rig.now(), "a", "add", body, id));
+    let steps = bodies.iter().enumerate().map(|(id, body)| step("a", "add", body, id));
     let run = Run { record: None, steps: steps.collect() };
     let ticket = Ticket { shard: ShardId(0), term: 1, number: 1 };
     rig.captured = Some(Vec::new());

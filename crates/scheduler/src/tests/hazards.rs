@@ -39,7 +39,7 @@ fn a_deadly_send_that_is_offered_again_costs_no_more() {
     let mut rig = Rig::new(3, 15);
     for _ in 0..3 {
         let now = rig.now();
-        let id = rig.leader.invoke(&mut rig.scheduler, now, step(now, ABORTS, "add", "1", 0));
+        let id = rig.leader.invoke(&mut rig.scheduler, now, step(ABORTS, "add", "1", 0));
         rig.settle();
         assert_eq!((&rig.leader.invocations[id].end, lost(&rig)), (&Some(End::Failed), 6));
     }
@@ -49,7 +49,7 @@ fn a_deadly_send_that_is_offered_again_costs_no_more() {
 fn a_request_that_hung_a_crew_under_another_leader_is_not_run_again() {
     for (named_by, end) in [(2, End::Committed), (3, End::Failed)] {
         let mut rig = Rig::new(3, 15);
-        let (now, step) = (rig.now(), step(rig.now(), "a", "add", "1", 0));
+        let (now, step) = (rig.now(), step("a", "add", "1", 0));
         (0..named_by).for_each(|at| rig.hosts[at].engine.report_hang(step.request.subject.seal));
         rig.run_for(ms(10_000));
         rig.leader.invoke(&mut rig.scheduler, now, step);

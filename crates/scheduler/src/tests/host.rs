@@ -7,9 +7,10 @@ use twinrun_handler::Engine;
 use twinrun_handler::engine::{Identity, LinkId, Output, TaskId};
 use twinrun_proto::fault::Faults;
 use twinrun_proto::outcome::Member;
+use twinrun_proto::request::Request;
 use twinrun_proto::tape::Observed;
 use twinrun_proto::view::Node;
-use twinrun_proto::worker::{FromWorker, Step, ToWorker};
+use twinrun_proto::worker::{FromWorker, ToWorker};
 use twinrun_proto::{Incarnation, Moment, Now, Timestamp};
 
 use super::handlers::{self, HOST};
@@ -107,11 +108,13 @@ impl Host {
     }
 
     fn receive(&mut self, now: Now, message: ToWorker) {
-        let steps: Vec<&Step> = match &message {
+        let steps: Vec<&Request> = match &message {
             ToWorker::Dispatch(dispatch) => {
-                dispatch.runs.iter().flat_map(|run| &run.steps).collect()
+                dispatch.runs.iter().flat_map(|run| &run.steps).map(|step| &step.request).collect()
             }
-            ToWorker::Preludes(preludes) => preludes.steps.iter().collect(),
+            ToWorker::Preludes(preludes) => {
+                preludes.steps.iter().map(|step| &step.request).collect()
+            }
             _ => Vec::new(),
         };
         self.pings += usize::from(matches!(message, ToWorker::Ping(_)));
@@ -119,7 +122,7 @@ impl Host {
             self.dispatches += 1;
             self.paused_until = now.moment + self.dispatch_time;
         }
-        let has = |key| steps.iter().any(|step| step.request.subject.entity.key() == key);
+        let has = |key| steps.iter().any(|request| request.subject.entity.key() == key);
         self.dead |= has(ABORTS);
         if has(HANGS) {
             self.paused_until = Moment::NEVER;

@@ -10,8 +10,7 @@ use twinrun_proto::limits::RETRIES;
 use twinrun_proto::outcome::Outcome;
 use twinrun_proto::outcome::{Ending, Execution, Member};
 use twinrun_proto::request::{Origin, Request};
-use twinrun_proto::tape::Tape;
-use twinrun_proto::worker::{Run, Step};
+use twinrun_proto::worker::{Run, StepSpec};
 use twinrun_proto::{BuildId, Entity, Moment, Now, Seal, ShardId};
 
 use crate::*;
@@ -32,7 +31,7 @@ pub struct Invocation {
     pub crew: Crew,
     pub build: BuildId,
     pub setbacks: usize,
-    step: Step,
+    step: StepSpec,
     recorder: Option<Member>,
     began: Moment,
 }
@@ -48,17 +47,15 @@ pub struct Leader {
     issued: u64,
 }
 
-pub fn step(now: Now, key: &str, handler: &str, body: &str, id: usize) -> Step {
+pub fn step(key: &str, handler: &str, body: &str, id: usize) -> StepSpec {
     let (entity, origin) =
         (Entity::new("counter", key).unwrap(), Origin::Client { key: id.to_string().into() });
     let request = Request::new(entity, origin, handler.into(), body.to_owned().into());
-    let tape =
-        Tape { began: now.wall, turn: now.wall, seed: [7; 16], prelude: None, events: Vec::new() };
-    Step { request, tape, resumed: false }
+    StepSpec::fresh(request)
 }
 
 impl Leader {
-    pub fn invoke(&mut self, scheduler: &mut Scheduler, now: Now, step: Step) -> usize {
+    pub fn invoke(&mut self, scheduler: &mut Scheduler, now: Now, step: StepSpec) -> usize {
         let (end, past, latency, crew, setbacks, recorder) = Default::default();
         let (build, began, id) = (BuildId(0), now.moment, self.invocations.len());
         self.invocations.push(Invocation {
@@ -83,9 +80,8 @@ impl Leader {
         let invocation = &mut self.invocations[id];
         let mut needs_prelude = matches!(ended, Ended::Prelude(..));
         let stop = match ended {
-            Ended::Prelude(_, PreludeEnd::Recorded { by, events }) => {
-                invocation.step.tape.prelude = Some(events.len() as u32);
-                (invocation.step.tape.events, invocation.recorder) = (events, Some(by));
+            Ended::Prelude(_, PreludeEnd::Recorded { by, tape }) => {
+                (invocation.step.tape, invocation.recorder) = (Some(Box::new(tape)), Some(by));
                 return self.hand_in(scheduler, id, false);
             }
             Ended::Prelude(_, PreludeEnd::Abandoned) => Stop::Abandoned,
@@ -126,7 +122,7 @@ impl Leader {
         let Invocation { step, past, recorder, .. } = &self.invocations[id];
         let (step, past) = (step.clone(), past.clone());
         if as_prelude {
-            return scheduler.run_prelude(Prelude { ticket, step, past });
+            return scheduler.run_prelude(Prelude { ticket, request: step.request, past });
         }
         let recorders = recorder.iter().map(|by| (0, *by)).collect();
         scheduler.run(Job {
@@ -155,7 +151,7 @@ impl Invocation {
     }
 
     fn forget_prelude(&mut self) {
-        (self.step.tape.prelude, self.step.tape.events, self.recorder) = Default::default();
+        (self.step.tape, self.recorder) = Default::default();
     }
 
     /// What the replicas check.

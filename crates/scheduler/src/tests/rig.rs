@@ -62,7 +62,8 @@ impl Rig {
         let view = View::founding(Shape { copies, shards: 64, lanes: 32 }, keepers.into());
         let faults = Faults::new(0);
         let (keeper, incarnation) = (NodeId::of("k0"), Incarnation(1));
-        let config = Config { keeper, thread: 0, incarnation, faults: faults.clone() };
+        let config =
+            Config { keeper, thread: 0, incarnation, seed: [0; 32], faults: faults.clone() };
         let now = Now { moment: Moment(0), wall: Timestamp(EPOCH) };
         let mut rig = Self {
             scheduler: Scheduler::new(&config, Arc::new(view.clone()), now),
@@ -108,7 +109,7 @@ impl Rig {
 
     pub fn invoke(&mut self, key: &str, handler: &str, body: &str) -> usize {
         let now = self.now();
-        let step = step(now, key, handler, body, self.leader.invocations.len());
+        let step = step(key, handler, body, self.leader.invocations.len());
         self.leader.invoke(&mut self.scheduler, now, step)
     }
 

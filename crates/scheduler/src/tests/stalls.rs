@@ -150,3 +150,18 @@ fn with_no_spare_a_paused_copy_is_waited_for() {
     rig.assert_all_committed();
     assert_eq!(rig.leader.invocations[0].crew.len(), 3);
 }
+
+#[test]
+fn workers_on_the_keepers_machine_are_one_witness_of_its_clock() {
+    let mut rig = Rig::new(3, 4);
+    (0..8).for_each(|_| rig.add_worker("k0", 1));
+    let truth = rig.now().wall;
+    rig.skew_s = 3600;
+    rig.hosts[4..].iter_mut().for_each(|host| host.skew_s = 3600);
+    rig.load(MIX, ms(10));
+    rig.run_for(ms(4100));
+    assert!(rig.scheduler.clock_is_wrong());
+    let time = rig.scheduler.witnessed_time(rig.now()).and_then(|time| time.get());
+    assert!(time.unwrap().is_near(truth));
+    assert!(rig.hosts.iter().all(|host| host.lookups == 0));
+}

@@ -12,9 +12,8 @@ use twinrun_proto::effect::{Claim, EffectKey, Fate, Token};
 use twinrun_proto::outcome::AttemptId;
 use twinrun_proto::proof::{Place, Proof, Proven, Statement, Verdict};
 use twinrun_proto::request::{Origin, Request};
-use twinrun_proto::tape::Tape;
 use twinrun_proto::view::Role;
-use twinrun_proto::worker::{Dispatch, FromWorker, Pong, Run, Step, ToWorker};
+use twinrun_proto::worker::{Dispatch, FromWorker, Pong, Run, Stamp, StepSpec, ToWorker};
 use twinrun_proto::{InvocationId, NodeId, Seal, ShardId};
 use twinrun_sdk::Wire;
 use twinrun_sdk::http::HttpRequest;
@@ -102,14 +101,14 @@ impl Rig {
     }
 
     pub fn dispatch(&self, link: &Link, handler: &str) -> Seal {
-        let now = self.keeper.clock().now().wall;
+        let stamp = Stamp { clock: self.keeper.clock().now().wall, seed: [0; 16] };
         let (entity, origin) = ("specimen/a".parse().unwrap(), Origin::Client { key: "k".into() });
         let request = Request::new(entity, origin, handler.into(), "null".into());
         let seal = request.subject.seal;
-        let tape = Tape { began: now, turn: now, seed: [0; 16], prelude: None, events: vec![] };
-        let runs = vec![Run { record: None, steps: vec![Step { request, tape, resumed: false }] }];
+        let runs = vec![Run { record: None, steps: vec![StepSpec::fresh(request)] }];
         let attempt = AttemptId { shard: SHARD, term: 1, number: 0 };
-        let dispatch = Dispatch::new(attempt, link.hello.build, now, link.hello.member.node, runs);
+        let dispatch =
+            Dispatch::new(attempt, link.hello.build, stamp, link.hello.member.node, runs);
         link.sender.send(&ToWorker::Dispatch(dispatch.into()));
         seal
     }

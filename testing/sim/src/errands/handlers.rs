@@ -27,7 +27,7 @@ pub struct Desk {
     /// Each effect whose outcome a handler learned, and whether it was performed.
     pub told: Vec<(Name, bool)>,
     is_open: bool,
-    last_turn: Timestamp,
+    pub last_turn: Timestamp,
 }
 
 impl State for Desk {

@@ -17,13 +17,15 @@ use twinrun_client::calls::Patience;
 use twinrun_client::{Answer, Invocation, Question};
 use twinrun_handler::State;
 use twinrun_proto::admin::ParkedSend;
+use twinrun_proto::limits::CLOCK_SKEW;
 use twinrun_proto::proof::End;
-use twinrun_proto::{Entity, Name, Timestamp};
+use twinrun_proto::{Entity, Moment, Name, Timestamp};
 
 use crate::audit::unfinished;
 use crate::hosts::{Job, Purpose};
 use crate::plan::pick;
 use crate::workload::PATIENT;
+use crate::world::EPOCH;
 use crate::{Cluster, Failure};
 
 const DESKS: [&str; 3] = ["d0", "d1", "d2"];
@@ -107,6 +109,17 @@ impl Cluster {
         }
     }
 
+    /// Has clients set so many timers. The audit checks that each rings once, and not early.
+    pub fn set_timers(&mut self, count: u32, delay: Duration) {
+        for _ in 0..count {
+            let desk = pick(&mut self.world.dice, &DESKS);
+            let errand = self.add_errand(Task::Timer, desk);
+            errand.slip.delay = delay;
+            let job = errand.job(PATIENT);
+            self.submit(Duration::ZERO, job);
+        }
+    }
+
     /// How many errands have been rejected as diverged, by their number of attempts.
     pub fn diverged_errands(&self) -> BTreeMap<usize, usize> {
         let mut counts = BTreeMap::new();
@@ -129,7 +142,7 @@ impl Cluster {
         self.record.errands[errand].end.is_some()
     }
 
-    fn add_errand(&mut self, task: Task, desk: &'static str) -> &Errand {
+    fn add_errand(&mut self, task: Task, desk: &'static str) -> &mut Errand {
         let dice = &mut self.world.dice;
         let ms = if dice.random_ratio(1, 100) { 12_000 } else { pick(dice, &[1, 50, 900]) };
         let (id, to) = (self.record.errands.len(), pick(dice, &DESKS).into());
@@ -201,6 +214,9 @@ impl Cluster {
             let state = record.map(|record| serde_json::from_slice::<Desk>(&record.value));
             let state = state.transpose().map_err(|e| Failure::new("Errands", e.to_string()))?;
             let state = state.unwrap_or_default();
+            if state.last_turn > EPOCH + (self.world.now - Moment(0)) + CLOCK_SKEW {
+                return Err(Failure::new("Errands", format!("desk {key} lives in the future")));
+            }
             told.extend(state.told);
             for (what, id) in state.stamps {
                 let stamp = (key.into(), what, id);

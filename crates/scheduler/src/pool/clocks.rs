@@ -1,0 +1,41 @@
+//! Compares this keeper's clock with its workers'.
+//!
+//! Processes on one machine share its clocks, and so its mistakes. Witnesses are therefore counted
+//! by machine.
+
+use std::collections::BTreeSet;
+
+use twinrun_proto::time::{ClockReading, WitnessedTime};
+use twinrun_proto::{Now, Timestamp};
+
+use super::{Pool, Worker};
+
+impl Pool {
+    /// Whether most of the other machines that answer find this keeper's clock far from theirs.
+    pub fn clock_is_wrong(&self) -> bool {
+        let machines = |wanted: fn(&Worker) -> bool| {
+            let answering = self.workers.values().filter(|w| wanted(w) && !w.is_down(self.now()));
+            let others = answering.map(|w| w.member.machine).filter(|m| Some(*m) != self.machine());
+            others.collect::<BTreeSet<_>>().len()
+        };
+        let skewed = machines(|worker| worker.skewed);
+        skewed >= 2 && 2 * skewed > machines(|_| true)
+    }
+
+    pub fn witnessed_time(&self, now: Now) -> Option<WitnessedTime> {
+        // Each worker's last reading, and what its clock should read by now.
+        let clocks = self.workers.values().filter_map(|worker| worker.clock);
+        let clocks = clocks.map(|(read, arrived)| (read, read.wall + (now.moment - arrived)));
+        let witness = |at: Timestamp| {
+            // Replicas check the reading itself, as this keeper's monotonic clock may be wrong too.
+            let agrees = |(read, by_now): &(ClockReading, Timestamp)| {
+                read.wall.is_near(at) && by_now.is_near(at)
+            };
+            let mut witnesses = clocks.clone().filter(agrees).map(|(read, _)| read);
+            let first = witnesses.next()?;
+            let second = witnesses.find(|other| other.machine != first.machine)?;
+            Some(WitnessedTime { at, readings: [first, second] })
+        };
+        witness(now.wall).or_else(|| clocks.clone().find_map(|(_, by_now)| witness(by_now)))
+    }
+}
