@@ -12,12 +12,10 @@ use futures_util::future::try_join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{Instant, sleep, sleep_until};
 use twinrun_client::admin::wall_clock;
-use twinrun_client::calls::{Destination, Link};
+use twinrun_client::calls::Destination;
 use twinrun_client::{Client, Error, Patience};
 use twinrun_keeper::image::Head;
-use twinrun_proto::admin::{
-    AdminAnswer, AdminAsk, BackupAsk, CutId, LaneAsk, ReplicaRole, ShardAsk,
-};
+use twinrun_proto::admin::{AdminAnswer, AdminAsk, BackupAsk, CutId, ReplicaRole, ShardAsk};
 use twinrun_proto::disk::Row;
 use twinrun_proto::view::REPLICAS;
 use twinrun_proto::{Name, NodeId, ShardId, codec};
@@ -142,9 +140,8 @@ impl<'a> Part<'a> {
     /// after the cut a majority has still seen no later term.
     async fn is_current(&self) -> bool {
         let confirms = async |keeper: &NodeId| {
-            let answer = self.ask(*keeper, AdminAsk::Lane(LaneAsk::Status)).await;
-            let Ok(AdminAnswer::Status(lane)) = answer else { return false };
-            lane.shards.iter().any(|replica| {
+            let lanes = self.client.admin().lanes_of(*keeper).await;
+            lanes.iter().flat_map(|lane| &lane.shards).any(|replica| {
                 (replica.shard, replica.term) == (self.shard, self.head.mark().term)
                     && !matches!(replica.role, ReplicaRole::Recovering(_))
             })
@@ -181,8 +178,7 @@ impl<'a> Part<'a> {
     }
 
     async fn ask(&self, keeper: NodeId, ask: AdminAsk) -> Result<AdminAnswer, Error> {
-        let link = Link { keeper, lane: self.client.view().lane_of(self.shard) };
-        self.client.with_patience(LANE_PATIENCE).admin().ask(Destination::Lane(link), ask).await
+        self.client.with_patience(LANE_PATIENCE).admin().ask(Destination::Keeper(keeper), ask).await
     }
 }
 

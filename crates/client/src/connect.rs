@@ -72,7 +72,7 @@ impl Client {
         Self::discover(access.dialer()?, &access.seeds).await
     }
 
-    /// For a short-lived caller with one entity. It opens 3 links and not one to every lane, so a
+    /// For a short-lived caller with one entity. It opens 3 links and not one to every keeper, so a
     /// call about any other entity may end as unavailable.
     pub async fn connect_for(access: &Access, entity: &Entity) -> Result<Self, ConnectError> {
         let dialer = access.dialer()?;
@@ -94,7 +94,7 @@ impl Client {
 }
 
 /// Announces a node to the directory, and returns once that is committed. It opens two links where
-/// a [`Client`] would open one to every lane, which counts when hundreds of workers start at once.
+/// a [`Client`] would open one to every keeper, which counts when hundreds of workers start at once.
 pub async fn announce(dialer: &Dialer, seeds: &[String], node: Node) -> Result<(), ConnectError> {
     let mut seeds = seeds.to_vec();
     seeds.shuffle(&mut rand::rng());
@@ -108,11 +108,10 @@ pub async fn announce(dialer: &Dialer, seeds: &[String], node: Node) -> Result<(
         _ => Some(view.nodes.get(keeper)?.address.clone()),
     };
     let addresses: Vec<_> = replicas.iter().filter_map(address).collect();
-    let lane = view.lane_of(ShardId::DIRECTORY);
     let ask = |address| {
         let join = Ask::Admin(Box::new(AdminAsk::Directory(Change::Join(node.clone()))));
         async move {
-            match ask_once(dialer, address, lane, join).await?.1 {
+            match ask_once(dialer, address, join).await?.1 {
                 Reply::Admin(answer) => Ok(*answer),
                 Reply::Forbidden { message } => Err(DialError::Rejected(message)),
                 Reply::Unavailable { message } => Err(DialError::Lost(message)),
@@ -137,7 +136,7 @@ async fn find_view(
         return Err(ConnectError::Settings("no keeper's address was given".into()));
     }
     let ask = |seed| async move {
-        match ask_once(dialer, seed, 0, Ask::Subscribe).await? {
+        match ask_once(dialer, seed, Ask::Subscribe).await? {
             (keeper, Reply::View(view)) => Ok((usable(view)?, keeper.map(|it| (it, seed.into())))),
             _ => Err(DialError::Lost("it sent no view".into())),
         }
@@ -174,10 +173,9 @@ async fn first_answer<'a, T, F: Future<Output = Result<T, DialError>>>(
 async fn ask_once(
     dialer: &Dialer,
     address: &str,
-    lane: u16,
     ask: Ask,
 ) -> Result<(Option<NodeId>, Reply), DialError> {
-    let connection = dialer.dial(address, None, Purpose::Client { lane }).await?;
+    let connection = dialer.dial(address, None, Purpose::Client).await?;
     let keeper =
         if let Peer::Node(identity) = &connection.peer { Some(identity.id()) } else { None };
     let (sender, mut receiver) = connection.split();
@@ -196,6 +194,6 @@ async fn ask_once(
 
 fn usable(view: Arc<View>) -> Result<Arc<View>, DialError> {
     let has_keepers = view.with_role(Role::Keeper).next().is_some();
-    let is_usable = has_keepers && view.slots.is_sound() && view.shape.lanes > 0;
+    let is_usable = has_keepers && view.slots.is_sound();
     is_usable.then_some(view).ok_or_else(|| DialError::Lost("it sent a damaged view".into()))
 }

@@ -17,7 +17,7 @@ use twinrun_proto::client::Call;
 use twinrun_proto::view::View;
 use twinrun_proto::{Moment, NodeId, ShardId};
 
-use crate::calls::{Calls, Link};
+use crate::calls::Calls;
 use crate::{Answer, Error, Patience, Question, link};
 
 /// Calls past this backlog are not queued, and go out with their next resend. Otherwise a burst
@@ -43,7 +43,7 @@ pub(crate) struct Driver {
 
 struct State {
     calls: Calls<Callback>,
-    senders: BTreeMap<Link, Sender<Call>>,
+    senders: BTreeMap<NodeId, Sender<Call>>,
     /// When the timer next fires.
     armed: Moment,
     view_version: u64,
@@ -124,13 +124,13 @@ impl Driver {
         }
     }
 
-    pub fn link_up(&self, link: Link, sender: Sender<Call>) {
+    pub fn link_up(&self, link: NodeId, sender: Sender<Call>) {
         self.state.lock().senders.insert(link, sender);
         self.step(|calls, now| calls.handle_link_up(now, link));
     }
 
     /// `refusal` is set if the keeper is there, and will not have this client.
-    pub fn link_lost(&self, link: Link, refusal: Option<String>) {
+    pub fn link_lost(&self, link: NodeId, refusal: Option<String>) {
         self.state.lock().senders.remove(&link);
         self.step(|calls, now| match refusal {
             Some(why) => calls.handle_link_refused(now, link, why),
@@ -159,13 +159,11 @@ impl Driver {
     /// Runs one task for each link that the view calls for.
     async fn keep_links(self: &Arc<Self>) {
         let mut tasks = tokio::task::JoinSet::new();
-        let mut kept = BTreeMap::<Link, AbortHandle>::new();
+        let mut kept = BTreeMap::<NodeId, AbortHandle>::new();
         loop {
-            let wanted: Vec<Link> = self.inspect(|calls| {
+            let wanted: Vec<NodeId> = self.inspect(|calls| {
                 let view = calls.view();
-                let serves = |link: &Link, shard| {
-                    link.lane == view.lane_of(shard) && view.replicas(shard).contains(&link.keeper)
-                };
+                let serves = |link: &NodeId, shard| view.replicas(shard).contains(link);
                 calls
                     .links()
                     .filter(|link| self.only.is_none_or(|shard| serves(link, shard)))

@@ -4,26 +4,26 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use twinrun_net::{DialError, LinkError, Purpose, Receiver, Retries};
+use twinrun_proto::NodeId;
 use twinrun_proto::client::ToClient;
 
-use crate::calls::Link;
 use crate::driver::Driver;
 
 /// Bounds how long one link holds the driver's lock.
 const MESSAGES_PER_STEP: usize = 64;
 
-pub(crate) async fn keep_up(driver: Arc<Driver>, link: Link) {
+pub(crate) async fn keep_up(driver: Arc<Driver>, link: NodeId) {
     let mut retries = Retries::default();
     loop {
-        let address = driver
-            .inspect(|calls| calls.view().nodes.get(&link.keeper).map(|node| node.address.clone()));
+        let address =
+            driver.inspect(|calls| calls.view().nodes.get(&link).map(|node| node.address.clone()));
         let Some(address) = address else { return };
-        let purpose = Purpose::Client { lane: link.lane };
-        let mut dialled = driver.dialer.dial(&address, Some(link.keeper), purpose).await;
+        let purpose = Purpose::Client;
+        let mut dialled = driver.dialer.dial(&address, Some(link), purpose).await;
         // Just after all keepers have moved, a view may have no address that leads to a newer one.
         if let Some((keeper, seed)) = &driver.seed
             && dialled.is_err()
-            && *keeper == link.keeper
+            && *keeper == link
             && *seed != address
         {
             dialled = driver.dialer.dial(seed, Some(*keeper), purpose).await.or(dialled);
@@ -34,7 +34,7 @@ pub(crate) async fn keep_up(driver: Arc<Driver>, link: Link) {
                 let (sender, receiver) = connection.split();
                 driver.link_up(link, sender);
                 let Err(why) = receive(&driver, link, receiver).await;
-                tracing::debug!(address, lane = link.lane, %why, "lost the link to a keeper");
+                tracing::debug!(address, %why, "lost the link to a keeper");
                 driver.link_lost(link, None);
             }
             Err(why) => {
@@ -48,7 +48,7 @@ pub(crate) async fn keep_up(driver: Arc<Driver>, link: Link) {
 
 async fn receive(
     driver: &Driver,
-    link: Link,
+    link: NodeId,
     mut receiver: Receiver<ToClient>,
 ) -> Result<Infallible, LinkError> {
     let mut batch = Vec::new();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use twinrun_client::calls::{Calls, Destination, Link, OPEN_CALLS};
+use twinrun_client::calls::{Calls, Destination, OPEN_CALLS};
 use twinrun_client::{Answer, Entity, Error, Invocation, Outcome, Patience, Question};
 use twinrun_proto::admin::{AdminAsk, LaneAsk, NodeAsk};
 use twinrun_proto::client::{Ask, Call, Leadership, Reply, Sends, ToClient};
@@ -24,12 +24,12 @@ struct Rig {
     now: Moment,
 }
 
-fn link(keeper: usize) -> Link {
-    Link { keeper: NodeId::of(&format!("keeper-{keeper}")), lane: 0 }
+fn link(keeper: usize) -> NodeId {
+    NodeId::of(&format!("keeper-{keeper}"))
 }
 
 fn led_by(keeper: usize, term: u64) -> Leadership {
-    Leadership { shard: SHARD, term, leader: link(keeper).keeper }
+    Leadership { shard: SHARD, term, leader: link(keeper) }
 }
 
 fn alice() -> Entity {
@@ -42,7 +42,7 @@ fn deposit(amount: u64) -> Invocation {
 
 fn prove_at<S: Statement>(shard: ShardId, by: [usize; 2], statement: S) -> Proven<S> {
     let place = Place { shard, term: 1, index: 7 };
-    let verdicts = by.map(|keeper| Verdict::new(link(keeper).keeper, place, statement.seal()));
+    let verdicts = by.map(|keeper| Verdict::new(link(keeper), place, statement.seal()));
     Proven { statement, proof: Proof { place, verdicts } }
 }
 
@@ -105,14 +105,14 @@ impl Rig {
         self.now = end;
     }
 
-    fn sent(&mut self) -> Vec<(Link, Call)> {
+    fn sent(&mut self) -> Vec<(NodeId, Call)> {
         let mut sent = Vec::new();
         self.calls.drain_sends(|link, call| sent.push((link, call.clone())));
         sent
     }
 
     /// Where `call` has been sent since the last look.
-    fn resent(&mut self, call: &Call) -> Vec<Link> {
+    fn resent(&mut self, call: &Call) -> Vec<NodeId> {
         let sent = self.sent().into_iter().filter(|(_, sent)| sent.number == call.number);
         sent.map(|(link, _)| link).collect()
     }
@@ -341,8 +341,8 @@ fn try_again_later_is_followed_only_by_a_call_that_insists() {
 #[test]
 fn a_fault_is_never_injected_twice() {
     let mut rig = Rig::new();
-    let inject = AdminAsk::Node(link(0).keeper, NodeAsk::Inject(Fault::always(FaultKind::Cut)));
-    let call = rig.submit(Question::Admin(Destination::Lane(link(0)), inject.into()));
+    let inject = AdminAsk::Node(link(0), NodeAsk::Inject(Fault::always(FaultKind::Cut)));
+    let call = rig.submit(Question::Admin(Destination::Keeper(link(0)), inject.into()));
     rig.calls.handle_link_lost(rig.now, link(0));
     rig.calls.handle_link_up(rig.now, link(0));
     rig.wait(9 * SECOND);
@@ -354,7 +354,7 @@ fn a_question_for_a_dead_keeper_fails_at_once_unless_it_insists() {
     let mut rig = Rig::new();
     rig.calls.handle_link_lost(rig.now, link(1));
     let status =
-        Question::Admin(Destination::Lane(link(1)), AdminAsk::Lane(LaneAsk::Status).into());
+        Question::Admin(Destination::Keeper(link(1)), AdminAsk::Lane(LaneAsk::Status).into());
     rig.calls.submit(rig.now, status.clone(), Patience::yielding(SECOND), ());
     assert_eq!(rig.outcome(), Err(Error::Unavailable("keeper-1 is unreachable".into())));
     rig.calls.submit(rig.now, status, Patience::insisting(SECOND), ());

@@ -31,8 +31,8 @@ pub(crate) async fn scrape(client: &Client, host: &Host) -> Result<Response, Pro
     let view = admin.view().await?;
     let lanes = admin.lanes_of(host.keeper).await;
     // A sum that missed a lane would look like a counter's reset, and then like a burst.
-    if lanes.len() < usize::from(view.shape.lanes) {
-        return Err(Problem::new(Code::Unavailable, "a lane of this keeper did not answer"));
+    if lanes.is_empty() {
+        return Err(Problem::new(Code::Unavailable, "this keeper did not answer"));
     }
     let replicas: Vec<&ShardStatus> = lanes.iter().flat_map(|lane| &lane.shards).collect();
     let led = replicas

@@ -9,6 +9,7 @@ use twinrun_proto::{Incarnation, NodeId};
 pub struct Config {
     pub node: NodeId,
     pub lane: u16,
+    pub router: crate::Router,
     pub incarnation: Incarnation,
     /// Seeds nonces and the random draws of handlers. It must be secret, and new at each start.
     pub seed: [u8; 32],

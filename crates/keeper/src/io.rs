@@ -1,41 +1,38 @@
 //! What goes into a lane and what comes out. Any message may be lost, delayed or repeated.
 
-use serde::{Deserialize, Serialize};
 use twinrun_proto::NodeId;
 use twinrun_proto::client::{Call, ToClient};
 use twinrun_proto::worker::{FromWorker, ToWorker};
 
-use crate::PeerMessage;
+use crate::{PeerMessage, Survey};
 
 /// One client link. The shell numbers them, and never reuses a number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ClientId(pub u64);
 
-/// One lane of one keeper.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct LaneAddress {
-    pub node: NodeId,
-    pub lane: u16,
-}
-
-#[derive(Debug)]
+/// The shell asks the [`Router`](crate::Router) which lanes get a call or a keeper's message. What a
+/// worker says goes to the lane that it answers, and the loss of a link goes to every lane.
+#[derive(Clone, Debug)]
 pub enum Input {
     /// The shell has already checked that the link's token allows the call.
     Client(ClientId, Call),
     ClientGone(ClientId),
-    Keeper(LaneAddress, PeerMessage),
+    Keeper(NodeId, PeerMessage),
     Worker(NodeId, FromWorker),
-    /// A link that this lane sends by broke, or could not be made. Messages on it may be lost.
+    /// A link that this keeper sends by broke, or could not be made. Messages on it may be lost.
     LinkLost(NodeId),
     /// The node's host refused a connection, so its process is gone.
     Refused(NodeId),
+    Survey(Survey),
 }
 
 /// The shell dials whomever a message is for, at the address in [`Lane::view`](crate::Lane::view).
 #[derive(Debug)]
 pub enum Output {
     Client(ClientId, ToClient),
-    /// May be for another lane of this keeper, or even for this lane.
-    Keeper(LaneAddress, PeerMessage),
+    /// May be for this keeper itself.
+    Keeper(NodeId, PeerMessage),
     Worker(NodeId, ToWorker),
+    /// For another lane of this keeper.
+    Lane(u16, Survey),
 }

@@ -18,11 +18,13 @@ mod lane;
 mod leader;
 mod peer;
 mod replica;
+mod routing;
 
 pub use config::{Config, Tuning};
-pub use io::{ClientId, Input, LaneAddress, Output};
-pub use lane::Lane;
+pub use io::{ClientId, Input, Output};
+pub use lane::{Lane, Survey};
 pub use peer::PeerMessage;
+pub use routing::Router;
 use twinrun_shard as machine;
 
 // Seeded alike in every process, so that a simulation replays exactly.

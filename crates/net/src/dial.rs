@@ -113,8 +113,8 @@ impl Dialer {
 
 fn check_peer(peer: &Identity, expected: Option<NodeId>, purpose: Purpose) -> Result<(), String> {
     let role = match purpose {
-        Purpose::Client { .. } | Purpose::Peer { .. } => Role::Keeper,
-        Purpose::Work { .. } => Role::Worker,
+        Purpose::Client | Purpose::Peer => Role::Keeper,
+        Purpose::Work => Role::Worker,
         Purpose::Ops => peer.role,
     };
     if peer.role != role {

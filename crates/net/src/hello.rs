@@ -17,12 +17,12 @@ const HELLO_BYTES: usize = 1024;
 /// What a link is for, which fixes the messages on it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Purpose {
-    /// To a keeper's lane: `Call` out, `ToClient` back.
-    Client { lane: u16 },
-    /// Between two keepers' lanes, in both directions.
-    Peer { from: u16, to: u16 },
-    /// From this lane of a keeper to a worker: `ToWorker` out, `FromWorker` back.
-    Work { lane: u16 },
+    /// To a keeper: `Call` out, `ToClient` back.
+    Client,
+    /// Between two keepers, in both directions.
+    Peer,
+    /// From a keeper to a worker: `ToWorker` out, `FromWorker` back.
+    Work,
     /// From a keeper to any node's process: one `NodeAsk`. No injected fault cuts it.
     Ops,
 }

@@ -20,9 +20,11 @@ mod listen;
 pub mod logging;
 mod node;
 pub mod ops;
+mod pacer;
 pub mod provision;
 mod retries;
 mod signal;
+mod throttle;
 mod tls;
 mod token;
 mod writing;
@@ -39,6 +41,18 @@ pub use listen::{Listener, accept_tcp, bind};
 pub use node::{Node, NodeArgs};
 pub use retries::Retries;
 pub use signal::shutdown_signal;
+pub use throttle::Throttle;
 pub use tls::{cluster_named_in, identity_in};
 pub use token::{Scope, Token, TokenDigest};
-pub use writing::Writes;
+pub use writing::corked;
+
+/// How many cores this process may use, within its affinity mask and its cgroup's quota.
+pub fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// Lets an experiment override an interval, in microseconds.
+pub fn knob(name: &str, default: std::time::Duration) -> std::time::Duration {
+    let set = std::env::var(format!("TWINRUN_KNOB_{name}")).ok().and_then(|it| it.parse().ok());
+    set.map_or(default, std::time::Duration::from_micros)
+}

@@ -1,7 +1,10 @@
 //! Messages over a connection.
 //!
-//! A sender encodes straight into the link's queue, and a task writes all that has gathered there
-//! in one go. So sending never waits, and messages sent in one turn of a task share a system call.
+//! A sender encodes straight into the link's queue, and all that has gathered there is written in one
+//! go. So sending never waits, and the threads of a process can share one connection to a peer.
+//!
+//! Each message is on a *channel*, a number that the dialling end may use to tell its threads' traffic
+//! apart. The other end answers on the channel that the question came by.
 
 use std::io;
 use std::marker::PhantomData;
@@ -146,7 +149,7 @@ impl Shared {
 }
 
 /// The sending half of a link. Clones may be used from any thread.
-pub struct Sender<T>(Arc<Shared>, PhantomData<fn(T)>);
+pub struct Sender<T>(Arc<Shared>, u16, PhantomData<fn(T)>);
 
 /// Holds what a [`Sender`] sends until there is a connection. Dropping it closes the link.
 pub struct Outbox<T>(Closer, PhantomData<fn(T)>);
@@ -156,6 +159,7 @@ pub struct Receiver<T> {
     link: Closer,
     stream: ReadHalf<Stream>,
     frames: Deframer,
+    channel: u16,
     cut: Option<Cut>,
     message: PhantomData<fn() -> T>,
 }
@@ -171,7 +175,7 @@ impl Drop for Closer {
 /// A sender that can be used before its connection exists. See [`crate::Connection::attach`].
 pub fn outbox<T>() -> (Sender<T>, Outbox<T>) {
     let shared = Arc::new(Shared::default());
-    (Sender(shared.clone(), PhantomData), Outbox(Closer(shared), PhantomData))
+    (Sender(shared.clone(), 0, PhantomData), Outbox(Closer(shared), PhantomData))
 }
 
 impl<T> Outbox<T> {
@@ -188,7 +192,15 @@ impl<T> Outbox<T> {
 
 impl<T> Clone for Sender<T> {
     fn clone(&self) -> Self {
-        Self(self.0.clone(), PhantomData)
+        self.on_channel(self.1)
+    }
+}
+
+impl<T> Sender<T> {
+    /// A sender on the same link, whose messages are on this channel. The first is on channel 0.
+    #[must_use]
+    pub fn on_channel(&self, channel: u16) -> Self {
+        Self(self.0.clone(), channel, PhantomData)
     }
 }
 
@@ -211,6 +223,10 @@ impl<T: Message> Sender<T> {
         if queue.bytes.len() > QUEUE_BYTES || is_cut(queue.cut.as_ref(), message) {
             return true;
         }
+        let encode = |buffer: &mut Vec<u8>| {
+            buffer.extend_from_slice(&self.1.to_le_bytes());
+            encode(buffer);
+        };
         let queued = frame::append_with(encode, T::MAX_BYTES, &mut queue.bytes);
         let writer = queue.writer.take();
         drop(queue);
@@ -254,10 +270,16 @@ impl<T: Message> Receiver<T> {
         }
     }
 
+    /// The channel of the message that was last received.
+    pub fn channel(&self) -> u16 {
+        self.channel
+    }
+
     /// A message that has already been read from the socket.
     pub fn try_recv(&mut self) -> Result<Option<T>, LinkError> {
         while let Some(frame) = self.frames.next(T::MAX_BYTES)? {
-            let message = codec::decode(frame)?;
+            let (channel, message) = codec::decode(frame)?;
+            self.channel = u16::from_le_bytes(channel);
             if !is_cut(self.cut.as_ref(), &message) {
                 return Ok(Some(message));
             }
@@ -288,5 +310,12 @@ pub(crate) fn start<Out, In>(
         }
         writer.abort();
     });
-    Receiver { link, stream: reading, frames: Deframer::default(), cut, message: PhantomData }
+    Receiver {
+        link,
+        stream: reading,
+        frames: Deframer::default(),
+        channel: 0,
+        cut,
+        message: PhantomData,
+    }
 }

@@ -104,7 +104,7 @@ async fn greet(node: &Node, socket: TcpStream) -> anyhow::Result<Connection> {
     let admitted = hello::read(&mut stream).await?.and_then(|hello: Hello| {
         let evidence = authenticate(&access, &stream, &hello)?;
         check_purpose(&access, &evidence, hello.purpose)?;
-        if matches!(hello.purpose, Purpose::Peer { .. }) && hello.founding != access.founding() {
+        if matches!(hello.purpose, Purpose::Peer) && hello.founding != access.founding() {
             return Err(format!("{FOUNDING} must be the same in every keeper's configuration"));
         }
         Ok((hello, evidence))
@@ -128,14 +128,12 @@ fn authenticate(access: &Access, stream: &Stream, hello: &Hello) -> Result<Evide
 
 fn check_purpose(access: &Access, caller: &Evidence, purpose: Purpose) -> Result<(), String> {
     let by_keeper = matches!(caller, Evidence::Certificate(_, peer) if peer.role == Role::Keeper);
-    let lanes = access.config.as_ref().map_or(0, |config| config.shape.lanes);
     match (access.credentials.identity.role, purpose) {
-        (_, Purpose::Peer { .. } | Purpose::Work { .. } | Purpose::Ops) if !by_keeper => {
+        (_, Purpose::Peer | Purpose::Work | Purpose::Ops) if !by_keeper => {
             Err("only a keeper may open this kind of link".into())
         }
-        (Role::Keeper, Purpose::Client { lane }) if lane < lanes => Ok(()),
-        (Role::Keeper, Purpose::Peer { from, to }) if from.max(to) < lanes => Ok(()),
-        (Role::Worker, Purpose::Work { .. }) | (_, Purpose::Ops) => Ok(()),
+        (Role::Keeper, Purpose::Client | Purpose::Peer) => Ok(()),
+        (Role::Worker, Purpose::Work) | (_, Purpose::Ops) => Ok(()),
         _ => Err(format!("this node does not serve {purpose:?}")),
     }
 }

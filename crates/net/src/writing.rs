@@ -1,7 +1,9 @@
-//! Moves a link's queue into its socket.
+//! Moves a link's queue into its socket, and decides when.
 //!
-//! A task on the link's own thread does that. A thread that is short of time can have another do
-//! it: see [`Writes`].
+//! A packet costs far more than the bytes in it. So a link that has been quiet is written at once,
+//! and a busy one once in each [`GAP`], with everything that has gathered meanwhile. The writes of
+//! busy links are made by a [`Pacer`] thread, which keeps encryption and system calls off the threads
+//! that send.
 
 use std::cell::RefCell;
 use std::future::poll_fn;
@@ -9,50 +11,55 @@ use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
+use std::time::{Duration, Instant};
 
 use tokio::io::{AsyncWrite, WriteHalf};
 
+use crate::Throttle;
 use crate::connection::Stream;
 use crate::frame::KEPT_BYTES;
 use crate::link::Shared;
+use crate::pacer::Pacer;
+
+/// The time between two writes of a busy link.
+const GAP: Duration = Duration::from_micros(500);
 
 /// A socket, and the bytes that were taken from the queue for it.
 pub(crate) struct Writer {
     stream: WriteHalf<Stream>,
     batch: Vec<u8>,
     written: usize,
+    throttle: Throttle,
+    pacer: &'static Pacer,
 }
 
-/// Links that have something to write, each with the waker of its task.
-#[derive(Default)]
-pub struct Writes(Vec<(Arc<Shared>, Waker)>);
+/// A link that has something to write, with the waker of its task.
+pub(crate) struct Due(Arc<Shared>, Waker);
 
-thread_local!(static GATHERED: RefCell<Option<Writes>> = const { RefCell::new(None) });
+thread_local!(static CORKED: RefCell<Option<Vec<Due>>> = const { RefCell::new(None) });
 
-impl Writes {
-    /// What `send` queues on this thread is not written until the result is dropped, on any thread.
-    pub fn gather(send: impl FnOnce()) -> Self {
-        GATHERED.set(Some(Self::default()));
-        send();
-        GATHERED.take().unwrap_or_default()
-    }
+/// Holds back what `send` queues on this thread until it returns, so that its messages for one quiet
+/// link share a packet. Then this thread writes those links, which is sooner than waking another.
+pub fn corked(send: impl FnOnce()) {
+    CORKED.set(Some(Vec::new()));
+    send();
+    CORKED.take().into_iter().flatten().for_each(Due::write);
 }
 
-impl Drop for Writes {
+impl Due {
     /// Never waits for a socket. One that is full wakes the link's task later, which carries on.
-    fn drop(&mut self) {
-        for (link, task) in self.0.drain(..) {
-            if poll_queue(&link, &mut Context::from_waker(&task)).is_ready() {
-                task.wake();
-            }
+    pub fn write(self) {
+        let Self(link, task) = self;
+        if poll_queue(&link, &mut Context::from_waker(&task)).is_ready() {
+            task.wake();
         }
     }
 }
 
 /// Sees to it that an idle link's queue is written.
 pub(crate) fn wake(link: &Arc<Shared>, task: Waker) {
-    GATHERED.with_borrow_mut(|gathered| match gathered {
-        Some(writes) => writes.0.push((link.clone(), task)),
+    CORKED.with_borrow_mut(|corked| match corked {
+        Some(held) => held.push(Due(link.clone(), task)),
         None => task.wake(),
     });
 }
@@ -65,13 +72,14 @@ pub(crate) async fn write_queue(link: Arc<Shared>, stream: WriteHalf<Stream>) {
             self.0.writer.lock().take();
         }
     }
-    *link.writer.lock() = Some(Writer { stream, batch: Vec::new(), written: 0 });
+    let (throttle, pacer) = (Throttle::new(crate::knob("GAP", GAP)), Pacer::next());
+    *link.writer.lock() = Some(Writer { stream, batch: Vec::new(), written: 0, throttle, pacer });
     let _release = Release(&link);
     poll_fn(|context| poll_queue(&link, context)).await;
 }
 
 /// Ready once the link has ended and nothing more can be written.
-fn poll_queue(link: &Shared, context: &mut Context) -> Poll<()> {
+fn poll_queue(link: &Arc<Shared>, context: &mut Context) -> Poll<()> {
     let mut held = link.writer.lock();
     if let Some(writer) = &mut *held {
         ready!(writer.poll(link, context)).unwrap_or_else(|error| link.end(error.into()));
@@ -81,8 +89,8 @@ fn poll_queue(link: &Shared, context: &mut Context) -> Poll<()> {
 }
 
 impl Writer {
-    fn poll(&mut self, link: &Shared, context: &mut Context) -> Poll<io::Result<()>> {
-        let Self { stream, batch, written } = self;
+    fn poll(&mut self, link: &Arc<Shared>, context: &mut Context) -> Poll<io::Result<()>> {
+        let Self { stream, batch, written, throttle, pacer } = self;
         loop {
             while *written < batch.len() {
                 match ready!(Pin::new(&mut *stream).poll_write(context, &batch[*written..]))? {
@@ -96,9 +104,15 @@ impl Writer {
                 batch.shrink_to(KEPT_BYTES);
                 *written = 0;
             }
+            let now = Instant::now();
+            if let Some(at) = throttle.blocked_until(now) {
+                pacer.write_at(at, Due(link.clone(), context.waker().clone()));
+                return Poll::Pending;
+            }
             if !ready!(link.poll_batch(context, batch)) {
                 return Pin::new(stream).poll_shutdown(context);
             }
+            throttle.spend(now);
         }
     }
 }

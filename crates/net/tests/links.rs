@@ -14,9 +14,9 @@ use twinrun_proto::fault::{Fault, FaultKind};
 use twinrun_proto::limits::FRAME_BYTES;
 use twinrun_proto::view::{self, Role};
 
-const CLIENT: Purpose = Purpose::Client { lane: 0 };
-const PEER: Purpose = Purpose::Peer { from: 0, to: 0 };
-const WORK: Purpose = Purpose::Work { lane: 0 };
+const CLIENT: Purpose = Purpose::Client;
+const PEER: Purpose = Purpose::Peer;
+const WORK: Purpose = Purpose::Work;
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 struct Text(String);
@@ -112,10 +112,11 @@ async fn another_thread_can_write_and_the_link_carries_on_when_the_socket_is_ful
     let text = |n: usize| Text(n.to_string().repeat(1 << 20));
     for count in [1, 9, 1] {
         tokio::task::yield_now().await;
-        let writes = Writes::gather(|| assert!((0..count).all(|n| near.0.send(&text(n)))));
-        tokio::task::yield_now().await;
-        assert!(near.0.queued() > count << 20, "the link's own task has written");
-        std::thread::spawn(|| drop(writes)).join().unwrap();
+        let send = || {
+            assert!((0..count).all(|n| near.0.send(&text(n))));
+            assert!(near.0.queued() > count << 20, "a corked link was written");
+        };
+        std::thread::scope(|threads| drop(threads.spawn(|| corked(send))));
         assert_eq!(near.0.queued(), 0);
         for n in 0..count {
             assert!(far.1.recv().await.unwrap() == text(n));
@@ -123,6 +124,21 @@ async fn another_thread_can_write_and_the_link_carries_on_when_the_socket_is_ful
     }
     drop(near);
     assert!(matches!(far.1.recv().await, Err(LinkError::Closed)));
+}
+
+#[tokio::test]
+async fn a_busy_link_keeps_its_order_and_each_message_its_channel() {
+    let cluster = Cluster::new();
+    let (_, mut keeper) = cluster.start(Role::Keeper, "keeper").await;
+    let (near, mut far) = link(&cluster.client(), &mut keeper, CLIENT).await;
+    for n in 0..1000 {
+        corked(|| assert!(near.0.on_channel(n % 3).send(&Text(n.to_string()))));
+        tokio::task::yield_now().await;
+    }
+    for n in 0..1000 {
+        assert_eq!(far.1.recv().await.unwrap(), Text(n.to_string()));
+        assert_eq!(far.1.channel(), n % 3);
+    }
 }
 
 #[tokio::test]
@@ -187,8 +203,6 @@ async fn strangers_are_told_apart_from_dead_nodes() {
 
     let guess = Dialer::client(cluster.authority.certificate(), other.token.expose()).unwrap();
     assert!(matches!(dial(&guess, &keeper, CLIENT).await, Err(DialError::Rejected(_))));
-    let no_such_lane = dial(&cluster.client(), &keeper, Purpose::Client { lane: 99 }).await;
-    assert!(matches!(no_such_lane, Err(DialError::Rejected(_))));
 
     let address = keeper.address().to_string();
     let moved = cluster.client().dial(&address, Some(NodeId::of("another")), CLIENT).await;

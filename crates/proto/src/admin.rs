@@ -16,7 +16,7 @@ pub enum AdminAsk {
     Shard(ShardId, ShardAsk),
     /// For the leader of the directory. Answered with `Done` once it is committed.
     Directory(Change),
-    /// For any lane, about itself.
+    /// For a keeper, about its lanes.
     Lane(LaneAsk),
     /// For a node's process. Any keeper passes it on, over a link that no injected fault cuts.
     Node(NodeId, NodeAsk),
@@ -89,6 +89,8 @@ pub enum AdminAnswer {
     Effect(EffectInfo),
     ParkedSends(Page<ParkedSend>),
     Status(LaneStatus),
+    /// What each lane of a keeper says to a [`LaneAsk`].
+    Parts(Vec<AdminAnswer>),
     Faults(Vec<FiredFault>),
     Divergences(Vec<Divergence>),
     Divergence(Box<Divergence>),

@@ -1,4 +1,4 @@
-//! Messages between a client and a keeper's lane.
+//! Messages between a client and a keeper.
 
 use std::sync::Arc;
 
@@ -18,7 +18,7 @@ pub struct Call {
     pub ask: Ask,
 }
 
-/// Asks about an entity go to the lane [`View::lane_of`] its shard, on the shard's leader.
+/// Asks about an entity go to the leader of its shard.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Ask {
     Invoke(Request),
@@ -32,8 +32,8 @@ pub enum Ask {
         key: Name,
         nonce: Seal,
     },
-    /// Any lane answers with [`Reply::View`], and from then on sends this link
-    /// [`ToClient::Leader`] for each of its shards, at once and at every change.
+    /// Any keeper answers with [`Reply::View`], and from then on sends this link
+    /// [`ToClient::Leader`] for each shard, at once and at every change.
     Subscribe,
     /// This leader sent a reply whose proof failed, so it should hand over. Not answered.
     Distrust(ShardId),

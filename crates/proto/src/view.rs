@@ -272,9 +272,8 @@ impl View {
     pub fn founding(shape: Shape, keepers: Vec<Node>) -> Self {
         let ids: Vec<NodeId> = keepers.iter().map(Node::id).collect();
         let shards = (0..shape.shards).map(ShardId).chain([ShardId::DIRECTORY]);
-        // Dealt by row within a lane, so that the lanes of every keeper lead equally many shards.
         let place = |shard: ShardId| {
-            let first = usize::from(shard.0 / shape.lanes) + usize::from(shard.0 % shape.lanes);
+            let first = usize::from(shard.0);
             let seats = std::array::from_fn(|seat| ids[(first + seat) % ids.len()]);
             Placement { seats, since: [0; REPLICAS], preferred: 0, filling: None, successor: None }
         };
@@ -297,11 +296,6 @@ impl View {
 
     pub fn shard_of(&self, entity: &Entity) -> ShardId {
         self.slots.shard_of(entity)
-    }
-
-    /// The lane that holds a shard. It is the same on every keeper.
-    pub fn lane_of(&self, shard: ShardId) -> u16 {
-        shard.0 % self.shape.lanes
     }
 
     pub fn replicas(&self, shard: ShardId) -> &[NodeId] {

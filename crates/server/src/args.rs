@@ -22,10 +22,6 @@ pub struct Args {
     /// Threads that serve HTTP. Each has links of its own to every lane, so few are best
     #[arg(long, value_name = "N", env = "TWINRUN_HTTP_THREADS", default_value = "2")]
     pub http_threads: NonZeroU16,
-    /// How long a busy lane gathers work between turns. Raise it where packets are costly
-    #[arg(long, value_name = "MICROSECONDS", env = "TWINRUN_TURN_US", default_value_t = 500)]
-    #[arg(value_parser = clap::value_parser!(u64).range(100..=5000))]
-    pub turn_us: u64,
 }
 
 impl Args {

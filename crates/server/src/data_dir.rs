@@ -19,6 +19,7 @@ use twinrun_proto::view::View;
 use twinrun_proto::{Name, Seal, codec};
 
 const FORMAT: u32 = 1;
+const MOST_LANES_EVER: u16 = 256;
 const VIEW: &str = "view";
 /// Exists while a restore fills the folder. A keeper would take its missing shards for empty ones.
 const RESTORING: &str = "restoring";
@@ -86,8 +87,14 @@ impl DataDir {
         self.keep(VIEW.into(), views, VIEW_PAUSE).await;
     }
 
-    pub fn divergences(&self, lane: u16) -> Vec<Divergence> {
-        self.load(&divergences_file(lane)).unwrap_or_default()
+    /// Also those of lanes that the keeper had when it ran on more cores.
+    pub fn divergences(&self, lane: u16, lanes: u16) -> Vec<Divergence> {
+        let files = (lane..MOST_LANES_EVER).step_by(lanes.into()).map(divergences_file);
+        let mut reports: Vec<_> =
+            files.filter_map(|file| self.load::<Vec<Divergence>>(&file)).flatten().collect();
+        reports.sort_by_key(|report| (report.at, report.id.to_string()));
+        reports.dedup_by_key(|report| report.id);
+        reports
     }
 
     pub async fn keep_divergences(self, lane: u16, reports: watch::Receiver<Vec<Arc<Divergence>>>) {

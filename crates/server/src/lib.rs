@@ -11,6 +11,7 @@ mod data_dir;
 mod disk_faults;
 mod http;
 mod lane;
+mod network;
 mod permission;
 mod process;
 mod threads;

@@ -6,7 +6,6 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use tokio::time::timeout;
 use twinrun_client::Client;
-use twinrun_keeper::Tuning;
 use twinrun_net::{Listener, Node, Retries, shutdown_signal};
 use twinrun_proto::view::{Change, Role, View};
 use twinrun_storage::Storage;
@@ -59,8 +58,7 @@ async fn serve(
     let (listener, http_listener) = (node.listen().await?, twinrun_net::bind(args.http)?);
     tracing::info!(node = %node.name(), links = %listener.address(), http = %args.http, "starting");
 
-    let (turn, tuning) = (Duration::from_micros(args.turn_us), Tuning::default());
-    let lanes = Lanes::start(&node, storage, &data_dir, view.clone(), turn, tuning)?;
+    let lanes = Lanes::start(&node, storage, &data_dir, view.clone())?;
     let http = http::Server::start(args, http_listener, &node, &lanes)?;
     tokio::spawn(deal_links(listener, lanes.clone()));
     tokio::spawn(data_dir.keep_view(lanes.watch_view()));

@@ -2,27 +2,14 @@
 
 use std::io;
 
-use tokio::runtime::{Builder, LocalOptions};
+use tokio::runtime::{Builder, Handle};
 
-/// Runs the future that `start` makes, and every task that it spawns, on a new thread.
-pub(crate) fn spawn<F>(name: String, start: impl FnOnce() -> F + Send + 'static) -> io::Result<()>
-where
-    F: Future<Output = ()> + 'static,
-{
-    let run = move || {
-        let runtime =
-            Builder::new_current_thread().enable_all().build_local(LocalOptions::default());
-        let runtime = runtime.expect("a runtime can be made at start-up");
-        // As a task, it takes its turn after the readers that one poll of the sockets has woken.
-        let _ = runtime.block_on(runtime.spawn_local(async { start().await }));
-    };
-    std::thread::Builder::new().name(name).spawn(run).map(drop)
-}
-
-/// Changes the name that the system shows for the calling thread.
-pub(crate) fn rename(name: &str) {
-    let name = std::ffi::CString::new(name).expect("our names have no zero bytes");
-    let _ = rustix::thread::set_name(&name);
+/// A runtime on a new thread, for tasks that are spawned from other threads.
+pub(crate) fn spawn_runtime(name: String) -> io::Result<Handle> {
+    let runtime = Builder::new_current_thread().enable_all().build()?;
+    let handle = runtime.handle().clone();
+    let run = move || runtime.block_on(std::future::pending::<()>());
+    std::thread::Builder::new().name(name).spawn(run).map(|_| handle)
 }
 
 /// Makes a panic stop the process, unless it is on a thread whose name starts with `spared`.

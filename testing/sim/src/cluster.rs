@@ -66,7 +66,7 @@ impl Cluster {
             .map(|n| node(n.clone(), Role::Keeper, plan.machine_of_keeper(&n)));
         let founding = Arc::new(View::founding(plan.shape, founders.collect()));
         let keepers = names("keeper", plan.keepers).map(|name| {
-            Keeper::new(world.add_host(name, plan.shape.lanes), Faults::new(world.dice.random()))
+            Keeper::new(world.add_host(name, plan.most_lanes), Faults::new(world.dice.random()))
         });
         let keepers = keepers.collect();
         let machines = names("machine", plan.worker_machines).cycle();

@@ -19,6 +19,8 @@ pub struct Plan {
     pub seed: u64,
     pub shape: Shape,
     pub keepers: usize,
+    /// A keeper draws its number of lanes, up to this, each time that it starts.
+    pub most_lanes: u16,
     /// How many of them join a cluster that the others have founded.
     pub newcomers: usize,
     pub worker_machines: usize,
@@ -57,6 +59,7 @@ impl Plan {
             seed,
             shape: Shape { copies: 3, shards: 1, lanes: 1 },
             keepers: 3,
+            most_lanes: 1,
             newcomers: 0,
             worker_machines: 6,
             workers: 6,
@@ -91,6 +94,7 @@ impl Plan {
             _ => some_of(dice, Trouble::ALL, 0.4),
         };
         Self {
+            most_lanes: lanes + 1,
             shape: Shape { copies, lanes, shards: lanes * pick(dice, &[1, 2, 2, 3]) },
             keepers,
             newcomers: pick(dice, &[0, keepers - 3]),

@@ -36,6 +36,7 @@ pub fn scale(seed: u64, keepers: usize, workers: usize, rate: usize) -> Result<S
     let (worker_machines, clients, accounts) = (workers, 4, 1000);
     let mut cluster = Cluster::start(Plan {
         shape,
+        most_lanes: 4,
         keepers,
         workers,
         worker_machines,

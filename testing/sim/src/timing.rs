@@ -106,6 +106,7 @@ pub fn time(seed: u64, load: Load, trial: Trial) -> Result<Timing, Failure> {
 fn warm_cluster(seed: u64, load: Load, trial: Trial, dice: &mut Dice) -> Cluster {
     let mut cluster = Cluster::start(Plan {
         shape: Shape { copies: 3, shards: 6, lanes: 2 },
+        most_lanes: 2,
         workers: 12,
         worker_machines: 12,
         latency: Duration::from_micros(trial.round_trip_us.into()) / 2,

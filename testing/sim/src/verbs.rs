@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tracing::info;
-use twinrun_client::calls::{Destination, Link, Patience};
+use twinrun_client::calls::{Destination, Patience};
 use twinrun_client::{Answer, Question};
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, LaneAsk, ShardAsk};
 use twinrun_proto::client::{Ask, Call};
@@ -240,15 +240,17 @@ impl Cluster {
 
     /// The copies of handlers that the keepers have dispatched.
     pub fn executions(&mut self) -> u64 {
-        let lanes = 0..self.plan.shape.lanes;
         let links = self.keepers.iter().map(|keeper| self.world.process(keeper.host).id);
-        let links = links.flat_map(|keeper| lanes.clone().map(move |lane| Link { keeper, lane }));
         let status = || Box::new(AdminAsk::Lane(LaneAsk::Status));
         let asks: Vec<_> =
-            links.map(|link| Question::Admin(Destination::Lane(link), status())).collect();
+            links.map(|link| Question::Admin(Destination::Keeper(link), status())).collect();
+        let of_lane = |part| match part {
+            AdminAnswer::Status(status) => status.counters.executions,
+            _ => 0,
+        };
         let count = |answer| match answer {
             Ok(Answer::Admin(answer)) => match *answer {
-                AdminAnswer::Status(status) => status.counters.executions,
+                AdminAnswer::Parts(lanes) => lanes.into_iter().map(of_lane).sum(),
                 _ => 0,
             },
             _ => 0,
@@ -271,8 +273,7 @@ impl Cluster {
     /// Sends a client's complaint that a reply for this shard failed its proof.
     pub fn distrust(&mut self, keeper: Host, shard: ShardId) {
         let call = Message::Call(Call { number: 0, ask: Ask::Distrust(shard) });
-        let lane = self.founding.lane_of(shard);
-        self.world.send(self.clients[0].host.port(0), keeper.port(lane), call);
+        self.world.send(self.clients[0].host.port(0), keeper.port(0), call);
     }
 
     pub(crate) fn note_corrupt(&mut self, host: Host) {

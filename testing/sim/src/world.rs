@@ -56,6 +56,8 @@ pub(crate) struct Process {
 
 /// What a process is handed.
 pub(crate) enum Mail {
+    /// From another lane of the same keeper.
+    Survey(twinrun_keeper::Survey),
     Packet(Packet),
     /// Its links to this host broke, or one could not be made.
     Lost {

@@ -179,7 +179,7 @@ fn nodes(view: &View, statuses: &Statuses) -> Vec<NodeReport> {
         name: node.name.clone(),
         role: node.role,
         state: match node.role {
-            Role::Keeper => keeper_health(statuses.get(id).map_or(&[], Vec::as_slice), view),
+            Role::Keeper => keeper_health(statuses.get(id).map_or(&[], Vec::as_slice)),
             Role::Worker if view.is_quarantined(node.machine_id()) => Health::Quarantined,
             Role::Worker => worker_health(opinions.remove(id).unwrap_or_default()),
         },
@@ -192,14 +192,14 @@ fn nodes(view: &View, statuses: &Statuses) -> Vec<NodeReport> {
     nodes
 }
 
-fn keeper_health(lanes: &[LaneStatus], view: &View) -> Health {
+fn keeper_health(lanes: &[LaneStatus]) -> Health {
     let replicas = || lanes.iter().flat_map(|lane| &lane.shards);
     let is_cut_off = replicas().next().is_some() && replicas().all(|it| it.leader.is_none());
     if lanes.is_empty() {
         Health::Down
     } else if replicas().any(|it| matches!(it.role, ReplicaRole::Recovering(_))) {
         Health::Recovering
-    } else if is_cut_off || lanes.len() < usize::from(view.shape.lanes) {
+    } else if is_cut_off {
         Health::Slow
     } else {
         Health::Up

@@ -1,4 +1,4 @@
-//! Reports of copies that disagreed. Each lane keeps its own, so every lane is asked.
+//! Reports of copies that disagreed. Each keeper keeps its own, so every keeper is asked.
 
 use std::cmp::Reverse;
 
@@ -56,7 +56,7 @@ pub struct Side {
 impl Admin {
     /// The newest `limit` reports.
     pub async fn divergences(&self, limit: usize) -> Result<DivergenceList, Error> {
-        let (answers, unreachable) = self.ask_every_lane(LaneAsk::Divergences).await?;
+        let (answers, unreachable) = self.ask_every_keeper(LaneAsk::Divergences).await?;
         let mut all = Vec::new();
         for answer in answers {
             if let AdminAnswer::Divergences(reports) = answer {
@@ -74,7 +74,7 @@ impl Admin {
         &self,
         id: DivergenceId,
     ) -> Result<(DivergenceReport, Divergence), Error> {
-        let (answers, unreachable) = self.ask_every_lane(LaneAsk::Divergence(id)).await?;
+        let (answers, unreachable) = self.ask_every_keeper(LaneAsk::Divergence(id)).await?;
         for answer in answers {
             if let AdminAnswer::Divergence(found) = answer {
                 return Ok((DivergenceReport::new(&found, &self.client.view()), *found));
@@ -88,14 +88,14 @@ impl Admin {
         })
     }
 
-    /// Returns the answers, and the keepers of which a lane gave none.
-    async fn ask_every_lane(&self, ask: LaneAsk) -> Result<(Vec<AdminAnswer>, Vec<Name>), Error> {
+    /// Returns the answers, and the keepers that gave none.
+    async fn ask_every_keeper(&self, ask: LaneAsk) -> Result<(Vec<AdminAnswer>, Vec<Name>), Error> {
         let view = self.view().await?;
         let keepers: Vec<_> = view.with_role(Role::Keeper).collect();
         let asked = join_all(keepers.iter().map(|(id, _)| self.ask_lanes(*id, ask.clone()))).await;
         let (mut answers, mut unreachable) = (Vec::new(), Vec::new());
         for ((_, keeper), results) in keepers.iter().zip(asked) {
-            if results.iter().any(|result| matches!(result, Err(Error::Unavailable(_)))) {
+            if matches!(results, Err(Error::Unavailable(_))) {
                 unreachable.push(keeper.name.clone());
             }
             answers.extend(results.into_iter().flatten());

@@ -10,7 +10,7 @@ use twinrun_proto::view::{Node, Role, View};
 use twinrun_proto::{Name, NodeId};
 
 use super::{Admin, ask, natural};
-use crate::calls::{Destination, Link};
+use crate::calls::Destination;
 use crate::{Client, Error, Patience};
 
 /// The keeper makes a TLS handshake with each node, which on a starved host can take half a second.
@@ -154,15 +154,14 @@ fn select<'a>(view: &'a View, name: &str) -> Result<Vec<&'a Node>, Error> {
 /// Asks keepers directly and workers through `relay`. It fails only if no node answers.
 async fn ask_nodes(
     client: &Client,
-    relay: Link,
+    relay: NodeId,
     mut nodes: Vec<&Node>,
     question: NodeAsk,
 ) -> Result<(Reach, Vec<AdminAnswer>), Error> {
     nodes.sort_by_key(|node| natural(&node.name));
     let results = join_all(nodes.iter().map(|node| {
-        let own = Link { keeper: node.id(), lane: 0 };
-        let link = if node.role == Role::Keeper { own } else { relay };
-        ask(client, Destination::Lane(link), AdminAsk::Node(node.id(), question.clone()))
+        let link = if node.role == Role::Keeper { node.id() } else { relay };
+        ask(client, Destination::Keeper(link), AdminAsk::Node(node.id(), question.clone()))
     }));
     let (mut reach, mut answers, mut failure) = (Reach::default(), Vec::new(), None);
     for (node, result) in nodes.iter().zip(results.await) {

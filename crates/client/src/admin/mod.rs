@@ -13,7 +13,7 @@ mod paging;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::{join_all, select_ok};
+use futures_util::future::select_ok;
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, LaneAsk, LaneStatus, ShardAsk};
 use twinrun_proto::names::check_policy_name;
 use twinrun_proto::view::{Change, Role, ServicePolicy, View};
@@ -26,7 +26,7 @@ pub use self::effects::{Backlog, Decision, EffectReport, SendReport};
 pub use self::faults::{FaultList, FaultOrder, FaultReport, Reach};
 pub use self::machines::{MachineList, MachineReport};
 pub use self::paging::{Cursor, Listing, PAGE_ITEMS};
-use crate::calls::{Destination, Link};
+use crate::calls::Destination;
 use crate::client::unexpected;
 use crate::{Answer, Client, Error, Patience, Question};
 
@@ -83,13 +83,12 @@ impl Admin {
     /// Lets a recovering replica carry on without the peers that it waits for. Commits that only
     /// those peers hold are lost.
     pub async fn force_recovery(&self, replica: &Recovering) -> Result<(), Error> {
-        let lane = self.client.view().lane_of(replica.shard);
-        let link = Link { keeper: NodeId::of(&replica.keeper), lane };
+        let link = NodeId::of(&replica.keeper);
         let force = AdminAsk::Lane(LaneAsk::ForceRecovery(replica.shard));
-        ask(&self.client, Destination::Lane(link), force).await.map(drop)
+        ask(&self.client, Destination::Keeper(link), force).await.map(drop)
     }
 
-    /// The status of each lane of one keeper that answers promptly.
+    /// The status of each lane of one keeper, if it answers promptly.
     pub async fn lanes_of(&self, keeper: NodeId) -> Vec<LaneStatus> {
         let answers = self.ask_lanes(keeper, LaneAsk::Status).await.into_iter().flatten();
         answers
@@ -104,11 +103,11 @@ impl Admin {
         &self,
         keeper: NodeId,
         question: LaneAsk,
-    ) -> Vec<Result<AdminAnswer, Error>> {
-        let lanes = (0..self.client.view().shape.lanes).map(|lane| Link { keeper, lane });
-        let put =
-            |link| ask(&self.hasty, Destination::Lane(link), AdminAsk::Lane(question.clone()));
-        join_all(lanes.map(put)).await
+    ) -> Result<Vec<AdminAnswer>, Error> {
+        match ask(&self.hasty, Destination::Keeper(keeper), AdminAsk::Lane(question)).await? {
+            AdminAnswer::Parts(parts) => Ok(parts),
+            other => Err(unexpected(&other)),
+        }
     }
 
     pub async fn ask_shard(
@@ -123,13 +122,12 @@ impl Admin {
         ask(&self.client, to, question).await
     }
 
-    /// A link to a keeper that has just answered, and so is neither down nor paused.
-    async fn prompt_keeper(&self) -> Result<Link, Error> {
+    /// A keeper that has just answered, and so is neither down nor paused.
+    async fn prompt_keeper(&self) -> Result<NodeId, Error> {
         let view = self.client.view();
         let pings = view.with_role(Role::Keeper).map(|(keeper, _)| {
-            let link = Link { keeper, lane: 0 };
-            let ping = self.hasty.ask(Question::View(Destination::Lane(link)));
-            Box::pin(async move { ping.await.map(|_| link) })
+            let ping = self.hasty.ask(Question::View(Destination::Keeper(keeper)));
+            Box::pin(async move { ping.await.map(|_| keeper) })
         });
         Ok(select_ok(pings).await?.0)
     }

@@ -19,7 +19,7 @@ use twinrun_proto::{Moment, NodeId, Seal, ShardId};
 
 use self::open::{Next, Open, SILENCE};
 use self::progress::Progress;
-pub use self::question::{Answer, Destination, Link, Outcome, Patience, Question};
+pub use self::question::{Answer, Destination, Outcome, Patience, Question};
 use self::routes::Routes;
 use self::throttle::Throttle;
 use crate::Error;
@@ -42,13 +42,13 @@ pub struct Calls<T> {
     last_number: u64,
     open: HashMap<u64, Box<Open<T>>, FixedState>,
     wakes: BTreeSet<(Moment, u64)>,
-    progress: BTreeMap<Link, Progress>,
+    progress: BTreeMap<NodeId, Progress>,
     throttle: Throttle,
-    subscribed: BTreeMap<Link, Moment>,
+    subscribed: BTreeMap<NodeId, Moment>,
     /// Why a keeper last refused a link, if none has come up since.
     refusal: Option<String>,
-    unawaited: Vec<(Link, Ask)>,
-    sends: Vec<(Link, u64)>,
+    unawaited: Vec<(NodeId, Ask)>,
+    sends: Vec<(NodeId, u64)>,
     finished: VecDeque<(T, Result<Answer, Error>)>,
 }
 
@@ -77,7 +77,7 @@ impl<T> Calls<T> {
     }
 
     /// The links to keep up. They can change with the view.
-    pub fn links(&self) -> impl Iterator<Item = Link> {
+    pub fn links(&self) -> impl Iterator<Item = NodeId> {
         self.routes.links()
     }
 
@@ -114,7 +114,7 @@ impl<T> Calls<T> {
         self.send(now, number);
     }
 
-    pub fn handle_link_up(&mut self, now: Moment, link: Link) {
+    pub fn handle_link_up(&mut self, now: Moment, link: NodeId) {
         self.routes.set_up(link, true);
         self.refusal = None;
         self.subscribed.remove(&link);
@@ -125,26 +125,26 @@ impl<T> Calls<T> {
     }
 
     /// The link broke, or could not be made.
-    pub fn handle_link_lost(&mut self, now: Moment, link: Link) {
+    pub fn handle_link_lost(&mut self, now: Moment, link: NodeId) {
         // Each failed dial is reported, and only the first can have calls to move.
         if self.routes.has_failed(link) {
             return;
         }
         self.routes.set_up(link, false);
         self.resend(now, |open, _| {
-            open.sent_on == Some(link) || open.destination == Destination::Lane(link)
+            open.sent_on == Some(link) || open.destination == Destination::Keeper(link)
         });
     }
 
     /// The keeper would not have this client, as when its token was withdrawn.
-    pub fn handle_link_refused(&mut self, now: Moment, link: Link, why: String) {
+    pub fn handle_link_refused(&mut self, now: Moment, link: NodeId, why: String) {
         self.refusal = Some(why);
         self.handle_link_lost(now, link);
     }
 
-    pub fn handle_message(&mut self, now: Moment, link: Link, message: ToClient) {
+    pub fn handle_message(&mut self, now: Moment, link: NodeId, message: ToClient) {
         match message {
-            ToClient::Leader(leadership) => self.follow(now, leadership, link.keeper),
+            ToClient::Leader(leadership) => self.follow(now, leadership, link),
             ToClient::Reply { number, reply } => self.handle_reply(now, link, number, reply),
         }
     }
@@ -176,7 +176,7 @@ impl<T> Calls<T> {
         self.wakes.first().map_or(Moment::NEVER, |(wake, _)| *wake)
     }
 
-    pub fn drain_sends(&mut self, mut send: impl FnMut(Link, &Call)) {
+    pub fn drain_sends(&mut self, mut send: impl FnMut(NodeId, &Call)) {
         for (link, ask) in self.unawaited.drain(..) {
             send(link, &Call { number: UNAWAITED, ask });
         }
@@ -191,7 +191,7 @@ impl<T> Calls<T> {
         self.finished.pop_front()
     }
 
-    fn handle_reply(&mut self, now: Moment, link: Link, number: u64, reply: Reply) {
+    fn handle_reply(&mut self, now: Moment, link: NodeId, number: u64, reply: Reply) {
         if let Reply::View(view) = &reply {
             self.routes.adopt(view);
         }
@@ -226,9 +226,9 @@ impl<T> Calls<T> {
             }
         }
         if let (Some(hint), Destination::Leader(shard)) = (redirect, destination) {
-            self.routes.depose(shard, link.keeper);
-            if let Some(hint) = hint.filter(|hint| hint.leader != link.keeper) {
-                self.redirect(now, number, hint, link.keeper);
+            self.routes.depose(shard, link);
+            if let Some(hint) = hint.filter(|hint| hint.leader != link) {
+                self.redirect(now, number, hint, link);
             }
         }
     }
@@ -255,12 +255,12 @@ impl<T> Calls<T> {
         // A call that was sent to this keeper as a guess needs no second send. One that was sent
         // to it in an earlier term does.
         self.resend(now, |open, _| {
-            let is_there = open.sent_on.is_some_and(|link| link.keeper == leader);
+            let is_there = open.sent_on.is_some_and(|link| link == leader);
             open.destination == Destination::Leader(shard) && (!is_there || is_news && was_known)
         });
     }
 
-    fn subscribe(&mut self, now: Moment, link: Link) {
+    fn subscribe(&mut self, now: Moment, link: NodeId) {
         if self.subscribed.get(&link).is_none_or(|last| now - *last >= SUBSCRIBE_INTERVAL) {
             self.subscribed.insert(link, now);
             self.unawaited.push((link, Ask::Subscribe));
@@ -286,8 +286,8 @@ impl<T> Calls<T> {
                 now + open.note_send(now, link)
             }
             (Some(_), _) => Moment::NEVER,
-            (None, Destination::Lane(link)) if !open.insists && self.routes.has_failed(link) => {
-                let keeper = self.routes.view().name_of(link.keeper);
+            (None, Destination::Keeper(link)) if !open.insists && self.routes.has_failed(link) => {
+                let keeper = self.routes.view().name_of(link);
                 let unreachable = Error::Unavailable(format!("{keeper} is unreachable"));
                 return self.finish(number, Err(unreachable));
             }

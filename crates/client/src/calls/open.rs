@@ -6,9 +6,9 @@ use std::time::Duration;
 use twinrun_proto::admin::{AdminAsk, NodeAsk};
 use twinrun_proto::client::{Ask, Call, Reply, Sends};
 use twinrun_proto::view::View;
-use twinrun_proto::{Backoff, Moment, Seal};
+use twinrun_proto::{Backoff, Moment, NodeId, Seal};
 
-use super::{Answer, Destination, Link, Outcome, Patience, Question, verify};
+use super::{Answer, Destination, Outcome, Patience, Question, verify};
 use crate::Error;
 
 const UNANSWERED: &str = "no answer came within the wait";
@@ -29,7 +29,7 @@ pub(super) struct Open<T> {
     /// When it is next sent again, or given up.
     pub wake: Moment,
     /// The link whose reply it waits for.
-    pub sent_on: Option<Link>,
+    pub sent_on: Option<NodeId>,
     pub sent_at: Moment,
     pub tries: u32,
     /// Sends of which no keeper has said that they started nothing.
@@ -90,7 +90,7 @@ impl<T> Open<T> {
     }
 
     /// Returns how long to wait for a reply.
-    pub fn note_send(&mut self, now: Moment, link: Link) -> Duration {
+    pub fn note_send(&mut self, now: Moment, link: NodeId) -> Duration {
         let silence = RESEND.pause(self.tries);
         (self.sent_on, self.sent_at) = (Some(link), now);
         if self.tries == 0 {

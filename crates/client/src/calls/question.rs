@@ -10,18 +10,11 @@ use twinrun_proto::request::{Record, Request};
 use twinrun_proto::view::View;
 use twinrun_proto::{Entity, Name, NodeId, ShardId};
 
-/// One lane of one keeper. A client keeps a link to each.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Link {
-    pub keeper: NodeId,
-    pub lane: u16,
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Destination {
     /// Whichever keeper leads this shard.
     Leader(ShardId),
-    Lane(Link),
+    Keeper(NodeId),
 }
 
 #[derive(Clone, Debug)]
@@ -60,7 +53,7 @@ pub struct Outcome {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Patience {
     pub wait: Duration,
-    /// Whether to keep trying when a keeper says "try again later", or when the one lane that can
+    /// Whether to keep trying when a keeper says "try again later", or when the one keeper that can
     /// answer is unreachable. A change of leader is always followed.
     pub insists: bool,
 }

@@ -7,7 +7,7 @@ use twinrun_proto::client::Leadership;
 use twinrun_proto::view::{Role, View};
 use twinrun_proto::{NodeId, ShardId};
 
-use super::{Destination, Link};
+use super::Destination;
 
 pub(super) struct Routes {
     view: Arc<View>,
@@ -15,7 +15,7 @@ pub(super) struct Routes {
     /// The last leadership of each shard that its own keeper denied.
     denied: BTreeMap<ShardId, Leadership>,
     /// Whether each link is up. One that is missing is on its first dial.
-    links: BTreeMap<Link, bool>,
+    links: BTreeMap<NodeId, bool>,
 }
 
 impl Routes {
@@ -34,20 +34,19 @@ impl Routes {
         }
     }
 
-    pub fn links(&self) -> impl Iterator<Item = Link> {
-        let lanes = |(keeper, _)| (0..self.view.shape.lanes).map(move |lane| Link { keeper, lane });
-        self.view.with_role(Role::Keeper).flat_map(lanes)
+    pub fn links(&self) -> impl Iterator<Item = NodeId> {
+        self.view.with_role(Role::Keeper).map(|(keeper, _)| keeper)
     }
 
-    pub fn set_up(&mut self, link: Link, up: bool) {
+    pub fn set_up(&mut self, link: NodeId, up: bool) {
         self.links.insert(link, up);
     }
 
-    pub fn is_up(&self, link: Link) -> bool {
+    pub fn is_up(&self, link: NodeId) -> bool {
         self.links.get(&link) == Some(&true)
     }
 
-    pub fn has_failed(&self, link: Link) -> bool {
+    pub fn has_failed(&self, link: NodeId) -> bool {
         self.links.get(&link) == Some(&false)
     }
 
@@ -77,20 +76,17 @@ impl Routes {
     }
 
     /// The links that are up to the replicas of a shard, the preferred leader first.
-    pub fn replicas(&self, shard: ShardId) -> impl Iterator<Item = Link> + Clone {
-        let lane = self.view.lane_of(shard);
-        let links = self.view.replicas(shard).iter().map(move |&keeper| Link { keeper, lane });
-        links.filter(|link| self.is_up(*link))
+    pub fn replicas(&self, shard: ShardId) -> impl Iterator<Item = NodeId> + Clone {
+        self.view.replicas(shard).iter().copied().filter(|link| self.is_up(*link))
     }
 
     /// The link for a call's try number `turn`. With no leader in reach, replicas take turns.
-    pub fn pick(&self, destination: Destination, turn: u32) -> Option<Link> {
+    pub fn pick(&self, destination: Destination, turn: u32) -> Option<NodeId> {
         let shard = match destination {
-            Destination::Lane(link) => return self.is_up(link).then_some(link),
+            Destination::Keeper(link) => return self.is_up(link).then_some(link),
             Destination::Leader(shard) => shard,
         };
-        let lane = self.view.lane_of(shard);
-        let leader = self.leader(shard).map(|keeper| Link { keeper, lane });
+        let leader = self.leader(shard);
         leader.filter(|link| self.is_up(*link)).or_else(|| {
             let mut replicas = self.replicas(shard);
             let count = replicas.clone().count();

@@ -10,11 +10,9 @@ use serde::{Deserialize, Serialize};
 use twinrun_proto::view::{Change, Placement, REPLICAS, Role, Seat, View};
 use twinrun_proto::{Moment, NodeId, ShardId};
 
-use crate::LaneAddress;
-
-/// A lane that has not reported for this long is not counted on.
+/// A keeper that has not reported for this long is not counted on.
 const FRESH: Duration = Duration::from_millis(2500);
-/// How many shards may be moving in the whole cluster. Each lane takes in one at a time.
+/// How many shards may be moving in the whole cluster. Each keeper takes in one at a time.
 const FILLING: usize = 4;
 /// A shard is taken to be at least this busy, a second, so that noise moves nothing.
 const IDLE_LOAD: f64 = 1000.0;
@@ -26,11 +24,11 @@ const REPLICA_HISTORY: usize = 300;
 const LEADER_HISTORY: usize = 20;
 /// When load starts or stops, shards report it a turn apart. So leaders move only after so many.
 const UNEVEN_TURNS: u32 = 3;
-/// No replica moves between two lanes whose loads are both within this share of the mean.
+/// No replica moves between two keepers whose loads are both within this share of the mean.
 const TOLERANCE: f64 = 0.25;
 
-/// What a lane says of itself, every second.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// What a keeper says of itself, every second.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Census {
     pub is_fit: bool,
     /// The replicas that have recovered, with the epoch of each.
@@ -44,7 +42,7 @@ pub struct Census {
 pub struct Steward {
     since: Moment,
     planned_at: Moment,
-    censuses: BTreeMap<LaneAddress, (Census, Moment)>,
+    censuses: BTreeMap<NodeId, (Census, Moment)>,
     /// Each shard's load at every turn, oldest first.
     history: BTreeMap<ShardId, VecDeque<u32>>,
     /// For how many turns on end some leader has been worth moving.
@@ -67,14 +65,14 @@ impl Steward {
         now - self.planned_at > FRESH
     }
 
-    pub fn record(&mut self, now: Moment, from: LaneAddress, census: Census) {
+    pub fn record(&mut self, now: Moment, from: NodeId, census: Census) {
         self.censuses.insert(from, (census, now));
     }
 
     /// `dead_after` is how long a keeper may be silent before its shards are given to others.
     pub fn plan(&mut self, now: Moment, view: &View, dead_after: Duration) -> Vec<Change> {
         self.planned_at = now;
-        self.censuses.retain(|lane, _| view.nodes.contains_key(&lane.node));
+        self.censuses.retain(|node, _| view.nodes.contains_key(node));
         self.record_loads(now);
         let survey = Survey { steward: self, now, view, dead_after };
         let mut placements = view.placement.clone();
@@ -116,6 +114,11 @@ impl Steward {
     }
 }
 
+/// How much moving `weight` narrows the gap between two keepers, in units of that weight.
+fn gain(loads: &Loads, weight: f64, from: NodeId, to: NodeId) -> f64 {
+    if weight > 0.0 { (loads.on(from) - loads.on(to) - weight) / weight } else { -loads.on(to) }
+}
+
 fn median(history: &VecDeque<u32>, seconds: usize) -> u32 {
     let mut latest: Vec<_> = history.iter().rev().take(seconds).copied().collect();
     latest.sort_unstable();
@@ -131,16 +134,15 @@ struct Survey<'a> {
     dead_after: Duration,
 }
 
-/// The load on each lane and on each keeper.
+/// The load on each keeper.
 #[derive(Default)]
 struct Loads {
-    lanes: BTreeMap<LaneAddress, f64>,
     keepers: BTreeMap<NodeId, f64>,
 }
 
 impl Loads {
-    fn on_lane(&self, lane: LaneAddress) -> f64 {
-        self.lanes.get(&lane).copied().unwrap_or(0.0)
+    fn on(&self, keeper: NodeId) -> f64 {
+        self.keepers.get(&keeper).copied().unwrap_or(0.0)
     }
 }
 
@@ -164,22 +166,22 @@ impl Survey<'_> {
         shard: ShardId,
         to: NodeId,
     ) -> Option<Change> {
-        let (lane, seat) = (self.lane(to, shard), self.seat_for(placements, shard, to));
+        let seat = self.seat_for(placements, shard, to);
         let placement = placements.get_mut(&shard)?;
         let has_heard_all = self.now - self.steward.since > FRESH;
-        let Some(seat) = seat.filter(|_| self.is_available(lane) || !has_heard_all) else {
+        let Some(seat) = seat.filter(|_| self.is_available(to) || !has_heard_all) else {
             placement.successor = None;
             return has_heard_all.then_some(Change::Dismiss { shard, to });
         };
         let at = Seat { shard, epoch: placement.epoch(), seat: seat as u8 };
         let from = std::mem::replace(&mut placement.seats[seat], to);
         placement.filling = Some(at.seat);
-        if !self.may_give_up(shard, seat) || !self.is_available(lane) {
+        if !self.may_give_up(shard, seat) || !self.is_available(to) {
             None
         } else if self.is_dead(from) {
             Some(Change::Reseat { at, to })
         } else {
-            self.census(lane)?.prepared.contains(&shard).then_some(Change::Vacate { at, to })
+            self.census(to)?.prepared.contains(&shard).then_some(Change::Vacate { at, to })
         }
     }
 
@@ -192,7 +194,7 @@ impl Survey<'_> {
         for (seat, from) in placement.seats.into_iter().enumerate() {
             let must = self.view.draining.contains(&from) || self.is_dead(from);
             let zones = self.zones(placement, seat, to) - self.zones(placement, seat, from);
-            let gain = self.gain(&loads, shard, weights[&shard], from, to);
+            let gain = gain(&loads, weights[&shard], from, to);
             let evens = zones == 0 && gain > 0.0 && seat != usize::from(placement.preferred);
             if (must || zones > 0 || evens)
                 && has_dead == self.is_dead(from)
@@ -219,14 +221,11 @@ impl Survey<'_> {
     fn best_reseat(&self, placements: &Placements) -> Option<(Seat, NodeId)> {
         let weights = self.weights(REPLICA_HISTORY);
         let loads = self.loads(placements, &weights, |placement| placement.seats.to_vec());
-        let filling: BTreeSet<LaneAddress> = placements
-            .iter()
-            .filter_map(|(shard, p)| Some(self.lane(p.seats[usize::from(p.filling?)], *shard)))
-            .collect();
+        let filling: BTreeSet<NodeId> =
+            placements.values().filter_map(|p| Some(p.seats[usize::from(p.filling?)])).collect();
         let keepers: Vec<_> = self.view.with_role(Role::Keeper).map(|(id, _)| id).collect();
-        let lanes = keepers.len() * usize::from(self.view.shape.lanes);
-        let mean = loads.lanes.values().sum::<f64>() / lanes as f64;
-        let excess = |node, shard| loads.on_lane(self.lane(node, shard)) / mean - 1.0;
+        let mean = loads.keepers.values().sum::<f64>() / keepers.len() as f64;
+        let excess = |node| loads.on(node) / mean - 1.0;
         let mut best = None;
         for (&shard, placement) in placements.iter().filter(|(s, p)| self.view.placement[s] == **p)
         {
@@ -242,17 +241,17 @@ impl Survey<'_> {
                     || self.view.draining.contains(&from)
                     || self.is_dead(from);
                 let is_welcome = |to: &NodeId| {
-                    self.is_available(self.lane(*to, shard))
-                        && !filling.contains(&self.lane(*to, shard))
+                    self.is_available(*to)
+                        && !filling.contains(to)
                         && !self.shares_machine(placement, seat, *to)
                 };
                 for to in keepers.iter().copied().filter(is_welcome) {
                     let zones = self.zones(placement, seat, to) - self.zones(placement, seat, from);
-                    let gain = self.gain(&loads, shard, weights[&shard], from, to);
+                    let gain = gain(&loads, weights[&shard], from, to);
                     let is_spare = placement.filling.is_none() && self.is_member(shard, seat);
                     let evens = zones == 0
                         && gain > WORTHWHILE
-                        && excess(from, shard).max(-excess(to, shard)) > TOLERANCE
+                        && excess(from).max(-excess(to)) > TOLERANCE
                         && seat != usize::from(placement.preferred);
                     let score = (must, zones, gain);
                     if (must || is_spare && (zones > 0 || evens))
@@ -276,9 +275,8 @@ impl Survey<'_> {
         let mut best = None;
         for (&shard, placement) in placements.iter().filter(|(_, p)| p.filling.is_none()) {
             for (seat, to) in placement.seats.into_iter().enumerate() {
-                let gain = self.gain(&loads, shard, weights[&shard], leader(placement), to);
-                let is_ready =
-                    self.is_available(self.lane(to, shard)) && self.is_member(shard, seat);
+                let gain = gain(&loads, weights[&shard], leader(placement), to);
+                let is_ready = self.is_available(to) && self.is_member(shard, seat);
                 if is_ready && gain > best.map_or(WORTHWHILE, |(best, _)| best) {
                     best = Some((gain, Seat { shard, epoch: placement.epoch(), seat: seat as u8 }));
                 }
@@ -296,7 +294,7 @@ impl Survey<'_> {
     }
 
     fn leads(&self, shard: ShardId, seat: usize) -> bool {
-        let census = self.census(self.lane(self.view.placement[&shard].seats[seat], shard));
+        let census = self.census(self.view.placement[&shard].seats[seat]);
         census.is_some_and(|census| census.leads.contains_key(&shard))
     }
 
@@ -304,21 +302,6 @@ impl Survey<'_> {
     fn leads_without_heir(&self, shard: ShardId, seat: usize) -> bool {
         let holders = self.view.placement[&shard].seats;
         self.leads(shard, seat) && holders.iter().all(|it| self.view.draining.contains(it))
-    }
-
-    /// How much moving `weight` narrows the gap between two keepers, in units of that weight.
-    fn gain(&self, loads: &Loads, shard: ShardId, weight: f64, from: NodeId, to: NodeId) -> f64 {
-        let on_lane = |node| loads.on_lane(self.lane(node, shard));
-        let on_keeper = |node| loads.keepers.get(&node).copied().unwrap_or(0.0);
-        match weight > 0.0 {
-            // Lanes come first, as one that is too busy cannot borrow from its keeper's others.
-            true => {
-                ((on_lane(from) - on_lane(to) - weight)
-                    + (on_keeper(from) - on_keeper(to) - weight) / 2.0)
-                    / weight
-            }
-            false => -on_keeper(to),
-        }
     }
 
     fn loads(
@@ -330,7 +313,6 @@ impl Survey<'_> {
         let mut loads = Loads::default();
         for (shard, placement) in placements {
             for node in bearers(placement) {
-                *loads.lanes.entry(self.lane(node, *shard)).or_default() += weights[shard];
                 *loads.keepers.entry(node).or_default() += weights[shard];
             }
         }
@@ -361,30 +343,25 @@ impl Survey<'_> {
 
     /// One that an operator drains is given up as soon as it falls silent.
     fn is_dead(&self, node: NodeId) -> bool {
-        let lanes = LaneAddress { node, lane: 0 }..=LaneAddress { node, lane: u16::MAX };
-        let heard = self.steward.censuses.range(lanes).map(|(_, (_, heard))| *heard);
+        let heard = self.steward.censuses.get(&node).map(|(_, heard)| *heard).into_iter();
         let patience = if self.view.draining.contains(&node) { FRESH } else { Duration::MAX };
         self.now - heard.fold(self.steward.since, Moment::max) > self.dead_after.min(patience)
     }
 
-    fn is_available(&self, lane: LaneAddress) -> bool {
-        self.census(lane).is_some_and(|census| census.is_fit)
-            && !self.view.draining.contains(&lane.node)
+    fn is_available(&self, keeper: NodeId) -> bool {
+        self.census(keeper).is_some_and(|census| census.is_fit)
+            && !self.view.draining.contains(&keeper)
     }
 
     fn is_member(&self, shard: ShardId, seat: usize) -> bool {
         let placement = &self.view.placement[&shard];
-        let census = self.census(self.lane(placement.seats[seat], shard));
+        let census = self.census(placement.seats[seat]);
         census.is_some_and(|census| census.members.get(&shard) == Some(&placement.epoch()))
     }
 
-    fn census(&self, lane: LaneAddress) -> Option<&Census> {
-        let (census, heard) = self.steward.censuses.get(&lane)?;
+    fn census(&self, keeper: NodeId) -> Option<&Census> {
+        let (census, heard) = self.steward.censuses.get(&keeper)?;
         (self.now - *heard < FRESH).then_some(census)
-    }
-
-    fn lane(&self, node: NodeId, shard: ShardId) -> LaneAddress {
-        LaneAddress { node, lane: self.view.lane_of(shard) }
     }
 }
 
@@ -408,7 +385,7 @@ mod tests {
                     members: held.map(|(shard, it)| (*shard, it.epoch())).collect(),
                     leads: led.map(|(shard, _)| (*shard, load * u32::from(shard.0 == 0))).collect(),
                 };
-                steward.record(now, LaneAddress { node, lane: 0 }, census);
+                steward.record(now, node, census);
             }
             changes.extend(steward.plan(now, view, Duration::from_secs(120)));
         }

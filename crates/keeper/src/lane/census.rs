@@ -1,11 +1,11 @@
-//! Tells the directory how this lane is, and runs the steward where the directory is led.
+//! Tells the directory how this keeper is, and runs the steward where the directory is led.
 
 use std::time::Duration;
 
-use twinrun_proto::{Moment, ShardId};
+use twinrun_proto::{Moment, NodeId, ShardId};
 
+use super::survey::Gathering;
 use super::{Asker, Lane};
-use crate::LaneAddress;
 use crate::directory::{Census, Steward};
 use crate::peer::Peer;
 use crate::replica::Replica;
@@ -21,7 +21,7 @@ pub struct Stewardship {
 }
 
 impl Lane {
-    pub(super) fn record_census(&mut self, from: LaneAddress, census: Census) {
+    pub(super) fn record_census(&mut self, from: NodeId, census: Census) {
         match &mut self.stewardship.steward {
             Some(steward) => steward.record(self.cx.now.moment, from, census),
             None => self.ask_leader(Asker::Keeper(from, 0), ShardId::DIRECTORY, |_, _, _| Ok(())),
@@ -35,7 +35,9 @@ impl Lane {
             return;
         }
         self.stewardship.next_census = now.next_multiple_of(CENSUS_EVERY);
-        self.send_census();
+        if self.cx.config.lane == 0 {
+            self.survey(Gathering::Census(Census { is_fit: true, ..Census::default() }));
+        }
 
         let leads = self.replicas.get(&ShardId::DIRECTORY).is_some_and(|it| it.load().is_some());
         self.stewardship.steward.take_if(|steward| !leads || steward.has_lapsed(now));
@@ -48,20 +50,15 @@ impl Lane {
         }
     }
 
-    fn send_census(&mut self) {
+    pub(super) fn add_to_census(&self, census: &mut Census) {
         let Self { cx, replicas, .. } = self;
         let members = replicas.iter().filter(|(_, replica)| replica.is_member());
         let prepared = replicas.iter().filter(|(_, replica)| replica.is_prepared(cx.now.moment));
-        let census = Census {
-            prepared: prepared.map(|(shard, _)| *shard).collect(),
-            is_fit: cx.may_hold_shards(),
-            members: members.map(|(shard, _)| (*shard, cx.view.placement[shard].epoch())).collect(),
-            leads: replicas
-                .iter()
-                .filter_map(|(shard, replica)| Some((*shard, replica.load()?)))
-                .collect(),
-        };
-        cx.send_to_leader(ShardId::DIRECTORY, 0, Peer::Census(census));
+        let leads = replicas.iter().filter_map(|(shard, replica)| Some((*shard, replica.load()?)));
+        census.prepared.extend(prepared.map(|(shard, _)| *shard));
+        census.is_fit &= cx.may_hold_shards();
+        census.members.extend(members.map(|(shard, _)| (*shard, cx.view.placement[shard].epoch())));
+        census.leads.extend(leads);
     }
 
     /// A shard has no spare until its holder's resignation is logged, so that goes out at once.

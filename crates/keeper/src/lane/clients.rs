@@ -6,6 +6,7 @@ use twinrun_proto::disk::Damaged;
 use twinrun_proto::outcome::Refusal;
 use twinrun_proto::{Entity, ShardId};
 
+use super::survey::Gathering;
 use super::{Asker, Context, Lane};
 use crate::leader::Leader;
 use crate::machine::Tables;
@@ -74,9 +75,13 @@ impl Lane {
     fn subscribe(&mut self, client: ClientId, asker: Asker) {
         let cx = &mut self.cx;
         cx.subscribers.insert(client);
-        cx.reply(asker, Reply::View(cx.view.clone()));
-        let here =
-            cx.leaders.values().filter(|known| cx.view.lane_of(known.shard) == cx.config.lane);
+        if cx.speaks_for(ShardId::DIRECTORY) {
+            cx.reply(asker, Reply::View(cx.view.clone()));
+        }
+        let here = cx
+            .leaders
+            .values()
+            .filter(|known| cx.config.router.lane_of(known.shard) == cx.config.lane);
         cx.outputs.extend(here.map(|known| Output::Client(client, ToClient::Leader(*known))));
     }
 
@@ -89,7 +94,6 @@ impl Lane {
             }
             AdminAsk::Backup(cut, shard, ask) => return self.serve_cut(asker, cut, shard, ask),
             AdminAsk::Directory(change) => return self.change_view(asker, change),
-            AdminAsk::Lane(LaneAsk::Status) => AdminAnswer::Status(self.status()),
             AdminAsk::Lane(LaneAsk::ForceRecovery(shard)) => match self.replicas.get_mut(&shard) {
                 Some(replica) if !replica.is_member() && !replica.is_understudy() => {
                     replica.force_recovery();
@@ -98,12 +102,21 @@ impl Lane {
                 Some(_) => AdminAnswer::Refused(format!("shard {shard} is not recovering here")),
                 None => AdminAnswer::NotFound(format!("this keeper does not hold shard {shard}")),
             },
-            AdminAsk::Lane(ask) => self.cx.scheduler.answer(&ask).expect("all others are its own"),
+            AdminAsk::Lane(ask) => {
+                return self.survey(Gathering::Answers { asker, ask, parts: Vec::new() });
+            }
             AdminAsk::Node(..) => {
                 AdminAnswer::Refused("a lane does not speak for its process".into())
             }
         };
         self.cx.reply_admin(asker, answer);
+    }
+
+    pub(super) fn answer_for_lane(&mut self, ask: &LaneAsk) -> AdminAnswer {
+        match ask {
+            LaneAsk::Status => AdminAnswer::Status(self.status()),
+            _ => self.cx.scheduler.answer(ask).expect("all others are its own"),
+        }
     }
 
     fn status(&mut self) -> LaneStatus {

@@ -17,15 +17,15 @@ use twinrun_proto::{Moment, NodeId, Now, Seal, Sealed, ShardId, Timestamp};
 use super::fitness::Fitness;
 use crate::peer::{Peer, PeerMessage};
 use crate::replica::SharedDisk;
-use crate::{ClientId, Config, LaneAddress, Output};
+use crate::{ClientId, Config, Output};
 use twinrun_scheduler::Scheduler;
 
 /// Whoever waits for an answer, with the number that they gave their question.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Asker {
     Client(ClientId, u64),
-    /// Another lane, which has offered the directory a change.
-    Keeper(LaneAddress, u64),
+    /// A keeper, which has offered the directory a change.
+    Keeper(NodeId, u64),
     /// The steward, which sees the result in the next view.
     Nobody,
 }
@@ -130,12 +130,8 @@ impl Context {
         self.reply(asker, Reply::Admin(Box::new(answer)));
     }
 
-    pub fn send(&mut self, to: LaneAddress, message: Peer) {
+    pub fn send(&mut self, to: NodeId, message: Peer) {
         self.outputs.push(Output::Keeper(to, PeerMessage(message)));
-    }
-
-    pub fn send_to_shard(&mut self, node: NodeId, shard: ShardId, message: Peer) {
-        self.send(LaneAddress { node, lane: self.view.lane_of(shard) }, message);
     }
 
     /// `silences` counts the times that this message has gone unanswered. Every other time it goes
@@ -144,11 +140,11 @@ impl Context {
     pub fn send_to_leader(&mut self, shard: ShardId, silences: u32, message: Peer) {
         let known = self.leaders.get(&shard).map(|known| known.leader);
         if let Some(leader) = known.filter(|_| silences.is_multiple_of(2)) {
-            return self.send_to_shard(leader, shard, message);
+            return self.send(leader, message);
         }
         let view = self.view.clone();
         for &node in view.replicas(shard).iter().filter(|node| Some(**node) != known) {
-            self.send_to_shard(node, shard, message.clone());
+            self.send(node, message.clone());
         }
     }
 
@@ -156,19 +152,15 @@ impl Context {
         self.outputs.push(Output::Worker(worker, message));
     }
 
-    /// To every other lane of every keeper.
+    /// To every keeper, this one included.
     pub fn broadcast(&mut self, message: &Peer) {
-        let (view, own) = (self.view.clone(), self.address());
-        for (node, _) in view.with_role(Role::Keeper) {
-            let lanes = (0..view.shape.lanes).map(|lane| LaneAddress { node, lane });
-            for lane in lanes.filter(|lane| *lane != own) {
-                self.send(lane, message.clone());
-            }
-        }
+        let view = self.view.clone();
+        view.with_role(Role::Keeper).for_each(|(node, _)| self.send(node, message.clone()));
     }
 
-    pub fn address(&self) -> LaneAddress {
-        LaneAddress { node: self.config.node, lane: self.config.lane }
+    /// Whether this is the lane that the shard's messages are routed to.
+    pub fn speaks_for(&self, shard: ShardId) -> bool {
+        self.config.router.lane_of(shard) == self.config.lane
     }
 
     pub fn announce(&mut self, leadership: Leadership) {
@@ -192,7 +184,7 @@ impl Context {
         }
         self.leaders.insert(shard, leadership);
         self.new_leaders.push(shard);
-        if self.view.lane_of(shard) == self.config.lane {
+        if self.speaks_for(shard) {
             let tell = |client: &ClientId| Output::Client(*client, ToClient::Leader(leadership));
             self.outputs.extend(self.subscribers.iter().map(tell));
         }

@@ -5,6 +5,7 @@ mod clients;
 mod context;
 mod cuts;
 mod fitness;
+mod survey;
 mod views;
 
 use std::collections::BTreeMap;
@@ -12,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use context::{Asker, Context};
+pub use survey::Survey;
 use twinrun_proto::disk::{Damaged, Disk};
 use twinrun_proto::divergence::Divergence;
 use twinrun_proto::effect::{EffectKey, Token};
@@ -28,7 +30,7 @@ use crate::leader::Leader;
 use crate::machine::Tables;
 use crate::peer::{Peer, PeerMessage};
 use crate::replica::Replica;
-use crate::{Config, Input, LaneAddress, Output};
+use crate::{Config, Input, Output};
 use twinrun_scheduler::Ended;
 
 /// A lane that wakes this much later than it meant to was paused.
@@ -66,6 +68,7 @@ impl Lane {
             Input::Worker(worker, message) => self.handle_worker(worker, message),
             Input::LinkLost(node) => self.handle_link_lost(node, false),
             Input::Refused(node) => self.handle_link_lost(node, true),
+            Input::Survey(Survey(gathering)) => self.survey(*gathering),
         }
     }
 
@@ -132,11 +135,6 @@ impl Lane {
         !self.replicas.values().any(Replica::is_leader)
     }
 
-    /// Whether it leads any shard but the directory.
-    pub fn leads_entities(&self) -> bool {
-        self.replicas.iter().any(|(shard, it)| *shard != ShardId::DIRECTORY && it.is_leader())
-    }
-
     fn set_time(&mut self, now: Now) {
         if now.moment - self.next_wake.max(self.cx.now.moment) > PAUSE {
             self.cx.resumed_at = now.moment;
@@ -161,7 +159,7 @@ impl Lane {
         });
     }
 
-    fn handle_peer(&mut self, from: LaneAddress, message: Peer) {
+    fn handle_peer(&mut self, from: NodeId, message: Peer) {
         match message {
             Peer::Replica(envelope, message) => {
                 let epoch =
@@ -169,7 +167,7 @@ impl Lane {
                 if epoch != Some(envelope.epoch) {
                     self.cx.send(from, Peer::ViewVersion(self.cx.view.version));
                 } else if let Some(replica) = self.replicas.get_mut(&envelope.shard) {
-                    replica.handle(&mut self.cx, from.node, envelope, message);
+                    replica.handle(&mut self.cx, from, envelope, message);
                 }
             }
             Peer::Offer { request, warrant } => self.handle_offer(from, (request, warrant)),
@@ -182,7 +180,7 @@ impl Lane {
             }
             Peer::Leader(sealed) => {
                 if let Some(leadership) = sealed.open() {
-                    self.cx.note_denial(from.node, leadership);
+                    self.cx.note_denial(from, leadership);
                     self.cx.learn_leader(leadership);
                 }
             }
@@ -198,10 +196,10 @@ impl Lane {
         }
     }
 
-    fn handle_offer(&mut self, sender: LaneAddress, offer: (Request, Proof)) {
+    fn handle_offer(&mut self, sender: NodeId, offer: (Request, Proof)) {
         let Origin::Send { to, .. } = offer.0.subject.origin else { return };
         self.ask_leader(Asker::Keeper(sender, 0), to, |leader, cx, tables| {
-            leader.receive_offer(cx, tables, sender.node, offer)
+            leader.receive_offer(cx, tables, sender, offer)
         });
     }
 

@@ -8,12 +8,12 @@ use rand::seq::IteratorRandom;
 use twinrun_proto::client::Reply;
 use twinrun_proto::proof::Statement;
 use twinrun_proto::view::{Change, Role, View};
-use twinrun_proto::{Moment, Seal, ShardId};
+use twinrun_proto::{Moment, NodeId, Seal, ShardId};
 
 use super::{Asker, Lane};
-use crate::LaneAddress;
 use crate::peer::Peer;
 use crate::replica::Replica;
+use crate::routing::shards_of;
 
 /// Views that follow each other faster than this are spread as one, as when many workers start.
 const SPREAD_EVERY: Duration = Duration::from_millis(40);
@@ -53,7 +53,7 @@ impl Lane {
         });
     }
 
-    pub(super) fn compare_views(&mut self, with: LaneAddress, version: u64) {
+    pub(super) fn compare_views(&mut self, with: NodeId, version: u64) {
         let cx = &mut self.cx;
         match version.cmp(&cx.view.version) {
             std::cmp::Ordering::Less => {
@@ -70,7 +70,7 @@ impl Lane {
         if view.version <= cx.view.version || view.shape != cx.view.shape || view.seal() != seal {
             return false;
         }
-        if view.placement != cx.view.placement {
+        if view.placement != cx.view.placement && cx.speaks_for(ShardId::DIRECTORY) {
             for client in cx.subscribers.clone() {
                 cx.reply(Asker::Client(client, 0), Reply::View(view.clone()));
             }
@@ -84,8 +84,10 @@ impl Lane {
     /// Opens a replica for each seat that the view gives or promises this lane, and deletes every other.
     pub(super) fn take_seats(&mut self) {
         let (view, cx) = (self.cx.view.clone(), &mut self.cx);
-        let (node, lane) = (cx.config.node, cx.config.lane);
-        for (&shard, &placement) in view.placement.iter().filter(|(s, _)| view.lane_of(**s) == lane)
+        let (node, lane, router) = (cx.config.node, cx.config.lane, cx.config.router.clone());
+        router.place(shards_of(&view, node));
+        for (&shard, &placement) in
+            view.placement.iter().filter(|(s, _)| router.lane_of(**s) == lane)
         {
             if let Some(replica) = self.replicas.get_mut(&shard)
                 && !replica.set_placement(cx, placement)
@@ -119,13 +121,17 @@ impl Lane {
         }
         if now >= views.compare_at {
             views.compare_at = now.next_multiple_of(COMPARE_EVERY);
-            if let Some((node, _)) = cx.view.with_role(Role::Keeper).choose(&mut cx.rng) {
-                cx.send_to_shard(node, ShardId::DIRECTORY, Peer::ViewVersion(cx.view.version));
+            if cx.speaks_for(ShardId::DIRECTORY)
+                && let Some((node, _)) = cx.view.with_role(Role::Keeper).choose(&mut cx.rng)
+            {
+                cx.send(node, Peer::ViewVersion(cx.view.version));
             }
         }
         for change in cx.scheduler.take_changes() {
             if views.changes.len() < PENDING_CHANGES {
-                views.changes.insert(views.next_change, (change, 0, now));
+                // Every lane hears the answer, so no two lanes may use one number.
+                let number = views.next_change << u16::BITS | u64::from(cx.config.lane);
+                views.changes.insert(number, (change, 0, now));
                 views.next_change += 1;
             }
         }

@@ -281,7 +281,7 @@ impl Leader {
     /// A sender that is not known has not asked this leader, and will.
     fn tell_sender(&self, cx: &mut Context, shard: ShardId, message: Peer) {
         if let Some(keeper) = self.senders.get(&shard) {
-            cx.send_to_shard(*keeper, shard, message);
+            cx.send(*keeper, message);
         }
     }
 

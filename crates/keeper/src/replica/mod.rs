@@ -147,7 +147,7 @@ impl Replica {
         let envelope = Envelope { shard, epoch, life, fit, sync_ms, serving, quiet };
         for (seat, message) in outgoing.drain(..) {
             if let Some(node) = placement.seats.get(seat).copied().or(placement.successor) {
-                cx.send_to_shard(node, shard, Peer::Replica(envelope, message));
+                cx.send(node, Peer::Replica(envelope, message));
             }
         }
     }

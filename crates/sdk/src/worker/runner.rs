@@ -3,6 +3,7 @@
 //! A dispatch is read, run and answered here, with its lookups, so it never waits for another
 //! thread to wake. Inputs that arrive together are handled together, and their answers share a write.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -46,6 +47,7 @@ pub enum Order {
 }
 
 enum Input {
+    Opened(LinkId, Sender<FromWorker>),
     Message(LinkId, ToWorker),
     Closed(LinkId),
     Finished(TaskId, Observed),
@@ -119,9 +121,8 @@ impl Runner {
         match order {
             Order::Serve(connection, handle) => {
                 self.links_opened += 1;
-                let link = LinkId(self.links_opened);
+                let link = self.links_opened;
                 let (sender, receiver) = connection.split();
-                self.links.insert(link, sender.clone());
                 let effects = self.setting.effects.clone();
                 let reading = read(link, sender, receiver, effects, self.inputs.clone());
                 spawn_local(async move {
@@ -148,6 +149,7 @@ impl Runner {
         for input in inputs {
             pulse.during(|| match input {
                 Input::Message(link, message) => engine.handle(clock.now(), link, message),
+                Input::Opened(link, sender) => _ = links.insert(link, sender),
                 Input::Closed(link) => {
                     links.remove(&link);
                     engine.link_closed(link);
@@ -203,20 +205,32 @@ impl Runner {
     }
 }
 
+/// Each channel of a keeper's connection is one of its lanes, and a link of its own to the engine.
 async fn read(
-    link: LinkId,
+    connection: u64,
     sender: Sender<FromWorker>,
     mut receiver: Receiver<ToWorker>,
     effects: Effects,
     inputs: mpsc::Sender<Input>,
 ) {
+    let link_of = |channel: u16| LinkId(connection << u16::BITS | u64::from(channel));
+    let mut channels = BTreeSet::new();
     let why = loop {
-        match receiver.recv().await.map(|message| effects.intercept(&sender, message)) {
-            Ok(Some(message)) => drop(inputs.send(Input::Message(link, message)).await),
-            Ok(None) => {}
+        let message = match receiver.recv().await {
+            Ok(message) => message,
             Err(why) => break why,
+        };
+        let channel = receiver.channel();
+        let (link, sender) = (link_of(channel), sender.on_channel(channel));
+        if channels.insert(channel) {
+            let _ = inputs.send(Input::Opened(link, sender.clone())).await;
+        }
+        if let Some(message) = effects.intercept(&sender, message) {
+            let _ = inputs.send(Input::Message(link, message)).await;
         }
     };
     tracing::debug!(%why, "a keeper's link has ended");
-    let _ = inputs.send(Input::Closed(link)).await;
+    for channel in channels {
+        let _ = inputs.send(Input::Closed(link_of(channel))).await;
+    }
 }

@@ -72,7 +72,7 @@ impl Lab {
         for _ in 0..100 {
             let keepers = view.with_role(Role::Keeper).map(|(keeper, _)| admin.lanes_of(keeper));
             let keepers = join_all(keepers).await;
-            if keepers.iter().all(|lanes| lanes.len() == usize::from(view.shape.lanes)) {
+            if keepers.iter().all(|lanes| !lanes.is_empty()) {
                 return sum_counters(keepers.iter().flatten())[name];
             }
             tokio::time::sleep(Duration::from_millis(100)).await;

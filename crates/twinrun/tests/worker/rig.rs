@@ -68,7 +68,7 @@ impl Rig {
         let argv = &self.cluster.manifest().node(WORKER).unwrap().argv;
         let address = argv.iter().skip_while(|arg| *arg != "--listen").nth(1).unwrap();
         let greet = async || {
-            let dialled = self.keeper.dialer().dial(address, None, Purpose::Work { lane: 0 }).await;
+            let dialled = self.keeper.dialer().dial(address, None, Purpose::Work).await;
             let (sender, mut receiver) = dialled.ok()?.split();
             sender.send(&ToWorker::Ping(1));
             let FromWorker::Pong(hello) = receiver.recv().await.ok()? else { return None };

@@ -7,7 +7,7 @@ use anyhow::bail;
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use twinrun_client::admin::{Admin, FaultOrder};
-use twinrun_client::calls::{Destination, Link};
+use twinrun_client::calls::Destination;
 use twinrun_client::proto::NodeId;
 use twinrun_client::proto::admin::{AdminAnswer, AdminAsk, NodeAsk};
 use twinrun_client::proto::view::{Role, View};
@@ -104,9 +104,10 @@ impl<'a> Script<'a> {
 
     /// How often faults have fired on this worker. Asking all nodes would take too long to time by.
     pub async fn fired(&self, worker: &str) -> anyhow::Result<u64> {
-        let relay = Link { keeper: NodeId::of(&self.nodes(Role::Keeper)[0]), lane: 0 };
+        let relay = NodeId::of(&self.nodes(Role::Keeper)[0]);
         let ask = Box::new(AdminAsk::Node(NodeId::of(worker), NodeAsk::Faults));
-        let answer = self.bench.client.ask(Question::Admin(Destination::Lane(relay), ask)).await?;
+        let answer =
+            self.bench.client.ask(Question::Admin(Destination::Keeper(relay), ask)).await?;
         match &answer {
             Answer::Admin(answer) if let AdminAnswer::Faults(faults) = &**answer => {
                 Ok(faults.iter().map(|fault| fault.fired).sum())
@@ -132,10 +133,8 @@ impl<'a> Script<'a> {
         let client = self.bench.client.with_patience(Patience::yielding(Duration::from_secs(1)));
         let view = client.view();
         let keepers = view.with_role(Role::Keeper);
-        let links = keepers
-            .flat_map(|(keeper, _)| (0..view.shape.lanes).map(move |lane| Link { keeper, lane }));
         let answers =
-            join_all(links.map(|link| client.ask(Question::View(Destination::Lane(link)))));
+            join_all(keepers.map(|(id, _)| client.ask(Question::View(Destination::Keeper(id)))));
         let knows =
             |answer: &_| matches!(answer, Ok(Answer::View(view)) if is_quarantined(view, worker));
         answers.await.iter().all(knows)

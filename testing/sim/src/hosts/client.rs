@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use twinrun_check::Operation;
-use twinrun_client::calls::{Calls, Link, Patience};
+use twinrun_client::calls::{Calls, Patience};
 use twinrun_client::{Answer, Error, Question};
 use twinrun_proto::view::View;
-use twinrun_proto::{Moment, Name};
+use twinrun_proto::{Moment, Name, NodeId};
 
 use super::Chore;
 use crate::network::Message;
@@ -46,8 +46,8 @@ pub struct Finished {
 pub struct Client {
     pub host: Host,
     pub calls: Calls<(Purpose, Moment)>,
-    known: BTreeSet<Link>,
-    down: BTreeSet<Link>,
+    known: BTreeSet<NodeId>,
+    down: BTreeSet<NodeId>,
 }
 
 impl Client {
@@ -69,8 +69,7 @@ impl Client {
         let (port, now) = (self.host.port(0), world.clocks(self.host).moment);
         match mail {
             Mail::Packet(packet) => {
-                let from = packet.from.port;
-                let link = Link { keeper: world.process(from.host).id, lane: from.lane };
+                let link = world.process(packet.from.port.host).id;
                 let Message::ToClient(message) = packet.message else { unreachable!() };
                 let version = self.calls.view().version;
                 self.calls.handle_message(now, link, message);
@@ -80,7 +79,7 @@ impl Client {
             }
             Mail::Lost { host, .. } => {
                 let keeper = world.process(host).id;
-                let links: Vec<Link> = self.calls.links().filter(|l| l.keeper == keeper).collect();
+                let links: Vec<NodeId> = self.calls.links().filter(|it| *it == keeper).collect();
                 for link in links.into_iter().filter(|link| self.down.insert(*link)) {
                     self.calls.handle_link_lost(now, link);
                     let after = world.about(REDIAL / 10);
@@ -88,7 +87,7 @@ impl Client {
                 }
             }
             Mail::Chore(Chore::Redial(link)) => {
-                let keeper = world.network.hosts.get(&link.keeper);
+                let keeper = world.network.hosts.get(&link);
                 if keeper.is_some_and(|keeper| world.process(*keeper).is_alive()) {
                     self.down.remove(&link);
                     self.calls.handle_link_up(now, link);
@@ -100,13 +99,13 @@ impl Client {
                 self.calls.submit(now, job.question, job.patience, (job.purpose, world.now));
             }
             Mail::Wake => self.calls.handle_timeout(now),
-            Mail::Chore(_) => unreachable!("clients have no other chores"),
+            Mail::Chore(_) | Mail::Survey(_) => unreachable!("clients have no other chores"),
         }
         self.calls.drain_sends(|link, call| {
             // A garbled view can name a worker, whose certificate a real client would refuse.
             let is_keeper = |host: &&Host| world.process(**host).name.starts_with("keeper");
-            if let Some(keeper) = world.network.hosts.get(&link.keeper).filter(is_keeper) {
-                world.send(port, keeper.port(link.lane), Message::Call(call.clone()));
+            if let Some(keeper) = world.network.hosts.get(&link).filter(is_keeper) {
+                world.send(port, keeper.port(0), Message::Call(call.clone()));
             }
         });
         world.wake_at(port, self.calls.next_wake());

@@ -1,11 +1,12 @@
 //! A keeper process: real lanes on a virtual disk.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
-use twinrun_keeper::{ClientId, Config, Input, Lane, LaneAddress, Output};
+use twinrun_keeper::{ClientId, Config, Input, Lane, Output, Router};
 use twinrun_proto::fault::{FaultKind, Faults};
 use twinrun_proto::view::View;
 use twinrun_proto::{Incarnation, Moment};
@@ -24,38 +25,52 @@ pub struct Keeper {
     pub was_corrupt: bool,
     /// Empty while the process is down.
     threads: Vec<Thread>,
+    router: Router,
+    clients: BTreeSet<u64>,
     is_saving: bool,
 }
 
 struct Thread {
     lane: Lane,
-    clients: BTreeSet<u64>,
     is_syncing: bool,
 }
 
 impl Keeper {
     pub fn new(host: Host, faults: Faults) -> Self {
-        let (drive, was_corrupt, threads, is_saving) = Default::default();
-        Self { host, drive, faults, was_corrupt, threads, is_saving }
+        let (drive, was_corrupt, threads, clients, is_saving) = Default::default();
+        Self {
+            host,
+            drive,
+            faults,
+            was_corrupt,
+            threads,
+            router: Router::new(1),
+            clients,
+            is_saving,
+        }
     }
 
     pub fn start(&mut self, world: &mut World, plan: &Plan, founding: &Arc<View>) {
         let view = self.drive.lock().image.view.clone().unwrap_or_else(|| founding.clone());
         let (node, incarnation) = (world.process(self.host).id, Incarnation(world.dice.random()));
-        for lane in 0..view.shape.lanes {
+        // A keeper may come back on a machine of another size.
+        self.router = Router::new(world.dice.random_range(1..=plan.most_lanes));
+        for lane in self.router.lanes() {
             let (seed, faults, tuning) =
                 (world.dice.random(), self.faults.clone(), plan.tuning.clone());
-            let config = Config { node, lane, incarnation, seed, faults, tuning };
+            let router = self.router.clone();
+            let config = Config { node, lane, router, incarnation, seed, faults, tuning };
             let disk = Box::new(LaneDisk { drive: self.drive.clone(), lane });
             world.wake_at(self.host.port(lane), Moment(0));
             let lane = Lane::new(config, view.clone(), disk, world.clocks(self.host));
-            self.threads.push(Thread { lane, clients: BTreeSet::new(), is_syncing: false });
+            self.threads.push(Thread { lane, is_syncing: false });
         }
     }
 
     pub fn stop(&mut self, world: &mut World) {
         self.drive.lock().crash(&mut world.dice);
         self.threads.clear();
+        self.clients.clear();
         self.is_saving = false;
     }
 
@@ -76,39 +91,71 @@ impl Keeper {
         (0..self.threads.len() as u16).for_each(|n| world.wake_at(self.host.port(n), Moment(0)));
     }
 
+    /// Clients and keepers reach port 0. A worker answers the port of the lane that asked.
     pub fn handle(&mut self, world: &mut World, plan: &Plan, port: Port, mail: Mail) {
-        let now = world.clocks(self.host);
-        let thread = &mut self.threads[usize::from(port.lane)];
-        match mail {
+        let (own, all) = (port.lane..port.lane + 1, self.router.lanes());
+        if !all.contains(&port.lane) {
+            return;
+        }
+        let mut inputs = Vec::new();
+        let lanes = match mail {
             Mail::Wake => return self.flush(world, plan, port),
             Mail::Packet(packet) => {
-                let input = thread.admit(world, packet);
-                thread.lane.handle(now, input);
+                let (lanes, input) = self.route(world, packet);
+                inputs.push(input);
+                lanes.unwrap_or(own)
+            }
+            Mail::Survey(survey) => {
+                inputs.push(Input::Survey(survey));
+                own
             }
             Mail::Lost { host, refused } => {
                 let is_gone = |link: &u64| world.is_broken(*link, host, port.host);
-                for link in thread.clients.extract_if(.., is_gone) {
-                    thread.lane.handle(now, Input::ClientGone(ClientId(link)));
-                }
+                let gone = self.clients.extract_if(.., is_gone);
+                inputs.extend(gone.map(|link| Input::ClientGone(ClientId(link))));
                 let node = world.process(host).id;
-                let input = if refused { Input::Refused(node) } else { Input::LinkLost(node) };
-                thread.lane.handle(now, input);
+                inputs.push(if refused { Input::Refused(node) } else { Input::LinkLost(node) });
+                if world.process(host).name.starts_with("worker") { own } else { all }
             }
             Mail::Chore(Chore::Synced(ticket)) => {
-                thread.is_syncing = false;
+                self.threads[usize::from(port.lane)].is_syncing = false;
                 self.drive.lock().sync(port.lane, ticket);
+                own
             }
             Mail::Chore(Chore::Saved) => {
                 self.is_saving = false;
                 self.drive.lock().save();
                 self.wake_all(world);
+                own
             }
             Mail::Chore(_) => unreachable!("keepers have no other chores"),
+        };
+        let now = world.clocks(self.host);
+        for number in lanes {
+            let lane = &mut self.threads[usize::from(number)].lane;
+            inputs.iter().for_each(|input| lane.handle(now, input.clone()));
+            if plan.batching.is_zero() {
+                self.flush(world, plan, self.host.port(number));
+            } else {
+                world.wake_at(self.host.port(number), now.moment + plan.batching);
+            }
         }
-        if plan.batching.is_zero() {
-            self.flush(world, plan, port);
-        } else {
-            world.wake_at(port, now.moment + plan.batching);
+    }
+
+    fn route(&mut self, world: &World, packet: Packet) -> (Option<Range<u16>>, Input) {
+        let (link, node) = (packet.link(), world.process(packet.from.port.host).id);
+        match packet.message {
+            Message::Call(call) => {
+                self.clients.insert(link);
+                let newest = self.lanes().map(Lane::view).max_by_key(|view| view.version);
+                let lanes = newest.map(|view| self.router.route_call(view, &call.ask));
+                (lanes, Input::Client(ClientId(link), call))
+            }
+            Message::Peer(message) => {
+                (Some(self.router.route_peer(&message)), Input::Keeper(node, message))
+            }
+            Message::FromWorker(message) => (None, Input::Worker(node, message)),
+            Message::ToClient(_) | Message::ToWorker(_) => unreachable!("not for a keeper"),
         }
     }
 
@@ -118,7 +165,12 @@ impl Keeper {
         lane.flush(world.clocks(self.host), &mut outputs);
         world.wake_at(port, lane.next_wake());
         for output in outputs {
-            send(world, lane.view(), port, output);
+            match output {
+                Output::Lane(to, survey) => {
+                    world.post(Duration::ZERO, self.host.port(to), Mail::Survey(survey));
+                }
+                output => send(world, lane.view(), port, output),
+            }
         }
 
         let mut drive = self.drive.lock();
@@ -142,36 +194,22 @@ impl Keeper {
     }
 }
 
-impl Thread {
-    fn admit(&mut self, world: &World, packet: Packet) -> Input {
-        let (link, from) = (packet.link(), packet.from.port);
-        let node = world.process(from.host).id;
-        match packet.message {
-            Message::Call(call) => {
-                self.clients.insert(link);
-                Input::Client(ClientId(link), call)
-            }
-            Message::Peer(message) => Input::Keeper(LaneAddress { node, lane: from.lane }, message),
-            Message::FromWorker(message) => Input::Worker(node, message),
-            Message::ToClient(_) | Message::ToWorker(_) => unreachable!("not for a keeper"),
-        }
-    }
-}
-
-fn send(world: &mut World, view: &View, from: Port, output: Output) {
-    let (node, lane, message) = match output {
+fn send(world: &mut World, view: &View, lane: Port, output: Output) {
+    let shared = lane.host.port(0);
+    let (from, node, message) = match output {
         Output::Client(ClientId(link), message) => {
-            return world.answer(from, link, Message::ToClient(message));
+            return world.answer(shared, link, Message::ToClient(message));
         }
-        Output::Keeper(to, message) => (to.node, to.lane, Message::Peer(message)),
-        Output::Worker(node, message) => (node, 0, Message::ToWorker(message)),
+        Output::Keeper(node, message) => (shared, node, Message::Peer(message)),
+        Output::Worker(node, message) => (lane, node, Message::ToWorker(message)),
+        Output::Lane(..) => unreachable!("it does not leave the keeper"),
     };
     // Only a node in the view has an address, and only a node of the right role takes the link.
     let role = view.nodes.get(&node).map(|node| node.role);
     let fits = role.is_some_and(|role| {
         (role == twinrun_proto::view::Role::Keeper) == matches!(message, Message::Peer(_))
     });
-    if let Some(host) = world.network.hosts.get(&node).filter(|_| fits && lane < view.shape.lanes) {
-        world.send(from, host.port(lane), message);
+    if let Some(host) = world.network.hosts.get(&node).filter(|_| fits) {
+        world.send(from, host.port(0), message);
     }
 }

@@ -6,9 +6,9 @@ mod worker;
 
 pub(crate) use client::{Client, Finished, Job, Purpose};
 pub(crate) use keeper::Keeper;
-use twinrun_client::calls::Link;
 use twinrun_handler::claims::Permit;
 use twinrun_handler::engine::TaskId;
+use twinrun_proto::NodeId;
 use twinrun_proto::effect::{Account, Token};
 use twinrun_proto::tape::Observed;
 pub(crate) use worker::Worker;
@@ -26,5 +26,5 @@ pub(crate) enum Chore {
     EffectEnded(Account),
     StallEnded,
     Submit(Box<Job>),
-    Redial(Link),
+    Redial(NodeId),
 }

@@ -123,7 +123,7 @@ impl Running {
             }
             (Mail::Wake, _) => self.engine.wake(now),
             (Mail::Chore(Chore::TaskEnded(task, seen)), _) => self.engine.finish(now, task, seen),
-            (Mail::Chore(_), _) => unreachable!("workers have no other chores"),
+            (Mail::Chore(_) | Mail::Survey(_), _) => unreachable!("workers have no other chores"),
         }
         self.act(world, outside);
     }

@@ -11,7 +11,7 @@ use anyhow::{Context, bail};
 use parking_lot::Mutex;
 use rand::Rng;
 use twinrun_client::admin::{Admin, rfc3339};
-use twinrun_client::calls::{Destination, Link};
+use twinrun_client::calls::Destination;
 use twinrun_client::proto::admin::{AdminAnswer, AdminAsk, NodeAsk};
 use twinrun_client::proto::fault::{Fault, FiredFault};
 use twinrun_client::proto::view::Role;
@@ -138,7 +138,7 @@ impl<'a> Hands<'a> {
             let relay = keepers.iter().find(|keeper| *keeper == node).or_else(free);
             let keeper = NodeId::of(relay.context("every keeper is in an episode")?);
             let ask = Box::new(AdminAsk::Node(NodeId::of(node), ask.clone()));
-            let question = Question::Admin(Destination::Lane(Link { keeper, lane: 0 }), ask);
+            let question = Question::Admin(Destination::Keeper(keeper), ask);
             match self.client.ask(question).await {
                 Ok(Answer::Admin(answer))
                     if matches!(*answer, AdminAnswer::Done | AdminAnswer::Faults(_)) =>

@@ -1,0 +1,42 @@
+//! Questions about the whole keeper. Each lane adds its part and passes the question to the next,
+//! and the last one sends the answer.
+
+use twinrun_proto::ShardId;
+use twinrun_proto::admin::{AdminAnswer, LaneAsk};
+
+use super::{Asker, Lane};
+use crate::Output;
+use crate::directory::Census;
+use crate::peer::Peer;
+
+/// Opaque to the shell, which only carries it from one lane to the next.
+#[derive(Clone, Debug)]
+pub struct Survey(pub(super) Box<Gathering>);
+
+#[derive(Clone, Debug)]
+pub(super) enum Gathering {
+    Census(Census),
+    Answers { asker: Asker, ask: LaneAsk, parts: Vec<AdminAnswer> },
+}
+
+impl Lane {
+    pub(super) fn survey(&mut self, mut gathering: Gathering) {
+        match &mut gathering {
+            Gathering::Census(census) => self.add_to_census(census),
+            Gathering::Answers { ask, parts, .. } => parts.push(self.answer_for_lane(ask)),
+        }
+        let cx = &mut self.cx;
+        let next = cx.config.lane + 1;
+        if cx.config.router.lanes().contains(&next) {
+            return cx.outputs.push(Output::Lane(next, Survey(Box::new(gathering))));
+        }
+        match gathering {
+            Gathering::Census(census) => {
+                cx.send_to_leader(ShardId::DIRECTORY, 0, Peer::Census(census));
+            }
+            Gathering::Answers { asker, parts, .. } => {
+                cx.reply_admin(asker, AdminAnswer::Parts(parts));
+            }
+        }
+    }
+}

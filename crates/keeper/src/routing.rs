@@ -1,0 +1,136 @@
+//! Which of a keeper's lanes holds which shard, and so gets which input.
+//!
+//! The choice is the keeper's own. Other nodes address the keeper, and never learn of its lanes.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicU16, Ordering};
+use std::sync::{Arc, Mutex};
+
+use twinrun_proto::admin::{AdminAsk, LaneAsk};
+use twinrun_proto::client::Ask;
+use twinrun_proto::request::Origin;
+use twinrun_proto::view::View;
+use twinrun_proto::{NodeId, ShardId};
+
+use crate::peer::{Peer, PeerMessage};
+
+/// A leader does about this many times the work of a follower.
+const LEADER_WEIGHT: u32 = 3;
+const UNPLACED: u16 = u16::MAX;
+
+/// One for each keeper process. Clones share their placements.
+#[derive(Clone)]
+pub struct Router(Arc<Placements>);
+
+struct Placements {
+    /// By shard. A shard keeps its lane for the life of the process, so no message is overtaken.
+    lanes: Box<[AtomicU16]>,
+    /// The weight of the shards that each lane has been given.
+    loads: Mutex<Vec<u32>>,
+    count: u16,
+}
+
+impl Router {
+    pub fn new(count: u16) -> Self {
+        let lanes = (0..=u16::MAX).map(|_| AtomicU16::new(UNPLACED)).collect();
+        Self(Arc::new(Placements { lanes, loads: Mutex::new(vec![0; count.into()]), count }))
+    }
+
+    pub fn lanes(&self) -> Range<u16> {
+        0..self.0.count
+    }
+
+    /// The first lane speaks for the shards that this keeper does not hold.
+    pub fn lane_of(&self, shard: ShardId) -> u16 {
+        Some(self.slot(shard).load(Ordering::Acquire)).filter(|it| *it != UNPLACED).unwrap_or(0)
+    }
+
+    /// Gives the least loaded lane each of these shards that has none yet. Each comes with whether
+    /// this keeper is to lead it.
+    pub(crate) fn place(&self, shards: impl Iterator<Item = (ShardId, bool)>) {
+        let weigh = |(shard, leads)| match shard {
+            ShardId::DIRECTORY => (0, shard),
+            _ => (if leads { LEADER_WEIGHT } else { 1 }, shard),
+        };
+        let mut shards: Vec<_> = shards.map(weigh).collect();
+        shards.sort_unstable_by(|a, b| b.cmp(a));
+        let mut loads = self.0.loads.lock().expect("a keeper does not outlive a panic");
+        for (weight, shard) in shards {
+            if self.slot(shard).load(Ordering::Acquire) == UNPLACED {
+                let lane = self.lanes().min_by_key(|lane| loads[usize::from(*lane)]).unwrap_or(0);
+                loads[usize::from(lane)] += weight;
+                self.slot(shard).store(lane, Ordering::Release);
+            }
+        }
+    }
+
+    /// The lanes that get a client's call.
+    pub fn route_call(&self, view: &View, ask: &Ask) -> Range<u16> {
+        self.route(match ask {
+            Ask::Invoke(request) => Some(view.shard_of(&request.subject.entity)),
+            Ask::Read { entity, .. } | Ask::Recall { entity, .. } => Some(view.shard_of(entity)),
+            Ask::Distrust(shard) => Some(*shard),
+            Ask::Subscribe => None,
+            Ask::Admin(ask) => match &**ask {
+                AdminAsk::Shard(shard, _)
+                | AdminAsk::Backup(_, shard, _)
+                | AdminAsk::Lane(LaneAsk::ForceRecovery(shard)) => Some(*shard),
+                AdminAsk::Directory(_) => Some(ShardId::DIRECTORY),
+                AdminAsk::Lane(_) | AdminAsk::Node(..) => return 0..1,
+            },
+        })
+    }
+
+    /// The lanes that get a keeper's message.
+    pub fn route_peer(&self, PeerMessage(message): &PeerMessage) -> Range<u16> {
+        self.route(match message {
+            Peer::Replica(envelope, _) => Some(envelope.shard),
+            Peer::Offer { request, .. } => match request.subject.origin {
+                Origin::Send { to, .. } => Some(to),
+                Origin::Client { .. } => return 0..0,
+            },
+            Peer::Receipt(receipt) => Some(receipt.statement.from),
+            Peer::Refused { from, .. } => Some(*from),
+            Peer::Unforgotten(claim) => claim.clone().open().map(|(_, key)| key.shard),
+            Peer::Change { .. } | Peer::Census(_) | Peer::ViewVersion(_) => {
+                Some(ShardId::DIRECTORY)
+            }
+            Peer::Leader(_) | Peer::Changed { .. } | Peer::View { .. } | Peer::Cut(_) => None,
+        })
+    }
+
+    /// What concerns no one shard goes to every lane.
+    fn route(&self, shard: Option<ShardId>) -> Range<u16> {
+        shard.map(|shard| self.lane_of(shard)).map_or(self.lanes(), |lane| lane..lane + 1)
+    }
+
+    fn slot(&self, shard: ShardId) -> &AtomicU16 {
+        &self.0.lanes[usize::from(shard.0)]
+    }
+}
+
+/// The shards that the view gives or promises a keeper, each with whether it is to lead it.
+pub(crate) fn shards_of(view: &View, keeper: NodeId) -> impl Iterator<Item = (ShardId, bool)> {
+    view.placement.iter().filter_map(move |(shard, placement)| {
+        let seat = placement.seat_of(keeper);
+        let leads = seat == Some(placement.preferred.into());
+        (seat.is_some() || placement.successor == Some(keeper)).then_some((*shard, leads))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn leaders_get_lanes_of_their_own_and_no_shard_changes_lane() {
+        let router = Router::new(3);
+        let shards = |count| (0..count).map(|shard| (ShardId(shard), shard % 3 == 0));
+        let lanes = |count| shards(count).map(|(it, _)| router.lane_of(it)).collect::<Vec<_>>();
+        router.place(shards(6));
+        let before = lanes(6);
+        assert_eq!(before, [1, 0, 2, 0, 2, 2]);
+        router.place(shards(9).map(|(shard, leads)| (shard, !leads)));
+        assert_eq!(lanes(6), before);
+    }
+}

@@ -1,0 +1,52 @@
+//! Limits how often something with a fixed cost is done, so that work gathers into batches under load.
+
+use std::time::{Duration, Instant};
+
+/// A token bucket. Its burst lets the few steps of a lone call pass without a pause.
+#[derive(Clone, Copy, Debug)]
+pub struct Throttle {
+    interval: Duration,
+    /// When the bucket is full again.
+    full_at: Option<Instant>,
+}
+
+impl Throttle {
+    const BURST: u32 = 8;
+
+    pub fn new(interval: Duration) -> Self {
+        Self { interval, full_at: None }
+    }
+
+    /// When there is next a token, if there is none now.
+    pub fn blocked_until(&self, now: Instant) -> Option<Instant> {
+        self.full_at?.checked_sub(self.interval * (Self::BURST - 1)).filter(|at| *at > now)
+    }
+
+    pub fn spend(&mut self, now: Instant) {
+        self.full_at = Some(self.full_at.map_or(now, |at| at.max(now)) + self.interval);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MILLISECOND: Duration = Duration::from_millis(1);
+
+    /// How many of 1,000 tries pass, if they come `apart`.
+    fn passed(apart: Duration) -> usize {
+        let (mut throttle, start) = (Throttle::new(MILLISECOND), Instant::now());
+        let passes = |nth: &u32| {
+            let now = start + apart * *nth;
+            throttle.blocked_until(now).is_none().then(|| throttle.spend(now)).is_some()
+        };
+        (0..1000).filter(passes).count()
+    }
+
+    #[test]
+    fn only_a_stream_that_is_faster_than_the_interval_waits() {
+        assert_eq!(passed(MILLISECOND), 1000);
+        assert_eq!(passed(Duration::ZERO), 8);
+        assert_eq!(passed(MILLISECOND / 10), 8 + 99);
+    }
+}

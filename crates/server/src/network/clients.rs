@@ -1,0 +1,82 @@
+//! The links that clients have dialled.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use foldhash::HashMap;
+use parking_lot::RwLock;
+use tokio::sync::Semaphore;
+use twinrun_keeper::{ClientId, Input};
+use twinrun_net::{Connection, Sender, ops};
+use twinrun_proto::NodeId;
+use twinrun_proto::admin::{AdminAnswer, AdminAsk, NodeAsk};
+use twinrun_proto::client::{Ask, Call, Reply, ToClient};
+
+use super::Network;
+use crate::lane::Inboxes;
+use crate::permission;
+
+/// Questions for other nodes that one link may have open. Each holds a socket.
+const RELAYS_PER_CLIENT: usize = 1024;
+const STALL_CHECK: Duration = Duration::from_millis(5);
+
+#[derive(Default)]
+pub(super) struct Clients {
+    links: RwLock<HashMap<ClientId, Sender<ToClient>>>,
+    accepted: AtomicU64,
+}
+
+impl Clients {
+    pub fn sender(&self, client: ClientId) -> Option<Sender<ToClient>> {
+        self.links.read().get(&client).cloned()
+    }
+}
+
+pub(super) async fn serve(network: Arc<Network>, link: Connection) {
+    let Network { clients, inboxes, .. } = &*network;
+    let id = ClientId(clients.accepted.fetch_add(1, Ordering::Relaxed));
+    let (caller, (replies, calls)) = (link.peer.clone(), link.split());
+    clients.links.write().insert(id, replies.clone());
+    let relays = Arc::new(Semaphore::new(RELAYS_PER_CLIENT));
+    let route = |view: &_, _, call: Call| {
+        let number = call.number;
+        if let Err(message) = permission::check(&caller, &call.ask) {
+            replies.send(&ToClient::Reply { number, reply: Reply::Forbidden { message } });
+            return None;
+        }
+        if let Ask::Admin(admin) = &call.ask
+            && let AdminAsk::Node(target, ask) = &**admin
+        {
+            let (slot, replies) = (relays.clone().try_acquire_owned(), replies.clone());
+            let asking = ask_node(network.clone(), *target, ask.clone());
+            network.background.spawn(async move {
+                let reply = if slot.is_ok() { asking.await } else { Reply::Overloaded };
+                replies.send(&ToClient::Reply { number, reply });
+                drop(slot);
+            });
+            return None;
+        }
+        Some((inboxes.router.route_call(view, &call.ask), Input::Client(id, call)))
+    };
+    network.read_all(&caller, calls, route).await;
+    clients.links.write().remove(&id);
+    inboxes.tell_all(&Input::ClientGone(id));
+}
+
+/// Leaves a client's calls in its socket while a lane is not taking them.
+pub(super) async fn wait_for_stalled_lanes(inboxes: &Inboxes) {
+    while inboxes.is_any_stalled() {
+        tokio::time::sleep(STALL_CHECK).await;
+    }
+}
+
+async fn ask_node(network: Arc<Network>, target: NodeId, ask: NodeAsk) -> Reply {
+    let Some(target) = network.view().nodes.get(&target).cloned() else {
+        return Reply::Admin(Box::new(AdminAnswer::NotFound("there is no such node".into())));
+    };
+    match ops::ask(&network.node, &target, ask).await {
+        Ok(answer) => Reply::Admin(Box::new(answer)),
+        Err(error) => Reply::Unavailable { message: format!("{}: {error}", target.name) },
+    }
+}

@@ -1,0 +1,214 @@
+//! The links to workers and to other keepers.
+//!
+//! A link is dialled when there is first something to send, and messages queue behind the dial.
+//! Every lane is told when the dial fails or the link breaks.
+//!
+//! Two keepers share one link, whichever of them dialled it. TCP's acknowledgements then ride on the
+//! answers, where a link for each direction would send a packet for each.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use twinrun_keeper::{Input, Router};
+use twinrun_net::{Connection, DialError, Message, Outbox, Purpose, Retries, Sender, outbox};
+use twinrun_proto::NodeId;
+use twinrun_proto::view::View;
+use twinrun_proto::worker::{FromWorker, ToWorker};
+
+use super::{KeeperMessage, Network};
+
+/// A link that broke is dialled again this many times even with nothing to send. A refusal shows
+/// that the process is gone, which the lanes would otherwise learn only from a timeout.
+const PROBES: u32 = 3;
+/// A link that breaks sooner counts as a failure, or a node that hangs up would be dialled in a loop.
+const SOUND_AFTER: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Nodes {
+    keepers: Links<KeeperMessage>,
+    workers: Links<ToWorker>,
+}
+
+type Links<T> = Mutex<HashMap<NodeId, Link<T>>>;
+
+struct Link<T> {
+    /// With the address that it leads to, from the start of a dial until its end is noted.
+    open: Option<(Sender<T>, String)>,
+    /// Since the last sound link.
+    failures: u32,
+    is_unreachable: bool,
+    retries: Retries,
+}
+
+enum Ending {
+    NotMade(DialError),
+    Broke { after: Duration },
+}
+
+/// A kind of link, named by what this keeper sends on it.
+trait Kind: Message + Send {
+    type Incoming: Message + Send;
+    const PURPOSE: Purpose;
+
+    fn links(nodes: &Nodes) -> &Links<Self>;
+    fn route(router: &Router, from: NodeId, channel: u16, message: Self::Incoming) -> Routed;
+}
+
+type Routed = (Range<u16>, Input);
+
+impl Kind for KeeperMessage {
+    type Incoming = Self;
+    const PURPOSE: Purpose = Purpose::Peer;
+
+    fn links(nodes: &Nodes) -> &Links<Self> {
+        &nodes.keepers
+    }
+
+    fn route(router: &Router, from: NodeId, _: u16, Self(message): Self) -> Routed {
+        (router.route_peer(&message), Input::Keeper(from, message))
+    }
+}
+
+impl Kind for ToWorker {
+    type Incoming = FromWorker;
+    const PURPOSE: Purpose = Purpose::Work;
+
+    fn links(nodes: &Nodes) -> &Links<Self> {
+        &nodes.workers
+    }
+
+    fn route(_: &Router, from: NodeId, lane: u16, message: FromWorker) -> Routed {
+        (lane..lane.saturating_add(1), Input::Worker(from, message))
+    }
+}
+
+pub(super) fn keeper(network: &Arc<Network>, node: NodeId) -> Option<Sender<KeeperMessage>> {
+    sender(network, node)
+}
+
+pub(super) fn worker(network: &Arc<Network>, node: NodeId) -> Option<Sender<ToWorker>> {
+    sender(network, node)
+}
+
+/// Reads a link that another keeper has dialled, and answers by it too. If both have dialled, the
+/// lower keeper's link is kept, and a few messages may pass those that were sent on the other.
+pub(super) fn adopt(network: &Arc<Network>, from: NodeId, mut connection: Connection) {
+    let ((sender, outbox), view) = (outbox(), network.view());
+    let mut links = network.nodes.keepers.lock();
+    let link = links.entry(from).or_default();
+    let is_wanted = link.open.is_none() || from < network.node.id();
+    // A process that has been replaced may still call, and must not take its successor's mail.
+    let is_current = |address: &String| is_at(&view, from, address);
+    if let Some(address) = connection.dialled_from.take().filter(is_current)
+        && is_wanted
+    {
+        link.open.iter().for_each(|(superseded, _)| superseded.close());
+        *link = Link { open: Some((sender, address)), ..Link::default() };
+    }
+    network.spawn_reader(carry(network.clone(), from, connection, outbox));
+}
+
+impl Nodes {
+    pub fn close_outdated(&self, view: &View) {
+        self.keepers.lock().iter().for_each(|(to, link)| link.close_if_outdated(view, *to));
+        self.workers.lock().iter().for_each(|(to, link)| link.close_if_outdated(view, *to));
+    }
+}
+
+/// Starts a dial if there is no link. `None` if the view does not have the node.
+fn sender<K: Kind>(network: &Arc<Network>, node: NodeId) -> Option<Sender<K>> {
+    let mut links = K::links(&network.nodes).lock();
+    let link = links.entry(node).or_default();
+    if link.open.is_none() {
+        let address = network.view().nodes.get(&node)?.address.clone();
+        let pause = if link.failures == 0 { Duration::ZERO } else { link.retries.next_pause() };
+        let (sender, outbox) = outbox();
+        let outbox = outbox.between(&network.node, node);
+        network.background.spawn(dial(network.clone(), pause, node, address.clone(), outbox));
+        link.open = Some((sender, address));
+    }
+    link.open.as_ref().map(|(sender, _)| sender.clone())
+}
+
+async fn dial<K: Kind>(
+    network: Arc<Network>,
+    pause: Duration,
+    node: NodeId,
+    address: String,
+    outbox: Outbox<K>,
+) {
+    if !pause.is_zero() {
+        tokio::time::sleep(pause).await;
+    }
+    match network.node.dialer().dial(&address, Some(node), K::PURPOSE).await {
+        Ok(link) => network.spawn_reader(carry(network.clone(), node, link, outbox)),
+        Err(why) => {
+            drop(outbox);
+            note_ended::<K>(&network, node, &Ending::NotMade(why));
+        }
+    }
+}
+
+/// Carries messages both ways until the link ends.
+async fn carry<K: Kind>(network: Arc<Network>, node: NodeId, link: Connection, outbox: Outbox<K>) {
+    let (made, peer, router) = (Instant::now(), link.peer.clone(), &network.inboxes.router);
+    let route = |_: &_, channel, message| Some(K::route(router, node, channel, message));
+    network.read_all(&peer, link.attach(outbox), route).await;
+    note_ended::<K>(&network, node, &Ending::Broke { after: made.elapsed() });
+}
+
+/// The lanes are told nothing of a link that they were not sending by.
+fn note_ended<K: Kind>(network: &Arc<Network>, node: NodeId, ending: &Ending) {
+    let complain = |why: &DialError| {
+        tracing::warn!(node = network.view().name_of(node), %why, "cannot reach a node");
+    };
+    let mut links = K::links(&network.nodes).lock();
+    let Some(failures) = links.entry(node).or_default().end(ending, complain) else { return };
+    // Under the lock, so that the lanes hear of the loss before they hear anything on a new link.
+    let is_refused = matches!(ending, Ending::NotMade(DialError::Refused));
+    network.inboxes.tell_all(&if is_refused {
+        Input::Refused(node)
+    } else {
+        Input::LinkLost(node)
+    });
+    drop(links);
+    if !is_refused && failures < PROBES {
+        sender::<K>(network, node);
+    }
+}
+
+impl<T> Default for Link<T> {
+    fn default() -> Self {
+        Self { open: None, failures: 0, is_unreachable: false, retries: Retries::default() }
+    }
+}
+
+impl<T: Message> Link<T> {
+    /// Complains once for each outage, and returns the failures in a row.
+    fn end(&mut self, ending: &Ending, complain: impl FnOnce(&DialError)) -> Option<u32> {
+        self.open.take_if(|(sender, _)| sender.is_closed())?;
+        self.failures = self.failures.saturating_add(1);
+        match ending {
+            Ending::NotMade(why) if !self.is_unreachable => complain(why),
+            Ending::Broke { after } if *after >= SOUND_AFTER => *self = Self::default(),
+            _ => {}
+        }
+        self.is_unreachable = matches!(ending, Ending::NotMade(_));
+        Some(self.failures)
+    }
+
+    fn close_if_outdated(&self, view: &View, node: NodeId) {
+        if let Some((sender, address)) = &self.open
+            && !is_at(view, node, address)
+        {
+            sender.close();
+        }
+    }
+}
+
+fn is_at(view: &View, node: NodeId, address: &str) -> bool {
+    view.nodes.get(&node).is_some_and(|node| node.address == address)
+}
