@@ -11,7 +11,6 @@ use anyhow::{Context, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use twinrun_net::provision::{Folder, private_folder};
 
-use crate::pinning::Pinner;
 use crate::plan::{Plan, config_folder, log_file};
 use crate::ports::Ports;
 use crate::process::Kind;
@@ -30,7 +29,6 @@ pub struct Cluster {
     /// By name. A child stays here until it is reaped, so its pid cannot be another process's.
     running: BTreeMap<String, Child>,
     published: bool,
-    pinner: Option<Pinner>,
     _ports: Ports,
     lock: File,
 }
@@ -50,18 +48,17 @@ impl Cluster {
         private_folder(&dir.join("logs"))?;
         let lock = File::open(&dir)?;
         ensure!(lock.try_lock().is_ok(), "a cluster is already running in {}", dir.display());
-        let Plan { manifest, mocks, ports, layout } = Plan::prepare(&options, &dir)?;
+        let Plan { manifest, mocks, ports } = Plan::prepare(&options, &dir)?;
 
-        let (running, pinner) = (BTreeMap::new(), layout.map(Pinner::start));
-        let mut cluster =
-            Self { dir, manifest, running, published: false, pinner, _ports: ports, lock };
+        let running = BTreeMap::new();
+        let mut cluster = Self { dir, manifest, running, published: false, _ports: ports, lock };
         // Whoever waits for this file must not find the last start's.
         if cluster.manifest_file().exists() {
             fs::remove_file(cluster.manifest_file())?;
         }
         if let Some(argv) = mocks {
             let log = log_file(&cluster.dir, MOCKS);
-            let child = process::spawn(&argv, &log, Kind::Mocks, cluster.pinner.is_some())?;
+            let child = process::spawn(&argv, &log, Kind::Mocks)?;
             cluster.running.insert(MOCKS.into(), child);
         }
         for node in cluster.manifest.nodes.clone() {
@@ -131,7 +128,6 @@ impl Cluster {
     /// Sends SIGKILL, if the node still runs, and waits until it is gone.
     pub fn kill(&mut self, name: &str) -> anyhow::Result<()> {
         if let Some(mut child) = self.running.remove(name) {
-            self.tell_pinner();
             child.kill()?;
             child.wait()?;
         }
@@ -142,7 +138,6 @@ impl Cluster {
     pub fn terminate(&mut self, name: &str) -> anyhow::Result<ExitStatus> {
         self.signal(name, Signal::TERM)?;
         let mut child = self.running.remove(name).expect("it took the signal");
-        self.tell_pinner();
         Ok(child.wait()?)
     }
 
@@ -151,11 +146,10 @@ impl Cluster {
         let Member { argv, log, data_dir, .. } = self.manifest.node(name)?.clone();
         self.kill(name)?;
         let kind = if data_dir.is_some() { Kind::Keeper } else { Kind::Worker };
-        let child = process::spawn(&argv, &log, kind, self.pinner.is_some())?;
+        let child = process::spawn(&argv, &log, kind)?;
         let nodes = self.manifest.nodes.iter_mut();
         nodes.filter(|node| node.name == name).for_each(|node| node.pid = child.id());
         self.running.insert(name.into(), child);
-        self.tell_pinner();
         if self.published { self.manifest.write(&self.manifest_file()) } else { Ok(()) }
     }
 
@@ -167,7 +161,6 @@ impl Cluster {
             ended.extend(status.map(|status| (name.clone(), status)));
             status.is_none()
         });
-        self.tell_pinner();
         ended
     }
 
@@ -184,12 +177,6 @@ impl Cluster {
         {
             sleep(POLL);
             self.reap();
-        }
-    }
-
-    fn tell_pinner(&self) {
-        if let Some(pinner) = &self.pinner {
-            pinner.follow(self.running.values().map(Child::id));
         }
     }
 }

@@ -15,7 +15,6 @@
 
 mod cluster;
 mod manifest;
-mod pinning;
 mod plan;
 mod ports;
 mod process;
@@ -23,6 +22,5 @@ mod readiness;
 
 pub use cluster::Cluster;
 pub use manifest::{Manifest, Member};
-pub use pinning::CallerCores;
 pub use plan::Options;
 pub use rustix::process::Signal;

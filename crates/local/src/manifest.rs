@@ -20,9 +20,6 @@ pub struct Manifest {
     /// The URL of each outside service.
     pub services: BTreeMap<String, String>,
     pub nodes: Vec<Member>,
-    /// Only if threads are pinned.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub caller_cores: Option<crate::CallerCores>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

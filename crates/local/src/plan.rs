@@ -9,7 +9,6 @@ use twinrun_net::files;
 use twinrun_net::provision::{CERTIFICATE_DAYS, Folder};
 use twinrun_proto::view::{REPLICAS, Role, Shape};
 
-use crate::pinning::Layout;
 use crate::ports::Ports;
 use crate::{Manifest, Member};
 
@@ -37,8 +36,6 @@ pub struct Options {
     /// A worker binary to run in place of `twinrun worker`.
     pub app: Option<PathBuf>,
     pub allow_faults: bool,
-    /// Whether to give busy threads cores of their own, on a host that has enough.
-    pub pin_threads: bool,
     /// URLs by name. `risk` and `bank` are mocked unless they are here.
     pub services: BTreeMap<String, String>,
     /// More flags for each process of that kind.
@@ -63,7 +60,6 @@ impl Options {
             port: None,
             app: None,
             allow_faults: false,
-            pin_threads: false,
             services: BTreeMap::new(),
             keeper_args: Vec::new(),
             worker_args: Vec::new(),
@@ -98,7 +94,6 @@ pub(crate) struct Plan {
     /// The command that serves the mocks, if any is needed.
     pub mocks: Option<Vec<String>>,
     pub ports: Ports,
-    pub layout: Option<Layout>,
 }
 
 impl Plan {
@@ -113,13 +108,10 @@ impl Plan {
 
         let folder = config_folder(dir);
         configure(&folder, options, seeds)?;
-        let Shape { shards, lanes, .. } = folder.config()?.shape;
-        let leaders = usize::from(shards).min(options.keepers * usize::from(lanes));
-        let layout = Layout::for_leaders(leaders).filter(|_| options.pin_threads);
         let mut services = options.services.clone();
         let mocks = mock_missing(options, mocks, &mut services)?;
 
-        let planner = Planner { options, dir, folder: &folder, is_pinned: layout.is_some() };
+        let planner = Planner { options, dir, folder: &folder };
         let keepers = seeds.iter().zip(https).enumerate();
         let keepers = keepers.map(|(n, (address, http))| planner.keeper(n, address, http));
         let workers = workers.iter().enumerate().map(|(n, it)| planner.worker(n, it, &services));
@@ -130,9 +122,8 @@ impl Plan {
             ca: files::read(&folder.authority_file())?,
             nodes: keepers.chain(workers).collect::<Result<_, _>>()?,
             services,
-            caller_cores: layout.as_ref().map(Layout::for_callers),
         };
-        Ok(Self { manifest, mocks, ports, layout })
+        Ok(Self { manifest, mocks, ports })
     }
 }
 
@@ -183,7 +174,6 @@ struct Planner<'a> {
     options: &'a Options,
     dir: &'a Path,
     folder: &'a Folder,
-    is_pinned: bool,
 }
 
 impl Planner<'_> {
@@ -192,10 +182,6 @@ impl Planner<'_> {
         let mut keeper = self.node(Role::Keeper, keeper_name(n), command, address)?;
         let data_dir = self.dir.join(&keeper.name);
         keeper.argv.extend(["--data-dir".into(), text(&data_dir)?, "--http".into(), http.into()]);
-        // Its leaders have cores to themselves, and packets cost little, so they can gather less.
-        if self.is_pinned && std::env::var_os("TWINRUN_TURN_US").is_none() {
-            keeper.argv.extend(["--turn-us", "300"].map(String::from));
-        }
         keeper.argv.extend_from_slice(&self.options.keeper_args);
         Ok(Member { http: Some(format!("http://{http}")), data_dir: Some(data_dir), ..keeper })
     }

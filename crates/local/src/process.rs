@@ -17,15 +17,7 @@ pub(crate) enum Kind {
 }
 
 /// Starts `argv` with its output appended to `log`.
-///
-/// A cluster that `fills_host` gives way to its callers, and its nodes give way to the mocks. Those
-/// stand in for other machines, which a busy cluster would not hold up.
-pub(crate) fn spawn(
-    argv: &[String],
-    log: &Path,
-    kind: Kind,
-    fills_host: bool,
-) -> anyhow::Result<Child> {
+pub(crate) fn spawn(argv: &[String], log: &Path, kind: Kind) -> anyhow::Result<Child> {
     let open = File::options().create(true).append(true).open(log);
     let output = open.with_context(|| format!("cannot write {}", log.display()))?;
     let mut command = Command::new(&argv[0]);
@@ -36,19 +28,9 @@ pub(crate) fn spawn(
     }
     // Out of the terminal's reach, so that Ctrl-C leaves the order of stopping to us.
     command.process_group(0);
-    if fills_host {
-        give_way(&mut command, if kind == Kind::Mocks { 3 } else { 5 });
-    }
     #[cfg(target_os = "linux")]
     die_with_parent(&mut command);
     spawn_on_lasting_thread(command).with_context(|| format!("cannot start {}", argv[0]))
-}
-
-/// Done before the program starts, so that all its threads inherit it.
-#[allow(unsafe_code)]
-fn give_way(command: &mut Command, niceness: i32) {
-    // SAFETY: between fork and exec, this makes system calls that neither lock nor allocate.
-    unsafe { command.pre_exec(move || Ok(rustix::process::nice(niceness).map(drop)?)) };
 }
 
 /// The kernel does it, so it works when we get SIGKILL, and on a child that is paused.

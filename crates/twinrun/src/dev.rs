@@ -42,9 +42,9 @@ pub struct Args {
     /// Let the token inject faults
     #[arg(long)]
     allow_faults: bool,
-    /// Leave every thread to the scheduler, as suits a host that is busy with other work
-    #[arg(long)]
-    no_pinning: bool,
+    /// No thread is ever pinned, so this changes nothing
+    #[arg(long = "no-pinning", hide = true)]
+    _no_pinning: bool,
     /// An outside service, in place of the bundled mock of that name. Repeatable
     #[arg(long = "service", value_name = "NAME=URL", value_parser = service)]
     services: Vec<(String, String)>,
@@ -68,7 +68,6 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         port: (port != 0).then_some(port),
         app,
         allow_faults,
-        pin_threads: !args.no_pinning,
         worker_args: args.cost.worker_args(),
         services: args.services.into_iter().collect(),
         ..Options::new(std::env::current_exe()?, dir)

@@ -9,7 +9,7 @@ use parking_lot::{Mutex, MutexGuard};
 use serde::Deserialize;
 use tempfile::TempDir;
 use twinrun_client::Access;
-use twinrun_local::{CallerCores, Cluster, Options};
+use twinrun_local::{Cluster, Options};
 
 use crate::measure::Meter;
 use crate::progress::showing;
@@ -20,8 +20,6 @@ pub struct Site {
     access: Access,
     keeper_urls: Vec<String>,
     banks: Vec<String>,
-    /// Where the generator should run, if the cluster has pinned its threads.
-    pub caller_cores: Option<CallerCores>,
     /// Only a cluster of our own can be paused and killed.
     own: Option<Mutex<Cluster>>,
     file: PathBuf,
@@ -35,7 +33,6 @@ pub struct Site {
 struct Description {
     services: BTreeMap<String, String>,
     nodes: Vec<Node>,
-    caller_cores: Option<CallerCores>,
 }
 
 #[derive(Default, Deserialize)]
@@ -64,12 +61,11 @@ impl Description {
 impl Site {
     pub fn attach(file: &Path) -> anyhow::Result<Self> {
         let access = Access::read(file)?;
-        let Description { mut services, nodes, caller_cores } = Description::read(file)?;
+        let Description { mut services, nodes } = Description::read(file)?;
         Ok(Self {
             access,
             keeper_urls: nodes.into_iter().filter_map(|node| node.http).collect(),
             banks: services.remove("bank").into_iter().collect(),
-            caller_cores,
             own: None,
             file: file.into(),
             _scratch: None,

@@ -127,9 +127,9 @@ pub struct OwnCluster {
     /// Keep its data and logs here, or resume them [default: a temporary folder]
     #[arg(long, value_name = "D")]
     pub dir: Option<PathBuf>,
-    /// Leave every thread to the scheduler, as suits a host that is busy with other work
-    #[arg(long)]
-    no_pinning: bool,
+    /// No thread is ever pinned, so this changes nothing
+    #[arg(long = "no-pinning", hide = true)]
+    _no_pinning: bool,
     #[command(flatten)]
     cost: crate::worker::HandlerCost,
 }
@@ -211,7 +211,6 @@ impl OwnCluster {
             shards,
             lanes,
             port,
-            pin_threads: !self.no_pinning,
             worker_args: self.cost.worker_args(),
             ..usual
         };

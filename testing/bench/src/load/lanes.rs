@@ -37,14 +37,9 @@ impl Lanes {
         for number in 0..threads {
             let runtime = Builder::new_current_thread().enable_all().build()?;
             let (handle, access) = (runtime.handle().clone(), site.access().clone());
-            let cores = site.caller_cores.clone();
             let (_alive, dropped) = oneshot::channel();
             let thread = std::thread::Builder::new().name(format!("load-{number}"));
-            thread.spawn(move || {
-                // If they are not ours to use, any core will do.
-                let _ = cores.map(|cores| cores.enter(number));
-                runtime.block_on(dropped)
-            })?;
+            thread.spawn(move || runtime.block_on(dropped))?;
             let client = handle.spawn(async move { Client::connect(&access).await }).await??;
             let client = client.with_patience(Patience::insisting(WAIT));
             lanes.push(Lane { runtime: handle, client, _alive });
