@@ -10,6 +10,7 @@ use twinrun_proto::{Entity, codec};
 use crate::context::Context;
 use crate::error::{Result, refuse};
 use crate::invocation::Invocation;
+use crate::lossless;
 use crate::outside::{Effect, Finding, Outcome};
 
 /// An `async fn(Context<S>, I) -> Result<O>`.
@@ -48,10 +49,15 @@ pub struct Bounced<I> {
 pub(crate) type Decode<I> = fn(&Invocation) -> Result<I, Box<Ending>>;
 
 pub(crate) fn json_input<I: DeserializeOwned>(invocation: &Invocation) -> Result<I, Box<Ending>> {
-    json(&invocation.step.request.body)
+    let request = &invocation.step.request;
+    match request.subject.purpose() {
+        None => client_input(&request.body),
+        // Another build may have made this send. It is parked until a build can read all of it.
+        Some(_) => lossless::read_input(&request.body).map_err(malformed),
+    }
 }
 
-fn json<I: DeserializeOwned>(body: &[u8]) -> Result<I, Box<Ending>> {
+fn client_input<I: DeserializeOwned>(body: &[u8]) -> Result<I, Box<Ending>> {
     if body.starts_with(b"[") && is_struct::<I>() {
         return Err(malformed("expected an object, not an array"));
     }
@@ -102,7 +108,7 @@ pub(crate) fn bounce_input<I: DeserializeOwned>(
     invocation: &Invocation,
 ) -> Result<Bounced<I>, Box<Ending>> {
     let Bounce { to, body, reason, .. } = binary(invocation)?;
-    Ok(Bounced { to, input: json(&body)?, reason })
+    Ok(Bounced { to, input: lossless::read_input(&body).map_err(malformed)?, reason })
 }
 
 pub(crate) fn outcome_input<E: Effect>(invocation: &Invocation) -> Result<Outcome<E>, Box<Ending>> {
@@ -124,7 +130,7 @@ pub(crate) fn repair_input<E: Effect>(invocation: &Invocation) -> Result<Outcome
 
 fn notice<E: Effect>(invocation: &Invocation) -> Result<Outcome<E>, Box<Ending>> {
     let Notice { memo, news } = binary(invocation)?;
-    let effect: E = json(&memo)?;
+    let effect: E = lossless::read(&memo).map_err(malformed)?;
     match news {
         News::Answered(answer) => Ok(Outcome::answered(effect, &answer)),
         News::Settled { performed } => Ok(Outcome::unanswered(effect, Finding::settled(performed))),

@@ -5,6 +5,7 @@
 //! | [`author`] | all that a handler's author uses |
 //! | `context` | the runtime calls |
 //! | `invocation` | one copy of one handler: its tasks, its calls and its place on the tape |
+//! | `lossless` | the checks that what is stored reads back whole |
 //! | [`engine`] | a worker's side of the scheduler |
 //! | [`claims`] | the tokens that let a worker send each effect once |
 //! | [`testing`] | a cluster in miniature, for unit tests of handlers |
@@ -17,6 +18,7 @@ mod error;
 mod handler;
 pub mod http;
 mod invocation;
+mod lossless;
 mod outside;
 mod state;
 pub mod testing;

@@ -1,8 +1,10 @@
 //! An entity's state, as its handlers see it.
 
-use std::cell::RefMut;
+use std::any::TypeId;
+use std::cell::{Cell, RefMut};
 use std::fmt;
 use std::ops::{Deref, DerefMut};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -11,6 +13,7 @@ use twinrun_proto::names::{BadName, check_key};
 
 use crate::error::{Error, Result};
 use crate::invocation::Invocation;
+use crate::lossless;
 
 /// The state of one type of entity. It is stored as JSON, and starts as its `Default`.
 pub trait State: Serialize + DeserializeOwned + Default + 'static {
@@ -21,25 +24,54 @@ pub trait State: Serialize + DeserializeOwned + Default + 'static {
     /// later schema than its own: it asks to be tried again.
     const SCHEMA: u32 = 1;
 
-    /// Reads state that was written under the earlier schema `from`. The default decodes it as the
-    /// current shape, which suits new fields that have defaults.
+    /// Reads state that was written under the earlier schema `from`. Only an implementation of this,
+    /// or of [`Self::migrate_text`], may drop stored data.
+    ///
+    /// Without one, the state is decoded as the current shape, which suits new fields that have
+    /// defaults. It is refused if that would drop any of it.
     fn migrate(from: u32, stored: serde_json::Value) -> Result<Self> {
         let _ = from;
+        WITHOUT_MIGRATION.set(Some(TypeId::of::<Self>()));
         Ok(serde_json::from_value(stored)?)
+    }
+
+    /// Like [`Self::migrate`], but given the stored JSON text. Implement this one if the state
+    /// holds integers of more than 64 bits, which a `serde_json::Value` cannot.
+    fn migrate_text(from: u32, stored: &str) -> Result<Self> {
+        let (value, rounded) = (serde_json::from_str(stored)?, lossless::wide_integer(stored, ""));
+        WITHOUT_MIGRATION.set(None);
+        // A migration may well panic on a float where it expects an integer.
+        let migrated = catch_unwind(AssertUnwindSafe(|| Self::migrate(from, value)));
+        if WITHOUT_MIGRATION.get() == Some(TypeId::of::<Self>()) {
+            return read(stored.as_bytes());
+        }
+        if let Some(rounded) = rounded {
+            let advice = "so State::migrate would get it rounded: implement State::migrate_text";
+            return Err(Error::retry(format_args!("{rounded}, {advice}")));
+        }
+        migrated.unwrap_or_else(|panic| resume_unwind(panic))
     }
 }
 
+thread_local! {
+    /// The type whose default `migrate` ran last. Rust has no other way to tell whether a trait's
+    /// method was overridden.
+    static WITHOUT_MIGRATION: Cell<Option<TypeId>> = const { Cell::new(None) };
+}
+
 pub(crate) fn decode<S: State>(schema: u32, stored: &[u8]) -> Result<S> {
-    let decode = || {
-        if schema == S::SCHEMA {
-            return Ok(serde_json::from_slice(stored)?);
-        }
-        S::migrate(schema, serde_json::from_slice(stored)?)
-    };
+    let migrate = || S::migrate_text(schema, str::from_utf8(stored)?);
     // A corrected build may be able to read it, so the ID is not used up.
-    decode().map_err(|error: Error| {
+    if schema == S::SCHEMA { read(stored) } else { migrate() }.map_err(|error: Error| {
         let cause = error.message();
         Error::retry(format_args!("cannot read {} state of schema {schema}: {cause}", S::TYPE))
+    })
+}
+
+fn read<S: State>(stored: &[u8]) -> Result<S> {
+    lossless::read(stored).map_err(|loss| {
+        let advice = "to change the stored shape, raise State::SCHEMA and implement State::migrate";
+        Error::retry(format_args!("{loss}; {advice}"))
     })
 }
 

@@ -5,6 +5,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use twinrun_proto::json;
 
+use crate::lossless;
+
 /// A request to a service, or its raw answer. Equal values must give equal bytes.
 pub trait Wire: Sized {
     fn to_bytes(&self) -> Result<Bytes, BadWire>;
@@ -45,7 +47,11 @@ pub struct Json<T>(pub T);
 
 impl<T: Serialize + DeserializeOwned> Wire for Json<T> {
     fn to_bytes(&self) -> Result<Bytes, BadWire> {
-        json::encode(&self.0).map_err(BadWire::new)
+        let encoded = json::encode(&self.0).map_err(BadWire::new)?;
+        // The worker that calls the service decodes it again.
+        lossless::check_state(&self.0, &encoded)
+            .map_err(|loss| BadWire(format!("the JSON would not read back whole: {loss}")))?;
+        Ok(encoded)
     }
 
     fn from_bytes(bytes: &Bytes) -> Result<Self, BadWire> {

@@ -33,6 +33,7 @@ impl State for Card {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Hold {
     pub merchant: Key,
     pub amount: NonZeroU64,

@@ -21,6 +21,7 @@ use twinrun_proto::{Entity, Seal, Timestamp};
 
 use crate::error::Result;
 use crate::invocation::{Call, Invocation, text};
+use crate::lossless;
 use crate::state::{self, State, StateGuard};
 
 pub const SECOND: Duration = Duration::from_secs(1);
@@ -114,7 +115,7 @@ impl<S: State> Context<S> {
     }
 
     fn encode_state(&self, state: &S) -> bytes::Bytes {
-        self.invocation.encode("the state", state, STATE_BYTES)
+        self.invocation.encode_checked("the state", state, STATE_BYTES, lossless::check_state)
     }
 
     pub(crate) fn conclude(self, result: Result<impl Serialize>) -> Ending {

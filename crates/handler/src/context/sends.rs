@@ -4,6 +4,7 @@ use std::marker::PhantomData;
 use std::time::Duration;
 
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 use twinrun_proto::fault::FaultKind;
 use twinrun_proto::limits::BODY_BYTES;
 use twinrun_proto::outcome::Outgoing;
@@ -13,6 +14,7 @@ use super::Context;
 use crate::app::Invoker;
 use crate::handler::{Bounced, Handler};
 use crate::invocation::{Call, Invocation, text};
+use crate::lossless;
 use crate::state::State;
 
 impl<S: State> Context<S> {
@@ -21,7 +23,7 @@ impl<S: State> Context<S> {
     /// A send that does not commit is parked and offered again, unless it is declined and has a
     /// [bounce handler](Sent::bounce). An invalid key fails the invocation, so take keys from
     /// callers as [`Key`](crate::Key).
-    pub fn send<T: State, I: Serialize, H: Handler<T, I>>(
+    pub fn send<T: State, I: Serialize + DeserializeOwned, H: Handler<T, I>>(
         &self,
         key: &str,
         _handler: H,
@@ -30,7 +32,8 @@ impl<S: State> Context<S> {
         let invocation = &*self.invocation;
         let to = invocation.require(Entity::new(T::TYPE, key));
         let handler = invocation.name_of::<H>(Invoker::Send);
-        let mut body = invocation.encode("a send's input", &input, BODY_BYTES);
+        let mut body =
+            invocation.encode_checked("a send's input", &input, BODY_BYTES, lossless::check_input);
         if let Some(damage) = invocation.chance(FaultKind::FlipCall) {
             body = damage.json(&body);
         }
@@ -48,7 +51,12 @@ impl<S: State> Context<S> {
     }
 
     /// Sets a durable timer: invokes `handler` on this entity once `delay` has passed.
-    pub fn send_after<I: Serialize>(&self, delay: Duration, handler: impl Handler<S, I>, input: I) {
+    pub fn send_after<I: Serialize + DeserializeOwned>(
+        &self,
+        delay: Duration,
+        handler: impl Handler<S, I>,
+        input: I,
+    ) {
         self.send(self.key(), handler, input).after(delay);
     }
 }

@@ -12,6 +12,7 @@ use crate::app::Invoker;
 use crate::error::Unavailable;
 use crate::handler::Handler;
 use crate::invocation::{Call, Invocation, Question, ShowWire};
+use crate::lossless;
 use crate::outside::{Effect, Finding, Lookup, Outcome, examine};
 use crate::state::State;
 use crate::wire::Wire;
@@ -103,7 +104,7 @@ fn prepare<E: Effect>(
     on_orphan: Option<Name>,
 ) -> effect::Effect {
     let request = encode_request(invocation, E::SERVICE, &effect.request());
-    let memo = invocation.encode("an effect", effect, BODY_BYTES);
+    let memo = invocation.encode_checked("an effect", effect, BODY_BYTES, lossless::check_state);
     invocation.hold(request.len() + memo.len());
     let ordinal = invocation.writes.borrow_mut().next_ordinal();
     let (service, timeout) = (E::SERVICE.into(), E::TIMEOUT);

@@ -33,6 +33,7 @@ use twinrun_proto::{Entity, Name, Seal, Timestamp, json};
 
 use crate::app::{App, Invoker};
 use crate::error::fail;
+use crate::lossless::Loss;
 
 /// What all the invocations of one engine share.
 pub(crate) struct Host {
@@ -143,6 +144,22 @@ impl Invocation {
         let encoded = json::encode(value).map_err(|why| format!("cannot encode {what}: {why}"));
         let encoded = self.require(encoded);
         self.limit(what, encoded.len(), limit);
+        encoded
+    }
+
+    /// Encodes a value that a later invocation will decode, and fails this one unless `check` finds
+    /// that it reads back whole.
+    pub fn encode_checked<T: Serialize>(
+        &self,
+        what: &str,
+        value: &T,
+        limit: usize,
+        check: impl FnOnce(&T, &[u8]) -> Result<(), Loss>,
+    ) -> Bytes {
+        let encoded = self.encode(what, value, limit);
+        if let Err(loss) = check(value, &encoded) {
+            self.halt(fail(format_args!("{what} would not read back whole: {loss}")));
+        }
         encoded
     }
 

@@ -1,0 +1,335 @@
+//! What a handler stores reads back whole, and what is stored is dropped only by a migration.
+
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap};
+use std::fmt::Debug;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use twinrun_handler::testing::{Rejection, Reply, TestKit, Value, json};
+use twinrun_handler::{
+    App, Bounced, Bytes, Context, DAY, Effect, Error, Finding, Outcome, Result, State,
+};
+
+trait Data: Serialize + DeserializeOwned + Default + Clone + Send + Sync + 'static {}
+impl<T: Serialize + DeserializeOwned + Default + Clone + Send + Sync + 'static> Data for T {}
+
+/// Holds any type under test, as state and as an effect.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Holder<T, const SCHEMA: u32 = 1> {
+    held: T,
+}
+
+impl<T: Data, const SCHEMA: u32> State for Holder<T, SCHEMA> {
+    const TYPE: &'static str = "holder";
+    const SCHEMA: u32 = SCHEMA;
+}
+
+impl<T: Data> Effect for Holder<T> {
+    const SERVICE: &'static str = "bank";
+    type Request = Bytes;
+    type Answer = Bytes;
+
+    fn request(&self) -> Bytes {
+        Bytes::new()
+    }
+
+    fn judge(_: &Bytes) -> Finding {
+        Finding::Performed
+    }
+}
+
+/// Defines serde types with the derives that every case needs.
+macro_rules! data {
+    ($($item:item)*) => {$(#[derive(Clone, Debug, Default, Serialize, Deserialize)] $item)*};
+}
+
+async fn receive<T: Data>(_: Context<Holder<T>>, _: Holder<T>) -> Result<()> {
+    Ok(())
+}
+
+async fn decline<T: Data>(_: Context<Holder<T>>, _: Holder<T>) -> Result<()> {
+    Err(Error::decline("no"))
+}
+
+async fn bounced<T: Data>(_: Context<Holder<T>>, _: Bounced<Holder<T>>) -> Result<()> {
+    Ok(())
+}
+
+async fn settled<T: Data>(_: Context<Holder<T>>, _: Outcome<Holder<T>>) -> Result<()> {
+    Ok(())
+}
+
+const WAYS: [&str; 4] = ["state", "send", "timer", "effect"];
+
+/// Its handler `write` stores `value` in the way that its input names.
+fn writer<T: Data>(value: T) -> App {
+    let write = move |cx: Context<Holder<T>>, way: String| async move {
+        let holder = Holder { held: value };
+        match &*way {
+            "state" => *cx.state().await = holder,
+            "send" => drop(cx.send("b", receive::<T>, holder)),
+            "timer" => cx.send_after(DAY, receive::<T>, holder),
+            "bounce" => drop(cx.send("b", decline::<T>, holder).after(DAY).bounce(bounced::<T>)),
+            _ => cx.effect(holder, settled::<T>),
+        }
+        Ok(())
+    };
+    (App::new().public("write", write).internal("receive", receive::<T>))
+        .internal("decline", decline::<T>)
+        .bounce("bounced", bounced::<T>)
+        .outcome("settled", settled::<T>)
+}
+
+fn kit(app: App) -> TestKit {
+    let mut kit = TestKit::new(app);
+    kit.service("bank", |_: Bytes| Reply::After(DAY / 10_000, Bytes::new()));
+    kit
+}
+
+#[track_caller]
+fn refused<T: Data>(value: T, cause: &str) {
+    for way in WAYS {
+        let answer = kit(writer(value.clone())).invoke("holder/a", "write", way);
+        let is_refused = matches!(&answer, Err(Rejection::Failed(why)) if why.contains(cause));
+        assert!(is_refused, "as {way}, expected {cause:?} in {answer:?}");
+    }
+}
+
+#[track_caller]
+fn accepted<T: Data>(value: T) {
+    let mut kit = kit(writer(value));
+    for way in WAYS.into_iter().chain(["state"]) {
+        assert_eq!(kit.invoke("holder/a", "write", way), Ok(Value::Null), "as {way}");
+    }
+    kit.advance(DAY);
+    assert!(kit.parked().is_empty(), "{:?}", kit.parked());
+}
+
+fn is_zero(number: &u64) -> bool {
+    *number == 0
+}
+
+fn hundred() -> u64 {
+    100
+}
+
+#[test]
+fn a_value_that_would_not_decode_is_refused() {
+    data! {
+        struct Holds { by_id: BTreeMap<u32, u64> }
+        struct Flat { #[serde(flatten)] holds: Holds }
+        struct FlatMap { balance: u64, #[serde(flatten)] holds: HashMap<u32, u64> }
+        struct Sparse { #[serde(skip_serializing_if = "is_zero")] fee: u64 }
+        #[serde(tag = "kind")]
+        enum Tagged { #[default] Empty, Wide { total: u128 } }
+    }
+    refused(Flat { holds: Holds { by_id: [(7, 1)].into() } }, "`held.by_id.7` has a key that");
+    refused(FlatMap { balance: 1, holds: (7..10).map(|id| (id, 1)).collect() }, "`held.7` has a");
+    refused(vec![Sparse { fee: 1 }, Sparse { fee: 0 }], "held[1]: missing field `fee`");
+    refused(Tagged::Wide { total: 1 }, "`held.total` is a 128-bit integer");
+}
+
+#[test]
+fn a_value_that_would_read_back_as_another_is_refused() {
+    data! {
+        struct Unread { #[serde(skip_deserializing)] fee: u64 }
+        struct Misnamed { #[serde(default, rename(serialize = "fee"))] charge: u64 }
+        struct Unwritten { total: u64, #[serde(default, skip_serializing)] #[allow(dead_code)] fee: u64 }
+        struct Limit { #[serde(default = "hundred", skip_serializing_if = "is_zero")] limit: u64 }
+        #[serde(untagged)]
+        enum Payment { #[default] None, Plain { amount: u64 }, WithFee { amount: u64, fee: u64 } }
+        #[serde(untagged)]
+        enum Worth { #[default] None, Cents(u64), Points(u32) }
+        enum Hold { #[default] None, Open { id: u64, #[serde(default, skip_serializing)] #[allow(dead_code)] fee: u64 } }
+    }
+    refused(Some(Unread { fee: 5 }), "held.fee");
+    refused(Misnamed { charge: 5 }, "held.fee");
+    refused(vec![Unwritten { total: 1, fee: 5 }], "`held[0].fee` is read but never written");
+    refused(Hold::Open { id: 1, fee: 5 }, "`held.fee` is read but never written");
+    refused(
+        Limit { limit: 0 },
+        "`held.limit` is a value that is not written, and reads back as 100",
+    );
+    refused(Payment::WithFee { amount: 9, fee: 1 }, "`held.fee` is missing when it is read back");
+    refused(Worth::Points(5), "`held` is 5u32, and reads back as 5u64");
+    let limits = HashMap::from([(1, Some(Some(1))), (2, Some(None)), (3, Some(None::<u64>))]);
+    refused(limits, "`held.2` is Some(..), and reads back as None");
+}
+
+#[test]
+fn attributes_that_lose_nothing_are_accepted() {
+    data! {
+        #[serde(rename_all = "camelCase")]
+        struct Usual {
+            #[serde(alias = "funds", alias = "cash")] open_balance: u128,
+            #[serde(default, skip_serializing_if = "is_zero", alias = "charge")] fee: u64,
+            #[serde(skip)] #[allow(dead_code)] scratch: u64,
+            rate: f32,
+            by_id: HashMap<u32, Option<i128>>,
+            queue: BinaryHeap<u8>,
+            raw: Option<Box<RawValue>>,
+            any: Value,
+        }
+        struct Flat { id: u8, #[serde(flatten)] rest: HashMap<String, f64> }
+        #[serde(tag = "kind")]
+        struct Named { id: u8 }
+        #[serde(tag = "kind")]
+        enum Tagged { #[default] Empty, Some { id: u8 } }
+        enum Plain { #[default] Empty, Short { id: u8 }, Long { id: u8, note: String }, Pair(u8, char) }
+    }
+    accepted(Usual {
+        open_balance: u128::MAX,
+        scratch: 5,
+        rate: 0.1,
+        by_id: (0..20).map(|id| (id, Some(i128::MIN))).collect(),
+        queue: (0..20).collect(),
+        raw: Some(RawValue::from_string(r#"{ "b": 1, "a": 2 }"#.into()).unwrap()),
+        any: json!({"a": [1, -2, 0.5, null]}),
+        ..Usual::default()
+    });
+    accepted(Flat { id: 1, rest: (0..20).map(|n| (n.to_string(), 0.1)).collect() });
+    accepted((Named { id: 1 }, Tagged::Some { id: 1 }, Bytes::from("bytes")));
+    let long = Plain::Long { id: 1, note: "é\n".into() };
+    accepted(vec![Plain::Empty, Plain::Short { id: 1 }, long, Plain::Pair(1, 'x')]);
+}
+
+/// What a handler sees of this stored text. It must be the same with and without a raised schema.
+fn read<T: Data>(stored: &str) -> Result<String, Rejection> {
+    async fn show<S: State>(cx: Context<S>, _: ()) -> Result<String> {
+        Ok(serde_json::to_string(&*cx.state().await)?)
+    }
+    let mut kit = TestKit::new(App::new().public("show", show::<Holder<T, 2>>));
+    let stored = RawValue::from_string(format!(r#"{{"held":{stored}}}"#)).unwrap();
+    let [migrated, same] = [1, 2].map(|schema| {
+        kit.store::<Holder<T>>("a", schema, &stored);
+        kit.invoke("holder/a", "show", ()).map(|shown| shown.as_str().unwrap().to_owned())
+    });
+    assert_eq!(migrated.as_ref().ok(), same.as_ref().ok());
+    migrated.map(|shown| shown[8..shown.len() - 1].to_owned())
+}
+
+#[track_caller]
+fn unreadable<T: Data>(stored: &str, cause: &str) {
+    let answer = read::<T>(stored);
+    assert!(
+        matches!(&answer, Err(Rejection::Unavailable(why)) if why.contains(cause)),
+        "{answer:?}"
+    );
+}
+
+data! {
+    struct Renamed { #[serde(default)] funds: u64 }
+    struct Aliased { #[serde(default, alias = "balance")] funds: u64 }
+    struct Original { balance: u64 }
+}
+
+#[test]
+fn stored_data_is_not_dropped_without_a_migration() {
+    data! {
+        struct Flat { #[serde(flatten)] inner: Original }
+        struct Both { a: Aliased, b: Renamed }
+        struct Moved { #[serde(alias = "old")] new: Vec<Original> }
+        #[serde(tag = "kind")]
+        enum Tagged { #[default] Empty, Open { id: u8 } }
+        enum Status { #[default] #[serde(alias = "Active")] Open, #[serde(other)] Unknown }
+    }
+    unreadable::<Renamed>(r#"{"balance":5000}"#, "`held.balance` is stored");
+    unreadable::<Original>(r#"{"balance":1,"frozen":true}"#, "`held.frozen` is stored");
+    unreadable::<Original>(r#"{"balance":1,"holds":[]}"#, "`held.holds` is stored");
+    unreadable::<Flat>(r#"{"balance":1,"limit":{"day":7}}"#, "`held.limit.day` is stored");
+    unreadable::<Both>(r#"{"a":{"balance":0},"b":{"balance":0}}"#, "`held.b.balance` is stored");
+    unreadable::<Moved>(r#"{"old":[{"balance":1,"fee":2}]}"#, "`held.old[0].fee` is stored");
+    unreadable::<Vec<Tagged>>(
+        r#"[{"kind":"Empty"},{"id":1,"kind":"Open","note":"x"}]"#,
+        "[1].note",
+    );
+    unreadable::<Vec<Status>>(r#"["Active","Frozen"]"#, "`held[1]` is stored");
+    unreadable::<BTreeSet<u8>>("[5,5]", "`held` would shrink from 2 to 1");
+    unreadable::<f64>("9007199254740993", "`held` would change from 9007199254740993");
+    unreadable::<f32>("0.1234567890123", "`held` would change from");
+}
+
+#[test]
+fn a_change_of_shape_that_keeps_the_data_needs_no_migration() {
+    data! {
+        struct Grown { balance: f64, #[serde(default = "hundred")] limit: u64 }
+        struct Sparse {
+            #[serde(default, skip_serializing_if = "is_zero")] fee: u64,
+            #[serde(default, skip_serializing_if = "Vec::is_empty")] holds: Vec<u8>,
+            #[serde(skip_serializing_if = "Option::is_none")] note: Option<String>,
+        }
+    }
+    assert_eq!(read::<Grown>(r#"{"balance":5}"#).unwrap(), r#"{"balance":5.0,"limit":100}"#);
+    assert_eq!(read::<Sparse>(r#"{"fee":0,"holds":[],"note":null}"#).unwrap(), "{}");
+    assert_eq!(read::<Aliased>(r#"{"balance":0}"#).unwrap(), r#"{"funds":0}"#);
+    assert_eq!(read::<BTreeSet<u8>>("[3,1,2]").unwrap(), "[1,2,3]");
+
+    let many: BTreeMap<_, _> = (0..9000).map(|id| (id, Original { balance: id })).collect();
+    let stored = serde_json::to_string(&many).unwrap();
+    assert_eq!(
+        read::<BTreeMap<u64, Aliased>>(&stored).unwrap(),
+        stored.replace("balance", "funds")
+    );
+}
+
+#[test]
+fn the_default_migration_keeps_every_digit() {
+    assert_eq!(read::<u128>("20000000000000000001").unwrap(), "20000000000000000001");
+    let negative = "[-20000000000000000001]";
+    assert_eq!(read::<Vec<i128>>(negative).unwrap(), negative);
+}
+
+#[test]
+fn an_explicit_migration_may_drop_data_and_never_gets_a_rounded_integer() {
+    data! {
+        struct ByValue { total: u64 }
+        struct ByText { total: u128 }
+    }
+    impl State for ByValue {
+        const TYPE: &'static str = "value";
+        const SCHEMA: u32 = 2;
+
+        fn migrate(_: u32, stored: Value) -> Result<Self> {
+            Ok(Self { total: stored["total"].as_u64().unwrap() })
+        }
+    }
+    impl State for ByText {
+        const TYPE: &'static str = "text";
+        const SCHEMA: u32 = 2;
+
+        fn migrate_text(_: u32, stored: &str) -> Result<Self> {
+            Ok(serde_json::from_str(stored)?)
+        }
+    }
+    async fn show<S: State + Debug>(cx: Context<S>, _: ()) -> Result<String> {
+        Ok(format!("{:?}", *cx.state().await))
+    }
+    let mut kit = kit(App::new().public("show", show::<ByValue>).public("show", show::<ByText>));
+    let stored = |total: u128| BTreeMap::from([("total", total), ("unwanted", 1)]);
+    kit.store::<ByValue>("small", 1, stored(5));
+    kit.store::<ByValue>("wide", 1, stored(1 << 70));
+    kit.store::<ByText>("wide", 1, stored(20000000000000000001));
+    assert_eq!(kit.invoke("value/small", "show", ()).unwrap(), "ByValue { total: 5 }");
+    assert_eq!(
+        kit.invoke("text/wide", "show", ()).unwrap(),
+        "ByText { total: 20000000000000000001 }"
+    );
+    let Err(Rejection::Unavailable(why)) = kit.invoke("value/wide", "show", ()) else { panic!() };
+    assert!(why.contains("`total` has more than 64 bits") && why.contains("migrate_text"), "{why}");
+}
+
+#[test]
+fn pending_work_waits_for_a_build_that_reads_all_of_it() {
+    for way in ["timer", "effect", "bounce"] {
+        let mut kit = kit(writer(Original { balance: 5000 }));
+        kit.invoke("holder/a", "write", way).unwrap();
+        kit.deploy(writer(Renamed::default()));
+        kit.advance(DAY);
+        let [parked] = kit.parked() else { panic!("the {way} was not parked") };
+        assert!(parked.why.to_string().contains("held.balance"), "{parked:?}");
+        kit.deploy(writer(Aliased::default()));
+        kit.advance(DAY);
+        assert!(kit.parked().is_empty(), "{:?}", kit.parked());
+    }
+}
