@@ -79,7 +79,7 @@ impl Backup {
             out.write_all(b"\n")
         };
         write(Line::Cut { format: FORMAT, summary: self.summary() })?;
-        for shard in (0..self.shape().shards).map(ShardId) {
+        for shard in self.manifest.slots.shards() {
             self.read_shard(shard)?.for_each_current(|rows| {
                 for row in rows {
                     self.line(shard, Content::of(row)?)?.map(&mut write).transpose()?;

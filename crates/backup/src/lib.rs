@@ -25,7 +25,6 @@ use anyhow::{Context, ensure};
 use rayon::prelude::*;
 use serde::Serialize;
 use twinrun_client::admin::rfc3339;
-use twinrun_proto::view::Shape;
 use twinrun_proto::{Name, ShardId};
 
 use self::cut::Cut;
@@ -46,6 +45,7 @@ pub struct Backup {
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Summary {
     pub cluster: Name,
+    pub history: Option<String>,
     pub taken: String,
     pub shards: u16,
     pub entities: u64,
@@ -62,11 +62,11 @@ impl Backup {
         let manifest = Manifest::read(dir)?;
         let survey = |shard| {
             let reader = read_shard(dir, &manifest, shard)?;
-            let mut survey = Survey::new(shard, manifest.shape.shards, reader.head());
+            let mut survey = Survey::new(shard, manifest.slots.roots(), reader.head());
             reader.for_each_current(|rows| survey.note(rows))?;
             anyhow::Ok(survey)
         };
-        let surveys = (0..manifest.shape.shards).into_par_iter().map(|shard| {
+        let surveys = (0..manifest.slots.count()).into_par_iter().map(|shard| {
             survey(ShardId(shard))
                 .with_context(|| format!("shard {shard} of the backup is damaged"))
         });
@@ -74,17 +74,18 @@ impl Backup {
         Ok(Self { dir: dir.into(), manifest, cut })
     }
 
-    pub fn shape(&self) -> Shape {
-        self.manifest.shape
+    pub fn copies(&self) -> u8 {
+        self.manifest.copies
     }
 
     pub fn summary(&self) -> Summary {
-        let Manifest { cluster, taken, shape, .. } = &self.manifest;
+        let Manifest { cluster, history, taken, slots, .. } = &self.manifest;
         let total = |count: fn(&Survey) -> u64| self.cut.surveys().iter().map(count).sum();
         Summary {
             cluster: cluster.clone(),
+            history: history.map(|it| it.to_string()),
             taken: rfc3339(*taken),
-            shards: shape.shards,
+            shards: slots.count(),
             entities: total(|survey| survey.entities),
             ids: total(|survey| survey.ids),
             sends_in_flight: self.cut.sends_in_flight(),

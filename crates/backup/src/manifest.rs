@@ -4,24 +4,40 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use twinrun_net::files;
-use twinrun_proto::view::{ServicePolicy, Shape};
-use twinrun_proto::{Name, Seal, Timestamp};
+use twinrun_proto::slots::SlotMap;
+use twinrun_proto::view::ServicePolicy;
+use twinrun_proto::{HistoryId, Name, Seal, Timestamp};
+use twinrun_released::view as released;
+use twinrun_shard::migration;
 
 const FILE: &str = "manifest.json";
 /// The version of the manifest and of the shards' files. The rows have their own, in each head.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
 pub struct Manifest {
     pub cluster: Name,
+    /// Format 1 has none.
+    pub history: Option<HistoryId>,
     /// Just before the cut, by the clock of the machine that asked for it.
     pub taken: Timestamp,
-    pub shape: Shape,
+    pub copies: u8,
+    pub slots: SlotMap,
     pub services: BTreeMap<Name, ServicePolicy>,
     /// The seal of each shard's head.
     pub heads: Vec<Seal>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Format1 {
+    cluster: Name,
+    taken: Timestamp,
+    shape: released::Shape,
+    services: BTreeMap<Name, released::ServicePolicy>,
+    heads: Vec<Seal>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -53,8 +69,25 @@ impl Manifest {
             "{shown} has format {format}, and this build reads up to format {FORMAT}; run a newer \
              build"
         );
-        let sealed: Sealed<Self> = serde_json::from_str(&text).with_context(damaged)?;
-        ensure!(format == FORMAT && sealed.seal == Seal::of(&sealed.backup), damaged());
-        Ok(sealed.backup)
+        let manifest = match format {
+            FORMAT => unseal(&text),
+            1 => unseal::<Format1>(&text).map(Self::from),
+            _ => None,
+        };
+        manifest.filter(|it| it.slots.is_sound()).with_context(damaged)
     }
+}
+
+impl From<Format1> for Manifest {
+    fn from(Format1 { cluster, taken, shape, services, heads }: Format1) -> Self {
+        let policy = |(name, policy)| (name, migration::view::policy(policy));
+        let (slots, services) =
+            (SlotMap::unsplit(shape.shards), services.into_iter().map(policy).collect());
+        Self { cluster, history: None, taken, copies: shape.copies, slots, services, heads }
+    }
+}
+
+fn unseal<T: Serialize + DeserializeOwned>(text: &str) -> Option<T> {
+    let Sealed { backup, seal, .. } = serde_json::from_str(text).ok()?;
+    (seal == Seal::of(&backup)).then_some(backup)
 }

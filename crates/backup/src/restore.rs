@@ -3,6 +3,9 @@
 //! Each shard gets the backup's rows and head as its checkpoint, and a short log that puts its
 //! effects in doubt. All of it follows from the backup and the configuration, so keepers that
 //! restore on their own machines end up as replicas of each other.
+//!
+//! No history is drawn here. The keepers agree on a new one when they first meet, so two restores
+//! of one backup are two histories.
 
 use std::path::PathBuf;
 use std::thread::sleep;
@@ -10,13 +13,15 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use rayon::prelude::*;
-use twinrun_keeper::image::{directory_log, restored_log};
+use twinrun_keeper::image::restored_log;
+use twinrun_net::Identity;
 use twinrun_net::config::Config;
 use twinrun_net::provision::private_folder;
 use twinrun_proto::disk::{Disk, LogWrite};
-use twinrun_proto::view::{OTHER_SERVICES, REPLICAS, View};
-use twinrun_proto::{Name, NodeId, ShardId};
-use twinrun_server::{DataDir, Owner};
+use twinrun_proto::history::Beginning;
+use twinrun_proto::view::{OTHER_SERVICES, View};
+use twinrun_proto::{Seal, ShardId};
+use twinrun_server::DataDir;
 use twinrun_storage::Storage;
 
 use crate::Backup;
@@ -25,9 +30,7 @@ const POLL: Duration = Duration::from_millis(2);
 
 /// A founding keeper that has never run.
 pub struct Keeper {
-    /// As its certificate names it.
-    pub cluster: Name,
-    pub name: Name,
+    pub identity: Identity,
     pub config: Config,
     pub data_dir: PathBuf,
 }
@@ -35,36 +38,29 @@ pub struct Keeper {
 impl Backup {
     pub fn restore(&self, keeper: &Keeper) -> anyhow::Result<()> {
         self.check_fit(keeper)?;
-        let Keeper { cluster, name, config, data_dir: path } = keeper;
+        let Keeper { identity, config, data_dir: path } = keeper;
         private_folder(path)?;
         let data_dir = DataDir::at(path);
         data_dir.begin_restore()?;
         let storage = Storage::open(path, Default::default())?;
 
         let view = self.first_view(config);
-        let is_held = |shard: &ShardId| view.replicas(*shard).contains(&NodeId::of(name));
-        let held: Vec<ShardId> = view.placement.keys().copied().filter(is_held).collect();
+        let is_held = |shard: &ShardId| view.replicas(*shard).contains(&identity.id());
+        let held: Vec<ShardId> = view.slots.shards().filter(is_held).collect();
         held.into_par_iter().try_for_each(|shard| {
             let mut disk = storage.lane(|| {});
-            let log = match shard {
-                ShardId::DIRECTORY => directory_log(&view, self.manifest.taken),
-                _ => self.fill_store(&mut disk, shard)?,
-            };
+            let log = self.fill_store(&mut disk, shard)?;
             let ticket = disk.write(log.into_iter().map(|write| (shard, write)).collect());
             wait_while(&disk, || disk.synced() < ticket)
         })?;
         drop(storage);
 
-        let (cluster, node, founding) = (cluster.clone(), name.clone(), config.founding_seal());
-        data_dir.mark(&Owner { cluster, node, founding })?;
-        data_dir.save_view(&view)?;
+        data_dir.enter(identity, &view)?;
         data_dir.finish_restore()
     }
 
     fn check_fit(&self, keeper: &Keeper) -> anyhow::Result<()> {
-        let Keeper { cluster, name, config, data_dir } = keeper;
-        let (has, needs) = (config.shape.shards, self.manifest.shape.shards);
-        ensure!(has == needs, "the backup has {needs} shards, and the new cluster has {has}");
+        let Keeper { identity: Identity { cluster, name, .. }, config, data_dir } = keeper;
         ensure!(
             *cluster != self.manifest.cluster,
             "these credentials are of the cluster that was backed up, whose nodes must never meet \
@@ -87,10 +83,8 @@ impl Backup {
 
     /// The founding view, with every service paused.
     fn first_view(&self, config: &Config) -> View {
-        let mut view = View { version: 1, ..config.founding_view() };
-        // In a later epoch than the founding view's. A keeper that has only that view, and so does
-        // not know of the pause, can then join no shard until it has learned this one.
-        view.placement.values_mut().for_each(|placement| placement.since = [1; REPLICAS]);
+        let mut view = config.view_with(self.manifest.slots.clone());
+        view.beginning = Beginning::Backup(Seal::of(&self.manifest));
         view.services = self.manifest.services.clone();
         view.services.entry(OTHER_SERVICES.into()).or_default();
         view.services.values_mut().for_each(|policy| policy.paused = true);

@@ -74,7 +74,7 @@ fn may_pass(error: &anyhow::Error) -> bool {
 
 async fn attempt(source: &Source, dir: &Path) -> anyhow::Result<Backup> {
     let view = source.client.admin().view().await?;
-    let shards = || (0..view.shape.shards).map(ShardId);
+    let shards = || view.slots.shards();
     let terms = try_join_all(shards().map(|shard| catch_up(&source.client, shard))).await?;
     let (cut, taken) = (CutId(rand::random()), wall_clock());
     let find = |(shard, term)| async move {
@@ -93,8 +93,10 @@ async fn attempt(source: &Source, dir: &Path) -> anyhow::Result<Backup> {
 
     let manifest = Manifest {
         cluster: source.cluster.clone(),
+        history: Some(view.history),
         taken,
-        shape: view.shape,
+        copies: view.shape.copies,
+        slots: view.slots.clone(),
         services: view.services.clone(),
         heads: parts.iter().map(|part| part.head.seal()).collect(),
     };

@@ -9,16 +9,16 @@ use futures_util::stream::{FuturesUnordered, StreamExt};
 use rand::seq::SliceRandom;
 use serde::Deserialize;
 use tokio::time::timeout;
-use twinrun_net::{DialError, Dialer, Peer, Purpose, Token};
+use twinrun_net::{DialError, Dialer, Purpose, Token};
 use twinrun_proto::admin::{AdminAnswer, AdminAsk};
 use twinrun_proto::client::{Ask, Call, Reply, ToClient};
-use twinrun_proto::view::{Change, Node, REPLICAS, Role, View};
+use twinrun_proto::view::{Change, Node, REPLICAS, View};
 use twinrun_proto::{Entity, NodeId, ShardId};
 
 use crate::Client;
 use crate::driver::Running;
+use crate::survey::{ANSWER_TIME, Survey};
 
-const ANSWER_TIME: Duration = Duration::from_secs(3);
 /// How long a joining node waits for one keeper before it asks the next as well.
 const STAGGER: Duration = Duration::from_secs(1);
 
@@ -44,6 +44,22 @@ pub enum ConnectError {
     Unreachable(String),
 }
 
+impl ConnectError {
+    /// `answers` describes the keepers that answered, and were of no use.
+    pub(crate) fn after(failures: &[(String, DialError)], mut answers: Vec<String>) -> Self {
+        for (at, why) in failures {
+            match why {
+                DialError::Rejected(_) | DialError::Untrusted(_) => {
+                    return Self::Denied(format!("{at}: {why}"));
+                }
+                DialError::Refused | DialError::Lost(_) => answers.push(format!("{at}: {why}")),
+            }
+        }
+        answers.sort_unstable();
+        Self::Unreachable(answers.join("; "))
+    }
+}
+
 impl Access {
     pub fn read(path: impl AsRef<Path>) -> Result<Self, ConnectError> {
         let path = path.as_ref();
@@ -55,7 +71,7 @@ impl Access {
         })
     }
 
-    fn dialer(&self) -> Result<Dialer, ConnectError> {
+    pub(crate) fn dialer(&self) -> Result<Dialer, ConnectError> {
         Dialer::client(&self.ca, self.token.expose())
             .map_err(|error| ConnectError::Settings(format!("{error:#}")))
     }
@@ -95,10 +111,13 @@ impl Client {
 
 /// Announces a node to the directory, and returns once that is committed. It opens two links where
 /// a [`Client`] would open one to every keeper, which counts when hundreds of workers start at once.
-pub async fn announce(dialer: &Dialer, seeds: &[String], node: Node) -> Result<(), ConnectError> {
-    let mut seeds = seeds.to_vec();
+///
+/// A node that has no history takes that of the keepers that it finds.
+pub async fn announce(own: &twinrun_net::Node, node: Node) -> Result<(), ConnectError> {
+    let (dialer, mut seeds) = (&own.dialer(), own.contacts());
     seeds.shuffle(&mut rand::rng());
     let (view, seed) = find_view(dialer, &seeds, STAGGER).await?;
+    own.bind(view.history);
     let mut replicas = view.replicas(ShardId::DIRECTORY).to_vec();
     let preferred = view.placement.get(&ShardId::DIRECTORY).map(|it| usize::from(it.preferred));
     replicas.rotate_left(preferred.map_or(0, |seat| seat % REPLICAS));
@@ -111,7 +130,7 @@ pub async fn announce(dialer: &Dialer, seeds: &[String], node: Node) -> Result<(
     let ask = |address| {
         let join = Ask::Admin(Box::new(AdminAsk::Directory(Change::Join(node.clone()))));
         async move {
-            match ask_once(dialer, address, join).await?.1 {
+            match ask_once(dialer, address, join).await? {
                 Reply::Admin(answer) => Ok(*answer),
                 Reply::Forbidden { message } => Err(DialError::Rejected(message)),
                 Reply::Unavailable { message } => Err(DialError::Lost(message)),
@@ -132,16 +151,8 @@ async fn find_view(
     seeds: &[String],
     stagger: Duration,
 ) -> Result<(Arc<View>, Option<(NodeId, String)>), ConnectError> {
-    if seeds.is_empty() {
-        return Err(ConnectError::Settings("no keeper's address was given".into()));
-    }
-    let ask = |seed| async move {
-        match ask_once(dialer, seed, Ask::Subscribe).await? {
-            (keeper, Reply::View(view)) => Ok((usable(view)?, keeper.map(|it| (it, seed.into())))),
-            _ => Err(DialError::Lost("it sent no view".into())),
-        }
-    };
-    first_answer(seeds, stagger, ask).await
+    let (view, witness) = Survey::find_view(dialer, seeds, stagger).await?;
+    Ok((view, Some((witness.keeper, witness.address))))
 }
 
 /// Asks each address in turn, the next as soon as one fails or `stagger` has passed.
@@ -151,33 +162,22 @@ async fn first_answer<'a, T, F: Future<Output = Result<T, DialError>>>(
     ask: impl Fn(&'a str) -> F,
 ) -> Result<T, ConnectError> {
     let (mut unasked, mut asked) = (addresses.iter(), FuturesUnordered::new());
-    let (mut failures, mut denial) = (Vec::new(), None);
+    let mut failures = Vec::new();
     loop {
         asked.extend(unasked.next().map(|at| ask(at).map(move |answer| (at, answer))));
         let patience = if unasked.len() > 0 { stagger } else { Duration::MAX };
         match timeout(patience, asked.next()).await {
             Err(_) => {}
             Ok(Some((_, Ok(answer)))) => return Ok(answer),
-            Ok(Some((at, Err(DialError::Rejected(why) | DialError::Untrusted(why))))) => {
-                denial = Some(format!("{at}: {why}"));
-            }
-            Ok(Some((at, Err(why)))) => failures.push(format!("{at}: {why}")),
-            Ok(None) => break,
+            Ok(Some((at, Err(why)))) => failures.push((at.clone(), why)),
+            Ok(None) => return Err(ConnectError::after(&failures, Vec::new())),
         }
     }
-    failures.sort_unstable();
-    Err(denial.map_or(ConnectError::Unreachable(failures.join("; ")), ConnectError::Denied))
 }
 
-/// Puts one question on a link of its own. Also returns the keeper that answered.
-async fn ask_once(
-    dialer: &Dialer,
-    address: &str,
-    ask: Ask,
-) -> Result<(Option<NodeId>, Reply), DialError> {
+/// Puts one question on a link of its own.
+async fn ask_once(dialer: &Dialer, address: &str, ask: Ask) -> Result<Reply, DialError> {
     let connection = dialer.dial(address, None, Purpose::Client).await?;
-    let keeper =
-        if let Peer::Node(identity) = &connection.peer { Some(identity.id()) } else { None };
     let (sender, mut receiver) = connection.split();
     sender.send(&Call { number: 0, ask });
     let reply = async {
@@ -189,11 +189,5 @@ async fn ask_once(
         }
     };
     let silent = |_| Err(DialError::Lost(format!("no answer in {ANSWER_TIME:?}")));
-    Ok((keeper, timeout(ANSWER_TIME, reply).await.unwrap_or_else(silent)?))
-}
-
-fn usable(view: Arc<View>) -> Result<Arc<View>, DialError> {
-    let has_keepers = view.with_role(Role::Keeper).next().is_some();
-    let is_usable = has_keepers && view.slots.is_sound();
-    is_usable.then_some(view).ok_or_else(|| DialError::Lost("it sent a damaged view".into()))
+    timeout(ANSWER_TIME, reply).await.unwrap_or_else(silent)
 }

@@ -57,7 +57,7 @@ impl Running {
         only: Option<ShardId>,
     ) -> Self {
         let driver = Arc::new(Driver {
-            dialer,
+            dialer: dialer.bound_to(view.history),
             seed,
             only,
             epoch: Instant::now(),

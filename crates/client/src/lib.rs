@@ -26,8 +26,10 @@ mod connect;
 mod driver;
 mod ended;
 mod error;
+mod found;
 mod invocation;
 mod link;
+pub mod survey;
 mod traceparent;
 
 pub use calls::{Answer, Outcome, Patience, Question};
@@ -35,6 +37,7 @@ pub use client::Client;
 pub use connect::{Access, ConnectError, announce};
 pub use ended::{Committed, Ended, Progress, State};
 pub use error::Error;
+pub use found::FoundError;
 pub use invocation::Invocation;
 pub use twinrun_proto as proto;
 pub use twinrun_proto::Entity;

@@ -70,8 +70,7 @@ impl Rig {
             let (name, machine) = (name.as_str().into(), name.as_str().into());
             Node { name, machine, role: Role::Keeper, address: "".into(), zone: None, build: None }
         };
-        let view =
-            View::founding(Shape { copies: 3, shards: 1, lanes: 1 }, (0..3).map(keeper).collect());
+        let view = View::founding(Shape { copies: 3, shards: 1 }, (0..3).map(keeper).collect());
         let mut rig = Self { calls: Calls::new(Arc::new(view), 1), now: Moment(0) };
         (0..3).for_each(|keeper| rig.calls.handle_link_up(rig.now, link(keeper)));
         rig.announce(0, led_by(0, 1));

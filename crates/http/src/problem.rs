@@ -180,7 +180,7 @@ mod tests {
     #[test]
     fn a_decline_names_the_inline_effects_that_may_have_happened() {
         let keeper = |name| Node::named(name, Role::Keeper);
-        let shape = Shape { copies: 3, shards: 1, lanes: 1 };
+        let shape = Shape { copies: 3, shards: 1 };
         let view = View::founding(shape, ["k0", "k1", "k2"].map(keeper).into());
         let orphan = EffectKey::new(ShardId(0), InvocationId([7; 16]), 0);
         let (request, end) = (Seal::default(), End::Declined { reason: "no".into() });

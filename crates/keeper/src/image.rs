@@ -6,7 +6,6 @@ use twinrun_proto::effect::EffectKey;
 use twinrun_proto::positions::Positions;
 use twinrun_proto::proof::Place;
 use twinrun_proto::request::Record;
-use twinrun_proto::view::View;
 use twinrun_proto::{Entity, InvocationId, ShardId, Timestamp, codec};
 
 pub use crate::leader::describe_effect;
@@ -103,12 +102,6 @@ pub fn restored_log(
     effects.sort_unstable();
     let items = |keys: &[EffectKey]| keys.iter().copied().map(Item::Restored).collect();
     log_after(shard, head.mark(), effects.chunks(ITEMS_PER_ENTRY).map(items), at)
-}
-
-/// The log of a directory that starts with this view.
-pub fn directory_log(view: &View, at: Timestamp) -> Vec<LogWrite> {
-    let publish = vec![Item::Publish(Box::new(view.clone()))];
-    log_after(ShardId::DIRECTORY, Mark::default(), [publish].into_iter(), at)
 }
 
 /// Entries in a term of their own, which the first leader commits along with its first.

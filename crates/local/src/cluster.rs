@@ -14,7 +14,7 @@ use twinrun_net::provision::{Folder, private_folder};
 use crate::plan::{Plan, config_folder, log_file};
 use crate::ports::Ports;
 use crate::process::Kind;
-use crate::{Manifest, Member, Options, process, readiness};
+use crate::{Manifest, Member, Options, founding, process, readiness};
 
 const MOCKS: &str = "mocks";
 const POLL: Duration = Duration::from_millis(25);
@@ -29,6 +29,8 @@ pub struct Cluster {
     /// By name. A child stays here until it is reaped, so its pid cannot be another process's.
     running: BTreeMap<String, Child>,
     published: bool,
+    /// Until some keeper has a history, this must found the cluster.
+    needs_founding: bool,
     _ports: Ports,
     lock: File,
 }
@@ -50,8 +52,9 @@ impl Cluster {
         ensure!(lock.try_lock().is_ok(), "a cluster is already running in {}", dir.display());
         let Plan { manifest, mocks, ports } = Plan::prepare(&options, &dir)?;
 
-        let running = BTreeMap::new();
-        let mut cluster = Self { dir, manifest, running, published: false, _ports: ports, lock };
+        let (running, needs_founding) = (BTreeMap::new(), !founding::has_keeper_data(&dir)?);
+        let mut cluster =
+            Self { dir, manifest, running, published: false, needs_founding, _ports: ports, lock };
         // Whoever waits for this file must not find the last start's.
         if cluster.manifest_file().exists() {
             fs::remove_file(cluster.manifest_file())?;
@@ -68,7 +71,7 @@ impl Cluster {
     }
 
     /// Writes the configuration and credentials, and starts nothing. Gives the configuration's folder.
-    pub fn found(options: &Options) -> anyhow::Result<(Folder, Manifest)> {
+    pub fn configure(options: &Options) -> anyhow::Result<(Folder, Manifest)> {
         options.check()?;
         let dir = std::path::absolute(&options.dir)?;
         private_folder(&dir)?;
@@ -95,6 +98,9 @@ impl Cluster {
         if let Some((name, status)) = self.reap().pop() {
             let log = log_file(&self.dir, &name);
             bail!("{name} ended ({status}). {} ends with:\n{}", log.display(), last_lines(&log));
+        }
+        if self.needs_founding {
+            self.needs_founding = !founding::try_to_found(&self.manifest)?;
         }
         let nodes = self.manifest.nodes.iter();
         let running: Vec<&Member> =

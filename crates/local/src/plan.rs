@@ -4,17 +4,13 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use twinrun_net::config::{DEFAULT_SHAPE, Founder};
+use twinrun_net::config::{DEFAULT_COPIES, Founder};
 use twinrun_net::files;
 use twinrun_net::provision::{CERTIFICATE_DAYS, Folder};
-use twinrun_proto::view::{REPLICAS, Role, Shape};
+use twinrun_proto::view::{REPLICAS, Role};
 
 use crate::ports::Ports;
 use crate::{Manifest, Member};
-
-/// One shard a lane, so that a leader never waits behind a follower's work, and few leaders, as each
-/// talks to every other. A cluster on one host does not grow, and needs no shards to spare.
-const ONE_HOST_SHAPE: Shape = Shape { shards: 9, lanes: 9, ..DEFAULT_SHAPE };
 
 const MOCKS: [&str; 2] = ["risk", "bank"];
 const MAX_NODES: usize = 2000;
@@ -27,10 +23,9 @@ pub struct Options {
     pub dir: PathBuf,
     pub keepers: usize,
     pub workers: usize,
-    /// These three are fixed at the first start. `None` takes what `dir` has, or else the default.
+    /// These two count only at the first start. `None` takes what `dir` has, or else the default.
     pub copies: Option<u8>,
     pub shards: Option<u16>,
-    pub lanes: Option<u16>,
     /// The first of a consecutive range. `None` finds a free one.
     pub port: Option<u16>,
     /// A worker binary to run in place of `twinrun worker`.
@@ -56,7 +51,6 @@ impl Options {
             workers: Self::WORKERS,
             copies: None,
             shards: None,
-            lanes: None,
             port: None,
             app: None,
             allow_faults: false,
@@ -80,12 +74,6 @@ impl Options {
             ensure!(program.is_file(), "there is no program at {}", program.display());
         }
         Ok(())
-    }
-
-    fn shape(&self, otherwise: Shape) -> Shape {
-        let shards = self.shards.unwrap_or(otherwise.shards);
-        let lanes = self.lanes.unwrap_or(otherwise.lanes.min(shards));
-        Shape { copies: self.copies.unwrap_or(otherwise.copies), shards, lanes }
     }
 }
 
@@ -127,24 +115,28 @@ impl Plan {
     }
 }
 
-/// Founds the cluster, or points an existing one at this start's ports.
+/// Writes a new configuration, or points the existing one at this start's ports.
 fn configure(folder: &Folder, options: &Options, addresses: &[String]) -> anyhow::Result<()> {
     let keeper = |(n, address)| Founder { name: keeper_name(n).into(), address, zone: None };
     let keepers = addresses.iter().cloned().enumerate().map(keeper);
-    let resumed = folder.is_founded().then(|| folder.config()).transpose()?;
-    let shape = options.shape(resumed.as_ref().map_or(ONE_HOST_SHAPE, |config| config.shape));
-    let Shape { copies, shards, lanes } = shape;
+    let resumed = folder.exists().then(|| folder.config()).transpose()?;
+    let copies = options.copies.or(resumed.as_ref().map(|it| it.copies)).unwrap_or(DEFAULT_COPIES);
     ensure!(
         options.workers >= copies.into(),
         "--workers must be at least {copies}, one for each copy of a handler"
     );
-    let Some(mut config) = resumed else { return folder.found(shape, keepers.collect()) };
+    let Some(mut config) = resumed else {
+        return folder.create(copies, options.shards, keepers.collect());
+    };
 
     let founders = config.founders.len();
     ensure!(
-        shape == config.shape,
-        "this cluster cannot change to {copies} copies, {shards} shards and {lanes} lanes; leave \
-         those flags out, or use a new --dir"
+        copies == config.copies,
+        "this cluster cannot change to {copies} copies; leave that flag out, or use a new --dir"
+    );
+    ensure!(
+        options.shards.is_none() || config.shards.is_none() || options.shards == config.shards,
+        "--shards counts only at the first start; use `twinrun shard split`, or a new --dir"
     );
     ensure!(
         options.keepers >= founders,

@@ -10,11 +10,10 @@ use rustls::pki_types::CertificateDer;
 use tokio::sync::watch;
 use twinrun_proto::{NodeId, Seal};
 
-use crate::config::Config;
+use crate::config::{Config, FOUNDING};
 use crate::tls::{self, Credentials};
 use crate::{Identity, Scope, TokenDigest, files};
 
-pub(crate) const FOUNDING: &str = "copies, shards, lanes and the founders' names";
 const POLL: Duration = Duration::from_secs(1);
 const SETTLING: Duration = Duration::from_millis(200);
 const WARNING_DAYS: i64 = 30;

@@ -7,7 +7,8 @@ use std::ops::Range;
 use serde::Deserialize;
 use toml::Spanned;
 use twinrun_proto::names::check_identifier;
-use twinrun_proto::view::{Node, REPLICAS, Role, Shape, View};
+use twinrun_proto::slots::SlotMap;
+use twinrun_proto::view::{Node, REPLICAS, Role, View};
 use twinrun_proto::{Name, Seal};
 
 use crate::{Identity, Scope, TokenDigest};
@@ -15,13 +16,18 @@ use crate::{Identity, Scope, TokenDigest};
 pub const KEEPER_PORT: u16 = 7400;
 pub const WORKER_PORT: u16 = 7500;
 const FORMAT: u32 = 1;
-pub const DEFAULT_SHAPE: Shape = Shape { copies: 3, shards: 12, lanes: 4 };
+pub const DEFAULT_COPIES: u8 = 3;
+/// What a founding seal covers, in words.
+pub const FOUNDING: &str = "copies, shards and the founders' names";
+/// Enough to keep a few cores of each of three keepers busy before the first split.
+const FEWEST_FIRST_SHARDS: usize = 9;
 const MAX_SHARDS: u16 = 4096;
-const MAX_LANES: u16 = 256;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Config {
-    pub shape: Shape,
+    pub copies: u8,
+    /// How many shards to found the cluster with, if not the default.
+    pub shards: Option<u16>,
     /// The keepers that the cluster was founded with.
     pub founders: Vec<Founder>,
     /// Where to find the cluster, besides the founders' addresses.
@@ -62,8 +68,10 @@ struct Written {
     #[serde(default)]
     revoked: Vec<String>,
     copies: Spanned<u8>,
-    shards: Spanned<u16>,
-    lanes: Spanned<u16>,
+    shards: Option<Spanned<u16>>,
+    /// Older files have it. A keeper now chooses its own number of threads.
+    #[serde(rename = "lanes")]
+    _lanes: Option<u16>,
     founders: Spanned<Vec<WrittenFounder>>,
     #[serde(default)]
     tokens: Vec<Grant>,
@@ -92,7 +100,8 @@ impl Config {
             zone: written.zone.map(Spanned::into_inner),
         };
         Ok(Self {
-            shape: written.shape(),
+            copies: written.copies.into_inner(),
+            shards: written.shards.map(Spanned::into_inner),
             founders: written.founders.into_inner().into_iter().map(founder).collect(),
             seeds: written.seeds.into_iter().map(Spanned::into_inner).collect(),
             tokens: written.tokens,
@@ -101,12 +110,19 @@ impl Config {
     }
 
     pub fn founding_view(&self) -> View {
+        // A multiple of the founders, so that each leads equally many.
+        let even = FEWEST_FIRST_SHARDS.next_multiple_of(self.founders.len());
+        self.view_with(SlotMap::unsplit(self.shards.unwrap_or(even as u16)))
+    }
+
+    /// The first view of a cluster that has these shards on its founders.
+    pub fn view_with(&self, slots: SlotMap) -> View {
         let keeper = |Founder { name, address, zone }| {
             // It says which machine it is really on when it joins.
             let machine = Name::clone(&name);
             Node { name, role: Role::Keeper, address, machine, zone, build: None }
         };
-        View::founding(self.shape, self.founders.iter().cloned().map(keeper).collect())
+        View::dealt(self.copies, slots, self.founders.iter().cloned().map(keeper).collect())
     }
 
     pub fn revokes(&self, node: &Identity) -> bool {
@@ -116,21 +132,22 @@ impl Config {
     /// Covers what decides the first placement, on which all keepers must agree.
     pub fn founding_seal(&self) -> Seal {
         let names: Vec<&Name> = self.founders.iter().map(|founder| &founder.name).collect();
-        Seal::of(&(self.shape, names))
+        Seal::of(&(self.copies, self.shards, names))
     }
 
     /// The file's text, with a comment on each setting.
     pub fn render(&self) -> String {
         let quote = |text: &str| toml::Value::from(text);
-        let Shape { copies, shards, lanes } = self.shape;
+        let shards = self.shards.map(|count| {
+            format!("# How many shards it starts with. They split as it grows.\nshards = {count}\n")
+        });
         let mut text = format!(
             include_str!("config.template"),
             format = FORMAT,
             seeds = toml::Value::from(self.seeds.clone()),
             revoked = toml::Value::from(self.revoked.clone()),
-            copies = copies,
-            shards = shards,
-            lanes = lanes,
+            copies = self.copies,
+            shards = shards.unwrap_or_default(),
         );
         for Founder { name, address, zone } in &self.founders {
             let (name, address) = (quote(name), quote(address));
@@ -155,11 +172,6 @@ impl Grant {
 }
 
 impl Written {
-    fn shape(&self) -> Shape {
-        let (copies, shards) = (*self.copies.get_ref(), *self.shards.get_ref());
-        Shape { copies, shards, lanes: *self.lanes.get_ref() }
-    }
-
     fn check(&self) -> Result<(), (Range<usize>, String)> {
         fn at<T>(
             value: &Spanned<T>,
@@ -167,12 +179,10 @@ impl Written {
         ) -> Result<(), (Range<usize>, String)> {
             checked.map_err(|fix| (value.span(), fix))
         }
-        let Shape { copies, shards, lanes } = self.shape();
         let format = *self.format.get_ref();
         at(&self.format, require(format == FORMAT, format!("this program reads format {FORMAT}")))?;
-        at(&self.copies, check_copies(copies))?;
-        at(&self.shards, check_shards(shards))?;
-        at(&self.lanes, check_lanes(lanes, shards))?;
+        at(&self.copies, check_copies(*self.copies.get_ref()))?;
+        self.shards.iter().try_for_each(|shards| at(shards, check_shards(*shards.get_ref())))?;
         at(&self.founders, check_founders(self.founders.get_ref().len()))?;
         self.seeds.iter().try_for_each(|seed| at(seed, check_address(seed.get_ref())))?;
 
@@ -216,11 +226,6 @@ fn check_copies(copies: u8) -> Result<(), String> {
 
 fn check_shards(shards: u16) -> Result<(), String> {
     require((1..=MAX_SHARDS).contains(&shards), format!("shards must be 1 to {MAX_SHARDS}"))
-}
-
-fn check_lanes(lanes: u16, shards: u16) -> Result<(), String> {
-    let fix = format!("lanes must be 1 to {MAX_LANES}, and no more than shards ({shards})");
-    require((1..=MAX_LANES.min(shards)).contains(&lanes), fix)
 }
 
 fn check_founders(count: usize) -> Result<(), String> {

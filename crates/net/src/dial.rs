@@ -9,10 +9,9 @@ use rustls::pki_types::ServerName;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
-use twinrun_proto::NodeId;
 use twinrun_proto::view::Role;
+use twinrun_proto::{HistoryId, NodeId};
 
-use crate::access::Access;
 use crate::connection::{Stream, certificate_of, prepare};
 use crate::hello::{self, Hello, Welcome};
 use crate::identity::role_name;
@@ -28,7 +27,8 @@ pub enum DialError {
     /// The node may be dead, paused or cut off.
     #[error("{0}")]
     Lost(String),
-    /// The node understood and said no: a wrong token, a revoked node or another wire version.
+    /// The node understood and said no: a wrong token, a revoked node, another history or
+    /// another wire version.
     #[error("{0}")]
     Rejected(String),
     /// One end's certificate is not acceptable to the other, or another node has that address.
@@ -51,7 +51,10 @@ impl From<io::Error> for DialError {
 
 /// Opens links as a client or as a node. Cheap to clone.
 #[derive(Clone)]
-pub struct Dialer(Caller);
+pub struct Dialer {
+    caller: Caller,
+    history: Option<HistoryId>,
+}
 
 #[derive(Clone)]
 enum Caller {
@@ -62,11 +65,25 @@ enum Caller {
 impl Dialer {
     /// `authority` is the cluster's certificate authority, in PEM.
     pub fn client(authority: &str, token: &str) -> anyhow::Result<Self> {
-        Ok(Self(Caller::Client(tls::anonymous(authority)?, token.into())))
+        Ok(Self { caller: Caller::Client(tls::anonymous(authority)?, token.into()), history: None })
     }
 
     pub(crate) fn node(node: Node) -> Self {
-        Self(Caller::Node(node))
+        Self { caller: Caller::Node(node), history: None }
+    }
+
+    /// Keepers of any other history refuse its links.
+    #[must_use]
+    pub fn bound_to(&self, history: HistoryId) -> Self {
+        Self { history: Some(history), ..self.clone() }
+    }
+
+    /// A node's dialer has that node's history, once it has one.
+    pub fn history(&self) -> Option<HistoryId> {
+        match &self.caller {
+            Caller::Client(..) => self.history,
+            Caller::Node(node) => node.history(),
+        }
     }
 
     /// One attempt, of a few seconds at most. With no `expected` node, any in the right role will do.
@@ -86,7 +103,7 @@ impl Dialer {
         expected: Option<NodeId>,
         purpose: Purpose,
     ) -> Result<Connection, DialError> {
-        let (config, token, node) = match &self.0 {
+        let (config, token, node) = match &self.caller {
             Caller::Client(config, token) => (config.clone(), Some(token.clone()), None),
             Caller::Node(node) => (node.access().credentials.client.clone(), None, Some(node)),
         };
@@ -103,9 +120,9 @@ impl Dialer {
         check_peer(&peer, expected, purpose).map_err(DialError::Untrusted)?;
         access.map_or(Ok(()), |access| access.admit(&peer)).map_err(DialError::Untrusted)?;
 
-        let founding = access.and_then(Access::founding);
+        let history = self.history();
         let address = node.map(|node| node.address().to_owned());
-        hello::write(&mut stream, &Hello { purpose, token, founding, address }).await?;
+        hello::write(&mut stream, &Hello { purpose, token, history, address }).await?;
         hello::read::<Welcome>(&mut stream).await?.flatten().map_err(DialError::Rejected)?;
         Ok(Connection::new(stream, purpose, evidence, node.cloned()))
     }
@@ -113,7 +130,7 @@ impl Dialer {
 
 fn check_peer(peer: &Identity, expected: Option<NodeId>, purpose: Purpose) -> Result<(), String> {
     let role = match purpose {
-        Purpose::Client | Purpose::Peer => Role::Keeper,
+        Purpose::Client | Purpose::Peer | Purpose::Standing => Role::Keeper,
         Purpose::Work => Role::Worker,
         Purpose::Ops => peer.role,
     };

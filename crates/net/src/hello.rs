@@ -5,7 +5,7 @@ use std::io;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use twinrun_proto::Seal;
+use twinrun_proto::HistoryId;
 use twinrun_proto::codec::{self, WIRE_VERSION};
 
 use crate::connection::Stream;
@@ -25,14 +25,16 @@ pub enum Purpose {
     Work,
     /// From a keeper to any node's process: one `NodeAsk`. No injected fault cuts it.
     Ops,
+    /// To a keeper, whatever its history: one `StandingAsk`. No injected fault cuts it.
+    Standing,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Hello {
     pub purpose: Purpose,
     pub token: Option<Token>,
-    /// See [`Config::founding_seal`](crate::config::Config::founding_seal).
-    pub founding: Option<Seal>,
+    /// The caller's. Only a [`Purpose::Standing`] link needs none.
+    pub history: Option<HistoryId>,
     /// Where the node that dials is itself reached.
     pub address: Option<String>,
 }

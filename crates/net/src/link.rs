@@ -22,6 +22,7 @@ use twinrun_proto::admin::{AdminAnswer, NodeAsk};
 use twinrun_proto::client::{Ask, Call, Reply, ToClient};
 use twinrun_proto::codec::{self, Malformed};
 use twinrun_proto::fault::Faults;
+use twinrun_proto::history::{StandingAsk, StandingReply};
 use twinrun_proto::limits::{BODY_BYTES, FRAME_BYTES};
 use twinrun_proto::worker::{FromWorker, ToWorker};
 
@@ -89,6 +90,20 @@ impl Message for ToClient {
             self,
             Self::Reply { reply: Admin(_) | View(_) | NotLeader(_) | Forbidden { .. }, .. }
         )
+    }
+}
+
+impl Message for StandingAsk {
+    const MAX_BYTES: usize = 64;
+
+    fn passes_cut(&self) -> bool {
+        true
+    }
+}
+
+impl Message for StandingReply {
+    fn passes_cut(&self) -> bool {
+        true
     }
 }
 

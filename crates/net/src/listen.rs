@@ -12,7 +12,7 @@ use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use twinrun_proto::view::Role;
 
-use crate::access::{Access, Evidence, FOUNDING};
+use crate::access::{Access, Evidence};
 use crate::connection::{Stream, certificate_of, prepare};
 use crate::hello::{self, Hello, Welcome};
 use crate::{Connection, Node, Purpose, ops};
@@ -20,6 +20,7 @@ use crate::{Connection, Node, Purpose, ops};
 /// Together these bound what strangers can make a node hold.
 const HANDSHAKES: usize = 1024;
 const HANDSHAKE_TIME: Duration = Duration::from_secs(3);
+const BINDING_TIME: Duration = Duration::from_secs(1);
 const BACKLOG: u32 = 4096;
 
 /// Handshakes run, and [`Purpose::Ops`] links are answered, on the runtime that made this.
@@ -42,7 +43,7 @@ impl Listener {
         self.address
     }
 
-    /// A worker gets only [`Purpose::Work`] links, and a keeper only `Client` and `Peer` links.
+    /// A worker gets only [`Purpose::Work`] links, and a keeper `Client`, `Peer` and `Standing`.
     /// `Work` and `Peer` links always come from keepers. Cancelling loses nothing.
     pub async fn accept(&mut self) -> Connection {
         self.accepted.recv().await.expect("the accepting task lives as long as the listener")
@@ -104,11 +105,12 @@ async fn greet(node: &Node, socket: TcpStream) -> anyhow::Result<Connection> {
     let admitted = hello::read(&mut stream).await?.and_then(|hello: Hello| {
         let evidence = authenticate(&access, &stream, &hello)?;
         check_purpose(&access, &evidence, hello.purpose)?;
-        if matches!(hello.purpose, Purpose::Peer) && hello.founding != access.founding() {
-            return Err(format!("{FOUNDING} must be the same in every keeper's configuration"));
-        }
         Ok((hello, evidence))
     });
+    let admitted = match admitted {
+        Ok(caller) => check_history(node, &caller.0, &caller.1).await.map(|()| caller),
+        refused => refused,
+    };
     let welcome: Welcome = admitted.as_ref().map(drop).map_err(String::clone);
     hello::write(&mut stream, &welcome).await?;
     let (hello, evidence) = admitted.map_err(|why| anyhow!(why))?;
@@ -126,13 +128,36 @@ fn authenticate(access: &Access, stream: &Stream, hello: &Hello) -> Result<Evide
     Ok(Evidence::Token(token, scope))
 }
 
+async fn check_history(node: &Node, hello: &Hello, caller: &Evidence) -> Result<(), String> {
+    if hello.purpose == Purpose::Standing {
+        return Ok(());
+    }
+    let theirs = hello.history.ok_or("the link names no history")?;
+    if node.history() != Some(theirs) && is_keeper(caller) {
+        node.meet_stranger(hello.address.clone());
+    }
+    // A node that has just started may be about to learn its history, from this very caller.
+    match timeout(BINDING_TIME, node.await_history()).await {
+        Ok(ours) if ours == theirs => Ok(()),
+        Ok(ours) => Err(format!(
+            "{} belongs to history {ours}, and the caller to {theirs}: they are different clusters \
+             with the same credentials",
+            node.name()
+        )),
+        Err(_) => Err(format!("{} has not joined a cluster yet", node.name())),
+    }
+}
+
+fn is_keeper(caller: &Evidence) -> bool {
+    matches!(caller, Evidence::Certificate(_, peer) if peer.role == Role::Keeper)
+}
+
 fn check_purpose(access: &Access, caller: &Evidence, purpose: Purpose) -> Result<(), String> {
-    let by_keeper = matches!(caller, Evidence::Certificate(_, peer) if peer.role == Role::Keeper);
     match (access.credentials.identity.role, purpose) {
-        (_, Purpose::Peer | Purpose::Work | Purpose::Ops) if !by_keeper => {
+        (_, Purpose::Peer | Purpose::Work | Purpose::Ops) if !is_keeper(caller) => {
             Err("only a keeper may open this kind of link".into())
         }
-        (Role::Keeper, Purpose::Client | Purpose::Peer) => Ok(()),
+        (Role::Keeper, Purpose::Client | Purpose::Peer | Purpose::Standing) => Ok(()),
         (Role::Worker, Purpose::Work) | (_, Purpose::Ops) => Ok(()),
         _ => Err(format!("this node does not serve {purpose:?}")),
     }

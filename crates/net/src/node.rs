@@ -1,5 +1,6 @@
 //! What keepers and workers have in common: flags, identity, faults and a clock.
 
+use std::collections::{BTreeSet, VecDeque};
 use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -11,13 +12,15 @@ use tokio_rustls::TlsAcceptor;
 use twinrun_proto::fault::Faults;
 use twinrun_proto::names::check_identifier;
 use twinrun_proto::view::{self, Role};
-use twinrun_proto::{BuildId, Incarnation, Name, NodeId};
+use twinrun_proto::{BuildId, HistoryId, Incarnation, Name, NodeId};
 
 use crate::access::{Access, Files};
 use crate::config::{Config, KEEPER_PORT, WORKER_PORT, split_address};
 use crate::identity::role_name;
 use crate::listen::reserve;
 use crate::{Clock, Dialer, Identity, Listener, Scope, TokenDigest, files};
+
+const STRANGERS: usize = 8;
 
 /// The flags of every node.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -62,6 +65,10 @@ struct Shared {
     listen: SocketAddr,
     _reserved: Option<TcpSocket>,
     seeds: Vec<String>,
+    /// Set once. A process never changes its history.
+    history: watch::Sender<Option<HistoryId>>,
+    /// Where the latest keepers were that dialled with another history, or before there was one.
+    strangers: watch::Sender<VecDeque<String>>,
     incarnation: Incarnation,
     allow_faults: bool,
     faults: Faults,
@@ -111,6 +118,8 @@ impl Node {
             listen,
             _reserved: reserved,
             seeds,
+            history: watch::Sender::default(),
+            strangers: watch::Sender::default(),
             incarnation: Incarnation(rand::random()),
             allow_faults: args.allow_faults,
             clock: Clock::new(faults.clone()),
@@ -149,9 +158,40 @@ impl Node {
         view::Node { build, ..self.0.description.clone() }
     }
 
-    /// Addresses of keepers. There is at least one.
-    pub fn seeds(&self) -> &[String] {
-        &self.0.seeds
+    /// Addresses of keepers. There is at least one. Besides the seeds, which may all have left the
+    /// cluster, they include those of keepers that have tried to reach this node.
+    pub fn contacts(&self) -> Vec<String> {
+        let strangers = self.0.strangers.borrow();
+        let all: BTreeSet<&String> = self.0.seeds.iter().chain(&*strangers).collect();
+        all.into_iter().cloned().collect()
+    }
+
+    pub fn history(&self) -> Option<HistoryId> {
+        *self.0.history.borrow()
+    }
+
+    /// From now on, every link to or from this node is of this history. Only the first call counts.
+    pub fn bind(&self, history: HistoryId) {
+        self.0.history.send_modify(|bound| _ = bound.get_or_insert(history));
+    }
+
+    pub async fn await_history(&self) -> HistoryId {
+        let mut history = self.0.history.subscribe();
+        let bound = history.wait_for(Option::is_some).await.ok().and_then(|bound| *bound);
+        bound.expect("this node holds the sender")
+    }
+
+    /// Returns when a keeper next dials with a history that this node does not have.
+    pub async fn await_stranger(&self) {
+        let _ = self.0.strangers.subscribe().changed().await;
+    }
+
+    pub(crate) fn meet_stranger(&self, address: Option<String>) {
+        self.0.strangers.send_modify(|strangers| {
+            strangers.retain(|known| Some(known) != address.as_ref());
+            address.into_iter().for_each(|address| strangers.push_front(address));
+            strangers.truncate(STRANGERS);
+        });
     }
 
     pub fn config(&self) -> Option<Config> {

@@ -16,7 +16,7 @@ use anyhow::{Context, anyhow, ensure};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use twinrun_proto::names::check_identifier;
-use twinrun_proto::view::{Role, Shape};
+use twinrun_proto::view::Role;
 
 use crate::config::{Config, Founder, Grant};
 use crate::identity::hosts_of;
@@ -56,17 +56,28 @@ impl Folder {
         self.0.join("ca.next.key")
     }
 
-    pub fn is_founded(&self) -> bool {
+    pub fn exists(&self) -> bool {
         self.config_file().exists()
     }
 
     /// Makes an authority, a token for each scope, and the configuration.
-    pub fn found(&self, shape: Shape, founders: Vec<Founder>) -> anyhow::Result<()> {
-        ensure!(!self.is_founded(), "{} already holds a cluster", self.0.display());
+    pub fn create(
+        &self,
+        copies: u8,
+        shards: Option<u16>,
+        founders: Vec<Founder>,
+    ) -> anyhow::Result<()> {
+        ensure!(!self.exists(), "{} already holds a cluster", self.0.display());
         let tokens = [Scope::Read, Scope::Invoke, Scope::Admin].map(|it| (it, Token::generate()));
         let grants = tokens.iter().map(|(scope, it)| Grant { scope: *scope, sha256: it.digest() });
-        let config =
-            Config { shape, founders, seeds: vec![], tokens: grants.collect(), revoked: vec![] };
+        let config = Config {
+            copies,
+            shards,
+            founders,
+            seeds: vec![],
+            tokens: grants.collect(),
+            revoked: vec![],
+        };
         let text = config.render();
         Config::parse(&text).map_err(|mistake| anyhow!(mistake.fix))?;
 
@@ -79,12 +90,12 @@ impl Folder {
         for (scope, token) in &tokens {
             files::replace(&self.token_file(&scope.to_string()), token.expose())?;
         }
-        // Last, so that an interrupted founding can be repeated.
+        // Last, so that an interrupted command can be repeated.
         files::replace(&self.config_file(), text)
     }
 
     pub fn config(&self) -> anyhow::Result<Config> {
-        ensure!(self.is_founded(), "{} holds no cluster; run `twinrun init`", self.0.display());
+        ensure!(self.exists(), "{} holds no cluster; run `twinrun init`", self.0.display());
         let path = self.config_file();
         Config::parse(&files::read(&path)?).with_context(|| path.display().to_string())
     }

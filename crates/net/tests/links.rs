@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
-use twinrun_net::config::{Config, DEFAULT_SHAPE, Founder, Grant};
+use twinrun_net::config::{Config, Founder, Grant};
 use twinrun_net::*;
-use twinrun_proto::NodeId;
 use twinrun_proto::admin::{AdminAnswer, NodeAsk};
 use twinrun_proto::client::{Call, ToClient};
 use twinrun_proto::fault::{Fault, FaultKind};
 use twinrun_proto::limits::FRAME_BYTES;
 use twinrun_proto::view::{self, Role};
+use twinrun_proto::{HistoryId, NodeId};
 
 const CLIENT: Purpose = Purpose::Client;
 const PEER: Purpose = Purpose::Peer;
@@ -28,6 +28,7 @@ struct Cluster {
     authority: Authority,
     config: Config,
     token: Token,
+    history: HistoryId,
 }
 
 impl Cluster {
@@ -39,14 +40,15 @@ impl Cluster {
         };
         let token = Token::generate();
         let config = Config {
-            shape: DEFAULT_SHAPE,
+            copies: 3,
+            shards: Some(12),
             founders: (1..=3).map(founder).collect(),
             seeds: vec![],
             tokens: vec![Grant { scope: Scope::Invoke, sha256: token.digest() }],
             revoked: vec![],
         };
         let (dir, authority) = (TempDir::new().unwrap(), Authority::found().unwrap());
-        let cluster = Self { dir, authority, config, token };
+        let cluster = Self { dir, authority, config, token, history: HistoryId(1) };
         cluster.save();
         cluster
     }
@@ -71,12 +73,15 @@ impl Cluster {
             ..NodeArgs::default()
         };
         let node = Node::start(args, role).unwrap();
+        node.bind(self.history);
         let listener = node.listen().await.unwrap();
         (node, listener)
     }
 
     fn client(&self) -> Dialer {
-        Dialer::client(self.authority.certificate(), self.token.expose()).unwrap()
+        Dialer::client(self.authority.certificate(), self.token.expose())
+            .unwrap()
+            .bound_to(self.history)
     }
 }
 
@@ -217,6 +222,22 @@ async fn strangers_are_told_apart_from_dead_nodes() {
 }
 
 #[tokio::test]
+async fn another_history_may_ask_for_a_keepers_standing_and_for_nothing_else() {
+    let mut cluster = Cluster::new();
+    let (_, keeper) = cluster.start(Role::Keeper, "keeper").await;
+    let (_, worker) = cluster.start(Role::Worker, "worker").await;
+    cluster.history = HistoryId(2);
+    let (stray, client) = (cluster.start(Role::Keeper, "stray").await.0.dialer(), cluster.client());
+    for (from, to, purpose) in
+        [(&stray, &keeper, PEER), (&stray, &worker, WORK), (&client, &keeper, CLIENT)]
+    {
+        let refusal = dial(from, to, purpose).await.err().unwrap().to_string();
+        assert!(refusal.contains("different clusters"), "{refusal}");
+        assert!(dial(from, &keeper, Purpose::Standing).await.is_ok());
+    }
+}
+
+#[tokio::test]
 async fn revoking_ends_open_links_and_spares_the_rest() {
     let mut cluster = Cluster::new();
     let (_, mut keeper) = cluster.start(Role::Keeper, "keeper").await;
@@ -273,11 +294,13 @@ fn a_mistake_in_the_configuration_names_its_line_and_its_fix() {
     let cluster = Cluster::new();
     let text = cluster.config.render();
     assert_eq!(Config::parse(&text).unwrap(), cluster.config);
+    let released = text.replace("shards = 12", "shards = 12\nlanes = 4");
+    assert_eq!(Config::parse(&released).unwrap(), cluster.config);
     let digest = cluster.token.digest().to_string();
     for (right, wrong, fix) in [
         ("copies = 3", "copies = 4", "2 or 3"),
-        ("lanes = 4", "lanez = 4", "`lanes`"),
-        ("lanes = 4", "lanes = 13", "no more than shards"),
+        ("shards = 12", "shardz = 12", "`shards`"),
+        ("shards = 12", "shards = 0", "1 to 4096"),
         ("127.0.0.1:2", "127.0.0.7", "host:port"),
         ("\"keeper-3\"", "'keeper-2'", "give each its own"),
         ("\"invoke\"", "\"write\"", "`admin`"),

@@ -1,8 +1,12 @@
 //! Tells one cluster's past from every other's.
 
 use std::fmt;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+
+use crate::view::View;
+use crate::{Seal, Sealed};
 
 /// Names one unbroken sequence of commits. It is drawn when a cluster is founded or restored.
 ///
@@ -21,5 +25,72 @@ impl fmt::Display for HistoryId {
 impl fmt::Debug for HistoryId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         fmt::Display::fmt(self, f)
+    }
+}
+
+/// The data that a history starts with.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Beginning {
+    /// None. Only `twinrun found` starts such a history.
+    #[default]
+    Empty,
+    /// The backup whose manifest has this seal.
+    Backup(Seal),
+    /// Data directories of format 2, which named no history.
+    Migration,
+}
+
+impl fmt::Display for Beginning {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Empty => f.write_str("no data"),
+            Self::Backup(seal) => write!(f, "backup {seal:?}"),
+            Self::Migration => f.write_str("an upgraded data directory"),
+        }
+    }
+}
+
+/// What may be asked of a keeper without knowing its history. Each is answered with a [`Standing`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StandingAsk {
+    Tell,
+    /// Found the cluster, which needs an admin token.
+    Found,
+}
+
+/// The error says why a cluster was not founded.
+pub type StandingReply = Sealed<Result<Standing, NotFounded>>;
+
+/// Whether a keeper belongs to a history.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    /// It has none yet. `founding` is the seal of what its configuration would found.
+    Waiting { holds: Beginning, founding: Seal },
+    /// `is_serving` says that its replicas have leaders, which a stray keeper's never do.
+    Member { view: Arc<View>, is_serving: bool },
+    /// It has a history, and waits for a peer to replace its damaged view.
+    Viewless(HistoryId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum NotFounded {
+    #[error("the cluster is already founded: {keeper} has history {history}")]
+    Already { keeper: String, history: HistoryId },
+    /// Asking again may succeed.
+    #[error("every founder must be running: {0}")]
+    Unreachable(String),
+    #[error("founding a cluster needs the admin scope")]
+    Forbidden,
+    #[error("{0}")]
+    Refused(String),
+}
+
+impl Standing {
+    pub fn history(&self) -> Option<HistoryId> {
+        match self {
+            Self::Waiting { .. } => None,
+            Self::Member { view, .. } => Some(view.history),
+            Self::Viewless(history) => Some(*history),
+        }
     }
 }

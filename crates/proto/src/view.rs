@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::evidence::Evidence;
+use crate::history::Beginning;
 use crate::outcome::AttemptId;
 use crate::slots::SlotMap;
 use crate::{BuildId, Entity, HistoryId, MachineId, Name, NodeId, Seal, ShardId, Timestamp};
@@ -18,6 +19,7 @@ pub const OTHER_SERVICES: &str = "*";
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct View {
     pub history: HistoryId,
+    pub beginning: Beginning,
     /// 0 for the view that a cluster is founded with, and higher after each change.
     pub version: u64,
     pub shape: Shape,
@@ -91,9 +93,8 @@ impl Placement {
 pub struct Shape {
     /// 2 or 3.
     pub copies: u8,
+    /// The shards that it was founded with, which are the roots of [`View::slots`].
     pub shards: u16,
-    /// Each keeper runs this many lanes: threads that share nothing but the disk.
-    pub lanes: u16,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -270,8 +271,13 @@ impl View {
     /// The first view of a cluster: its keepers, with shards and leaders dealt out in turn.
     /// Whoever founds the cluster gives it its history.
     pub fn founding(shape: Shape, keepers: Vec<Node>) -> Self {
+        Self::dealt(shape.copies, SlotMap::unsplit(shape.shards), keepers)
+    }
+
+    /// The same for shards that may have split already, as those of a backup.
+    pub fn dealt(copies: u8, slots: SlotMap, keepers: Vec<Node>) -> Self {
         let ids: Vec<NodeId> = keepers.iter().map(Node::id).collect();
-        let shards = (0..shape.shards).map(ShardId).chain([ShardId::DIRECTORY]);
+        let shards = slots.shards().chain([ShardId::DIRECTORY]);
         let place = |shard: ShardId| {
             let first = usize::from(shard.0);
             let seats = std::array::from_fn(|seat| ids[(first + seat) % ids.len()]);
@@ -279,9 +285,10 @@ impl View {
         };
         Self {
             history: HistoryId::default(),
+            beginning: Beginning::Empty,
             version: 0,
-            shape,
-            slots: SlotMap::unsplit(shape.shards),
+            shape: Shape { copies, shards: slots.roots() },
+            slots,
             placement: shards.map(|shard| (shard, place(shard))).collect(),
             nodes: keepers.into_iter().map(|node| (node.id(), node)).collect(),
             draining: BTreeSet::new(),
@@ -292,6 +299,11 @@ impl View {
             alarm: None,
             builds: Builds::default(),
         }
+    }
+
+    /// What it compares never changes, so a view that fails is damaged or of another cluster.
+    pub fn is_of_the_cluster_of(&self, other: &Self) -> bool {
+        (self.history, self.shape) == (other.history, other.shape) && self.slots.is_sound()
     }
 
     pub fn shard_of(&self, entity: &Entity) -> ShardId {

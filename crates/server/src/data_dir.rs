@@ -1,9 +1,12 @@
-//! The files that the shell keeps beside the shards: whose they are, the last view, and each lane's
-//! divergence reports.
+//! The files that the shell keeps beside the shards: whose they are, which history they belong to,
+//! the last view, and the divergence reports.
 //!
-//! Any may be missing, old or damaged, like anything else on a keeper's disk. The founding view
-//! comes from the configuration, so nothing here is needed in order to start.
+//! Any may be missing, old or damaged, like anything else on a keeper's disk. So the history is
+//! written three times: in `owner`, in `view`, and as the name of an empty file.
 
+mod format_1;
+
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,26 +16,65 @@ use anyhow::ensure;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use twinrun_net::{Retries, files};
+use twinrun_net::config::Config;
+use twinrun_net::provision::private_folder;
+use twinrun_net::{Identity, Retries, files};
 use twinrun_proto::divergence::Divergence;
+use twinrun_proto::history::Beginning;
 use twinrun_proto::view::View;
-use twinrun_proto::{Name, Seal, codec};
+use twinrun_proto::{HistoryId, Name, Seal, codec};
 
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 const MOST_LANES_EVER: u16 = 256;
+const OWNER: &str = "owner";
 const VIEW: &str = "view";
+const HISTORY_PREFIX: &str = "history-";
 /// Exists while a restore fills the folder. A keeper would take its missing shards for empty ones.
 const RESTORING: &str = "restoring";
 /// These bound what a wave of joining workers, or of divergences, asks of the disk.
 const VIEW_PAUSE: Duration = Duration::from_millis(100);
 const DIVERGENCES_PAUSE: Duration = Duration::from_secs(1);
 
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
-pub struct Owner {
-    pub cluster: Name,
-    pub node: Name,
-    /// See [`twinrun_net::config::Config::founding_seal`].
-    pub founding: Seal,
+#[derive(Serialize, Deserialize)]
+struct Owner {
+    cluster: Name,
+    node: Name,
+    /// The view that this disk started with.
+    view: View,
+}
+
+/// What a data directory says of the cluster that wrote it.
+#[derive(Debug, PartialEq)]
+pub enum Past {
+    Nothing,
+    /// It has data, from a backup or from an upgrade, for a history that has yet to be drawn.
+    Unstarted(View),
+    Member(View),
+    /// Both copies of the view are damaged.
+    Viewless(HistoryId),
+}
+
+impl Past {
+    fn of(view: View) -> Self {
+        if view.history == HistoryId::default() {
+            Self::Unstarted(view)
+        } else {
+            Self::Member(view)
+        }
+    }
+
+    pub(crate) fn history(&self) -> Option<HistoryId> {
+        match self {
+            Self::Nothing | Self::Unstarted(_) => None,
+            Self::Member(view) => Some(view.history),
+            Self::Viewless(history) => Some(*history),
+        }
+    }
+
+    /// The data that it would bring to a history.
+    pub(crate) fn holds(&self) -> Beginning {
+        if let Self::Unstarted(view) = self { view.beginning } else { Beginning::Empty }
+    }
 }
 
 #[derive(Clone)]
@@ -43,27 +85,69 @@ impl DataDir {
         Self(path.to_owned())
     }
 
-    /// Fails if the folder is someone else's, and tells whether it is marked as `owner`'s.
-    pub fn check(&self, owner: &Owner) -> anyhow::Result<bool> {
+    /// Fails if the folder is another node's.
+    pub fn past(&self, node: &Identity, config: &Config) -> anyhow::Result<Past> {
         let path = self.0.display();
         ensure!(
             !self.0.join(RESTORING).try_exists()?,
             "a restore into {path} has not finished; if it was stopped, empty the folder and \
              restore again"
         );
-        let Some(found) = self.load::<Owner>("owner") else { return Ok(false) };
-        ensure!(found.cluster == owner.cluster, "{path} holds the data of another cluster");
-        ensure!(found.node == owner.node, "{path} holds the data of {}", found.node);
-        ensure!(
-            found.founding == owner.founding,
-            "{path} was written with other copies, shards, lanes or founders than the \
-             configuration now has; put those back"
-        );
-        Ok(true)
+        let owner = self.load::<Owner>(OWNER, FORMAT);
+        let names = owner.as_ref().map(|owner| (owner.cluster.clone(), owner.node.clone()));
+        let names = names.or_else(|| self.owner_in_format_1());
+        if let Some((cluster, name)) = &names {
+            ensure!(*cluster == node.cluster, "{path} holds the data of another cluster");
+            ensure!(*name == node.name, "{path} holds the data of {name}");
+        }
+
+        let views = owner.map(|owner| owner.view).into_iter().chain(self.load(VIEW, FORMAT));
+        let (views, mut histories): (Vec<View>, _) = (views.collect(), self.marked_histories()?);
+        histories.extend(views.iter().map(|view| view.history));
+        histories.remove(&HistoryId::default());
+        ensure!(histories.len() <= 1, "{path} mixes the files of two histories; empty it");
+        let history = histories.pop_first();
+        let views = views.into_iter().filter(|view| history.is_none_or(|it| it == view.history));
+        Ok(match (views.max_by_key(|view| view.version), history) {
+            (Some(view), _) => Past::of(view),
+            (None, Some(history)) => Past::Viewless(history),
+            (None, None) if names.is_some() || self.0.join("stores").try_exists()? => {
+                Past::of(self.view_in_format_1(&node.cluster, config))
+            }
+            (None, None) => Past::Nothing,
+        })
     }
 
-    pub fn mark(&self, owner: &Owner) -> anyhow::Result<()> {
-        self.save("owner", owner)
+    /// Binds the folder to this node and to the view's history, if that has been drawn.
+    pub fn enter(&self, node: &Identity, view: &View) -> anyhow::Result<()> {
+        private_folder(&self.0)?;
+        let (cluster, node) = (node.cluster.clone(), node.name.clone());
+        self.save(OWNER, &Owner { cluster, node, view: view.clone() })?;
+        self.save(VIEW, view)?;
+        if view.history != HistoryId::default() {
+            files::replace(&self.0.join(format!("{HISTORY_PREFIX}{}", view.history)), "")?;
+        }
+        Ok(())
+    }
+
+    /// Whether [`DataDir::enter`] has nothing to repair.
+    pub(crate) fn is_bound(&self) -> bool {
+        self.load::<Owner>(OWNER, FORMAT).is_some_and(|owner| {
+            self.marked_histories().is_ok_and(|marked| marked.contains(&owner.view.history))
+        })
+    }
+
+    fn marked_histories(&self) -> io::Result<BTreeSet<HistoryId>> {
+        let history = |entry: io::Result<fs::DirEntry>| {
+            let name = entry.ok()?.file_name();
+            u64::from_str_radix(name.to_str()?.strip_prefix(HISTORY_PREFIX)?, 16)
+                .ok()
+                .map(HistoryId)
+        };
+        match fs::read_dir(&self.0) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(BTreeSet::new()),
+            entries => Ok(entries?.filter_map(history).collect()),
+        }
     }
 
     pub fn begin_restore(&self) -> anyhow::Result<()> {
@@ -75,14 +159,6 @@ impl DataDir {
         Ok(fs::File::open(&self.0)?.sync_all()?)
     }
 
-    pub fn view(&self) -> Option<View> {
-        self.load(VIEW)
-    }
-
-    pub fn save_view(&self, view: &View) -> anyhow::Result<()> {
-        self.save(VIEW, view)
-    }
-
     pub async fn keep_view(self, views: watch::Receiver<Arc<View>>) {
         self.keep(VIEW.into(), views, VIEW_PAUSE).await;
     }
@@ -90,8 +166,10 @@ impl DataDir {
     /// Also those of lanes that the keeper had when it ran on more cores.
     pub fn divergences(&self, lane: u16, lanes: u16) -> Vec<Divergence> {
         let files = (lane..MOST_LANES_EVER).step_by(lanes.into()).map(divergences_file);
-        let mut reports: Vec<_> =
-            files.filter_map(|file| self.load::<Vec<Divergence>>(&file)).flatten().collect();
+        let mut reports: Vec<_> = files
+            .filter_map(|file| self.load::<Vec<Divergence>>(&file, FORMAT))
+            .flatten()
+            .collect();
         reports.sort_by_key(|report| (report.at, report.id.to_string()));
         reports.dedup_by_key(|report| report.id);
         reports
@@ -126,14 +204,18 @@ impl DataDir {
         files::replace(&self.0.join(name), codec::encode(&(FORMAT, Seal::of(&content), content)))
     }
 
-    fn load<T: DeserializeOwned>(&self, name: &str) -> Option<T> {
+    /// `None` if the file is missing, damaged, or in another format.
+    fn load<T: DeserializeOwned>(&self, name: &str, format: u32) -> Option<T> {
         let path = self.0.join(name);
         let bytes = match fs::read(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return None,
             read => read.unwrap_or_default(),
         };
         let value = match codec::decode::<(u32, Seal, &[u8])>(&bytes) {
-            Ok((FORMAT, seal, content)) if seal == Seal::of(&content) => {
+            Ok((found, seal, content)) if seal == Seal::of(&content) => {
+                if found != format {
+                    return None;
+                }
                 codec::decode(content).ok()
             }
             _ => None,
@@ -150,35 +232,4 @@ fn divergences_file(lane: u16) -> String {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn owner(cluster: &str, node: &str, founding: u8) -> Owner {
-        Owner { cluster: cluster.into(), node: node.into(), founding: Seal::of(&founding) }
-    }
-
-    #[test]
-    fn another_owner_is_refused_but_damage_is_not() {
-        let folder = tempfile::tempdir().unwrap();
-        let (dir, ours) = (DataDir::at(folder.path()), owner("a", "keeper-0", 0));
-        assert!(!dir.check(&ours).unwrap());
-        dir.mark(&ours).unwrap();
-        assert!(dir.check(&ours).unwrap());
-        for (other, cause) in [
-            (owner("b", "keeper-0", 0), "another cluster"),
-            (owner("a", "keeper-1", 0), "keeper-0"),
-            (owner("a", "keeper-0", 1), "founders"),
-        ] {
-            assert!(dir.check(&other).unwrap_err().to_string().contains(cause));
-        }
-
-        let path = folder.path().join("owner");
-        let intact = fs::read(&path).unwrap();
-        for bit in 0..intact.len() * 8 {
-            let mut damaged = intact.clone();
-            damaged[bit / 8] ^= 1 << (bit % 8);
-            fs::write(&path, damaged).unwrap();
-            assert!(!dir.check(&ours).unwrap());
-        }
-    }
-}
+mod tests;

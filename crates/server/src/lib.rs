@@ -9,6 +9,7 @@
 mod args;
 mod data_dir;
 mod disk_faults;
+mod founding;
 mod http;
 mod lane;
 mod network;
@@ -17,5 +18,5 @@ mod process;
 mod threads;
 
 pub use args::Args;
-pub use data_dir::{DataDir, Owner};
+pub use data_dir::DataDir;
 pub use process::run;

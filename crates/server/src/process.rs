@@ -1,17 +1,20 @@
 //! A keeper's life, from its flags to its exit.
 
+use std::mem::ManuallyDrop;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use tokio::time::timeout;
 use twinrun_client::Client;
-use twinrun_net::{Listener, Node, Retries, shutdown_signal};
+use twinrun_net::{Listener, Node, Purpose, Retries, shutdown_signal};
 use twinrun_proto::view::{Change, Role, View};
 use twinrun_storage::Storage;
 
-use crate::data_dir::{DataDir, Owner};
+use crate::data_dir::{DataDir, Past};
 use crate::disk_faults::storage_options;
+use crate::founding::{Newcomer, answer_as_member};
 use crate::lane::Lanes;
 use crate::{Args, http, threads};
 
@@ -30,37 +33,45 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let config = node.config().context("the configuration is loaded at the start")?;
 
     let data_dir = DataDir::at(&args.data_dir);
-    let (cluster, founding) = (node.identity().cluster, config.founding_seal());
-    let owner = Owner { cluster, node: node.name().clone(), founding };
-    let is_marked = data_dir.check(&owner)?;
-    // The ports stay closed while this loads, which tells the peers not to wait for us.
-    let storage = Storage::open(&args.data_dir, storage_options(node.faults().clone()))?;
-    if !is_marked {
-        data_dir.mark(&owner)?;
-    }
-    let view = Arc::new(data_dir.view().unwrap_or_else(|| config.founding_view()));
+    let past = data_dir.past(&node.identity(), &config)?;
+    // The ports stay closed while this loads, which tells the peers not to wait for us. A folder
+    // that holds nothing is left untouched until the keeper has a history.
+    let storage = (past != Past::Nothing).then(|| open_storage(&args, &node)).transpose()?;
 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let served = runtime.block_on(serve(&args, node, &storage, view, data_dir));
-    // The lanes still use both, and nothing that was acknowledged waits in either.
-    std::mem::forget((runtime, storage));
+    let served = runtime.block_on(async {
+        let mut told_to_stop = pin!(shutdown_signal());
+        let mut listener = node.listen().await?;
+        tracing::info!(node = %node.name(), links = %listener.address(), http = %args.http, "starting");
+        let newcomer = Newcomer::new(node.clone(), config, data_dir.clone(), past);
+        let view = tokio::select! {
+            view = newcomer.enter_cluster(&mut listener) => view?,
+            () = &mut told_to_stop => return Ok(()),
+        };
+        // The lanes use it to the end, and nothing that was acknowledged waits in it.
+        let storage = ManuallyDrop::new(storage.map_or_else(|| open_storage(&args, &node), Ok)?);
+        serve(&args, node, &storage, (view, data_dir), listener, told_to_stop).await
+    });
+    std::mem::forget(runtime);
     served
+}
+
+fn open_storage(args: &Args, node: &Node) -> anyhow::Result<Storage> {
+    Ok(Storage::open(&args.data_dir, storage_options(node.faults().clone()))?)
 }
 
 async fn serve(
     args: &Args,
     node: Node,
     storage: &Storage,
-    view: Arc<View>,
-    data_dir: DataDir,
+    (view, data_dir): (Arc<View>, DataDir),
+    listener: Listener,
+    told_to_stop: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
-    let told_to_stop = shutdown_signal();
-    let (listener, http_listener) = (node.listen().await?, twinrun_net::bind(args.http)?);
-    tracing::info!(node = %node.name(), links = %listener.address(), http = %args.http, "starting");
-
+    let http_listener = twinrun_net::bind(args.http)?;
     let lanes = Lanes::start(&node, storage, &data_dir, view.clone())?;
     let http = http::Server::start(args, http_listener, &node, &lanes)?;
-    tokio::spawn(deal_links(listener, lanes.clone()));
+    tokio::spawn(deal_links(listener, node.clone(), lanes.clone()));
     tokio::spawn(data_dir.keep_view(lanes.watch_view()));
     tokio::spawn(join(node, view));
 
@@ -79,9 +90,14 @@ async fn serve(
     Ok(())
 }
 
-async fn deal_links(mut listener: Listener, lanes: Lanes) {
+async fn deal_links(mut listener: Listener, node: Node, lanes: Lanes) {
     loop {
-        lanes.adopt(listener.accept().await);
+        match listener.accept().await {
+            link if link.purpose == Purpose::Standing => {
+                tokio::spawn(answer_as_member(link, node.clone(), lanes.view(), lanes.are_ready()));
+            }
+            link => lanes.adopt(link),
+        }
     }
 }
 
@@ -90,7 +106,7 @@ async fn join(node: Node, view: Arc<View>) {
     let mut retries = Retries::up_to(Duration::from_secs(5));
     loop {
         // The seeds know better than an old view, in which every keeper may since have left.
-        let found = Client::discover(node.dialer(), node.seeds()).await.ok();
+        let found = Client::discover(node.dialer(), &node.contacts()).await.ok();
         let client = found.unwrap_or_else(|| Client::from_view(view.clone(), node.dialer()));
         match client.admin().change(Change::Join(node.describe(None))).await {
             Ok(()) => return tracing::info!("joined the cluster"),

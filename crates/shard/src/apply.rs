@@ -132,11 +132,21 @@ impl<'a> Applying<'a> {
                 let answer = self.settle(key, settlement)?;
                 self.answer(Answer::Admin(Box::new(answer)));
             }
-            Item::Publish(view) => _ = self.view()?.get_or_insert(*view),
+            Item::Publish(view) => self.publish(*view)?,
             Item::Change(change) => {
                 let answer = self.change(&change)?;
                 self.answer(Answer::Admin(Box::new(answer)));
             }
+        }
+        Ok(())
+    }
+
+    fn publish(&mut self, leaders: View) -> Result<(), Damaged> {
+        let (history, beginning) = (leaders.history, leaders.beginning);
+        let view = self.view()?.get_or_insert(leaders);
+        // A view that the release stored names no history.
+        if view.history == Default::default() {
+            (view.history, view.beginning) = (history, beginning);
         }
         Ok(())
     }

@@ -9,7 +9,6 @@ use twinrun_backup::{Backup, Keeper, Source, Summary};
 use twinrun_local::{Cluster, Options};
 use twinrun_net::config::Config;
 use twinrun_net::{cluster_named_in, files};
-use twinrun_proto::view::Shape;
 
 use crate::remote::{Output, Target, fields, remark};
 
@@ -83,7 +82,7 @@ pub fn restore(RestoreArgs { backup, dir, output, keeper }: RestoreArgs) -> anyh
     let backup = Backup::open(&backup)?;
     let keepers = match keeper {
         Some(keeper) => vec![keeper.load()?],
-        None => found_local_cluster(&dir.expect("clap requires one of them"), backup.shape())?,
+        None => configure_local_cluster(&dir.expect("clap requires one of them"), backup.copies())?,
     };
     keepers.iter().try_for_each(|keeper| backup.restore(keeper))?;
     let summary = backup.summary();
@@ -136,17 +135,15 @@ impl NewKeeper {
             .with_context(|| format!("cannot use {}", credentials.display()))?;
         let config = Config::parse(&files::read(&config)?)
             .with_context(|| format!("cannot use {}", config.display()))?;
-        Ok(Keeper { cluster: identity.cluster, name: identity.name, config, data_dir })
+        Ok(Keeper { identity, config, data_dir })
     }
 }
 
-fn found_local_cluster(dir: &Path, shape: Shape) -> anyhow::Result<Vec<Keeper>> {
+fn configure_local_cluster(dir: &Path, copies: u8) -> anyhow::Result<Vec<Keeper>> {
     let is_new = !dir.try_exists()? || dir.read_dir()?.next().is_none();
     ensure!(is_new, "{} is not empty, and a restore overwrites nothing", dir.display());
-    let (folder, manifest) = Cluster::found(&Options {
-        copies: Some(shape.copies),
-        shards: Some(shape.shards),
-        lanes: Some(shape.lanes),
+    let (folder, manifest) = Cluster::configure(&Options {
+        copies: Some(copies),
         ..Options::new(std::env::current_exe()?, dir)
     })?;
     let keepers = manifest.nodes.into_iter().filter_map(|node| {

@@ -25,12 +25,9 @@ pub struct Args {
     /// How many workers run each handler, fixed at the first start [default: 3]
     #[arg(long, value_name = "2|3", value_parser = clap::value_parser!(u8).range(2..=3))]
     copies: Option<u8>,
-    /// How many shards, fixed at the first start [default: 9]
+    /// How many shards to start with. They split as the cluster grows [default: 9 or so]
     #[arg(long, value_name = "N")]
     shards: Option<u16>,
-    /// Each keeper's threads for requests, fixed at the first start [default: 9]
-    #[arg(long, value_name = "N")]
-    lanes: Option<u16>,
     /// The first of a consecutive range of ports, or 0 to find a free range
     #[arg(long, value_name = "P", default_value_t = 7400)]
     port: u16,
@@ -58,13 +55,12 @@ fn service(text: &str) -> Result<(String, String), String> {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let Args { dir, keepers, workers, copies, shards, lanes, port, app, allow_faults, .. } = args;
+    let Args { dir, keepers, workers, copies, shards, port, app, allow_faults, .. } = args;
     let options = Options {
         keepers,
         workers,
         copies,
         shards,
-        lanes,
         port: (port != 0).then_some(port),
         app,
         allow_faults,

@@ -5,10 +5,10 @@
 use std::path::PathBuf;
 
 use anyhow::ensure;
-use twinrun_net::config::{DEFAULT_SHAPE, Founder, KEEPER_PORT, split_address};
+use twinrun_net::config::{DEFAULT_COPIES, Founder, KEEPER_PORT, split_address};
 use twinrun_net::provision::{CERTIFICATE_DAYS, Folder};
 use twinrun_net::{Identity, Scope};
-use twinrun_proto::view::{Role, Shape};
+use twinrun_proto::view::Role;
 
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true)]
@@ -25,14 +25,11 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t = 0)]
     workers: u16,
     /// How many workers run each handler
-    #[arg(long, value_name = "2|3", default_value_t = DEFAULT_SHAPE.copies)]
+    #[arg(long, value_name = "2|3", default_value_t = DEFAULT_COPIES)]
     copies: u8,
-    /// How many shards. It cannot be changed later
-    #[arg(long, value_name = "N", default_value_t = DEFAULT_SHAPE.shards)]
-    shards: u16,
-    /// Each keeper's threads for requests. It cannot be changed later
-    #[arg(long, value_name = "N", default_value_t = DEFAULT_SHAPE.lanes)]
-    lanes: u16,
+    /// How many shards to start with. They split as the cluster grows, so few need this
+    #[arg(long, value_name = "N")]
+    shards: Option<u16>,
 }
 
 #[derive(clap::Args)]
@@ -106,7 +103,7 @@ enum Step {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     match args.later {
-        None => found(&args),
+        None => create(&args),
         Some(Later::Keeper { name, hosts, issuing }) => issuing.issue(Role::Keeper, &name, &hosts),
         Some(Later::Worker { names, issuing }) => {
             names.iter().try_for_each(|name| issuing.issue(Role::Worker, name, &[]))
@@ -133,7 +130,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
 }
 
-fn found(args: &Args) -> anyhow::Result<()> {
+fn create(args: &Args) -> anyhow::Result<()> {
     let founders: Vec<Founder> = args.keepers.iter().enumerate().map(founder).collect();
     let mut hosts = Vec::new();
     for (Founder { address, .. }, given) in founders.iter().zip(&args.keepers) {
@@ -146,8 +143,7 @@ fn found(args: &Args) -> anyhow::Result<()> {
         hosts.push(host);
     }
     let folder = args.place.folder();
-    let shape = Shape { copies: args.copies, shards: args.shards, lanes: args.lanes };
-    folder.found(shape, founders.clone())?;
+    folder.create(args.copies, args.shards, founders.clone())?;
     for (Founder { name, .. }, host) in founders.iter().zip(hosts) {
         folder.issue(Role::Keeper, name, &[host.into()], CERTIFICATE_DAYS)?;
     }
@@ -162,6 +158,13 @@ fn found(args: &Args) -> anyhow::Result<()> {
             "  at {address}: twinrun keeper --config twinrun.toml --credentials {name}.pem --data-dir DIR"
         );
     }
+    println!("When all of them run, found the cluster, once:");
+    println!(
+        "  twinrun found --seed {} --ca {} --token-file {}",
+        founders[0].address,
+        folder.authority_file().display(),
+        folder.token_file("admin").display()
+    );
     println!("Make a worker's credentials with `twinrun init worker NAME`, and run:");
     println!("  twinrun worker --credentials NAME.pem --seed {}", founders[0].address);
     println!("Give each client ca.pem and a file from tokens/.");

@@ -57,7 +57,7 @@ impl Plan {
     pub fn calm(seed: u64) -> Self {
         Self {
             seed,
-            shape: Shape { copies: 3, shards: 1, lanes: 1 },
+            shape: Shape { copies: 3, shards: 1 },
             keepers: 3,
             most_lanes: 1,
             newcomers: 0,
@@ -95,7 +95,7 @@ impl Plan {
         };
         Self {
             most_lanes: lanes + 1,
-            shape: Shape { copies, lanes, shards: lanes * pick(dice, &[1, 2, 2, 3]) },
+            shape: Shape { copies, shards: lanes * pick(dice, &[1, 2, 2, 3]) },
             keepers,
             newcomers: pick(dice, &[0, keepers - 3]),
             worker_machines,

@@ -31,7 +31,7 @@ pub struct Scale {
 /// one worker is corrupt, another is paused and a keeper has lost power. It ends with the audit.
 pub fn scale(seed: u64, keepers: usize, workers: usize, rate: usize) -> Result<Scale, Failure> {
     use Kind::*;
-    let shape = Shape { copies: 3, shards: 4 * keepers as u16, lanes: 4 };
+    let shape = Shape { copies: 3, shards: 4 * keepers as u16 };
     let kinds = vec![Transfer, Transfer, Transfer, Authorize, Authorize, Deposit, Payout, Read];
     let (worker_machines, clients, accounts) = (workers, 4, 1000);
     let mut cluster = Cluster::start(Plan {

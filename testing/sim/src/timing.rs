@@ -105,7 +105,7 @@ pub fn time(seed: u64, load: Load, trial: Trial) -> Result<Timing, Failure> {
 /// Every account has money, and every leader has learned that `authorize` has a prelude.
 fn warm_cluster(seed: u64, load: Load, trial: Trial, dice: &mut Dice) -> Cluster {
     let mut cluster = Cluster::start(Plan {
-        shape: Shape { copies: 3, shards: 6, lanes: 2 },
+        shape: Shape { copies: 3, shards: 6 },
         most_lanes: 2,
         workers: 12,
         worker_machines: 12,

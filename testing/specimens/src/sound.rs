@@ -3,8 +3,11 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use twinrun_ledger::{Amount, BankPayout};
 use twinrun_sdk::http::{HttpRequest, HttpResponse};
-use twinrun_sdk::{Bounced, Context, Error, Key, Lookup, Result, Timestamp, Unavailable, race};
+use twinrun_sdk::{
+    Bounced, Context, Error, Key, Lookup, Outcome, Result, Timestamp, Unavailable, race,
+};
 
 use crate::Specimen;
 
@@ -91,6 +94,23 @@ pub async fn note(cx: Context<Specimen>, thing: String) -> Result<Timestamp> {
 pub async fn note_later(cx: Context<Specimen>, ms: u64) -> Result<Timestamp> {
     cx.send_after(Duration::from_millis(ms), note, "later".to_owned());
     Ok(cx.now())
+}
+
+/// Has the bank pay this amount, from a timer and out of no account.
+pub async fn wire_later(cx: Context<Specimen>, amount: Amount) -> Result<()> {
+    cx.send_after(Duration::from_millis(1), wire, amount);
+    Ok(())
+}
+
+pub async fn wire(cx: Context<Specimen>, amount: Amount) -> Result<()> {
+    let (account, reference) = (cx.key().into(), String::new());
+    cx.effect(BankPayout { account, reference, amount, destination: "wire".into() }, wired);
+    Ok(())
+}
+
+pub async fn wired(cx: Context<Specimen>, _: Outcome<BankPayout>) -> Result<()> {
+    cx.state().await.count("wired");
+    Ok(())
 }
 
 /// Sends something to the entity with this key, which declines it.

@@ -260,7 +260,7 @@ mod tests {
     #[test]
     fn each_keeper_with_a_full_disk_is_named_once() {
         let keeper = |name| Node::named(name, Role::Keeper);
-        let shape = Shape { copies: 3, shards: 2, lanes: 2 };
+        let shape = Shape { copies: 3, shards: 2 };
         let view = View::founding(shape, ["k0", "k1", "k2"].map(keeper).into());
         let lanes = |is_disk_full| vec![LaneStatus { is_disk_full, ..LaneStatus::default() }; 2];
         let statuses = [(NodeId::of("k0"), lanes(false)), (NodeId::of("k1"), lanes(true))].into();

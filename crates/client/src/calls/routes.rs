@@ -28,8 +28,7 @@ impl Routes {
     }
 
     pub fn adopt(&mut self, view: &Arc<View>) {
-        // The shape never changes, so a view with another is damaged.
-        if view.version > self.view.version && view.shape == self.view.shape {
+        if view.version > self.view.version && view.is_of_the_cluster_of(&self.view) {
             self.view = view.clone();
         }
     }

@@ -398,7 +398,7 @@ mod tests {
     #[test]
     fn a_lasting_load_moves_replicas_and_a_burst_does_not() {
         let keeper = |number: u32| Node::named(&format!("keeper-{number}"), Role::Keeper);
-        let shape = Shape { copies: 3, shards: 12, lanes: 1 };
+        let shape = Shape { copies: 3, shards: 12 };
         let view = View::founding(shape, (0..6).map(keeper).collect());
         let steward = &mut Steward::new(Moment::default());
         assert_eq!(reseats(steward, &view, 300, 0), 0);
@@ -412,7 +412,7 @@ mod tests {
             zone: Some(["a", "b", "c"][number % 3].into()),
             ..Node::named(&format!("keeper-{number}"), Role::Keeper)
         };
-        let shape = Shape { copies: 3, shards: 1, lanes: 1 };
+        let shape = Shape { copies: 3, shards: 1 };
         let mut view = View::founding(shape, (0..4).map(keeper).collect());
         // It is in the leader's zone, so that is the seat that it would best take.
         let (shard, understudy) = (ShardId(0), keeper(3).id());

@@ -67,7 +67,10 @@ impl Lane {
     /// Returns whether the view was new and sound.
     pub(super) fn adopt_view(&mut self, view: Arc<View>, seal: Seal) -> bool {
         let cx = &mut self.cx;
-        if view.version <= cx.view.version || view.shape != cx.view.shape || view.seal() != seal {
+        if view.version <= cx.view.version
+            || !view.is_of_the_cluster_of(&cx.view)
+            || view.seal() != seal
+        {
             return false;
         }
         if view.placement != cx.view.placement && cx.speaks_for(ShardId::DIRECTORY) {

@@ -101,7 +101,8 @@ impl Pool {
         };
         self.ring = listed.filter(is_usable).collect();
 
-        let lanes = usize::from(view.shape.lanes);
+        let lanes =
+            usize::from(view.slots.count()).div_ceil(view.with_role(Role::Keeper).count().max(1));
         let keepers: Vec<_> = view.with_role(Role::Keeper).map(|(node, _)| node).collect();
         let rank = keepers.iter().position(|node| *node == self.keeper).unwrap_or(0);
         let slots = (keepers.len() * lanes).max(1);

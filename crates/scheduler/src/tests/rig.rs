@@ -59,7 +59,7 @@ impl Rig {
     /// Each worker is a machine of its own, and runs build 1.
     pub fn new(copies: u8, workers: usize) -> Self {
         let keepers = ["k0", "k1", "k2"].map(|name| node(name, Role::Keeper, name, None));
-        let view = View::founding(Shape { copies, shards: 64, lanes: 32 }, keepers.into());
+        let view = View::founding(Shape { copies, shards: 64 }, keepers.into());
         let faults = Faults::new(0);
         let (keeper, incarnation) = (NodeId::of("k0"), Incarnation(1));
         let config =

@@ -14,7 +14,7 @@ use twinrun_proto::view::Role;
 
 use super::WorkerArgs;
 use super::effects::Effects;
-use super::join::join;
+use super::join::{await_another_history, join};
 use super::program::Program;
 use super::runner::Setting;
 use super::runners::Runners;
@@ -78,6 +78,7 @@ pub fn run(app: App, services: Services, args: WorkerArgs) -> anyhow::Result<()>
         let start_joining = || tokio::spawn(join(node.clone(), description.clone()));
         let alarm = tokio::select! {
             () = &mut stop => None,
+            () = await_another_history(node.clone()) => Some(Alarm::AnotherHistory),
             alarm = process.serve(start_joining) => Some(alarm),
         };
         match process.drain(alarm).await? {
@@ -111,6 +112,9 @@ impl Process {
             Some(Alarm::Hung) => {
                 tracing::error!("a handler hangs; restarting (see --hang-limit-ms)")
             }
+            Some(Alarm::AnotherHistory) => {
+                tracing::error!("the keepers have another history; restarting to join it")
+            }
             Some(_) => {
                 tracing::error!("over the memory limit; restarting (see --memory-limit-mib)")
             }
@@ -132,7 +136,7 @@ impl Process {
                     // Claims that the thread never read come to light only when a leader asks.
                     linger_until = Instant::now() + SLOWEST_INQUIRY + LINGER;
                 }
-                Some(Alarm::OverMemory) | None => {}
+                Some(Alarm::OverMemory | Alarm::AnotherHistory) | None => {}
             }
             tokio::select! {
                 connection = self.listener.accept() => self.runners.serve(connection),

@@ -46,6 +46,8 @@ pub enum Alarm {
     OverMemory,
     /// A quarter over the limit, so there is no time to finish anything.
     FarOverMemory,
+    /// A process serves one history only, and the cluster that it should serve has another.
+    AnotherHistory,
 }
 
 impl Watchdog {

@@ -30,7 +30,7 @@ fn member(worker: usize) -> Member {
 impl Directory {
     fn new(workers: usize) -> Self {
         let keepers = ["k0", "k1", "k2"].map(|name| node(name, Role::Keeper, None));
-        let view = View::founding(Shape { copies: 3, shards: 4, lanes: 1 }, keepers.into());
+        let view = View::founding(Shape { copies: 3, shards: 4 }, keepers.into());
         let mut directory = Self { view, now: Timestamp(0), attempts: 0 };
         directory.join(0..workers, 1);
         directory

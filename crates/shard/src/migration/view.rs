@@ -15,6 +15,7 @@ use twinrun_released::view as released;
 pub fn view(old: released::View) -> View {
     View {
         history: Default::default(),
+        beginning: Default::default(),
         version: old.version,
         slots: SlotMap::unsplit(old.shape.shards),
         shape: shape(old.shape),
@@ -31,7 +32,7 @@ pub fn view(old: released::View) -> View {
 }
 
 pub fn shape(old: released::Shape) -> Shape {
-    Shape { copies: old.copies, shards: old.shards, lanes: old.lanes }
+    Shape { copies: old.copies, shards: old.shards }
 }
 
 pub fn policy(old: released::ServicePolicy) -> ServicePolicy {

@@ -118,9 +118,6 @@ pub struct OwnCluster {
     /// As for `twinrun dev`
     #[arg(long, value_name = "N")]
     shards: Option<u16>,
-    /// As for `twinrun dev`
-    #[arg(long, value_name = "N")]
-    lanes: Option<u16>,
     /// The first of a consecutive range of ports [default: a free range]
     #[arg(long, value_name = "P")]
     port: Option<u16>,
@@ -199,7 +196,7 @@ impl OwnCluster {
         &self,
         adjust: impl FnOnce(&mut twinrun_local::Options),
     ) -> anyhow::Result<Site> {
-        let Self { copies, keepers, workers, shards, lanes, port, .. } = *self;
+        let Self { copies, keepers, workers, shards, port, .. } = *self;
         let dir = self.dir.clone().unwrap_or_default();
         let usual = twinrun_local::Options::new(std::env::current_exe()?, dir);
         let (keepers, workers) =
@@ -209,7 +206,6 @@ impl OwnCluster {
             keepers,
             workers,
             shards,
-            lanes,
             port,
             worker_args: self.cost.worker_args(),
             ..usual

@@ -5,6 +5,7 @@ mod divergences;
 mod effects;
 mod exit;
 mod fault;
+mod found;
 mod get;
 mod invoke;
 mod machine;
@@ -25,6 +26,8 @@ pub use self::target::Target;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Found a new cluster on its founders, once
+    Found(Remote<found::Args>),
     /// Run a handler on an entity
     Invoke(Remote<invoke::Args>),
     /// Read an entity's state, or the outcome of an invocation
@@ -65,6 +68,9 @@ pub struct Remote<A: clap::Args> {
 /// Ends the process with the status that the outcome calls for.
 pub fn run(command: Command) -> ! {
     std::process::exit(match command {
+        Command::Found(Remote { output, target, .. }) => {
+            finish(found::run(&target, output), output)
+        }
         Command::Invoke(remote) => remote.run_about(|args| Some(&args.entity), invoke::run),
         Command::Get(remote) => remote.run_about(|args| Some(&args.entity), get::run),
         Command::Status(remote) => remote.run(status::run),
@@ -95,12 +101,17 @@ impl<A: clap::Args> Remote<A> {
             let client = target.connect(entity(&args)).await?;
             command(args, client, output).await
         };
-        let result = match tokio::runtime::Builder::new_current_thread().enable_all().build() {
-            Ok(runtime) => runtime.block_on(connected),
-            Err(error) => Err(error.into()),
-        };
-        result.map_or_else(|error| exit::report(error, output), |()| 0)
+        finish(connected, output)
     }
+}
+
+/// Runs a command, and gives its exit status.
+fn finish(command: impl Future<Output = anyhow::Result<()>>, output: Output) -> i32 {
+    let result = match tokio::runtime::Builder::new_current_thread().enable_all().build() {
+        Ok(runtime) => runtime.block_on(command),
+        Err(error) => Err(error.into()),
+    };
+    result.map_or_else(|error| exit::report(error, output), |()| 0)
 }
 
 /// Reads an option's value as the word by which JSON knows it.

@@ -24,7 +24,7 @@ pub struct Target {
     token_file: Option<PathBuf>,
     /// How long to keep trying
     #[arg(long, global = true, default_value = "10", value_name = "SECONDS", value_parser = seconds)]
-    wait: Duration,
+    pub(super) wait: Duration,
 }
 
 impl Target {

@@ -43,7 +43,7 @@ impl Rig {
     pub fn start(adjust: impl FnOnce(&mut Options)) -> Self {
         let dir = TempDir::new().unwrap();
         let mut options = Options::new(PROGRAM, dir.path());
-        (options.workers, options.shards, options.lanes) = (6, Some(4), Some(2));
+        (options.workers, options.shards) = (6, Some(4));
         adjust(&mut options);
         let cluster = Cluster::start(options).unwrap();
         let keepers = cluster.manifest().keepers().map(|keeper| keeper.name.clone()).collect();

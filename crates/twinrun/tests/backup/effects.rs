@@ -71,7 +71,7 @@ fn effects_that_were_open_are_unknown_and_new_ones_wait() {
 fn a_service_that_nobody_named_is_paused_too_even_with_a_keeper_left_empty() {
     let dir = TempDir::new().unwrap();
     let (backup, new) = (crate::fixture::unpack(dir.path()).join("backup"), dir.path().join("new"));
-    let (folder, _) = twinrun_local::Cluster::found(&crate::site::options(&new)).unwrap();
+    let (folder, _) = twinrun_local::Cluster::configure(&crate::site::options(&new)).unwrap();
     for keeper in ["keeper-1", "keeper-2"] {
         crate::refusals::restore_keeper(&backup, &folder, keeper, &new.join(keeper)).unwrap();
     }

@@ -3,5 +3,6 @@
 mod cuts;
 mod effects;
 mod fixture;
+mod histories;
 mod refusals;
 mod site;

@@ -8,11 +8,12 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use serde_json::{Value, from_value};
 use tempfile::TempDir;
-use twinrun_local::{Cluster, Options};
+use twinrun_local::Cluster;
 use twinrun_net::provision::Folder;
 use twinrun_proto::disk::{Row, Table};
-use twinrun_proto::view::{ServicePolicy, Shape};
-use twinrun_proto::{Seal, Timestamp, codec};
+use twinrun_proto::slots::SlotMap;
+use twinrun_proto::view::ServicePolicy;
+use twinrun_proto::{HistoryId, Seal, Timestamp, codec};
 
 use crate::fixture::unpack;
 use crate::site::{Site, options, twinrun};
@@ -37,8 +38,9 @@ pub fn edit_manifest(backup: &Path, edit: impl FnOnce(&mut Value)) {
     let path = backup.join("manifest.json");
     let mut manifest: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
     edit(&mut manifest["backup"]);
-    let fields = ["cluster", "taken", "shape", "services", "heads"];
-    let content: (String, Timestamp, Shape, BTreeMap<String, ServicePolicy>, Vec<Seal>) =
+    let fields = ["cluster", "history", "taken", "copies", "slots", "services", "heads"];
+    type Services = BTreeMap<String, ServicePolicy>;
+    let content: (String, Option<HistoryId>, Timestamp, u8, SlotMap, Services, Vec<Seal>) =
         from_value(fields.iter().map(|field| manifest["backup"][field].clone()).collect()).unwrap();
     manifest["seal"] = serde_json::to_value(Seal::of(&content)).unwrap();
     fs::write(path, manifest.to_string()).unwrap();
@@ -128,7 +130,7 @@ fn an_incomplete_or_newer_backup_is_refused() {
     assert_refused(&backup, "shard-2.rows ends early");
     fs::remove_file(&shard).unwrap();
     assert_refused(&backup, "shard-2.rows");
-    fs::write(&manifest, r#"{"format": 2}"#).unwrap();
+    fs::write(&manifest, r#"{"format": 3}"#).unwrap();
     assert_refused(&backup, "run a newer build");
     fs::remove_file(&manifest).unwrap();
     assert_refused(&backup, "incomplete");
@@ -136,7 +138,7 @@ fn an_incomplete_or_newer_backup_is_refused() {
 }
 
 #[test]
-fn nothing_is_overwritten_and_only_a_new_cluster_of_the_same_shards_is_filled() {
+fn nothing_is_overwritten_and_only_a_new_cluster_is_filled() {
     let dir = TempDir::new().unwrap();
     let at = |name: &str| dir.path().join(name);
     let refusal = |result: Result<String, String>, cause: &str| {
@@ -156,12 +158,7 @@ fn nothing_is_overwritten_and_only_a_new_cluster_of_the_same_shards_is_filled() 
 
     refusal(twinrun(&[&"restore", &backup, &"--dir", &at("old")]), "not empty");
     refusal(restore_keeper(&backup, &folder, "keeper-0", &at("k")), "that was backed up");
-    let wider = Options { shards: Some(5), ..options(&at("wider")) };
-    refusal(
-        restore_keeper(&backup, &Cluster::found(&wider).unwrap().0, "keeper-0", &at("k")),
-        "4 shards",
-    );
-    let (new, _) = Cluster::found(&options(&at("new"))).unwrap();
+    let (new, _) = Cluster::configure(&options(&at("new"))).unwrap();
     refusal(restore_keeper(&backup, &new, "worker-0", &at("k")), "founders");
     refusal(restore_keeper(&backup, &new, "keeper-0", &backup), "not empty");
     assert!(!at("k").exists());

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 use twinrun_client::{Client, Ended, Invocation, Patience};
 use twinrun_local::{Cluster, Options};
-use twinrun_mocks::bank::Stats;
+use twinrun_mocks::bank::LogPage;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_twinrun");
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -24,7 +24,7 @@ pub struct Site {
 pub fn options(dir: &Path) -> Options {
     let mut options = Options::new(PROGRAM, dir);
     (options.workers, options.copies, options.allow_faults) = (6, Some(2), true);
-    (options.shards, options.lanes) = (Some(4), Some(2));
+    options.shards = Some(4);
     options.worker_args.push("--specimens".into());
     options
 }
@@ -90,10 +90,16 @@ impl Site {
 
     /// How many payouts this cluster's own mock bank has been sent.
     pub fn payouts(&self) -> usize {
-        let url = format!("{}/stats", self.cluster.manifest().services["bank"]);
+        self.payout_keys().len()
+    }
+
+    /// The `Idempotency-Key` of each.
+    pub fn payout_keys(&self) -> Vec<String> {
+        let url = format!("{}/log?from=0", self.cluster.manifest().services["bank"]);
         let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
-        let stats = agent.get(url).call().unwrap().body_mut().read_to_vec().unwrap();
-        serde_json::from_slice::<Stats>(&stats).unwrap().received
+        let log = agent.get(url).call().unwrap().body_mut().read_to_vec().unwrap();
+        let log: LogPage = serde_json::from_slice(&log).unwrap();
+        log.entries.into_iter().map(|entry| entry.key).collect()
     }
 }
 

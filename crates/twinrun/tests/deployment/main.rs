@@ -2,6 +2,7 @@
 
 mod credentials;
 mod dev;
+mod histories;
 mod init;
 mod joining;
 mod membership;

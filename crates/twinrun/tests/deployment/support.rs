@@ -12,8 +12,7 @@ use twinrun_local::{Cluster, Manifest, Options};
 pub const TWINRUN: &str = env!("CARGO_BIN_EXE_twinrun");
 
 pub fn small_cluster(dir: &Path) -> Cluster {
-    let small =
-        Options { workers: 7, shards: Some(4), lanes: Some(2), ..Options::new(TWINRUN, dir) };
+    let small = Options { workers: 7, shards: Some(4), ..Options::new(TWINRUN, dir) };
     Cluster::start(small).unwrap()
 }
 

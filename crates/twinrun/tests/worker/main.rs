@@ -2,7 +2,6 @@
 
 mod rig;
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use rig::{Rig, WORKER, eventually, pay};
@@ -10,7 +9,6 @@ use twinrun_local::Signal;
 use twinrun_proto::admin::AdminAnswer;
 use twinrun_proto::client::{Ask, Call, Reply, ToClient};
 use twinrun_proto::effect::{Fate, Unsent};
-use twinrun_proto::view::{Shape, View};
 use twinrun_proto::worker::{FromWorker, Pong, ToWorker};
 
 const LONG: Duration = Duration::from_secs(60);
@@ -151,18 +149,13 @@ async fn a_stopping_worker_asks_after_an_account_that_it_was_never_told_to_forge
 }
 
 #[tokio::test]
-async fn a_worker_joins_over_two_links_however_many_lanes_there_are() {
-    let rig = Rig::start(&[]).await;
-    let (mut listener, keeper) = rig.listen().await;
-    let view = Arc::new(View::founding(Shape { copies: 2, shards: 8, lanes: 8 }, vec![keeper]));
-    let answers = [Reply::View(view), Reply::Admin(Box::new(AdminAnswer::Done))];
-    for (is_join, reply) in [false, true].into_iter().zip(answers) {
-        let (sender, mut receiver) = eventually(listener.accept()).await.split();
-        let Call { number, ask } = eventually(receiver.recv()).await.unwrap();
-        assert_eq!(matches!(ask, Ask::Admin(_)), is_join, "{ask:?}");
-        sender.send(&ToClient::Reply { number, reply });
-        assert!(eventually(receiver.recv()).await.is_err(), "the worker hangs up");
-    }
-    let third = tokio::time::timeout(Duration::from_millis(500), listener.accept());
-    assert!(third.await.is_err());
+async fn a_worker_joins_over_one_link_once_it_has_a_view() {
+    let mut rig = Rig::start(&[]).await;
+    let (sender, mut receiver) = eventually(rig.joins.recv()).await.unwrap().split();
+    let Call { number, ask } = eventually(receiver.recv()).await.unwrap();
+    assert!(matches!(ask, Ask::Admin(_)), "{ask:?}");
+    sender.send(&ToClient::Reply { number, reply: Reply::Admin(Box::new(AdminAnswer::Done)) });
+    assert!(eventually(receiver.recv()).await.is_err(), "the worker hangs up");
+    let another = tokio::time::timeout(Duration::from_millis(500), rig.joins.recv());
+    assert!(another.await.is_err());
 }

@@ -5,16 +5,18 @@ use std::time::Duration;
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
 use twinrun_local::{Cluster, Options};
 use twinrun_net::provision::Folder;
-use twinrun_net::{Node, NodeArgs, Purpose, Receiver, Sender};
+use twinrun_net::{Connection, Node, NodeArgs, Purpose, Receiver, Sender};
 use twinrun_proto::effect::{Claim, EffectKey, Fate, Token};
+use twinrun_proto::history::{Standing, StandingAsk, StandingReply};
 use twinrun_proto::outcome::AttemptId;
 use twinrun_proto::proof::{Place, Proof, Proven, Statement, Verdict};
 use twinrun_proto::request::{Origin, Request};
-use twinrun_proto::view::Role;
+use twinrun_proto::view::{Role, Shape, View};
 use twinrun_proto::worker::{Dispatch, FromWorker, Pong, Run, Stamp, StepSpec, ToWorker};
-use twinrun_proto::{InvocationId, NodeId, Seal, ShardId};
+use twinrun_proto::{InvocationId, NodeId, Seal, Sealed, ShardId};
 use twinrun_sdk::Wire;
 use twinrun_sdk::http::HttpRequest;
 
@@ -24,6 +26,8 @@ const SHARD: ShardId = ShardId(0);
 pub struct Rig {
     pub cluster: Cluster,
     keeper: Node,
+    /// The links over which the worker tries to join.
+    pub joins: mpsc::UnboundedReceiver<Connection>,
     bank: TcpListener,
     _dir: TempDir,
 }
@@ -37,6 +41,24 @@ pub struct Link {
 /// Fails a test that would otherwise wait for ever.
 pub async fn eventually<T>(work: impl Future<Output = T>) -> T {
     tokio::time::timeout(Duration::from_secs(60), work).await.expect("it never happened")
+}
+
+/// Gives the worker a history to belong to.
+async fn tell_standing(keeper: Node, other_links: mpsc::UnboundedSender<Connection>) {
+    let view = View::founding(Shape { copies: 2, shards: 8 }, vec![keeper.describe(None)]);
+    keeper.bind(view.history);
+    let standing = Standing::Member { view: view.into(), is_serving: true };
+    let mut listener = keeper.listen().await.unwrap();
+    loop {
+        let link = listener.accept().await;
+        if link.purpose != Purpose::Standing {
+            drop(other_links.send(link));
+            continue;
+        }
+        let (sender, mut receiver) = link.split::<StandingReply, StandingAsk>();
+        sender.send(&Sealed::new(Ok(standing.clone())));
+        tokio::spawn(async move { while receiver.recv().await.is_ok() {} });
+    }
 }
 
 impl Rig {
@@ -61,7 +83,10 @@ impl Rig {
         let (credentials, config) = (folder.credentials_file("keeper-0"), folder.config_file());
         let listen = Some(cluster.manifest().seeds[0].parse().unwrap());
         let args = NodeArgs { credentials, config: Some(config), listen, ..NodeArgs::default() };
-        Self { cluster, keeper: Node::start(args, Role::Keeper).unwrap(), bank, _dir: dir }
+        let (keeper, (hand_over, joins)) =
+            (Node::start(args, Role::Keeper).unwrap(), mpsc::unbounded_channel());
+        tokio::spawn(tell_standing(keeper.clone(), hand_over));
+        Self { cluster, keeper, joins, bank, _dir: dir }
     }
 
     pub async fn link(&self) -> Link {
@@ -83,11 +108,6 @@ impl Rig {
             }
         })
         .await
-    }
-
-    /// Takes the place of a keeper that the worker is trying to join through.
-    pub async fn listen(&self) -> (twinrun_net::Listener, twinrun_proto::view::Node) {
-        (self.keeper.listen().await.unwrap(), self.keeper.describe(None))
     }
 
     /// The next request that reaches the bank, not yet answered.

@@ -1,0 +1,40 @@
+//! Founds a local cluster at its first start.
+
+use std::path::Path;
+use std::time::Duration;
+use std::{fs, io, thread};
+
+use twinrun_client::{Access, ConnectError, FoundError};
+use twinrun_proto::history::NotFounded;
+
+use crate::Manifest;
+
+/// Whether any keeper has ever stored anything in `dir`, also one that this start leaves out.
+pub(crate) fn has_keeper_data(dir: &Path) -> io::Result<bool> {
+    for entry in fs::read_dir(dir)? {
+        let entry = entry?;
+        let is_keepers = entry.file_name().to_string_lossy().starts_with("keeper-");
+        if is_keepers && fs::read_dir(entry.path()).is_ok_and(|mut files| files.next().is_some()) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Returns false while a founder has yet to start.
+pub(crate) fn try_to_found(manifest: &Manifest) -> anyhow::Result<bool> {
+    let Manifest { seeds, ca, token, .. } = manifest.clone();
+    // The caller's thread may already be running a runtime.
+    let founding = thread::spawn(move || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        io::Result::Ok(runtime.block_on(Access { seeds, ca, token }.found(Duration::ZERO)))
+    });
+    match founding.join().expect("founding does not panic")? {
+        Ok(_) | Err(FoundError::NotFounded(NotFounded::Already { .. })) => Ok(true),
+        Err(
+            FoundError::Connect(ConnectError::Unreachable(_))
+            | FoundError::NotFounded(NotFounded::Unreachable(_)),
+        ) => Ok(false),
+        Err(error) => Err(error.into()),
+    }
+}

@@ -1,0 +1,52 @@
+use twinrun_net::config::Founder;
+use twinrun_proto::view::Role;
+
+use super::*;
+
+fn keeper(cluster: &str, name: &str) -> Identity {
+    let (cluster, name) = (cluster.into(), name.into());
+    Identity { cluster, role: Role::Keeper, name, serial: String::new(), expires: 0 }
+}
+
+fn config() -> Config {
+    let founder = |name: &str| Founder { name: name.into(), address: String::new(), zone: None };
+    let founders = ["keeper-0", "keeper-1", "keeper-2"].map(founder).into();
+    Config { copies: 3, shards: Some(1), founders, seeds: vec![], tokens: vec![], revoked: vec![] }
+}
+
+fn view(history: u64) -> View {
+    View { history: HistoryId(history), ..config().founding_view() }
+}
+
+#[test]
+fn another_nodes_folder_is_refused() {
+    let folder = tempfile::tempdir().unwrap();
+    let (dir, ours) = (DataDir::at(folder.path()), keeper("a", "keeper-0"));
+    assert_eq!(dir.past(&ours, &config()).unwrap(), Past::Nothing);
+    dir.enter(&ours, &view(7)).unwrap();
+    assert_eq!(dir.past(&ours, &config()).unwrap(), Past::Member(view(7)));
+    for (other, cause) in
+        [(keeper("b", "keeper-0"), "another cluster"), (keeper("a", "keeper-1"), "keeper-0")]
+    {
+        assert!(dir.past(&other, &config()).unwrap_err().to_string().contains(cause));
+    }
+    dir.save(VIEW, &view(8)).unwrap();
+    assert!(dir.past(&ours, &config()).unwrap_err().to_string().contains("two histories"));
+}
+
+#[test]
+fn no_damage_makes_a_folder_forget_its_history() {
+    let folder = tempfile::tempdir().unwrap();
+    let (dir, ours) = (DataDir::at(folder.path()), keeper("a", "keeper-0"));
+    dir.enter(&ours, &view(7)).unwrap();
+    for (file, past) in [(OWNER, Past::Member(view(7))), (VIEW, Past::Viewless(HistoryId(7)))] {
+        let path = folder.path().join(file);
+        let intact = fs::read(&path).unwrap();
+        for bit in 0..intact.len() * 8 {
+            let mut damaged = intact.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            fs::write(&path, damaged).unwrap();
+            assert_eq!(dir.past(&ours, &config()).unwrap(), past);
+        }
+    }
+}

@@ -1,0 +1,276 @@
+//! How a keeper comes to belong to a history: by founding one, or by joining its peers'.
+//!
+//! An empty disk proves nothing. The cluster may have moved on to other keepers long ago, so a
+//! keeper never founds because it finds itself and the other founders empty. It founds only when an
+//! operator asks, or when an operator has restored a backup onto its disk.
+//!
+//! One keeper draws the history, after it has seen that no founder has one, and the others then
+//! join it like any newcomer. So two commands at once, or a crash halfway, still make one history.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{bail, ensure};
+use tokio::sync::Mutex;
+use tokio::time::timeout;
+use twinrun_client::survey::{self, Survey, Witness};
+use twinrun_net::config::{Config, FOUNDING};
+use twinrun_net::{Connection, Listener, Node, Peer, Retries, Scope};
+use twinrun_proto::history::{Beginning, NotFounded, Standing, StandingAsk};
+use twinrun_proto::view::{Role, View};
+use twinrun_proto::{HistoryId, NodeId, Sealed};
+
+use crate::data_dir::{DataDir, Past};
+
+const ASK_TIME: Duration = Duration::from_secs(3);
+/// A lone keeper that does not serve may be a stray, so silent peers get this long to outvote it.
+const LONE_WITNESS_WAIT: Duration = Duration::from_secs(10);
+
+/// A keeper that has just started. Clones share everything.
+#[derive(Clone)]
+pub struct Newcomer {
+    node: Node,
+    config: Arc<Config>,
+    data_dir: DataDir,
+    /// What its disk held at the start.
+    past: Arc<Past>,
+    /// Locked while it decides, so that it takes one history only.
+    view: Arc<Mutex<Option<Arc<View>>>>,
+}
+
+impl Newcomer {
+    pub fn new(node: Node, config: Config, data_dir: DataDir, past: Past) -> Self {
+        Self { node, config: config.into(), data_dir, past: past.into(), view: Arc::default() }
+    }
+
+    /// Returns once the keeper has a history on its disk. Fails if its data is of another.
+    pub async fn enter_cluster(&self, listener: &mut Listener) -> anyhow::Result<Arc<View>> {
+        let answer_all = async {
+            loop {
+                // Until the node is bound, the listener lets no other kind of link through.
+                tokio::spawn(self.clone().answer(listener.accept().await));
+            }
+        };
+        let view = match &*self.past {
+            Past::Member(view) => self.enter(view.clone()),
+            _ => tokio::select! {
+                view = self.await_history() => view,
+                never = answer_all => never,
+            },
+        }?;
+        self.node.bind(view.history);
+        Ok(view)
+    }
+
+    async fn await_history(&self) -> anyhow::Result<Arc<View>> {
+        let (began, mut retries) = (Instant::now(), Retries::default());
+        let mut last_complaint = String::new();
+        loop {
+            let survey = self.survey(|it| it.witnesses.iter().any(|it| self.settles_it(it))).await;
+            let mut view = self.view.lock().await;
+            if view.is_none()
+                && let Some(chosen) = self.choose(&survey, began.elapsed())?
+            {
+                *view = Some(self.enter(chosen)?);
+            }
+            if let Some(view) = view.as_ref() {
+                return Ok(view.clone());
+            }
+            drop(view);
+            let complaint = survey.complaint(self.past.history()).to_string();
+            if complaint != last_complaint {
+                tracing::warn!(peers = complaint, "this keeper has no cluster to join yet");
+                last_complaint = complaint;
+            }
+            retries.wait().await;
+        }
+    }
+
+    async fn answer(self, link: Connection) {
+        answer(link, async |ask| match ask {
+            StandingAsk::Tell => Ok(self.standing()),
+            StandingAsk::Found => self.found().await,
+        })
+        .await;
+    }
+
+    /// It never waits for the lock: a keeper that holds its own may be surveying this one.
+    fn standing(&self) -> Standing {
+        match (self.view.try_lock().ok().and_then(|view| view.clone()), self.past.history()) {
+            (Some(view), _) => Standing::Member { view, is_serving: false },
+            (None, Some(history)) => Standing::Viewless(history),
+            (None, None) => Standing::Waiting {
+                holds: self.past.holds(),
+                founding: self.config.founding_seal(),
+            },
+        }
+    }
+
+    fn settles_it(&self, witness: &Witness) -> bool {
+        witness.is_serving()
+            && self.past.history().is_none_or(|it| witness.standing.history() == Some(it))
+    }
+
+    fn choose(&self, survey: &Survey, waited: Duration) -> anyhow::Result<Option<View>> {
+        let bound = self.past.history();
+        if let Some((view, witness)) = survey.best(bound) {
+            let is_credible = bound.is_some()
+                || witness.is_serving()
+                || survey.votes_for(view.history) > 1
+                || survey.failures.is_empty()
+                || waited > LONE_WITNESS_WAIT;
+            if is_credible {
+                self.check_fit(view.beginning, &witness.address)?;
+            }
+            return Ok(is_credible.then(|| View::clone(view)));
+        }
+        let Past::Unstarted(view) = &*self.past else { return Ok(None) };
+        let holders = self.holders(survey)?;
+        let has_every_shard = || {
+            let is_held = |shard| view.replicas(shard).iter().any(|it| holders.contains(it));
+            view.slots.shards().all(is_held)
+        };
+        let is_first = self.founders().find(|it| holders.contains(it)) == Some(self.node.id());
+        let may_start = is_first && self.check_founders(survey).is_ok() && has_every_shard();
+        Ok(may_start.then(|| with_new_history(View::clone(view))))
+    }
+
+    /// The waiting keepers whose disks hold the same data as this one's.
+    fn holders(&self, survey: &Survey) -> anyhow::Result<BTreeSet<NodeId>> {
+        let mut holders = BTreeSet::new();
+        for Witness { keeper, address, standing } in &survey.witnesses {
+            if let Standing::Waiting { holds, .. } = standing
+                && *holds != Beginning::Empty
+            {
+                self.check_fit(*holds, address)?;
+                holders.insert(*keeper);
+            }
+        }
+        Ok(holders)
+    }
+
+    fn check_fit(&self, theirs: Beginning, address: &str) -> anyhow::Result<()> {
+        let ours = self.past.holds();
+        if ours != Beginning::Empty && ours != theirs {
+            bail!(
+                "this keeper starts from {ours}, and the one at {address} from {theirs}; they must \
+                 never be mixed, so empty the data directory that is wrong"
+            );
+        }
+        Ok(())
+    }
+
+    async fn found(&self) -> Result<Standing, NotFounded> {
+        let first = &self.config.founders[0];
+        if first.name != *self.node.name() {
+            let asked = survey::found(&self.node.dialer(), &first.address).await;
+            return asked
+                .map_err(|why| NotFounded::Unreachable(format!("{}: {why}", first.name)))?;
+        }
+        let mut view = self.view.lock().await;
+        if let Some(view) = &*view {
+            return Err(already_founded(&self.node, view.history));
+        }
+        let survey = self.survey(|_| false).await;
+        self.check_founders(&survey)?;
+        for Witness { address, standing, .. } in &survey.witnesses {
+            if let Standing::Waiting { holds, .. } = standing
+                && *holds != Beginning::Empty
+            {
+                return Err(NotFounded::Refused(format!(
+                    "the keeper at {address} holds {holds}, and such a cluster starts by itself"
+                )));
+            }
+        }
+        let founded = self.enter(with_new_history(self.config.founding_view()));
+        let founded = founded.map_err(|error| NotFounded::Refused(format!("{error:#}")))?;
+        *view = Some(founded.clone());
+        Ok(Standing::Member { view: founded, is_serving: false })
+    }
+
+    /// No keeper in reach has a history, and every founder waits with the same configuration.
+    fn check_founders(&self, survey: &Survey) -> Result<(), NotFounded> {
+        for Witness { address, standing, .. } in &survey.witnesses {
+            if let Some(history) = standing.history() {
+                let keeper = format!("the keeper at {address}");
+                return Err(NotFounded::Already { keeper, history });
+            }
+        }
+        for founder in &self.config.founders {
+            match survey.of(NodeId::of(&founder.name)).map(|witness| &witness.standing) {
+                Some(Standing::Waiting { founding, .. })
+                    if *founding == self.config.founding_seal() => {}
+                Some(_) => {
+                    return Err(NotFounded::Refused(format!(
+                        "{FOUNDING} must be the same in every configuration, and {}'s differ",
+                        founder.name
+                    )));
+                }
+                None => {
+                    let (name, address) = (&founder.name, &founder.address);
+                    return Err(NotFounded::Unreachable(format!(
+                        "{name} does not answer at {address}"
+                    )));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The history is on the disk before anyone hears of it.
+    fn enter(&self, view: View) -> anyhow::Result<Arc<View>> {
+        let (has, says) = (view.shape.copies, self.config.copies);
+        ensure!(has == says, "the cluster runs {has} copies, and the configuration says {says}");
+        // A restart writes nothing here, as its disk may be full.
+        if !matches!(*self.past, Past::Member(_)) || !self.data_dir.is_bound() {
+            self.data_dir.enter(&self.node.identity(), &view)?;
+        }
+        tracing::info!(history = %view.history, "this keeper belongs to a cluster");
+        Ok(Arc::new(view))
+    }
+
+    async fn survey(&self, is_enough: impl Fn(&Survey) -> bool) -> Survey {
+        Survey::take(&self.node.dialer(), &self.node.contacts(), Duration::ZERO, is_enough).await
+    }
+
+    fn founders(&self) -> impl Iterator<Item = NodeId> {
+        self.config.founders.iter().map(|founder| NodeId::of(&founder.name))
+    }
+}
+
+/// Answers for a keeper that has its history.
+pub async fn answer_as_member(link: Connection, node: Node, view: Arc<View>, is_ready: bool) {
+    let holds_shards = view.placement.keys().any(|it| view.replicas(*it).contains(&node.id()));
+    answer(link, async |ask| match ask {
+        StandingAsk::Tell => Ok(Standing::Member { view, is_serving: is_ready && holds_shards }),
+        StandingAsk::Found => Err(already_founded(&node, view.history)),
+    })
+    .await;
+}
+
+async fn answer(
+    link: Connection,
+    reply: impl AsyncFnOnce(StandingAsk) -> Result<Standing, NotFounded>,
+) {
+    let may_found =
+        link.peer == Peer::Client(Scope::Admin) || link.peer.role() == Some(Role::Keeper);
+    let (sender, mut receiver) = link.split();
+    match timeout(ASK_TIME, receiver.recv()).await {
+        Ok(Ok(StandingAsk::Found)) if !may_found => {
+            sender.send(&Sealed::new(Err(NotFounded::Forbidden)));
+        }
+        Ok(Ok(ask)) => _ = sender.send(&Sealed::new(reply(ask).await)),
+        _ => return,
+    }
+    // A large view takes more than one write, so the link stays until the other end hangs up.
+    let _ = timeout(ASK_TIME, receiver.recv()).await;
+}
+
+fn with_new_history(view: View) -> View {
+    View { history: HistoryId(rand::random_range(1..=u64::MAX)), ..view }
+}
+
+fn already_founded(node: &Node, history: HistoryId) -> NotFounded {
+    NotFounded::Already { keeper: node.name().to_string(), history }
+}
