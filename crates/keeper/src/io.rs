@@ -23,6 +23,9 @@ pub enum Input {
     LinkLost(NodeId),
     /// The node's host refused a connection, so its process is gone.
     Refused(NodeId),
+    /// Nothing has come from this keeper for much longer than its keepalives allow. It is said once
+    /// for each silence, and the link stays open.
+    Silent(NodeId),
     Survey(Survey),
 }
 

@@ -200,6 +200,10 @@ impl<T> Outbox<T> {
         self
     }
 
+    pub fn sender(&self) -> Sender<T> {
+        Sender(self.0.0.clone(), 0, PhantomData)
+    }
+
     pub(crate) fn fail(&self, why: LinkError) {
         self.0.0.end(why);
     }

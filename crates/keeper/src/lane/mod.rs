@@ -66,7 +66,7 @@ impl Lane {
             Input::ClientGone(client) => _ = self.cx.subscribers.remove(&client),
             Input::Keeper(from, PeerMessage(message)) => self.handle_peer(from, message),
             Input::Worker(worker, message) => self.handle_worker(worker, message),
-            Input::LinkLost(node) => self.handle_link_lost(node, false),
+            Input::LinkLost(node) | Input::Silent(node) => self.handle_link_lost(node, false),
             Input::Refused(node) => self.handle_link_lost(node, true),
             Input::Survey(Survey(gathering)) => self.survey(*gathering),
         }

@@ -4,6 +4,7 @@
 //! send straight into the links' queues.
 
 mod clients;
+mod liveness;
 mod nodes;
 mod senders;
 
@@ -40,9 +41,12 @@ pub(crate) struct Network {
     background: Handle,
 }
 
-/// A [`PeerMessage`] on a link.
 #[derive(Serialize, Deserialize)]
-struct KeeperMessage(PeerMessage);
+enum KeeperMessage {
+    Peer(PeerMessage),
+    /// See [`liveness`].
+    Keepalive,
+}
 
 impl Message for KeeperMessage {}
 

@@ -18,6 +18,7 @@ use twinrun_proto::NodeId;
 use twinrun_proto::view::View;
 use twinrun_proto::worker::{FromWorker, ToWorker};
 
+use super::liveness::{self, Hearing};
 use super::{KeeperMessage, Network};
 
 /// A link that broke is dialled again this many times even with nothing to send. A refusal shows
@@ -37,6 +38,8 @@ type Links<T> = Mutex<HashMap<NodeId, Link<T>>>;
 struct Link<T> {
     /// With the address that it leads to, from the start of a dial until its end is noted.
     open: Option<(Sender<T>, String)>,
+    /// When this keeper began its dial, if the link is its own.
+    dialled: Option<Instant>,
     /// Since the last sound link.
     failures: u32,
     is_unreachable: bool,
@@ -55,9 +58,19 @@ trait Kind: Message + Send {
 
     fn links(nodes: &Nodes) -> &Links<Self>;
     fn route(router: &Router, from: NodeId, channel: u16, message: Self::Incoming) -> Routed;
+
+    /// Runs for as long as a link does.
+    fn watch(
+        _: &Network,
+        _: NodeId,
+        _: Sender<Self>,
+        _: &Hearing,
+    ) -> impl Future<Output = ()> + Send {
+        std::future::pending()
+    }
 }
 
-type Routed = (Range<u16>, Input);
+type Routed = Option<(Range<u16>, Input)>;
 
 impl Kind for KeeperMessage {
     type Incoming = Self;
@@ -67,8 +80,13 @@ impl Kind for KeeperMessage {
         &nodes.keepers
     }
 
-    fn route(router: &Router, from: NodeId, _: u16, Self(message): Self) -> Routed {
-        (router.route_peer(&message), Input::Keeper(from, message))
+    fn route(router: &Router, from: NodeId, _: u16, message: Self) -> Routed {
+        let Self::Peer(message) = message else { return None };
+        Some((router.route_peer(&message), Input::Keeper(from, message)))
+    }
+
+    async fn watch(network: &Network, peer: NodeId, link: Sender<Self>, hearing: &Hearing) {
+        liveness::watch(&link, hearing, || network.inboxes.tell_all(&Input::Silent(peer))).await;
     }
 }
 
@@ -81,7 +99,7 @@ impl Kind for ToWorker {
     }
 
     fn route(_: &Router, from: NodeId, lane: u16, message: FromWorker) -> Routed {
-        (lane..lane.saturating_add(1), Input::Worker(from, message))
+        Some((lane..lane.saturating_add(1), Input::Worker(from, message)))
     }
 }
 
@@ -99,7 +117,9 @@ pub(super) fn adopt(network: &Arc<Network>, from: NodeId, mut connection: Connec
     let ((sender, outbox), view) = (outbox(), network.view());
     let mut links = network.nodes.keepers.lock();
     let link = links.entry(from).or_default();
-    let is_wanted = link.open.is_none() || from < network.node.id();
+    // Past that race, our own dial is the surer: it reached the address that the view gives.
+    let is_racing = link.dialled.is_none_or(|at| at.elapsed() < SOUND_AFTER);
+    let is_wanted = link.open.is_none() || from < network.node.id() && is_racing;
     // A process that has been replaced may still call, and must not take its successor's mail.
     let is_current = |address: &String| is_at(&view, from, address);
     if let Some(address) = connection.dialled_from.take().filter(is_current)
@@ -128,7 +148,7 @@ fn sender<K: Kind>(network: &Arc<Network>, node: NodeId) -> Option<Sender<K>> {
         let (sender, outbox) = outbox();
         let outbox = outbox.between(&network.node, node);
         network.background.spawn(dial(network.clone(), pause, node, address.clone(), outbox));
-        link.open = Some((sender, address));
+        (link.open, link.dialled) = (Some((sender, address)), Some(Instant::now()));
     }
     link.open.as_ref().map(|(sender, _)| sender.clone())
 }
@@ -155,8 +175,15 @@ async fn dial<K: Kind>(
 /// Carries messages both ways until the link ends.
 async fn carry<K: Kind>(network: Arc<Network>, node: NodeId, link: Connection, outbox: Outbox<K>) {
     let (made, peer, router) = (Instant::now(), link.peer.clone(), &network.inboxes.router);
-    let route = |_: &_, channel, message| Some(K::route(router, node, channel, message));
-    network.read_all(&peer, link.attach(outbox), route).await;
+    let (sender, hearing) = (outbox.sender(), Hearing::default());
+    let route = |_: &_, channel, message| {
+        hearing.note();
+        K::route(router, node, channel, message)
+    };
+    tokio::select! {
+        () = network.read_all(&peer, link.attach(outbox), route) => {}
+        () = K::watch(&network, node, sender, &hearing) => {}
+    }
     note_ended::<K>(&network, node, &Ending::Broke { after: made.elapsed() });
 }
 
@@ -182,7 +209,13 @@ fn note_ended<K: Kind>(network: &Arc<Network>, node: NodeId, ending: &Ending) {
 
 impl<T> Default for Link<T> {
     fn default() -> Self {
-        Self { open: None, failures: 0, is_unreachable: false, retries: Retries::default() }
+        Self {
+            open: None,
+            dialled: None,
+            failures: 0,
+            is_unreachable: false,
+            retries: Retries::default(),
+        }
     }
 }
 

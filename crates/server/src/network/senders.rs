@@ -41,7 +41,7 @@ impl Senders {
 
     pub fn tell_keeper(&mut self, to: NodeId, message: PeerMessage) {
         if let Some(link) = cached(&mut self.keepers, to, || nodes::keeper(&self.network, to)) {
-            link.send(&KeeperMessage(message));
+            link.send(&KeeperMessage::Peer(message));
         }
     }
 
