@@ -99,7 +99,7 @@ impl Client {
         question: impl Into<Question>,
         done: impl FnOnce(Result<Answer, Error>) + Send + 'static,
     ) {
-        self.driver().submit(question.into(), self.patience, Box::new(done));
+        crate::keys::submit(&self.running.0, question.into(), self.patience, Box::new(done));
     }
 
     pub async fn ask(&self, question: Question) -> Result<Answer, Error> {

@@ -28,6 +28,7 @@ mod ended;
 mod error;
 mod found;
 mod invocation;
+mod keys;
 mod link;
 pub mod survey;
 mod traceparent;

@@ -174,6 +174,9 @@ impl App {
             let cause = format_args!("the body is over the limit of {BODY_BYTES} bytes");
             return Err(refuse(Refusal::TooLarge, cause).into());
         }
+        if record.is_none() {
+            crate::key::check_creation(request)?;
+        }
         if let Some(stored) = record.map(|r| r.schema).filter(|s| *s > entity_type.schema) {
             let known = entity_type.schema;
             let message = format!("the state has schema {stored}, and this build knows {known}");

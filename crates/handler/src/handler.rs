@@ -51,7 +51,7 @@ pub(crate) type Decode<I> = fn(&Invocation) -> Result<I, Box<Ending>>;
 pub(crate) fn json_input<I: DeserializeOwned>(invocation: &Invocation) -> Result<I, Box<Ending>> {
     let request = &invocation.step.request;
     match request.subject.purpose() {
-        None => client_input(&request.body),
+        None => crate::key::from_client(|| client_input(&request.body)),
         // Another build may have made this send. It is parked until a build can read all of it.
         Some(_) => lossless::read_input(&request.body).map_err(malformed),
     }

@@ -18,6 +18,7 @@ mod error;
 mod handler;
 pub mod http;
 mod invocation;
+mod key;
 mod lossless;
 mod outside;
 mod state;
@@ -34,8 +35,9 @@ pub mod author {
     pub use crate::context::{Context, DAY, HOUR, MINUTE, SECOND, Sent, race};
     pub use crate::error::{Error, Result, Unavailable};
     pub use crate::handler::{Bounced, Handler};
+    pub use crate::key::Key;
     pub use crate::outside::{Effect, Finding, Lookup, Outcome};
-    pub use crate::state::{Key, State, StateGuard};
+    pub use crate::state::{State, StateGuard};
     pub use crate::wire::{BadWire, Json, Wire};
     pub use crate::{http, testing};
 }

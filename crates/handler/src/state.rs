@@ -2,14 +2,11 @@
 
 use std::any::TypeId;
 use std::cell::{Cell, RefMut};
-use std::fmt;
 use std::ops::{Deref, DerefMut};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
-use twinrun_proto::Name;
-use twinrun_proto::names::{BadName, check_key};
 
 use crate::error::{Error, Result};
 use crate::invocation::Invocation;
@@ -98,40 +95,5 @@ impl<S> DerefMut for StateGuard<'_, S> {
 impl<S> Drop for StateGuard<'_, S> {
     fn drop(&mut self) {
         self.invocation.turn.wake_waiters();
-    }
-}
-
-/// A valid key of an entity. As a field of an input, it turns a bad key into a bad request.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(try_from = "Name")]
-pub struct Key(Name);
-
-impl TryFrom<Name> for Key {
-    type Error = BadName;
-
-    fn try_from(key: Name) -> Result<Self, BadName> {
-        check_key("entity key", &key).map(|()| Self(key))
-    }
-}
-
-impl std::str::FromStr for Key {
-    type Err = BadName;
-
-    fn from_str(key: &str) -> Result<Self, BadName> {
-        Name::from(key).try_into()
-    }
-}
-
-impl Deref for Key {
-    type Target = str;
-
-    fn deref(&self) -> &str {
-        &self.0
-    }
-}
-
-impl fmt::Display for Key {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.fmt(f)
     }
 }

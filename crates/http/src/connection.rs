@@ -9,32 +9,32 @@ use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::io::{AsyncRead, AsyncWrite};
 
-use crate::Api;
+use crate::{Api, Caller};
 
 /// A connection that brings no whole request head for this long is closed. It is longer than the
 /// idle time of common pools and load balancers, so that they close first.
 const IDLE_TIME: Duration = Duration::from_secs(120);
+/// The longest request line and headers, and about the most that a connection buffers each way.
+const HEAD_BYTES: usize = 16 << 10;
 /// How long a refused upload is read and discarded.
 const LINGER: Duration = Duration::from_secs(2);
 
 impl Api {
-    /// Returns when the connection has ended.
-    pub async fn serve(&self, io: impl AsyncRead + AsyncWrite + Unpin) {
-        self.serve_until(io, std::future::pending()).await;
-    }
-
     /// Once `closing` resolves, the request in progress is answered and the connection ends.
     pub async fn serve_until(
         &self,
         mut io: impl AsyncRead + AsyncWrite + Unpin,
+        caller: &Caller,
         closing: impl Future<Output = ()>,
     ) {
-        let service =
-            service_fn(|request| async { Ok::<_, Infallible>(self.respond(request).await) });
+        let service = service_fn(|request| async {
+            Ok::<_, Infallible>(self.respond(caller, request).await)
+        });
         let served = {
             let connection = http1::Builder::new()
                 .timer(TokioTimer::new())
                 .header_read_timeout(IDLE_TIME)
+                .max_buf_size(HEAD_BYTES)
                 // Copying a small answer beside its head is cheaper than a vectored write.
                 .writev(false)
                 // Watching for a hang-up would take a second read buffer for every request, and

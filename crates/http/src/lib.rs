@@ -3,6 +3,7 @@
 //! It has no way into a keeper but a [`Client`], so its answers pass the same proof checks as any
 //! Rust caller's, and any keeper can answer for any shard.
 
+mod budget;
 mod connection;
 mod dashboard;
 mod entities;
@@ -16,13 +17,16 @@ mod turns;
 
 use std::sync::Arc;
 
-use hyper::StatusCode;
-use hyper::body::Incoming;
+use hyper::body::{Body, Incoming};
+use hyper::header::{CONNECTION, HeaderValue};
+use hyper::http::request::Parts;
+use hyper::{Method, StatusCode};
 use serde_json::json;
 use twinrun_client::Client;
 use twinrun_net::Scope;
 use twinrun_proto::NodeId;
 
+pub use crate::budget::{Budgets, Caller};
 pub use crate::problem::{Code, Problem};
 use crate::request::Request;
 use crate::response::Response;
@@ -40,7 +44,7 @@ pub struct Host {
 
 type ScopeOf = dyn Fn(&str) -> Option<Scope> + Send + Sync;
 
-/// Cheap to clone. Give each accepted connection to [`Api::serve`].
+/// Cheap to clone. Give each accepted connection to [`Api::serve_until`].
 #[derive(Clone)]
 pub struct Api {
     client: Client,
@@ -53,21 +57,49 @@ impl Api {
         Self { client, host: Arc::new(host) }
     }
 
-    async fn respond(&self, request: hyper::Request<Incoming>) -> Response {
-        let response = self.answer(request).await.unwrap_or_else(Response::from);
+    async fn respond(&self, caller: &Caller, request: hyper::Request<Incoming>) -> Response {
+        let (head, mut body) = request.into_parts();
+        let mut is_body_read = body.is_end_stream();
+        let answered = async {
+            let route = self.route(caller, &head)?;
+            let (body, _lease) = match route.scope() {
+                Some(_) => request::read_body(&head, &mut body, caller).await?,
+                // Nothing that is open to strangers takes a body.
+                None => Default::default(),
+            };
+            is_body_read |= route.scope().is_some();
+            self.answer(route, Request::new(&head, body)?).await
+        };
+        let mut response = answered.await.unwrap_or_else(Response::from);
+        if head.method == Method::HEAD {
+            response::leave_out_body(&mut response);
+        } else if caller.is_known() && response.body_mut().reserve(caller).is_err() {
+            response = Problem::no_room_for_answer(&head.method).into();
+        }
+        if !is_body_read {
+            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        }
         metrics::count_response(response.status());
         response
     }
 
-    async fn answer(&self, request: hyper::Request<Incoming>) -> Result<Response, Problem> {
-        // The body is read even if the request is refused, so that the connection stays usable.
-        let (head, body) = request.into_parts();
-        let body = request::read_body(&head, body).await;
+    /// Checks the token before it says anything about the path.
+    fn route(&self, caller: &Caller, head: &Parts) -> Result<Route, Problem> {
         let route = Route::parse(&head.method, head.uri.path());
-        if let Some(needed) = route.as_ref().map_or(Some(Scope::Read), Route::scope) {
-            self.authorize(&head, needed)?;
+        let Some(needed) = route.as_ref().map_or(Some(Scope::Read), Route::scope) else {
+            return route;
+        };
+        let token = request::bearer_token(head)?;
+        let scope = (self.host.scope_of)(token).ok_or_else(Problem::invalid_token)?;
+        caller.note_valid_token();
+        if scope < needed {
+            let why = format!("this needs a token with the {needed} scope, and yours has {scope}");
+            return Err(Problem::new(Code::Forbidden, why));
         }
-        let (route, request) = (route?, Request::new(&head, body?)?);
+        route
+    }
+
+    async fn answer(&self, route: Route, request: Request<'_>) -> Result<Response, Problem> {
         let client = &self.client;
         match route {
             Route::Invoke(entity, handler) => {
@@ -83,16 +115,6 @@ impl Api {
                 Box::pin(operator::run(client, &self.host, command, request)).await
             }
         }
-    }
-
-    fn authorize(&self, head: &hyper::http::request::Parts, needed: Scope) -> Result<(), Problem> {
-        let invalid = || Problem::new(Code::Unauthorized, "the bearer token is not valid");
-        let scope = (self.host.scope_of)(request::bearer_token(head)?).ok_or_else(invalid)?;
-        if scope < needed {
-            let why = format!("this needs a token with the {needed} scope, and yours has {scope}");
-            return Err(Problem::new(Code::Forbidden, why));
-        }
-        Ok(())
     }
 
     fn health(&self) -> Result<Response, Problem> {

@@ -3,7 +3,7 @@
 use hyper::StatusCode;
 use serde::{Deserialize, Deserializer};
 use serde_json::json;
-use twinrun_client::admin::{Cursor, Decision, Deployment};
+use twinrun_client::admin::{Cursor, Decision, Deployment, PAGE_ITEMS};
 use twinrun_client::{Client, Patience};
 use twinrun_proto::admin::EffectState;
 
@@ -18,6 +18,7 @@ const DEFAULT_PAGE: u32 = 100;
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct ServiceEdit {
+    #[serde(default, deserialize_with = "present")]
     paused: Option<bool>,
     #[serde(default, deserialize_with = "present")]
     deduplicates_for_s: Option<Option<u64>>,
@@ -107,10 +108,11 @@ pub(crate) async fn run(
 }
 
 fn page(request: &Request) -> Result<(Cursor, u32), Problem> {
-    Ok((
-        request.query("cursor")?.unwrap_or_default(),
-        request.query("limit")?.unwrap_or(DEFAULT_PAGE),
-    ))
+    let limit = request.query("limit")?.unwrap_or(DEFAULT_PAGE);
+    if !(1..=PAGE_ITEMS).contains(&limit) {
+        return Err(Problem::bad_request(format!("the limit must be 1 to {PAGE_ITEMS}")));
+    }
+    Ok((request.query("cursor")?.unwrap_or_default(), limit))
 }
 
 fn effect_state(request: &Request) -> Result<EffectState, Problem> {
@@ -120,6 +122,8 @@ fn effect_state(request: &Request) -> Result<EffectState, Problem> {
 }
 
 /// Tells a `null` from a field that is absent.
-fn present<'de, D: Deserializer<'de>>(field: D) -> Result<Option<Option<u64>>, D::Error> {
-    Option::deserialize(field).map(Some)
+fn present<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    field: D,
+) -> Result<Option<T>, D::Error> {
+    T::deserialize(field).map(Some)
 }

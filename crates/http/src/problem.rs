@@ -1,7 +1,7 @@
 //! Errors as RFC 9457 problem documents.
 
-use hyper::StatusCode;
-use hyper::header::{ALLOW, CONNECTION, HeaderValue, RETRY_AFTER, WWW_AUTHENTICATE};
+use hyper::header::{ALLOW, HeaderValue, RETRY_AFTER, WWW_AUTHENTICATE};
+use hyper::{Method, StatusCode};
 use serde::Serialize;
 use serde_json::{Map, Value, json};
 use twinrun_client::{Committed, Ended, Error};
@@ -9,6 +9,8 @@ use twinrun_proto::effect::EffectKey;
 use twinrun_proto::outcome::Refusal;
 
 use crate::response::{self, Response};
+
+const INVALID_TOKEN: &str = "the bearer token is not valid";
 
 /// What went wrong, for programs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -86,6 +88,20 @@ impl Problem {
         Self::new(Code::NotFound, format!("{entity} has no invocation with this idempotency key"))
     }
 
+    pub(crate) fn invalid_token() -> Self {
+        Self::new(Code::Unauthorized, INVALID_TOKEN)
+    }
+
+    pub(crate) fn no_room_for_body() -> Self {
+        Self::new(Code::Overloaded, "this keeper has no room for another large body just now")
+    }
+
+    /// A 429 promises that nothing was started, which holds only for a `GET`.
+    pub(crate) fn no_room_for_answer(method: &Method) -> Self {
+        let code = if method == Method::GET { Code::Overloaded } else { Code::Unavailable };
+        Self::new(code, "this keeper has no room for another large answer just now; ask again")
+    }
+
     pub(crate) fn wrong_method(allowed: String) -> Self {
         Self::new(Code::MethodNotAllowed, format!("this path takes {allowed}"))
             .with("allow", allowed)
@@ -154,10 +170,12 @@ impl From<Problem> for Response {
         let mut response = response::json_as(status, "application/problem+json", &problem);
         let header = match problem.code {
             Code::Overloaded | Code::Unavailable => Some((RETRY_AFTER, "1")),
+            // RFC 6750 names no error for a request that had no token at all.
+            Code::Unauthorized if problem.detail == INVALID_TOKEN => {
+                Some((WWW_AUTHENTICATE, "Bearer realm=\"twinrun\", error=\"invalid_token\""))
+            }
             Code::Unauthorized => Some((WWW_AUTHENTICATE, "Bearer realm=\"twinrun\"")),
             Code::MethodNotAllowed => problem.extensions["allow"].as_str().map(|it| (ALLOW, it)),
-            // The rest of the body was not read.
-            Code::TooLarge => Some((CONNECTION, "close")),
             _ => None,
         };
         if let Some((name, value)) = header {

@@ -5,7 +5,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use http_body_util::{BodyExt, LengthLimitError, Limited};
+use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
 use hyper::header::{AUTHORIZATION, CONTENT_ENCODING};
 use hyper::http::request::Parts;
@@ -13,7 +13,8 @@ use serde::de::DeserializeOwned;
 use twinrun_proto::digest::{CONTENT_DIGEST, check_content_digest};
 use twinrun_proto::limits::BODY_BYTES;
 
-use crate::{Code, Problem};
+use crate::budget::{Lease, NoRoom};
+use crate::{Caller, Code, Problem};
 
 const BODY_TIME: Duration = Duration::from_secs(30);
 const DEFAULT_WAIT: Duration = Duration::from_secs(10);
@@ -24,24 +25,42 @@ pub(crate) struct Request<'a> {
     body: Bytes,
 }
 
-pub(crate) async fn read_body(head: &Parts, body: Incoming) -> Result<Bytes, Problem> {
-    let too_large = || {
-        Problem::new(Code::TooLarge, format!("the body is over the limit of {BODY_BYTES} bytes"))
-    };
-    if body.size_hint().lower() > BODY_BYTES as u64 {
-        return Err(too_large());
-    }
-    let body = match tokio::time::timeout(BODY_TIME, Limited::new(body, BODY_BYTES).collect()).await
-    {
-        Ok(Ok(body)) => body.to_bytes(),
-        Ok(Err(error)) if error.is::<LengthLimitError>() => return Err(too_large()),
-        Ok(Err(error)) => return Err(Problem::bad_request(format!("the body broke off: {error}"))),
-        Err(_) => return Err(Problem::bad_request(format!("the body took over {BODY_TIME:?}"))),
-    };
+/// A large body comes with a lease, to be held for as long as the body is.
+pub(crate) async fn read_body(
+    head: &Parts,
+    body: &mut Incoming,
+    caller: &Caller,
+) -> Result<(Bytes, Option<Lease>), Problem> {
     if head.headers.get(CONTENT_ENCODING).is_some_and(|coding| coding != "identity") {
         return Err(Problem::bad_request("a body with a Content-Encoding is not supported"));
     }
-    Ok(body)
+    let announced = body.size_hint().exact().map_or(Ok(BODY_BYTES), check_length)?;
+    let mut lease = caller.reserve(announced).map_err(|NoRoom| Problem::no_room_for_body())?;
+    let late = |_| Problem::bad_request(format!("the body took over {BODY_TIME:?}"));
+    let bytes = tokio::time::timeout(BODY_TIME, collect(body)).await.map_err(late)??;
+    lease.iter_mut().for_each(Lease::keep);
+    Ok((bytes, lease))
+}
+
+/// Copies each piece as it comes, because a piece keeps its whole read buffer alive.
+async fn collect(body: &mut Incoming) -> Result<Bytes, Problem> {
+    let mut whole = Vec::new();
+    while let Some(frame) = body.frame().await {
+        let broken = |error| Problem::bad_request(format!("the body broke off: {error}"));
+        let piece = frame.map_err(broken)?.into_data().unwrap_or_default();
+        if whole.is_empty() && body.is_end_stream() {
+            return Ok(piece);
+        }
+        check_length((whole.len() + piece.len()) as u64)?;
+        whole.extend_from_slice(&piece);
+    }
+    Ok(whole.into())
+}
+
+fn check_length(bytes: u64) -> Result<usize, Problem> {
+    usize::try_from(bytes).ok().filter(|bytes| *bytes <= BODY_BYTES).ok_or_else(|| {
+        Problem::new(Code::TooLarge, format!("the body is over the limit of {BODY_BYTES} bytes"))
+    })
 }
 
 pub(crate) fn bearer_token(head: &Parts) -> Result<&str, Problem> {

@@ -22,6 +22,7 @@ mod node;
 pub mod ops;
 mod pacer;
 pub mod provision;
+mod reload;
 mod retries;
 mod signal;
 mod throttle;

@@ -14,10 +14,11 @@ use twinrun_proto::names::check_identifier;
 use twinrun_proto::view::{self, Role};
 use twinrun_proto::{BuildId, HistoryId, Incarnation, Name, NodeId};
 
-use crate::access::{Access, Files};
+use crate::access::Access;
 use crate::config::{Config, KEEPER_PORT, WORKER_PORT, split_address};
 use crate::identity::role_name;
 use crate::listen::reserve;
+use crate::reload::Files;
 use crate::{Clock, Dialer, Identity, Listener, Scope, TokenDigest, files};
 
 const STRANGERS: usize = 8;
@@ -217,7 +218,17 @@ impl Node {
 
     /// Ask again for each connection, as the certificate can be replaced.
     pub fn https(&self) -> TlsAcceptor {
-        self.access().https.clone().into()
+        self.access().https().config.clone().into()
+    }
+
+    /// When the certificates that HTTPS shows stop being valid, in seconds since the Unix epoch.
+    pub fn https_expires(&self) -> i64 {
+        self.access().https().expires
+    }
+
+    /// How many of this node's files have a mistake, so that it goes by their earlier content.
+    pub fn rejected_files(&self) -> usize {
+        self.access().rejected_files
     }
 
     pub fn dialer(&self) -> Dialer {

@@ -19,12 +19,20 @@ use crate::Identity;
 pub(crate) const NODE_NAME: &str = "node.twinrun.invalid";
 
 /// The content of a node's credentials file, ready for use.
+#[derive(Clone)]
 pub(crate) struct Credentials {
     pub identity: Identity,
     pub client: Arc<ClientConfig>,
     pub server: Arc<ServerConfig>,
-    pub https: Arc<ServerConfig>,
+    pub https: Https,
     verifier: Arc<dyn ClientCertVerifier>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Https {
+    pub config: Arc<ServerConfig>,
+    /// The earliest end of a certificate in its chain, in seconds since the Unix epoch.
+    pub expires: i64,
 }
 
 impl Credentials {
@@ -72,20 +80,25 @@ pub(crate) fn anonymous(authorities: &str) -> anyhow::Result<Arc<ClientConfig>> 
 }
 
 /// For serving HTTPS with the key and certificate chain in `pem`.
-pub(crate) fn https_from(pem: &str) -> anyhow::Result<Arc<ServerConfig>> {
+pub(crate) fn https_from(pem: &str) -> anyhow::Result<Https> {
     https(certificates(pem)?, private_key(pem)?)
 }
 
 fn https(
     chain: Vec<CertificateDer<'static>>,
     key: PrivateKeyDer<'static>,
-) -> anyhow::Result<Arc<ServerConfig>> {
+) -> anyhow::Result<Https> {
+    let mut expires = i64::MAX;
+    for certificate in &chain {
+        let (_, certificate) = x509_parser::parse_x509_certificate(certificate)?;
+        expires = expires.min(certificate.validity().not_after.timestamp());
+    }
     let mut config = ServerConfig::builder_with_provider(Arc::new(ring_provider()))
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
         .with_single_cert(chain, key)?;
     config.alpn_protocols = vec![b"http/1.1".to_vec()];
-    Ok(Arc::new(config))
+    Ok(Https { config: Arc::new(config), expires })
 }
 
 fn client(

@@ -289,6 +289,39 @@ async fn a_cut_drops_messages_but_not_the_command_that_ends_it() {
     assert_eq!(near.1.recv().await.unwrap().0, "passed");
 }
 
+#[tokio::test]
+async fn a_deleted_token_is_refused_whatever_else_cannot_be_reloaded() {
+    type Spoil = fn(&mut Cluster, PathBuf);
+    let spoilers: [Spoil; 4] = [
+        |it, own| {
+            let expires_at_once = it.authority.issue(Role::Keeper, "keeper", &[], 0).unwrap();
+            std::thread::sleep(Duration::from_secs(1));
+            files::replace(&own, expires_at_once).unwrap();
+        },
+        |_, own| std::fs::remove_file(own).unwrap(),
+        |it, own| std::fs::rename(it.issue(Role::Keeper, "another"), own).unwrap(),
+        |it, _| it.config.copies = 2,
+    ];
+    let mut spoiled = Vec::new();
+    for spoil in spoilers {
+        let mut cluster = Cluster::new();
+        let (node, _) = cluster.start(Role::Keeper, "keeper").await;
+        assert_eq!(node.scope_of(cluster.token.expose()), Some(Scope::Invoke));
+        let own = cluster.dir.path().join("keeper.pem");
+        spoil(&mut cluster, own);
+        cluster.config.tokens.clear();
+        cluster.save();
+        spoiled.push((cluster, node));
+    }
+    let deadline = std::time::Instant::now() + Duration::from_secs(30);
+    for (case, (cluster, node)) in spoiled.iter().enumerate() {
+        while node.scope_of(cluster.token.expose()).is_some() || node.rejected_files() != 1 {
+            assert!(std::time::Instant::now() < deadline, "case {case}");
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    }
+}
+
 #[test]
 fn a_mistake_in_the_configuration_names_its_line_and_its_fix() {
     let cluster = Cluster::new();

@@ -51,6 +51,27 @@ pub fn check_key(what: &'static str, key: &str) -> Result<(), BadName> {
     Err(BadName { what, max: limits::KEY_BYTES, alphabet: "UTF-8 without control characters" })
 }
 
+/// Checks a key that nothing is stored under yet. A URL cannot name `.` or `..`, however encoded.
+pub fn check_new_key(what: &'static str, key: &str) -> Result<(), BadName> {
+    check_key(what, key)?;
+    if matches!(key, "." | "..") {
+        let alphabet = "text other than '.' and '..', which a URL cannot name";
+        return Err(BadName { what, max: limits::KEY_BYTES, alphabet });
+    }
+    Ok(())
+}
+
+/// The idempotency key that this one stands for. An HTTP header loses the spaces round its value.
+pub fn portable_key(key: &str) -> Result<&str, BadName> {
+    let key = key.trim_matches(' ');
+    check_new_key("idempotency key", key).map(|()| key)
+}
+
+/// Whether a valid idempotency key is its own [`portable_key`].
+pub fn is_portable_key(key: &str) -> bool {
+    !matches!(key.as_bytes(), [b' ', ..] | [.., b' '] | b"." | b"..")
+}
+
 /// A type and a key, such as `account/alice`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Entity(Name);

@@ -4,22 +4,27 @@ use std::io;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use socket2::SockRef;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Builder;
 use tokio::sync::{mpsc, watch};
 use tokio::task::AbortHandle;
 use tokio::time::timeout;
 use twinrun_client::Client;
-use twinrun_http::{Api, Host};
+use twinrun_http::{Api, Budgets, Caller, Host};
 use twinrun_net::{Node, accept_tcp};
 
 use crate::Args;
 use crate::lane::Lanes;
 
 pub(crate) const THREAD_NAME: &str = "http";
-/// Any more are closed at once. Strangers can open these, and must not use up the memory.
+/// Any more are closed at once. [`Budgets`] keeps most of these for callers with a token.
 const CONNECTIONS: usize = 32_768;
 const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
+/// The kernel ends a connection whose caller has taken none of its answer for this long.
+const WRITE_TIME: Duration = Duration::from_secs(30);
+/// The kernel would otherwise take megabytes of an unread answer, which no budget would count.
+const UNSENT_BYTES: u32 = 64 << 10;
 
 pub(crate) struct Server {
     accepting: AbortHandle,
@@ -29,6 +34,7 @@ pub(crate) struct Server {
 
 struct Accepted {
     socket: std::net::TcpStream,
+    caller: Caller,
     closing: watch::Receiver<bool>,
 }
 
@@ -70,12 +76,14 @@ async fn deal(
     threads: Vec<mpsc::UnboundedSender<Accepted>>,
     closing: watch::Sender<bool>,
 ) {
+    let budgets = Budgets::default();
     for thread in threads.iter().cycle() {
         let (socket, _) = accept_tcp(&listener).await;
+        let caller = budgets.admit().await;
         if closing.receiver_count() < CONNECTIONS
             && let Ok(socket) = socket.into_std()
         {
-            let _ = thread.send(Accepted { socket, closing: closing.subscribe() });
+            let _ = thread.send(Accepted { socket, caller, closing: closing.subscribe() });
         }
     }
 }
@@ -87,11 +95,11 @@ async fn serve_all(
     lanes: Lanes,
     is_https: bool,
 ) {
-    while let Some(connection) = accepted.recv().await {
+    while let Some(Accepted { socket, caller, closing }) = accepted.recv().await {
         let api = api.get_or_init(|| make_api(&node, &lanes)).clone();
         let tls = is_https.then(|| node.clone());
-        tokio::spawn(async move {
-            if let Err(error) = serve(&api, connection, tls).await {
+        caller.spawn(|caller| async move {
+            if let Err(error) = serve(&api, socket, &caller, closing, tls).await {
                 tracing::debug!(%error, "refused an HTTP connection");
             }
         });
@@ -113,16 +121,23 @@ fn make_api(node: &Node, lanes: &Lanes) -> Api {
 }
 
 /// `tls` is the node whose certificate to show, if the port serves HTTPS.
-async fn serve(api: &Api, accepted: Accepted, tls: Option<Node>) -> io::Result<()> {
-    let Accepted { socket, mut closing } = accepted;
+async fn serve(
+    api: &Api,
+    socket: std::net::TcpStream,
+    caller: &Caller,
+    mut closing: watch::Receiver<bool>,
+    tls: Option<Node>,
+) -> io::Result<()> {
     let socket = TcpStream::from_std(socket)?;
     socket.set_nodelay(true)?;
+    SockRef::from(&socket).set_tcp_user_timeout(Some(WRITE_TIME))?;
+    SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES)?;
     let closing = async { drop(closing.wait_for(|is_closing| *is_closing).await) };
     match tls {
-        None => api.serve_until(socket, closing).await,
+        None => api.serve_until(socket, caller, closing).await,
         Some(node) => {
             let handshake = node.https().accept(socket);
-            api.serve_until(timeout(HANDSHAKE_TIME, handshake).await??, closing).await;
+            api.serve_until(timeout(HANDSHAKE_TIME, handshake).await??, caller, closing).await;
         }
     }
     Ok(())

@@ -55,8 +55,13 @@ fn a_bad_invocation_names_its_cause_and_leaves_its_key_unused() {
     rig.invocation("planet/alice/deposit", "k").send(ONE).problem(404, "unknown_type", "planet");
     rig.invocation("account/alice/steal", "k").send(ONE).problem(404, "unknown_handler", "steal");
     rig.invocation("account/alice/credit", "k").send(ONE).problem(404, "unknown_handler", "credit");
-    deposit().token(None).send(ONE).problem(401, "unauthorized", "Authorization");
-    deposit().token(Some("wrong")).send(ONE).problem(401, "unauthorized", "not valid");
+    for (token, cause, error) in
+        [(None, "Authorization", ""), (Some("wrong"), "not valid", ", error=\"invalid_token\"")]
+    {
+        let refusal = deposit().token(token).send(ONE);
+        assert_eq!(refusal.headers["www-authenticate"], format!("Bearer realm=\"twinrun\"{error}"));
+        refusal.problem(401, "unauthorized", cause);
+    }
     deposit().token(Some(&rig.new_token("read"))).send(ONE).problem(403, "forbidden", "invoke");
 
     rig.get("/v1/entities/account/alice").problem(404, "not_found", "never written");
@@ -77,9 +82,11 @@ fn a_bad_request_of_an_operator_names_its_cause() {
         ("/v1/effects?state=unknown&cursor=abc", "cursor"),
         ("/v1/effects?state=unknown&limit=0", "limit"),
         ("/v1/sends?state=gone", "parked"),
+        ("/v1/divergences?limit=1001", "limit"),
     ] {
         rig.get(path).problem(400, "bad_request", cause);
     }
+    rig.post("/v1/services/bank", json!({"paused": null})).problem(400, "bad_request", "null");
     let settle = |key: &str, body| rig.post(&format!("/v1/effects/{key}/settle"), body);
     settle(&"0".repeat(36), json!({"performed": true})).problem(404, "not_found", "effect");
     settle(&"f".repeat(36), json!({"performed": true})).problem(404, "not_found", "effect");
@@ -88,6 +95,12 @@ fn a_bad_request_of_an_operator_names_its_cause() {
     for method in ["GET", "POST", "DELETE"] {
         rig.request(method, "/v1/faults").send("").problem(403, "forbidden", "--allow-faults");
     }
+
+    let (head, get) = (ureq::head(format!("{}/healthz", rig.url())).call(), rig.get("/healthz"));
+    let head = head.unwrap().into_parts().0.headers;
+    assert_eq!(head["content-digest"], content_digest(b""));
+    assert_eq!(head["repr-digest"], get.headers["content-digest"]);
+    assert_eq!(head["content-length"], get.headers["content-length"]);
 
     // A body that is announced as too large is refused before any of it is sent.
     let mut socket = TcpStream::connect(rig.url().trim_start_matches("http://")).unwrap();

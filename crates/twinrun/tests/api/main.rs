@@ -2,10 +2,12 @@
 
 mod bad_requests;
 mod cli;
+mod keys;
 mod ledger;
 mod nodes_down;
 mod openapi;
 mod operator;
 mod rig;
 mod rust_client;
+mod stalling;
 mod worker_faults;

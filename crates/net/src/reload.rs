@@ -1,0 +1,160 @@
+//! Follows a node's credentials, configuration and HTTPS certificate, so that no change to them
+//! needs a restart.
+//!
+//! Each file is taken up by itself. A certificate that has expired, or a file that is missing, must
+//! not keep a deleted token or a revoked node alive.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use tokio::sync::watch;
+
+use crate::access::Access;
+use crate::config::{Config, FOUNDING};
+use crate::tls::{self, Credentials};
+use crate::{Identity, files};
+
+const POLL: Duration = Duration::from_secs(1);
+const SETTLING: Duration = Duration::from_millis(200);
+const WARNING_DAYS: i64 = 30;
+const WARNING_INTERVAL: Duration = Duration::from_secs(3600);
+
+pub(crate) struct Files {
+    pub credentials: PathBuf,
+    pub config: Option<PathBuf>,
+    pub https: Option<PathBuf>,
+}
+
+/// Brings a file's new text into `Access`. It may do so in part, and still fail.
+type Apply = fn(&mut Access, &str) -> anyhow::Result<()>;
+
+struct Followed {
+    path: PathBuf,
+    apply: Apply,
+    /// The text that was last read, or empty if the file could not be.
+    text: String,
+    /// Why that text is not in force.
+    problem: Option<String>,
+}
+
+impl Files {
+    /// Loads the files now, and again whenever they change, until the last receiver is dropped.
+    pub fn follow(self) -> anyhow::Result<watch::Receiver<Arc<Access>>> {
+        let mut all = Vec::new();
+        let credentials = load(self.credentials, Credentials::parse, renew, &mut all)?;
+        let config = self.config.map(|it| load(it, parse_config, reconfigure, &mut all));
+        let https = self.https.map(|it| load(it, tls::https_from, replace_https, &mut all));
+        let (config, https) = (config.transpose()?, https.transpose()?);
+        let (publish, access) =
+            watch::channel(Arc::new(Access { credentials, config, https, rejected_files: 0 }));
+        let follow = move || {
+            let mut next_warning = Instant::now();
+            while !publish.is_closed() {
+                if next_warning <= Instant::now() {
+                    warn_of_expiry(&publish.borrow().credentials.identity);
+                    next_warning += WARNING_INTERVAL;
+                }
+                std::thread::sleep(POLL);
+                reload(&mut all, &publish);
+            }
+        };
+        std::thread::Builder::new().name("reload".into()).spawn(follow)?;
+        Ok(access)
+    }
+}
+
+fn load<T>(
+    path: PathBuf,
+    parse: fn(&str) -> anyhow::Result<T>,
+    apply: Apply,
+    followed: &mut Vec<Followed>,
+) -> anyhow::Result<T> {
+    let text = files::read(&path)?;
+    let parsed = parse(&text).with_context(|| path.display().to_string())?;
+    followed.push(Followed { path, apply, text, problem: None });
+    Ok(parsed)
+}
+
+fn reload(files: &mut [Followed], publish: &watch::Sender<Arc<Access>>) {
+    let mut access = Access::clone(&publish.borrow());
+    let changed = files.iter_mut().filter_map(|file| file.reload(&mut access)).collect::<Vec<_>>();
+    if changed.is_empty() {
+        return;
+    }
+    access.rejected_files = files.iter().filter(|file| file.problem.is_some()).count();
+    let serial = access.credentials.identity.serial.clone();
+    publish.send_replace(Arc::new(access));
+    if changed.iter().any(Result::is_ok) {
+        tracing::info!(serial, "reloaded the credentials and configuration");
+    }
+    for problem in changed.into_iter().filter_map(Result::err) {
+        tracing::error!(problem, "keeping the earlier credentials and configuration");
+    }
+}
+
+impl Followed {
+    /// `None` if there is no news. A text that failed is tried again, as a certificate that is not
+    /// valid yet will be.
+    fn reload(&mut self, access: &mut Access) -> Option<Result<(), String>> {
+        let read = files::read(&self.path);
+        let text = read.as_deref().unwrap_or_default().to_owned();
+        let is_new = text != self.text;
+        if is_new {
+            // A file that is still being copied may be valid, and yet lack its last tokens.
+            std::thread::sleep(SETTLING);
+            if text != files::read(&self.path).unwrap_or_default() {
+                return None;
+            }
+        } else if self.problem.is_none() {
+            return None;
+        }
+        let name = || self.path.display().to_string();
+        let applied = read.and_then(|text| (self.apply)(access, &text).with_context(name));
+        let applied = applied.map_err(|error| format!("{error:#}"));
+        (self.text, self.problem) = (text, applied.clone().err());
+        (is_new || applied.is_ok()).then_some(applied)
+    }
+}
+
+fn renew(access: &mut Access, text: &str) -> anyhow::Result<()> {
+    let credentials = Credentials::parse(text)?;
+    let (old, new) = (&access.credentials.identity, &credentials.identity);
+    ensure!(
+        (&new.cluster, new.role, &new.name) == (&old.cluster, old.role, &old.name),
+        "it now holds the credentials of another node"
+    );
+    access.credentials = credentials;
+    Ok(())
+}
+
+fn parse_config(text: &str) -> anyhow::Result<Config> {
+    Ok(Config::parse(text)?)
+}
+
+fn reconfigure(access: &mut Access, text: &str) -> anyhow::Result<()> {
+    let new = parse_config(text)?;
+    if let Some(old) = access.config.as_mut().filter(|it| it.founding_seal() != new.founding_seal())
+    {
+        // This may be another cluster's file, so it grants nothing. What it withdraws is withdrawn.
+        old.tokens.retain(|grant| new.tokens.contains(grant));
+        old.revoked.retain(|name| !new.revoked.contains(name));
+        old.revoked.extend(new.revoked);
+        anyhow::bail!("{FOUNDING} cannot change; put them back");
+    }
+    access.config = Some(new);
+    Ok(())
+}
+
+fn replace_https(access: &mut Access, text: &str) -> anyhow::Result<()> {
+    access.https = Some(tls::https_from(text)?);
+    Ok(())
+}
+
+fn warn_of_expiry(own: &Identity) {
+    let days = (own.expires - time::OffsetDateTime::now_utc().unix_timestamp()) / 86_400;
+    if days < WARNING_DAYS {
+        tracing::warn!(days, "this node's certificate expires soon; run `twinrun init renew`");
+    }
+}
