@@ -6,11 +6,13 @@
 //! | `context` | the runtime calls |
 //! | `invocation` | one copy of one handler: its tasks, its calls and its place on the tape |
 //! | `lossless` | the checks that what is stored reads back whole |
+//! | [`boundary`] | the seccomp filter that keeps handlers from files, sockets and processes |
 //! | [`engine`] | a worker's side of the scheduler |
 //! | [`claims`] | the tokens that let a worker send each effect once |
 //! | [`testing`] | a cluster in miniature, for unit tests of handlers |
 
 mod app;
+pub mod boundary;
 pub mod claims;
 mod context;
 pub mod engine;

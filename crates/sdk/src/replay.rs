@@ -1,9 +1,11 @@
 //! Runs a saved divergence again, on its tape alone. No service is even set up.
 
 use std::fmt::Write;
+use std::panic::resume_unwind;
 use std::path::Path;
 
 use anyhow::{Context, anyhow, bail};
+use twinrun_handler::boundary::{Boundary, STACK_BYTES};
 use twinrun_handler::engine::{Identity, LinkId, Output};
 use twinrun_handler::{App, Engine};
 use twinrun_proto::difference::Difference;
@@ -22,8 +24,15 @@ pub fn replay(app: &App, build: BuildId, file: &Path) -> anyhow::Result<String> 
     let read = || Divergence::load(&std::fs::read(file)?).map_err(|why| anyhow!(why));
     let divergence = read().with_context(|| format!("cannot read {}", file.display()))?;
     let saved = divergence.replay.as_ref().context("this divergence was saved without its tape")?;
-    let replays = (1..=REPLAYS).map(|number| Ok((NodeId(number), play(app, saved)?)));
-    let replays = replays.collect::<anyhow::Result<Vec<_>>>()?;
+    // As in a worker, the handler must not reach the outside by its own means.
+    let play_confined = || -> anyhow::Result<Vec<_>> {
+        Boundary::new(&[])?.confine()?;
+        (1..=REPLAYS).map(|number| Ok((NodeId(number), play(app, saved)?))).collect()
+    };
+    let replays = std::thread::scope(|scope| {
+        let thread = std::thread::Builder::new().stack_size(STACK_BYTES);
+        thread.spawn_scoped(scope, play_confined)?.join().unwrap_or_else(|it| resume_unwind(it))
+    })?;
 
     let mut text = format!("{} {}\n", divergence.entity, divergence.handler);
     if divergence.build != build {

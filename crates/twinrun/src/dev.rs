@@ -34,8 +34,10 @@ pub struct Args {
     /// Your worker binary, in place of the example ledger
     #[arg(long, value_name = "PATH", conflicts_with = "handler_us")]
     app: Option<PathBuf>,
-    #[command(flatten)]
-    cost: crate::worker::HandlerCost,
+    /// Microseconds of processor time that each copy of a transfer, authorize, withdraw or payout
+    /// spends while it holds the payer
+    #[arg(long, value_name = "N", value_parser = crate::worker::microseconds())]
+    handler_us: Option<u32>,
     /// Let the token inject faults
     #[arg(long)]
     allow_faults: bool,
@@ -64,7 +66,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         port: (port != 0).then_some(port),
         app,
         allow_faults,
-        worker_args: args.cost.worker_args(),
+        worker_args: crate::worker::cost_flag(args.handler_us),
         services: args.services.into_iter().collect(),
         ..Options::new(std::env::current_exe()?, dir)
     };

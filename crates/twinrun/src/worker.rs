@@ -9,8 +9,10 @@ use twinrun_specimens::evolving;
 pub struct Args {
     #[command(flatten)]
     worker: WorkerArgs,
-    #[command(flatten)]
-    cost: HandlerCost,
+    /// Microseconds of processor time that each copy of a transfer, authorize, withdraw or payout
+    /// spends while it holds the payer
+    #[arg(long, value_name = "N", value_parser = microseconds())]
+    handler_us: Option<u32>,
     /// Also serve the handlers that test the runtime. Some of them take the worker down.
     #[arg(long, hide = true, requires = "allow_faults")]
     specimens: bool,
@@ -19,25 +21,19 @@ pub struct Args {
     next_schema: bool,
 }
 
-/// A flag of the example's worker, which `twinrun dev` and `twinrun bench` pass on.
-#[derive(clap::Args)]
-pub struct HandlerCost {
-    /// Microseconds of processor time that each copy of a transfer, authorize, withdraw or payout
-    /// spends while it holds the payer
-    #[arg(long, value_name = "N", default_value_t = 0)]
-    #[arg(value_parser = clap::value_parser!(u32).range(..=1_000_000))]
-    handler_us: u32,
+/// Parses `--handler-us`, which stays well below the time at which a handler counts as hung.
+pub fn microseconds() -> clap::builder::RangedI64ValueParser<u32> {
+    clap::value_parser!(u32).range(..=1_000_000)
 }
 
-impl HandlerCost {
-    pub fn worker_args(&self) -> Vec<String> {
-        let flag = (self.handler_us > 0).then(|| format!("--handler-us={}", self.handler_us));
-        flag.into_iter().collect()
-    }
+/// How `twinrun dev` and `twinrun bench` pass `--handler-us` on to their workers.
+pub fn cost_flag(handler_us: Option<u32>) -> Vec<String> {
+    handler_us.map(|us| format!("--handler-us={us}")).into_iter().collect()
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let ledger = twinrun_ledger::app_with_cost(Duration::from_micros(args.cost.handler_us.into()));
+    let ledger =
+        twinrun_ledger::app_with_cost(Duration::from_micros(args.handler_us.unwrap_or(0).into()));
     let app = match (args.specimens, args.next_schema) {
         (false, _) => ledger,
         (true, false) => evolving::add_to::<1>(twinrun_specimens::add_to(ledger)),

@@ -33,7 +33,7 @@ pub struct Counted {
 }
 
 pub fn add_to<const SCHEMA: u32>(app: App) -> App {
-    app.public("add", add::<SCHEMA>).public("give", give::<SCHEMA>)
+    crate::lossy::add_vault(app, SCHEMA).public("add", add::<SCHEMA>).public("give", give::<SCHEMA>)
 }
 
 /// Adds one coin.

@@ -7,13 +7,17 @@
 //! | [`drifting`] | go around the runtime, and must be reported as nondeterministic |
 //! | [`evolving`] | belong to the type `purse`, which has two schemas |
 //! | [`harmful`] | fail, or take their worker down with them |
+//! | [`lossy`] | store what would not read back, and must be refused |
+//! | [`trespassing`] | use files, sockets, processes and threads of their own, and must be stopped |
 //! | [`timed`] | are of a chosen size, for benchmarks |
 
 pub mod drifting;
 pub mod evolving;
 pub mod harmful;
+pub mod lossy;
 pub mod sound;
 pub mod timed;
+pub mod trespassing;
 
 use std::collections::HashMap;
 
@@ -37,7 +41,9 @@ impl Specimen {
 }
 
 pub fn add_to(app: App) -> App {
-    app.public("medley", sound::medley)
+    lossy::add_to(app)
+        .public("trespass", trespassing::trespass)
+        .public("medley", sound::medley)
         .public("note", sound::note)
         .public("note_later", sound::note_later)
         .public("wire_later", sound::wire_later)

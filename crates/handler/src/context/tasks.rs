@@ -13,7 +13,8 @@ use twinrun_proto::limits::STATE_BYTES;
 use twinrun_proto::outcome::Ending;
 
 use super::Context;
-use crate::error::{Unavailable, panicked};
+use crate::boundary::Forbidden;
+use crate::error::{Unavailable, fail, panicked};
 use crate::invocation::{Call, Question, text};
 use crate::state::State;
 
@@ -66,11 +67,16 @@ impl<S: State> Context<S> {
         let invocation = self.invocation.clone();
         async move {
             let (sender, mut receiver) = oneshot::channel();
-            let work = Box::new(move || drop(sender.send(catch_unwind(AssertUnwindSafe(work)))));
+            let work = Box::new(move || {
+                Forbidden::take();
+                let done = catch_unwind(AssertUnwindSafe(work));
+                drop(sender.send((done, Forbidden::take())));
+            });
             invocation.read(Question::Thread { work: Some(work), finished: false }).await;
             let value = match receiver.try_recv() {
-                Ok(Some(Ok(value))) => value,
-                Ok(Some(Err(payload))) => invocation.halt(panicked(&*payload)),
+                Ok(Some((_, Some(call)))) => invocation.halt(fail(call)),
+                Ok(Some((Ok(value), None))) => value,
+                Ok(Some((Err(payload), None))) => invocation.halt(panicked(&*payload)),
                 _ => invocation.halt(Ending::Retry { message: "no thread ran the work".into() }),
             };
             let encoded = invocation.encode("a thread's result", &value, STATE_BYTES);

@@ -23,6 +23,7 @@ use twinrun_proto::worker::Step;
 use super::calls::line;
 use super::reads::{OpenRead, Question};
 use super::{Host, Invocation};
+use crate::boundary::Forbidden;
 use crate::engine::TaskId;
 use crate::error::{fail, message, panicked};
 
@@ -138,7 +139,11 @@ impl Player {
     /// Plays as far as it can. Once this has given a result, it must not be called again.
     pub fn play(&mut self, outside: &mut impl Outside) -> Option<Played> {
         self.invocation.host.pulse.tick(self.invocation.step.request.subject.seal);
+        // One that is noted already came from the destructors of another handler, after its end.
+        Forbidden::take();
         let caught = catch_unwind(AssertUnwindSafe(|| self.play_on(outside)));
+        // A handler that panics on the error of a forbidden call fails because of that call.
+        let caught = Forbidden::take().map_or(caught, |call| Ok(Some(fail(call))));
         let ending = caught.unwrap_or_else(|payload| Some(panicked(&*payload)));
         let ending = self.invocation.halted.take().map(|ending| *ending).or(ending)?;
         if !matches!(ending, Ending::Commit(_)) {
@@ -174,7 +179,12 @@ impl Player {
             return Some(*ending);
         }
         loop {
-            if let Some(ending) = self.invocation.tasks.run(self.handler.as_mut()?) {
+            let ended = self.invocation.tasks.run(self.handler.as_mut()?);
+            // Checked at every standstill, so that all copies stop after the same events.
+            if let Some(call) = Forbidden::take() {
+                return Some(fail(call));
+            }
+            if let Some(ending) = ended {
                 return Some(self.unheeded_event().unwrap_or(ending));
             }
             match self.at_standstill(outside) {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use twinrun_proto::difference::Difference;
@@ -16,10 +17,9 @@ use twinrun_proto::worker::{
     Dispatch, Events, FromWorker, Preludes, Replay, Run, Stamp, Step, ToWorker,
 };
 use twinrun_proto::{
-    BuildId, Incarnation, MachineId, Moment, NodeId, Now, ShardId, Timestamp, codec,
+    BuildId, Incarnation, MachineId, Moment, Name, NodeId, Now, ShardId, Timestamp, codec,
 };
 
-use super::fakes::Fakes;
 use crate::App;
 use crate::engine::{Engine, Identity, LinkId, Output, TaskId};
 
@@ -42,6 +42,9 @@ pub(super) enum Attempted {
     Diverged,
     TimedOut,
 }
+
+/// Asks a fake service, and gives its answer with the delay, unless there is none.
+type LookUp<'a> = dyn Fn(Name, Bytes) -> Option<(Duration, Bytes)> + 'a;
 
 /// The last message of each engine that was asked, and the events that the lead streamed.
 type Exchanged = (Vec<FromWorker>, Vec<Event>);
@@ -72,7 +75,7 @@ impl Crew {
         &mut self,
         mut step: Step,
         record: Option<&Record>,
-        fakes: &mut Fakes,
+        fakes: &LookUp,
     ) -> Attempted {
         let attempted = self.dispatch(step.clone(), record, fakes);
         if !matches!(attempted, Attempted::Agreed(Ending::NeedsPrelude)) {
@@ -92,12 +95,7 @@ impl Crew {
         self.dispatch(step, record, fakes)
     }
 
-    fn dispatch(
-        &mut self,
-        mut step: Step,
-        record: Option<&Record>,
-        fakes: &mut Fakes,
-    ) -> Attempted {
+    fn dispatch(&mut self, mut step: Step, record: Option<&Record>, fakes: &LookUp) -> Attempted {
         let (attempt, lead) = (self.next_attempt(), NodeId(LEAD as u32));
         let runs = vec![Run { record: record.cloned(), steps: vec![step.clone().into()] }];
         let dispatch = ToWorker::Dispatch(Arc::new(Dispatch::new(
@@ -148,7 +146,7 @@ impl Crew {
         &mut self,
         step: &Step,
         record: Option<&Record>,
-        fakes: &mut Fakes,
+        fakes: &LookUp,
     ) -> Option<Difference> {
         let (clock, trusted) = (self.clock, self.faults.len());
         let mut replay = || {
@@ -176,7 +174,7 @@ impl Crew {
         asked: std::ops::Range<usize>,
         attempt: AttemptId,
         message: ToWorker,
-        fakes: &mut Fakes,
+        fakes: &LookUp,
     ) -> Option<Exchanged> {
         let deadline = self.clock + ATTEMPT_TIME;
         let (mut answers, mut events) = (BTreeMap::new(), Vec::new());
@@ -188,7 +186,7 @@ impl Crew {
             {
                 match output {
                     Output::Lookup { task, service, request, .. } => {
-                        if let Some((delay, answer)) = fakes.call(&service, &request) {
+                        if let Some((delay, answer)) = fakes(service, request) {
                             finishing
                                 .insert((self.clock + delay, copy, task), Observed::Answer(answer));
                         }

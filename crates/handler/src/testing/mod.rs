@@ -1,8 +1,9 @@
-//! A cluster in miniature, for unit tests of handlers: one thread, virtual time and fake services.
+//! A cluster in miniature, for unit tests of handlers: virtual time and fake services.
 //!
 //! Every invocation runs as several copies on the workers' own engine. A handler that is not
 //! deterministic fails the test, with the first call at which its copies differ.
 
+mod confined;
 mod crew;
 mod effects;
 mod fakes;
@@ -11,7 +12,7 @@ mod invoke;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crew::Crew;
+use confined::ConfinedCrew;
 pub use effects::EffectInDoubt;
 use fakes::Fakes;
 pub use fakes::Reply;
@@ -58,7 +59,7 @@ pub struct Parked {
 
 /// Runs an application's handlers. Its methods panic on a test's own mistakes.
 pub struct TestKit {
-    crew: Crew,
+    crew: ConfinedCrew,
     fakes: Fakes,
     rng: ChaCha8Rng,
     records: BTreeMap<Entity, Record>,
@@ -89,7 +90,7 @@ impl TestKit {
     pub fn with(app: App, copies: usize, seed: u64) -> Self {
         assert!(copies >= 2, "one copy has nothing to be compared with");
         Self {
-            crew: Crew::new(app, copies, seed, START),
+            crew: ConfinedCrew::new(app, copies, seed, START),
             fakes: Fakes::default(),
             rng: ChaCha8Rng::seed_from_u64(seed),
             records: BTreeMap::new(),

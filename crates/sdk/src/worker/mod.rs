@@ -3,11 +3,14 @@
 //! | Thread | Runs |
 //! | --- | --- |
 //! | main | the listener, joining, signals and the [`watchdog`]; none of the user's code |
-//! | handlers | some of the keepers' links, with their handlers and lookups: see [`runner`] |
+//! | links | some of the keepers' links, and their handlers' lookups: see [`runner`] |
+//! | handlers | those links' handlers, with no files or sockets: see [`engine_thread`] |
+//! | work | the closures of `cx.thread`, confined in the same way |
 //! | effects | claimed effects, so that a handler that hangs cannot lose a bank's answer |
 
 mod args;
 mod effects;
+mod engine_thread;
 mod join;
 mod process;
 mod program;

@@ -1,30 +1,26 @@
-//! One thread that runs handlers.
-//!
-//! A dispatch is read, run and answered here, with its lookups, so it never waits for another
-//! thread to wake. Inputs that arrive together are handled together, and their answers share a write.
+//! One thread that does the socket work for an [`engine_thread`]: its keepers' links and its lookups.
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::sync::atomic::AtomicBool;
 
 use foldhash::HashMap;
 use tokio::sync::mpsc;
-use tokio::task::{AbortHandle, spawn_blocking, spawn_local, yield_now};
-use tokio::time::sleep_until;
+use tokio::task::{AbortHandle, spawn_local};
+use twinrun_handler::App;
 use twinrun_handler::engine::{Identity, LinkId, Output, TaskId};
-use twinrun_handler::{App, Engine};
 use twinrun_net::{Connection, Node, Receiver, Sender};
 use twinrun_proto::tape::Observed;
 use twinrun_proto::worker::{FromWorker, ToWorker};
-use twinrun_proto::{Moment, Seal, limits};
+use twinrun_proto::{Seal, limits};
 
 use super::effects::Effects;
+use super::engine_thread::{self, Input, Report};
+use super::threads::{WorkPool, boundary};
 use super::watchdog::{Pulse, Watchdog};
 use crate::service::{Call, Services};
-
-/// Links are not read while this many inputs wait, so a backlog stays with its keeper.
-const BACKLOG: usize = 256;
 
 /// What all of a process's runners have in common.
 #[derive(Clone)]
@@ -46,27 +42,12 @@ pub enum Order {
     Tell(usize, FromWorker),
 }
 
-enum Input {
-    Opened(LinkId, Sender<FromWorker>),
-    Message(LinkId, ToWorker),
-    Closed(LinkId),
-    Finished(TaskId, Observed),
-}
-
-impl Input {
-    fn is_ping(&self) -> bool {
-        matches!(self, Self::Message(_, ToWorker::Ping(_)))
-    }
-}
-
-pub struct Runner {
+struct Runner {
     setting: Arc<Setting>,
-    engine: Engine,
-    pulse: Arc<Pulse>,
-    links: HashMap<LinkId, Sender<FromWorker>>,
-    links_opened: u64,
-    tasks: HashMap<TaskId, AbortHandle>,
     inputs: mpsc::Sender<Input>,
+    links: RefCell<HashMap<LinkId, Sender<FromWorker>>>,
+    tasks: RefCell<HashMap<TaskId, AbortHandle>>,
+    work: WorkPool,
 }
 
 pub async fn run(
@@ -75,103 +56,56 @@ pub async fn run(
     idle: Arc<AtomicBool>,
     mut orders: mpsc::UnboundedReceiver<Order>,
 ) {
-    let (inputs, mut waiting) = mpsc::channel(BACKLOG);
-    let clock = setting.node.clock().clone();
-    let engine = Engine::new(setting.app.clone(), setting.identity, setting.node.faults().clone());
-    pulse.follow(engine.pulse());
+    let started = boundary().and_then(|boundary| {
+        let work = WorkPool::new(boundary.clone())?;
+        Ok((work, engine_thread::start(setting.clone(), boundary, pulse, idle)?))
+    });
+    let (work, (inputs, mut reports)) = started.expect("cannot start a thread for handlers");
     let (links, tasks) = Default::default();
-    let mut runner = Runner { setting, engine, pulse, links, links_opened: 0, tasks, inputs };
-
-    let mut batch = Vec::with_capacity(BACKLOG);
-    let mut armed = Moment::NEVER;
-    let mut timer = std::pin::pin!(sleep_until(clock.instant(armed).into()));
+    let runner = Rc::new(Runner { setting, inputs, links, tasks, work });
+    let mut connections = 0;
     loop {
         tokio::select! {
-            _ = waiting.recv_many(&mut batch, BACKLOG) => {
-                // A pong leaves before the work behind its ping starts, as that work may hang.
-                while let Some(at) = batch.iter().position(Input::is_ping) {
-                    runner.handle(batch.drain(..=at));
-                    runner.act();
-                    yield_now().await;
+            Some(report) = reports.recv() => match report {
+                Report::Outputs(outputs) => outputs.into_iter().for_each(|it| runner.perform(it)),
+                Report::ToEveryLink(message) => {
+                    runner.links.borrow().values().for_each(|link| _ = link.send(&message));
                 }
-                runner.handle(batch.drain(..));
-            }
+            },
             order = orders.recv() => match order {
-                Some(order) => runner.obey(order),
+                Some(order) => runner.clone().obey(order, &mut connections),
                 None => return,
             },
-            () = &mut timer, if armed != Moment::NEVER => {
-                armed = Moment::NEVER;
-                runner.pulse.during(|| runner.engine.wake(clock.now()));
-            }
-        }
-        runner.act();
-        idle.store(runner.engine.is_idle(), Ordering::Relaxed);
-        // Most deadlines are lookups' timeouts, which never come. Waking early costs less than
-        // moving the timer for each.
-        if runner.engine.next_wake() < armed {
-            armed = runner.engine.next_wake();
-            timer.as_mut().reset(clock.instant(armed).into());
         }
     }
 }
 
 impl Runner {
-    fn obey(&mut self, order: Order) {
+    fn obey(self: Rc<Self>, order: Order, connections: &mut u64) {
         match order {
             Order::Serve(connection, handle) => {
-                self.links_opened += 1;
-                let link = self.links_opened;
-                let (sender, receiver) = connection.split();
-                let effects = self.setting.effects.clone();
-                let reading = read(link, sender, receiver, effects, self.inputs.clone());
+                *connections += 1;
+                let (number, (sender, receiver)) = (*connections, connection.split());
                 spawn_local(async move {
-                    reading.await;
+                    self.read(number, sender, receiver).await;
                     drop(handle);
                 });
             }
             Order::Drain(hung_by) => {
-                hung_by.into_iter().for_each(|request| self.engine.report_hang(request));
-                self.engine.drain();
-                let pong = FromWorker::Pong(self.engine.pong(self.setting.node.clock().now(), 0));
-                self.links.values().for_each(|link| _ = link.send(&pong));
+                spawn_local(async move { self.tell_engine(Input::Drain(hung_by)).await });
             }
             Order::Tell(nth, message) => {
-                let link = self.links.values().nth(nth % self.links.len().max(1));
+                let links = self.links.borrow();
+                let link = links.values().nth(nth % links.len().max(1));
                 link.into_iter().for_each(|link| _ = link.send(&message));
             }
         }
     }
 
-    fn handle(&mut self, inputs: impl Iterator<Item = Input>) {
-        let Self { engine, links, tasks, setting, pulse, .. } = self;
-        let clock = setting.node.clock();
-        for input in inputs {
-            pulse.during(|| match input {
-                Input::Message(link, message) => engine.handle(clock.now(), link, message),
-                Input::Opened(link, sender) => _ = links.insert(link, sender),
-                Input::Closed(link) => {
-                    links.remove(&link);
-                    engine.link_closed(link);
-                }
-                Input::Finished(task, observed) => {
-                    tasks.remove(&task);
-                    engine.finish(clock.now(), task, observed);
-                }
-            });
-        }
-    }
-
-    fn act(&mut self) {
-        while let Some(output) = self.pulse.during(|| self.engine.poll_output()) {
-            self.perform(output);
-        }
-    }
-
-    fn perform(&mut self, output: Output) {
+    fn perform(self: &Rc<Self>, output: Output) {
         match output {
             Output::Send(link, message) => {
-                _ = self.links.get(&link).map(|link| link.send(&message))
+                _ = self.links.borrow().get(&link).map(|link| link.send(&message))
             }
             Output::Lookup { task, service, request, trace } => {
                 let setting = self.setting.clone();
@@ -185,52 +119,60 @@ impl Runner {
             }
             Output::Thread { task, work } => {
                 let pulse = self.setting.watchdog.watch(limits::ATTEMPT_TIME);
+                let working = self.work.run(move || pulse.during(work));
                 self.start(task, async move {
-                    let working = spawn_blocking(move || pulse.during(work));
                     let _ = working.await;
                     Observed::Done
                 });
             }
-            Output::Cancel(task) => _ = self.tasks.remove(&task).map(|running| running.abort()),
-            Output::Stall(ms) => std::thread::sleep(Duration::from_millis(ms)),
+            Output::Cancel(task) => _ = self.tasks.borrow_mut().remove(&task).map(|it| it.abort()),
+            Output::Stall(_) => unreachable!("the engine's thread stalls itself"),
         }
     }
 
-    fn start(&mut self, task: TaskId, work: impl Future<Output = Observed> + 'static) {
-        let inputs = self.inputs.clone();
+    fn start(self: &Rc<Self>, task: TaskId, work: impl Future<Output = Observed> + 'static) {
+        let runner = self.clone();
         let running = spawn_local(async move {
-            let _ = inputs.send(Input::Finished(task, work.await)).await;
+            let observed = work.await;
+            runner.tasks.borrow_mut().remove(&task);
+            runner.tell_engine(Input::Finished(task, observed)).await;
         });
-        self.tasks.insert(task, running.abort_handle());
+        self.tasks.borrow_mut().insert(task, running.abort_handle());
     }
-}
 
-/// Each channel of a keeper's connection is one of its lanes, and a link of its own to the engine.
-async fn read(
-    connection: u64,
-    sender: Sender<FromWorker>,
-    mut receiver: Receiver<ToWorker>,
-    effects: Effects,
-    inputs: mpsc::Sender<Input>,
-) {
-    let link_of = |channel: u16| LinkId(connection << u16::BITS | u64::from(channel));
-    let mut channels = BTreeSet::new();
-    let why = loop {
-        let message = match receiver.recv().await {
-            Ok(message) => message,
-            Err(why) => break why,
+    /// Each channel of a keeper's connection is one of its threads, and a link of its own to the
+    /// engine.
+    async fn read(
+        &self,
+        connection: u64,
+        sender: Sender<FromWorker>,
+        mut receiver: Receiver<ToWorker>,
+    ) {
+        let link_of = |channel: u16| LinkId(connection << u16::BITS | u64::from(channel));
+        let mut channels = BTreeSet::new();
+        let why = loop {
+            let message = match receiver.recv().await {
+                Ok(message) => message,
+                Err(why) => break why,
+            };
+            let channel = receiver.channel();
+            let (link, sender) = (link_of(channel), sender.on_channel(channel));
+            if channels.insert(channel) {
+                self.links.borrow_mut().insert(link, sender.clone());
+            }
+            if let Some(message) = self.setting.effects.intercept(&sender, message) {
+                self.tell_engine(Input::Message(link, message)).await;
+            }
         };
-        let channel = receiver.channel();
-        let (link, sender) = (link_of(channel), sender.on_channel(channel));
-        if channels.insert(channel) {
-            let _ = inputs.send(Input::Opened(link, sender.clone())).await;
+        tracing::debug!(%why, "a keeper's link has ended");
+        for link in channels.into_iter().map(link_of) {
+            self.links.borrow_mut().remove(&link);
+            self.tell_engine(Input::Closed(link)).await;
         }
-        if let Some(message) = effects.intercept(&sender, message) {
-            let _ = inputs.send(Input::Message(link, message)).await;
-        }
-    };
-    tracing::debug!(%why, "a keeper's link has ended");
-    for channel in channels {
-        let _ = inputs.send(Input::Closed(link_of(channel))).await;
+    }
+
+    /// Waits while the engine has a backlog.
+    async fn tell_engine(&self, input: Input) {
+        let _ = self.inputs.send(input).await;
     }
 }

@@ -88,7 +88,7 @@ impl Thread {
         let (pulse, idle) = (setting.watchdog.watch(hang_limit), Arc::new(AtomicBool::new(true)));
         let thread = Self { orders, pulse: pulse.clone(), idle: idle.clone(), sockets: Vec::new() };
         let setting = setting.clone();
-        spawn_thread("handlers", move || runner::run(setting, pulse, idle, inbox))?;
+        spawn_thread("links", move || runner::run(setting, pulse, idle, inbox))?;
         Ok(thread)
     }
 

@@ -1,36 +1,99 @@
-//! Threads that each run their own tasks and sockets.
+//! A worker's threads: those that may use sockets, and the confined ones that run handlers.
 
 use std::io;
+use std::os::fd::RawFd;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use tokio::runtime::{Builder, LocalOptions, LocalRuntime};
+use tokio::runtime::{Builder, LocalOptions, LocalRuntime, Runtime};
+use tokio::task::JoinHandle;
+use twinrun_handler::boundary::{Boundary, STACK_BYTES};
 
-/// As much as a program's main thread has, where handlers' unit tests might have been tried.
-const STACK_BYTES: usize = 8 << 20;
 /// For each runner: work that handlers hand to threads. More than this waits its turn.
 const WORK_THREADS: usize = 64;
 
 pub fn runtime() -> io::Result<LocalRuntime> {
-    Builder::new_current_thread()
-        .enable_all()
-        .max_blocking_threads(WORK_THREADS)
-        .thread_name("work")
-        .thread_stack_size(STACK_BYTES)
-        .build_local(LocalOptions::default())
+    Builder::new_current_thread().enable_all().build_local(LocalOptions::default())
 }
 
-/// Panics of the user's code are caught before they get here. Any other ends the process, which
-/// would otherwise accept work for a thread that is gone.
+/// Starts a thread that runs its own tasks and sockets.
 pub fn spawn_thread<F: Future<Output = ()> + 'static>(
     name: &str,
     body: impl FnOnce() -> F + Send + 'static,
 ) -> io::Result<()> {
+    spawn(name, runtime, body)
+}
+
+/// Starts a thread that has tasks and timers, and is confined before any of them runs.
+pub fn spawn_confined<F: Future<Output = ()> + 'static>(
+    name: &str,
+    boundary: Boundary,
+    body: impl FnOnce() -> F + Send + 'static,
+) -> io::Result<()> {
+    let runtime = move || {
+        let runtime =
+            Builder::new_current_thread().enable_time().build_local(LocalOptions::default())?;
+        boundary.confine().map(|()| runtime)
+    };
+    spawn(name, runtime, body)
+}
+
+fn spawn<F: Future<Output = ()> + 'static>(
+    name: &str,
+    runtime: impl FnOnce() -> io::Result<LocalRuntime> + Send + 'static,
+    body: impl FnOnce() -> F + Send + 'static,
+) -> io::Result<()> {
     let run = move || {
-        let runtime = runtime().expect("cannot start a runtime");
+        let runtime = runtime().expect("cannot set up a thread");
         // As a task, so that other tasks can wake it without a system call.
         runtime.block_on(runtime.spawn_local(body())).expect("the thread's main task failed");
     };
-    let guarded =
-        move || catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|_| std::process::abort());
-    std::thread::Builder::new().name(name.into()).stack_size(STACK_BYTES).spawn(guarded).map(drop)
+    let thread = std::thread::Builder::new().name(name.into()).stack_size(STACK_BYTES);
+    thread.spawn(|| or_abort(run)).map(drop)
+}
+
+/// Panics of the user's code are caught before they get here. Any other ends the process, which
+/// would otherwise accept work for a thread that is gone.
+fn or_abort(run: impl FnOnce()) {
+    catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|_| std::process::abort());
+}
+
+/// The boundary for threads that must be able to wake the runtimes which exist by now.
+pub fn boundary() -> io::Result<Boundary> {
+    Boundary::new(&if cfg!(target_os = "linux") { eventfds()? } else { Vec::new() })
+}
+
+/// A runtime is woken by a write to its eventfd, and tokio does not tell which that is.
+fn eventfds() -> io::Result<Vec<RawFd>> {
+    let open = std::fs::read_dir("/proc/self/fd")?.flatten();
+    let eventfds = open.filter(|fd| {
+        fd.path().read_link().is_ok_and(|target| target.as_os_str() == "anon_inode:[eventfd]")
+    });
+    Ok(eventfds.filter_map(|fd| fd.file_name().to_str()?.parse().ok()).collect())
+}
+
+/// Confined threads for `cx.thread`. The runner's own pool will not do, as it resolves host names.
+pub struct WorkPool(Option<Runtime>);
+
+impl WorkPool {
+    pub fn new(boundary: Boundary) -> io::Result<Self> {
+        let confine = move || or_abort(|| boundary.confine().expect("cannot set up a thread"));
+        let runtime = Builder::new_current_thread()
+            .max_blocking_threads(WORK_THREADS)
+            .thread_name("work")
+            .thread_stack_size(STACK_BYTES)
+            .on_thread_start(confine)
+            .build()?;
+        Ok(Self(Some(runtime)))
+    }
+
+    pub fn run(&self, work: impl FnOnce() + Send + 'static) -> JoinHandle<()> {
+        self.0.as_ref().expect("it is taken only when dropped").spawn_blocking(work)
+    }
+}
+
+impl Drop for WorkPool {
+    /// Does not wait for the threads, as one may hang.
+    fn drop(&mut self) {
+        self.0.take().into_iter().for_each(Runtime::shutdown_background);
+    }
 }

@@ -69,7 +69,7 @@ pub struct Run {
     pub threads: Option<NonZeroUsize>,
 
     /// Use the running cluster of this cluster.json, in place of starting one
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["own", "handler_us"], help_heading = RUNNING)]
+    #[arg(long, value_name = "FILE", conflicts_with = "own", help_heading = RUNNING)]
     pub cluster: Option<PathBuf>,
     /// Where the workers' `bank` is, if not in that file. Repeatable
     #[arg(long = "bank", value_name = "URL", requires = "cluster", help_heading = RUNNING)]
@@ -127,8 +127,9 @@ pub struct OwnCluster {
     /// No thread is ever pinned, so this changes nothing
     #[arg(long = "no-pinning", hide = true)]
     _no_pinning: bool,
-    #[command(flatten)]
-    cost: crate::worker::HandlerCost,
+    /// As for `twinrun dev`
+    #[arg(long, value_name = "N", value_parser = crate::worker::microseconds())]
+    handler_us: Option<u32>,
 }
 
 #[derive(clap::Args)]
@@ -207,7 +208,7 @@ impl OwnCluster {
             workers,
             shards,
             port,
-            worker_args: self.cost.worker_args(),
+            worker_args: crate::worker::cost_flag(self.handler_us),
             ..usual
         };
         adjust(&mut options);

@@ -24,13 +24,13 @@ const CALLERS: usize = 32;
 const WORKERS: usize = 6;
 
 /// Workers that run a copy of the program which is one byte longer, and so another build.
-struct NewWorkers {
+pub struct NewWorkers {
     processes: Vec<Child>,
     _dir: TempDir,
 }
 
 impl NewWorkers {
-    fn start(lab: &Lab) -> Self {
+    pub fn start(lab: &Lab) -> Self {
         let dir = TempDir::new().unwrap();
         let program = dir.path().join("next");
         // A file that this process wrote could be open in another test's fork, and refuse to run.
@@ -96,7 +96,7 @@ impl Caller {
     }
 }
 
-async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
+pub async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
     let started = Instant::now();
     while !holds().await {
         assert!(started.elapsed() < Duration::from_secs(120), "never happened: {what}");
@@ -115,7 +115,7 @@ async fn all_move_on(callers: &[Caller], or_refused: bool) {
 }
 
 /// Runs a command, as an operator would.
-async fn operate(lab: &Lab, command: &str) -> Value {
+pub async fn operate(lab: &Lab, command: &str) -> Value {
     let mut twinrun = tokio::process::Command::new(TWINRUN);
     twinrun.env("TWINRUN_CLUSTER", lab.cluster.manifest_file()).args(command.split(' '));
     let output = twinrun.args(["--json", "--wait", "60"]).output().await.unwrap();
@@ -125,6 +125,17 @@ async fn operate(lab: &Lab, command: &str) -> Value {
 
 async fn listed(lab: &Lab, what: &str, command: &str) -> Vec<Value> {
     serde_json::from_value(operate(lab, command).await[what].take()).unwrap()
+}
+
+/// Gives the ID of the build that [`NewWorkers`] run, once they have all joined.
+pub async fn await_new_build(lab: &Lab) -> String {
+    let newest = async || listed(lab, "builds", "build").await.pop().unwrap();
+    eventually("the new workers have joined", async || {
+        let build = newest().await;
+        build["state"] == "registered" && build["workers"] == WORKERS
+    })
+    .await;
+    newest().await["id"].as_str().unwrap().to_owned()
 }
 
 async fn invoke<R: DeserializeOwned + std::fmt::Debug>(
@@ -222,13 +233,7 @@ async fn a_schema_change_is_tried_activated_and_rolled_back_under_load() {
     let load = callers.iter().enumerate().map(|(n, it)| it.run(&lab.client, purse(n), &stop));
     let (_, _new_workers) = tokio::join!(join_all(load), async {
         let new_workers = NewWorkers::start(&lab);
-        let newest = async || listed(&lab, "builds", "build").await.pop().unwrap();
-        eventually("the new workers have joined", async || {
-            let build = newest().await;
-            build["state"] == "registered" && build["workers"] == WORKERS
-        })
-        .await;
-        let build = newest().await["id"].as_str().unwrap().to_owned();
+        let build = await_new_build(&lab).await;
         try_on_a_share(&lab, &callers, &build).await;
         activate_with_work_open(&lab, &callers, &build).await;
         roll_back_and_forward(&lab, &callers, &build).await;

@@ -2,6 +2,7 @@
 
 mod builds;
 mod lab;
+mod mistakes;
 mod takedowns;
 
 use std::collections::BTreeSet;

@@ -1,0 +1,80 @@
+//! A handler's mistake ends its invocation, loses nothing, and leaves the workers serving.
+
+use std::fs;
+use std::net::TcpListener;
+use std::time::Duration;
+
+use serde::Serialize;
+use twinrun_client::{Ended, Error, Invocation, Patience};
+use twinrun_specimens::trespassing::Act;
+
+use crate::builds::{NewWorkers, await_new_build, eventually, operate};
+use crate::lab::{Lab, committed};
+
+#[track_caller]
+fn assert_failed(ended: Ended<()>, words: &[&str]) {
+    let has_words = |message: &str| words.iter().all(|word| message.contains(word));
+    assert!(matches!(&ended, Ended::Failed { message, .. } if has_words(message)), "{ended:?}");
+}
+
+fn invocation(entity: &str, handler: &str, id: &str, input: impl Serialize) -> Invocation {
+    Invocation::new(entity.parse().unwrap(), handler, id, &input).unwrap()
+}
+
+#[tokio::test]
+async fn a_handler_cannot_go_around_the_runtime() {
+    let lab = Lab::start(3, &[]).await;
+    let (dir, bank) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let (file, address) = (dir.path().join("payouts"), bank.local_addr().unwrap().to_string());
+    fs::write(&file, "").unwrap();
+    for on_thread in [false, true] {
+        let acts = Act::forbidden(file.to_str().unwrap(), &address);
+        for (n, (act, words)) in acts.into_iter().enumerate() {
+            let id = format!("{n}-{on_thread}");
+            assert_failed(lab.invoke("a", "trespass", id, (act, on_thread)).await, &words);
+        }
+        committed::<()>(lab.invoke("a", "trespass", on_thread, (Act::Harmless, on_thread)).await);
+    }
+    assert_eq!((lab.tally("a", "acts").await, lab.counter("divergences").await), (2, 0));
+    assert_eq!((fs::read(file).unwrap(), fs::read_dir(dir.path()).unwrap().count()), (vec![], 1));
+    bank.set_nonblocking(true).unwrap();
+    assert!(bank.accept().is_err());
+}
+
+#[tokio::test]
+async fn a_write_that_would_not_read_back_is_refused_and_the_entity_stays_usable() {
+    let lab = Lab::start(3, &[]).await;
+    let invoke = async |invocation| lab.client.invoke::<()>(invocation).await.unwrap();
+    assert_failed(invoke(invocation("locker/a", "hold", "1", [7])).await, &["the state", "`7`"]);
+    assert_failed(invoke(invocation("locker/a", "charge", "2", 5)).await, &["send's input", "fee"]);
+    assert_eq!(committed(invoke(invocation("locker/a", "hold", "3", [0; 0])).await).version, 1);
+}
+
+#[tokio::test]
+async fn a_deployment_neither_erases_a_field_nor_rounds_a_number() {
+    const RESERVE: u128 = 20000000000000000001;
+    let lab = Lab::start(3, &[]).await;
+    for (vault, balance) in [("vault/full", Some(5000)), ("vault/empty", None)] {
+        let fill = invocation(vault, "fill", "fill", (balance, RESERVE));
+        committed::<()>(lab.client.invoke(fill).await.unwrap());
+    }
+    let _new_workers = NewWorkers::start(&lab);
+    operate(&lab, &format!("build activate {}", await_new_build(&lab).await)).await;
+
+    let client = lab.client.clone().with_patience(Patience::yielding(Duration::from_secs(60)));
+    let mut tries = 0..;
+    let migrated = format!(r#"{{"funds":0,"reserve":{RESERVE}}}"#);
+    eventually("the new build shows the vault", async || {
+        let show = invocation("vault/empty", "show", &tries.next().unwrap().to_string(), ());
+        committed::<String>(client.invoke(show).await.unwrap()).result == migrated
+    })
+    .await;
+    let refused = client.invoke::<String>(invocation("vault/full", "show", "show", ())).await;
+    let names_the_field = |why: &str| why.contains("`balance` is stored");
+    assert!(
+        matches!(&refused, Err(Error::Unavailable(why)) if names_the_field(why)),
+        "{refused:?}"
+    );
+    let stored = client.get_raw(&"vault/full".parse().unwrap()).await.unwrap().unwrap();
+    assert_eq!(stored.version, 1);
+}
