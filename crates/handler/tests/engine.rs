@@ -15,7 +15,9 @@ use twinrun_proto::tape::{Event, Observed, Tape};
 use twinrun_proto::worker::{
     Dispatch, Events, FromWorker, Preludes, Replay, Report, Run, Stamp, Step, ToWorker,
 };
-use twinrun_proto::{BuildId, Incarnation, MachineId, Moment, NodeId, Now, Seal, ShardId, codec};
+use twinrun_proto::{
+    BuildId, Incarnation, MachineId, Moment, NodeId, Now, Seal, Sealed, ShardId, codec,
+};
 
 const LINK: LinkId = LinkId(7);
 const ATTEMPT: AttemptId = AttemptId { shard: ShardId(1), term: 2, number: 3 };
@@ -139,7 +141,7 @@ impl Worker {
                 Output::Send(_, FromWorker::Events(events)) => self.streamed.push(events),
                 Output::Send(_, message) => self.messages.push(message),
                 Output::Lookup { task, .. } => self.lookups.push(task),
-                Output::Thread { task, work } => {
+                Output::Thread { task, work, .. } => {
                     work();
                     self.threads.push(task);
                 }
@@ -219,9 +221,9 @@ fn only_the_lead_looks_up_and_every_copy_stops_after_that_step() {
         [FromWorker::Waiting { runs: a, .. }, FromWorker::Holding { runs: b, .. }] if *a == [0] && a == b));
 
     lead.finish(lead.lookups[0], "5");
-    follower.tell(ToWorker::Events(Events { first: 1, ..lead.streamed[0].clone() }));
+    follower.tell(ToWorker::Events(Sealed::new(Events { first: 1, ..lead.streamed[0].clone() })));
     assert!(follower.reports.is_empty(), "an event past a gap is ignored");
-    follower.tell(ToWorker::Events(lead.streamed.remove(0)));
+    follower.tell(ToWorker::Events(Sealed::new(lead.streamed.remove(0))));
     assert_eq!(lead.gists(), ["1", "5"]);
     assert_eq!(lead.outcomes(), follower.outcomes());
     assert!(lead.engine.is_idle() && lead.engine.next_wake() == Moment::NEVER);
@@ -245,7 +247,7 @@ fn a_copy_that_leaves_the_tape_says_so_and_does_not_wait() {
     let closed = Events { events: vec![], ..streamed(0) };
     for (asks, events) in [(1, streamed(0)), (0, streamed(1)), (0, closed)] {
         let mut follower = Worker::running(FOLLOWER, None, vec![step("ask_later", asks)]);
-        follower.tell(ToWorker::Events(events));
+        follower.tell(ToWorker::Events(Sealed::new(events)));
         assert_eq!(follower.gists(), ["OffTape"]);
     }
 }
@@ -257,7 +259,7 @@ fn threads_finish_in_the_leads_order() {
     lead.finish(lead.threads[1], "");
     assert_eq!(lead.cancelled, [lead.threads[0]]);
     follower.finish(follower.threads[0], "");
-    follower.tell(ToWorker::Events(lead.streamed.remove(0)));
+    follower.tell(ToWorker::Events(Sealed::new(lead.streamed.remove(0))));
     assert!(follower.reports.is_empty(), "it needs its own thread's result");
     follower.finish(follower.threads[1], "");
     assert_eq!(follower.gists(), [r#""second""#]);
@@ -276,7 +278,7 @@ fn damaged_input_runs_nothing() {
     let mut events = streamed(0);
     events.events[0].observed = Observed::Answer("6".into());
     let mut follower = Worker::running(FOLLOWER, None, vec![step("ask_later", 0)]);
-    follower.tell(ToWorker::Events(events));
+    follower.tell(ToWorker::Events(Sealed::new(events)));
     assert_eq!(follower.gists(), ["BadInput"]);
 }
 
@@ -292,7 +294,7 @@ fn a_far_clock_is_refused_and_time_never_runs_backwards() {
     let Event { call, asked, observed, .. } = events.events.remove(0);
     events.events.push(Event::new(call, asked, far, observed));
     let mut follower = Worker::running(FOLLOWER, None, vec![step("ask_later", 0)]);
-    follower.tell(ToWorker::Events(events));
+    follower.tell(ToWorker::Events(Sealed::new(events)));
     assert!(
         matches!(follower.messages[..], [_, FromWorker::Skewed(_)]) && follower.engine.is_idle()
     );
@@ -361,7 +363,7 @@ fn a_stall_is_asked_for_before_the_reports() {
 
 #[test]
 fn a_monotonic_clock_that_jumps_ends_no_sleep() {
-    let mut worker = Worker::running(LEAD, None, vec![step("nap", 50)]);
+    let mut worker = Worker::running(LEAD, None, vec![step("nap", 20)]);
     let minute = std::time::Duration::from_secs(60);
     for (wall, reports) in [(NOW.wall, 0), (NOW.wall + minute, 1)] {
         worker.engine.wake(Now { moment: worker.engine.next_wake(), wall });

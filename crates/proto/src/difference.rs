@@ -22,7 +22,8 @@ pub struct Difference {
 impl Difference {
     /// The first field in which encoded [`Outcome`]s differ.
     pub fn of_outcomes(outcomes: &[(NodeId, &[u8])]) -> Option<Self> {
-        let described: Vec<_> = outcomes.iter().map(|(_, bytes)| describe(bytes)).collect();
+        let described: Vec<_> =
+            outcomes.iter().map(|(_, bytes)| describe(&Outcome::comparable(bytes))).collect();
         let (place, values) =
             described.first()?.iter().enumerate().find_map(|(at, (name, _))| {
                 let parts = described.iter().map(|parts| parts.get(at).map(|(_, value)| value));

@@ -1,4 +1,4 @@
-//! The case against a machine, in a form that other keepers can check.
+//! The case against a machine or a request, in a form that other keepers can check.
 //!
 //! Every statement in it is a worker's own attestation. A keeper that compares wrongly, or whose
 //! memory is damaged, cannot make one up by accident.
@@ -39,9 +39,37 @@ pub enum Charge {
 pub struct Testimony {
     pub by: Member,
     pub attempt: AttemptId,
-    /// The seal of the encoded outcome.
+    /// The digest of the outcome.
     pub outcome: Seal,
     pub attestation: Seal,
+}
+
+/// Shows that the copies of one attempt did not agree.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Disagreement {
+    pub build: BuildId,
+    pub copies: Vec<Testimony>,
+    /// If the copies all had one outcome, this is it: they left a tape that another had recorded.
+    pub off_tape: Option<Bytes>,
+}
+
+impl Disagreement {
+    /// Whether two machines that ran this request on this input really did differ.
+    pub fn holds(&self, subject: &Subject, input: Seal) -> bool {
+        let off_tape = self.off_tape.as_deref().filter(|it| is_off_tape(it)).map(Outcome::digest);
+        let differ = |a: &Testimony, b: &Testimony| {
+            a.by.machine != b.by.machine && (a.outcome != b.outcome || Some(a.outcome) == off_tape)
+        };
+        self.copies.iter().all(|copy| copy.is_attested(self.build, subject, input))
+            && self.copies.iter().any(|a| self.copies.iter().any(|b| differ(a, b)))
+    }
+}
+
+impl Testimony {
+    pub fn is_attested(&self, build: BuildId, subject: &Subject, input: Seal) -> bool {
+        Execution::sealed(self.attempt, build, subject, input, self.outcome).attestation(self.by)
+            == self.attestation
+    }
 }
 
 impl Evidence {
@@ -64,7 +92,7 @@ impl Evidence {
                     .then_some(())
                     .ok_or("the accused did not attest another outcome")
             }
-            Charge::Misrecorded(outcome) => (Seal::of_bytes(outcome) == truth
+            Charge::Misrecorded(outcome) => (Outcome::digest(outcome) == truth
                 && is_off_tape(outcome))
             .then_some(())
             .ok_or("the witnesses did not leave the tape"),
@@ -77,10 +105,8 @@ impl Evidence {
         own.iter().map(|testimony| testimony.attempt).collect::<BTreeSet<_>>().len() >= 3
     }
 
-    fn is_attested(&self, said: &Testimony) -> bool {
-        Execution::sealed(said.attempt, self.build, &self.subject, self.input, said.outcome)
-            .attestation(said.by)
-            == said.attestation
+    fn is_attested(&self, testimony: &Testimony) -> bool {
+        testimony.is_attested(self.build, &self.subject, self.input)
     }
 }
 

@@ -10,6 +10,7 @@
 //! | [`history`], [`slots`] | which cluster this is, and which shard holds an entity |
 //! | [`view`] | the directory's picture of the cluster |
 //! | [`divergence`], [`difference`], [`evidence`] | what is said of copies that disagreed |
+//! | [`incident`] | what a worker says of a request that stopped it |
 //! | [`disk`] | what a keeper needs from storage |
 //! | [`fault`] | injected faults |
 
@@ -26,6 +27,7 @@ pub mod effect;
 pub mod evidence;
 pub mod fault;
 pub mod history;
+pub mod incident;
 pub mod json;
 pub mod limits;
 pub mod names;

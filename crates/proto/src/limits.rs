@@ -28,6 +28,8 @@ pub const TAPE_BYTES: usize = 1 << 20;
 pub const OUTCOME_BYTES: usize = 3 << 20;
 /// How long one attempt may take, waits for outside services included.
 pub const ATTEMPT_TIME: Duration = Duration::from_secs(60);
+/// How long after its inline effect a handler may keep asking to be tried again.
+pub const RESUME_TIME: Duration = Duration::from_secs(300);
 /// How long a handler may compute without awaiting anything.
 pub const BUSY_TIME: Duration = Duration::from_secs(5);
 /// How many times a diverged invocation is retried before it is rejected.

@@ -1,5 +1,6 @@
 //! How one copy of a handler ended, and how it vouches for that.
 
+use std::borrow::Cow;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -8,9 +9,9 @@ use serde::{Deserialize, Serialize};
 use crate::effect::{Effect, Ruling};
 use crate::request::{Record, Subject};
 use crate::tape::Tape;
-use crate::{BuildId, Entity, MachineId, Name, NodeId, Seal, ShardId, Timestamp};
+use crate::{BuildId, Entity, MachineId, Name, NodeId, Seal, ShardId, Timestamp, codec};
 
-/// All that a copy did. Copies agree if their outcomes encode to the same bytes.
+/// All that a copy did. Copies agree if their outcomes have the same [digest](Self::digest).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Outcome {
     pub ending: Ending,
@@ -88,6 +89,26 @@ pub struct Commit {
 }
 
 impl Outcome {
+    /// The seal of an encoded outcome, which is what copies attest.
+    pub fn digest(encoded: &[u8]) -> Seal {
+        Seal::of_bytes(&Self::comparable(encoded))
+    }
+
+    /// An encoded outcome without the text of an ending that is not final. That text is only a hint
+    /// for the caller, and often prints something that differs between machines. Comparing it would
+    /// turn "try again" into a final `diverged`.
+    pub fn comparable(encoded: &[u8]) -> Cow<'_, [u8]> {
+        const COMMIT_TAG: u8 = 0;
+        if encoded.first() != Some(&COMMIT_TAG)
+            && let Ok(mut outcome) = codec::decode::<Self>(encoded)
+            && let Ending::Retry { message } | Ending::Refuse { message, .. } = &mut outcome.ending
+        {
+            message.clear();
+            return Cow::Owned(codec::encode(&outcome).into());
+        }
+        Cow::Borrowed(encoded)
+    }
+
     /// If `encoded` is a commit, the seal of its record. Far quicker than decoding it.
     pub fn written(encoded: &[u8]) -> Option<Seal> {
         /// How an [`Ending::Commit`] begins: with the fields of its [`Record`].
@@ -142,10 +163,10 @@ impl Execution {
         input: Seal,
         outcome: &[u8],
     ) -> Self {
-        Self::sealed(attempt, build, subject, input, Seal::of_bytes(outcome))
+        Self::sealed(attempt, build, subject, input, Outcome::digest(outcome))
     }
 
-    /// As [`Execution::new`], for whoever has only the seal of the outcome's bytes.
+    /// As [`Execution::new`], for whoever has only the outcome's digest.
     pub fn sealed(
         attempt: AttemptId,
         build: BuildId,

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::effect::{Account, Claim, EffectKey, Token};
+use crate::incident::Incident;
 use crate::limits::CLOCK_SKEW;
 use crate::outcome::{AttemptId, Member};
 use crate::proof::Proven;
@@ -23,8 +24,9 @@ pub enum ToWorker {
     /// starts any work that was sent later.
     Ping(u64),
     Dispatch(Arc<Dispatch>),
-    /// The lead's events, passed on to the other copies.
-    Events(Events),
+    /// The lead's events, passed on to the other copies. If their place on the tape were damaged
+    /// on the way, those would diverge from the lead through no fault of the request.
+    Events(Sealed<Events>),
     /// Run each handler alone until it asks for its state, and return what it read on the way.
     Preludes(Preludes),
     /// Drop whatever is left of a dispatch or a batch of preludes.
@@ -66,6 +68,8 @@ pub enum FromWorker {
     },
     /// The keeper's clock is too far from this worker's. Nothing was run.
     Skewed(AttemptId),
+    /// A handler is still waiting at its deadline.
+    Overdue(Incident),
     Replayed(Box<Replayed>),
     Account(Account),
     /// The runs or preludes of an attempt that have not ended here. None, if it is unknown.
@@ -87,8 +91,8 @@ pub struct Pong {
     pub clock: ClockReading,
     /// It finishes what it has, and wants no more.
     pub draining: bool,
-    /// The seal of the request that hung it, if that is why it drains.
-    pub hung_by: Option<Seal>,
+    /// The request that has made it drain, or that made it restart.
+    pub incident: Option<Incident>,
     /// A wrong incarnation would pass for proof that a sender has ended.
     pub seal: Seal,
 }

@@ -2,8 +2,11 @@
 //!
 //! When workers are lost, any request that they held may be the cause, and most often none is. So
 //! each is *probed*: run alone, on one worker that has just answered, between two pings. The
-//! rest of its crew follows only once that worker has survived. A request is given up when its own
-//! probes keep being lost, which a neighbour or a killed machine cannot bring about.
+//! rest of its crew follows only once that worker has survived.
+//!
+//! A request fails for good only when a crew's worth of machines name it in an [`Incident`]. One
+//! whose probes keep being lost without a word is only withheld for a while, as a run of killed
+//! machines looks just the same.
 //!
 //! The steps of one run share their first probe, as a hot entity could not afford one for each in
 //! turn. If it is lost, it counts as the first lost probe of them all, and they go on singly.
@@ -11,9 +14,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use twinrun_proto::incident::Incident;
 use twinrun_proto::limits::BUSY_TIME;
-use twinrun_proto::worker::Pong;
-use twinrun_proto::{MachineId, Moment, NodeId, Seal};
+use twinrun_proto::{Backoff, MachineId, Moment, NodeId, Seal};
 
 use super::attempt::{Assignment, Setback};
 use super::pool::{DOWN_AFTER, Pool};
@@ -23,15 +26,19 @@ const LOST_AT_ONCE: u8 = 2;
 /// It was lost while the request waited on the outside, a window in which machines do just die. A
 /// first probe never counts for more: it runs while other lanes probe the same loss.
 const LOST_LATER: u8 = 1;
-const FATAL_SCORE: u8 = 5;
+/// A request with this score is withheld.
+const SCORE_LIMIT: u8 = 5;
 /// Enough when the pool is down to two crews.
-const FATAL_SCORE_IF_SHORT: u8 = 3;
+const SCORE_LIMIT_IF_SHORT: u8 = 3;
 /// The wait after a lost probe, in which it shows if many machines are failing together. Each
 /// request adds a part of the spread, so that two which were lost together do not meet again.
 const COOL_OFF: Duration = Duration::from_millis(250);
 const COOL_OFF_SPREAD_MS: u64 = 1000;
-/// A send that was given up is offered again and again. It may cost one worker so often.
-const BAN: Duration = Duration::from_secs(600);
+/// How long a request is withheld after each further lost probe. A sound one that was unlucky is
+/// soon let through, and a deadly send that is offered again and again seldom costs a worker.
+const WITHHELD: Backoff = Backoff::new(Duration::from_secs(5), Duration::from_secs(600));
+/// An incident is forgotten once no worker has repeated it for this long.
+const INCIDENT_LIFE: Duration = Duration::from_secs(600);
 /// So that one lost probe cannot crowd out the scores of all others.
 pub const PROBE_STEPS: usize = 256;
 const RECORDS_KEPT: usize = 4 * PROBE_STEPS;
@@ -43,17 +50,18 @@ pub struct Hazards {
     records: BTreeMap<Seal, Record>,
     /// By the number of the attempt.
     probes: BTreeMap<u64, Probe>,
-    /// The latest requests that workers say have hung them.
-    hangs: VecDeque<(Seal, MachineId)>,
     /// The latest requests whose probe found its worker already held.
     excused: VecDeque<Seal>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Default)]
 struct Record {
     score: u8,
-    given_up: bool,
+    /// How many times its score has had it withheld.
+    times_withheld: u32,
     not_before: Moment,
+    /// At most one from each machine, with when it was last heard.
+    incidents: Vec<(Incident, Moment)>,
 }
 
 struct Probe {
@@ -76,16 +84,28 @@ impl Hazards {
         self.records.get(&request).map_or(Moment::default(), |record| record.not_before)
     }
 
-    /// The failure to repeat, if this request was given up a short while ago.
-    pub fn ban(&self, request: Seal, now: Moment) -> Option<Setback> {
-        let record = self.records.get(&request)?;
-        (record.given_up && now < record.not_before).then(fatal)
+    /// Why this request is not to be run now, if it is not.
+    pub fn ban(&self, pool: &Pool, request: Seal) -> Option<Setback> {
+        let (record, now) = (self.records.get(&request)?, pool.now());
+        let recent = record.incidents.iter().filter(|(_, heard)| now - *heard < INCIDENT_LIFE);
+        let incidents: Vec<_> = recent.map(|(incident, _)| *incident).collect();
+        if incidents.len() >= pool.copies() {
+            return Some(Setback::Fatal(incidents));
+        }
+        let why =
+            "the workers that last ran this request were lost, so it is held back for a while";
+        (record.times_withheld > 0 && now < record.not_before).then_some(Setback::Withheld(why))
+    }
+
+    /// The machines that have named this request, and from which a second word would add nothing.
+    pub fn accusers(&self, request: Seal) -> impl Iterator<Item = MachineId> {
+        let incidents = self.records.get(&request).into_iter().flat_map(|it| &it.incidents);
+        incidents.map(|(incident, _)| incident.machine)
     }
 
     /// Another build deserves another chance.
     pub fn pardon_all(&mut self) {
         self.records.clear();
-        self.hangs.clear();
     }
 
     /// Call right after sending the requests to the worker, and ping it right before.
@@ -117,17 +137,13 @@ impl Hazards {
         }
     }
 
-    /// Gives up a request that has hung a crew's worth of machines. Every lane hears these, so
-    /// unlike a score they are not lost when the shard's leader changes.
-    pub fn note_hang(&mut self, pool: &Pool, pong: &Pong) {
-        let Some(request) = pong.hung_by.filter(|_| pong.is_intact()) else { return };
-        if self.hangs.contains(&(request, pong.member.machine)) {
-            return;
-        }
-        self.hangs.truncate(RECORDS_KEPT);
-        self.hangs.push_front((request, pong.member.machine));
-        if self.hangs.iter().filter(|(named, _)| *named == request).count() >= pool.copies() {
-            self.set_score(pool, request, FATAL_SCORE);
+    /// Workers repeat these in their pongs, so unlike a score they outlast a change of leader.
+    pub fn note_incident(&mut self, now: Moment, incident: Incident) {
+        if incident.is_intact() {
+            let record = self.record(incident.request);
+            record.incidents.retain(|(known, _)| known.machine != incident.machine);
+            record.incidents.push((incident, now));
+            record.not_before = record.not_before.max(now);
         }
     }
 
@@ -187,30 +203,28 @@ impl Hazards {
     }
 
     fn charge(&mut self, pool: &Pool, requests: &[Seal], weight: u8) -> Setback {
-        let mut setback = Setback::Casualty;
-        // A setback speaks of the first step.
-        for request in requests.iter().rev() {
-            let before = self.records.get(request).map(|record| record.score);
-            let score = before.map_or(LOST_LATER, |score| score.saturating_add(weight));
-            setback = self.set_score(pool, *request, score);
+        let is_short = pool.in_service() <= 2 * pool.copies();
+        let limit = if is_short { SCORE_LIMIT_IF_SHORT } else { SCORE_LIMIT };
+        for request in requests {
+            let record = self.record(*request);
+            record.score =
+                record.score.saturating_add(if record.score == 0 { LOST_LATER } else { weight });
+            let spread = request.then(Seal(record.score.into())).0 % COOL_OFF_SPREAD_MS;
+            let mut pause = COOL_OFF + Duration::from_millis(spread);
+            if record.score >= limit {
+                pause = WITHHELD.pause(2 * record.times_withheld);
+                record.times_withheld += 1;
+            }
+            record.not_before = pool.now() + pause;
         }
-        setback
+        Setback::Casualty
     }
 
-    fn set_score(&mut self, pool: &Pool, request: Seal, score: u8) -> Setback {
-        if self.records.len() >= RECORDS_KEPT {
+    fn record(&mut self, request: Seal) -> &mut Record {
+        if self.records.len() >= RECORDS_KEPT && !self.is_known(request) {
             let oldest = self.records.values().map(|record| record.not_before).min();
             self.records.retain(|_, record| Some(record.not_before) != oldest);
         }
-        let is_short = pool.in_service() <= 2 * pool.copies();
-        let given_up = score >= if is_short { FATAL_SCORE_IF_SHORT } else { FATAL_SCORE };
-        let spread = Duration::from_millis(request.then(Seal(score.into())).0 % COOL_OFF_SPREAD_MS);
-        let not_before = pool.now() + if given_up { BAN } else { COOL_OFF + spread };
-        self.records.insert(request, Record { score, given_up, not_before });
-        if given_up { fatal() } else { Setback::Casualty }
+        self.records.entry(request).or_default()
     }
-}
-
-fn fatal() -> Setback {
-    Setback::Fatal("the handler hung or ended every worker that ran it".into())
 }

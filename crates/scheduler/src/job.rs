@@ -2,12 +2,14 @@
 
 use bytes::Bytes;
 use smallvec::SmallVec;
+use twinrun_proto::evidence::Disagreement;
+use twinrun_proto::incident::Incident;
 pub use twinrun_proto::outcome::Crew;
 use twinrun_proto::outcome::{AttemptId, Ending, Member};
 use twinrun_proto::request::Request;
 use twinrun_proto::tape::Tape;
 use twinrun_proto::worker::Run;
-use twinrun_proto::{BuildId, InvocationId, Moment, Seal, ShardId};
+use twinrun_proto::{BuildId, InvocationId, MachineId, Moment, Seal, ShardId};
 
 /// Names a job or a prelude. The leader of `shard` in `term` chooses `number`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -37,6 +39,8 @@ pub struct Prelude {
 pub struct Past {
     /// The crews on which it diverged, oldest first.
     pub diverged: Vec<Crew>,
+    /// The machine that recorded the prelude on which it last diverged.
+    pub recorder: Option<MachineId>,
     /// How many times it ended in [`Stop::Casualty`] or [`PreludeEnd::Casualty`].
     pub casualties: u8,
     /// The build that suspended it on an inline effect, which should resume it if it still runs.
@@ -93,14 +97,21 @@ pub struct Agreed {
 pub enum Stop {
     /// The copies stopped together. Any steps that are left have not been tried.
     Together,
-    /// The next step diverged, and is charged a retry. The steps after it are void.
-    Diverged,
+    /// The copies differed on the next step. The steps after it are void.
+    Diverged {
+        /// `None` if the difference says nothing against the request, which then keeps its retry.
+        evidence: Option<Box<Disagreement>>,
+        /// The machine that recorded its prelude.
+        recorder: Option<MachineId>,
+    },
     /// A copy was slow, dead or skewed. Nobody is charged.
     Abandoned,
     /// The whole crew hung or died. The steps that are left come back to be probed.
     Casualty,
-    /// The next step keeps taking down its workers, or passed its deadline. It ends as failed.
-    Fatal(String),
+    /// A crew's worth of machines say that the next step stopped them. It ends as failed.
+    Fatal(Vec<Incident>),
+    /// The next step is not run for now, for this reason. Its caller may send it again.
+    Withheld(&'static str),
     /// So many first steps are refused untried, as their handler's retries are over budget.
     Shed(usize),
 }
@@ -114,5 +125,6 @@ pub enum PreludeEnd {
     /// Its worker was slow, dead or skewed, or damaged an event. The leader hands it in again.
     Abandoned,
     Casualty,
-    Fatal(String),
+    Fatal(Vec<Incident>),
+    Withheld(&'static str),
 }

@@ -125,7 +125,7 @@ impl Scheduler {
         let Some(first) = job.run.steps.first() else {
             return ended.push(unrun(&job, Stop::Together));
         };
-        if let Some(setback) = hazards.ban(job.request(), pool.now()) {
+        if let Some(setback) = hazards.ban(pool, job.request()) {
             return ended.push(unrun(&job, setback.into()));
         }
         let recorder = job.recorders.first().map(|(_, recorder)| *recorder);
@@ -139,7 +139,7 @@ impl Scheduler {
 
     pub fn run_prelude(&mut self, prelude: Prelude) {
         let Context { pool, hazards, ended, .. } = &mut self.cx;
-        if let Some(setback) = hazards.ban(prelude.request(), pool.now()) {
+        if let Some(setback) = hazards.ban(pool, prelude.request()) {
             return ended.push(Ended::Prelude(prelude.ticket, setback.into()));
         }
         let demand = pool.demand(&prelude.request.subject.entity, &prelude.past, None);
@@ -177,8 +177,13 @@ impl Scheduler {
         cx.pool.handle_message(from, &message);
         let attempt = match message {
             FromWorker::Pong(pong) => {
-                cx.hazards.note_hang(&cx.pool, &pong);
+                pong.incident
+                    .into_iter()
+                    .for_each(|it| cx.hazards.note_incident(cx.pool.now(), it));
                 return cx.hazards.handle_pong(&mut cx.pool, from);
+            }
+            FromWorker::Overdue(incident) => {
+                return cx.hazards.note_incident(cx.pool.now(), incident);
             }
             FromWorker::Replayed(replayed) => {
                 return cx.court.handle(&mut cx.pool, from, *replayed);

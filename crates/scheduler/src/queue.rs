@@ -50,7 +50,8 @@ impl<W: Work> Queue<W> {
         self.by_demand.entry(demand).or_default().push_back(work);
     }
 
-    pub fn push_probe(&mut self, pool: &Pool, hazards: &Hazards, demand: Demand, work: W) {
+    pub fn push_probe(&mut self, pool: &Pool, hazards: &Hazards, mut demand: Demand, work: W) {
+        demand.shunned.extend(hazards.accusers(work.request()));
         let since = pool.now().max(hazards.not_before(work.request()));
         self.probes.push_back((demand, since, work));
     }

@@ -64,7 +64,7 @@ fn play(app: &App, saved: &Replay) -> anyhow::Result<Replayed> {
     while let Some(output) = engine.poll_output() {
         match output {
             Output::Send(_, FromWorker::Replayed(replayed)) => return Ok(*replayed),
-            Output::Thread { task, work } => {
+            Output::Thread { task, work, .. } => {
                 work();
                 engine.finish(now, task, Observed::Done);
             }

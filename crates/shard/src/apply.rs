@@ -100,8 +100,11 @@ impl<'a> Applying<'a> {
     fn item(&mut self, item: Item) -> Result<(), Halt> {
         match item {
             Item::Turns { witnesses, turns } => self.turns(&witnesses, turns)?,
-            Item::Diverged { candidate, crew } => self.diverged(candidate, crew)?,
-            Item::Fatal { candidate, message } => self.fatal(candidate, message)?,
+            Item::Diverged { candidate, crew, evidence } => {
+                self.diverged(candidate, crew, &evidence)?
+            }
+            Item::Fatal { candidate, incidents } => self.fatal(candidate, &incidents)?,
+            Item::Expired { witnesses, turn, time } => self.expired(&witnesses, *turn, time)?,
             Item::Read { entity, nonce } => {
                 let record = self.tables.record(&entity)?.row;
                 self.answer(Answer::Reading(Reading { entity, nonce, record }));

@@ -5,6 +5,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use twinrun_proto::disk::{Damaged, LogEntry};
 use twinrun_proto::effect::{Account, EffectKey, Settlement, Token};
+use twinrun_proto::evidence::Disagreement;
+use twinrun_proto::incident::Incident;
 use twinrun_proto::outcome::{AttemptId, Crew};
 use twinrun_proto::proof::{Place, Proof, Proven, Receipt};
 use twinrun_proto::request::{Request, Subject};
@@ -45,11 +47,18 @@ pub enum Item {
     Diverged {
         candidate: Candidate,
         crew: Crew,
+        evidence: Box<Disagreement>,
     },
-    /// Ends an invocation that no crew survives or finishes.
+    /// Ends an invocation that has stopped the workers of a crew's worth of machines.
     Fatal {
         candidate: Candidate,
-        message: String,
+        incidents: Vec<Incident>,
+    },
+    /// Ends a suspended invocation that still asks to be tried again when its time is up.
+    Expired {
+        witnesses: Witnesses,
+        turn: Box<Turn>,
+        time: WitnessedTime,
     },
     Read {
         entity: Entity,

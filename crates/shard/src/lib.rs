@@ -14,6 +14,7 @@ mod holds;
 mod inbox;
 pub mod migration;
 mod overlay;
+mod rejections;
 pub mod rows;
 mod said;
 mod sends;

@@ -9,11 +9,11 @@ use twinrun_proto::outcome::{Commit, Crew, Ending, Execution, Outcome, input_sea
 
 use twinrun_proto::proof::{Concluded, Conclusion, End, Proof, Receipt, Statement};
 use twinrun_proto::request::{Origin, Purpose, Record, Subject};
-use twinrun_proto::{InvocationId, codec, limits};
+use twinrun_proto::{InvocationId, Seal, codec};
 
 use super::apply::{Applying, Halt, ensure};
 use super::entry::{Candidate, Turn, Witnesses};
-use super::rows::{Hold, Stage, Strikes, StrikesKey};
+use super::rows::{Hold, Stage, StrikesKey};
 use super::tables::Slot;
 use super::{Note, Said, Unused};
 
@@ -24,9 +24,17 @@ pub struct Admitted {
     pub warrant: Option<Proof>,
     /// As it was before this turn.
     pub hold: Option<Hold>,
-    retried: bool,
+    pub retried: bool,
     /// For a send: its position.
     inbox: Option<Unused>,
+}
+
+impl Admitted {
+    /// The input seal that its copies attest.
+    pub fn input(&self, state: &Slot<Record>) -> Seal {
+        let resumed_on = self.suspended().map(|suspended| &suspended.tape);
+        input_seal(Record::seal_of(state.row.as_ref()), resumed_on)
+    }
 }
 
 impl Applying<'_> {
@@ -36,23 +44,11 @@ impl Applying<'_> {
         id: InvocationId,
         turn: Turn,
     ) -> Result<(), Halt> {
-        let Witnesses { attempt, build, crew } = witnesses;
+        let Witnesses { build, crew, .. } = witnesses;
         let admitted = &self.admit(id, turn.candidate)?;
         ensure(!admitted.is_blocked(), "the entity is held by another invocation")?;
         let state = self.tables.record(&admitted.subject.entity)?;
-
-        let is_apart = |at: usize| crew[..at].iter().all(|other| other.machine != crew[at].machine);
-        ensure(crew.len() >= self.shape.copies.into(), "too few copies")?;
-        ensure((0..crew.len()).all(is_apart), "two copies share a machine")?;
-
-        let resumed_on = admitted.suspended().map(|suspended| &suspended.tape);
-        let input = input_seal(Record::seal_of(state.row.as_ref()), resumed_on);
-        let execution = Execution::new(*attempt, *build, &admitted.subject, input, &turn.outcome);
-        let expected = crew.iter().map(|member| execution.attestation(*member));
-        ensure(
-            expected.eq(turn.attestations),
-            "not every copy attests this outcome on this state",
-        )?;
+        self.check_crew(witnesses, admitted, &state, &turn.outcome, &turn.attestations)?;
 
         let outcome: Outcome =
             codec::decode(&turn.outcome).map_err(|_| Halt::Void("a malformed outcome"))?;
@@ -72,27 +68,27 @@ impl Applying<'_> {
         }
     }
 
-    pub fn diverged(&mut self, candidate: Candidate, crew: Crew) -> Result<(), Halt> {
-        let mut admitted = self.admit(candidate.subject.id(), candidate)?;
-        let mut slot = self.tables.open(&StrikesKey(admitted.id))?;
-        let strikes = slot.row.get_or_insert(Strikes { id: admitted.id, crews: Vec::new() });
-        strikes.crews.push(crew);
-        let crews = strikes.crews.iter().map(|crew| crew.iter().map(|m| m.node).collect());
-        let crews: Vec<_> = crews.collect();
-        self.tables.save(&slot);
-        if crews.len() > limits::RETRIES {
-            admitted.retried = true;
-            self.reject(&admitted, End::Diverged { crews })?;
-        }
-        Ok(())
+    /// Checks that a full crew attested this outcome of this invocation on this state.
+    pub fn check_crew(
+        &self,
+        Witnesses { attempt, build, crew }: &Witnesses,
+        admitted: &Admitted,
+        state: &Slot<Record>,
+        outcome: &[u8],
+        attestations: &[Seal],
+    ) -> Result<(), Halt> {
+        let is_apart = |at: usize| crew[..at].iter().all(|other| other.machine != crew[at].machine);
+        ensure(crew.len() >= self.shape.copies.into(), "too few copies")?;
+        ensure((0..crew.len()).all(is_apart), "two copies share a machine")?;
+
+        let input = admitted.input(state);
+        let execution = Execution::new(*attempt, *build, &admitted.subject, input, outcome);
+        let expected = crew.iter().map(|member| execution.attestation(*member));
+        let is_attested = expected.eq(attestations.iter().copied());
+        ensure(is_attested, "not every copy attests this outcome on this state")
     }
 
-    pub fn fatal(&mut self, candidate: Candidate, message: String) -> Result<(), Halt> {
-        let admitted = self.admit(candidate.subject.id(), candidate)?;
-        Ok(self.reject(&admitted, End::Failed { message })?)
-    }
-
-    fn admit(&mut self, id: InvocationId, candidate: Candidate) -> Result<Admitted, Halt> {
+    pub fn admit(&mut self, id: InvocationId, candidate: Candidate) -> Result<Admitted, Halt> {
         let Candidate { subject, warrant, retried } = candidate;
 
         ensure(subject.entity.shard(self.shape.shards) == self.shard, "another shard's entity")?;
@@ -156,7 +152,7 @@ impl Applying<'_> {
     }
 
     /// Ends an invocation that wrote nothing.
-    fn reject(&mut self, admitted: &Admitted, end: End) -> Result<(), Damaged> {
+    pub fn reject(&mut self, admitted: &Admitted, end: End) -> Result<(), Damaged> {
         let orphans = self.orphan_inline_effects(admitted)?;
         if let (Some(Purpose::Repair(key)), End::Declined { .. }) =
             (admitted.subject.purpose(), &end)

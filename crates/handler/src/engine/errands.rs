@@ -7,7 +7,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use twinrun_proto::tape::{Event, Observed};
 use twinrun_proto::worker::{Events, FromWorker};
-use twinrun_proto::{Moment, Now, Timestamp};
+use twinrun_proto::{Moment, Now, Seal, Timestamp};
 
 use super::outbox::Outbox;
 use super::run::RunId;
@@ -28,8 +28,10 @@ pub(super) enum Errand {
         /// By this machine's wall clock.
         until: Timestamp,
     },
-    /// Drops a run whose keeper never cancelled it.
+    /// Tells the keeper that a run is overdue.
     Deadline,
+    /// Drops an overdue run whose keeper never cancelled it.
+    Expiry,
 }
 
 impl Errand {
@@ -40,7 +42,7 @@ impl Errand {
                 Some((call, Observed::NoAnswer(format!("no answer within {timeout:?}"))))
             }
             Self::Sleep { call, .. } => Some((call, Observed::Done)),
-            Self::Thread { .. } | Self::Deadline => None,
+            Self::Thread { .. } | Self::Deadline | Self::Expiry => None,
         }
     }
 }
@@ -92,6 +94,8 @@ pub(super) struct Window<'a> {
     pub now: Now,
     pub run: RunId,
     pub step: u32,
+    /// The seal of the step's request.
+    pub request: Seal,
     pub errands: &'a mut Errands,
     pub outbox: &'a mut Outbox,
 }
@@ -121,7 +125,7 @@ impl Outside for Window<'_> {
 
     fn thread(&mut self, call: u32, work: Box<dyn FnOnce() + Send>) -> TaskId {
         let task = self.errands.start(self.run, Errand::Thread { call }, Moment::NEVER);
-        self.outbox.push(Output::Thread { task, work });
+        self.outbox.push(Output::Thread { task, work, request: self.request });
         task
     }
 

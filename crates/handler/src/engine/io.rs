@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use twinrun_proto::outcome::Member;
 use twinrun_proto::worker::FromWorker;
-use twinrun_proto::{BuildId, Incarnation, Name};
+use twinrun_proto::{BuildId, Incarnation, Name, Seal};
 
 /// Who this worker process is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,6 +37,8 @@ pub enum Output {
     Thread {
         task: TaskId,
         work: Box<dyn FnOnce() + Send>,
+        /// The seal of the request that it belongs to.
+        request: Seal,
     },
     /// Nothing waits for this task any more. Finishing it anyway does no harm.
     Cancel(TaskId),

@@ -15,6 +15,7 @@ pub use io::{Identity, LinkId, Output, TaskId};
 use outbox::Outbox;
 use run::{RunCopy, RunId, Steps};
 use twinrun_proto::fault::{FaultKind, Faults};
+use twinrun_proto::incident::{Harm, Incident};
 use twinrun_proto::limits::ATTEMPT_TIME;
 use twinrun_proto::outcome::AttemptId;
 use twinrun_proto::tape::Observed;
@@ -36,7 +37,7 @@ pub struct Engine {
     host: Rc<Host>,
     identity: Identity,
     draining: bool,
-    hung_by: Option<Seal>,
+    incident: Option<Incident>,
     /// The runs that did not end at once, each with its deadline's timer.
     waiting: BTreeMap<RunId, (Box<RunCopy>, TaskId)>,
     /// The latest attempts in which this copy performed reads.
@@ -51,7 +52,7 @@ impl Engine {
             host: Rc::new(Host { app, faults, pulse: Arc::default() }),
             identity,
             draining: false,
-            hung_by: None,
+            incident: None,
             waiting: BTreeMap::new(),
             led: VecDeque::new(),
             errands: Errands::default(),
@@ -68,7 +69,7 @@ impl Engine {
             ToWorker::Dispatch(dispatch) => {
                 self.on_dispatch(now, link, Arc::unwrap_or_clone(dispatch));
             }
-            ToWorker::Events(events) => self.on_events(now, link, events),
+            ToWorker::Events(events) => _ = events.open().map(|it| self.on_events(now, link, it)),
             ToWorker::Preludes(Preludes { attempt, steps }) => {
                 if !steps.iter().all(|step| step.tape.began.is_near(now.wall)) {
                     return self.outbox.send(link, FromWorker::Skewed(attempt));
@@ -103,12 +104,13 @@ impl Engine {
             Some((run, Errand::Thread { call })) => {
                 self.resume(now, run, |copy| copy.finish(call, Observed::Done));
             }
-            Some((_, Errand::Sleep { .. } | Errand::Deadline)) | None => {}
+            Some((_, Errand::Sleep { .. } | Errand::Deadline | Errand::Expiry)) | None => {}
         }
     }
 
     pub fn wake(&mut self, now: Now) {
-        while let Some((_, task)) = self.errands.earliest().filter(|(due, _)| *due <= now.moment) {
+        while let Some((due, task)) = self.errands.earliest().filter(|(due, _)| *due <= now.moment)
+        {
             let (run, errand) = self.errands.cancel(task, &mut self.outbox).expect("it is open");
             // A handler's clock moves on to the end of its sleep, so the monotonic clock alone
             // must not end one. The other copies check the wall clock, in the event.
@@ -120,6 +122,7 @@ impl Engine {
             }
             match errand.expiry() {
                 Some((call, observed)) => self.resume(now, run, |copy| copy.finish(call, observed)),
+                None if matches!(errand, Errand::Deadline) => self.report_overdue(due, run, task),
                 None => self.drop_run(run),
             }
         }
@@ -139,9 +142,9 @@ impl Engine {
         self.draining = true;
     }
 
-    /// From now on, pongs say that this request has hung one of the worker's threads.
-    pub fn report_hang(&mut self, request: Seal) {
-        self.hung_by = Some(request);
+    /// From now on, pongs say that this request has stopped one of the worker's threads.
+    pub fn report_incident(&mut self, request: Seal, harm: Harm) {
+        self.incident = Some(Incident::new(request, harm, self.identity.member.machine));
     }
 
     pub fn pulse(&self) -> Arc<Progress> {
@@ -157,7 +160,7 @@ impl Engine {
         let Identity { member, incarnation, build } = self.identity;
         let clock = ClockReading::new(member.machine, now.wall);
         let (draining, seal) = (self.draining, Seal::default());
-        Pong { number, member, incarnation, build, clock, draining, hung_by: self.hung_by, seal }
+        Pong { number, member, incarnation, build, clock, draining, incident: self.incident, seal }
             .sealed()
     }
 
@@ -210,10 +213,10 @@ impl Engine {
             let Some(mut copy) = RunCopy::new(&self.host, role, run) else { continue };
             let run = RunId { link, attempt, index };
             let (errands, outbox) = (&mut self.errands, &mut self.outbox);
-            let window = &mut Window { now, run, step: 0, errands, outbox };
+            let window =
+                &mut Window { now, run, step: 0, request: Seal::default(), errands, outbox };
             if !copy.play(&self.host, &self.identity, window) {
-                // Twice the keeper's own deadline, so that the keeper is the one that decides.
-                let due = now.moment + 2 * ATTEMPT_TIME;
+                let due = now.moment + ATTEMPT_TIME;
                 let deadline = self.errands.start(run, Errand::Deadline, due);
                 self.waiting.insert(run, (Box::new(copy), deadline));
                 waiting.push(index);
@@ -238,10 +241,22 @@ impl Engine {
         let Some((copy, deadline)) = self.waiting.get_mut(&run) else { return };
         input(copy);
         let (errands, outbox) = (&mut self.errands, &mut self.outbox);
-        if copy.play(&self.host, &self.identity, &mut Window { now, run, step: 0, errands, outbox })
-        {
+        if copy.play(
+            &self.host,
+            &self.identity,
+            &mut Window { now, run, step: 0, request: Seal::default(), errands, outbox },
+        ) {
             self.errands.remove(*deadline);
             self.waiting.remove(&run);
+        }
+    }
+
+    /// The run goes on, as the keeper is the one that decides.
+    fn report_overdue(&mut self, due: Moment, run: RunId, deadline: TaskId) {
+        self.errands.reopen(deadline, run, Errand::Expiry, due + ATTEMPT_TIME);
+        if let Some(request) = self.waiting.get(&run).and_then(|(copy, _)| copy.witnessed_wait()) {
+            let incident = Incident::new(request, Harm::OutOfTime, self.identity.member.machine);
+            self.outbox.send(run.link, FromWorker::Overdue(incident));
         }
     }
 
@@ -259,6 +274,13 @@ impl Engine {
         let Some((copy, deadline)) = self.waiting.remove(&run) else { return };
         self.errands.remove(deadline);
         let (errands, outbox) = (&mut self.errands, &mut self.outbox);
-        copy.stop(&mut Window { now: Now::default(), run, step: 0, errands, outbox });
+        copy.stop(&mut Window {
+            now: Now::default(),
+            run,
+            step: 0,
+            request: Seal::default(),
+            errands,
+            outbox,
+        });
     }
 }

@@ -11,7 +11,7 @@ use twinrun_proto::tape::Observed;
 use twinrun_proto::worker::{
     Events, FromWorker, Replayed, Report, Reports, Run, RunReport, Stamp, Step, StepSpec,
 };
-use twinrun_proto::{Entity, codec};
+use twinrun_proto::{Entity, Seal, codec};
 
 use super::errands::Window;
 use super::{Identity, LinkId};
@@ -89,6 +89,13 @@ impl RunCopy {
         self.role == Role::Follower
     }
 
+    /// The request that this copy waits on, if it can tell for itself that the handler is slow. A
+    /// follower cannot if there are lookups, as the lead's machine may be what is slow.
+    pub fn witnessed_wait(&self) -> Option<Seal> {
+        let request = self.player.step().request.subject.seal;
+        (!(self.follows() && self.player.has_lookups())).then_some(request)
+    }
+
     pub fn finish(&mut self, call: u32, observed: Observed) {
         self.player.finish(call, observed);
     }
@@ -114,6 +121,7 @@ impl RunCopy {
         let RunId { link, attempt, index } = window.run;
         loop {
             window.step = self.reports.len() as u32;
+            window.request = self.player.step().request.subject.seal;
             if self.lead_stops_at.is_some_and(|step| step != window.step) {
                 self.player.close_tape();
             }

@@ -118,6 +118,12 @@ impl Player {
         }
     }
 
+    /// Whether it awaits a lookup, or has been told of one since its dispatch.
+    pub fn has_lookups(&self) -> bool {
+        self.invocation.reads.borrow().awaits_lookup(false)
+            || self.added.iter().any(|event| event.observed != Observed::Done)
+    }
+
     pub fn tape_len(&self) -> usize {
         self.step().tape.events.len() + self.added.len()
     }

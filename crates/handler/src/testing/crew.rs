@@ -17,7 +17,7 @@ use twinrun_proto::worker::{
     Dispatch, Events, FromWorker, Preludes, Replay, Run, Stamp, Step, ToWorker,
 };
 use twinrun_proto::{
-    BuildId, Incarnation, MachineId, Moment, Name, NodeId, Now, ShardId, Timestamp, codec,
+    BuildId, Incarnation, MachineId, Moment, Name, NodeId, Now, Sealed, ShardId, Timestamp, codec,
 };
 
 use crate::App;
@@ -191,16 +191,16 @@ impl Crew {
                                 .insert((self.clock + delay, copy, task), Observed::Answer(answer));
                         }
                     }
-                    Output::Thread { task, work } => {
+                    Output::Thread { task, work, .. } => {
                         work();
                         let took = Duration::from_micros(self.rng.random_range(1..1000));
                         finishing.insert((self.clock + took, copy, task), Observed::Done);
                     }
                     Output::Send(_, FromWorker::Events(streamed)) => {
                         events.extend_from_slice(&streamed.events);
-                        self.tell(asked.clone(), &ToWorker::Events(streamed));
+                        self.tell(asked.clone(), &ToWorker::Events(Sealed::new(streamed)));
                     }
-                    Output::Send(_, FromWorker::Waiting { .. })
+                    Output::Send(_, FromWorker::Waiting { .. } | FromWorker::Overdue(_))
                     | Output::Cancel(_)
                     | Output::Stall(_) => {}
                     Output::Send(_, answer) => {
@@ -208,7 +208,7 @@ impl Crew {
                         if copy == LEAD {
                             let closed =
                                 Events { attempt, run: 0, step: 0, first: 0, events: vec![] };
-                            self.tell(asked.clone(), &ToWorker::Events(closed));
+                            self.tell(asked.clone(), &ToWorker::Events(Sealed::new(closed)));
                         }
                     }
                 }

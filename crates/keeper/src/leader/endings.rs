@@ -4,9 +4,12 @@ use std::time::Duration;
 
 use twinrun_proto::client::Reply;
 use twinrun_proto::disk::Damaged;
+use twinrun_proto::evidence::Disagreement;
 use twinrun_proto::fault::FaultKind;
+use twinrun_proto::incident::Incident;
 use twinrun_proto::outcome::Ending;
 use twinrun_proto::request::Origin;
+use twinrun_proto::time::WitnessedTime;
 use twinrun_proto::{InvocationId, limits};
 
 use super::Leader;
@@ -19,8 +22,7 @@ use twinrun_scheduler::{Agreed, Crew, Ended, PreludeEnd, Retry, RunEnded, Stop, 
 
 /// The pause before a suspended invocation that asked to be tried again is.
 const RESUME_AFTER: Duration = Duration::from_millis(250);
-/// How long it may keep asking, while it holds its entity, before its effects are orphaned.
-const RESUME_FOR: Duration = Duration::from_secs(300);
+const CANNOT_RESUME: &str = "this build cannot resume the invocation";
 
 impl Leader {
     pub fn handle_ended(&mut self, cx: &mut Context, ended: Ended) -> Result<(), Damaged> {
@@ -54,7 +56,8 @@ impl Leader {
             PreludeEnd::Recorded { by, tape } => {
                 self.queues.finish_prelude(cx.now.moment, id, by, tape)
             }
-            PreludeEnd::Fatal(message) => self.fail(cx, id, message),
+            PreludeEnd::Fatal(incidents) => self.fail(cx, id, incidents),
+            PreludeEnd::Withheld(why) => self.put_off(cx, id, &unavailable(why), why.into()),
             PreludeEnd::Abandoned | PreludeEnd::Casualty => {
                 self.count_abandoned(cx, &[id], matches!(end, PreludeEnd::Casualty));
                 self.queues.start_prelude(cx, id);
@@ -73,9 +76,13 @@ impl Leader {
         let mut stopped_after =
             (stop == Stop::Together && !untried.is_empty()).then_some(done.len());
         match (stop, untried.split_first()) {
-            (Stop::Diverged, Some((id, rest))) => {
-                let goes_next =
-                    self.charge_retry(cx, *id, witnesses.crew) && self.may_retry(cx, ticket, *id);
+            (Stop::Diverged { evidence, recorder }, Some((id, rest))) => {
+                // The prelude's recorder may be the machine at fault.
+                let invocation = self.invocation(*id);
+                (invocation.prelude, invocation.past.recorder) = (None, recorder);
+                let has_retry =
+                    evidence.is_none_or(|it| self.charge_retry(cx, *id, witnesses.crew, it));
+                let goes_next = has_retry && self.may_retry(cx, ticket, *id);
                 untried = if goes_next { untried } else { rest };
                 // The steps behind a divergence are run for nothing, so runs shrink where it recurs.
                 stopped_after = (!goes_next).then_some(done.len());
@@ -85,8 +92,12 @@ impl Leader {
                     self.shed(cx, *id);
                 }
             }
-            (Stop::Fatal(message), Some((id, rest))) => {
-                self.fail(cx, *id, message);
+            (Stop::Fatal(incidents), Some((id, rest))) => {
+                self.fail(cx, *id, incidents);
+                untried = rest;
+            }
+            (Stop::Withheld(why), Some((id, rest))) => {
+                self.put_off(cx, *id, &unavailable(why), why.into());
                 untried = rest;
             }
             (stop @ (Stop::Abandoned | Stop::Casualty), _) => {
@@ -121,7 +132,16 @@ impl Leader {
                 return Err(Damaged(format!("every copy was given a bad {what}")));
             }
             Some(unlogged) => {
-                self.end_without_outcome(cx, id, unlogged);
+                let turn =
+                    Turn { candidate: invocation.candidate(), outcome, attestations, request };
+                match self.expiry(cx, id) {
+                    Some(time) => {
+                        cx.counters.failed += 1;
+                        let (witnesses, turn) = (witnesses.clone(), Box::new(turn));
+                        self.proposal.push(Item::Expired { witnesses, turn, time });
+                    }
+                    None => self.end_without_outcome(cx, id, unlogged),
+                }
                 return Ok(());
             }
         }
@@ -143,19 +163,28 @@ impl Leader {
                 return self.queues.start_prelude(cx, id);
             }
             Ending::Refuse { why, message } => (Reply::refused(why, message.clone()), message),
-            Ending::Retry { message } => (Reply::Unavailable { message: message.clone() }, message),
-            other => return self.fail(cx, id, format!("the copies ended with {other:?}")),
+            Ending::Retry { message } => (unavailable(&message), message),
+            _ => (unavailable(CANNOT_RESUME), CANNOT_RESUME.into()),
         };
-        if !invocation.is_suspended {
-            if let Some(invocation) = self.queues.dismiss(id) {
-                self.turn_away(cx, &invocation, &reply, reason);
-            }
-        } else if cx.now.moment - invocation.arrived > RESUME_FOR {
-            self.fail(cx, id, reason);
-        } else {
+        self.put_off(cx, id, &reply, reason);
+    }
+
+    /// Gives an answer that is not final or, if the invocation is suspended, runs it again later.
+    fn put_off(&mut self, cx: &mut Context, id: InvocationId, reply: &Reply, reason: String) {
+        let invocation = self.invocation(id);
+        if invocation.is_suspended {
             let entity = invocation.request.subject.entity.clone();
             self.resumptions.push_back((cx.now.moment + RESUME_AFTER, entity));
+        } else if let Some(invocation) = self.queues.dismiss(id) {
+            self.turn_away(cx, &invocation, reply, reason);
         }
+    }
+
+    /// The time, if a suspended invocation has now been unable to go on for too long.
+    fn expiry(&mut self, cx: &Context, id: InvocationId) -> Option<WitnessedTime> {
+        let Invocation { resumable_since, arrived, .. } = *self.invocation(id);
+        let (since, time) = (resumable_since?, cx.scheduler.witnessed_time(cx.now)?);
+        ((time.at - since).min(cx.now.moment - arrived) > limits::RESUME_TIME).then_some(time)
     }
 
     /// Tells whoever waits for an invocation that it has ended with no outcome.
@@ -181,17 +210,21 @@ impl Leader {
     }
 
     /// Returns whether it has a retry left.
-    fn charge_retry(&mut self, cx: &mut Context, id: InvocationId, crew: Crew) -> bool {
+    fn charge_retry(
+        &mut self,
+        cx: &mut Context,
+        id: InvocationId,
+        crew: Crew,
+        evidence: Box<Disagreement>,
+    ) -> bool {
         let invocation = self.invocation(id);
         let candidate = invocation.candidate();
         invocation.past.diverged.push(crew.clone());
-        // The prelude's recorder may be the machine at fault.
-        invocation.prelude = None;
         let has_retry = invocation.past.diverged.len() <= limits::RETRIES;
         cx.counters.divergences += 1;
         cx.counters.retries += u64::from(has_retry);
         cx.counters.rejected += u64::from(!has_retry);
-        self.proposal.push(Item::Diverged { candidate, crew });
+        self.proposal.push(Item::Diverged { candidate, crew, evidence });
         has_retry
     }
 
@@ -208,10 +241,10 @@ impl Leader {
         }
     }
 
-    fn fail(&mut self, cx: &mut Context, id: InvocationId, message: String) {
+    fn fail(&mut self, cx: &mut Context, id: InvocationId, incidents: Vec<Incident>) {
         cx.counters.failed += 1;
         let candidate = self.invocation(id).candidate();
-        self.proposal.push(Item::Fatal { candidate, message });
+        self.proposal.push(Item::Fatal { candidate, incidents });
     }
 
     fn count_abandoned(&mut self, cx: &mut Context, ids: &[InvocationId], is_casualty: bool) {
@@ -225,4 +258,8 @@ impl Leader {
     fn invocation(&mut self, id: InvocationId) -> &mut Invocation {
         self.queues.open.get_mut(&id).expect("an invocation stays open while it runs")
     }
+}
+
+fn unavailable(why: &str) -> Reply {
+    Reply::Unavailable { message: why.into() }
 }

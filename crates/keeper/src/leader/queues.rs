@@ -9,7 +9,7 @@ use twinrun_proto::proof::Proof;
 use twinrun_proto::request::{Purpose, Request};
 use twinrun_proto::tape::{Event, Tape};
 use twinrun_proto::worker::{Run, StepSpec};
-use twinrun_proto::{Entity, InvocationId, Moment, Seal, ShardId, limits};
+use twinrun_proto::{Entity, InvocationId, Moment, Seal, ShardId, Timestamp, limits};
 
 use crate::lane::{Asker, Context};
 use crate::machine::entry::Candidate;
@@ -36,6 +36,8 @@ pub struct Invocation {
     pub prelude: Option<(Tape, Member)>,
     /// It has issued an inline effect. From then on its entity's hold schedules it, not the queue.
     pub is_suspended: bool,
+    /// The time of the last event on the logged tape that it was last resumed on.
+    pub resumable_since: Option<Timestamp>,
 }
 
 impl Invocation {
@@ -50,6 +52,7 @@ impl Invocation {
             past,
             prelude: None,
             is_suspended: false,
+            resumable_since: None,
         }
     }
 
@@ -254,8 +257,12 @@ impl Queues {
             Some(hold) => match hold.suspended {
                 Some(suspended) if suspended.awaits.is_some() => Ids::new(),
                 Some(suspended) => {
+                    let id = suspended.request.subject.id();
+                    if let Some(invocation) = self.open.get_mut(&id) {
+                        invocation.resumable_since = Some(suspended.tape.latest_reading());
+                    }
                     (resumed, build) = (Some(suspended.tape), Some(suspended.build));
-                    Ids::from_slice(&[suspended.request.subject.id()])
+                    Ids::from_slice(&[id])
                 }
                 None => {
                     let is_repair = |id: &_| hold.admits(&self.open[id].request.subject);

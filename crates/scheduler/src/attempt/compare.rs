@@ -39,8 +39,7 @@ impl Comparison {
             let execution = Execution::new(attempt, build, subject, input, outcome);
             let concurs = |copy: &Reported| {
                 let report = &copy.steps[at];
-                report.outcome == *outcome
-                    && report.attestation == execution.attestation(copy.member)
+                report.attestation == execution.attestation(copy.member)
             };
             let written = Outcome::written(outcome);
             let uncommitted = match written.is_none().then(|| decode(outcome)) {

@@ -12,13 +12,13 @@ use twinrun_proto::outcome::{AttemptId, Member, input_seal};
 use twinrun_proto::request::Record;
 use twinrun_proto::tape::Event;
 use twinrun_proto::worker::{Dispatch, Events, FromWorker, Report, RunReport, ToWorker};
-use twinrun_proto::{BuildId, Moment, NodeId, Seal, ShardId};
+use twinrun_proto::{BuildId, Moment, NodeId, Seal, Sealed, ShardId};
 
 use super::compare::{Comparison, Reported};
 use super::{Age, Assignment, Setback};
 use crate::blame::Dispute;
 use crate::pool::Demand;
-use crate::{Context, Crew, Ended, Job, RunEnded, Stop, Ticket};
+use crate::{Agreed, Context, Crew, Ended, Job, RunEnded, Stop, Ticket};
 
 /// The lead's place among the copies.
 pub(super) const LEAD: usize = 0;
@@ -140,7 +140,7 @@ impl CrewAttempt {
         self.reported.push(0);
         cx.pool.send(member.node, ToWorker::Dispatch(self.dispatch.clone()));
         for events in self.runs.iter().flatten().flat_map(|run| &run.events) {
-            cx.pool.send(member.node, ToWorker::Events(events.clone()));
+            cx.pool.send(member.node, ToWorker::Events(Sealed::new(events.clone())));
         }
     }
 
@@ -240,7 +240,7 @@ impl CrewAttempt {
 
     pub(super) fn relay(&mut self, cx: &mut Context, events: Events) {
         for follower in &self.copies[LEAD + 1..] {
-            cx.pool.send(follower.node(), ToWorker::Events(events.clone()));
+            cx.pool.send(follower.node(), ToWorker::Events(Sealed::new(events.clone())));
         }
         if let Some(run) = &mut self.runs[events.run as usize] {
             run.events.push(events);
@@ -254,39 +254,22 @@ impl CrewAttempt {
         run.reports.sort_unstable_by_key(|reported| reported.copy);
         let Comparison { mut agreed, diverged } =
             Comparison::new(attempt, build, work, &run.reports, &cx.faults);
-        let is_disputed = diverged && run.reports.len() > 1;
-        // Without a full crew the steps before it are not agreed, so only a first step is charged.
-        let is_charged = is_disputed && (setback.is_none() || agreed.is_empty());
-        if is_disputed {
-            let at = agreed.len();
-            let mut step =
-                self.dispatch.stamp.complete(index as u32, at as u32, work.steps[at].clone());
-            step.tape.events.extend(run.events_of(at).cloned());
-            let record = Comparison::record_after(work, &agreed);
-            let resumed_on = work.steps[at].resumed_on();
-            let dispute = Dispute {
-                attempt,
-                build,
-                input: input_seal(Record::seal_of(record.as_ref()), resumed_on),
-                record,
-                step,
-                copies: run.reports.iter().map(|r| (r.member, r.steps[at].clone())).collect(),
-                relayed_from: (!run.events.is_empty()).then_some(self.dispatch.lead),
-                recorder: run.recorders.iter().find(|(i, _)| *i as usize == at).map(|(_, by)| *by),
-            };
-            cx.court.accuse(&mut cx.pool, dispute);
-        }
-        if setback.is_some() {
-            agreed.clear();
-        }
-        let stop = match setback {
-            _ if is_charged => Stop::Diverged,
-            Some(setback) => setback.into(),
-            None => Stop::Together,
-        };
         let silent = self.copies.iter().enumerate().filter(|(at, _)| run.report_of(*at).is_none());
         let members = run.reports.iter().map(|r| r.member).chain(silent.map(|(_, c)| c.member));
-        let crew = members.take(cx.pool.copies()).collect();
+        let crew: Crew = members.take(cx.pool.copies()).collect();
+        let is_full = setback.is_none();
+        let mut stop = setback.map_or(Stop::Together, Stop::from);
+        if diverged && run.reports.len() > 1 {
+            let dispute = self.dispute(index, &run, &agreed);
+            // Without a full crew the steps before it are not agreed, so only a first is charged.
+            if is_full || agreed.is_empty() {
+                stop = self.charge(cx, &dispute, &crew);
+            }
+            cx.court.accuse(&mut cx.pool, dispute);
+        }
+        if !is_full {
+            agreed.clear();
+        }
         cx.ended.push(Ended::Run(RunEnded {
             ticket: run.ticket,
             attempt,
@@ -295,6 +278,38 @@ impl CrewAttempt {
             agreed,
             stop,
         }));
+    }
+
+    /// The step after `agreed`, as its copies saw it.
+    fn dispute(&self, index: usize, run: &OpenRun, agreed: &[Agreed]) -> Dispute {
+        let (work, at) = (&self.dispatch.runs[index], agreed.len());
+        let mut step =
+            self.dispatch.stamp.complete(index as u32, at as u32, work.steps[at].clone());
+        step.tape.events.extend(run.events_of(at).cloned());
+        let record = Comparison::record_after(work, agreed);
+        Dispute {
+            attempt: self.id(),
+            build: self.build,
+            input: input_seal(Record::seal_of(record.as_ref()), work.steps[at].resumed_on()),
+            record,
+            step,
+            copies: run.reports.iter().map(|r| (r.member, r.steps[at].clone())).collect(),
+            relayed_from: (!run.events.is_empty()).then_some(self.dispatch.lead),
+            recorder: run.recorders.iter().find(|(i, _)| *i as usize == at).map(|(_, by)| *by),
+        }
+    }
+
+    /// A divergence costs a retry only if no machine that had a part in the last one can explain it.
+    fn charge(&self, cx: &Context, dispute: &Dispute, crew: &Crew) -> Stop {
+        let recorder = dispute.recorder.map(|recorder| recorder.machine);
+        let mut machines = crew.iter().map(|member| member.machine).chain(recorder);
+        if !machines.any(|machine| self.demand.last_crew.contains(&machine)) {
+            Stop::Diverged { evidence: dispute.evidence().map(Box::new), recorder }
+        } else if cx.pool.can_field_fresh_crew(self.build, &self.demand) {
+            Stop::Diverged { evidence: None, recorder }
+        } else {
+            Stop::Withheld("its copies diverged, and too few workers are up for a fresh crew")
+        }
     }
 
     fn close(&mut self, cx: &mut Context, index: usize) -> Option<OpenRun> {

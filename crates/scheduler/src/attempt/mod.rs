@@ -9,6 +9,7 @@ use std::time::Duration;
 
 pub use crew::CrewAttempt;
 pub use prelude::PreludeAttempt;
+use twinrun_proto::incident::Incident;
 use twinrun_proto::limits::ATTEMPT_TIME;
 use twinrun_proto::outcome::{AttemptId, Member};
 use twinrun_proto::tape::Event;
@@ -22,6 +23,8 @@ use super::{PreludeEnd, Stop};
 const ROLL_CALL: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(1));
 /// The longest that a worker which holds work goes without a ping.
 const LONGEST_QUIET: Duration = Duration::from_millis(100);
+/// Lets the workers' word that a handler is overdue arrive before its attempt is given up.
+const OVERDUE_GRACE: Duration = Duration::from_millis(500);
 /// How long a worker that damaged an event is avoided.
 const DAMAGE_SUSPICION: Duration = Duration::from_secs(10);
 
@@ -30,7 +33,8 @@ const DAMAGE_SUSPICION: Duration = Duration::from_secs(10);
 pub enum Setback {
     Abandoned,
     Casualty,
-    Fatal(String),
+    Fatal(Vec<Incident>),
+    Withheld(&'static str),
 }
 
 /// One worker's part in an attempt.
@@ -63,18 +67,13 @@ struct Age {
     doublings: u32,
 }
 
-impl Setback {
-    fn out_of_time() -> Self {
-        Self::Fatal(format!("the handler ran for more than {} s", ATTEMPT_TIME.as_secs()))
-    }
-}
-
 impl From<Setback> for Stop {
     fn from(setback: Setback) -> Self {
         match setback {
             Setback::Abandoned => Self::Abandoned,
             Setback::Casualty => Self::Casualty,
-            Setback::Fatal(why) => Self::Fatal(why),
+            Setback::Fatal(incidents) => Self::Fatal(incidents),
+            Setback::Withheld(why) => Self::Withheld(why),
         }
     }
 }
@@ -84,7 +83,8 @@ impl From<Setback> for PreludeEnd {
         match setback {
             Setback::Abandoned => Self::Abandoned,
             Setback::Casualty => Self::Casualty,
-            Setback::Fatal(why) => Self::Fatal(why),
+            Setback::Fatal(incidents) => Self::Fatal(incidents),
+            Setback::Withheld(why) => Self::Withheld(why),
         }
     }
 }
@@ -161,7 +161,7 @@ impl Age {
     }
 
     fn is_overdue(&self, pool: &mut Pool) -> bool {
-        pool.clock.reached(self.began + ATTEMPT_TIME)
+        pool.clock.reached(self.began + ATTEMPT_TIME + OVERDUE_GRACE)
     }
 
     fn is_roll_call_due(&mut self, pool: &mut Pool) -> bool {

@@ -115,7 +115,7 @@ impl PreludeAttempt {
             cx.pool.lapse(self.worker.node(), self.worker.since);
             return Some(Setback::Casualty);
         }
-        self.age.is_overdue(&mut cx.pool).then(Setback::out_of_time)
+        self.age.is_overdue(&mut cx.pool).then_some(Setback::Casualty)
     }
 
     fn handle_recording(&mut self, cx: &mut Context, index: usize, events: Vec<Event>) {

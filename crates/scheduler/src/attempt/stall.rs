@@ -130,11 +130,8 @@ impl CrewAttempt {
                 return Some(Setback::Casualty);
             }
         }
-        self.age.is_overdue(&mut cx.pool).then(|| match self.dispatch.runs[index].steps.len() {
-            _ if !run.reports.is_empty() => Setback::Abandoned,
-            1 if run.is_waiting(LEAD) => Setback::out_of_time(),
-            _ => Setback::Casualty,
-        })
+        let overdue = if run.reports.is_empty() { Setback::Casualty } else { Setback::Abandoned };
+        self.age.is_overdue(&mut cx.pool).then_some(overdue)
     }
 
     fn make_up_numbers(&mut self, cx: &mut Context, standings: &[Standing]) {

@@ -1,7 +1,7 @@
 //! One step on which copies disagreed, and what can be told without replaying it.
 
 use twinrun_proto::divergence::Cause;
-use twinrun_proto::evidence::Testimony;
+use twinrun_proto::evidence::{Disagreement, Testimony, is_off_tape};
 use twinrun_proto::outcome::{AttemptId, Ending, Execution, Member, Outcome, input_seal};
 use twinrun_proto::request::Record;
 use twinrun_proto::worker::{Replay, Report, Step};
@@ -50,7 +50,7 @@ impl Dispute {
 
     /// A replay's report as testimony, if its attestation holds.
     pub fn testimony(&self, by: Member, attempt: AttemptId, report: &Report) -> Option<Testimony> {
-        let (outcome, attestation) = (Seal::of_bytes(&report.outcome), report.attestation);
+        let (outcome, attestation) = (Outcome::digest(&report.outcome), report.attestation);
         let subject = &self.step.request.subject;
         let execution =
             Execution::sealed(attempt, self.build, subject, self.replay_input(), outcome);
@@ -62,10 +62,27 @@ impl Dispute {
         })
     }
 
+    /// What shows a replica that the copies differed, if the request may be the cause.
+    pub fn evidence(&self) -> Option<Disagreement> {
+        let sound = || self.copies.iter().filter(|(by, report)| self.is_accountable(*by, report));
+        let testimony = |(by, Report { outcome, attestation }): &(Member, Report)| Testimony {
+            by: *by,
+            attempt: self.attempt,
+            outcome: Outcome::digest(outcome),
+            attestation: *attestation,
+        };
+        let off_tape =
+            sound().map(|(_, report)| &report.outcome).find(|it| is_off_tape(it)).cloned();
+        let copies = sound().map(testimony).collect();
+        let evidence = Disagreement { build: self.build, copies, off_tape };
+        evidence.holds(&self.step.request.subject, self.input).then_some(evidence)
+    }
+
     /// Those who may be at fault. If all differ, no one machine explains it and nobody is.
     pub fn suspects(&self) -> Vec<NodeId> {
         let alike = |report: &Report| {
-            self.copies.iter().filter(|(_, r)| r.outcome == report.outcome).count()
+            let digest = Outcome::digest(&report.outcome);
+            self.copies.iter().filter(|(_, r)| Outcome::digest(&r.outcome) == digest).count()
         };
         let alone = self.copies.iter().filter(|(_, report)| alike(report) == 1);
         let alone: Vec<_> = alone.map(|(member, _)| member.node).collect();

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use twinrun_proto::evidence::{Charge, Evidence, Testimony, is_off_tape};
-use twinrun_proto::outcome::Member;
+use twinrun_proto::outcome::{Member, Outcome};
 use twinrun_proto::worker::Replayed;
 use twinrun_proto::{NodeId, Seal};
 
@@ -40,7 +40,7 @@ pub fn weigh(
     let steady: Vec<Testimony> = always_said(truth).map(|witness| witness.said[0]).collect();
 
     let copies =
-        || dispute.copies.iter().map(|(by, report)| (*by, Seal::of_bytes(&report.outcome)));
+        || dispute.copies.iter().map(|(by, report)| (*by, Outcome::digest(&report.outcome)));
     let replays = speakers.iter().flat_map(|s| &s.said).map(|said| (said.by, said.outcome));
     let odd = copies().chain(replays).filter(|(_, outcome)| *outcome != truth);
     let odd: BTreeSet<_> = odd.map(|(by, outcome)| (outcome, by.machine)).collect();
@@ -69,7 +69,8 @@ pub fn weigh(
     };
     let mut evidence = Vec::new();
     let mut at_random = false;
-    let differed = dispute.copies.iter().filter(|(_, report)| report.outcome != true_outcome);
+    let differed =
+        dispute.copies.iter().filter(|(_, report)| Outcome::digest(&report.outcome) != truth);
     for (by, report) in differed.filter(|(by, report)| dispute.is_accountable(*by, report)) {
         let original = dispute.testimony(*by, dispute.attempt, report);
         let own: Vec<_> = original.into_iter().chain(wrong_replays(speakers, *by, truth)).collect();

@@ -13,9 +13,10 @@ use crate::{Crew, Past};
 pub struct Demand {
     /// Tried before the active build.
     pub build: Option<BuildId>,
-    /// The machines of the last crew on which it diverged. These are never used.
-    pub barred: Vec<MachineId>,
-    /// The machines of earlier crews, used only if no others remain in the cluster.
+    /// The machines of the last crew on which it diverged. They are used only while no others are
+    /// ready, and a divergence with their help costs no retry.
+    pub last_crew: Vec<MachineId>,
+    /// Machines that are used only if no others remain in the cluster, such as earlier crews'.
     pub shunned: Vec<MachineId>,
     /// A prelude's clock readings are checked by its worker and its keeper alone, so those two must
     /// not share a clock.
@@ -31,6 +32,15 @@ pub enum Shortage {
     Lasting,
 }
 
+/// Why a machine is used only for want of others, the weakest reason first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Reluctance {
+    None,
+    Shunned,
+    Quarantined,
+    LastCrew,
+}
+
 impl Pool {
     /// `recorder` is the worker that ran the invocation's prelude, if it had one.
     pub fn demand(&self, entity: &Entity, past: &Past, recorder: Option<Member>) -> Demand {
@@ -41,7 +51,9 @@ impl Pool {
         let build = taped_by.or_else(on_trial).filter(|build| Some(*build) != builds.active);
         let machines = |crews: &[Crew]| crews.iter().flatten().map(|m| m.machine).collect();
         let (earlier, last) = past.diverged.split_at(past.diverged.len().saturating_sub(1));
-        Demand { build, barred: machines(last), shunned: machines(earlier), ..Demand::default() }
+        let (last_crew, mut shunned): (Vec<_>, Vec<_>) = (machines(last), machines(earlier));
+        shunned.extend(past.recorder);
+        Demand { build, last_crew, shunned, ..Demand::default() }
     }
 
     /// Draws `count` workers of one build, on distinct machines, the least loaded first.
@@ -72,34 +84,54 @@ impl Pool {
         let allowed = |machine| {
             self.allows(demand, machine) && !taken.contains(&machine) && Some(machine) != own
         };
-        let is_shunned =
-            |machine| demand.shunned.contains(&machine) || self.view.is_quarantined(machine);
+        let reluctance = |machine| self.reluctance(demand, machine);
         let fits = |worker: &Worker| {
             let free = |since| worker.heard >= since && worker.probe.is_none();
             worker.build == Some(build)
                 && allowed(worker.member.machine)
                 && demand.probe_since.is_none_or(free)
         };
-        let crew = self.best(count, fits, |worker| is_shunned(worker.member.machine));
+        let crew = self.best(count, fits, |worker| reluctance(worker.member.machine));
         let complete = crew.len() == count;
-        if complete && !crew.iter().any(|member| is_shunned(member.machine)) {
+        let worst = crew.iter().map(|member| reluctance(member.machine)).max().filter(|_| complete);
+        if worst == Some(Reluctance::None) {
             return Ok(self.mark_drawn(crew));
         }
 
         let would_help = |machine| {
             allowed(machine)
-                && !(complete && is_shunned(machine))
+                && worst.is_none_or(|worst| reluctance(machine) < worst)
                 && !crew.iter().any(|member| member.machine == machine)
         };
         let helpful = self.prospects(build, would_help, 2 * count);
-        if complete && helpful.is_empty() {
-            return Ok(self.mark_drawn(crew));
-        }
+        // One that has fallen behind may stay so for long, and is not worth waiting for.
+        let (now, patience) = (self.now(), self.patience.for_lookups());
+        let is_due = |it: &Listed| self.get(it.member.node).is_none_or(|w| w.is_due(now, patience));
+        let is_worth_waiting = if complete { helpful.iter().any(is_due) } else { true };
         if !complete && crew.len() + helpful.len() < count {
             return Err(Shortage::Lasting);
         }
         helpful.into_iter().for_each(|listed| self.admit(listed));
-        Err(Shortage::Passing)
+        if is_worth_waiting { Err(Shortage::Passing) } else { Ok(self.mark_drawn(crew)) }
+    }
+
+    /// Whether the cluster has a crew in service that shares no machine with the last one.
+    pub fn can_field_fresh_crew(&self, build: BuildId, demand: &Demand) -> bool {
+        let is_fresh =
+            |machine| self.allows(demand, machine) && !demand.last_crew.contains(&machine);
+        self.prospects(build, is_fresh, self.copies()).len() == self.copies()
+    }
+
+    fn reluctance(&self, demand: &Demand, machine: MachineId) -> Reluctance {
+        if demand.last_crew.contains(&machine) {
+            Reluctance::LastCrew
+        } else if self.view.is_quarantined(machine) {
+            Reluctance::Quarantined
+        } else if demand.shunned.contains(&machine) {
+            Reluctance::Shunned
+        } else {
+            Reluctance::None
+        }
     }
 
     /// Up to `count` workers with a clean record, none on the machines of `excluded`.
@@ -113,7 +145,7 @@ impl Pool {
                 && !matches!(self.view.trust(machine), Trust::Probation { until } if wall < *until)
                 && !excluded.iter().any(|member| member.machine == machine)
         };
-        let witnesses = self.best(count, fits, |_| false);
+        let witnesses = self.best(count, fits, |_| Reluctance::None);
         self.mark_drawn(witnesses)
     }
 
@@ -125,7 +157,10 @@ impl Pool {
                 && worker.probe.is_none()
                 && !self.view.is_quarantined(worker.member.machine)
         };
-        let unwanted = |w: &Worker| Some(w.member.node) == avoid || now < w.bad_sender_until;
+        let unwanted = |w: &Worker| match Some(w.member.node) == avoid || now < w.bad_sender_until {
+            true => Reluctance::Shunned,
+            false => Reluctance::None,
+        };
         let sender = self.best(1, fits, unwanted);
         let node = self.mark_drawn(sender).first()?.node;
         Some((node, self.get(node)?.process?))
@@ -133,9 +168,10 @@ impl Pool {
 
     /// Only a retry may have a quarantined machine, and only one that the ring has kept for that.
     fn allows(&self, demand: &Demand, machine: MachineId) -> bool {
-        let may_borrow =
-            || !demand.barred.is_empty() && self.ring.iter().any(|l| l.member.machine == machine);
-        !demand.barred.contains(&machine) && (!self.view.is_quarantined(machine) || may_borrow())
+        let may_borrow = || {
+            !demand.last_crew.is_empty() && self.ring.iter().any(|l| l.member.machine == machine)
+        };
+        !self.view.is_quarantined(machine) || may_borrow()
     }
 
     /// The best ready workers on distinct machines.
@@ -143,7 +179,7 @@ impl Pool {
         &self,
         count: usize,
         fits: impl Fn(&Worker) -> bool,
-        is_last_resort: impl Fn(&Worker) -> bool,
+        reluctance: impl Fn(&Worker) -> Reluctance,
     ) -> Crew {
         let (now, size) = (self.now(), self.workers.len());
         // When most are resting the trouble is general, and the rest could not carry the load.
@@ -155,8 +191,7 @@ impl Pool {
         let mut ranked: SmallVec<[_; 16]> = usable
             .map(|(position, worker)| {
                 let resting = worker.is_resting(now) && (may_rest || worker.is_ailing(now));
-                let is_borrowed = self.view.is_quarantined(worker.member.machine);
-                let tier = (is_borrowed, is_last_resort(worker), worker.is_suspect(now), resting);
+                let tier = (reluctance(worker), worker.is_suspect(now), resting);
                 (tier, worker.load, (position + size - self.turn % size) % size, worker.member)
             })
             .collect();

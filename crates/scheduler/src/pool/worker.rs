@@ -267,6 +267,11 @@ impl Worker {
             && self.silence(now) <= patience
     }
 
+    /// Whether it is ready, or nothing yet suggests that it will not be in a moment.
+    pub fn is_due(&self, now: Moment, patience: Duration) -> bool {
+        !self.has_lapsed() && self.silence(now) < patience
+    }
+
     /// Whether it is not worth waiting for.
     pub fn is_out(&self, now: Moment) -> bool {
         self.is_down(now) || self.draining || self.skewed

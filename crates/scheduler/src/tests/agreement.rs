@@ -60,7 +60,8 @@ fn a_divergence_keeps_the_steps_before_it() {
     let mut rig = Rig::new(3, 3);
     rig.inject(0, FaultKind::FlipWrite, Some(1));
     let ended = run_of(&mut rig, &["\"refused\"", "1", "2"]);
-    assert_eq!((ended.agreed.len(), ended.stop), (1, Stop::Diverged));
+    assert_eq!(ended.agreed.len(), 1);
+    assert!(matches!(ended.stop, Stop::Diverged { evidence: Some(_), .. }));
 }
 
 #[test]
@@ -68,7 +69,42 @@ fn equal_outcomes_do_not_pass_with_a_wrong_attestation() {
     let mut rig = Rig::new(3, 3);
     rig.hosts[2].identity.member.machine.0 += 1;
     rig.hosts[2].restart();
-    assert_eq!(run_of(&mut rig, &["1"]).stop, Stop::Diverged);
+    let ended = run_of(&mut rig, &["1"]);
+    let uncharged = Stop::Diverged { evidence: None, recorder: None };
+    assert_eq!((ended.agreed.len(), ended.stop), (0, uncharged));
+}
+
+#[test]
+fn the_text_of_an_answer_that_is_not_final_is_not_compared() {
+    let mut rig = Rig::new(3, 6);
+    let ids = ["true", "false"].map(|is_bad_request| rig.invoke("a", "excuse", is_bad_request));
+    rig.settle();
+    assert!(ids.iter().all(|id| rig.leader.invocations[*id].end == Some(End::Withheld)));
+    assert_eq!((rig.divergences(), rig.scheduler.executions()), (0, 6));
+}
+
+#[test]
+fn a_retry_commits_with_one_of_six_workers_down() {
+    for copies in [2, 3] {
+        let workers = 2 * usize::from(copies);
+        for flipped in 1..workers {
+            let mut rig = Rig::new(copies, workers);
+            rig.kill(0);
+            rig.inject(flipped, FaultKind::FlipWrite, Some(1));
+            rig.load(&["add", "ask_first"], ms(500));
+            rig.assert_all_committed();
+            assert!(rig.divergences() <= 1 && rig.longest_wait() < ms(10));
+        }
+    }
+}
+
+#[test]
+fn a_crew_that_overlaps_the_last_one_rejects_nothing() {
+    let mut rig = Rig::new(3, 6);
+    rig.kill(0);
+    rig.invoke("a", "leak", "\"host\"");
+    rig.settle();
+    assert_eq!((&rig.leader.invocations[0].end, rig.divergences()), (&Some(End::Withheld), 1));
 }
 
 #[test]

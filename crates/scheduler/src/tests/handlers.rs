@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use twinrun_handler::{App, Context, DAY, Lookup, Result, State, Unavailable};
+use twinrun_handler::{App, Context, DAY, Error, Lookup, Result, State, Unavailable};
 use twinrun_proto::Seal;
 
 thread_local! {
@@ -79,6 +79,12 @@ async fn leak(cx: Context<Counter>, source: String) -> Result<()> {
     Ok(())
 }
 
+/// Ends in a way that is not final, with a text that differs from worker to worker.
+async fn excuse(_: Context<Counter>, is_bad_request: bool) -> Result<()> {
+    let text = format!("host {}", HOST.get().0);
+    Err(if is_bad_request { Error::bad_request(text) } else { Error::retry(text) })
+}
+
 /// Only some workers make the lookup, so the others have no event to wait for, or to give.
 async fn ask_on_odd_hosts(cx: Context<Counter>, n: u64) -> Result<()> {
     let _turn = cx.state().await;
@@ -95,5 +101,6 @@ pub fn app() -> App {
         .public("ask_in_turn", ask_in_turn)
         .public("ask_on_odd_hosts", ask_on_odd_hosts)
         .public("oversleep", oversleep)
+        .public("excuse", excuse)
         .public("leak", leak)
 }

@@ -1,8 +1,9 @@
 //! Requests that take down their workers, and workers that just die.
 
 use rand::Rng;
+use twinrun_proto::incident::Harm;
 
-use super::host::{ABORTS, ABORTS_LATER, HANGS};
+use super::host::{ABORTS, ABORTS_LATER, CRASHES, HANGS};
 use super::leader::{End, step};
 use super::ms;
 use super::rig::Rig;
@@ -14,9 +15,11 @@ fn lost(rig: &Rig) -> usize {
 }
 
 #[test]
-fn a_deadly_request_fails_alone_and_costs_few_workers() {
+fn a_deadly_request_is_stopped_alone_and_costs_few_workers() {
     let later = ABORTS_LATER.to_string();
     let cases = [
+        (CRASHES, "add", "1"),
+        (CRASHES, "ask_first", "1"),
         (ABORTS, "add", "1"),
         (HANGS, "add", "1"),
         ("a", "ask_first", &later),
@@ -28,7 +31,8 @@ fn a_deadly_request_fails_alone_and_costs_few_workers() {
         let deadly = rig.invoke(key, handler, body);
         rig.load(MIX, ms(1500));
         rig.settle();
-        assert_eq!(rig.leader.invocations.remove(deadly).end, Some(End::Failed));
+        let end = if key == CRASHES { End::Failed } else { End::Withheld };
+        assert_eq!(rig.leader.invocations.remove(deadly).end, Some(end));
         rig.assert_all_committed();
         assert!(lost(&rig) <= 6, "{handler} on {key} cost {}", lost(&rig));
     }
@@ -41,7 +45,7 @@ fn a_deadly_send_that_is_offered_again_costs_no_more() {
         let now = rig.now();
         let id = rig.leader.invoke(&mut rig.scheduler, now, step(ABORTS, "add", "1", 0));
         rig.settle();
-        assert_eq!((&rig.leader.invocations[id].end, lost(&rig)), (&Some(End::Failed), 6));
+        assert_eq!((&rig.leader.invocations[id].end, lost(&rig)), (&Some(End::Withheld), 6));
     }
 }
 
@@ -50,7 +54,9 @@ fn a_request_that_hung_a_crew_under_another_leader_is_not_run_again() {
     for (named_by, end) in [(2, End::Committed), (3, End::Failed)] {
         let mut rig = Rig::new(3, 15);
         let (now, step) = (rig.now(), step("a", "add", "1", 0));
-        (0..named_by).for_each(|at| rig.hosts[at].engine.report_hang(step.request.subject.seal));
+        (0..named_by).for_each(|at| {
+            rig.hosts[at].engine.report_incident(step.request.subject.seal, Harm::Hung)
+        });
         rig.run_for(ms(10_000));
         rig.leader.invoke(&mut rig.scheduler, now, step);
         rig.settle();
@@ -63,7 +69,7 @@ fn a_small_pool_keeps_a_crew() {
     let mut rig = Rig::new(3, 8);
     rig.invoke(ABORTS, "add", "1");
     rig.settle();
-    assert_eq!((&rig.leader.invocations[0].end, lost(&rig)), (&Some(End::Failed), 5));
+    assert_eq!((&rig.leader.invocations[0].end, lost(&rig)), (&Some(End::Withheld), 5));
 }
 
 /// As happens to a request whose probes keep meeting those of a deadly one from another lane.
@@ -77,6 +83,27 @@ fn losing_a_crew_and_then_two_probes_fails_no_request() {
         (0..15).filter(is_chosen).collect::<Vec<_>>().into_iter().for_each(|at| rig.kill(at));
     }
     rig.assert_all_committed();
+}
+
+#[test]
+fn a_sound_request_whose_workers_are_killed_25_times_is_not_rejected() {
+    let mut rig = Rig::new(3, 6);
+    rig.hosts.iter_mut().for_each(|host| host.lookup_time = ms(100));
+    let mut kills = 0;
+    while rig.leader.invocations.last().is_none_or(|it| it.end != Some(End::Committed)) {
+        if rig.leader.open == 0 {
+            assert_ne!(rig.leader.invocations.pop().and_then(|it| it.end), Some(End::Failed));
+            rig.invoke("a", "ask_first", "1");
+        }
+        rig.run_for(ms(50));
+        if let Some(busy) = rig.hosts.iter().position(|host| !host.engine.is_idle() && kills < 25) {
+            kills += 1;
+            rig.kill(busy);
+            rig.run_for(ms(5));
+            rig.hosts[busy].restart();
+        }
+    }
+    assert_eq!(kills, 25);
 }
 
 #[test]

@@ -6,6 +6,7 @@ use std::time::Duration;
 use twinrun_handler::Engine;
 use twinrun_handler::engine::{Identity, LinkId, Output, TaskId};
 use twinrun_proto::fault::Faults;
+use twinrun_proto::incident::Harm;
 use twinrun_proto::outcome::Member;
 use twinrun_proto::request::Request;
 use twinrun_proto::tape::Observed;
@@ -15,7 +16,9 @@ use twinrun_proto::{Incarnation, Moment, Now, Timestamp};
 
 use super::handlers::{self, HOST};
 
-/// Entities whose handlers end the worker, or hold its thread for ever.
+/// An entity whose handlers crash. The worker names the request, and takes no more work.
+pub const CRASHES: &str = "crashes";
+/// Entities whose handlers end the worker without a word, or stop it for ever.
 pub const ABORTS: &str = "aborts";
 pub const HANGS: &str = "hangs";
 /// A lookup of this number ends the worker when it is answered.
@@ -26,6 +29,7 @@ pub struct Host {
     pub faults: Faults,
     pub identity: Identity,
     pub dead: bool,
+    pub crashed: bool,
     pub paused_until: Moment,
     pub skew_s: i64,
     /// How long each dispatch keeps it busy.
@@ -53,6 +57,7 @@ impl Host {
             faults,
             identity,
             dead: false,
+            crashed: false,
             paused_until: Moment(0),
             skew_s: 0,
             dispatch_time: Duration::ZERO,
@@ -76,7 +81,7 @@ impl Host {
     }
 
     pub fn is_lost(&self) -> bool {
-        self.dead || self.paused_until == Moment::NEVER
+        self.dead || self.crashed || self.paused_until == Moment::NEVER
     }
 
     pub fn next_wake(&self) -> Moment {
@@ -126,6 +131,12 @@ impl Host {
         self.dead |= has(ABORTS);
         if has(HANGS) {
             self.paused_until = Moment::NEVER;
+        }
+        if let Some(request) = steps.iter().find(|it| it.subject.entity.key() == CRASHES) {
+            self.crashed = true;
+            self.engine.report_incident(request.subject.seal, Harm::Crashed);
+            self.engine.drain();
+            return self.outbox.push(FromWorker::Pong(self.engine.pong(now, 0)));
         }
         self.engine.handle(now, LinkId(0), message);
     }

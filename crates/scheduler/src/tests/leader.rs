@@ -20,6 +20,8 @@ pub enum End {
     Committed,
     Diverged,
     Failed,
+    /// Not final: its caller is told to send it again.
+    Withheld,
     /// The copies agreed on something else, or the replicas would find the item void.
     Other,
 }
@@ -87,6 +89,7 @@ impl Leader {
             Ended::Prelude(_, PreludeEnd::Abandoned) => Stop::Abandoned,
             Ended::Prelude(_, PreludeEnd::Casualty) => Stop::Casualty,
             Ended::Prelude(_, PreludeEnd::Fatal(why)) => Stop::Fatal(why),
+            Ended::Prelude(_, PreludeEnd::Withheld(why)) => Stop::Withheld(why),
             Ended::Waited(_) => unreachable!("this leader does not ask before it retries"),
             Ended::Run(run) => {
                 let decode = |agreed: &Agreed| codec::decode::<Outcome>(&agreed.outcome).unwrap();
@@ -99,6 +102,11 @@ impl Leader {
                     Some(Ending::Retry { message }) if self.expects_timeouts => {
                         assert!(invocation.step.request.handler.starts_with("ask"), "{message}");
                         invocation.forget_prelude();
+                    }
+                    Some(Ending::Retry { .. } | Ending::Refuse { .. })
+                        if invocation.step.request.handler == "excuse" =>
+                    {
+                        invocation.end = Some(End::Withheld)
                     }
                     Some(_) => invocation.end = Some(End::Other),
                     None => {}
@@ -142,8 +150,10 @@ impl Invocation {
             Stop::Together | Stop::Abandoned => {}
             Stop::Casualty => self.past.casualties = self.past.casualties.saturating_add(1),
             Stop::Fatal(_) => self.end = Some(End::Failed),
-            Stop::Diverged => {
-                self.past.diverged.push(self.crew.clone());
+            Stop::Withheld(_) => self.end = Some(End::Withheld),
+            Stop::Diverged { evidence, recorder } => {
+                self.past.diverged.extend(evidence.map(|_| self.crew.clone()));
+                self.past.recorder = recorder;
                 self.forget_prelude();
                 self.end = (self.past.diverged.len() > RETRIES).then_some(End::Diverged);
             }

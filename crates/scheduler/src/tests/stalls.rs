@@ -2,6 +2,7 @@
 
 use rand::Rng;
 use twinrun_proto::admin::Health;
+use twinrun_proto::fault::FaultKind;
 
 use super::ms;
 use super::rig::Rig;
@@ -164,4 +165,20 @@ fn workers_on_the_keepers_machine_are_one_witness_of_its_clock() {
     let time = rig.scheduler.witnessed_time(rig.now()).and_then(|time| time.get());
     assert!(time.unwrap().is_near(truth));
     assert!(rig.hosts.iter().all(|host| host.lookups == 0));
+}
+
+#[test]
+fn a_worker_that_keeps_stalling_holds_up_nothing_in_a_small_pool() {
+    for (down, stall) in [(0, 30), (0, 400), (0, 900), (1, 30), (1, 400), (1, 900), (1, 7000)] {
+        let mut rig = Rig::new(3, 6);
+        (0..down).for_each(|worker| rig.kill(worker));
+        rig.hosts[5].dispatch_time = ms(stall);
+        for round in 0..40 {
+            rig.inject(1 + round % 4, FaultKind::FlipOutcome, Some(u64::from(round == 20)));
+            rig.inject(2, FaultKind::FlipWrite, Some(u64::from(round == 10)));
+            rig.load(MIX, ms(100));
+        }
+        rig.assert_all_committed();
+        assert!(rig.longest_wait() < ms(100), "{down} down, {stall}: {:?}", rig.longest_wait());
+    }
 }

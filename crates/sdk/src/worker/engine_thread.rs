@@ -13,6 +13,7 @@ use tokio::time::sleep_until;
 use twinrun_handler::Engine;
 use twinrun_handler::boundary::Boundary;
 use twinrun_handler::engine::{LinkId, Output, TaskId};
+use twinrun_proto::incident::Harm;
 use twinrun_proto::tape::Observed;
 use twinrun_proto::worker::{FromWorker, ToWorker};
 use twinrun_proto::{Moment, Seal};
@@ -28,8 +29,8 @@ pub enum Input {
     Message(LinkId, ToWorker),
     Closed(LinkId),
     Finished(TaskId, Observed),
-    /// With the request that has hung another thread, if that is the cause.
-    Drain(Option<Seal>),
+    Drain,
+    Name(Seal, Harm),
 }
 
 pub enum Report {
@@ -98,8 +99,8 @@ impl EngineThread {
             Input::Message(link, message) => engine.handle(now, link, message),
             Input::Closed(link) => engine.link_closed(link),
             Input::Finished(task, observed) => engine.finish(now, task, observed),
-            Input::Drain(hung_by) => {
-                hung_by.into_iter().for_each(|request| engine.report_hang(request));
+            Input::Name(request, harm) => engine.report_incident(request, harm),
+            Input::Drain => {
                 engine.drain();
                 drop(reports.send(Report::ToEveryLink(FromWorker::Pong(engine.pong(now, 0)))));
             }

@@ -9,6 +9,7 @@
 //! | effects | claimed effects, so that a handler that hangs cannot lose a bank's answer |
 
 mod args;
+mod crashes;
 mod effects;
 mod engine_thread;
 mod join;

@@ -13,6 +13,7 @@ use twinrun_proto::outcome::Member;
 use twinrun_proto::view::Role;
 
 use super::WorkerArgs;
+use super::crashes;
 use super::effects::Effects;
 use super::join::{await_another_history, join};
 use super::program::Program;
@@ -51,6 +52,7 @@ pub fn run(app: App, services: Services, args: WorkerArgs) -> anyhow::Result<()>
     // Each open effect or lookup holds a socket.
     twinrun_net::allow_many_sockets()?;
     crate::Allocator::keep_freed_memory();
+    crashes::install();
     let program = Program::current()?;
     runtime()?.block_on(async {
         let mut stop = pin!(shutdown_signal());
@@ -74,7 +76,8 @@ pub fn run(app: App, services: Services, args: WorkerArgs) -> anyhow::Result<()>
         let runners = Runners::start(setting, args.threads, hang_limit)?;
         tracing::info!(name = %node.name(), address = %description.address, build = %program.build, "serving");
 
-        let mut process = Process { listener, runners, effects, watchdog };
+        runners.name_culprit(Program::culprit());
+let mut process = Process { listener, runners, effects, watchdog: watchdog.clone() };
         let start_joining = || tokio::spawn(join(node.clone(), description.clone()));
         let alarm = tokio::select! {
             () = &mut stop => None,
@@ -82,8 +85,9 @@ pub fn run(app: App, services: Services, args: WorkerArgs) -> anyhow::Result<()>
             alarm = process.serve(start_joining) => Some(alarm),
         };
         match process.drain(alarm).await? {
+            Next::Exit if watchdog.culprit().is_some() => crashes::exit(),
             Next::Exit => Ok(()),
-            Next::Restart => Err(program.restart()),
+            Next::Restart => Err(program.restart(watchdog.culprit())),
         }
     })
 }
@@ -110,7 +114,7 @@ impl Process {
         match alarm {
             None => tracing::info!("finishing open effects, then stopping"),
             Some(Alarm::Hung) => {
-                tracing::error!("a handler hangs; restarting (see --hang-limit-ms)")
+                tracing::error!("a handler has crashed or hangs; restarting (see --hang-limit-ms)")
             }
             Some(Alarm::AnotherHistory) => {
                 tracing::error!("the keepers have another history; restarting to join it")

@@ -6,7 +6,11 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::Context;
-use twinrun_proto::BuildId;
+use twinrun_proto::incident::Harm;
+use twinrun_proto::{BuildId, Seal};
+
+/// Carries a request's name across a restart, which may come too soon for any keeper to hear it.
+const CULPRIT: &str = "TWINRUN_RESTARTED_BY";
 
 /// The build that a worker's executable joins a cluster as.
 pub fn build_of(executable: &Path) -> anyhow::Result<BuildId> {
@@ -31,12 +35,18 @@ impl Program {
         Ok(Self { build: build_of(running)?, path })
     }
 
+    /// The request that made this process restart, if one did.
+    pub fn culprit() -> Option<(Seal, Harm)> {
+        serde_json::from_str(&std::env::var(CULPRIT).ok()?).ok()?
+    }
+
     /// Starts afresh under the same process ID, which is the one way to end a thread that hangs.
     /// Returns only if that fails.
-    pub fn restart(&self) -> anyhow::Error {
+    pub fn restart(&self, culprit: Option<(Seal, Harm)>) -> anyhow::Error {
+        let culprit = serde_json::to_string(&culprit).expect("a seal and a word are JSON");
         let mut argv = std::env::args_os();
         let name = argv.next().unwrap_or_default();
-        let error = Command::new(&self.path).arg0(name).args(argv).exec();
+        let error = Command::new(&self.path).arg0(name).args(argv).env(CULPRIT, culprit).exec();
         anyhow::Error::new(error).context(format!("cannot restart {}", self.path.display()))
     }
 }

@@ -12,6 +12,7 @@ use tokio::task::{AbortHandle, spawn_local};
 use twinrun_handler::App;
 use twinrun_handler::engine::{Identity, LinkId, Output, TaskId};
 use twinrun_net::{Connection, Node, Receiver, Sender};
+use twinrun_proto::incident::Harm;
 use twinrun_proto::tape::Observed;
 use twinrun_proto::worker::{FromWorker, ToWorker};
 use twinrun_proto::{Seal, limits};
@@ -36,8 +37,9 @@ pub struct Setting {
 pub enum Order {
     /// The link's handle is dropped when it ends.
     Serve(Connection, Arc<std::net::TcpStream>),
-    /// With the request that has hung another thread, if that is the cause.
-    Drain(Option<Seal>),
+    Drain,
+    /// This request has stopped one of the worker's threads.
+    Name(Seal, Harm),
     /// For the link that this number picks, counting round them.
     Tell(usize, FromWorker),
 }
@@ -91,9 +93,10 @@ impl Runner {
                     drop(handle);
                 });
             }
-            Order::Drain(hung_by) => {
-                spawn_local(async move { self.tell_engine(Input::Drain(hung_by)).await });
+            Order::Name(request, harm) => {
+                spawn_local(async move { self.tell_engine(Input::Name(request, harm)).await });
             }
+            Order::Drain => _ = spawn_local(async move { self.tell_engine(Input::Drain).await }),
             Order::Tell(nth, message) => {
                 let links = self.links.borrow();
                 let link = links.values().nth(nth % links.len().max(1));
@@ -117,8 +120,9 @@ impl Runner {
                     }
                 });
             }
-            Output::Thread { task, work } => {
+            Output::Thread { task, work, request } => {
                 let pulse = self.setting.watchdog.watch(limits::ATTEMPT_TIME);
+                pulse.work_for(request);
                 let working = self.work.run(move || pulse.during(work));
                 self.start(task, async move {
                     let _ = working.await;

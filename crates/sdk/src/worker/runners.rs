@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use tokio::sync::mpsc;
 use twinrun_net::Connection;
+use twinrun_proto::Seal;
+use twinrun_proto::incident::Harm;
 
 use super::runner::{self, Order, Setting};
 use super::threads::spawn_thread;
@@ -50,15 +52,22 @@ impl Runners {
     /// Also replaces any thread that hangs, so that its keepers dial again and can ask after their
     /// claims.
     pub fn drain(&mut self) -> anyhow::Result<()> {
-        let hung_by = self.threads.iter().find_map(|thread| thread.pulse.hung_by());
-        for thread in self.threads.iter_mut().filter(|thread| thread.pulse.hung_by().is_some()) {
+        for thread in self.threads.iter_mut().filter(|thread| thread.pulse.is_hung()) {
             for socket in thread.sockets.iter().filter_map(Weak::upgrade) {
                 let _ = socket.shutdown(Shutdown::Both);
             }
             *thread = Thread::start(&self.setting, self.hang_limit)?;
         }
-        self.threads.iter().for_each(|thread| drop(thread.orders.send(Order::Drain(hung_by))));
+        self.name_culprit(self.setting.watchdog.culprit());
+        self.threads.iter().for_each(|thread| drop(thread.orders.send(Order::Drain)));
         Ok(())
+    }
+
+    /// Has pongs say that this request stopped one of the worker's threads.
+    pub fn name_culprit(&self, culprit: Option<(Seal, Harm)>) {
+        if let Some((request, harm)) = culprit {
+            self.threads.iter().for_each(|it| drop(it.orders.send(Order::Name(request, harm))));
+        }
     }
 
     /// Tells one keeper, and by turns another, of accounts that are not known to be committed.

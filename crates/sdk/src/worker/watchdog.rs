@@ -1,7 +1,8 @@
-//! Notices handlers that hang or eat memory. A thread cannot be killed, so the cure is a restart.
+//! Notices handlers that hang, crash or eat memory, and names their requests. A thread cannot be killed, so the cure is a restart.
 //!
 //! Time is counted in the watchdog's own ticks, so a process that was paused blames no handler.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
@@ -10,8 +11,12 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use twinrun_handler::engine::Progress;
 use twinrun_proto::Seal;
+use twinrun_proto::incident::Harm;
+
+use super::crashes;
 
 const TICK: Duration = Duration::from_millis(100);
+const SECOND_LOOK: Duration = Duration::from_millis(20);
 
 #[derive(Clone)]
 pub struct Watchdog(Arc<Shared>);
@@ -19,6 +24,7 @@ pub struct Watchdog(Arc<Shared>);
 struct Shared {
     memory_limit: usize,
     watched: Mutex<Vec<Watched>>,
+    culprit: Mutex<Option<(Seal, Harm)>>,
     asleep: AtomicBool,
     bell: Notify,
 }
@@ -35,6 +41,11 @@ pub struct Pulse {
     /// Odd while that code runs.
     beats: AtomicU64,
     progress: OnceLock<Arc<Progress>>,
+    /// For work on a thread: the request that it belongs to.
+    request: OnceLock<Seal>,
+    /// Set by the thread itself, which then stops for good.
+    crashed: AtomicBool,
+    /// The watchdog has found that it will not go on.
     hung: AtomicBool,
     watchdog: Watchdog,
 }
@@ -52,14 +63,15 @@ pub enum Alarm {
 
 impl Watchdog {
     pub fn new(memory_limit: usize) -> Self {
-        let (watched, asleep, bell) = Default::default();
-        Self(Arc::new(Shared { memory_limit, watched, asleep, bell }))
+        let (watched, culprit, asleep, bell) = Default::default();
+        Self(Arc::new(Shared { memory_limit, watched, culprit, asleep, bell }))
     }
 
     /// Watches until the pulse is dropped.
     pub fn watch(&self, patience: Duration) -> Arc<Pulse> {
-        let (beats, progress, hung) = Default::default();
-        let pulse = Arc::new(Pulse { beats, progress, hung, watchdog: self.clone() });
+        let (beats, progress, request, crashed, hung) = Default::default();
+        let pulse =
+            Arc::new(Pulse { beats, progress, request, crashed, hung, watchdog: self.clone() });
         let (beats_seen, still_for) = Default::default();
         let watched = Watched { pulse: Arc::downgrade(&pulse), patience, beats_seen, still_for };
         self.0.watched.lock().push(watched);
@@ -77,9 +89,38 @@ impl Watchdog {
             self.0.asleep.store(false, SeqCst);
             tokio::time::sleep(TICK).await;
             if let Some(alarm) = self.inspect() {
+                self.name_culprit(alarm).await;
                 return alarm;
             }
         }
+    }
+
+    /// The request behind the latest alarm that had one.
+    pub fn culprit(&self) -> Option<(Seal, Harm)> {
+        *self.0.culprit.lock()
+    }
+
+    async fn name_culprit(&self, alarm: Alarm) {
+        let pulses: Vec<_> =
+            self.0.watched.lock().iter().filter_map(|it| it.pulse.upgrade()).collect();
+        let culprit = if alarm == Alarm::Hung {
+            pulses.iter().filter(|pulse| pulse.is_hung()).find_map(|pulse| {
+                let harm = if pulse.crashed.load(SeqCst) { Harm::Crashed } else { Harm::Hung };
+                Some((pulse.request()?, harm))
+            })
+        } else {
+            // Memory has no owner on record. It is blamed on a handler only if that is the one
+            // which holds a thread all the while.
+            let before: Vec<_> = pulses.iter().map(|pulse| pulse.read()).collect();
+            tokio::time::sleep(SECOND_LOOK).await;
+            let is_held =
+                |(pulse, beats): &(&Arc<Pulse>, u64)| beats % 2 == 1 && pulse.read() == *beats;
+            let held = pulses.iter().zip(before).filter(is_held);
+            let requests: BTreeSet<_> = held.filter_map(|(pulse, _)| pulse.request()).collect();
+            requests.first().filter(|_| requests.len() == 1).map(|it| (*it, Harm::OutOfMemory))
+        };
+        let mut latest = self.0.culprit.lock();
+        *latest = culprit.or(*latest);
     }
 
     fn inspect(&self) -> Option<Alarm> {
@@ -108,7 +149,8 @@ impl Watched {
         let still = beats == self.beats_seen && !beats.is_multiple_of(2);
         self.beats_seen = beats;
         self.still_for = if still { self.still_for + TICK } else { Duration::ZERO };
-        self.still_for >= self.patience && !pulse.hung.swap(true, SeqCst)
+        (self.still_for >= self.patience || pulse.crashed.load(SeqCst))
+            && !pulse.hung.swap(true, SeqCst)
     }
 }
 
@@ -118,7 +160,7 @@ impl Pulse {
         if self.watchdog.0.asleep.load(SeqCst) {
             self.watchdog.0.bell.notify_one();
         }
-        let result = users_code();
+        let result = crashes::flagging(&self.crashed, users_code);
         self.beats.fetch_add(1, SeqCst);
         result
     }
@@ -133,9 +175,17 @@ impl Pulse {
         self.beats.load(SeqCst) + 2 * self.progress.get().map_or(0, |progress| progress.steps())
     }
 
-    /// The request that has hung the engine which this follows, if any.
-    pub fn hung_by(&self) -> Option<Seal> {
-        self.progress.get().filter(|_| self.hung.load(SeqCst)).map(|progress| progress.request())
+    /// Says which request the work on this thread belongs to.
+    pub fn work_for(&self, request: Seal) {
+        let _ = self.request.set(request);
+    }
+
+    pub fn is_hung(&self) -> bool {
+        self.hung.load(SeqCst)
+    }
+
+    fn request(&self) -> Option<Seal> {
+        self.progress.get().map(|progress| progress.request()).or(self.request.get().copied())
     }
 }
 

@@ -100,3 +100,14 @@ async fn a_handler_that_eats_memory_fails_and_every_worker_survives() {
     assert_eq!(committed::<Timestamp>(lab.invoke("greedy", "note", 2, "fed").await).version, 1);
     assert_eq!(lab.cluster.reap(), []);
 }
+
+#[tokio::test]
+async fn a_handler_that_aborts_fails_and_every_worker_survives() {
+    let mut lab = Lab::start(9, &[]).await;
+    pay_through(&lab, async {
+        let ended = lab.invoke::<()>("deadly", "abort", 1, ()).await;
+        assert!(matches!(&ended, Ended::Failed { message, .. } if message.contains("crashed")));
+    })
+    .await;
+    assert_eq!(lab.cluster.reap(), []);
+}

@@ -104,7 +104,7 @@ async fn a_hung_handler_costs_a_restart_and_no_outcome() {
     hung.closed().await;
 
     let mut draining = rig.link().await;
-    assert_eq!(draining.hello.hung_by, Some(culprit));
+    assert_eq!(draining.hello.incident.map(|incident| incident.request), Some(culprit));
     assert_eq!(draining.inquire(&claim).await, Fate::InFlight);
     pay(payout).await;
     assert!(is_paid(draining.fate().await));

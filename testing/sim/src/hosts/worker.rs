@@ -180,7 +180,7 @@ impl Running {
                     let (takes, observed) = outside.look_up(world);
                     world.remind(takes, port, Chore::TaskEnded(task, observed));
                 }
-                Some(Output::Thread { task, work }) => {
+                Some(Output::Thread { task, work, .. }) => {
                     work();
                     let takes = world.about(THREAD_WORK);
                     world.remind(takes, port, Chore::TaskEnded(task, Observed::Done));

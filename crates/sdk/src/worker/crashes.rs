@@ -1,0 +1,74 @@
+//! Keeps a handler's crash from ending the process at once.
+//!
+//! A worker that just died could not say which request killed it, nor what became of the effects
+//! that it had sent. So a thread that crashes in the user's code raises a flag and sleeps for ever.
+//! The watchdog then treats it as one that hangs: the worker names the request, drains and restarts.
+//! A crash anywhere else ends the process as usual.
+
+#![allow(unsafe_code, reason = "signal handlers cannot be installed without it")]
+
+use std::cell::Cell;
+use std::ptr;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
+
+use libc::{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGTRAP, c_int};
+
+thread_local! {
+    /// Null unless the user's code is running. It needs no lazy setup, so a signal may read it.
+    static FLAG: Cell<*const AtomicBool> = const { Cell::new(ptr::null()) };
+}
+
+pub fn install() {
+    // SAFETY: both handlers make only async-signal-safe calls.
+    unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        action.sa_sigaction = handle_signal as *const () as usize;
+        // A thread that overflowed its stack has only the alternate one that Rust gave it.
+        action.sa_flags = libc::SA_ONSTACK;
+        for signal in [SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGTRAP] {
+            libc::sigaction(signal, &action, ptr::null_mut());
+        }
+        libc::atexit(stop_if_in_users_code);
+    }
+}
+
+/// Runs the user's code. If that crashes, `flag` is raised and this never returns.
+pub fn flagging<T>(flag: &AtomicBool, users_code: impl FnOnce() -> T) -> T {
+    struct Restore(*const AtomicBool);
+
+    impl Drop for Restore {
+        fn drop(&mut self) {
+            FLAG.set(self.0);
+        }
+    }
+
+    let _restore = Restore(FLAG.replace(flag));
+    users_code()
+}
+
+/// Ends a process in which a thread has crashed. The usual way would wait for any lock that the
+/// thread took in `exit`.
+pub fn exit() -> ! {
+    // SAFETY: it has no preconditions.
+    unsafe { libc::_exit(0) }
+}
+
+extern "C" fn stop_if_in_users_code() {
+    // SAFETY: `flagging` borrows the flag for as long as the pointer is set.
+    if let Some(flag) = unsafe { FLAG.get().as_ref() } {
+        flag.store(true, SeqCst);
+        loop {
+            std::thread::sleep(Duration::from_secs(3600));
+        }
+    }
+}
+
+extern "C" fn handle_signal(signal: c_int) {
+    stop_if_in_users_code();
+    // SAFETY: both calls are async-signal-safe. The signal is delivered once this returns.
+    unsafe {
+        libc::signal(signal, libc::SIG_DFL);
+        libc::raise(signal);
+    }
+}
