@@ -71,10 +71,10 @@ impl Manifest {
         );
         let manifest = match format {
             FORMAT => unseal(&text),
-            1 => unseal::<Format1>(&text).map(Self::from),
+            1 => unseal::<Format1>(&text).filter(|it| it.shape.shards > 0).map(Self::from),
             _ => None,
         };
-        manifest.filter(|it| it.slots.is_sound()).with_context(damaged)
+        manifest.with_context(damaged)
     }
 }
 

@@ -22,7 +22,11 @@ pub struct Slot {
 impl Slot {
     /// `roots` is the number of shards that the cluster was founded with.
     pub fn of(entity: &Entity, roots: u16) -> Self {
-        let hash = xxh3_64(entity.as_str().as_bytes());
+        Self::of_name(entity.as_str(), roots)
+    }
+
+    pub fn of_name(entity: &str, roots: u16) -> Self {
+        let hash = xxh3_64(entity.as_bytes());
         Self { root: ShardId((hash % u64::from(roots)) as u16), offset: (hash >> 48) as u16 }
     }
 }
@@ -41,7 +45,16 @@ impl SlotRange {
     }
 
     pub fn contains(self, slot: Slot) -> bool {
-        slot.root == self.root && (self.first..=self.last).contains(&slot.offset)
+        slot.root == self.root && self.has_offset(slot.offset)
+    }
+
+    pub fn has_offset(self, offset: u16) -> bool {
+        (self.first..=self.last).contains(&offset)
+    }
+
+    /// The first offset of its upper half.
+    pub fn middle(self) -> u16 {
+        self.first + (self.count() / 2) as u16
     }
 
     pub fn count(self) -> u32 {
@@ -61,8 +74,17 @@ impl fmt::Display for SlotRange {
     }
 }
 
+/// The slots of `parent` from `offset` on are moving to `child`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Split {
+    pub parent: ShardId,
+    pub child: ShardId,
+    pub offset: u16,
+}
+
 /// The owner of every slot.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "Unchecked")]
 pub struct SlotMap {
     roots: u16,
     /// The first slot of each shard, in order. A shard's range ends where the next one starts.
@@ -121,13 +143,24 @@ impl SlotMap {
         self.starts.insert(self.starts.partition_point(|(it, _)| *it < start), (start, child));
         Some(child)
     }
+}
 
-    /// Whether every slot has an owner. Check a map that has no proof before routing by it.
-    pub fn is_sound(&self) -> bool {
-        let roots = self.starts.iter().filter(|(start, _)| start.offset == 0);
-        self.roots > 0
-            && self.starts.is_sorted_by(|a, b| a.0 < b.0)
-            && roots.map(|(start, _)| start.root.0).eq(0..self.roots)
+#[derive(Deserialize)]
+struct Unchecked {
+    roots: u16,
+    starts: Vec<(Slot, ShardId)>,
+}
+
+/// A map in which some slot has no owner does not decode, so no lookup can fail.
+impl TryFrom<Unchecked> for SlotMap {
+    type Error = &'static str;
+
+    fn try_from(Unchecked { roots, starts }: Unchecked) -> Result<Self, Self::Error> {
+        let firsts = starts.iter().filter(|(start, _)| start.offset == 0);
+        let is_sound = roots > 0
+            && starts.is_sorted_by(|a, b| a.0 < b.0)
+            && firsts.map(|(start, _)| start.root.0).eq(0..roots);
+        is_sound.then_some(Self { roots, starts }).ok_or("a slot has no owner")
     }
 }
 
@@ -161,7 +194,7 @@ mod tests {
             assert_eq!((before.shard_of(entity), map.shard_of(entity)), (ShardId(1), ShardId(4)));
         }
         assert_eq!(map.family(ShardId(1)).collect::<Vec<_>>(), [ShardId(1), ShardId(4)]);
-        assert!(map.is_sound());
+        assert_eq!(crate::codec::decode(&crate::codec::encode(&map)).ok(), Some(map));
     }
 
     #[test]

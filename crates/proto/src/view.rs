@@ -303,7 +303,7 @@ impl View {
 
     /// What it compares never changes, so a view that fails is damaged or of another cluster.
     pub fn is_of_the_cluster_of(&self, other: &Self) -> bool {
-        (self.history, self.shape) == (other.history, other.shape) && self.slots.is_sound()
+        (self.history, self.shape) == (other.history, other.shape)
     }
 
     pub fn shard_of(&self, entity: &Entity) -> ShardId {
