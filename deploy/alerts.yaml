@@ -1,4 +1,4 @@
-# Prometheus alert rules. docs/operations.md has a runbook entry for each.
+# Prometheus alert rules. docs/operations.md has a runbook entry for each, and alerts.test.yaml a test.
 # They expect the keepers of one cluster to be scraped as the job `twinrun`.
 groups:
   - name: twinrun
@@ -26,6 +26,27 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "The disk of {{ $labels.instance }} is full"}
+
+      - alert: DiskDamaged
+        expr: twinrun_disk_damage_timestamp_seconds > 0 and time() - twinrun_disk_damage_timestamp_seconds < 6 * 3600
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} found damage on its disk"}
+
+      - alert: CertificateExpiring
+        expr: twinrun_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }}: the certificate of {{ $labels.of }} ends in {{ $value | humanizeDuration }}"}
+
+      - alert: CertificateAboutToExpire
+        expr: twinrun_certificate_expiry_timestamp_seconds - time() < 7 * 86400
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }}: the certificate of {{ $labels.of }} ends in {{ $value | humanizeDuration }}"}
+
+      - alert: FileRejected
+        expr: twinrun_rejected_files > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} cannot take up its credentials or configuration"}
 
       - alert: KeeperCorrupt
         expr: increase(twinrun_rebuilds_total[1h]) > 0 or increase(twinrun_voided_total[1h]) > 0

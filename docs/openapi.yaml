@@ -26,7 +26,11 @@ paths:
         - {name: traceparent, in: header, schema: {type: string}}
       requestBody:
         required: true
-        content: {application/json: {schema: {description: The handler's input}}}
+        content:
+          application/json:
+            schema:
+              description: The handler's input
+              oneOf: [{type: object}, {type: array, items: {}}, {type: string}, {type: number}, {type: boolean}, {type: 'null'}]
       responses: &outcomes
         '200':
           description: Committed, and so are its direct, undelayed sends
@@ -97,6 +101,7 @@ paths:
           content:
             application/json:
               schema:
+                type: object
                 required: [effects, next]
                 additionalProperties: false
                 properties:
@@ -125,6 +130,7 @@ paths:
         content:
           application/json:
             schema:
+              type: object
               required: [performed]
               additionalProperties: false
               properties:
@@ -138,6 +144,7 @@ paths:
           content:
             application/json:
               schema:
+                type: object
                 required: [key, performed, dry_run]
                 additionalProperties: false
                 properties: {key: *text, performed: *flag, dry_run: *flag}
@@ -147,7 +154,7 @@ paths:
       operationId: listSends
       summary: List parked sends
       parameters:
-        - {name: state, in: query, schema: {const: parked}}
+        - {name: state, in: query, schema: {type: string, enum: [parked]}}
         - $ref: '#/components/parameters/cursor'
         - $ref: '#/components/parameters/limit'
       responses:
@@ -156,6 +163,7 @@ paths:
           content:
             application/json:
               schema:
+                type: object
                 required: [sends, next]
                 additionalProperties: false
                 properties:
@@ -172,9 +180,10 @@ paths:
           content:
             application/json:
               schema:
+                type: object
                 required: [services]
                 properties:
-                  services: {additionalProperties: {$ref: '#/components/schemas/Service'}}
+                  services: {type: object, additionalProperties: {$ref: '#/components/schemas/Service'}}
         default: *problem
   /v1/services/{name}:
     post:
@@ -202,6 +211,7 @@ paths:
           content:
             application/json:
               schema:
+                type: object
                 required: [divergences, unreachable]
                 additionalProperties: false
                 properties:
@@ -225,7 +235,7 @@ paths:
       summary: The file that `twinrun replay` reads
       parameters: *id
       responses:
-        '200': {description: The file, content: {application/octet-stream: {}}}
+        '200': {description: The file, content: {application/octet-stream: {schema: {type: string, format: binary}}}}
         default: *problem
   /v1/machines:
     get:
@@ -237,6 +247,7 @@ paths:
           content:
             application/json:
               schema:
+                type: object
                 required: [machines, alarm]
                 additionalProperties: false
                 properties:
@@ -261,7 +272,7 @@ paths:
       parameters: *name
       requestBody:
         required: true
-        content: {application/json: {schema: {required: [note], properties: {note: *text}}}}
+        content: {application/json: {schema: {type: object, required: [note], additionalProperties: false, properties: {note: *text}}}}
       responses: *machine
   /v1/machines/{name}/release:
     post:
@@ -287,6 +298,7 @@ paths:
           content:
             application/json:
               schema:
+                type: object
                 required: [builds]
                 properties: {builds: {type: array, items: {$ref: '#/components/schemas/Build'}}}
         default: *problem
@@ -308,7 +320,9 @@ paths:
         content:
           application/json:
             schema:
+              type: object
               required: [percent]
+              additionalProperties: false
               properties: {percent: {type: integer, minimum: 1, maximum: 100}}
       responses: *builds
   /v1/builds/{id}/rollback:
@@ -330,6 +344,7 @@ paths:
           content:
             application/json:
               schema:
+                type: object
                 required: [faults, unreachable]
                 properties:
                   faults: {type: array, items: {$ref: '#/components/schemas/Fault', required: [fired]}}
@@ -348,6 +363,7 @@ paths:
           content:
             application/json:
               schema:
+                type: object
                 required: [nodes, unreachable]
                 properties: {nodes: *names, unreachable: *names}
         default: *problem
@@ -362,7 +378,7 @@ paths:
       operationId: metrics
       summary: This keeper's metrics
       responses:
-        '200': {description: Prometheus text, content: {text/plain: {}}}
+        '200': {description: Prometheus text, content: {text/plain: {schema: *text}}}
         default: *problem
   /dashboard:
     get:
@@ -370,7 +386,7 @@ paths:
       summary: The dashboard, which asks for a token
       security: []
       responses:
-        '200': {description: The page, content: {text/html: {}}}
+        '200': {description: The page, content: {text/html: {schema: *text}}}
         default: *problem
   /healthz:
     get:
@@ -380,7 +396,7 @@ paths:
       responses:
         '200':
           description: Ready
-          content: {application/json: {schema: {const: {status: ready}}}}
+          content: {application/json: {schema: {type: object, required: [status], properties: {status: {type: string, enum: [ready]}}}}}
         default: *problem
 
 components:
@@ -400,8 +416,9 @@ components:
     Identifier: {type: string, pattern: '^[A-Za-z0-9_.-]{1,64}$'}
     Key: {type: string, minLength: 1, description: At most 256 bytes of UTF-8 without control characters}
     EffectKey: {type: string, pattern: '^[0-9a-f]{36}$'}
-    EffectState: {enum: [pending, unknown, orphaned, conflict, settled]}
+    EffectState: {type: string, enum: [pending, unknown, orphaned, conflict, settled]}
     Problem:
+      type: object
       required: [type, title, status, code, detail]
       additionalProperties: false
       properties:
@@ -410,6 +427,7 @@ components:
         status: &count {type: integer, minimum: 0}
         detail: {type: string, minLength: 1}
         code:
+          type: string
           enum: [declined, diverged, handler_failed, key_reused, bad_request, unauthorized, forbidden,
                  not_found, unknown_type, unknown_handler, method_not_allowed, conflict, too_large,
                  overloaded, unavailable]
@@ -422,6 +440,7 @@ components:
           items: {$ref: '#/components/schemas/EffectKey'}
         allow: {type: string, description: With method_not_allowed}
     Committed:
+      type: object
       required: [result, version, copies, attempts]
       additionalProperties: false
       properties:
@@ -429,45 +448,52 @@ components:
         version: &version {type: integer, minimum: 1}
         copies: {type: array, items: *text, minItems: 2, maxItems: 3, uniqueItems: true}
         attempts: {type: integer, minimum: 1}
-        sends: {enum: [pending, bounced]}
+        sends: {type: string, enum: [pending, bounced]}
     State:
+      type: object
       required: [version, state]
       additionalProperties: false
       properties: {version: *version, state: {}}
     Placement:
+      type: object
       required: [shard, leader, replicas]
       additionalProperties: false
       properties: {shard: *count, leader: *maybeText, replicas: *names}
     Cluster:
+      type: object
       required: [copies, nodes, counters, latency, hot, shards, recovering, warnings]
       additionalProperties: false
       properties:
-        copies: {enum: [2, 3]}
+        copies: {type: integer, enum: [2, 3]}
         nodes:
           type: array
           items:
+            type: object
             required: [name, role, state, machine]
             properties:
               name: *text
-              role: {enum: [keeper, worker]}
-              state: {enum: [up, slow, recovering, quarantined, down]}
+              role: {type: string, enum: [keeper, worker]}
+              state: {type: string, enum: [up, slow, recovering, quarantined, down]}
               machine: *text
               zone: *text
               build: *text
         counters:
+          type: object
           required: [committed, divergences, retries, abandoned, rejected]
           additionalProperties: *count
         latency:
+          type: object
           description: The last bucket holds all that is slower than the last bound
           properties: {bounds_us: &counts {type: array, items: *count}, buckets: *counts, sum_us: *count}
-        hot: {type: array, items: {properties: {entity: *text, per_s: {type: number}}}}
+        hot: {type: array, items: {type: object, properties: {entity: *text, per_s: {type: number}}}}
         shards:
           description: Shard 65535 is the directory
           type: array
-          items: {properties: {shard: *count, leader: *maybeText, term: *count, open: *count}}
-        recovering: {type: array, items: {properties: {keeper: *text, shard: *count, waits_for: *text}}}
+          items: {type: object, properties: {shard: *count, leader: *maybeText, term: *count, open: *count}}
+        recovering: {type: array, items: {type: object, properties: {keeper: *text, shard: *count, waits_for: *text}}}
         warnings: *names
     Effect:
+      type: object
       required: [key, entity, idempotency_key, state, service, inline, issued, detail]
       additionalProperties: false
       properties:
@@ -485,14 +511,17 @@ components:
           type: [object, 'null']
           properties: {performed: *flag, by: *text, note: *text, at: *time}
     Send:
+      type: object
       required: [from, to, handler, state, reason, since]
       additionalProperties: false
       properties:
-        {from: *text, to: *text, handler: *text, input: {}, state: {const: parked}, reason: *text, since: *time}
+        {from: *text, to: *text, handler: *text, input: {}, state: {type: string, enum: [parked]}, reason: *text, since: *time}
     Service:
+      type: object
       additionalProperties: false
       properties: {paused: *flag, deduplicates_for_s: {type: [integer, 'null'], minimum: 0}}
     Divergence:
+      type: object
       required: [id, at, entity, handler, crew, cause, finding, advice]
       additionalProperties: false
       properties:
@@ -507,38 +536,42 @@ components:
           type: [object, 'null']
           properties:
             place: *text
-            values: {type: array, items: {properties: {worker: *text, value: *text}}}
+            values: {type: array, items: {type: object, properties: {worker: *text, value: *text}}}
         call: *difference
-        cause: {enum: [pending, machine, nondeterministic, keeper, deployment, undecided]}
+        cause: {type: string, enum: [pending, machine, nondeterministic, keeper, deployment, undecided]}
         finding: *text
         advice: *text
         similar: *count
     Machine:
+      type: object
       required: [name, workers, trust, strikes]
       additionalProperties: false
       properties:
         name: *text
         workers: *names
-        trust: {enum: [trusted, quarantined, probation]}
+        trust: {type: string, enum: [trusted, quarantined, probation]}
         since: *maybeText
         until: *maybeText
         note: *maybeText
-        strikes: {type: array, items: {properties: {at: *time, worker: *text, handler: *text}}}
+        strikes: {type: array, items: {type: object, properties: {at: *time, worker: *text, handler: *text}}}
     Build:
+      type: object
       required: [id, state, percent, workers, registered]
       additionalProperties: false
       properties:
         id: *text
-        state: {enum: [active, trial, previous, registered]}
+        state: {type: string, enum: [active, trial, previous, registered]}
         percent: *count
         workers: *count
         registered: *time
     Fault:
+      type: object
       required: [node, kind]
       additionalProperties: false
       properties:
         node: {type: string, description: "A node's name, `workers` or `keepers`"}
         kind:
+          type: string
           enum: [flip_read, flip_write, flip_call, wrong_result, flip_effect, flip_outcome, flip_late,
                  stall, flip_state, stale_state, forget_id, flip_entry, false_match, flip_reply,
                  slow_disk, failed_sync, clock_skew, cut]
@@ -547,5 +580,5 @@ components:
         entity: *text
         ms: {type: integer, description: 'Needed by stall, slow_disk and clock_skew'}
         peers: *names
-        pattern: {enum: [bit, mask, zero], default: bit}
+        pattern: {type: string, enum: [bit, mask, zero], default: bit}
         fired: {type: integer, readOnly: true}

@@ -108,7 +108,11 @@ async fn attempt(source: &Source, dir: &Path) -> anyhow::Result<Backup> {
 async fn catch_up(client: &Client, shard: ShardId) -> anyhow::Result<u64> {
     let ask = AdminAsk::Shard(shard, ShardAsk::CatchUp);
     let answer = client.admin().ask(Destination::Leader(shard), ask).await;
-    match answer.with_context(|| format!("shard {shard} is not in the cut"))? {
+    let cause = match answer {
+        Err(Error::Forbidden(_)) => "backups and exports need an admin token".into(),
+        _ => format!("shard {shard} is not in the cut"),
+    };
+    match answer.context(cause)? {
         AdminAnswer::CaughtUp { term } => Ok(term),
         _ => bail!("an unexpected answer"),
     }

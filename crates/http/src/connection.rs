@@ -13,7 +13,7 @@ use crate::{Api, Caller};
 
 /// A connection that brings no whole request head for this long is closed. It is longer than the
 /// idle time of common pools and load balancers, so that they close first.
-const IDLE_TIME: Duration = Duration::from_secs(120);
+pub const IDLE_TIME: Duration = Duration::from_secs(120);
 /// The longest request line and headers, and about the most that a connection buffers each way.
 const HEAD_BYTES: usize = 16 << 10;
 /// How long a refused upload is read and discarded.

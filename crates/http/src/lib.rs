@@ -27,6 +27,8 @@ use twinrun_net::Scope;
 use twinrun_proto::NodeId;
 
 pub use crate::budget::{Budgets, Caller};
+pub use crate::connection::IDLE_TIME;
+pub use crate::metrics::Vitals;
 pub use crate::problem::{Code, Problem};
 use crate::request::Request;
 use crate::response::Response;
@@ -40,6 +42,7 @@ pub struct Host {
     /// Its running time must reveal nothing about the valid tokens.
     pub scope_of: Box<ScopeOf>,
     pub is_ready: Box<dyn Fn() -> bool + Send + Sync>,
+    pub vitals: Box<dyn Fn() -> Vitals + Send + Sync>,
 }
 
 type ScopeOf = dyn Fn(&str) -> Option<Scope> + Send + Sync;

@@ -14,13 +14,24 @@ use twinrun_client::admin::{Backlog, sum_counters};
 use twinrun_proto::activity::{LATENCY_BOUNDS_US, Latency};
 use twinrun_proto::admin::{Health, LaneStatus, ReplicaRole, ShardStatus};
 use twinrun_proto::view::View;
-use twinrun_proto::{NodeId, ShardId};
+use twinrun_proto::{Name, NodeId, ShardId};
 
 use crate::response::{self, Response};
 use crate::{Code, Host, Problem};
 
 /// This process's answers, by status.
 static RESPONSES: [AtomicU64; 600] = [const { AtomicU64::new(0) }; 600];
+
+/// What only the keeper's process knows. Times are in seconds since the Unix epoch.
+pub struct Vitals {
+    pub certificate_expires: i64,
+    pub https_expires: i64,
+    /// The first certificate of a worker to expire, once any has been seen.
+    pub worker_expires: Option<(i64, Name)>,
+    pub rejected_files: usize,
+    /// 0 if none was found.
+    pub last_disk_damage: u64,
+}
 
 pub(crate) fn count_response(status: StatusCode) {
     RESPONSES[usize::from(status.as_u16())].fetch_add(1, Relaxed);
@@ -44,6 +55,7 @@ pub(crate) async fn scrape(client: &Client, host: &Host) -> Result<Response, Pro
     page.gauge("ready", "Whether /healthz answers 200", [(None, (host.is_ready)().into())]);
     let is_disk_full = lanes.iter().any(|lane| lane.is_disk_full);
     page.gauge("disk_full", "Whether this keeper's disk is full", [(None, is_disk_full.into())]);
+    page.vitals((host.vitals)());
     page.counters(&lanes);
     page.replicas(&replicas);
     page.workers(&lanes);
@@ -61,6 +73,21 @@ struct Page(Vec<MetricFamily>);
 type Sample = (Option<(&'static str, String)>, u64);
 
 impl Page {
+    fn vitals(&mut self, vitals: Vitals) {
+        let own = [(vitals.certificate_expires, "keeper"), (vitals.https_expires, "https")];
+        let worker = vitals.worker_expires.map(|(at, name)| (at, format!("worker {name}")));
+        let expiries = own.into_iter().map(|(at, of)| (at, of.to_owned())).chain(worker);
+        self.gauge(
+            "certificate_expiry_timestamp_seconds",
+            "When this keeper's certificates expire, and the first of the workers'",
+            expiries.map(|(at, of)| (Some(("of", of)), at.max(0) as u64)),
+        );
+        let help = "Credentials and configuration files that this keeper could not take up";
+        self.gauge("rejected_files", help, [(None, vitals.rejected_files as u64)]);
+        let help = "When this process last found damage on its disk, or 0";
+        self.gauge("disk_damage_timestamp_seconds", help, [(None, vitals.last_disk_damage)]);
+    }
+
     fn counters(&mut self, lanes: &[LaneStatus]) {
         for (name, count) in sum_counters(lanes.iter()) {
             let help = format!("This keeper's part of the cluster's `{name}` counter");

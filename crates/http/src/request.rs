@@ -10,10 +10,11 @@ use hyper::body::{Body, Incoming};
 use hyper::header::{AUTHORIZATION, CONTENT_ENCODING};
 use hyper::http::request::Parts;
 use serde::de::DeserializeOwned;
+use twinrun_net::budget::Lease;
 use twinrun_proto::digest::{CONTENT_DIGEST, check_content_digest};
 use twinrun_proto::limits::BODY_BYTES;
 
-use crate::budget::{Lease, NoRoom};
+use crate::budget::NoRoom;
 use crate::{Caller, Code, Problem};
 
 const BODY_TIME: Duration = Duration::from_secs(30);

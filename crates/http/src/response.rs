@@ -9,10 +9,11 @@ use hyper::StatusCode;
 use hyper::body::{Frame, SizeHint};
 use hyper::header::{CACHE_CONTROL, CONTENT_TYPE, HeaderName, HeaderValue, X_CONTENT_TYPE_OPTIONS};
 use serde::Serialize;
+use twinrun_net::budget::Lease;
 use twinrun_proto::digest::{CONTENT_DIGEST, content_digest};
 
 use crate::Caller;
-use crate::budget::{Lease, NoRoom};
+use crate::budget::NoRoom;
 
 /// Hyper copies what it is given into a buffer that never shrinks, so it gets a piece at a time.
 const PIECE_BYTES: usize = 16 << 10;

@@ -10,7 +10,7 @@ use crate::LinkError;
 
 pub(crate) const HEADER_BYTES: usize = 4;
 const READ_BYTES: usize = 16 << 10;
-/// A buffer that one large message has stretched is given back once it is empty.
+/// A buffer that one large message has stretched is cut back to this.
 pub(crate) const KEPT_BYTES: usize = 1 << 20;
 
 /// Appends a frame, unless the message is larger than `limit`.
@@ -60,11 +60,20 @@ impl Deframer {
         Ok(frame)
     }
 
+    /// The length that the frame which is arriving claims, or 0 before its header has come.
+    pub fn next_bytes(&self) -> usize {
+        self.buffer[self.taken..].first_chunk().map_or(0, |it| u32::from_le_bytes(*it) as usize)
+    }
+
     /// Reads once, and returns 0 at the end of the stream. Cancelling it loses nothing.
-    pub async fn fill(&mut self, stream: &mut (impl AsyncRead + Unpin)) -> io::Result<usize> {
+    pub async fn fill(
+        &mut self,
+        stream: &mut (impl AsyncRead + Unpin),
+        kept_bytes: usize,
+    ) -> io::Result<usize> {
         self.buffer.drain(..std::mem::take(&mut self.taken));
-        if self.buffer.is_empty() {
-            self.buffer.shrink_to(KEPT_BYTES);
+        if self.next_bytes() <= kept_bytes {
+            self.buffer.shrink_to(kept_bytes);
         }
         self.buffer.reserve(READ_BYTES);
         stream.read_buf(&mut self.buffer).await
@@ -83,7 +92,7 @@ mod tests {
         let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
         let (mut deframer, mut frames) = (Deframer::default(), Vec::new());
         for mut piece in bytes.chunks(piece) {
-            runtime.block_on(deframer.fill(&mut piece)).unwrap();
+            runtime.block_on(deframer.fill(&mut piece, KEPT_BYTES)).unwrap();
             assert!(deframer.buffer.capacity() <= 2 * (bytes.len() + READ_BYTES));
             while let Some(frame) = deframer.next(FRAME_BYTES).ok()? {
                 frames.push(frame.to_vec());

@@ -6,6 +6,7 @@
 
 mod access;
 mod authority;
+pub mod budget;
 mod clock;
 pub mod config;
 mod connection;

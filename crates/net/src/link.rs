@@ -8,7 +8,7 @@
 
 use std::io;
 use std::marker::PhantomData;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
@@ -26,6 +26,7 @@ use twinrun_proto::history::{StandingAsk, StandingReply};
 use twinrun_proto::limits::{BODY_BYTES, FRAME_BYTES};
 use twinrun_proto::worker::{FromWorker, ToWorker};
 
+use crate::budget::{Budget, Evict, Lease};
 use crate::connection::Stream;
 use crate::frame::{self, Deframer};
 use crate::writing::{self, Writer};
@@ -34,6 +35,8 @@ use crate::writing::{self, Writer};
 ///
 /// Closing the link would be worse: the whole burst would be sent again, and overflow again.
 pub const QUEUE_BYTES: usize = 2 * FRAME_BYTES;
+/// What each of a link's buffers may hold without a lease, if the link has a [`Budget`].
+const UNLEASED_BYTES: usize = 32 << 10;
 /// How long a link that was closed on purpose may take to write what it had queued.
 const LINGER: Duration = Duration::from_secs(1);
 
@@ -44,6 +47,8 @@ pub enum LinkError {
     Closed,
     #[error("the other end's token or certificate is no longer accepted")]
     Distrusted,
+    #[error("the other end stalled while memory was short")]
+    Evicted,
     #[error("a message of {0} bytes is too large for this link")]
     TooLarge(usize),
     #[error(transparent)]
@@ -136,11 +141,19 @@ pub(crate) struct Shared {
     /// Locked before `queue`, if both are.
     pub writer: Mutex<Option<Writer>>,
     ended: SetOnce<LinkError>,
+    budget: OnceLock<(Budget, Evict)>,
+}
+
+/// Encoded messages, and the leases under which they are held.
+#[derive(Default)]
+pub(crate) struct Batch {
+    pub bytes: Vec<u8>,
+    pub leases: Vec<Lease>,
 }
 
 #[derive(Default)]
 struct Queue {
-    bytes: Vec<u8>,
+    batch: Batch,
     writer: Option<Waker>,
     cut: Option<Cut>,
 }
@@ -152,14 +165,34 @@ impl Shared {
     }
 
     /// Swaps the queue into the empty `batch`. False once the link has ended and nothing is left.
-    pub fn poll_batch(&self, context: &Context, batch: &mut Vec<u8>) -> Poll<bool> {
+    pub fn poll_batch(&self, context: &Context, batch: &mut Batch) -> Poll<bool> {
         let mut queue = self.queue.lock();
-        if queue.bytes.is_empty() && !self.ended.initialized() {
+        if queue.batch.bytes.is_empty() && !self.ended.initialized() {
             queue.writer = Some(context.waker().clone());
             return Poll::Pending;
         }
-        std::mem::swap(&mut queue.bytes, batch);
-        Poll::Ready(!batch.is_empty())
+        std::mem::swap(&mut queue.batch, batch);
+        Poll::Ready(!batch.bytes.is_empty())
+    }
+
+    /// How much room a buffer keeps for its next use.
+    pub fn kept_bytes(&self) -> usize {
+        self.budget.get().map_or(frame::KEPT_BYTES, |_| UNLEASED_BYTES)
+    }
+
+    /// Drops the message that starts at `start` if it needs a lease and gets none.
+    fn lease_or_drop(&self, batch: &mut Batch, start: usize) {
+        let Some((budget, evict)) = self.budget.get() else { return };
+        if batch.bytes.len() <= UNLEASED_BYTES {
+            return;
+        }
+        match budget.try_lease(batch.bytes.len() - start, evict) {
+            Some(lease) => batch.leases.push(lease),
+            None => {
+                batch.bytes.truncate(start);
+                batch.bytes.shrink_to(2 * start);
+            }
+        }
     }
 }
 
@@ -174,6 +207,8 @@ pub struct Receiver<T> {
     link: Closer,
     stream: ReadHalf<Stream>,
     frames: Deframer,
+    /// For a large frame that has begun to arrive.
+    lease: Option<Lease>,
     channel: u16,
     cut: Option<Cut>,
     message: PhantomData<fn() -> T>,
@@ -221,6 +256,14 @@ impl<T> Sender<T> {
     pub fn on_channel(&self, channel: u16) -> Self {
         Self(self.0.clone(), channel, PhantomData)
     }
+
+    /// Makes the link's backlog, both ways, count against `budget`. While that is used up, messages
+    /// that would add to the backlog are lost, and the links that have stalled longest are ended.
+    pub fn limit_by(&self, budget: &Budget) {
+        let link = Arc::downgrade(&self.0);
+        let evict = move || link.upgrade().into_iter().for_each(|it| it.end(LinkError::Evicted));
+        _ = self.0.budget.set((budget.clone(), Arc::new(evict)));
+    }
 }
 
 impl<T: Message> Sender<T> {
@@ -239,14 +282,16 @@ impl<T: Message> Sender<T> {
             return false;
         }
         let mut queue = self.0.queue.lock();
-        if queue.bytes.len() > QUEUE_BYTES || is_cut(queue.cut.as_ref(), message) {
+        let start = queue.batch.bytes.len();
+        if start > QUEUE_BYTES || is_cut(queue.cut.as_ref(), message) {
             return true;
         }
         let encode = |buffer: &mut Vec<u8>| {
             buffer.extend_from_slice(&self.1.to_le_bytes());
             encode(buffer);
         };
-        let queued = frame::append_with(encode, T::MAX_BYTES, &mut queue.bytes);
+        let queued = frame::append_with(encode, T::MAX_BYTES, &mut queue.batch.bytes);
+        self.0.lease_or_drop(&mut queue.batch, start);
         let writer = queue.writer.take();
         drop(queue);
         writer.into_iter().for_each(|task| writing::wake(&self.0, task));
@@ -255,7 +300,7 @@ impl<T: Message> Sender<T> {
 
     /// Bytes that wait behind the write in progress. See [`QUEUE_BYTES`].
     pub fn queued(&self) -> usize {
-        self.0.queue.lock().bytes.len()
+        self.0.queue.lock().batch.bytes.len()
     }
 
     pub fn is_closed(&self) -> bool {
@@ -279,9 +324,19 @@ impl<T: Message> Receiver<T> {
             if let Some(why) = ended.get().filter(|why| !matches!(why, LinkError::Io(_))) {
                 return Err(why.clone());
             }
+            let fill = async {
+                let (link, needed) = (&self.link.0, self.frames.next_bytes());
+                if let Some((budget, evict)) = link.budget.get()
+                    && needed > UNLEASED_BYTES
+                    && self.lease.is_none()
+                {
+                    self.lease = Some(budget.lease(needed, evict).await);
+                }
+                self.frames.fill(&mut self.stream, link.kept_bytes()).await
+            };
             tokio::select! {
                 biased;
-                read = self.frames.fill(&mut self.stream) => if read? == 0 {
+                read = fill => if read? == 0 {
                     return Err(LinkError::Closed);
                 },
                 why = ended.wait() => return Err(why.clone()),
@@ -297,6 +352,7 @@ impl<T: Message> Receiver<T> {
     /// A message that has already been read from the socket.
     pub fn try_recv(&mut self) -> Result<Option<T>, LinkError> {
         while let Some(frame) = self.frames.next(T::MAX_BYTES)? {
+            self.lease = None;
             let (channel, message) = codec::decode(frame)?;
             self.channel = u16::from_le_bytes(channel);
             if !is_cut(self.cut.as_ref(), &message) {
@@ -333,6 +389,7 @@ pub(crate) fn start<Out, In>(
         link,
         stream: reading,
         frames: Deframer::default(),
+        lease: None,
         channel: 0,
         cut,
         message: PhantomData,

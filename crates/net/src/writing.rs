@@ -17,8 +17,7 @@ use tokio::io::{AsyncWrite, WriteHalf};
 
 use crate::Throttle;
 use crate::connection::Stream;
-use crate::frame::KEPT_BYTES;
-use crate::link::Shared;
+use crate::link::{Batch, Shared};
 use crate::pacer::Pacer;
 
 /// The time between two writes of a busy link.
@@ -27,7 +26,7 @@ const GAP: Duration = Duration::from_micros(500);
 /// A socket, and the bytes that were taken from the queue for it.
 pub(crate) struct Writer {
     stream: WriteHalf<Stream>,
-    batch: Vec<u8>,
+    batch: Batch,
     written: usize,
     throttle: Throttle,
     pacer: &'static Pacer,
@@ -73,7 +72,8 @@ pub(crate) async fn write_queue(link: Arc<Shared>, stream: WriteHalf<Stream>) {
         }
     }
     let (throttle, pacer) = (Throttle::new(crate::knob("GAP", GAP)), Pacer::next());
-    *link.writer.lock() = Some(Writer { stream, batch: Vec::new(), written: 0, throttle, pacer });
+    *link.writer.lock() =
+        Some(Writer { stream, batch: Batch::default(), written: 0, throttle, pacer });
     let _release = Release(&link);
     poll_fn(|context| poll_queue(&link, context)).await;
 }
@@ -92,16 +92,18 @@ impl Writer {
     fn poll(&mut self, link: &Arc<Shared>, context: &mut Context) -> Poll<io::Result<()>> {
         let Self { stream, batch, written, throttle, pacer } = self;
         loop {
-            while *written < batch.len() {
-                match ready!(Pin::new(&mut *stream).poll_write(context, &batch[*written..]))? {
+            while *written < batch.bytes.len() {
+                match ready!(Pin::new(&mut *stream).poll_write(context, &batch.bytes[*written..]))?
+                {
                     0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
                     count => *written += count,
                 }
             }
-            if !batch.is_empty() {
+            if !batch.bytes.is_empty() {
                 ready!(Pin::new(&mut *stream).poll_flush(context))?;
-                batch.clear();
-                batch.shrink_to(KEPT_BYTES);
+                batch.bytes.clear();
+                batch.bytes.shrink_to(link.kept_bytes());
+                batch.leases = Vec::new();
                 *written = 0;
             }
             let now = Instant::now();

@@ -322,6 +322,31 @@ async fn a_deleted_token_is_refused_whatever_else_cannot_be_reloaded() {
     }
 }
 
+#[tokio::test]
+async fn links_that_stall_hold_no_more_than_their_budget_and_give_way() {
+    let cluster = Cluster::new();
+    let (_, mut keeper) = cluster.start(Role::Keeper, "keeper").await;
+    let (budget, large) = (budget::Budget::new(20 << 20), Text("x".repeat(1 << 20)));
+    let mut limited_link = async || {
+        let ends = link(&cluster.client(), &mut keeper, CLIENT).await;
+        ends.1.0.limit_by(&budget);
+        ends
+    };
+    let (_never_reads, mut stalled) = limited_link().await;
+    let (mut reader, mut served) = limited_link().await;
+    (0..30).for_each(|_| assert!(stalled.0.send(&large)));
+    assert!((19 << 20..=20 << 20).contains(&stalled.0.queued()));
+
+    // A small message needs no lease. A large one gets the room of the link that has stalled.
+    served.0.send(&Text("small".into()));
+    assert_eq!(reader.1.recv().await.unwrap().0, "small");
+    reader.0.send(&large);
+    assert!(served.1.recv().await.unwrap() == large);
+    assert!(matches!(stalled.1.recv().await, Err(LinkError::Evicted)));
+    served.0.send(&large);
+    assert!(reader.1.recv().await.unwrap() == large);
+}
+
 #[test]
 fn a_mistake_in_the_configuration_names_its_line_and_its_fix() {
     let cluster = Cluster::new();

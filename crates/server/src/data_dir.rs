@@ -221,6 +221,7 @@ impl DataDir {
             _ => None,
         };
         if value.is_none() {
+            twinrun_storage::note_damage();
             tracing::error!(?path, "carrying on without a file that is damaged");
         }
         value

@@ -1,6 +1,7 @@
 //! The HTTP port: its threads and its TLS. `twinrun_http` answers the requests.
 
 use std::io;
+use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -11,14 +12,15 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::AbortHandle;
 use tokio::time::timeout;
 use twinrun_client::Client;
-use twinrun_http::{Api, Budgets, Caller, Host};
+use twinrun_http::{Api, Budgets, Caller, Host, IDLE_TIME, Vitals};
 use twinrun_net::{Node, accept_tcp};
 
 use crate::Args;
+use crate::certificates::{self, FirstExpiry};
 use crate::lane::Lanes;
 
 pub(crate) const THREAD_NAME: &str = "http";
-/// Any more are closed at once. [`Budgets`] keeps most of these for callers with a token.
+/// Any more are closed at once. [`Budgets`] keeps half of these for callers with a token.
 const CONNECTIONS: usize = 32_768;
 const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
 /// The kernel ends a connection whose caller has taken none of its answer for this long.
@@ -30,6 +32,26 @@ pub(crate) struct Server {
     accepting: AbortHandle,
     /// Each open connection holds a receiver.
     closing: watch::Sender<bool>,
+}
+
+/// The parts of the process that the API is made from.
+#[derive(Clone)]
+struct Keeper {
+    node: Node,
+    lanes: Lanes,
+    workers: FirstExpiry,
+}
+
+impl Keeper {
+    fn vitals(&self) -> Vitals {
+        Vitals {
+            certificate_expires: self.node.identity().expires,
+            https_expires: self.node.https_expires(),
+            worker_expires: self.workers.borrow().clone(),
+            rejected_files: self.node.rejected_files(),
+            last_disk_damage: twinrun_storage::last_damage(),
+        }
+    }
 }
 
 struct Accepted {
@@ -45,6 +67,8 @@ impl Server {
         node: &Node,
         lanes: &Lanes,
     ) -> io::Result<Self> {
+        let workers = certificates::follow_workers(node.clone(), lanes.watch_view());
+        let keeper = Keeper { node: node.clone(), lanes: lanes.clone(), workers };
         let start_thread = |number| {
             let (hand_over, accepted) = mpsc::unbounded_channel();
             // Made at the first connection, as its links cost every keeper something.
@@ -52,7 +76,7 @@ impl Server {
             let mut runtime = Builder::new_current_thread();
             twinrun_http::take_turns(&mut runtime, api.clone());
             let runtime = runtime.enable_all().build()?;
-            let serve = serve_all(accepted, api, node.clone(), lanes.clone(), args.serves_https());
+            let serve = serve_all(accepted, api, keeper.clone(), args.serves_https());
             let thread = std::thread::Builder::new().name(format!("{THREAD_NAME}-{number}"));
             thread.spawn(move || runtime.block_on(serve)).map(|_| hand_over)
         };
@@ -91,13 +115,12 @@ async fn deal(
 async fn serve_all(
     mut accepted: mpsc::UnboundedReceiver<Accepted>,
     api: Arc<OnceLock<Api>>,
-    node: Node,
-    lanes: Lanes,
+    keeper: Keeper,
     is_https: bool,
 ) {
     while let Some(Accepted { socket, caller, closing }) = accepted.recv().await {
-        let api = api.get_or_init(|| make_api(&node, &lanes)).clone();
-        let tls = is_https.then(|| node.clone());
+        let api = api.get_or_init(|| make_api(&keeper)).clone();
+        let tls = is_https.then(|| keeper.node.clone());
         caller.spawn(|caller| async move {
             if let Err(error) = serve(&api, socket, &caller, closing, tls).await {
                 tracing::debug!(%error, "refused an HTTP connection");
@@ -108,14 +131,16 @@ async fn serve_all(
     std::future::pending().await
 }
 
-fn make_api(node: &Node, lanes: &Lanes) -> Api {
+fn make_api(keeper: &Keeper) -> Api {
+    let Keeper { node, lanes, .. } = keeper;
     let client = Client::from_view(lanes.view(), node.dialer());
-    let (tokens, lanes) = (node.clone(), lanes.clone());
+    let (tokens, lanes, keeper) = (node.clone(), lanes.clone(), keeper.clone());
     let host = Host {
         keeper: node.id(),
         allows_faults: node.allows_faults(),
         scope_of: Box::new(move |token| tokens.scope_of(token)),
         is_ready: Box::new(move || lanes.are_ready()),
+        vitals: Box::new(move || keeper.vitals()),
     };
     Api::new(client, host)
 }
@@ -132,13 +157,30 @@ async fn serve(
     socket.set_nodelay(true)?;
     SockRef::from(&socket).set_tcp_user_timeout(Some(WRITE_TIME))?;
     SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES)?;
-    let closing = async { drop(closing.wait_for(|is_closing| *is_closing).await) };
-    match tls {
-        None => api.serve_until(socket, caller, closing).await,
-        Some(node) => {
-            let handshake = node.https().accept(socket);
-            api.serve_until(timeout(HANDSHAKE_TIME, handshake).await??, caller, closing).await;
-        }
+    let mut closing = pin!(async { drop(closing.wait_for(|is_closing| *is_closing).await) });
+    await_bytes(&socket, closing.as_mut()).await?;
+    caller.begin_talking().await;
+    let Some(node) = tls else {
+        api.serve_until(socket, caller, closing).await;
+        return Ok(());
+    };
+    let stream = timeout(HANDSHAKE_TIME, node.https().accept(socket)).await??;
+    if let (socket, session) = stream.get_ref()
+        && session.wants_read()
+    {
+        caller.fall_silent();
+        await_bytes(socket, closing.as_mut()).await?;
+        caller.begin_talking().await;
     }
+    api.serve_until(stream, caller, closing).await;
     Ok(())
+}
+
+async fn await_bytes(socket: &TcpStream, closing: impl Future<Output = ()>) -> io::Result<()> {
+    let mut first = [0];
+    tokio::select! {
+        biased;
+        peeked = timeout(IDLE_TIME, socket.peek(&mut first)) => peeked?.map(drop),
+        () = closing => Err(io::ErrorKind::ConnectionAborted.into()),
+    }
 }

@@ -7,6 +7,7 @@
 //! | main | Whatever is slow or rare: TLS handshakes, joining, saving the view, signals. |
 
 mod args;
+mod certificates;
 mod data_dir;
 mod disk_faults;
 mod founding;

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use walkdir::WalkDir;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::damage;
 use crate::volume::{self, sync_all};
 use crate::{Error, Result};
 
@@ -70,7 +71,7 @@ impl Directory {
         if let Some(from) = found {
             tracing::info!(from, to = FORMAT, "raising the data directory's format");
         } else if self.log().exists() {
-            tracing::error!(path = ?self.format_file(), "rewriting a damaged format file");
+            damage::report!(path = ?self.format_file(), "rewriting a damaged format file");
         } else if let Ok(parent) = File::open(self.path.join("..")) {
             // This makes the directory's own name durable. If the parent is closed to us, then
             // somebody else made the directory.

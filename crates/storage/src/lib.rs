@@ -7,6 +7,7 @@
 //! to the state it had before the damage, and a store comes up empty. To the keeper both look like
 //! an old disk, which it repairs from its peers.
 
+mod damage;
 mod directory;
 mod frame;
 mod lane;
@@ -24,6 +25,7 @@ use std::sync::Arc;
 
 use twinrun_proto::disk::Disk;
 
+pub use crate::damage::{last_damage, note_damage};
 use crate::directory::Directory;
 use crate::lane::Lane;
 use crate::log::Log;

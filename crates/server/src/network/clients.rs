@@ -8,6 +8,7 @@ use foldhash::HashMap;
 use parking_lot::RwLock;
 use tokio::sync::Semaphore;
 use twinrun_keeper::{ClientId, Input};
+use twinrun_net::budget::Budget;
 use twinrun_net::{Connection, Sender, ops};
 use twinrun_proto::NodeId;
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, NodeAsk};
@@ -19,12 +20,22 @@ use crate::permission;
 
 /// Questions for other nodes that one link may have open. Each holds a socket.
 const RELAYS_PER_CLIENT: usize = 1024;
+/// Past this many links, one that shows only a token is closed at once.
+const LINKS: usize = 4096;
+/// What all those links together may have half read or waiting to be written.
+const BACKLOG_BYTES: usize = 128 << 20;
 const STALL_CHECK: Duration = Duration::from_millis(5);
 
-#[derive(Default)]
 pub(super) struct Clients {
     links: RwLock<HashMap<ClientId, Sender<ToClient>>>,
     accepted: AtomicU64,
+    backlog: Budget,
+}
+
+impl Default for Clients {
+    fn default() -> Self {
+        Self { links: RwLock::default(), accepted: 0.into(), backlog: Budget::new(BACKLOG_BYTES) }
+    }
 }
 
 impl Clients {
@@ -37,6 +48,12 @@ pub(super) async fn serve(network: Arc<Network>, link: Connection) {
     let Network { clients, inboxes, .. } = &*network;
     let id = ClientId(clients.accepted.fetch_add(1, Ordering::Relaxed));
     let (caller, (replies, calls)) = (link.peer.clone(), link.split());
+    if caller.id().is_none() {
+        if clients.links.read().len() >= LINKS {
+            return tracing::debug!("closed a client's link, as there are {LINKS}");
+        }
+        replies.limit_by(&clients.backlog);
+    }
     clients.links.write().insert(id, replies.clone());
     let relays = Arc::new(Semaphore::new(RELAYS_PER_CLIENT));
     let route = |view: &_, _, call: Call| {

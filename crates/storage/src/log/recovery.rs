@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use super::index::Index;
 use super::segment::{self, Contents, EXTENSION, End, Record, Segment};
+use crate::damage;
 use crate::directory::{delete_numbered_files, numbered_file, numbered_files};
 use crate::threads::map_parallel;
 use crate::volume::{self, sync_all};
@@ -46,7 +47,7 @@ pub fn recover(dir: &Path) -> io::Result<Recovered> {
             }
             Ok(_) => cut_off.push(number),
             Err(error) => {
-                tracing::error!(?dir, %error, "cannot read log segment {number:x}");
+                damage::report!(?dir, %error, "cannot read log segment {number:x}");
                 cut_off.push(number);
             }
         }
@@ -91,11 +92,11 @@ fn replay(chain: Vec<(Segment, Contents)>) -> Index {
 fn report_damage(dir: &Path, floor: u64, chain: &[(Segment, Contents)], cut_off: &[u64]) {
     let (Some((first, _)), Some((_, last))) = (chain.first(), chain.last()) else { return };
     if first.number > floor {
-        tracing::error!(?dir, "the log lacks its oldest segments, from {floor:x}");
+        damage::report!(?dir, "the log lacks its oldest segments, from {floor:x}");
     }
     let End { number, offset, .. } = last.end;
     if last.has_debris || cut_off.last().is_some_and(|&cut| cut > number) {
-        tracing::error!(
+        damage::report!(
             ?dir,
             "the log is torn or damaged after byte {offset} of segment {number:x}; \
              what followed must come from the other replicas"

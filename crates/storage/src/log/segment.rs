@@ -149,6 +149,7 @@ pub struct Located {
 impl Located {
     pub fn read(&self) -> Result<LogEntry, Damaged> {
         let damaged = |cause: &dyn std::fmt::Display| {
+            crate::note_damage();
             let Self { shard, index, segment, .. } = self;
             let segment = segment.number;
             Damaged(format!("entry {index} of shard {shard}, in log segment {segment:x}: {cause}"))

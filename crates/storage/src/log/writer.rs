@@ -13,6 +13,7 @@ use super::index::Index;
 use super::segment::{End, Placed, Record, Segment};
 use super::supply::Supply;
 use crate::Options;
+use crate::damage;
 use crate::frame;
 use crate::volume::{Closed, Volume, abort_on_failure, sync_data};
 
@@ -198,7 +199,7 @@ impl Writer {
                     self.add(Record::Moved { shard, index, term }, &data);
                 }
                 Err(damage) => {
-                    tracing::error!(%damage, "dropping the entry and those before it");
+                    damage::report!(%damage, "dropping the entry and those before it");
                     self.add(Record::Compact { shard, through: straggler.index }, &[]);
                 }
             }

@@ -16,6 +16,7 @@ use super::recycler::Recycler;
 use super::row::Hasher;
 use super::run::{self, Run, RunFile, RunInfo};
 use super::tables::Tables;
+use crate::damage;
 use crate::directory::{FORMAT, OLDEST_FORMAT, numbered_file, numbered_files};
 use crate::frame::{self, Place};
 use crate::volume::{self, Closed, Volume, sync_all};
@@ -96,7 +97,7 @@ impl Home {
         // A store has none until its first checkpoint, although it may already have spilled runs.
         if home.manifest.is_none() && !is_missing {
             let path = home.manifest_file();
-            tracing::error!(?path, "the manifest is damaged; the store starts empty");
+            damage::report!(?path, "the manifest is damaged; the store starts empty");
         }
         for id in ids {
             let is_needed = match &home.manifest {
@@ -109,7 +110,7 @@ impl Home {
             }
             match RunFile::open_saved(&home.dir, id, recycler) {
                 Ok(file) => home.files.push(Arc::new(file)),
-                Err(error) => tracing::error!(dir = ?home.dir, %error, "cannot open run {id:x}"),
+                Err(error) => damage::report!(dir = ?home.dir, %error, "cannot open run {id:x}"),
             }
         }
         Ok(home)
@@ -119,7 +120,7 @@ impl Home {
     pub fn load(&self) -> Loaded {
         let Some(manifest) = &self.manifest else { return Loaded::empty(self.shard) };
         self.load_intact(manifest).unwrap_or_else(|damage| {
-            tracing::error!(shard = self.shard.0, %damage, "the store starts empty");
+            damage::report!(shard = self.shard.0, %damage, "the store starts empty");
             Loaded::empty(self.shard)
         })
     }

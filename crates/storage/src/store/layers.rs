@@ -12,6 +12,7 @@ use super::changes::Changes;
 use super::merge::Source;
 use super::row::{Hasher, Key};
 use super::run::Run;
+use crate::damage;
 
 pub type PerTable<T> = [T; Table::ALL.len()];
 
@@ -130,7 +131,7 @@ impl Layers {
     /// Makes every later read fail, which is how the keeper hears of damage that a background
     /// thread has found.
     pub fn report(&self, damage: Damaged) {
-        tracing::error!(shard = self.shard.0, %damage, "the store must be rebuilt from its peers");
+        damage::report!(shard = self.shard.0, %damage, "the store must be rebuilt from its peers");
         let _ = self.damage.set(damage);
     }
 

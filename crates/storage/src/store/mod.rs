@@ -43,6 +43,7 @@ use self::merger::Mergers;
 use self::recycler::Recycler;
 use self::saver::{Job, Saver};
 pub use self::shard_store::ShardStore;
+use crate::damage;
 use crate::threads::{Starter, Worker, give_way, map_parallel};
 use crate::volume::{Volume, sync_all};
 
@@ -66,7 +67,7 @@ impl Stores {
         let recycler = Arc::new(Recycler::open(&dir, volume)?);
         let recovered = map_parallel(shards_in(&dir)?, LOADERS, |shard| {
             let home = Home::recover(&dir, shard, &recycler).unwrap_or_else(|error| {
-                tracing::error!(shard = shard.0, %error, "cannot read the store; it starts empty");
+                damage::report!(shard = shard.0, %error, "cannot read the store; it starts empty");
                 Home::new(&dir, shard)
             });
             ((shard, Some(home.load())), (shard, home))

@@ -64,6 +64,7 @@ impl RunFile {
     }
 
     fn damaged(&self, cause: impl Display) -> Damaged {
+        crate::note_damage();
         Damaged(format!("{:?}: {cause}", self.path))
     }
 

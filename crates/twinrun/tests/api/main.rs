@@ -10,4 +10,5 @@ mod operator;
 mod rig;
 mod rust_client;
 mod stalling;
+mod warnings;
 mod worker_faults;

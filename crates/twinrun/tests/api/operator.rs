@@ -120,6 +120,7 @@ fn every_alert_watches_a_real_metric_and_has_a_runbook_entry() {
         Some(rig.get("/metrics").ok().to_string()).filter(|text| text.contains("service_paused"))
     });
     let rules = include_str!("../../../../deploy/alerts.yaml");
+    let tests = include_str!("../../../../deploy/alerts.test.yaml");
     let runbook = include_str!("../../../../docs/operations.md");
     let words = rules.split(|it: char| !it.is_ascii_alphanumeric() && it != '_');
     for metric in words.filter(|word| word.starts_with("twinrun_")) {
@@ -129,6 +130,7 @@ fn every_alert_watches_a_real_metric_and_has_a_runbook_entry() {
     assert!(!alerts.is_empty());
     for (_, alert) in alerts {
         assert!(runbook.contains(&format!("### {alert}\n")), "{alert} has no runbook entry");
+        assert!(tests.contains(&format!("alertname=\"{alert}\"")), "{alert} fires in no test");
     }
 }
 

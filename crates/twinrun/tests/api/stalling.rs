@@ -57,12 +57,13 @@ fn a_stranger_is_refused_before_its_body_and_gives_way_to_others() {
         format!("GET /v1/builds HTTP/1.1\r\nAuthorization: Bearer {}\r\n\r\n", rig.token());
     let known = send(&rig, &builds);
     assert_eq!(status_of(&known), "200");
-    let strangers: Vec<_> = (0..4200).map(|_| send(&rig, "GET /healthz HTTP/1.1\r\n")).collect();
+    let silent = send(&rig, "");
+    let strangers: Vec<_> = (0..2200).map(|_| send(&rig, "GET /healthz HTTP/1.1\r\n")).collect();
     assert_eq!(status_of(&send(&rig, &builds)), "200");
-    eventually("the oldest are closed", || {
-        (!strangers[..100].iter().any(is_pending)).then_some(())
+    eventually("the excess is closed", || {
+        (strangers.iter().filter(|it| is_pending(it)).count() <= 2048).then_some(())
     });
-    assert!(is_pending(&strangers[4199]) && is_pending(&known));
+    assert!([&silent, &known].into_iter().all(is_pending));
 }
 
 #[test]

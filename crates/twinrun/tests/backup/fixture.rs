@@ -1,6 +1,6 @@
 //! Data that the first release wrote, which every later one must open.
 //!
-//! `format-1.tar.gz` holds a backup, and one keeper's data directory. It was made by
+//! `format-1.tar.gz` holds a backup, and one keeper's data directory. The first release made it with
 //!
 //! ```sh
 //! cargo test -p twinrun --test backup -- --ignored write_the_fixture

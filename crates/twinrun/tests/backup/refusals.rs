@@ -152,7 +152,7 @@ fn nothing_is_overwritten_and_only_a_new_cluster_is_filled() {
     let read_only = folder.token_file("reader");
     crate::site::eventually("the token is known, and is not enough", || {
         let denied = old.try_run(&[&"backup", &at("denied"), &"--token-file", &read_only]);
-        denied.unwrap_err().contains("needs the admin scope")
+        denied.unwrap_err().contains("backups and exports need an admin token")
     });
     assert!(!at("denied").exists());
 

@@ -1,0 +1,127 @@
+# Every alert is silent for nine healthy minutes, and fires once its trouble has lasted.
+# Run it with: promtool test rules deploy/alerts.test.yaml
+rule_files: [alerts.yaml]
+evaluation_interval: 1m
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'up{instance="k0",job="twinrun"}', values: 1x9 0x80}
+    alert_rule_test: [{alertname: KeeperDown, eval_time: 9m}]
+    promql_expr_test: [{expr: 'count(ALERTS{alertname="KeeperDown",alertstate="firing"})', eval_time: 12m, exp_samples: &fired [{labels: "{}", value: 1}]}]
+  - interval: 1m
+    input_series:
+      - {series: 'twinrun_leaderless_replicas{instance="k0"}', values: 1x9 2x80}
+      - {series: 'twinrun_replicas{instance="k0",role="recovering"}', values: 1x90}
+    alert_rule_test: [{alertname: ShardWithoutLeader, eval_time: 9m}]
+    promql_expr_test: [{expr: 'count(ALERTS{alertname="ShardWithoutLeader",alertstate="firing"})', eval_time: 12m, exp_samples: *fired}]
+  - interval: 1m
+    input_series:
+      - {series: 'twinrun_replicas{instance="k0",role="recovering"}', values: 0x9 1x80}
+    alert_rule_test: [{alertname: ReplicaRecovering, eval_time: 9m}]
+    promql_expr_test: [{expr: 'count(ALERTS{alertname="ReplicaRecovering",alertstate="firing"})', eval_time: 16m, exp_samples: *fired}]
+  - interval: 1m
+    input_series:
+      - {series: 'twinrun_disk_full{instance="k0"}', values: 0x9 1x80}
+    alert_rule_test: [{alertname: DiskFull, eval_time: 9m}]
+    promql_expr_test: [{expr: 'count(ALERTS{alertname="DiskFull",alertstate="firing"})', eval_time: 12m, exp_samples: *fired}]
+  - interval: 1m
+    input_series:
+      - {series: 'twinrun_disk_damage_timestamp_seconds{instance="k0"}', values: 0x9 590x80}
+    alert_rule_test: [{alertname: DiskDamaged, eval_time: 9m}]
+    promql_expr_test: [{expr: 'count(ALERTS{alertname="DiskDamaged",alertstate="firing"})', eval_time: 10m, exp_samples: *fired}]
+  - interval: 1m
+    input_series:
+      - {series: 'twinrun_certificate_expiry_timestamp_seconds{instance="k0",of="worker w1"}', values: 2592570x90}
+    alert_rule_test: [{alertname: CertificateExpiring, eval_time: 9m}]
+    promql_expr_test: [{expr: 'count(ALERTS{alertname="CertificateExpiring",alertstate="firing"})', eval_time: 10m, exp_samples: *fired}]
+  - interval: 1m
+    input_series:
+      - {series: 'twinrun_certificate_expiry_timestamp_seconds{instance="k0",of="keeper"}', values: 605370x90}
+    alert_rule_test: [{alertname: CertificateAboutToExpire, eval_time: 9m}]
+    promql_expr_test: [{expr: 'count(ALERTS{alertname="CertificateAboutToExpire",alertstate="firing"})', eval_time: 10m, exp_samples: *fired}]
+  - interval: 1m
+    input_series:
+      - {series: 'twinrun_rejected_files{instance="k0"}', values: 0x9 1x80}
+    alert_rule_test: [{alertname: FileRejected, eval_time: 9m}]
+    promql_expr_test: [{expr: 'count(ALERTS{alertname="FileRejected",alertstate="firing"})', eval_time: 12m, exp_samples: *fired}]
+  - interval: 1m
+    input_series:
+      - {series: 'twinrun_rebuilds_total{instance="k0"}', values: 0x9 1x80}
+      - {series: 'twinrun_voided_total{instance="k0"}', values: 0x90}
+    alert_rule_test: [{alertname: KeeperCorrupt, eval_time: 9m}]
+    promql_expr_test: [{expr: 'count(ALERTS{alertname="KeeperCorrupt",alertstate="firing"})', eval_time: 11m, exp_samples: *fired}]
+  - interval: 1m
+    input_series:
+      - {series: 'twinrun_rebuilds_total{instance="k0"}', values: 0x90}
+      - {series: 'twinrun_voided_total{instance="k0"}', values: 0x9 1x80}
+    alert_rule_test: [{alertname: KeeperCorrupt, eval_time: 9m}]
+    promql_expr_test: [{expr: 'count(ALERTS{alertname="KeeperCorrupt",alertstate="firing"})', eval_time: 11m, exp_samples: *fired}]
+  - interval: 1m
+    input_series:
+      - {series: 'twinrun_elections_total{instance="k0"}', values: 0x9 10+10x80}
+      - {series: 'twinrun_replicas{instance="k0",role="leader"}', values: 4x90}
+    alert_rule_test: [{alertname: LeadersChanging, eval_time: 9m}]
+    promql_expr_test: [{expr: 'count(ALERTS{alertname="LeadersChanging",alertstate="firing"})', eval_time: 20m, exp_samples: *fired}]
+  - interval: 1m
+    input_series:
+      - {series: 'twinrun_workers{instance="k0",state="up"}', values: 7x9 5x80}
+      - {series: 'twinrun_workers{instance="k0",state="down"}', values: 1x9 3x80}
+    alert_rule_test: [{alertname: WorkersDown, eval_time: 9m}]
+    promql_expr_test: [{expr: 'count(ALERTS{alertname="WorkersDown",alertstate="firing"})', eval_time: 13m, exp_samples: *fired}]
+  - interval: 1m
+    input_series:
+      - {series: 'twinrun_quarantined_machines{instance="k0"}', values: 0x9 1x80}
+    alert_rule_test: [{alertname: MachineQuarantined, eval_time: 9m}]
+    promql_expr_test: [{expr: 'count(ALERTS{alertname="MachineQuarantined",alertstate="firing"})', eval_time: 10m, exp_samples: *fired}]
+  - interval: 1m
+    input_series:
+      - {series: 'twinrun_quarantine_alarm{instance="k0"}', values: 0x9 1x80}
+    alert_rule_test: [{alertname: QuarantineAlarm, eval_time: 9m}]
+    promql_expr_test: [{expr: 'count(ALERTS{alertname="QuarantineAlarm",alertstate="firing"})', eval_time: 10m, exp_samples: *fired}]
+  - interval: 1m
+    input_series:
+      - {series: 'twinrun_rejected_total{instance="k0"}', values: 0x9 1x80}
+    alert_rule_test: [{alertname: InvocationsRejected, eval_time: 9m}]
+    promql_expr_test: [{expr: 'count(ALERTS{alertname="InvocationsRejected",alertstate="firing"})', eval_time: 11m, exp_samples: *fired}]
+  - interval: 1m
+    input_series:
+      - {series: 'twinrun_failed_total{instance="k0"}', values: 0x9 1x80}
+    alert_rule_test: [{alertname: HandlersFailing, eval_time: 9m}]
+    promql_expr_test: [{expr: 'count(ALERTS{alertname="HandlersFailing",alertstate="firing"})', eval_time: 11m, exp_samples: *fired}]
+  - interval: 1m
+    input_series:
+      - {series: 'twinrun_effects{instance="k0",state="unknown"}', values: 0x9 1x80}
+    alert_rule_test: [{alertname: EffectsInDoubt, eval_time: 9m}]
+    promql_expr_test: [{expr: 'count(ALERTS{alertname="EffectsInDoubt",alertstate="firing"})', eval_time: 16m, exp_samples: *fired}]
+  - interval: 1m
+    input_series:
+      - {series: 'twinrun_effects{instance="k0",state="conflict"}', values: 0x9 1x80}
+    alert_rule_test: [{alertname: EffectConflict, eval_time: 9m}]
+    promql_expr_test: [{expr: 'count(ALERTS{alertname="EffectConflict",alertstate="firing"})', eval_time: 10m, exp_samples: *fired}]
+  - interval: 1m
+    input_series:
+      - {series: 'twinrun_effects{instance="k0",state="pending"}', values: 999x9 1000x80}
+    alert_rule_test: [{alertname: EffectsBackedUp, eval_time: 9m}]
+    promql_expr_test: [{expr: 'count(ALERTS{alertname="EffectsBackedUp",alertstate="firing"})', eval_time: 21m, exp_samples: *fired}]
+  - interval: 1m
+    input_series:
+      - {series: 'twinrun_service_paused{instance="k0",service="bank"}', values: 0x9 1x80}
+    alert_rule_test: [{alertname: ServicePaused, eval_time: 9m}]
+    promql_expr_test: [{expr: 'count(ALERTS{alertname="ServicePaused",alertstate="firing"})', eval_time: 71m, exp_samples: *fired}]
+  - interval: 1m
+    input_series:
+      - {series: 'twinrun_parked_sends{instance="k0"}', values: 0x9 1x80}
+    alert_rule_test: [{alertname: SendsParked, eval_time: 9m}]
+    promql_expr_test: [{expr: 'count(ALERTS{alertname="SendsParked",alertstate="firing"})', eval_time: 16m, exp_samples: *fired}]
+  - interval: 1m
+    input_series:
+      - {series: 'twinrun_overloaded_total{instance="k0"}', values: 0x9 60+60x80}
+    alert_rule_test: [{alertname: Overloaded, eval_time: 9m}]
+    promql_expr_test: [{expr: 'count(ALERTS{alertname="Overloaded",alertstate="firing"})', eval_time: 17m, exp_samples: *fired}]
+  - interval: 1m
+    input_series:
+      - {series: 'twinrun_invocation_seconds_bucket{instance="k0",le="0.01"}', values: 0+100x90}
+      - {series: 'twinrun_invocation_seconds_bucket{instance="k0",le="0.1"}', values: 0+100x9 1010+110x80}
+      - {series: 'twinrun_invocation_seconds_bucket{instance="k0",le="+Inf"}', values: 0+100x9 1010+110x80}
+    alert_rule_test: [{alertname: LatencyHigh, eval_time: 9m}]
+    promql_expr_test: [{expr: 'count(ALERTS{alertname="LatencyHigh",alertstate="firing"})', eval_time: 22m, exp_samples: *fired}]
