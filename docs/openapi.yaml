@@ -373,6 +373,13 @@ paths:
       security: *admin
       responses: *reach
 
+  /v1/openapi.json:
+    get:
+      operationId: openapi
+      summary: This document, with an operation for each public handler of the active build
+      responses:
+        '200': {description: An OpenAPI 3.1 document, content: {application/json: {schema: {type: object}}}}
+        default: *problem
   /metrics:
     get:
       operationId: metrics

@@ -1,23 +1,27 @@
 //! The registry of an application's handlers.
 
 use std::any::{TypeId, type_name};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use foldhash::HashMap;
 use futures_util::future::LocalBoxFuture;
+use schemars::JsonSchema;
 use serde::de::DeserializeOwned;
-use twinrun_proto::Name;
+use twinrun_proto::catalog::{Catalog, Signature};
 use twinrun_proto::limits::BODY_BYTES;
 use twinrun_proto::names::check_identifier;
 use twinrun_proto::outcome::{Ending, Refusal};
 use twinrun_proto::request::{Purpose, Record, Request};
+use twinrun_proto::{BuildId, Name};
 
 use crate::context::Context;
 use crate::error::refuse;
 use crate::handler::{self, Bounced, Decode, Handler};
 use crate::invocation::Invocation;
 use crate::outside::{Effect, Outcome};
+use crate::schemas::{Describe, Schemas};
 use crate::state::State;
 
 /// Every handler that a worker serves. Clones share one registry.
@@ -48,6 +52,7 @@ struct EntityType {
 struct Entry {
     invoker: Invoker,
     public: bool,
+    describe: Option<Describe>,
     start: Arc<Start>,
 }
 
@@ -75,6 +80,24 @@ impl App {
         handler: impl Handler<S, I>,
     ) -> Self {
         self.register(name, Invoker::Send, true, handler::json_input, handler)
+    }
+
+    /// Like [`Self::public`], and `GET /v1/openapi.json` also gives callers the schemas of the
+    /// handler's input and result.
+    #[must_use]
+    pub fn public_with_schema<S: State, I: DeserializeOwned + JsonSchema + 'static, H>(
+        self,
+        name: &'static str,
+        handler: H,
+    ) -> Self
+    where
+        H: Handler<S, I, Output: JsonSchema>,
+    {
+        let mut app = self.public(name, handler);
+        let entity_type = Arc::make_mut(&mut app.0).types.get_mut(S::TYPE);
+        let entry = entity_type.and_then(|it| it.handlers.get_mut(name));
+        entry.expect("it was just registered").describe = Some(Schemas::describe::<I, H::Output>);
+        app
     }
 
     /// Adds a handler that only sends and timers may invoke.
@@ -146,10 +169,29 @@ impl App {
         let new = || EntityType { state, schema: S::SCHEMA, handlers: HashMap::default() };
         let entity_type = registry.types.entry(S::TYPE).or_insert_with(new);
         assert!(entity_type.state == state, "two state types are both called {}", S::TYPE);
-        let earlier = entity_type.handlers.insert(name, Entry { invoker, public, start });
+        let earlier =
+            entity_type.handlers.insert(name, Entry { invoker, public, describe: None, start });
         assert!(earlier.is_none(), "{}/{name} is registered twice", S::TYPE);
         registry.names.entry((TypeId::of::<H>(), invoker)).or_insert(name.into());
         self
+    }
+
+    /// What a worker of this build tells callers about its public handlers.
+    pub fn catalog(&self, build: BuildId) -> Catalog {
+        // Two types with one name are numbered in the order in which they are met, and every
+        // worker of a build must give the same document.
+        let mut public = BTreeMap::new();
+        for (kind, entity_type) in &self.0.types {
+            let entries = entity_type.handlers.iter().filter(|(_, entry)| entry.public);
+            public.extend(entries.map(|(name, entry)| ((*kind, *name), entry.describe)));
+        }
+        let mut schemas = Schemas::new();
+        let handlers = public.into_iter().map(|((kind, name), describe)| Signature {
+            entity_type: kind.into(),
+            handler: name.into(),
+            schemas: describe.map(|describe| describe(&mut schemas)),
+        });
+        Catalog { build, handlers: handlers.collect(), components: schemas.into_components() }
     }
 
     /// The code that serves a request on this state, or why there is none.

@@ -23,6 +23,7 @@ mod invocation;
 mod key;
 mod lossless;
 mod outside;
+mod schemas;
 mod state;
 pub mod testing;
 mod wire;

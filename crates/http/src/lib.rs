@@ -8,6 +8,7 @@ mod connection;
 mod dashboard;
 mod entities;
 mod metrics;
+mod openapi;
 mod operator;
 mod problem;
 mod request;
@@ -114,6 +115,7 @@ impl Api {
             Route::Dashboard(file) => Ok(file.serve()),
             // Boxed, so that the rare requests do not enlarge the future of every request.
             Route::Metrics => Box::pin(metrics::scrape(client, &self.host)).await,
+            Route::OpenApi => Box::pin(openapi::serve(client)).await,
             Route::Operator(command) => {
                 Box::pin(operator::run(client, &self.host, command, request)).await
             }

@@ -21,6 +21,7 @@ pub(crate) enum Route {
     Read(Entity),
     Recall(Entity, Name),
     Operator(Command),
+    OpenApi,
     Metrics,
     Health,
     Dashboard(File),
@@ -77,6 +78,7 @@ impl Route {
             ("GET", ["v1", "entities", kind, key, "invocations", id]) => {
                 Self::Recall(entity(kind, key)?, name(id)?)
             }
+            ("GET", ["v1", "openapi.json"]) => Self::OpenApi,
             ("GET", ["metrics"]) => Self::Metrics,
             ("GET", ["healthz"]) => Self::Health,
             ("GET", [name]) => return Ok(File::named(name).map(Self::Dashboard)),
@@ -89,7 +91,7 @@ impl Route {
     pub fn scope(&self) -> Option<Scope> {
         match self {
             Self::Health | Self::Dashboard(_) => None,
-            Self::Read(_) | Self::Recall(..) | Self::Metrics => Some(Scope::Read),
+            Self::Read(_) | Self::Recall(..) | Self::OpenApi | Self::Metrics => Some(Scope::Read),
             Self::Invoke(..) => Some(Scope::Invoke),
             Self::Operator(command) => Some(command.scope()),
         }

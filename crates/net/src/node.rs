@@ -3,12 +3,13 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, ensure};
 use tokio::net::TcpSocket;
 use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
+use twinrun_proto::catalog::Catalog;
 use twinrun_proto::fault::Faults;
 use twinrun_proto::names::check_identifier;
 use twinrun_proto::view::{self, Role};
@@ -72,6 +73,7 @@ struct Shared {
     strangers: watch::Sender<VecDeque<String>>,
     incarnation: Incarnation,
     allow_faults: bool,
+    catalog: OnceLock<Catalog>,
     faults: Faults,
     clock: Clock,
     access: watch::Receiver<Arc<Access>>,
@@ -123,6 +125,7 @@ impl Node {
             strangers: watch::Sender::default(),
             incarnation: Incarnation(rand::random()),
             allow_faults: args.allow_faults,
+            catalog: OnceLock::new(),
             clock: Clock::new(faults.clone()),
             faults,
             access,
@@ -197,6 +200,11 @@ impl Node {
 
     pub fn config(&self) -> Option<Config> {
         self.access().config.clone()
+    }
+
+    /// A worker sets this before it listens, and keepers fetch it for callers.
+    pub fn catalog(&self) -> &OnceLock<Catalog> {
+        &self.0.catalog
     }
 
     pub fn allows_faults(&self) -> bool {

@@ -30,10 +30,13 @@ pub(crate) async fn serve(node: &Node, link: Connection) {
 }
 
 fn answer(node: &Node, ask: NodeAsk) -> AdminAnswer {
-    if !node.allows_faults() {
-        return AdminAnswer::Refused(format!("{} was started without --allow-faults", node.name()));
-    }
+    let refuse = |why: &str| AdminAnswer::Refused(format!("{} {why}", node.name()));
     match ask {
+        NodeAsk::Catalog => {
+            let catalog = node.catalog().get().cloned();
+            catalog.map_or_else(|| refuse("runs no handlers"), AdminAnswer::Catalog)
+        }
+        _ if !node.allows_faults() => refuse("was started without --allow-faults"),
         NodeAsk::Inject(fault) => {
             inject(node, fault).map_or_else(AdminAnswer::Refused, |()| AdminAnswer::Done)
         }

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::activity::Activity;
+use crate::catalog::Catalog;
 use crate::divergence::{Divergence, DivergenceId};
 use crate::effect::{EffectKey, Settlement};
 use crate::fault::{Fault, FiredFault};
@@ -77,6 +78,8 @@ pub enum NodeAsk {
     Inject(Fault),
     ClearFaults,
     Faults,
+    /// For a worker.
+    Catalog,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -92,6 +95,7 @@ pub enum AdminAnswer {
     /// What each lane of a keeper says to a [`LaneAsk`].
     Parts(Vec<AdminAnswer>),
     Faults(Vec<FiredFault>),
+    Catalog(Catalog),
     Divergences(Vec<Divergence>),
     Divergence(Box<Divergence>),
     /// `head` describes and proves the shard's rows in the cut.

@@ -17,6 +17,7 @@
 pub mod activity;
 pub mod admin;
 mod backoff;
+pub mod catalog;
 pub mod client;
 pub mod codec;
 pub mod difference;

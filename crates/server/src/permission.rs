@@ -1,7 +1,7 @@
 //! Who may ask what. Every call passes here before a lane sees it.
 
 use twinrun_net::{Peer, Scope};
-use twinrun_proto::admin::{AdminAsk, LaneAsk, ShardAsk};
+use twinrun_proto::admin::{AdminAsk, LaneAsk, NodeAsk, ShardAsk};
 use twinrun_proto::client::Ask;
 use twinrun_proto::view::{Change, Role};
 
@@ -33,6 +33,7 @@ fn scope_needed(ask: &Ask) -> Scope {
         Ask::Invoke(_) | Ask::Distrust(_) => Scope::Invoke,
         Ask::Admin(admin) => match **admin {
             AdminAsk::Lane(LaneAsk::Status)
+            | AdminAsk::Node(_, NodeAsk::Catalog)
             | AdminAsk::Shard(
                 _,
                 ShardAsk::Effects { .. } | ShardAsk::Effect(_) | ShardAsk::ParkedSends { .. },
@@ -49,7 +50,6 @@ fn require(allowed: bool, why_not: impl FnOnce() -> String) -> Result<(), String
 #[cfg(test)]
 mod tests {
     use twinrun_net::Identity;
-    use twinrun_proto::admin::NodeAsk;
     use twinrun_proto::request::{Origin, Request};
     use twinrun_proto::view::Node;
     use twinrun_proto::{Entity, NodeId, Seal, ShardId};

@@ -8,6 +8,7 @@ use std::num::NonZeroU64;
 
 pub use card::{Card, HOLD_TIME, Hold};
 pub use merchant::Merchant;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 pub use signed::Signed;
 use twinrun_sdk::App;
@@ -15,22 +16,22 @@ use twinrun_sdk::App;
 /// The handlers of the entity types `card` and `merchant`. They use the service `acquirer`.
 pub fn app() -> App {
     App::new()
-        .public("load", card::load)
-        .public("set_limit", card::set_limit)
-        .public("hold", card::hold)
-        .public("capture", card::capture)
-        .public("close", card::close)
+        .public_with_schema("load", card::load)
+        .public_with_schema("set_limit", card::set_limit)
+        .public_with_schema("hold", card::hold)
+        .public_with_schema("capture", card::capture)
+        .public_with_schema("close", card::close)
         .internal("expire", card::expire)
         .internal("receive_refund", card::receive_refund)
-        .public("refund", merchant::refund)
-        .public("cash_out", merchant::cash_out)
+        .public_with_schema("refund", merchant::refund)
+        .public_with_schema("cash_out", merchant::cash_out)
         .internal("collect", merchant::collect)
         .bounce("refund_bounced", merchant::refund_bounced)
         .outcome("cashed_out", merchant::cashed_out)
 }
 
 /// In minor units.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 struct Money {
     amount: NonZeroU64,

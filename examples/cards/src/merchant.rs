@@ -2,6 +2,7 @@
 
 use std::num::NonZeroU64;
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use twinrun_sdk::http::{HttpRequest, HttpResponse};
 use twinrun_sdk::{Bounced, Context, Effect, Finding, Key, Outcome, Result, State};
@@ -19,7 +20,7 @@ impl State for Merchant {
     const TYPE: &'static str = "merchant";
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Refund {
     card: Key,

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use twinrun_sdk::http::{HttpRequest, HttpResponse};
 use twinrun_sdk::{Context, Key, Lookup, Result, Timestamp, Unavailable};
@@ -21,7 +22,7 @@ const RULES: usize = 20;
 const CODE_ALPHABET: &[u8] = b"0123456789ABCDEFGHJKMNPQRSTVWXYZ";
 const CODE_LENGTH: usize = 10;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Authorize {
     pub merchant: Key,
@@ -30,8 +31,9 @@ pub struct Authorize {
 }
 
 /// Three letters, such as `EUR`. It goes to `risk`, and nothing is converted.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(try_from = "String")]
+#[schemars(extend("pattern" = "^[A-Za-z]{3}$"))]
 pub struct Currency(String);
 
 impl TryFrom<String> for Currency {
@@ -43,7 +45,7 @@ impl TryFrom<String> for Currency {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Authorization {
     pub at: Timestamp,
     pub balance: u64,

@@ -2,6 +2,7 @@
 //!
 //! Money stays debited for as long as the bank may have paid it.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use twinrun_sdk::http::{HttpRequest, HttpResponse};
 use twinrun_sdk::{Context, Effect, Error, Finding, Outcome, Result, limits};
@@ -9,7 +10,7 @@ use twinrun_sdk::{Context, Effect, Error, Finding, Outcome, Result, limits};
 use crate::account::{Account, Amount, Balance, post};
 use crate::cost::Cost;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Payout {
     pub amount: Amount,
@@ -17,13 +18,13 @@ pub struct Payout {
 }
 
 /// The result of `payout_now`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct PaidOut {
     pub balance: u64,
     pub outcome: PayoutStatus,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum PayoutStatus {
     Paid,

@@ -1,5 +1,6 @@
 //! Moving money between accounts: a debit, and a credit that is sent with it.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use twinrun_sdk::{Bounced, Context, Error, Key, Result, limits};
 
@@ -7,14 +8,14 @@ use crate::account::{Account, Amount, Balance, Change, Refusal, post};
 use crate::cost::Cost;
 
 /// The body of `transfer`, and one leg of a `split`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Transfer {
     pub to: Key,
     pub amount: Amount,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Split {
     pub legs: Vec<Transfer>,

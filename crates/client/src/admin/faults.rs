@@ -14,7 +14,7 @@ use crate::calls::Destination;
 use crate::{Client, Error, Patience};
 
 /// The keeper makes a TLS handshake with each node, which on a starved host can take half a second.
-const RELAY_TIME: Duration = Duration::from_millis(1800);
+pub(super) const RELAY_TIME: Duration = Duration::from_millis(1800);
 const LONGEST_MS: u64 = 365 * 24 * 3600 * 1000;
 
 /// A fault, and where to inject it.

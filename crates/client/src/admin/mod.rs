@@ -2,6 +2,7 @@
 //! use these, and what they return serializes to the JSON that both show.
 
 mod builds;
+mod catalog;
 mod cluster;
 mod divergences;
 mod effects;

@@ -9,6 +9,7 @@ mod openapi;
 mod operator;
 mod rig;
 mod rust_client;
+mod schemas;
 mod stalling;
 mod warnings;
 mod worker_faults;

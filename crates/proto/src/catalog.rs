@@ -1,0 +1,51 @@
+//! What a build tells callers about its public handlers.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
+use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
+use serde::{Deserialize, Serialize};
+
+use crate::{BuildId, Entity, Name, Timestamp};
+
+/// The schemas are JSON text. They refer to one another as an OpenAPI document's components do.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Catalog {
+    pub build: BuildId,
+    pub handlers: Vec<Signature>,
+    /// The schemas of named types, by their names under `#/components/schemas/`.
+    pub components: BTreeMap<String, String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signature {
+    pub entity_type: Name,
+    pub handler: Name,
+    /// Of the input and of the result, if the handler was registered with them.
+    pub schemas: Option<(String, String)>,
+}
+
+impl JsonSchema for Timestamp {
+    fn schema_name() -> Cow<'static, str> {
+        "Timestamp".into()
+    }
+
+    fn json_schema(_: &mut SchemaGenerator) -> Schema {
+        json_schema!({
+            "description": "Microseconds since 1970, in UTC",
+            "type": "integer",
+            "format": "uint64",
+            "minimum": 0,
+        })
+    }
+}
+
+impl JsonSchema for Entity {
+    fn schema_name() -> Cow<'static, str> {
+        "Entity".into()
+    }
+
+    fn json_schema(_: &mut SchemaGenerator) -> Schema {
+        json_schema!({"description": "A type and a key, such as account/alice", "type": "string"})
+    }
+}
