@@ -26,8 +26,8 @@ use crate::state::State;
 
 /// Every handler that a worker serves. Clones share one registry.
 ///
-/// Pending sends, timers and effects hold their handlers' names, so keep a name registered for as
-/// long as any may refer to it.
+/// Pending sends, timers and effects refer to handlers by name, so keep a name registered for as
+/// long as any of them may use it.
 ///
 /// # Panics
 /// Registering panics if a name is invalid or taken, or if two state types share an entity type.

@@ -43,7 +43,8 @@ impl Error {
         Self { kind: Kind::BadRequest, message: message(cause) }
     }
 
-    /// A refusal says that nothing was run, which is untrue `after_effect`.
+    /// A 400 tells the caller that nothing happened. After an inline effect that is untrue, so a bad
+    /// request becomes a decline.
     pub(crate) fn into_ending(self, after_effect: bool) -> Ending {
         let Self { kind, message } = self;
         match kind {

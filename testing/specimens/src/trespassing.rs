@@ -58,7 +58,10 @@ impl Act {
             Self::Harmless => {
                 let blocks: Vec<_> = (0..24).map(|power| vec![1u8; 1 << power]).collect();
                 println!("allocated {} blocks", std::hint::black_box(blocks).len());
-                eprintln!("about to catch a panic");
+                eprintln!(
+                    "{:?} cores, about to catch a panic",
+                    std::thread::available_parallelism()
+                );
                 drop(std::panic::catch_unwind(|| panic!("on purpose")));
             }
         }

@@ -14,7 +14,8 @@ use seccompiler::{
 #[rustfmt::skip]
 const ALWAYS: &[c_long] = &[
     // Allocating.
-    SYS_brk, SYS_madvise, SYS_mbind, SYS_mprotect, SYS_mremap, SYS_munmap, SYS_prctl,
+    SYS_brk, SYS_get_mempolicy, SYS_madvise, SYS_mbind, SYS_mlock, SYS_mprotect, SYS_mremap,
+    SYS_munlock, SYS_munmap, SYS_prctl,
     // Locks and waiting.
     SYS_clock_nanosleep, SYS_futex, SYS_membarrier, SYS_nanosleep, SYS_restart_syscall,
     SYS_sched_yield,

@@ -10,8 +10,10 @@ use syscalls::Sysno;
 
 use super::{FIRST_FORBIDDEN, Forbidden};
 
-/// Allocators read these to tune themselves, at a moment of their own choice, and can do without.
-const ALLOCATOR_FILES: [&[u8]; 3] = [b"/proc/sys/vm/", b"/sys/devices/system/", b"/sys/kernel/mm/"];
+/// Allocators and `available_parallelism` read these to tune themselves, and can do without. An
+/// allocator does so at a moment of its own choice, which differs between copies.
+const TUNING_FILES: [&[u8]; 4] =
+    [b"/proc/self/cgroup", b"/proc/sys/vm/", b"/sys/devices/system/", b"/sys/kernel/mm/"];
 
 /// How Linux lays out a `siginfo_t` for SIGSYS.
 #[repr(C)]
@@ -58,8 +60,8 @@ extern "C" fn refuse(_: c_int, info: *mut siginfo_t, context: *mut c_void) {
         // glibc blocks every signal before it starts a thread or a process. If that worked, the
         // kernel would answer the `clone` that follows by killing the worker.
         "rt_sigprocmask" => true,
-        "open" | "access" => is_allocator_file(first),
-        "openat" | "faccessat" => is_allocator_file(second),
+        "open" | "access" => is_tuning_file(first),
+        "openat" | "faccessat" => is_tuning_file(second),
         _ => false,
     };
     // A panic's backtrace may read files on one machine and not on another.
@@ -68,10 +70,10 @@ extern "C" fn refuse(_: c_int, info: *mut siginfo_t, context: *mut c_void) {
     }
 }
 
-fn is_allocator_file(path: usize) -> bool {
+fn is_tuning_file(path: usize) -> bool {
     // SAFETY: the caller of the system call passed this as a C string.
     let path = (path != 0).then(|| unsafe { CStr::from_ptr(ptr::with_exposed_provenance(path)) });
-    path.is_some_and(|path| ALLOCATOR_FILES.iter().any(|start| path.to_bytes().starts_with(start)))
+    path.is_some_and(|path| TUNING_FILES.iter().any(|start| path.to_bytes().starts_with(start)))
 }
 
 /// Sets the call's result to EPERM, and gives its first two arguments.

@@ -28,7 +28,7 @@ impl<S: State> Context<S> {
         self.draw(|source| source.random_range(range))
     }
 
-    fn draw<T: Debug>(&self, sample: impl FnOnce(&mut Witnessed) -> T) -> T {
+    fn draw<T: Debug>(&self, sample: impl FnOnce(&mut Digesting) -> T) -> T {
         let invocation = &*self.invocation;
         let mut generator = invocation.generator.borrow_mut();
         let generator = generator.get_or_insert_with(|| {
@@ -36,43 +36,43 @@ impl<S: State> Context<S> {
             let seed = seed.as_flattened().try_into().expect("two halves make a key");
             Box::new(ChaCha12Rng::from_seed(seed))
         });
-        let mut source = Witnessed { generator, drawn: 0 };
+        let mut source = Digesting { generator, drawn: 0 };
         let value = sample(&mut source);
         invocation.call(Call::Random, Seal(source.drawn), || format!("{value:?}"));
         value
     }
 }
 
-/// Sums up the bits that a draw used, for the call digest.
-struct Witnessed<'a> {
+/// A generator that hashes the bits which one draw takes from it, so that copies can compare them.
+struct Digesting<'a> {
     generator: &'a mut ChaCha12Rng,
     drawn: u64,
 }
 
-impl Witnessed<'_> {
+impl Digesting<'_> {
     #[inline]
-    fn witness(&mut self, bits: u64) {
+    fn absorb(&mut self, bits: u64) {
         self.drawn = self.drawn.rotate_left(1).wrapping_add(bits);
     }
 }
 
-impl RngCore for Witnessed<'_> {
+impl RngCore for Digesting<'_> {
     #[inline]
     fn next_u32(&mut self) -> u32 {
         let bits = self.generator.next_u32();
-        self.witness(bits.into());
+        self.absorb(bits.into());
         bits
     }
 
     #[inline]
     fn next_u64(&mut self) -> u64 {
         let bits = self.generator.next_u64();
-        self.witness(bits);
+        self.absorb(bits);
         bits
     }
 
     fn fill_bytes(&mut self, bytes: &mut [u8]) {
         self.generator.fill_bytes(bytes);
-        self.witness(Seal::of_bytes(bytes).0);
+        self.absorb(Seal::of_bytes(bytes).0);
     }
 }

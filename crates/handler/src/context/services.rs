@@ -50,7 +50,7 @@ impl<S: State> Context<S> {
             prepare(invocation, &effect, invocation.name_of::<H>(Invoker::Outcome), None);
         let describe = || format!("{} {}", E::SERVICE, E::Request::describe(&held.request));
         invocation.call(Call::Effect, Seal::of(&held), describe);
-        // After the seal, which a trace is outside of.
+        // The trace is set after the seal is taken, because the seal must not cover it.
         held.trace = invocation.step.request.trace.clone();
         invocation.writes.borrow_mut().effects.push(held);
     }

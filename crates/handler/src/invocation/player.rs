@@ -1,8 +1,9 @@
 //! Plays a handler along its tape.
 //!
-//! Tasks run until none can go on, and only then is the next event taken. So what a copy has done
-//! depends on how many events it has taken, and never on when they arrived. The lead adds an event
-//! only at such a standstill, where every honest follower stands too.
+//! The handler's tasks run until all of them are blocked, which is called a standstill. Only then
+//! is the next event on the tape delivered. So what a copy has done depends on how many events it
+//! has taken, and never on when they arrived. The lead copy records a new event only at a
+//! standstill, so a follower that has taken the same events is blocked on the same calls.
 
 use std::collections::VecDeque;
 use std::mem::take;
@@ -33,7 +34,7 @@ pub(crate) enum Role {
     Lead,
     /// Waits for the lead's events.
     Follower,
-    /// Leads alone, and is never granted the turn.
+    /// Runs the handler on one worker, up to the point where it first asks for its state.
     Prelude,
     /// Has only the tape, and keeps a transcript.
     Replay,
@@ -65,7 +66,8 @@ pub(crate) struct Player {
     added: Vec<Event>,
     /// No more will be added.
     closed: bool,
-    /// A prelude has asked for the turn. It finishes the lookups that it has, and starts nothing.
+    /// The handler asked for its state during a prelude. The lookups in flight may finish, and no
+    /// new one starts.
     winding_down: bool,
     taken: usize,
     taken_bytes: usize,
@@ -145,7 +147,7 @@ impl Player {
     /// Plays as far as it can. Once this has given a result, it must not be called again.
     pub fn play(&mut self, outside: &mut impl Outside) -> Option<Played> {
         self.invocation.host.pulse.tick(self.invocation.step.request.subject.seal);
-        // One that is noted already came from the destructors of another handler, after its end.
+        // A forbidden call that is already noted came from another handler's destructors.
         Forbidden::take();
         let caught = catch_unwind(AssertUnwindSafe(|| self.play_on(outside)));
         // A handler that panics on the error of a forbidden call fails because of that call.
@@ -191,7 +193,7 @@ impl Player {
                 return Some(fail(call));
             }
             if let Some(ending) = ended {
-                return Some(self.unheeded_event().unwrap_or(ending));
+                return Some(self.untaken_event().unwrap_or(ending));
             }
             match self.at_standstill(outside) {
                 Progress::Made => {}
@@ -234,9 +236,9 @@ impl Player {
         }
     }
 
-    /// A handler that ends short of its prelude, or of an effect that was performed for it, has
-    /// not done what it did before.
-    fn unheeded_event(&self) -> Option<Ending> {
+    /// The events of a prelude, and the answer to an inline effect, come from an earlier run of
+    /// this handler. If it now ends without taking them all, it has not repeated that run.
+    fn untaken_event(&self) -> Option<Ending> {
         let Step { tape, resumed, .. } = self.step();
         let owed = if *resumed { tape.events.len() } else { self.prelude_len() };
         let event = tape.events[..owed].get(self.taken)?;

@@ -79,7 +79,7 @@ impl Tasks {
         }
     }
 
-    /// Tasks hold their invocation, which holds them, so this must be called for either to be freed.
+    /// Tasks and their invocation refer to each other, so neither is freed until this is called.
     pub fn drop_all(&self) {
         // A task's destructor may spawn another.
         while !self.spawned.borrow().is_empty() {

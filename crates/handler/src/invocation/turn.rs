@@ -1,4 +1,5 @@
-//! Whether a handler has asked for its entity's turn, and whether it has it.
+//! A turn is a handler's exclusive hold on its entity. This tracks whether the handler has asked
+//! for it, and whether it has been granted.
 
 use std::cell::{Cell, RefCell};
 use std::task::{Poll, Waker};

@@ -75,7 +75,7 @@ impl Invocation {
         self.limit("what the handler writes", total, OUTCOME_BYTES);
 
         let late = || after_effect.then(|| self.chance(FaultKind::FlipLate)).flatten();
-        // The write is the only call with arguments that some handlers make.
+        // A handler with no sends or effects has no call for `FlipCall` to damage, except its write.
         let only_call = || (held == 0).then(|| self.chance(FaultKind::FlipCall)).flatten();
         if let Some(damage) = self.chance(FaultKind::FlipWrite).or_else(late).or_else(only_call) {
             value = damage.json(&value);
