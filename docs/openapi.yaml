@@ -456,6 +456,18 @@ components:
         copies: {type: array, items: *text, minItems: 2, maxItems: 3, uniqueItems: true}
         attempts: {type: integer, minimum: 1}
         sends: {type: string, enum: [pending, bounced]}
+        bounced:
+          description: The sends that ended without a commit. `index` counts the handler's undelayed sends from 0.
+          type: array
+          items:
+            type: object
+            required: [index, to, handler, reason]
+            additionalProperties: false
+            properties:
+              index: {type: integer, minimum: 0}
+              to: &optional_text {type: [string, 'null']}
+              handler: *optional_text
+              reason: *text
     State:
       type: object
       required: [version, state]
@@ -519,10 +531,17 @@ components:
           properties: {performed: *flag, by: *text, note: *text, at: *time}
     Send:
       type: object
-      required: [from, to, handler, state, reason, since]
+      required: [id, from, to, handler, state, reason, since]
       additionalProperties: false
       properties:
-        {from: *text, to: *text, handler: *text, input: {}, state: {type: string, enum: [parked]}, reason: *text, since: *time}
+        id: *text
+        from: *optional_text
+        to: *optional_text
+        handler: *optional_text
+        input: {}
+        state: {type: string, enum: [parked, lost]}
+        reason: *text
+        since: *time
     Service:
       type: object
       additionalProperties: false

@@ -6,10 +6,12 @@
 //! - the receiver has used no position that the sender has not given out, and
 //! - each position that the sender has given out is used at the receiver, or is still in the outbox.
 
-use twinrun_keeper::image::{Inbox, SendKey};
+use twinrun_keeper::image::first_position;
 use twinrun_proto::ShardId;
+use twinrun_proto::positions::Positions;
+use twinrun_proto::stream::Epoch;
 
-use crate::survey::Survey;
+use crate::survey::{Received, Survey};
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Inconsistent {
@@ -19,14 +21,14 @@ pub enum Inconsistent {
     Lost { from: ShardId, to: ShardId },
 }
 
-/// What has become of a send that is still in its sender's outbox.
+/// What has become of a send whose batch its sender still keeps.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Progress {
     Unreceived,
-    /// Its receiver has declined it, and its sender has yet to act on that.
+    /// Release 0.1 declined it, and had yet to bounce it.
     Declined,
-    /// Only its receipt is on the way.
-    Applied,
+    /// Its receiver has ended it or queued it.
+    Taken,
 }
 
 pub struct Cut(Vec<Survey>);
@@ -46,39 +48,51 @@ impl Cut {
         &self.0
     }
 
-    pub fn progress(&self, from: ShardId, SendKey { to, position }: SendKey) -> Progress {
+    pub fn progress(&self, (from, to): (ShardId, ShardId), position: u64) -> Progress {
         let receiver = &self.0[usize::from(to.0)];
-        if !receiver.inboxes.get(&from).is_some_and(|inbox| inbox.has_used(position)) {
-            Progress::Unreceived
-        } else if receiver.declined.contains(&(from, position)) {
-            Progress::Declined
-        } else {
-            Progress::Applied
+        match receiver.received.get(&from) {
+            Some(Received { latest: Some((_, taken)), .. }) if position < *taken => Progress::Taken,
+            Some(it) if !released(it).is_some_and(|used| used.contains(position)) => {
+                Progress::Unreceived
+            }
+            Some(_) if receiver.declined.contains(&(from, position)) => Progress::Declined,
+            Some(_) => Progress::Taken,
+            None => Progress::Unreceived,
         }
     }
 
     pub fn sends_in_flight(&self) -> u64 {
-        let of_shard = |sender: &Survey| {
-            let is_in_flight =
-                |key: &&SendKey| self.progress(sender.shard, **key) != Progress::Applied;
-            sender.outbox.iter().filter(is_in_flight).count() as u64
+        let of_shard = |shard: &Survey| {
+            let sends = shard.sent.iter().flat_map(|(to, it)| it.sends.iter().map(|at| (*to, *at)));
+            let is_untaken =
+                |&(to, position): &_| self.progress((shard.shard, to), position) != Progress::Taken;
+            shard.queued + sends.filter(is_untaken).count() as u64
         };
         self.0.iter().map(of_shard).sum()
     }
 }
 
+/// The positions that release 0.1 used, until a later stream has passed them.
+fn released(received: &Received) -> Option<&Positions> {
+    received.latest.is_none_or(|(epoch, _)| epoch == Epoch::RELEASED).then_some(&received.released)
+}
+
 fn check_pair(sender: &Survey, receiver: &Survey) -> Result<(), Inconsistent> {
-    let (from, to, nothing) = (sender.shard, receiver.shard, Inbox::default());
-    let inbox = receiver.inboxes.get(&from).unwrap_or(&nothing);
-    let given_out = sender.next_positions.get(&to).copied().unwrap_or(0);
-    let used = inbox.used_before(given_out);
-    if used != inbox.used_before(u64::MAX) {
+    let (from, to) = (sender.shard, receiver.shard);
+    let (sent, received) = (sender.sent.get(&to), receiver.received.get(&from));
+    let start = first_position(from, sender.shards);
+    let given_out = start..sent.map_or(start, |sent| sent.next);
+
+    let mut found = received.and_then(released).cloned().unwrap_or_default();
+    found.insert_range(start..received.and_then(|it| it.latest).map_or(start, |(_, taken)| taken));
+    if found.ranges().last().is_some_and(|used| used.end > given_out.end) {
         return Err(Inconsistent::MadeUp { from, to });
     }
-    let outbox =
-        sender.outbox.range(SendKey { to, position: 0 }..SendKey { to, position: given_out });
-    let unreceived = outbox.filter(|key| !inbox.has_used(key.position)).count() as u64;
-    if used + unreceived == given_out { Ok(()) } else { Err(Inconsistent::Lost { from, to }) }
+    for position in sent.iter().flat_map(|sent| sent.sends.iter().chain(&sent.others)) {
+        found.insert(*position);
+    }
+    let is_whole = given_out.is_empty() || found.covers(given_out);
+    if is_whole { Ok(()) } else { Err(Inconsistent::Lost { from, to }) }
 }
 
 #[cfg(test)]
@@ -86,31 +100,43 @@ mod tests {
     use twinrun_keeper::image::Head;
 
     use super::*;
+    use crate::survey::Sent;
 
     const FROM: ShardId = ShardId(0);
     const TO: ShardId = ShardId(1);
 
-    /// The receiver has used positions 0 to 255.
-    fn cut(given_out: u64, outbox: &[u64]) -> Result<Cut, Inconsistent> {
+    /// The receiver has used positions 0 to 255, under release 0.1 or since.
+    fn cut(is_released: bool, next: u64, sends: &[u64]) -> Result<Cut, Inconsistent> {
         let [mut sender, mut receiver] = [FROM, TO].map(|it| Survey::new(it, 2, Head::default()));
-        sender.next_positions.insert(TO, given_out);
-        sender.outbox.extend(outbox.iter().map(|&position| SendKey { to: TO, position }));
-        receiver.inboxes.entry(FROM).or_default().full.insert(0);
-        receiver.declined.insert((FROM, 7));
+        sender.sent.insert(TO, Sent { next, sends: sends.to_vec(), others: Vec::new() });
+        let received = receiver.received.entry(FROM).or_default();
+        if is_released {
+            received.released.insert_range(0..256);
+            receiver.declined.insert((FROM, 7));
+        } else {
+            received.latest = Some((Epoch(9), 256));
+        }
         Cut::check(vec![sender, receiver])
     }
 
     #[test]
     fn a_send_is_in_flight_until_it_is_applied() {
-        assert_eq!(cut(256, &[]).unwrap().sends_in_flight(), 0);
-        assert_eq!(cut(256, &[255]).unwrap().sends_in_flight(), 0);
-        assert_eq!(cut(256, &[7]).unwrap().sends_in_flight(), 1);
-        assert_eq!(cut(258, &[255, 256, 257]).unwrap().sends_in_flight(), 2);
+        for old in [false, true] {
+            assert_eq!(cut(old, 256, &[]).unwrap().sends_in_flight(), 0);
+            assert_eq!(cut(old, 256, &[255]).unwrap().sends_in_flight(), 0);
+            assert_eq!(cut(old, 258, &[255, 256, 257]).unwrap().sends_in_flight(), 2);
+        }
+        assert_eq!(cut(true, 256, &[7]).unwrap().sends_in_flight(), 1);
     }
 
     #[test]
     fn one_send_too_many_or_too_few_is_found() {
-        assert_eq!(cut(255, &[]).err(), Some(Inconsistent::MadeUp { from: FROM, to: TO }));
-        assert_eq!(cut(258, &[255, 257]).err(), Some(Inconsistent::Lost { from: FROM, to: TO }));
+        for old in [false, true] {
+            assert_eq!(cut(old, 255, &[]).err(), Some(Inconsistent::MadeUp { from: FROM, to: TO }));
+            assert_eq!(
+                cut(old, 258, &[255, 257]).err(),
+                Some(Inconsistent::Lost { from: FROM, to: TO })
+            );
+        }
     }
 }

@@ -6,11 +6,12 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde_json::value::RawValue;
 use twinrun_client::admin::rfc3339;
-use twinrun_keeper::image::{Content, Parcel, SendKey, Timer, describe_effect};
+use twinrun_keeper::image::{Content, Timer, Unacknowledged, describe_effect};
 use twinrun_proto::admin::{EffectInfo, EffectState};
 use twinrun_proto::outcome::Outgoing;
 use twinrun_proto::request::{Bounce, Purpose, Record};
-use twinrun_proto::{Entity, Name, ShardId, Timestamp, codec};
+use twinrun_proto::stream::{PendingSend, SendId};
+use twinrun_proto::{Entity, Name, Timestamp, codec};
 
 use crate::cut::Progress;
 use crate::{Backup, Summary};
@@ -82,7 +83,7 @@ impl Backup {
         for shard in self.manifest.slots.shards() {
             self.read_shard(shard)?.for_each_current(|rows| {
                 for row in rows {
-                    self.line(shard, Content::of(row)?)?.map(&mut write).transpose()?;
+                    self.lines(Content::of(row)?)?.into_iter().try_for_each(&mut write)?;
                 }
                 Ok(())
             })?;
@@ -91,37 +92,46 @@ impl Backup {
         Ok(out.flush()?)
     }
 
-    fn line(&self, shard: ShardId, content: Content) -> anyhow::Result<Option<Line>> {
-        Ok(Some(match content {
+    fn lines(&self, content: Content) -> anyhow::Result<Vec<Line>> {
+        Ok(vec![match content {
             Content::Entity(entity, Record { version, schema, value, .. }) => {
                 Line::Entity { entity, version, schema, state: Json(value) }
             }
-            Content::Send(parcel) => match self.cut.progress(shard, SendKey::of(&parcel.request)) {
-                Progress::Applied => return Ok(None),
-                progress => send_line(parcel, progress == Progress::Declined)?,
-            },
-            Content::Timer(Timer { key, from, send: Outgoing { to, handler, body, .. } }) => {
+            Content::Batch(Unacknowledged { batch, parked, .. }) => {
+                let line = |send: Result<(SendId, _), _>| {
+                    let (SendId { stream, position }, send) = send?;
+                    match self.cut.progress((stream.from, stream.to), position) {
+                        Progress::Taken => Ok(None),
+                        progress => send_line(send, progress == Progress::Declined, parked.clone())
+                            .map(Some),
+                    }
+                };
+                return batch.sends().filter_map(|send| line(send).transpose()).collect();
+            }
+            Content::Queued(queued) => {
+                send_line(queued.send, false, queued.parked.map(|it| it.reason))?
+            }
+            Content::Timer(Timer {
+                key, from, send: Outgoing { to, handler, body, .. }, ..
+            }) => {
                 let due = rfc3339(Timestamp(key.due));
                 Line::Timer { due, from, to, handler, input: Json(body) }
             }
             Content::Effect(row) => effect_line(describe_effect(*row)),
-            _ => return Ok(None),
-        }))
+            _ => return Ok(Vec::new()),
+        }])
     }
 }
 
-fn send_line(Parcel { from, request, parked, .. }: Parcel, declined: bool) -> anyhow::Result<Line> {
-    let (kind, input, effect) = match request.subject.purpose() {
-        None | Some(Purpose::Plain | Purpose::Bouncing) => ("send", Some(request.body), None),
-        Some(Purpose::Bounce) => {
-            ("bounce", Some(codec::decode::<Bounce>(&request.body)?.body), None)
-        }
-        Some(Purpose::Outcome(key)) => ("outcome", None, Some(key.to_string())),
-        Some(Purpose::Repair(key)) => ("repair", None, Some(key.to_string())),
+fn send_line(send: PendingSend, declined: bool, parked: Option<String>) -> anyhow::Result<Line> {
+    let PendingSend { from, to, handler, body, purpose, .. } = send;
+    let (kind, input, effect) = match purpose {
+        Purpose::Plain | Purpose::Bouncing => ("send", Some(body), None),
+        Purpose::Bounce => ("bounce", Some(codec::decode::<Bounce>(&body)?.body), None),
+        Purpose::Outcome(key) => ("outcome", None, Some(key.to_string())),
+        Purpose::Repair(key) => ("repair", None, Some(key.to_string())),
     };
-    let (to, handler, input) = (request.subject.entity, request.handler, input.map(Json));
-    let parked = parked.map(|(reason, _)| reason);
-    Ok(Line::Send { kind, from, to, handler, input, effect, declined, parked })
+    Ok(Line::Send { kind, from, to, handler, input: input.map(Json), effect, declined, parked })
 }
 
 fn effect_line(effect: EffectInfo) -> Line {

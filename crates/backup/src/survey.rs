@@ -3,23 +3,25 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::ensure;
-use twinrun_keeper::image::{Content, Head, Inbox, SendKey, Sum};
+use twinrun_keeper::image::{Content, Head, Sum, Unacknowledged};
 use twinrun_proto::disk::Row;
 use twinrun_proto::effect::EffectKey;
+use twinrun_proto::positions::Positions;
+use twinrun_proto::stream::{Batch, Epoch};
 use twinrun_proto::{InvocationId, ShardId};
 
 pub struct Survey {
     pub shard: ShardId,
-    shards: u16,
+    pub shards: u16,
     head: Head,
     sum: Sum,
     /// By receiver.
-    pub next_positions: BTreeMap<ShardId, u64>,
-    /// The sends that have no receipt yet.
-    pub outbox: BTreeSet<SendKey>,
+    pub sent: BTreeMap<ShardId, Sent>,
     /// By sender.
-    pub inboxes: BTreeMap<ShardId, Inbox>,
-    /// The sender and position of each send that this shard has declined.
+    pub received: BTreeMap<ShardId, Received>,
+    /// How many sends this shard has taken and not ended.
+    pub queued: u64,
+    /// The sender and position of each send that this shard declined under release 0.1.
     pub declined: BTreeSet<(ShardId, u64)>,
     pub effects: Vec<EffectKey>,
     pub entities: u64,
@@ -28,19 +30,50 @@ pub struct Survey {
     pub bytes: u64,
 }
 
+/// A sender's rows about one receiver.
+#[derive(Default)]
+pub struct Sent {
+    pub next: u64,
+    /// The positions of the sends in its unacknowledged batches.
+    pub sends: Vec<u64>,
+    /// The positions of its unacknowledged batches that hold no sends.
+    pub others: Vec<u64>,
+}
+
+/// A receiver's rows about one sender.
+#[derive(Default)]
+pub struct Received {
+    /// The latest stream, and how far it is taken.
+    pub latest: Option<(Epoch, u64)>,
+    pub released: Positions,
+}
+
+impl Sent {
+    fn add(&mut self, batch: &Batch) -> anyhow::Result<()> {
+        let before = self.sends.len();
+        for send in batch.sends() {
+            self.sends.push(send?.0.position);
+        }
+        if self.sends.len() == before {
+            self.others.push(batch.first);
+        }
+        Ok(())
+    }
+}
+
 impl Survey {
     /// `head` has a valid proof.
     pub fn new(shard: ShardId, shards: u16, head: Head) -> Self {
-        let (sum, next_positions, outbox, inboxes, declined, effects) = Default::default();
+        let (sum, sent, received, queued, declined, effects) = Default::default();
         let (entities, ids, timers, bytes) = Default::default();
         Self {
             shard,
             shards,
             head,
             sum,
-            next_positions,
-            outbox,
-            inboxes,
+            sent,
+            received,
+            queued,
             declined,
             effects,
             entities,
@@ -66,16 +99,18 @@ impl Survey {
                     self.entities += 1;
                 }
                 Content::Id(id) => self.add_id(id),
-                Content::NextPosition { to, position } => {
-                    self.next_positions.insert(to, position);
+                Content::Outbound { to, next } => self.sent.entry(to).or_default().next = next,
+                Content::Batch(Unacknowledged { batch, .. }) => {
+                    self.sent.entry(batch.stream.to).or_default().add(&batch)?
                 }
-                Content::FullBlocks { from, blocks } => {
-                    self.inboxes.entry(from).or_default().full = blocks;
+                Content::Inbound { from, stream } => {
+                    self.received.entry(from).or_default().latest =
+                        Some((stream.epoch, stream.taken));
                 }
-                Content::Block { from, number, block } => {
-                    self.inboxes.entry(from).or_default().blocks.insert(number, block);
+                Content::Released { from, used } => {
+                    self.received.entry(from).or_default().released = used;
                 }
-                Content::Send(parcel) => _ = self.outbox.insert(SendKey::of(&parcel.request)),
+                Content::Queued(_) => self.queued += 1,
                 Content::Timer(_) => self.timers += 1,
                 Content::Effect(effect) => self.effects.push(effect.key),
                 Content::Other => {}

@@ -2,12 +2,13 @@
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use twinrun_proto::NodeId;
 use twinrun_proto::client::Sends;
 use twinrun_proto::effect::EffectKey;
 use twinrun_proto::proof::{Conclusion, End};
 use twinrun_proto::request::Record;
+use twinrun_proto::stream::Undelivered;
 use twinrun_proto::view::View;
+use twinrun_proto::{Entity, Name, NodeId};
 
 use crate::{Error, Outcome};
 
@@ -45,6 +46,26 @@ pub struct Committed<R> {
     /// Absent once every undelayed send is committed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub sends: Option<Progress>,
+    /// The sends that ended without a commit, if `sends` is [`Progress::Bounced`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub bounced: Vec<BouncedSend>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BouncedSend {
+    /// Its place among the handler's undelayed sends, from 0.
+    pub index: u16,
+    /// `to` and `handler` are `None` if it bounced under release 0.1, which did not keep them.
+    pub to: Option<Entity>,
+    pub handler: Option<Name>,
+    pub reason: String,
+}
+
+impl From<Undelivered> for BouncedSend {
+    fn from(Undelivered { index, target, reason }: Undelivered) -> Self {
+        let (to, handler) = target.unzip();
+        Self { index, to, handler, reason }
+    }
 }
 
 /// Why a committed invocation's sends are not all committed.
@@ -53,7 +74,7 @@ pub struct Committed<R> {
 pub enum Progress {
     /// One was still on its way when the wait ended.
     Pending,
-    /// One was declined, and went to its bounce handler.
+    /// All have ended, and at least one went to its bounce handler or was discarded.
     Bounced,
 }
 
@@ -92,7 +113,11 @@ impl Outcome {
                 sends: match self.sends {
                     Sends::Committed => None,
                     Sends::Pending => Some(Progress::Pending),
-                    Sends::Bounced => Some(Progress::Bounced),
+                    Sends::Bounced(_) => Some(Progress::Bounced),
+                },
+                bounced: match self.sends {
+                    Sends::Bounced(sends) => sends.into_iter().map(Into::into).collect(),
+                    Sends::Committed | Sends::Pending => Vec::new(),
                 },
             }),
             End::Declined { reason } => Ended::Declined { reason, effects },

@@ -8,10 +8,12 @@ use twinrun_client::{Answer, Entity, Error, Invocation, Outcome, Patience, Quest
 use twinrun_proto::admin::{AdminAsk, LaneAsk, NodeAsk};
 use twinrun_proto::client::{Ask, Call, Leadership, Reply, Sends, ToClient};
 use twinrun_proto::fault::{Fault, FaultKind};
+use twinrun_proto::positions::Positions;
 use twinrun_proto::proof::{
     Concluded, Conclusion, End, Place, Proof, Proven, Reading, Statement, Unused, Verdict,
 };
 use twinrun_proto::request::Record;
+use twinrun_proto::stream::{Epoch, Receipt, StreamId};
 use twinrun_proto::view::{Node, Role, Shape, View};
 use twinrun_proto::{InvocationId, Moment, NodeId, Seal, ShardId, Timestamp};
 
@@ -56,11 +58,12 @@ fn commit(invocation: &Invocation) -> Concluded {
     let (copies, sends) = (Default::default(), [(SHARD, 1)].into());
     let end = End::Committed { result: "5".into(), version: 1, copies, sends };
     let conclusion = Conclusion { request: subject.seal, attempts: 1, end, orphans: Vec::new() };
-    Concluded { id: subject.id(), conclusion }
+    Concluded { id: subject.id(), conclusion, sends: Sends::Pending }
 }
 
 fn concluded(sends: Sends) -> Reply {
-    Reply::Concluded { outcome: prove(commit(&deposit(5))), sends }
+    let outcome = prove(Concluded { sends, ..commit(&deposit(5)) });
+    Reply::Concluded { outcome, receipts: Default::default() }
 }
 
 impl Rig {
@@ -163,7 +166,7 @@ fn no_conclusion_is_believed_without_two_replicas_of_its_shard() {
         prove_at(SHARD, [1, 1], good.clone()),
         prove_at(ShardId(9), [0, 1], good),
     ] {
-        rig.assert_distrusts(&call, Reply::Concluded { outcome, sends: Sends::Committed });
+        rig.assert_distrusts(&call, Reply::Concluded { outcome, receipts: Default::default() });
     }
     rig.reply(0, &call, concluded(Sends::Committed));
     assert!(rig.outcome().is_ok());
@@ -304,6 +307,29 @@ fn a_call_is_not_sent_again_while_its_keeper_works_through_earlier_ones() {
 }
 
 #[test]
+fn a_send_is_committed_only_by_its_receivers_proven_receipt() {
+    let receipt = |from, position| {
+        let mut committed = Positions::default();
+        committed.insert(position);
+        Receipt { stream: StreamId { from, to: SHARD, epoch: Epoch(5) }, taken: 9, committed }
+    };
+    let with = |receipt| Reply::Concluded {
+        outcome: prove(commit(&deposit(5))),
+        receipts: [receipt].into(),
+    };
+    let mut rig = Rig::new();
+    let call = rig.submit(deposit(5));
+    for of_another_send in [receipt(SHARD, 2), receipt(ShardId(9), 1)] {
+        rig.reply(0, &call, with(prove(of_another_send)));
+        assert!(rig.result().is_none());
+    }
+    rig.assert_distrusts(&call, with(prove_at(SHARD, [1, 1], receipt(SHARD, 1))));
+    rig.assert_distrusts(&call, with(prove_at(ShardId(9), [0, 1], receipt(SHARD, 1))));
+    rig.reply(0, &call, with(prove(receipt(SHARD, 1))));
+    assert_eq!(rig.outcome().unwrap().sends, Sends::Committed);
+}
+
+#[test]
 fn a_commit_with_a_pending_send_is_kept_until_the_deadline() {
     let mut rig = Rig::new();
     let call = rig.submit(deposit(5));
@@ -316,8 +342,8 @@ fn a_commit_with_a_pending_send_is_kept_until_the_deadline() {
 
     let call = rig.submit(deposit(5));
     rig.reply(0, &call, concluded(Sends::Pending));
-    rig.reply(0, &call, concluded(Sends::Bounced));
-    assert_eq!(rig.outcome().unwrap().sends, Sends::Bounced);
+    rig.reply(0, &call, concluded(Sends::Bounced(Vec::new())));
+    assert_eq!(rig.outcome().unwrap().sends, Sends::Bounced(Vec::new()));
 }
 
 #[test]

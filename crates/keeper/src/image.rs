@@ -11,9 +11,14 @@ use twinrun_proto::{Entity, InvocationId, ShardId, Timestamp, codec};
 pub use crate::leader::describe_effect;
 use crate::machine::entry::{Entry, Item};
 pub use crate::machine::migration::convert;
-use crate::machine::rows::{BlockKey, BookKey, FullBlocksKey, NextPositionKey, TimerKey};
-pub use crate::machine::rows::{Delivery, EffectRow, Parcel, SendKey, Stage, Timer};
-pub use crate::machine::{Block, Head, Inbox, Sum};
+use crate::machine::rows::{
+    BatchKey, BookKey, InboundKey, Outbound, OutboundKey, QueuedKey, ReleasedKey, TimerKey,
+};
+pub use crate::machine::rows::{
+    Delivery, EffectRow, Inbound, Queued, Stage, Timer, Unacknowledged,
+};
+pub use crate::machine::sends::first_position;
+pub use crate::machine::{Head, Sum};
 use crate::peer::Mark;
 
 /// Keeps each entry far below a batch's size.
@@ -25,23 +30,25 @@ pub enum Content {
     Entity(Entity, Record),
     /// An invocation that has ended.
     Id(InvocationId),
-    NextPosition {
+    Outbound {
         to: ShardId,
-        position: u64,
+        next: u64,
     },
-    FullBlocks {
+    /// Of this shard's sends. Its receiver may have taken it.
+    Batch(Unacknowledged),
+    Inbound {
         from: ShardId,
-        blocks: Positions,
+        stream: Inbound,
     },
-    Block {
+    /// The positions that were used under release 0.1.
+    Released {
         from: ShardId,
-        number: u64,
-        block: Block,
+        used: Positions,
     },
-    Send(Parcel),
+    Queued(Box<Queued>),
     Timer(Timer),
     Effect(Box<EffectRow>),
-    /// A hold, or the strikes against an invocation.
+    /// A row that no other shard's depend on, and that is not exported.
     Other,
 }
 
@@ -69,17 +76,18 @@ impl Content {
     fn of_book(key: &[u8], value: &[u8]) -> Result<Self, codec::Malformed> {
         let Some((&prefix, key)) = key.split_first() else { return Ok(Self::Other) };
         Ok(match prefix {
-            NextPositionKey::PREFIX => {
-                Self::NextPosition { to: codec::decode(key)?, position: codec::decode(value)? }
+            OutboundKey::PREFIX => Self::Outbound {
+                to: codec::decode(key)?,
+                next: codec::decode::<Outbound>(value)?.next,
+            },
+            BatchKey::PREFIX => Self::Batch(codec::decode(value)?),
+            InboundKey::PREFIX => {
+                Self::Inbound { from: codec::decode(key)?, stream: codec::decode(value)? }
             }
-            FullBlocksKey::PREFIX => {
-                Self::FullBlocks { from: codec::decode(key)?, blocks: codec::decode(value)? }
+            ReleasedKey::PREFIX => {
+                Self::Released { from: codec::decode(key)?, used: codec::decode(value)? }
             }
-            BlockKey::PREFIX => {
-                let (from, number) = codec::decode(key)?;
-                Self::Block { from, number, block: codec::decode(value)? }
-            }
-            SendKey::PREFIX => Self::Send(codec::decode(value)?),
+            QueuedKey::PREFIX => Self::Queued(codec::decode(value)?),
             TimerKey::PREFIX => Self::Timer(codec::decode(value)?),
             EffectKey::PREFIX => Self::Effect(codec::decode(value)?),
             _ => Self::Other,

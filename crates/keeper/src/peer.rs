@@ -7,14 +7,12 @@ use twinrun_proto::admin::CutId;
 use twinrun_proto::client::Leadership;
 use twinrun_proto::disk::{LogEntry, Row};
 use twinrun_proto::effect::{EffectKey, Token};
-use twinrun_proto::proof::{Proof, Proven, Receipt};
-use twinrun_proto::request::Request;
 use twinrun_proto::view::{Change, View};
 use twinrun_proto::{Seal, Sealed, ShardId};
 
 use crate::directory::Census;
+use crate::leader::StreamMessage;
 use crate::machine::Head;
-use crate::machine::rows::SendKey;
 
 /// Opaque to the shell, which only carries it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -24,17 +22,11 @@ pub struct PeerMessage(pub(crate) Peer);
 pub enum Peer {
     /// Between the replicas of one shard.
     Replica(Envelope, ReplicaMessage),
-    /// From a shard's leader to the leader of the shard that a send is for.
-    Offer {
-        request: Request,
-        warrant: Proof,
-    },
-    Receipt(Proven<Receipt>),
-    /// The send ended without using up its position, and may be offered again.
-    Refused {
+    /// From the leader of one shard to that of another.
+    Stream {
         from: ShardId,
-        send: SendKey,
-        reason: String,
+        to: ShardId,
+        message: StreamMessage,
     },
     /// Announces a new leader, or redirects an offer or a change.
     /// Sealed, as one with a damaged term would outrank every later one.

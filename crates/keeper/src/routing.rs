@@ -8,7 +8,6 @@ use std::sync::{Arc, Mutex};
 
 use twinrun_proto::admin::{AdminAsk, LaneAsk};
 use twinrun_proto::client::Ask;
-use twinrun_proto::request::Origin;
 use twinrun_proto::view::View;
 use twinrun_proto::{NodeId, ShardId};
 
@@ -85,12 +84,7 @@ impl Router {
     pub fn route_peer(&self, PeerMessage(message): &PeerMessage) -> Range<u16> {
         self.route(match message {
             Peer::Replica(envelope, _) => Some(envelope.shard),
-            Peer::Offer { request, .. } => match request.subject.origin {
-                Origin::Send { to, .. } => Some(to),
-                Origin::Client { .. } => return 0..0,
-            },
-            Peer::Receipt(receipt) => Some(receipt.statement.from),
-            Peer::Refused { from, .. } => Some(*from),
+            Peer::Stream { to, .. } => Some(*to),
             Peer::Unforgotten(claim) => claim.clone().open().map(|(_, key)| key.shard),
             Peer::Change { .. } | Peer::Census(_) | Peer::ViewVersion(_) => {
                 Some(ShardId::DIRECTORY)

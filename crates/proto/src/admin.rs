@@ -8,6 +8,7 @@ use crate::catalog::Catalog;
 use crate::divergence::{Divergence, DivergenceId};
 use crate::effect::{EffectKey, Settlement};
 use crate::fault::{Fault, FiredFault};
+use crate::stream::{PendingSend, SendId};
 use crate::view::Change;
 use crate::{Entity, Name, NodeId, ShardId, Timestamp};
 
@@ -145,13 +146,12 @@ pub struct EffectInfo {
     pub settlement: Option<Settlement>,
 }
 
+/// A send that an operator should know of, or a range of sends that a shard has lost.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ParkedSend {
-    pub from: Entity,
-    pub to: Entity,
-    pub handler: Name,
-    /// Canonical JSON, or `None` for a bounce, an outcome or a repair.
-    pub input: Option<Bytes>,
+    pub id: SendId,
+    /// `None` for a range of lost sends, of which no more is known than `reason` says.
+    pub send: Option<PendingSend>,
     pub reason: String,
     pub since: Timestamp,
 }

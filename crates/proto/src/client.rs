@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::admin::{AdminAnswer, AdminAsk};
 use crate::outcome::Refusal;
 use crate::proof::{Concluded, Proven, Reading, Unused};
 use crate::request::Request;
+use crate::stream::{Receipt, Undelivered};
 use crate::view::View;
 use crate::{Entity, Name, NodeId, Seal, Sealed, ShardId};
 
@@ -59,10 +61,11 @@ pub struct Leadership {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Reply {
-    /// With [`Sends::Pending`], another reply may follow under the same number.
+    /// If the outcome's sends are [`Sends::Pending`], the receipts may prove that all of them have
+    /// committed since. If they do not, another reply may follow under the same number.
     Concluded {
         outcome: Proven<Concluded>,
-        sends: Sends,
+        receipts: Receipts,
     },
     Read(Proven<Reading>),
     Unused(Proven<Unused>),
@@ -95,31 +98,14 @@ impl Reply {
 }
 
 /// How far a committed invocation's undelayed sends have come.
-///
-/// The leader checks each receipt's proof. The values are far apart so that no flipped bit turns
-/// one into another.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(into = "u8", try_from = "u8")]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Sends {
     /// All are committed, or there were none.
-    Committed = 0b0000_0111,
+    Committed,
     /// At least one is on its way or parked.
-    Pending = 0b0011_1000,
-    /// All have ended, and at least one was declined and went to its bounce handler.
-    Bounced = 0b1100_1001,
+    Pending,
+    /// All have ended, and these did so without a commit.
+    Bounced(Vec<Undelivered>),
 }
 
-impl From<Sends> for u8 {
-    fn from(sends: Sends) -> u8 {
-        sends as u8
-    }
-}
-
-impl TryFrom<u8> for Sends {
-    type Error = &'static str;
-
-    fn try_from(byte: u8) -> Result<Self, Self::Error> {
-        let all = [Self::Committed, Self::Pending, Self::Bounced];
-        all.into_iter().find(|sends| *sends as u8 == byte).ok_or("not a state of sends")
-    }
-}
+pub type Receipts = SmallVec<[Proven<Receipt>; 1]>;

@@ -6,6 +6,7 @@
 //! | [`seal`], [`codec`], [`json`], [`digest`] | how values become bytes and hashes |
 //! | [`request`], [`tape`], [`outcome`], [`effect`] | a handler's inputs and outputs |
 //! | [`proof`] | what two replicas vouch for |
+//! | [`stream`] | how sends travel between shards |
 //! | [`client`], [`admin`], [`activity`], [`worker`] | messages to and from keepers |
 //! | [`history`], [`slots`] | which cluster this is, and which shard holds an entity |
 //! | [`view`] | the directory's picture of the cluster |
@@ -38,6 +39,7 @@ pub mod proof;
 pub mod request;
 pub mod seal;
 pub mod slots;
+pub mod stream;
 pub mod tape;
 pub mod time;
 pub mod view;

@@ -138,7 +138,7 @@ impl InvocationId {
         Self(crate::seal::unique(&(0u8, entity, idempotency_key)))
     }
 
-    /// The ID under which a send runs. A position is unique between two shards.
+    /// The ID of a send of release 0.1, from which later sends' IDs are derived.
     pub fn of_send(from: ShardId, to: ShardId, position: u64) -> Self {
         let mut id = [0; 16];
         id[..8].copy_from_slice(

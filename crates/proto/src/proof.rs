@@ -9,8 +9,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::client::Sends;
 use crate::effect::{Claim, EffectKey};
-use crate::request::{Record, Subject};
+use crate::request::Record;
+use crate::stream::{Batch, Receipt, Report};
 use crate::{Entity, InvocationId, NodeId, Seal, ShardId};
 
 /// A position in a shard's log.
@@ -77,6 +79,8 @@ impl<S: Statement> Proven<S> {
 pub struct Concluded {
     pub id: InvocationId,
     pub conclusion: Conclusion,
+    /// As far as the sending shard's log knew of them.
+    pub sends: Sends,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -126,23 +130,13 @@ pub struct Reading {
     pub record: Option<Record>,
 }
 
-/// The receiving shard has used up a send's position.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Receipt {
-    pub from: ShardId,
-    pub position: u64,
-    /// The reason, if the send was declined.
-    pub declined: Option<String>,
-}
-
 macro_rules! statements {
     ($($tag:literal => $statement:ty),* $(,)?) => {
         $(impl Statement for $statement { const TAG: u8 = $tag; })*
     };
 }
 
-// As a statement, a `Subject` says that the send it describes is committed.
 statements! {
-    1 => Concluded, 2 => Unused, 3 => Reading, 4 => Subject, 5 => Receipt, 6 => Claim,
-    7 => crate::view::View,
+    1 => Concluded, 2 => Unused, 3 => Reading, 4 => Batch, 5 => Receipt, 6 => Claim,
+    7 => crate::view::View, 8 => Report,
 }

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::effect::EffectKey;
+use crate::stream::{Epoch, SendId, StreamId};
 use crate::{Entity, InvocationId, Name, Seal, ShardId, Timestamp};
 
 /// One invocation of a handler.
@@ -30,15 +31,15 @@ pub struct Subject {
 pub enum Origin {
     /// Only handlers registered as public accept these.
     Client { key: Name },
-    /// `position` counts the sends from shard `from` to shard `to`.
-    Send { from: ShardId, to: ShardId, position: u64, purpose: Purpose },
+    /// The parts of a [`SendId`], and what the send is for.
+    Send { from: ShardId, to: ShardId, epoch: Epoch, position: u64, purpose: Purpose },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Purpose {
     /// A handler's send with no bounce handler. Only a commit ends it.
     Plain,
-    /// A handler's send with a bounce handler. A decline ends it too.
+    /// A handler's send with a bounce handler. A decline or a failure ends it too.
     Bouncing,
     /// Tells a sender that its send was declined. The body is an encoded [`Bounce`].
     Bounce,
@@ -61,13 +62,17 @@ pub struct Bounce {
 
 impl Request {
     pub fn new(entity: Entity, origin: Origin, handler: Name, body: Bytes) -> Self {
-        let seal = Seal::of(&(&entity, &origin, &handler, &body));
+        let seal = Self::seal_of(&entity, &origin, &handler, &body);
         Self { subject: Subject { entity, origin, seal }, handler, body, trace: None }
     }
 
     pub fn is_intact(&self) -> bool {
         let Subject { entity, origin, seal } = &self.subject;
-        *seal == Seal::of(&(entity, origin, &self.handler, &self.body))
+        *seal == Self::seal_of(entity, origin, &self.handler, &self.body)
+    }
+
+    pub fn seal_of(entity: &Entity, origin: &Origin, handler: &Name, body: &Bytes) -> Seal {
+        Seal::of(&(entity, origin, handler, body))
     }
 }
 
@@ -75,8 +80,15 @@ impl Subject {
     pub fn id(&self) -> InvocationId {
         match &self.origin {
             Origin::Client { key } => InvocationId::of(&self.entity, key),
-            Origin::Send { from, to, position, .. } => InvocationId::of_send(*from, *to, *position),
+            &Origin::Send { from, to, epoch, position, .. } => {
+                StreamId { from, to, epoch }.at(position).invocation()
+            }
         }
+    }
+
+    pub fn send_id(&self) -> Option<SendId> {
+        let Origin::Send { from, to, epoch, position, .. } = self.origin else { return None };
+        Some(StreamId { from, to, epoch }.at(position))
     }
 
     pub fn idempotency_key(&self) -> Option<&Name> {

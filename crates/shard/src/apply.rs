@@ -6,10 +6,11 @@ use twinrun_proto::disk::{Damaged, Table};
 use twinrun_proto::proof::{Concluded, Reading, Unused};
 use twinrun_proto::request::Subject;
 use twinrun_proto::view::{Change, Shape, View};
-use twinrun_proto::{Seal, ShardId, Timestamp};
+use twinrun_proto::{Entity, Seal, ShardId, Timestamp};
 
 use super::entry::{Item, Turn, Witnesses};
 use super::rows::ViewKey;
+use super::sends::{self, Streams};
 use super::tables::Slot;
 use super::{Answer, Note, Said, Tables, WARM_KEYS};
 use crate::directory;
@@ -26,6 +27,7 @@ pub struct Applying<'a> {
     pub notes: Vec<Note>,
     pub voided: u64,
     pub timers_set: u32,
+    pub streams: Streams,
     /// Decoded once however many changes the entry holds, as when hundreds of workers join.
     view: Option<Slot<View>>,
 }
@@ -54,8 +56,21 @@ impl<'a> Applying<'a> {
         (index, at): (u64, Timestamp),
         tables: &'a mut Tables,
     ) -> Self {
-        let (seals, said, notes, voided, timers_set, view) = Default::default();
-        Self { shard, shape, index, at, tables, seals, said, notes, voided, timers_set, view }
+        let (seals, said, notes, voided, timers_set, streams, view) = Default::default();
+        Self {
+            shard,
+            shape,
+            index,
+            at,
+            tables,
+            seals,
+            said,
+            notes,
+            voided,
+            timers_set,
+            streams,
+            view,
+        }
     }
 
     pub fn items(&mut self, items: Vec<Item>) -> Result<(), Damaged> {
@@ -63,12 +78,18 @@ impl<'a> Applying<'a> {
             let result = self.item(item);
             self.tolerate_void(result)?;
         }
+        self.finish_streams();
         if let Some(view) =
             self.view.take().inspect(|slot| self.tables.save(slot)).and_then(|slot| slot.row)
         {
             self.say(Said::View(Box::new(view)));
         }
         Ok(())
+    }
+
+    /// The shard that holds this entity.
+    pub fn shard_of(&self, entity: &Entity) -> ShardId {
+        entity.shard(self.shape.shards)
     }
 
     pub fn say(&mut self, said: Said) {
@@ -110,13 +131,15 @@ impl<'a> Applying<'a> {
                 self.answer(Answer::Reading(Reading { entity, nonce, record }));
             }
             Item::Recall { entity, id, nonce } => match self.tables.conclusion(&entity, id)? {
-                Some(conclusion) => self.answer(Answer::Concluded(Concluded { id, conclusion })),
+                Some(conclusion) => {
+                    let root = entity.shard(self.shape.shards);
+                    let sends = sends::progress(self.tables, root, &conclusion)?;
+                    self.answer(Answer::Concluded(entity, Concluded { id, conclusion, sends }));
+                }
                 None => self.answer(Answer::Unused(Unused { id, nonce })),
             },
-            Item::Reoffer(send) => self.reoffer(send)?,
-            Item::Reacknowledge { from, position } => self.reacknowledge(from, position)?,
-            Item::Delivered { to, receipt } => self.delivered(to, receipt)?,
-            Item::Park { send, reason } => self.park(send, reason)?,
+            Item::Sending(item) => self.sending(item)?,
+            Item::Receiving(item) => self.receiving(item)?,
             Item::Fire { timers, time } => {
                 let now =
                     time.get().ok_or(Halt::Void("a time that two machines do not bear out"))?;

@@ -15,7 +15,7 @@ use twinrun_proto::tape::Observed;
 use twinrun_proto::{Name, codec};
 
 use super::apply::{Applying, Halt, ensure};
-use super::rows::{Delivery, EffectRow, SendKey, Stage};
+use super::rows::{Delivery, EffectRow, Stage};
 use super::turns::Admitted;
 use super::{Note, Said};
 
@@ -178,8 +178,8 @@ impl Applying<'_> {
             match std::mem::replace(&mut row.stage, Stage::Settled(settlement)) {
                 Stage::Unknown => this.notify_outcome(row, News::Settled { performed })?,
                 // The money is gone, so the repair goes before anything that could spend it again.
-                Stage::Orphaned if let Some(position) = row.repair.filter(|_| performed) => {
-                    this.reoffer(SendKey { to: this.shard, position })?;
+                Stage::Orphaned if row.repair.is_some() && performed => {
+                    this.retry_parked(&row.entity)
                 }
                 Stage::Orphaned => {
                     row.repair = None;
@@ -229,7 +229,8 @@ impl Applying<'_> {
         news: News,
     ) -> Result<u64, Damaged> {
         let notice = codec::encode(&Notice { memo: row.effect.memo.clone(), news });
-        Ok(self.post_to_self(&row.entity, (handler, notice), purpose)?.position)
+        let cause = row.idempotency_key.clone();
+        Ok(self.post_to_self(&row.entity, (handler, notice), purpose, cause)?.position)
     }
 
     /// Does nothing to an effect that is already closed.

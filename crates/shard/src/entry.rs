@@ -8,13 +8,14 @@ use twinrun_proto::effect::{Account, EffectKey, Settlement, Token};
 use twinrun_proto::evidence::Disagreement;
 use twinrun_proto::incident::Incident;
 use twinrun_proto::outcome::{AttemptId, Crew};
-use twinrun_proto::proof::{Place, Proof, Proven, Receipt};
+use twinrun_proto::proof::{Place, Proof};
 use twinrun_proto::request::{Request, Subject};
 use twinrun_proto::time::WitnessedTime;
 use twinrun_proto::view::{Change, View};
 use twinrun_proto::{BuildId, Entity, InvocationId, Name, Seal, ShardId, Timestamp, codec};
 
-use super::rows::{SendKey, TimerKey};
+use super::rows::TimerKey;
+use super::sends::{Receiving, Sending};
 
 /// The first byte of every entry.
 const FORMAT: u8 = 2;
@@ -70,21 +71,8 @@ pub enum Item {
         nonce: Seal,
     },
 
-    /// States again that a send is committed, for a leader that has no proof of it.
-    Reoffer(SendKey),
-    /// States again that a received send's position is used up.
-    Reacknowledge {
-        from: ShardId,
-        position: u64,
-    },
-    Delivered {
-        to: ShardId,
-        receipt: Proven<Receipt>,
-    },
-    Park {
-        send: SendKey,
-        reason: String,
-    },
+    Sending(Sending),
+    Receiving(Receiving),
     /// Fires timers that are due by `time`.
     Fire {
         timers: Vec<TimerKey>,
@@ -120,6 +108,16 @@ pub enum Item {
     Withhold(EffectKey),
 }
 
+impl Item {
+    /// The invocation that this item ends or charges, unless it holds turns.
+    pub fn candidate(&self) -> Option<&Candidate> {
+        match self {
+            Self::Diverged { candidate, .. } | Self::Fatal { candidate, .. } => Some(candidate),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Witnesses {
     pub attempt: AttemptId,
@@ -131,8 +129,6 @@ pub struct Witnesses {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Candidate {
     pub subject: Subject,
-    /// For a send: the sending shard's proof that it is committed.
-    pub warrant: Option<Proof>,
     /// Whether it has diverged before. This spares every other invocation a lookup.
     pub retried: bool,
 }

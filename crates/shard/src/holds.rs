@@ -53,14 +53,13 @@ impl Applying<'_> {
         ensure(is_new, "an inline effect that was already issued")?;
 
         let key = self.issue(admitted, effect, Stage::Inline)?;
-        let (entity, warrant) = (&admitted.subject.entity, admitted.warrant);
+        let entity = &admitted.subject.entity;
         Ok(self.change_hold(entity, |hold| {
             let mut effects = hold.suspended.take().map(|s| s.effects).unwrap_or_default();
             effects.push((ordinal, key));
             let (awaits, next_ordinal) =
                 (Some(Awaited { key, call, asked }), u32::from(ordinal) + 1);
-            let suspended =
-                Suspended { request, warrant, build, tape, awaits, effects, next_ordinal };
+            let suspended = Suspended { request, build, tape, awaits, effects, next_ordinal };
             hold.suspended = Some(Box::new(suspended));
         })?)
     }

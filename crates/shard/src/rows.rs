@@ -8,13 +8,14 @@ use twinrun_proto::disk::Table;
 use twinrun_proto::effect::{Effect, EffectKey, Settlement, Token};
 use twinrun_proto::outcome::{Crew, Outgoing};
 use twinrun_proto::positions::Positions;
-use twinrun_proto::proof::{Conclusion, Proof};
-use twinrun_proto::request::{Origin, Record, Request};
+use twinrun_proto::proof::Conclusion;
+use twinrun_proto::request::{Record, Request};
+use twinrun_proto::stream::Epoch;
 use twinrun_proto::tape::Tape;
 use twinrun_proto::view::View;
-use twinrun_proto::{BuildId, Entity, InvocationId, Name, Seal, ShardId, Timestamp, codec};
+use twinrun_proto::{BuildId, Entity, InvocationId, Name, Seal, Timestamp, codec};
 
-use super::inbox::Block;
+pub use super::sends::rows::*;
 
 pub type RawKey = SmallVec<[u8; 32]>;
 
@@ -35,7 +36,7 @@ impl Key for Entity {
     }
 }
 
-/// Of sends, only the declined ones have a row: at the receiver, and once bounced at the sender.
+/// Of sends, only those that ended without a commit have a row.
 impl Key for InvocationId {
     type Row = Conclusion;
     const TABLE: Table = Table::Ids;
@@ -67,13 +68,18 @@ macro_rules! book {
 }
 
 book! {
-    b'b' BlockKey => Block,
+    b'E' EpochKey => Epoch,
+    b'I' InboundKey => Inbound,
+    b'L' LossesKey => Losses,
+    b'O' OutboundKey => Outbound,
+    b'P' PastStreamKey => u64,
+    b'Q' QueuedKey => Queued,
+    b'R' ReleasedKey => Positions,
+    b'S' BatchKey => Unacknowledged,
+    b'W' OutstandingKey => Outstanding,
     b'd' StrikesKey => Strikes,
     b'e' EffectKey => EffectRow,
     b'h' HoldKey<'_> => Hold,
-    b'f' FullBlocksKey => Positions,
-    b'n' NextPositionKey => u64,
-    b's' SendKey => Parcel,
     b't' TimerKey => Timer,
     b'v' ViewKey => View,
 }
@@ -88,50 +94,8 @@ pub struct Strikes {
     pub crews: Vec<Crew>,
 }
 
-/// A block of the positions of sends from one shard, of which some are used and some are not.
-#[derive(Serialize)]
-pub struct BlockKey {
-    pub from: ShardId,
-    pub number: u64,
-}
-
-/// The blocks of positions that sends from this shard have used up entirely.
-#[derive(Serialize)]
-pub struct FullBlocksKey(pub ShardId);
-
-/// The position of the next send to this shard.
-#[derive(Serialize)]
-pub struct NextPositionKey(pub ShardId);
-
 #[derive(Serialize)]
 pub struct ViewKey;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct SendKey {
-    pub to: ShardId,
-    pub position: u64,
-}
-
-impl SendKey {
-    /// # Panics
-    /// If the request is not a send.
-    pub fn of(request: &Request) -> Self {
-        match request.subject.origin {
-            Origin::Send { to, position, .. } => Self { to, position },
-            Origin::Client { .. } => unreachable!("only the state machine makes parcels"),
-        }
-    }
-}
-
-/// A committed send that has no receipt yet.
-#[derive(Serialize, Deserialize)]
-pub struct Parcel {
-    pub from: Entity,
-    pub request: Request,
-    pub bounce: Option<Name>,
-    /// Why it is listed for an operator, and since when.
-    pub parked: Option<(String, Timestamp)>,
-}
 
 /// Sorts by due time.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -148,6 +112,8 @@ pub struct Timer {
     pub key: TimerKey,
     pub from: Entity,
     pub send: Outgoing,
+    /// The idempotency key of the client's invocation that led to it.
+    pub cause: Option<Name>,
 }
 
 #[derive(Serialize)]
@@ -166,7 +132,6 @@ pub struct Hold {
 #[derive(Serialize, Deserialize)]
 pub struct Suspended {
     pub request: Request,
-    pub warrant: Option<Proof>,
     pub build: BuildId,
     pub tape: Tape,
     /// The effect that it waits for. With none, it is ready to run again.

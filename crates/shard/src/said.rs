@@ -2,21 +2,21 @@
 
 use twinrun_proto::admin::AdminAnswer;
 use twinrun_proto::effect::{Claim, EffectKey, Token};
-use twinrun_proto::proof::{Concluded, Reading, Receipt, Statement, Unused};
-use twinrun_proto::request::Request;
+use twinrun_proto::proof::{Concluded, Reading, Statement, Unused};
+use twinrun_proto::stream::{Batch, Receipt, Report};
 use twinrun_proto::view::View;
-use twinrun_proto::{Entity, InvocationId, Name, Seal, Timestamp};
+use twinrun_proto::{Entity, Name, Seal, Timestamp};
 
-use super::rows::SendKey;
+use super::sends::SendNote;
 
 /// Something that leaves the shard, and so needs a proof.
 #[derive(Debug)]
 pub enum Said {
     /// A client's invocation has just ended.
     Concluded(Concluded),
-    /// A send is committed.
-    Send(Request),
+    Batch(Batch),
     Receipt(Receipt),
+    Report(Box<Report>),
     Claim(Claim),
     View(Box<View>),
     /// Each question in the log gets exactly one answer, so a leader pairs them up in order.
@@ -26,7 +26,7 @@ pub enum Said {
 #[derive(Debug)]
 pub enum Answer {
     Reading(Reading),
-    Concluded(Concluded),
+    Concluded(Entity, Concluded),
     Unused(Unused),
     Admin(Box<AdminAnswer>),
 }
@@ -34,13 +34,7 @@ pub enum Answer {
 /// Something that only the leader needs to know.
 #[derive(Debug)]
 pub enum Note {
-    /// A received send ended without using up its position.
-    Refused {
-        id: InvocationId,
-        reason: String,
-    },
-    /// A send of ours was declined, and its bounce handler is invoked.
-    Bounced(SendKey),
+    Send(SendNote),
     TimerSet(Timestamp),
     TimerFired,
     /// The entity's hold has changed, so something may be able to run.
@@ -61,10 +55,11 @@ pub enum Note {
 impl Said {
     pub fn seal(&self) -> Seal {
         match self {
-            Self::Concluded(concluded) | Self::Answer(Answer::Concluded(concluded)) => {
+            Self::Concluded(concluded) | Self::Answer(Answer::Concluded(_, concluded)) => {
                 concluded.seal()
             }
-            Self::Send(request) => Statement::seal(&request.subject),
+            Self::Batch(batch) => batch.seal(),
+            Self::Report(report) => report.seal(),
             Self::Receipt(receipt) => receipt.seal(),
             Self::Claim(claim) => claim.seal(),
             Self::View(view) => view.seal(),

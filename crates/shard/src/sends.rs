@@ -1,42 +1,96 @@
-//! The sending shard's side of a send: its position, its parcel, its timer and its receipt.
+//! Sends, from the commit that makes one to the turn that ends it.
+//!
+//! The sender's side is in [`sending`] and the receiver's in [`receiving`]. Between them, every send
+//! is in exactly one place: the sender keeps its batch until it has logged a proven receipt, and the
+//! receiver issues that receipt only for batches whose sends have all ended or been queued as rows.
+//!
+//! Both sides gather their work over a whole log entry. So a batch costs the sender one row and one
+//! statement, and a send that runs in the entry that takes it costs the receiver no row at all.
+
+mod intake;
+mod progress;
+mod receiving;
+pub(crate) mod rows;
+mod sending;
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::outcome::Outgoing;
-use twinrun_proto::proof::{Conclusion, End, Proven, Receipt};
-use twinrun_proto::request::{Bounce, Origin, Purpose, Request};
-use twinrun_proto::{Entity, InvocationId, Name, ShardId, Timestamp, codec};
+use twinrun_proto::positions::Positions;
+use twinrun_proto::request::Purpose;
+use twinrun_proto::stream::{Epoch, PendingSend, SendId};
+use twinrun_proto::{Entity, Name, ShardId, Timestamp};
 
-use super::apply::{Applying, Halt, ensure};
-use super::rows::{NextPositionKey, Parcel, SendKey, Timer, TimerKey};
-use super::turns::refusal;
-use super::{Note, Said, Unused};
+pub use self::intake::{Intake, intake, taken_of};
+pub use self::progress::{is_pending, sends_of};
+pub(crate) use self::progress::{progress, progress_at_commit};
+pub(crate) use self::receiving::Received;
+pub use self::receiving::Receiving;
+pub use self::sending::{Sending, first_position};
+use super::Note;
+use super::apply::Applying;
+use super::rows::{Timer, TimerKey};
+use super::turns::Admitted;
+
+/// What a leader learns of sends from a proven entry.
+#[derive(Debug, PartialEq, Eq)]
+pub enum SendNote {
+    /// The log now knows how these sends to that shard have ended.
+    Settled { to: ShardId, positions: Positions },
+    /// A direct send is acknowledged, and may still be in its receiver's queue.
+    Outstanding(rows::OutstandingKey),
+    /// The entry has stated the batches that [`Sending::Restate`] asked for.
+    Restated(ShardId),
+    /// A send to this shard has committed or bounced.
+    Ended(SendId),
+    /// A send to this shard has stepped aside.
+    Parked(SendId),
+    /// This entity's parked sends should be tried at once.
+    Retry(Entity),
+}
+
+/// The streams that the entry being applied has touched.
+#[derive(Default)]
+pub(crate) struct Streams {
+    epoch: Option<Epoch>,
+    outbound: Vec<sending::Open>,
+    inbound: Vec<receiving::Open>,
+    fresh: receiving::Fresh,
+    /// Stated last, as the sender can use a report only after the receipt for its batch.
+    reports: Vec<super::Said>,
+}
 
 impl Applying<'_> {
-    /// Commits a handler's send. Returns its key, unless it is delayed.
-    pub fn send(
+    /// Commits a handler's sends. Returns the shard and the position of each that is not delayed.
+    pub fn commit_sends(
         &mut self,
-        from: &Entity,
-        mut send: Outgoing,
+        by: &Admitted,
+        sends: Vec<Outgoing>,
         at: Timestamp,
-    ) -> Result<Option<SendKey>, Damaged> {
-        if let Some(delay) = send.delay.take() {
-            let key = TimerKey { due: (at + delay).0, set: (self.index, self.timers_set) };
-            self.timers_set += 1;
-            self.tables.insert(&key, &Timer { key, from: from.clone(), send });
-            self.notes.push(Note::TimerSet(at + delay));
-            return Ok(None);
+    ) -> Result<SmallVec<[(ShardId, u64); 1]>, Damaged> {
+        let mut undelayed = SmallVec::new();
+        for mut send in sends {
+            let (from, cause) = (by.subject.entity.clone(), by.cause().cloned());
+            if let Some(delay) = send.delay.take() {
+                let key = TimerKey { due: (at + delay).0, set: (self.index, self.timers_set) };
+                self.timers_set += 1;
+                self.tables.insert(&key, &Timer { key, from, send, cause });
+                self.notes.push(Note::TimerSet(at + delay));
+            } else {
+                let is_direct = by.send.is_none();
+                let id = self.post(&PendingSend { is_direct, ..pending(from, send, cause) })?;
+                undelayed.push((id.stream.to, id.position));
+            }
         }
-        let Outgoing { to, handler, body, bounce, .. } = send;
-        let purpose = if bounce.is_some() { Purpose::Bouncing } else { Purpose::Plain };
-        self.post(from, to, (handler, body), purpose, bounce).map(Some)
+        Ok(undelayed)
     }
 
     pub fn fire(&mut self, key: TimerKey) -> Result<(), Damaged> {
         let mut slot = self.tables.open(&key)?;
-        if let Some(Timer { from, send, .. }) = slot.row.take() {
+        if let Some(Timer { from, send, cause, .. }) = slot.row.take() {
             self.tables.save(&slot);
-            self.send(&from, send, self.at)?;
+            self.post(&pending(from, send, cause))?;
         }
         self.notes.push(Note::TimerFired);
         Ok(())
@@ -46,91 +100,37 @@ impl Applying<'_> {
     pub fn post_to_self(
         &mut self,
         entity: &Entity,
-        call: (Name, Bytes),
-        purpose: Purpose,
-    ) -> Result<SendKey, Damaged> {
-        self.post(entity, entity.clone(), call, purpose, None)
-    }
-
-    fn post(
-        &mut self,
-        from: &Entity,
-        to: Entity,
         (handler, body): (Name, Bytes),
         purpose: Purpose,
-        bounce: Option<Name>,
-    ) -> Result<SendKey, Damaged> {
-        let shard = to.shard(self.shape.shards);
-        let mut next = self.tables.open(&NextPositionKey(shard))?;
-        let position = next.row.unwrap_or(0);
-        next.row = Some(position + 1);
-        self.tables.save(&next);
-
-        let key = SendKey { to: shard, position };
-        let origin = Origin::Send { from: self.shard, to: shard, position, purpose };
-        let request = Request::new(to, origin, handler, body);
-        let parcel = Parcel { from: from.clone(), request, bounce, parked: None };
-        self.tables.insert(&key, &parcel);
-        self.say(Said::Send(parcel.request));
-        Ok(key)
+        cause: Option<Name>,
+    ) -> Result<SendId, Damaged> {
+        let (from, to, bounce, is_direct) = (entity.clone(), entity.clone(), None, false);
+        self.post(&PendingSend { from, to, handler, body, purpose, bounce, cause, is_direct })
     }
 
-    pub fn reoffer(&mut self, key: SendKey) -> Result<(), Damaged> {
-        if let Some(parcel) = self.tables.get(&key)? {
-            self.say(Said::Send(parcel.request));
+    pub fn retry_parked(&mut self, entity: &Entity) {
+        self.note(SendNote::Retry(entity.clone()));
+    }
+
+    /// Writes and states what the entry's items have gathered.
+    pub fn finish_streams(&mut self) {
+        self.finish_sending();
+        self.finish_receiving();
+        for report in std::mem::take(&mut self.streams.reports) {
+            self.say(report);
         }
-        Ok(())
     }
 
-    pub fn reacknowledge(&mut self, from: ShardId, position: u64) -> Result<(), Halt> {
-        ensure(Unused::find(self.tables, from, position)?.is_none(), "a receipt for nothing")?;
-        let ended = self.tables.get(&InvocationId::of_send(from, self.shard, position))?;
-        let declined = ended.and_then(|conclusion| refusal(&conclusion.end));
-        self.say(Said::Receipt(Receipt { from, position, declined }));
-        Ok(())
-    }
-
-    pub fn delivered(&mut self, to: ShardId, receipt: Proven<Receipt>) -> Result<(), Halt> {
-        ensure(receipt.is_valid(to) && receipt.statement.from == self.shard, "a false receipt")?;
-        let Receipt { position, declined, .. } = receipt.statement;
-        let key = SendKey { to, position };
-        let Some(reason) = declined else { return Ok(self.tables.remove(&key)?) };
-        match self.tables.get(&key)? {
-            Some(Parcel { from, request, bounce: Some(bounce), .. }) => {
-                self.tables.remove(&key)?;
-                self.bounce(&from, request, bounce, reason)?;
-                self.notes.push(Note::Bounced(key));
-            }
-            _ => self.park(key, reason)?,
+    /// Only a leader has a use for these, and there is one for nearly every send.
+    fn note(&mut self, note: SendNote) {
+        if self.said.is_some() {
+            self.notes.push(Note::Send(note));
         }
-        Ok(())
     }
+}
 
-    fn bounce(
-        &mut self,
-        from: &Entity,
-        declined: Request,
-        bounce: Name,
-        reason: String,
-    ) -> Result<(), Damaged> {
-        // Kept so that a repeat of the sender's invocation can say that its send bounced.
-        let mut mark = self.tables.open(&declined.subject.id())?;
-        let (request, end) = (declined.subject.seal, End::Declined { reason: reason.clone() });
-        mark.row.get_or_insert(Conclusion { request, attempts: 1, end, orphans: Vec::new() });
-        self.tables.save(&mark);
-
-        let Request { subject, handler, body, .. } = declined;
-        let input = codec::encode(&Bounce { to: subject.entity, handler, body, reason });
-        self.post_to_self(from, (bounce, input), Purpose::Bounce).map(drop)
-    }
-
-    pub fn park(&mut self, key: SendKey, reason: String) -> Result<(), Damaged> {
-        let mut slot = self.tables.open(&key)?;
-        if let Some(parcel) = &mut slot.row {
-            let since = parcel.parked.take().map_or(self.at, |(_, since)| since);
-            parcel.parked = Some((reason, since));
-        }
-        self.tables.save(&slot);
-        Ok(())
-    }
+fn pending(from: Entity, send: Outgoing, cause: Option<Name>) -> PendingSend {
+    let Outgoing { to, handler, body, bounce, delay: _ } = send;
+    let purpose = if bounce.is_some() { Purpose::Bouncing } else { Purpose::Plain };
+    PendingSend { from, to, handler, body, purpose, bounce, cause, is_direct: false }
 }

@@ -2,34 +2,38 @@
 //!
 //! Every check comes before the first write, so that a void item changes nothing.
 
-use smallvec::SmallVec;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::{EffectKey, Ruling};
 use twinrun_proto::outcome::{Commit, Crew, Ending, Execution, Outcome, input_seal};
 
-use twinrun_proto::proof::{Concluded, Conclusion, End, Proof, Receipt, Statement};
-use twinrun_proto::request::{Origin, Purpose, Record, Subject};
-use twinrun_proto::{InvocationId, Seal, codec};
+use twinrun_proto::proof::{Concluded, Conclusion, End};
+use twinrun_proto::request::{Purpose, Record, Subject};
+use twinrun_proto::{InvocationId, Name, Seal, codec};
 
 use super::apply::{Applying, Halt, ensure};
 use super::entry::{Candidate, Turn, Witnesses};
 use super::rows::{Hold, Stage, StrikesKey};
+use super::sends::Received;
 use super::tables::Slot;
-use super::{Note, Said, Unused};
+use super::{Said, sends};
 
 /// An invocation that is new to this shard, and that its entity's hold lets through.
 pub struct Admitted {
     pub id: InvocationId,
     pub subject: Subject,
-    pub warrant: Option<Proof>,
     /// As it was before this turn.
     pub hold: Option<Hold>,
     pub retried: bool,
-    /// For a send: its position.
-    inbox: Option<Unused>,
+    pub send: Option<Received>,
 }
 
 impl Admitted {
+    /// The idempotency key of the client's invocation that led to this one, or that this one is.
+    pub fn cause(&self) -> Option<&Name> {
+        let of_send = || self.send.as_ref()?.send().cause.as_ref();
+        self.subject.idempotency_key().or_else(of_send)
+    }
+
     /// The input seal that its copies attest.
     pub fn input(&self, state: &Slot<Record>) -> Seal {
         let resumed_on = self.suspended().map(|suspended| &suspended.tape);
@@ -89,23 +93,15 @@ impl Applying<'_> {
     }
 
     pub fn admit(&mut self, id: InvocationId, candidate: Candidate) -> Result<Admitted, Halt> {
-        let Candidate { subject, warrant, retried } = candidate;
+        let Candidate { subject, retried } = candidate;
 
-        ensure(subject.entity.shard(self.shape.shards) == self.shard, "another shard's entity")?;
-        let inbox = match subject.origin {
-            Origin::Client { .. } => {
-                ensure(self.tables.conclusion(&subject.entity, id)?.is_none(), "the ID is used")?;
-                None
-            }
-            Origin::Send { from, position, .. } => {
-                let seal = Statement::seal(&subject);
-                ensure(warrant.is_some_and(|w| w.proves(from, seal)), "an unproven send")?;
-                let unused = Unused::find(self.tables, from, position)?;
-                Some(unused.ok_or(Halt::Void("the send's position is used"))?)
-            }
-        };
+        ensure(self.shard_of(&subject.entity) == self.shard, "another shard's entity")?;
+        let send = subject.send_id().map(|send| self.find_send(send, &subject)).transpose()?;
+        if send.is_none() {
+            ensure(self.tables.conclusion(&subject.entity, id)?.is_none(), "the ID is used")?;
+        }
         let hold = self.tables.hold(&subject.entity)?;
-        Ok(Admitted { id, subject, warrant, hold, retried, inbox })
+        Ok(Admitted { id, subject, hold, retried, send })
     }
 
     fn commit(
@@ -125,10 +121,7 @@ impl Applying<'_> {
         )?;
         self.tables.replace(state, Some(&record));
 
-        let mut undelayed = SmallVec::new();
-        for send in sends {
-            undelayed.extend(self.send(entity, send, at)?.map(|key| (key.to, key.position)));
-        }
+        let undelayed = self.commit_sends(admitted, sends, at)?;
         for effect in effects {
             self.issue(admitted, effect, Stage::Open)?;
         }
@@ -159,19 +152,14 @@ impl Applying<'_> {
         {
             self.repair_declined(key)?;
         }
-        let is_heard = match admitted.subject.purpose() {
-            None => true,
-            Some(purpose) => purpose == Purpose::Bouncing && matches!(end, End::Declined { .. }),
-        };
         // A send that may have had effects is never run again, as that could repeat them.
-        if is_heard || !orphans.is_empty() {
-            return self.conclude(admitted, Some((end, orphans)));
+        let is_final = !orphans.is_empty();
+        match &admitted.send {
+            Some(send) if !is_final && !send.bounces_on(&end) => {
+                self.park(send.id(), refusal(&end).unwrap_or_default())
+            }
+            _ => self.conclude(admitted, Some((end, orphans))),
         }
-        self.clear_strikes(admitted)?;
-
-        let reason = refusal(&end).unwrap_or_default();
-        self.notes.push(Note::Refused { id: admitted.id, reason });
-        Ok(())
     }
 
     /// Uses up the invocation's ID or position. A send that had nothing to do has no `end`.
@@ -181,23 +169,18 @@ impl Applying<'_> {
         end: Option<(End, Vec<EffectKey>)>,
     ) -> Result<(), Damaged> {
         let divergences = self.clear_strikes(admitted)?;
-        let Admitted { id, ref subject, ref inbox, .. } = *admitted;
+        let Admitted { id, ref subject, ref send, .. } = *admitted;
 
         let conclusion = end.map(|(end, orphans)| {
             let attempts = divergences + u8::from(!matches!(end, End::Diverged { .. }));
             Conclusion { request: subject.seal, attempts, end, orphans }
         });
-        if let (&Origin::Send { from, position, .. }, Some(unused)) = (&subject.origin, inbox) {
-            unused.use_up(self.tables)?;
-            let declined = conclusion.and_then(|conclusion| {
-                let reason = refusal(&conclusion.end)?;
-                self.tables.insert(&id, &conclusion);
-                Some(reason)
-            });
-            self.say(Said::Receipt(Receipt { from, position, declined }));
+        if let Some(send) = send {
+            self.end_send(send, conclusion)?;
         } else if let Some(conclusion) = conclusion {
             self.tables.insert(&id, &conclusion);
-            self.say(Said::Concluded(Concluded { id, conclusion }));
+            let sends = sends::progress_at_commit(&conclusion);
+            self.say(Said::Concluded(Concluded { id, conclusion, sends }));
         }
         Ok(())
     }

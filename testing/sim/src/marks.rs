@@ -1,11 +1,12 @@
 //! Counts how often each rare path was reached, by the message that it logs.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Write};
 
 use tracing::field::{Field, Visit};
 use tracing::{Event, Level, Metadata, Subscriber, span};
+use twinrun_proto::Entity;
 
 pub type Marks = BTreeMap<String, u64>;
 
@@ -18,6 +19,8 @@ struct Notebook {
     marks: Marks,
     /// How many events above debug level the cluster itself has logged.
     notable: u64,
+    /// The entities at which a send was ever parked.
+    parked_at: BTreeSet<String>,
     /// The time and place to print before each event, if events are printed at all.
     heading: Option<String>,
 }
@@ -36,6 +39,10 @@ pub(crate) fn notable() -> u64 {
     NOTEBOOK.with_borrow(|notebook| notebook.notable)
 }
 
+pub(crate) fn was_parked_at(entity: &Entity) -> bool {
+    NOTEBOOK.with_borrow(|notebook| notebook.parked_at.contains(&format!("{:?}", entity.as_str())))
+}
+
 pub(crate) fn print_under(heading: String) {
     NOTEBOOK.with_borrow_mut(|notebook| notebook.heading = Some(heading));
 }
@@ -45,11 +52,15 @@ struct Counter;
 #[derive(Default)]
 struct Text {
     message: String,
+    parked_at: Option<String>,
     fields: Option<String>,
 }
 
 impl Visit for Text {
     fn record_debug(&mut self, field: &Field, value: &dyn fmt::Debug) {
+        if field.name() == "entity" && self.message == "a send is parked" {
+            self.parked_at = Some(format!("{value:?}"));
+        }
         if field.name() == "message" {
             self.message = format!("{value:?}");
         } else if let Some(fields) = &mut self.fields {
@@ -60,7 +71,7 @@ impl Visit for Text {
 
 impl Subscriber for Counter {
     fn event(&self, event: &Event<'_>) {
-        NOTEBOOK.with_borrow_mut(|Notebook { marks, notable, heading }| {
+        NOTEBOOK.with_borrow_mut(|Notebook { marks, notable, parked_at, heading }| {
             let about = event.metadata();
             let is_own = about.target().starts_with(env!("CARGO_CRATE_NAME"));
             *notable += u64::from(!is_own && *about.level() <= Level::INFO);
@@ -70,6 +81,7 @@ impl Subscriber for Counter {
             if let (Some(heading), Some(fields)) = (heading, &text.fields) {
                 println!("{heading} {}{fields}", text.message);
             }
+            parked_at.extend(text.parked_at);
             *marks.entry(text.message).or_default() += 1;
         });
     }

@@ -58,6 +58,7 @@ impl Kind {
         Self::Errand(Task::Survey),
         Self::Errand(Task::Wire),
         Self::Errand(Task::Relay),
+        Self::Errand(Task::Deal),
         Self::Errand(Task::Whim),
         Self::Errand(Task::Panic),
     ];

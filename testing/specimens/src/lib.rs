@@ -8,6 +8,7 @@
 //! | [`evolving`] | belong to the type `purse`, which has two schemas |
 //! | [`harmful`] | fail, or take their worker down with them |
 //! | [`lossy`] | store what would not read back, and must be refused |
+//! | [`sending`] | make many sends |
 //! | [`trespassing`] | use files, sockets, processes and threads of their own, and must be stopped |
 //! | [`timed`] | are of a chosen size, for benchmarks |
 
@@ -15,6 +16,7 @@ pub mod drifting;
 pub mod evolving;
 pub mod harmful;
 pub mod lossy;
+pub mod sending;
 pub mod sound;
 pub mod timed;
 pub mod trespassing;
@@ -41,7 +43,7 @@ impl Specimen {
 }
 
 pub fn add_to(app: App) -> App {
-    lossy::add_to(app)
+    sending::add_to(lossy::add_to(app))
         .public("trespass", trespassing::trespass)
         .public("medley", sound::medley)
         .public("note", sound::note)

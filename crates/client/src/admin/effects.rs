@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use twinrun_proto::admin::{AdminAnswer, EffectInfo, EffectState, Page, ParkedSend, ShardAsk};
 use twinrun_proto::effect::{EffectKey, Settlement};
+use twinrun_proto::stream::PendingSend;
 use twinrun_proto::view::View;
 use twinrun_proto::{Entity, Name, ShardId, limits};
 
@@ -39,9 +40,12 @@ pub struct SettlementReport {
 
 #[derive(Clone, Debug, Serialize)]
 pub struct SendReport {
-    pub from: Entity,
-    pub to: Entity,
-    pub handler: Name,
+    pub id: String,
+    /// `from`, `to` and `handler` are `None` for a range of sends whose `state` is `lost`.
+    pub from: Option<Entity>,
+    pub to: Option<Entity>,
+    pub handler: Option<Name>,
+    /// Null for a bounce, an outcome or a repair.
     pub input: Value,
     pub state: &'static str,
     pub reason: String,
@@ -181,9 +185,13 @@ impl EffectReport {
 }
 
 impl SendReport {
-    fn new(ParkedSend { from, to, handler, input, reason, since }: ParkedSend) -> Self {
-        let input = input.as_deref().map(shown).unwrap_or_default();
-        Self { from, to, handler, input, state: "parked", reason, since: rfc3339(since) }
+    fn new(ParkedSend { id, send, reason, since }: ParkedSend) -> Self {
+        let input = send.as_ref().and_then(PendingSend::input).map(shown).unwrap_or_default();
+        let (state, from, to, handler) = match send {
+            Some(send) => ("parked", Some(send.from), Some(send.to), Some(send.handler)),
+            None => ("lost", None, None, None),
+        };
+        Self { id: id.to_string(), from, to, handler, input, state, reason, since: rfc3339(since) }
     }
 }
 

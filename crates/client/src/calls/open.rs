@@ -109,8 +109,8 @@ impl<T> Open<T> {
     pub fn judge(&mut self, reply: Reply) -> Next {
         let ask = &self.call.ask;
         let answer = match (reply, self.destination) {
-            (Reply::Concluded { outcome, sends }, Destination::Leader(shard)) => {
-                match verify::conclusion(ask, shard, outcome, sends) {
+            (Reply::Concluded { outcome, receipts }, Destination::Leader(shard)) => {
+                match verify::conclusion(ask, shard, outcome, &receipts) {
                     Some(outcome) => return self.conclude(outcome),
                     None => None,
                 }

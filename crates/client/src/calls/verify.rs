@@ -3,6 +3,7 @@
 use twinrun_proto::client::{Ask, Sends};
 use twinrun_proto::proof::{Concluded, End, Proven, Reading, Unused};
 use twinrun_proto::request::Record;
+use twinrun_proto::stream::Receipt;
 use twinrun_proto::{InvocationId, ShardId};
 
 use super::Outcome;
@@ -11,7 +12,7 @@ pub(super) fn conclusion(
     ask: &Ask,
     shard: ShardId,
     proven: Proven<Concluded>,
-    sends: Sends,
+    receipts: &[Proven<Receipt>],
 ) -> Option<Outcome> {
     let id = match ask {
         Ask::Invoke(request) => request.subject.id(),
@@ -21,10 +22,24 @@ pub(super) fn conclusion(
     if proven.statement.id != id || !proven.is_valid(shard) {
         return None;
     }
-    let conclusion = proven.statement.conclusion;
-    // `sends` is the leader's word alone, so it counts only where the proof shows a send.
-    let has_sends = matches!(&conclusion.end, End::Committed { sends, .. } if !sends.is_empty());
-    Some(Outcome { conclusion, sends: if has_sends { sends } else { Sends::Committed } })
+    let Concluded { conclusion, sends, .. } = proven.statement;
+    if !receipts.iter().all(|receipt| receipt.is_valid(receipt.statement.stream.to)) {
+        return None;
+    }
+    let has_receipt = |&(to, position): &(ShardId, u64)| {
+        receipts.iter().map(|receipt| &receipt.statement).any(
+            |Receipt { stream, committed, .. }| {
+                (stream.from, stream.to) == (shard, to) && committed.contains(position)
+            },
+        )
+    };
+    let sends = match (sends, &conclusion.end) {
+        (Sends::Pending, End::Committed { sends, .. }) if sends.iter().all(has_receipt) => {
+            Sends::Committed
+        }
+        (sends, _) => sends,
+    };
+    Some(Outcome { conclusion, sends })
 }
 
 /// The nonce shows that the reading was made after the call began.

@@ -6,6 +6,7 @@ use twinrun_proto::effect::{EffectKey, Ruling};
 use twinrun_proto::limits::{ATTEMPT_TIME, RETRIES};
 use twinrun_proto::outcome::{Commit, Ending};
 use twinrun_proto::request::{Bounce, Origin, Purpose, Request};
+use twinrun_proto::stream::Epoch;
 use twinrun_proto::tape::{Event, Tape};
 use twinrun_proto::worker::Step;
 use twinrun_proto::{Entity, Name, ShardId, codec};
@@ -36,7 +37,13 @@ impl TestKit {
             unreachable!("only sends are on the agenda");
         };
         let to = request.subject.entity.clone();
-        match (self.conclude(&request), purpose) {
+        let ended = match (self.conclude(&request), purpose) {
+            (Err(Rejection::Failed(message)), Purpose::Bouncing) => {
+                Err(Rejection::Declined(format!("handler_failed: {message}")))
+            }
+            (ended, _) => ended,
+        };
+        match (ended, purpose) {
             (Ok(Done::Committed(_)), Purpose::Outcome(key)) => self.resolve(key),
             (Ok(Done::Ruled(ruling)), Purpose::Outcome(key)) => self.rule(key, ruling),
             (Ok(_), _) => {}
@@ -60,7 +67,13 @@ impl TestKit {
         body: Bytes,
         purpose: Purpose,
     ) -> Request {
-        let origin = Origin::Send { from: SHARD, to: SHARD, position: self.next_serial(), purpose };
+        let origin = Origin::Send {
+            from: SHARD,
+            to: SHARD,
+            epoch: Epoch(1),
+            position: self.next_serial(),
+            purpose,
+        };
         Request::new(to, origin, handler, body)
     }
 

@@ -17,8 +17,6 @@ pub use survey::Survey;
 use twinrun_proto::disk::{Damaged, Disk};
 use twinrun_proto::divergence::Divergence;
 use twinrun_proto::effect::{EffectKey, Token};
-use twinrun_proto::proof::Proof;
-use twinrun_proto::request::{Origin, Request};
 use twinrun_proto::view::View;
 use twinrun_proto::worker::FromWorker;
 use twinrun_proto::{Moment, NodeId, Now, Sealed, ShardId};
@@ -170,13 +168,10 @@ impl Lane {
                     replica.handle(&mut self.cx, from, envelope, message);
                 }
             }
-            Peer::Offer { request, warrant } => self.handle_offer(from, (request, warrant)),
-            Peer::Receipt(receipt) => {
-                let shard = receipt.statement.from;
-                self.tell_leader(shard, |leader, cx| leader.handle_receipt(cx, receipt));
-            }
-            Peer::Refused { from, send, reason } => {
-                self.tell_leader(from, |leader, cx| leader.handle_refusal(cx, send, reason));
+            Peer::Stream { from: shard, to, message } => {
+                self.ask_leader(Asker::Keeper(from, 0), to, |leader, cx, tables| {
+                    leader.handle_stream(cx, tables, (shard, from), message)
+                });
             }
             Peer::Leader(sealed) => {
                 if let Some(leadership) = sealed.open() {
@@ -194,13 +189,6 @@ impl Lane {
             Peer::ViewVersion(version) => self.compare_views(from, version),
             Peer::View { view, seal } => _ = self.adopt_view(view, seal),
         }
-    }
-
-    fn handle_offer(&mut self, sender: NodeId, offer: (Request, Proof)) {
-        let Origin::Send { to, .. } = offer.0.subject.origin else { return };
-        self.ask_leader(Asker::Keeper(sender, 0), to, |leader, cx, tables| {
-            leader.receive_offer(cx, tables, sender, offer)
-        });
     }
 
     fn handle_worker(&mut self, worker: NodeId, message: FromWorker) {

@@ -1,22 +1,20 @@
 //! The door: what a leader does with a request when it arrives.
 //!
-//! Overload is refused here, before anything is started. Sends are let in where clients are not,
-//! because each finishes work that is already paid for.
+//! Overload is refused here, before anything is started.
 
 use std::time::Duration;
 
 use twinrun_proto::client::Reply;
 use twinrun_proto::disk::{Damaged, Table};
 use twinrun_proto::outcome::Refusal;
-use twinrun_proto::proof::{Proof, Statement};
-use twinrun_proto::request::{Origin, Purpose, Request};
-use twinrun_proto::{Entity, InvocationId, Name, NodeId, Seal, limits, names};
+use twinrun_proto::request::Request;
+use twinrun_proto::{Entity, InvocationId, Name, Seal, limits, names};
 
 use super::Leader;
-use super::queues::Invocation;
+use super::invocation::Invocation;
 use crate::lane::{Asker, Context};
 use crate::machine::entry::Item;
-use crate::machine::{Tables, Unused, WARM_KEYS};
+use crate::machine::{Tables, WARM_KEYS};
 
 /// How many callers may wait on one ID. Any more are told to ask again.
 const ASKERS: usize = 1024;
@@ -64,7 +62,7 @@ impl Leader {
         (asker, id, request): (Asker, InvocationId, Request),
     ) -> Result<(), Damaged> {
         let seal = request.subject.seal;
-        if let Some(open) = self.queues.open.get_mut(&id) {
+        if let Some(open) = self.queues.open.get_mut(id) {
             if open.askers.len() >= ASKERS {
                 cx.reply(asker, still_running());
             } else if !open.askers.contains(&(asker, seal)) {
@@ -86,14 +84,14 @@ impl Leader {
         let mut invocation = Invocation::new(request, None, cx.now.moment);
         // No entity, and no slow lookup, gets more than is left over for all the others.
         let room = self.load.limit().saturating_sub(self.open());
-        let beside = self.queues.waiting_for(&invocation.request.subject.entity);
+        let beside = self.queues.calls_waiting_for(&invocation.request.subject.entity);
         if beside.max(self.queues.preludes_beside(&invocation)) >= room {
             cx.counters.overloaded += 1;
             cx.reply(asker, if room == 0 { Reply::Full } else { Reply::Overloaded });
             return Ok(());
         }
         invocation.askers.push((asker, seal));
-        self.queues.admit(cx, id, invocation);
+        self.queues.admit(&mut cx.scheduler, id, invocation);
         Ok(())
     }
 
@@ -120,47 +118,12 @@ impl Leader {
         (entity, key, nonce): (Entity, Name, Seal),
     ) -> Result<(), Damaged> {
         let id = InvocationId::of(&entity, &key);
-        let is_running = self.queues.open.contains_key(&id);
+        let is_running = self.queues.open.contains(id);
         if is_running || self.arrivals.iter().any(|arrival| arrival.1 == id) {
             cx.reply(asker, still_running());
             return Ok(());
         }
         self.recall_id(cx, tables, asker, (entity, id, nonce))
-    }
-
-    /// An offer that is dropped is made again by its sender.
-    pub fn receive_offer(
-        &mut self,
-        cx: &mut Context,
-        tables: &mut Tables,
-        sender: NodeId,
-        (request, warrant): (Request, Proof),
-    ) -> Result<(), Damaged> {
-        let Origin::Send { from, position, purpose, .. } = request.subject.origin else {
-            return Ok(());
-        };
-        if !request.is_intact() || !warrant.proves(from, Statement::seal(&request.subject)) {
-            tracing::warn!(shard = %self.proposal.shard, "an offered send fails its proof");
-            return Ok(());
-        }
-        self.senders.insert(from, sender);
-        let id = request.subject.id();
-        if self.queues.open.contains_key(&id) || cx.is_disk_full {
-            return Ok(());
-        }
-        if Unused::find(tables, from, position)?.is_none() {
-            self.proposal.push(Item::Reacknowledge { from, position });
-            return Ok(());
-        }
-        let limit = cx.config.tuning.open_invocations;
-        let is_crowded = self.queues.open.len() >= 2 * limit
-            || self.queues.waiting_for(&request.subject.entity) >= limit / 2;
-        // A repair is what empties the queue of an entity that is held.
-        if !is_crowded || matches!(purpose, Purpose::Repair(_)) {
-            let invocation = Invocation::new(request, Some(warrant), cx.now.moment);
-            self.queues.admit(cx, id, invocation);
-        }
-        Ok(())
     }
 
     pub(super) fn has_room_for_question(&mut self, cx: &mut Context, asker: Asker) -> bool {

@@ -8,16 +8,14 @@ use twinrun_proto::evidence::Disagreement;
 use twinrun_proto::fault::FaultKind;
 use twinrun_proto::incident::Incident;
 use twinrun_proto::outcome::Ending;
-use twinrun_proto::request::Origin;
 use twinrun_proto::time::WitnessedTime;
 use twinrun_proto::{InvocationId, limits};
 
 use super::Leader;
-use super::queues::Invocation;
+use super::invocation::Invocation;
 use crate::lane::Context;
 use crate::machine::entry::{Item, Turn, Witnesses};
-use crate::machine::rows::SendKey;
-use crate::peer::Peer;
+use crate::machine::sends::Receiving;
 use twinrun_scheduler::{Agreed, Crew, Ended, PreludeEnd, Retry, RunEnded, Stop, Ticket};
 
 /// The pause before a suspended invocation that asked to be tried again is.
@@ -29,7 +27,7 @@ impl Leader {
         match ended {
             Ended::Run(run) if run.ticket.term == self.proposal.term => self.run_ended(cx, run)?,
             Ended::Prelude(ticket, end) if ticket.term == self.proposal.term => {
-                if let Some(id) = self.queues.take_prelude(ticket) {
+                if let Some(id) = self.queues.open.take_prelude(ticket) {
                     self.prelude_ended(cx, id, end);
                 }
             }
@@ -42,12 +40,8 @@ impl Leader {
     }
 
     fn requeue(&mut self, cx: &mut Context, Retry { id, arrived, .. }: Retry) {
-        if self.queues.open.get(&id).is_some_and(|open| open.arrived == arrived)
-            && let Some(mut invocation) = self.queues.dismiss(id)
-        {
-            // Its wait says nothing of how loaded the shard is.
-            invocation.queued = cx.now.moment;
-            self.queues.admit(cx, id, *invocation);
+        if self.queues.open.get_mut(id).is_some_and(|open| open.arrived == arrived) {
+            self.queues.requeue(&mut cx.scheduler, cx.now.moment, id);
         }
     }
 
@@ -60,14 +54,23 @@ impl Leader {
             PreludeEnd::Withheld(why) => self.put_off(cx, id, &unavailable(why), why.into()),
             PreludeEnd::Abandoned | PreludeEnd::Casualty => {
                 self.count_abandoned(cx, &[id], matches!(end, PreludeEnd::Casualty));
-                self.queues.start_prelude(cx, id);
+                self.queues.open.start_prelude(&mut cx.scheduler, id);
             }
         }
     }
 
     fn run_ended(&mut self, cx: &mut Context, run: RunEnded) -> Result<(), Damaged> {
-        let RunEnded { ticket, attempt, build, crew, agreed, stop } = run;
+        let RunEnded { ticket, attempt, build, crew, mut agreed, mut stop } = run;
         let Some((entity, ids)) = self.queues.take_run(ticket) else { return Ok(()) };
+        // The steps after a send that turns out to need a prelude may have passed it, so they run again.
+        let is_passed = |(id, step): (&InvocationId, &Agreed)| {
+            matches!(step.uncommitted.as_deref(), Some(Ending::NeedsPrelude))
+                && self.invocation(*id).sender.is_some()
+        };
+        if let Some(at) = ids.iter().zip(&agreed).position(is_passed) {
+            agreed.truncate(at + 1);
+            stop = Stop::Together;
+        }
         let witnesses = Witnesses { attempt, build, crew };
         let (done, mut untried) = ids.split_at(agreed.len());
         for (id, agreed) in done.iter().zip(agreed) {
@@ -159,8 +162,9 @@ impl Leader {
         let invocation = self.invocation(id);
         let (reply, reason) = match ending {
             Ending::NeedsPrelude if !invocation.is_suspended => {
-                self.queues.learn_of_prelude(id);
-                return self.queues.start_prelude(cx, id);
+                self.queues.open.learn_of_prelude(id);
+                self.queues.keep_place(id);
+                return self.queues.open.start_prelude(&mut cx.scheduler, id);
             }
             Ending::Refuse { why, message } => (Reply::refused(why, message.clone()), message),
             Ending::Retry { message } => (unavailable(&message), message),
@@ -175,8 +179,8 @@ impl Leader {
         if invocation.is_suspended {
             let entity = invocation.request.subject.entity.clone();
             self.resumptions.push_back((cx.now.moment + RESUME_AFTER, entity));
-        } else if let Some(invocation) = self.queues.dismiss(id) {
-            self.turn_away(cx, &invocation, reply, reason);
+        } else {
+            self.turn_away(cx, id, reply, reason);
         }
     }
 
@@ -187,25 +191,18 @@ impl Leader {
         ((time.at - since).min(cx.now.moment - arrived) > limits::RESUME_TIME).then_some(time)
     }
 
-    /// Tells whoever waits for an invocation that it has ended with no outcome.
-    pub(super) fn turn_away(
-        &self,
-        cx: &mut Context,
-        invocation: &Invocation,
-        reply: &Reply,
-        reason: String,
-    ) {
-        let subject = &invocation.request.subject;
+    /// Ends an invocation with no outcome. A send is parked, and a client is told so.
+    fn turn_away(&mut self, cx: &mut Context, id: InvocationId, reply: &Reply, mut reason: String) {
+        if let Some(send) = self.invocation(id).request.subject.send_id() {
+            reason.truncate(reason.floor_char_boundary(limits::MESSAGE_BYTES));
+            let park = Item::Receiving(Receiving::Park { send, reason });
+            return self.proposal.push_sized(park, limits::MESSAGE_BYTES);
+        }
+        let Some(invocation) = self.queues.dismiss(id) else { return };
         for (asker, seal) in &invocation.askers {
             // Another request under the same ID has not been tried yet, and should come again.
-            cx.reply(*asker, if *seal == subject.seal { reply.clone() } else { Reply::Garbled });
-        }
-        if let Origin::Send { from, to, position, .. } = subject.origin {
-            self.tell_sender(
-                cx,
-                from,
-                Peer::Refused { from, send: SendKey { to, position }, reason },
-            );
+            let is_same = *seal == invocation.request.subject.seal;
+            cx.reply(*asker, if is_same { reply.clone() } else { Reply::Garbled });
         }
     }
 
@@ -231,14 +228,17 @@ impl Leader {
     /// One that is suspended holds its entity, so making it wait would hold up others.
     fn may_retry(&mut self, cx: &mut Context, ticket: Ticket, id: InvocationId) -> bool {
         let Invocation { request, arrived, is_suspended, .. } = self.invocation(id);
-        *is_suspended || cx.scheduler.may_retry(request, Retry { ticket, id, arrived: *arrived })
+        let retry = Retry { ticket, id, arrived: *arrived };
+        let may_retry = *is_suspended || cx.scheduler.may_retry(request, retry);
+        if !may_retry {
+            self.queues.keep_place(id);
+        }
+        may_retry
     }
 
     fn shed(&mut self, cx: &mut Context, id: InvocationId) {
-        if let Some(invocation) = self.queues.dismiss(id) {
-            cx.counters.overloaded += 1;
-            self.turn_away(cx, &invocation, &Reply::Overloaded, String::new());
-        }
+        cx.counters.overloaded += 1;
+        self.turn_away(cx, id, &Reply::Overloaded, "its handler's retries are over budget".into());
     }
 
     fn fail(&mut self, cx: &mut Context, id: InvocationId, incidents: Vec<Incident>) {
@@ -256,7 +256,7 @@ impl Leader {
     }
 
     fn invocation(&mut self, id: InvocationId) -> &mut Invocation {
-        self.queues.open.get_mut(&id).expect("an invocation stays open while it runs")
+        self.queues.open.get_mut(id).expect("an invocation stays open while it runs")
     }
 }
 

@@ -3,42 +3,56 @@
 //! Nothing here is durable. A leader is built from the store when it takes office and dropped when
 //! it resigns, and whoever waited on it asks the next one.
 
+mod action;
 mod admission;
 mod claims;
-mod courier;
 mod endings;
 mod gate;
+mod inbox;
+mod inquiries;
+mod invocation;
+mod listing;
 mod load;
 mod operator;
+mod outbox;
 mod proposal;
 mod questions;
+mod queue;
 mod queues;
 mod replies;
 mod timers;
+mod timing;
 
 use std::collections::VecDeque;
 
+use rand::Rng;
 use twinrun_proto::client::{Leadership, Reply};
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::Account;
-use twinrun_proto::proof::{Concluded, Proof, Proven, Receipt};
+use twinrun_proto::proof::{Proof, Proven};
 use twinrun_proto::request::Request;
+use twinrun_proto::stream::Epoch;
 use twinrun_proto::time::WitnessedTime;
 use twinrun_proto::worker::ToWorker;
 use twinrun_proto::{Entity, InvocationId, Moment, NodeId, Seal, ShardId};
 
+use self::action::Action;
+pub use self::action::StreamMessage;
 use self::claims::Claims;
-use self::courier::Courier;
+use self::inbox::Inbox;
+use self::inquiries::Inquiries;
 use self::load::Load;
 pub use self::operator::describe_effect;
+use self::outbox::Outbox;
 use self::proposal::Proposal;
 use self::queues::Queues;
-use self::replies::{Askers, Replies, answer_read};
+use self::replies::{Known, Owed, Replies, Sinks};
 use self::timers::Timers;
 use crate::Map;
 use crate::lane::{Asker, Context};
 use crate::machine::entry::{Entry, Item};
-use crate::machine::rows::SendKey;
+use crate::machine::rows::OutstandingKey;
+use crate::machine::sends::{SendNote, is_pending};
 use crate::machine::{Answer, Note, Said, Tables};
 use crate::peer::Peer;
 use crate::replica::Proofs;
@@ -51,10 +65,14 @@ pub struct Leader {
     load: Load,
     queues: Queues,
     replies: Replies,
-    courier: Courier,
+    outbox: Outbox,
+    inquiries: Inquiries,
+    inbox: Inbox,
+    /// What the parts have asked to be sent.
+    actions: Vec<Action>,
     timers: Timers,
     claims: Claims,
-    /// The keeper that last offered a send of each shard, and so gets the receipts.
+    /// The keeper that last spoke for each shard, and so gets the answers.
     senders: Map<ShardId, NodeId>,
     /// Entities whose suspended invocation is to be tried again, and when.
     resumptions: VecDeque<(Moment, Entity)>,
@@ -71,14 +89,19 @@ impl Leader {
         if shard == ShardId::DIRECTORY {
             proposal.push(Item::Publish(Box::new((*cx.view).clone())));
         }
+        let (epoch, limit) =
+            (Epoch(cx.rng.random_range(1..=u64::MAX)), cx.config.tuning.open_invocations);
         let leader = Self {
-            queues: Queues::load(cx, tables, shard, term)?,
-            courier: Courier::load(cx, tables, &mut proposal)?,
+            queues: Queues::load(cx.now.moment, tables, (shard, term), limit)?,
+            outbox: Outbox::load(epoch, tables, &mut proposal)?,
+            inquiries: Inquiries::load(tables)?,
+            inbox: Inbox::new(),
+            actions: Vec::new(),
             claims: Claims::load(cx, tables)?,
             took_office: cx.now.moment,
             arrivals: Vec::new(),
-            load: Load::new(cx.config.tuning.open_invocations),
-            replies: Replies::default(),
+            load: Load::new(limit),
+            replies: Replies::new(cx.config.faults.clone()),
             timers: Timers::new(),
             senders: Map::default(),
             resumptions: VecDeque::new(),
@@ -94,9 +117,9 @@ impl Leader {
         cx.scheduler.cancel(self.proposal.shard);
     }
 
-    /// The work in hand. A send counts until it is received, so a slow receiver slows its senders.
+    /// The work in hand. A call counts until it is answered, so a slow receiver slows its senders.
     pub fn open(&self) -> usize {
-        self.queues.open.len() + self.courier.moving()
+        self.queues.open.calls() + self.replies.counted()
     }
 
     pub fn load(&self) -> u32 {
@@ -104,23 +127,53 @@ impl Leader {
     }
 
     pub fn is_busy(&self) -> bool {
-        self.open() > 0 || !self.replies.is_empty()
+        self.queues.open.len() > 0 || !self.replies.is_empty()
     }
 
-    pub fn handle_receipt(&mut self, cx: &mut Context, receipt: Proven<Receipt>) {
-        if let Some(id) =
-            self.courier.handle_receipt(cx, &mut self.proposal, &mut self.load, receipt)
-        {
-            self.replies.note_send_ended(cx, id, false);
+    pub fn handle_stream(
+        &mut self,
+        cx: &mut Context,
+        tables: &mut Tables,
+        (from, keeper): (ShardId, NodeId),
+        message: StreamMessage,
+    ) -> Result<(), Damaged> {
+        let Self { proposal, load, actions, outbox, inbox, queues, .. } = self;
+        let now = cx.now.moment;
+        self.senders.insert(from, keeper);
+        match message {
+            StreamMessage::Offer(_) | StreamMessage::Inquiry(_) if cx.is_disk_full => {}
+            StreamMessage::Offer(batch) => {
+                inbox.handle_offer(now, batch, (tables, queues), proposal, actions)?
+            }
+            StreamMessage::Inquiry(sends) => inbox.handle_inquiry(sends, tables, proposal)?,
+            StreamMessage::Receipt(receipt)
+                if receipt.statement.stream.from == proposal.shard
+                    && receipt.is_valid(receipt.statement.stream.to) =>
+            {
+                let committed = (receipt.statement.stream.to, &receipt.statement.committed);
+                outbox.handle_receipt(now, &receipt, proposal);
+                self.inquiries.note_committed(committed.0, committed.1);
+                if outbox.is_current(&receipt.statement) {
+                    let sinks = Sinks { proposal, load, actions };
+                    self.replies.note_ended(now, committed, Some(&receipt), sinks);
+                }
+            }
+            StreamMessage::Report(report) if report.is_valid(report.proof.place.shard) => {
+                outbox.handle_report(report, proposal)
+            }
+            StreamMessage::Gap(stream) => outbox.handle_gap(stream, actions),
+            StreamMessage::Receipt(_) | StreamMessage::Report(_) => {
+                tracing::warn!(shard = %proposal.shard, "a receipt fails its proof");
+            }
         }
-    }
-
-    pub fn handle_refusal(&mut self, cx: &Context, send: SendKey, reason: String) {
-        self.courier.handle_refusal(cx, &mut self.proposal, send, reason);
+        self.perform(cx);
+        Ok(())
     }
 
     pub fn handle_new_leader(&mut self, cx: &mut Context, shard: ShardId) {
-        self.courier.handle_new_leader(cx, shard);
+        self.senders.remove(&shard);
+        self.outbox.handle_new_leader(shard, &mut self.proposal, &mut self.actions);
+        self.perform(cx);
     }
 
     pub fn handle_account(
@@ -144,8 +197,13 @@ impl Leader {
         }
         self.load.poll(cx.now.moment, self.open());
         self.admit_arrivals(cx, tables)?;
-        self.replies.poll(cx);
-        self.courier.poll(cx, &mut self.proposal);
+        let now = cx.now.moment;
+        self.replies.poll(now, &mut self.actions);
+        self.outbox.poll(now, &mut self.proposal);
+        self.inquiries.poll(now, &cx.view.slots, tables, &mut self.actions)?;
+        self.inbox.poll(now, tables, &mut self.queues)?;
+        self.proposal.accept_overdue(now);
+        self.perform(cx);
         if cx.is_wall_confirmed() {
             self.claims.poll(cx, tables, &mut self.proposal)?;
         }
@@ -162,17 +220,20 @@ impl Leader {
 
     /// Every turn that was taken for the log must have been applied to `tables`.
     pub fn dispatch(&mut self, cx: &mut Context, tables: &mut Tables) -> Result<(), Damaged> {
-        self.queues.dispatch(cx, tables)
+        self.queues.dispatch(&mut cx.scheduler, cx.now.moment, tables)
     }
 
     pub fn next_wake(&self, cx: &Context) -> Moment {
-        if !self.proposal.is_empty() || self.queues.has_ready() || !self.arrivals.is_empty() {
+        if self.queues.has_ready() || !self.arrivals.is_empty() {
             return cx.now.moment;
         }
         let timers = self.time_for_timers(cx).and_then(|time| self.timers.wait(time));
         let timers = timers.map_or(Moment::NEVER, |wait| cx.now.moment + wait);
         let claims = if cx.is_wall_confirmed() { self.claims.next_wake() } else { Moment::NEVER };
-        timers.min(claims)
+        let now = cx.now.moment;
+        let receiving = self.inbox.next_wake(now).min(self.proposal.next_wake(now));
+        let sending = self.outbox.next_wake().min(self.inquiries.next_wake(now));
+        timers.min(claims).min(receiving).min(sending)
     }
 
     /// Lets out what a proven entry gave rise to.
@@ -185,7 +246,9 @@ impl Leader {
         for proven in proofs.said {
             self.say(cx, tables, proven)?;
         }
-        proofs.notes.into_iter().try_for_each(|note| self.note(cx, tables, note))
+        proofs.notes.into_iter().try_for_each(|note| self.note(cx, tables, note))?;
+        self.perform(cx);
+        Ok(())
     }
 
     fn say(
@@ -196,7 +259,7 @@ impl Leader {
     ) -> Result<(), Damaged> {
         match said {
             Said::Concluded(statement) => {
-                let Some(invocation) = self.queues.open.remove(&statement.id) else {
+                let Some(invocation) = self.queues.close(statement.id) else {
                     return Ok(());
                 };
                 if !invocation.is_suspended {
@@ -205,14 +268,22 @@ impl Leader {
                 let askers = invocation.askers.iter().map(|(asker, _)| *asker).collect();
                 let entity = invocation.request.subject.entity;
                 cx.meter.record(cx.now.moment, &entity, cx.now.moment - invocation.arrived);
-                self.conclude(cx, tables, Proven { statement, proof }, (askers, Some(entity)))?;
+                let owed = Owed { outcome: Proven { statement, proof }, entity, askers };
+                self.replies.conclude(cx.now.moment, owed, &mut self.actions);
             }
-            Said::Send(request) => self.courier.carry(cx, request, proof),
+            Said::Batch(statement) => {
+                let batch = Proven { statement, proof };
+                self.outbox.offer(cx.now.moment, batch, &mut self.proposal, &mut self.actions);
+            }
             Said::Receipt(statement) => {
-                let Receipt { from, position, .. } = statement;
-                let id = InvocationId::of_send(from, self.proposal.shard, position);
-                self.queues.open.remove(&id);
-                self.tell_sender(cx, from, Peer::Receipt(Proven { statement, proof }));
+                let to = statement.stream.from;
+                let message = StreamMessage::Receipt(Proven { statement, proof });
+                self.actions.push(Action::Answer { to, message });
+            }
+            Said::Report(report) => {
+                let to = cx.view.shard_of(&report.send.from);
+                let message = StreamMessage::Report(Box::new(Proven { statement: *report, proof }));
+                self.actions.push(Action::Answer { to, message });
             }
             Said::Claim(statement) => {
                 cx.send_to_worker(
@@ -224,20 +295,17 @@ impl Leader {
             Said::Answer(answer) => {
                 let Some(asker) = self.proposal.questions.pop() else { return Ok(()) };
                 match answer {
-                    Answer::Reading(statement) => {
-                        answer_read(cx, asker, Proven { statement, proof })
-                    }
+                    Answer::Reading(statement) => self
+                        .actions
+                        .push(self.replies.answer_read(asker, Proven { statement, proof })),
                     Answer::Unused(statement) => {
                         cx.reply(asker, Reply::Unused(Proven { statement, proof }))
                     }
                     Answer::Admin(answer) => cx.reply_admin(asker, *answer),
-                    Answer::Concluded(statement) => {
-                        self.conclude(
-                            cx,
-                            tables,
-                            Proven { statement, proof },
-                            ([asker].into(), None),
-                        )?;
+                    Answer::Concluded(entity, statement) => {
+                        let outcome = Proven { statement, proof };
+                        let owed = Owed { outcome, entity, askers: [asker].into() };
+                        self.repeat(cx.now.moment, tables, owed)?;
                     }
                 }
             }
@@ -247,16 +315,7 @@ impl Leader {
 
     fn note(&mut self, cx: &mut Context, tables: &mut Tables, note: Note) -> Result<(), Damaged> {
         match note {
-            Note::Refused { id, reason } => {
-                if let Some(invocation) = self.queues.open.remove(&id) {
-                    self.turn_away(cx, &invocation, &Reply::Garbled, reason);
-                }
-            }
-            Note::Bounced(send) => {
-                if let Some(id) = self.courier.drop_send(send) {
-                    self.replies.note_send_ended(cx, id, true);
-                }
-            }
+            Note::Send(note) => self.note_send(cx.now.moment, tables, note)?,
             Note::TimerSet(due) => self.timers.note_set(due),
             Note::TimerFired => self.timers.note_fired(),
             Note::Wake(entity) => self.queues.wake(entity),
@@ -268,20 +327,63 @@ impl Leader {
         Ok(())
     }
 
-    fn conclude(
+    fn note_send(
         &mut self,
-        cx: &mut Context,
+        now: Moment,
         tables: &mut Tables,
-        outcome: Proven<Concluded>,
-        to: (Askers, Option<Entity>),
+        note: SendNote,
     ) -> Result<(), Damaged> {
-        self.replies.conclude(cx, tables, &mut self.courier, outcome, to)
+        let Self { proposal, load, actions, .. } = self;
+        match note {
+            SendNote::Settled { to, positions } => {
+                self.inquiries.note_settled(to, &positions);
+                let sinks = Sinks { proposal, load, actions };
+                self.replies.note_ended(now, (to, &positions), None, sinks);
+            }
+            SendNote::Outstanding(send) => self.inquiries.note_outstanding(send),
+            SendNote::Restated(to) => self.outbox.note_restated(to, proposal),
+            SendNote::Ended(send) => {
+                self.queues.close(send.invocation());
+                self.inbox.note_ended(send);
+            }
+            SendNote::Parked(send) => {
+                self.queues.close(send.invocation());
+                self.inbox.note_parked(now, send, tables)?;
+            }
+            SendNote::Retry(entity) => self.inbox.retry_now(now, &entity),
+        }
+        Ok(())
     }
 
-    /// A sender that is not known has not asked this leader, and will.
-    fn tell_sender(&self, cx: &mut Context, shard: ShardId, message: Peer) {
-        if let Some(keeper) = self.senders.get(&shard) {
-            cx.send(*keeper, message);
+    fn repeat(&mut self, now: Moment, tables: &mut Tables, owed: Owed) -> Result<(), Damaged> {
+        let Self { proposal, load, actions, outbox, inquiries, replies, .. } = self;
+        let known = |send: OutstandingKey| {
+            let receipt = outbox.latest_receipt(send.to);
+            Ok(match receipt.filter(|it| it.statement.committed.contains(send.position)) {
+                Some(receipt) => Known::Committed(receipt),
+                None if is_pending(tables, send)? => {
+                    inquiries.hurry(send);
+                    Known::Pending
+                }
+                None => Known::Settled,
+            })
+        };
+        replies.repeat(now, owed, known, Sinks { proposal, load, actions })
+    }
+
+    fn perform(&mut self, cx: &mut Context) {
+        let from = self.proposal.shard;
+        for action in self.actions.drain(..) {
+            match action {
+                Action::Reply(asker, reply) => cx.reply(asker, reply),
+                Action::Ask { to, silences, message } => {
+                    cx.send_to_leader(to, silences, Peer::Stream { from, to, message })
+                }
+                Action::Answer { to, message } => match self.senders.get(&to) {
+                    Some(keeper) => cx.send(*keeper, Peer::Stream { from, to, message }),
+                    None => cx.send_to_leader(to, 0, Peer::Stream { from, to, message }),
+                },
+            }
         }
     }
 

@@ -1,6 +1,11 @@
 //! Gathers a leader's items into log entries.
 
-use twinrun_proto::{ShardId, limits};
+use std::collections::{BTreeMap, VecDeque};
+
+use twinrun_proto::proof::Proven;
+use twinrun_proto::stream::{Batch, SendId};
+use twinrun_proto::{Moment, ShardId, limits};
+use twinrun_shard::sends::Receiving;
 
 use super::questions::Questions;
 use crate::lane::Asker;
@@ -14,12 +19,19 @@ pub struct Proposal {
     pub term: u64,
     /// Each with roughly its encoded size.
     entries: Vec<(Entry, usize)>,
+    /// How many items the last entry has that must come before all its others.
+    first_items: usize,
+    /// By sender: batches whose sends may be running, each with when it must be logged at the latest.
+    unlogged: BTreeMap<ShardId, VecDeque<(Moment, Proven<Batch>)>>,
+    /// None of them must be logged before this.
+    accept_at: Moment,
     pub questions: Questions,
 }
 
 impl Proposal {
     pub fn new(shard: ShardId, term: u64) -> Self {
-        Self { shard, term, entries: Vec::new(), questions: Questions::default() }
+        let (entries, first_items, unlogged, questions) = Default::default();
+        Self { shard, term, entries, first_items, unlogged, accept_at: Moment::NEVER, questions }
     }
 
     pub fn push(&mut self, item: Item) {
@@ -27,7 +39,49 @@ impl Proposal {
     }
 
     pub fn push_sized(&mut self, item: Item, bytes: usize) {
+        let send = match &item {
+            Item::Receiving(Receiving::Park { send, .. }) => Some(*send),
+            item => item.candidate().and_then(|candidate| candidate.subject.send_id()),
+        };
+        send.into_iter().for_each(|send| self.accept_through(send));
         self.room_for(bytes).push(item);
+    }
+
+    /// Puts an item ahead of those that were pushed, so that it parts no turns from their witnesses.
+    pub fn push_first(&mut self, item: Item, bytes: usize) {
+        self.room_for(bytes);
+        let (entry, _) = self.entries.last_mut().expect("one has room");
+        entry.items.insert(self.first_items, item);
+        self.first_items += 1;
+    }
+
+    /// Logs a batch with the first item that needs it, or else at the deadline. So taking a batch
+    /// usually costs no entry of its own, and its sends no rows.
+    pub fn accept_by(&mut self, deadline: Moment, batch: Proven<Batch>) {
+        self.unlogged.entry(batch.statement.stream.from).or_default().push_back((deadline, batch));
+        self.accept_at = self.accept_at.min(deadline);
+    }
+
+    pub fn accept_all_from(&mut self, from: ShardId) {
+        self.accept(from, usize::MAX);
+    }
+
+    pub fn accept_overdue(&mut self, now: Moment) {
+        if now < self.accept_at {
+            return;
+        }
+        let overdue = |(from, batches): (&ShardId, &VecDeque<(Moment, _)>)| {
+            (*from, batches.partition_point(|(deadline, _)| *deadline <= now))
+        };
+        for (from, count) in self.unlogged.iter().map(overdue).collect::<Vec<_>>() {
+            self.accept(from, count);
+        }
+        let deadlines = self.unlogged.values().filter_map(|batches| Some(batches.front()?.0));
+        self.accept_at = deadlines.min().unwrap_or(Moment::NEVER);
+    }
+
+    pub fn next_wake(&self, now: Moment) -> Moment {
+        if self.entries.is_empty() { self.accept_at } else { now }
     }
 
     /// Logs an item that is answered. A repeated question is simply logged again.
@@ -43,6 +97,7 @@ impl Proposal {
 
     /// Turns of one attempt share their witnesses.
     pub fn push_turn(&mut self, by: &Witnesses, turn: Turn) {
+        turn.candidate.subject.send_id().into_iter().for_each(|send| self.accept_through(send));
         let request_bytes = turn.request.as_ref().map_or(0, |request| request.body.len());
         let items = self.room_for(turn.outcome.len() + request_bytes);
         match items.last_mut() {
@@ -51,17 +106,35 @@ impl Proposal {
         }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.entries.is_empty()
-    }
-
     pub fn take(&mut self) -> Vec<(Entry, usize)> {
         std::mem::take(&mut self.entries)
+    }
+
+    fn accept_through(&mut self, SendId { stream, position }: SendId) {
+        let holds_it = |(_, batch): &(_, Proven<Batch>)| {
+            batch.statement.stream == stream && batch.statement.positions().contains(&position)
+        };
+        let batches = self.unlogged.get(&stream.from);
+        if let Some(at) = batches.and_then(|batches| batches.iter().position(holds_it)) {
+            self.accept(stream.from, at + 1);
+        }
+    }
+
+    fn accept(&mut self, from: ShardId, count: usize) {
+        for _ in 0..count {
+            let Some((_, batch)) = self.unlogged.get_mut(&from).and_then(VecDeque::pop_front)
+            else {
+                return;
+            };
+            let bytes = batch.statement.bytes();
+            self.push_first(Item::Receiving(Receiving::Accept(batch)), bytes);
+        }
     }
 
     fn room_for(&mut self, bytes: usize) -> &mut Vec<Item> {
         if self.entries.last().is_none_or(|(_, size)| *size >= limits::BATCH_BYTES / 4) {
             self.entries.push(Default::default());
+            self.first_items = 0;
         }
         let (entry, size) = self.entries.last_mut().expect("one was just made");
         *size += bytes + ITEM_BYTES;

@@ -1,102 +1,52 @@
 //! The invocations that a leader has open, and whose turn it is on each entity.
+//!
+//! A client's call is open from its admission. A send is opened only when its turn comes, and only so
+//! many are at the workers at once, so no number of sends can swamp a shard or take clients' room.
 
 use std::collections::VecDeque;
 
 use smallvec::SmallVec;
 use twinrun_proto::disk::{Damaged, Table};
-use twinrun_proto::outcome::Member;
-use twinrun_proto::proof::Proof;
-use twinrun_proto::request::{Purpose, Request};
-use twinrun_proto::tape::{Event, Tape};
+use twinrun_proto::outcome::{Crew, Member};
+use twinrun_proto::request::Purpose;
+use twinrun_proto::stream::{Epoch, PendingSend, SendId};
+use twinrun_proto::tape::Tape;
 use twinrun_proto::worker::{Run, StepSpec};
-use twinrun_proto::{Entity, InvocationId, Moment, Seal, ShardId, Timestamp, limits};
+use twinrun_proto::{Entity, InvocationId, Moment, Seal, ShardId};
+use twinrun_scheduler::{Job, Past, Prelude, Scheduler, Ticket};
+use twinrun_shard::rows::{HoldKey, Parked, Queued, QueuedKey, Retry, StrikesKey};
+use twinrun_shard::{Tables, WARM_KEYS};
 
-use crate::lane::{Asker, Context};
-use crate::machine::entry::Candidate;
-use crate::machine::rows::{HoldKey, StrikesKey};
-use crate::machine::{Tables, WARM_KEYS};
+use super::invocation::{Class, Invocation, Sender};
+use super::queue::{Ids, LONGEST_RUN, Opener, Queue, Steps, WaitingSend};
 use crate::{Map, Set, tighten};
-use twinrun_scheduler::{Crew, Job, Past, Prelude, Ticket};
 
-/// The most steps in one run. It bounds how long a run keeps a worker's thread.
-const LONGEST_RUN: usize = 1024;
-
-pub type Ids = SmallVec<[InvocationId; 2]>;
-
-pub struct Invocation {
-    pub request: Request,
-    pub warrant: Option<Proof>,
-    /// The clients that wait for it, each with the seal of the request that it sent.
-    pub askers: SmallVec<[(Asker, Seal); 1]>,
-    pub arrived: Moment,
-    /// When it joined its entity's queue, which is after any prelude.
-    pub queued: Moment,
-    pub past: Past,
-    /// The tape of its prelude, and who recorded that.
-    pub prelude: Option<(Tape, Member)>,
-    /// It has issued an inline effect. From then on its entity's hold schedules it, not the queue.
-    pub is_suspended: bool,
-    /// The time of the last event on the logged tape that it was last resumed on.
-    pub resumable_since: Option<Timestamp>,
-}
-
-impl Invocation {
-    pub fn new(request: Request, warrant: Option<Proof>, arrived: Moment) -> Self {
-        let (askers, past) = Default::default();
-        Self {
-            request,
-            warrant,
-            askers,
-            arrived,
-            queued: arrived,
-            past,
-            prelude: None,
-            is_suspended: false,
-            resumable_since: None,
-        }
-    }
-
-    pub fn candidate(&self) -> Candidate {
-        let retried = !self.past.diverged.is_empty();
-        Candidate { subject: self.request.subject.clone(), warrant: self.warrant, retried }
-    }
-
-    /// A retry needs a crew chosen for it, and only a first probe is shared. A repair may be called
-    /// off, which would void any steps after it.
-    fn runs_alone(&self) -> bool {
-        !self.past.diverged.is_empty()
-            || self.past.casualties > 1
-            || matches!(self.request.subject.purpose(), Some(Purpose::Repair(_)))
-    }
-
-    /// The seal of its entity's type and its handler.
-    fn kind(&self) -> Seal {
-        Seal::of(&(self.request.subject.entity.kind(), &self.request.handler))
-    }
-}
-
-struct Queue {
-    waiting: VecDeque<InvocationId>,
-    is_running: bool,
-    /// The most steps in its next run. It shrinks when copies stop runs early.
-    stride: usize,
-}
-
-impl Default for Queue {
-    fn default() -> Self {
-        Self { waiting: VecDeque::new(), is_running: false, stride: LONGEST_RUN }
-    }
-}
+/// A send is kept in memory only if it is small and will run soon. Any other is read from its row.
+const FRESH_SENDS: usize = 2 * LONGEST_RUN;
+const FRESH_BODY_BYTES: usize = 4096;
 
 pub struct Queues {
-    next_ticket: Ticket,
-    /// From admission until the proof of its end.
-    pub open: Map<InvocationId, Box<Invocation>>,
+    pub open: Open,
     queues: Map<Entity, Queue>,
     /// Entities that may be able to start a run.
     ready: Vec<Entity>,
-    runs: Map<u64, (Entity, Ids)>,
-    preludes: Map<u64, InvocationId>,
+    /// By class: entities whose next send waits for room, longest first.
+    starved: [VecDeque<Entity>; 2],
+    /// Each with how many sends of each class it has.
+    runs: Map<u64, (Entity, Ids, [usize; 2])>,
+    /// The sends of the run that is ending which will run again before any others.
+    keeping_place: Vec<InvocationId>,
+}
+
+/// From admission until the proof of their end.
+pub struct Open {
+    invocations: Map<InvocationId, Box<Invocation>>,
+    /// How many of them are sends that run in order.
+    sends: usize,
+    /// By class: how many more sends may be in runs and preludes. A retried prelude may overdraw it.
+    room: [isize; 2],
+    next_ticket: Ticket,
+    preludes: Map<u64, (InvocationId, Option<Class>)>,
     /// Handlers whose last invocation had a prelude. Their next one starts with it, and so saves the
     /// round trip in which a crew would find that out.
     with_prelude: Set<Seal>,
@@ -105,93 +55,141 @@ pub struct Queues {
 }
 
 impl Queues {
-    /// Resumes every suspended invocation, whether or not its client comes back.
+    /// Resumes every suspended invocation, whether or not its client comes back. `limit` is how many
+    /// of clients' calls the shard may have open.
     pub fn load(
-        cx: &Context,
+        now: Moment,
         tables: &mut Tables,
-        shard: ShardId,
-        term: u64,
+        (shard, term): (ShardId, u64),
+        limit: usize,
     ) -> Result<Self, Damaged> {
-        let strikes = tables.all::<StrikesKey>()?.map(|row| (row.id, row.crews)).collect();
-        let (open, queues, ready, runs, preludes, with_prelude) = Default::default();
-        let next_ticket = Ticket { shard, term, number: 0 };
-        let mut this =
-            Self { next_ticket, open, queues, ready, runs, preludes, with_prelude, strikes };
+        let open = Open {
+            invocations: Map::default(),
+            sends: 0,
+            room: [4, 16].map(|share| limit.div_ceil(share) as isize),
+            next_ticket: Ticket { shard, term, number: 0 },
+            preludes: Map::default(),
+            with_prelude: Set::default(),
+            strikes: tables.all::<StrikesKey>()?.map(|row| (row.id, row.crews)).collect(),
+        };
+        let (queues, ready, starved, runs, keeping_place) = Default::default();
+        let mut this = Self { open, queues, ready, starved, runs, keeping_place };
         for hold in tables.all::<HoldKey>()? {
             let Some(suspended) = hold.suspended else { continue };
             let id = suspended.request.subject.id();
-            let mut invocation =
-                Invocation::new(suspended.request, suspended.warrant, cx.now.moment);
-            invocation.past.diverged = this.strikes.remove(&id).unwrap_or_default();
-            invocation.is_suspended = true;
-            this.open.insert(id, Box::new(invocation));
+            let invocation = Invocation::new(suspended.request, None, now);
+            this.open.insert(id, Box::new(Invocation { is_suspended: true, ..invocation }));
             this.wake(hold.entity);
         }
         Ok(this)
     }
 
-    pub fn waiting_for(&self, entity: &Entity) -> usize {
-        self.queues.get(entity).map_or(0, |queue| queue.waiting.len())
+    pub fn calls_waiting_for(&self, entity: &Entity) -> usize {
+        self.queues.get(entity).map_or(0, |queue| queue.calls.len())
     }
 
     /// How many invocations this one would wait among, outside any entity's queue.
     pub fn preludes_beside(&self, invocation: &Invocation) -> usize {
-        let is_crowded = self.preludes.len() > LONGEST_RUN && self.has_prelude(invocation);
-        if is_crowded { self.preludes.len() } else { 0 }
+        let preludes = self.open.preludes.len();
+        if preludes > LONGEST_RUN && self.open.has_prelude(invocation) { preludes } else { 0 }
     }
 
-    pub fn admit(&mut self, cx: &mut Context, id: InvocationId, mut invocation: Invocation) {
-        if !self.strikes.is_empty() {
-            invocation.past.diverged = self.strikes.remove(&id).unwrap_or_default();
-        }
-        if self.has_prelude(&invocation) {
-            self.open.insert(id, Box::new(invocation));
-            self.start_prelude(cx, id);
+    /// Opens a client's call.
+    pub fn admit(&mut self, scheduler: &mut Scheduler, id: InvocationId, call: Invocation) {
+        if self.open.has_prelude(&call) {
+            self.open.insert(id, Box::new(call));
+            self.open.start_prelude(scheduler, id);
         } else {
-            self.enqueue(id, &invocation.request.subject.entity);
-            self.open.insert(id, Box::new(invocation));
+            self.queue_of(&call.request.subject.entity).calls.push_back(id);
+            self.open.insert(id, Box::new(call));
         }
     }
 
-    /// Closes an invocation that has no outcome, so that it may come again.
-    pub fn dismiss(&mut self, id: InvocationId) -> Option<Box<Invocation>> {
-        let mut invocation = self.open.remove(&id)?;
-        if !invocation.past.diverged.is_empty() {
-            self.strikes.insert(id, std::mem::take(&mut invocation.past.diverged));
+    /// Queues a send whose batch has just come. Returns false if it will be read from its row, for
+    /// which the batch must be logged at once.
+    pub fn add_fresh_send(&mut self, now: Moment, id: SendId, send: PendingSend) -> bool {
+        let sender = Sender::of(&send);
+        let is_kept = send.body.len() <= FRESH_BODY_BYTES
+            && self.starved[sender.class as usize].is_empty()
+            // Release 0.1 may have run it already, which the replicas find when they take the batch.
+            && id.stream.epoch != Epoch::RELEASED;
+        let queue = self.queue_of(&send.to);
+        if matches!(send.purpose, Purpose::Repair(_)) {
+            queue.sends.push_front((sender, WaitingSend::Stored(id)));
+        } else if is_kept && queue.sends.len() < FRESH_SENDS {
+            let invocation = Invocation::new(send.into_request(id), Some(sender), now);
+            queue.sends.push_back((sender, WaitingSend::Fresh(Box::new(invocation))));
+            return true;
+        } else {
+            queue.sends.push_back((sender, WaitingSend::Stored(id)));
+        }
+        false
+    }
+
+    pub fn add_stored_send(&mut self, Queued { id, send, .. }: Queued) {
+        let waiting = (Sender::of(&send), WaitingSend::Stored(id));
+        let sends = &mut self.queue_of(&send.to).sends;
+        match send.purpose {
+            Purpose::Repair(_) => sends.push_front(waiting),
+            _ => sends.push_back(waiting),
+        }
+    }
+
+    /// Closes an invocation whose end is logged.
+    pub fn close(&mut self, id: InvocationId) -> Option<Box<Invocation>> {
+        let invocation = self.open.invocations.remove(&id)?;
+        self.open.sends -= usize::from(invocation.sender.is_some());
+        if invocation.is_away {
+            let sends = &mut self.queue_of(&invocation.request.subject.entity).sends;
+            sends.retain(|(_, send)| !matches!(send, WaitingSend::Open(it) if *it == id));
         }
         Some(invocation)
     }
 
-    pub fn start_prelude(&mut self, cx: &mut Context, id: InvocationId) {
-        let ticket = self.take_ticket();
-        let Some(invocation) = self.open.get(&id) else { return };
-        let (request, past) = (invocation.request.clone(), invocation.past.clone());
-        cx.scheduler.run_prelude(Prelude { ticket, request, past });
-        self.preludes.insert(ticket.number, id);
+    /// Closes an invocation that has no outcome, so that it may come again.
+    pub fn dismiss(&mut self, id: InvocationId) -> Option<Box<Invocation>> {
+        let mut invocation = self.close(id)?;
+        if !invocation.past.diverged.is_empty() {
+            self.open.strikes.insert(id, std::mem::take(&mut invocation.past.diverged));
+        }
+        Some(invocation)
     }
 
-    pub fn take_prelude(&mut self, ticket: Ticket) -> Option<InvocationId> {
-        self.preludes.remove(&ticket.number)
+    /// A step of the run that is ending will run again later. If it is a send, it keeps its place.
+    pub fn keep_place(&mut self, id: InvocationId) {
+        if let Some(send) = self.open.get_mut(id).filter(|it| it.sender.is_some()) {
+            send.is_away = true;
+            self.keeping_place.push(id);
+        }
+    }
+
+    /// A retry that had to wait may start.
+    pub fn requeue(&mut self, scheduler: &mut Scheduler, now: Moment, id: InvocationId) {
+        let Some(invocation) = self.open.invocations.get_mut(&id) else { return };
+        // Its wait says nothing of how loaded the shard is.
+        invocation.queued = now;
+        if self.open.has_prelude(&self.open.invocations[&id]) {
+            self.open.start_prelude(scheduler, id);
+        } else {
+            self.come_back(id);
+        }
     }
 
     pub fn finish_prelude(&mut self, now: Moment, id: InvocationId, by: Member, tape: Tape) {
-        let Some(invocation) = self.open.get_mut(&id) else { return };
+        let Some(invocation) = self.open.invocations.get_mut(&id) else { return };
         // It has survived its probe, so what took down the worker was not its prelude.
         (invocation.queued, invocation.past.casualties) = (now, 0);
         if tape.events.is_empty() {
-            self.with_prelude.remove(&invocation.kind());
+            self.open.with_prelude.remove(&invocation.kind());
         }
         invocation.prelude = Some((tape, by));
-        let entity = invocation.request.subject.entity.clone();
-        self.enqueue(id, &entity);
-    }
-
-    pub fn learn_of_prelude(&mut self, id: InvocationId) {
-        self.with_prelude.extend(self.open.get(&id).map(|invocation| invocation.kind()));
+        self.come_back(id);
     }
 
     pub fn take_run(&mut self, ticket: Ticket) -> Option<(Entity, Ids)> {
-        self.runs.remove(&ticket.number)
+        let (entity, ids, sends) = self.runs.remove(&ticket.number)?;
+        self.open.room.iter_mut().zip(sends).for_each(|(room, sends)| *room += sends as isize);
+        Some((entity, ids))
     }
 
     /// Ends an entity's run. The `untried` steps keep their place at the front of its queue.
@@ -202,14 +200,18 @@ impl Queues {
         untried: &[InvocationId],
         stopped_after: Option<usize>,
     ) {
+        let keeping_place = std::mem::take(&mut self.keeping_place);
         let Some(queue) = self.queues.get_mut(&entity) else { return };
         queue.is_running = false;
         queue.stride = (stopped_after.unwrap_or(queue.stride) * 2).clamp(1, LONGEST_RUN);
-        let is_queued = |id: &&InvocationId| self.open.get(id).is_some_and(|i| !i.is_suspended);
-        for id in untried.iter().rev().filter(is_queued) {
-            queue.waiting.push_front(*id);
+        for id in keeping_place.iter().chain(untried).rev() {
+            match self.open.invocations.get(id).filter(|it| !it.is_suspended).map(|it| it.sender) {
+                Some(Some(sender)) => queue.sends.push_front((sender, WaitingSend::Open(*id))),
+                Some(None) => queue.calls.push_front(*id),
+                None => {}
+            }
         }
-        if queue.waiting.is_empty() && untried.is_empty() {
+        if queue.is_empty() && untried.is_empty() {
             self.queues.remove(&entity);
         } else {
             self.ready.push(entity);
@@ -226,54 +228,73 @@ impl Queues {
     }
 
     /// Starts a run on each entity that can have one.
-    pub fn dispatch(&mut self, cx: &mut Context, tables: &mut Tables) -> Result<(), Damaged> {
+    pub fn dispatch(
+        &mut self,
+        scheduler: &mut Scheduler,
+        now: Moment,
+        tables: &mut Tables,
+    ) -> Result<(), Damaged> {
+        for class in [Class::Direct, Class::Background].map(|class| class as usize) {
+            while self.open.room[class] > 0
+                && let Some(entity) = self.starved[class].pop_front()
+            {
+                if let Some(queue) = self.queues.get_mut(&entity) {
+                    queue.is_starved = false;
+                }
+                self.start_run(scheduler, now, tables, &entity)?;
+            }
+        }
         let mut ready = std::mem::take(&mut self.ready);
         for entities in ready.chunks(WARM_KEYS) {
             tables.warm(Table::State, entities.iter().map(|entity| entity.as_str().as_bytes()));
-            entities.iter().try_for_each(|entity| self.start_run(cx, tables, entity.clone()))?;
+            entities
+                .iter()
+                .try_for_each(|entity| self.start_run(scheduler, now, tables, entity))?;
         }
         ready.clear();
         self.ready = ready;
-        tighten(&mut self.open);
+        tighten(&mut self.open.invocations);
+        tighten(&mut self.open.preludes);
         tighten(&mut self.queues);
         tighten(&mut self.runs);
-        tighten(&mut self.preludes);
         Ok(())
     }
 
     fn start_run(
         &mut self,
-        cx: &mut Context,
+        scheduler: &mut Scheduler,
+        now: Moment,
         tables: &mut Tables,
-        entity: Entity,
+        entity: &Entity,
     ) -> Result<(), Damaged> {
-        let ticket = self.take_ticket();
-        let Some(queue) = self.queues.get_mut(&entity).filter(|queue| !queue.is_running) else {
+        let Some(queue) = self.queues.get_mut(entity).filter(|queue| !queue.is_running) else {
             return Ok(());
         };
         let (mut resumed, mut build) = (None, None);
-        let ids = match tables.hold(&entity)? {
-            None => queue.take_run(&self.open),
-            Some(hold) => match hold.suspended {
-                Some(suspended) if suspended.awaits.is_some() => Ids::new(),
-                Some(suspended) => {
-                    let id = suspended.request.subject.id();
-                    if let Some(invocation) = self.open.get_mut(&id) {
-                        invocation.resumable_since = Some(suspended.tape.latest_reading());
-                    }
-                    (resumed, build) = (Some(suspended.tape), Some(suspended.build));
-                    Ids::from_slice(&[id])
+        let hold = tables.hold(entity)?;
+        let mut opener = Opening { open: &mut self.open, scheduler, now, tables };
+        let Steps { ids, sends, starved, .. } = match hold.map(|hold| hold.suspended) {
+            None => queue.take_run(&mut opener)?,
+            Some(None) => Steps::only(opener.take_repair(queue)?),
+            Some(Some(suspended)) => {
+                let subject = &suspended.request.subject;
+                // A send that release 0.1 suspended has no row until its batch has come.
+                let row = subject.send_id().map(|id| opener.tables.size_of(&QueuedKey(id)));
+                let is_ready = suspended.awaits.is_none() && row.transpose()? != Some(0);
+                let id = Some(subject.id()).filter(|id| is_ready && opener.open.contains(*id));
+                if let Some(invocation) = id.and_then(|id| opener.open.get_mut(id)) {
+                    invocation.resumable_since = Some(suspended.tape.latest_reading());
                 }
-                None => {
-                    let is_repair = |id: &_| hold.admits(&self.open[id].request.subject);
-                    let repair = queue.waiting.iter().position(is_repair);
-                    repair.and_then(|at| queue.waiting.remove(at)).into_iter().collect()
-                }
-            },
+                (resumed, build) = (Some(suspended.tape), Some(suspended.build));
+                Steps::only(id)
+            }
         };
-        let Some(first) = ids.first().and_then(|id| self.open.get(id)) else {
-            if queue.waiting.is_empty() {
-                self.queues.remove(&entity);
+        let Some(first) = ids.first().map(|id| &self.open.invocations[id]) else {
+            if queue.is_empty() {
+                self.queues.remove(entity);
+            } else if let Some(class) = starved.filter(|_| !queue.is_starved) {
+                queue.is_starved = true;
+                self.starved[class as usize].push_back(entity.clone());
             }
             return Ok(());
         };
@@ -281,7 +302,7 @@ impl Queues {
 
         let mut recorders = SmallVec::new();
         let step = |(at, id): (usize, &InvocationId)| {
-            let Invocation { request, prelude, .. } = &*self.open[id];
+            let Invocation { request, prelude, .. } = &*self.open.invocations[id];
             let is_resumed = resumed.is_some();
             let tape = resumed.take().or_else(|| {
                 let (tape, recorder) = prelude.as_ref()?;
@@ -291,23 +312,81 @@ impl Queues {
             StepSpec { request: request.clone(), tape: tape.map(Box::new), resumed: is_resumed }
         };
         let steps = ids.iter().enumerate().map(step).collect();
-        let run = Run { record: tables.record(&entity)?.row, steps };
-        cx.scheduler.run(Job {
-            ticket,
-            run,
-            past: Past { build, ..first.past.clone() },
-            recorders,
-        });
-        self.runs.insert(ticket.number, (entity, ids));
+        let run = Run { record: tables.record(entity)?.row, steps };
+        let past = Past { build, ..first.past.clone() };
+        let ticket = self.open.take_ticket();
+        scheduler.run(Job { ticket, run, past, recorders });
+        self.open.room.iter_mut().zip(sends).for_each(|(room, sends)| *room -= sends as isize);
+        self.runs.insert(ticket.number, (entity.clone(), ids, sends));
         Ok(())
     }
 
-    fn enqueue(&mut self, id: InvocationId, entity: &Entity) {
+    /// Puts an invocation back in line after its prelude or a wait.
+    fn come_back(&mut self, id: InvocationId) {
+        let Some(invocation) = self.open.get_mut(id) else { return };
+        let entity = invocation.request.subject.entity.clone();
+        let has_place = std::mem::take(&mut invocation.is_away);
+        let queue = self.queue_of(&entity);
+        if !has_place {
+            queue.calls.push_back(id);
+        }
+    }
+
+    /// The queue of an entity that is about to have something more to run.
+    fn queue_of(&mut self, entity: &Entity) -> &mut Queue {
         let queue = self.queues.entry(entity.clone()).or_default();
-        queue.waiting.push_back(id);
         if !queue.is_running {
             self.ready.push(entity.clone());
         }
+        queue
+    }
+}
+
+impl Open {
+    pub fn len(&self) -> usize {
+        self.invocations.len()
+    }
+
+    /// How many are clients' calls, and so take up their room.
+    pub fn calls(&self) -> usize {
+        self.invocations.len() - self.sends
+    }
+
+    pub fn contains(&self, id: InvocationId) -> bool {
+        self.invocations.contains_key(&id)
+    }
+
+    pub fn get_mut(&mut self, id: InvocationId) -> Option<&mut Invocation> {
+        self.invocations.get_mut(&id).map(|invocation| &mut **invocation)
+    }
+
+    pub fn start_prelude(&mut self, scheduler: &mut Scheduler, id: InvocationId) {
+        let ticket = self.take_ticket();
+        let Some(invocation) = self.invocations.get_mut(&id) else { return };
+        let class = invocation.sender.map(|sender| sender.class);
+        invocation.is_away = class.is_some();
+        class.inspect(|class| self.room[*class as usize] -= 1);
+        let (request, past) = (invocation.request.clone(), invocation.past.clone());
+        scheduler.run_prelude(Prelude { ticket, request, past });
+        self.preludes.insert(ticket.number, (id, class));
+    }
+
+    pub fn take_prelude(&mut self, ticket: Ticket) -> Option<InvocationId> {
+        let (id, class) = self.preludes.remove(&ticket.number)?;
+        class.inspect(|class| self.room[*class as usize] += 1);
+        Some(id)
+    }
+
+    pub fn learn_of_prelude(&mut self, id: InvocationId) {
+        self.with_prelude.extend(self.invocations.get(&id).map(|invocation| invocation.kind()));
+    }
+
+    fn insert(&mut self, id: InvocationId, mut invocation: Box<Invocation>) {
+        if !self.strikes.is_empty() {
+            invocation.past.diverged = self.strikes.remove(&id).unwrap_or_default();
+        }
+        self.sends += usize::from(invocation.sender.is_some());
+        self.invocations.insert(id, invocation);
     }
 
     fn has_prelude(&self, invocation: &Invocation) -> bool {
@@ -320,26 +399,66 @@ impl Queues {
     }
 }
 
-impl Queue {
-    fn take_run(&mut self, open: &Map<InvocationId, Box<Invocation>>) -> Ids {
-        let (mut ids, mut bytes) = (Ids::new(), 0);
-        while let Some(id) = self.waiting.front()
-            && ids.len() < self.stride
-            && bytes < limits::BATCH_BYTES
-        {
-            let invocation = &open[id];
-            let is_alone = invocation.runs_alone();
-            let differs = |first| open[first].past.casualties != invocation.past.casualties;
-            if ids.first().is_some_and(|first| is_alone || differs(first)) {
+/// What it takes to open sends while a run is put together.
+struct Opening<'a> {
+    open: &'a mut Open,
+    scheduler: &'a mut Scheduler,
+    now: Moment,
+    tables: &'a mut Tables,
+}
+
+impl Opening<'_> {
+    /// While an entity has orphans, only repairs run. They are put at the front of its queue.
+    fn take_repair(&mut self, queue: &mut Queue) -> Result<Option<InvocationId>, Damaged> {
+        let mut at = 0;
+        while let Some((sender, send)) = queue.sends.remove(at) {
+            let Some(id) = self.open(sender, send)? else { continue };
+            let invocation = self.get(id);
+            let is_repair =
+                matches!(invocation.request.subject.purpose(), Some(Purpose::Repair(_)));
+            if is_repair && !invocation.is_away {
+                return Ok(Some(id));
+            }
+            queue.sends.insert(at, (sender, WaitingSend::Open(id)));
+            if !is_repair {
                 break;
             }
-            let events = invocation.prelude.iter().flat_map(|(tape, _)| &tape.events);
-            bytes += invocation.request.body.len() + events.map(Event::size).sum::<usize>();
-            ids.extend(self.waiting.pop_front());
-            if is_alone {
-                break;
-            }
+            at += 1;
         }
-        ids
+        Ok(None)
+    }
+}
+
+impl Opener for Opening<'_> {
+    fn get(&self, id: InvocationId) -> &Invocation {
+        &self.open.invocations[&id]
+    }
+
+    fn open(&mut self, sender: Sender, send: WaitingSend) -> Result<Option<InvocationId>, Damaged> {
+        let invocation = match send {
+            WaitingSend::Open(id) => return Ok(Some(id)),
+            WaitingSend::Fresh(invocation) => invocation,
+            // It was suspended when this leader took office, or it was queued for a retry twice.
+            WaitingSend::Stored(id) if self.open.contains(id.invocation()) => return Ok(None),
+            WaitingSend::Stored(id) => match self.tables.get(&QueuedKey(id))? {
+                None | Some(Queued { parked: Some(Parked { retry: Retry::Never, .. }), .. }) => {
+                    return Ok(None);
+                }
+                Some(Queued { send, .. }) => {
+                    Box::new(Invocation::new(send.into_request(id), Some(sender), self.now))
+                }
+            },
+        };
+        let (id, has_prelude) =
+            (invocation.request.subject.id(), self.open.has_prelude(&invocation));
+        self.open.insert(id, invocation);
+        if has_prelude {
+            self.open.start_prelude(self.scheduler, id);
+        }
+        Ok(Some(id))
+    }
+
+    fn room(&self, class: Class) -> usize {
+        self.open.room[class as usize].max(0) as usize
     }
 }

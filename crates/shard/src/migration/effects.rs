@@ -108,23 +108,12 @@ fn suspended(old: released::rows::Suspended) -> Result<Suspended, Damaged> {
     };
     Ok(Suspended {
         request: sends::request(old.request)?,
-        warrant: old.warrant.map(proof),
         build: old.build,
         tape: tape(old.tape),
         awaits: old.awaits.map(awaited),
         effects: old.effects.iter().map(|(ordinal, key)| (*ordinal, unchanged(key))).collect(),
         next_ordinal: old.next_ordinal,
     })
-}
-
-/// A suspended send is admitted again when it resumes, so this must still prove it.
-fn proof(old: released::proof::Proof) -> twinrun_proto::proof::Proof {
-    use twinrun_proto::proof::{Place, Proof, Verdict};
-
-    let released::proof::Place { shard, term, index } = old.place;
-    let verdicts =
-        old.verdicts.map(|released::proof::Verdict { keeper, seal }| Verdict { keeper, seal });
-    Proof { place: Place { shard, term, index }, verdicts }
 }
 
 fn tape(released::tape::Tape { began, turn, seed, prelude, events }: released::tape::Tape) -> Tape {

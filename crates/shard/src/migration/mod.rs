@@ -30,7 +30,7 @@ use crate::Tables;
 use crate::rows::{BookKey, HoldKey, Key, Strikes, StrikesKey, ViewKey};
 
 /// The current form of a released shard's whole book, in key order.
-pub fn convert(_shard: ShardId, rows: &[Row]) -> Result<Vec<Row>, Damaged> {
+pub fn convert(shard: ShardId, rows: &[Row]) -> Result<Vec<Row>, Damaged> {
     let (mut book, mut traffic) = (Book::default(), sends::Traffic::default());
     for row in rows {
         match BookRow::decode(&row.key, &row.value)? {
@@ -66,7 +66,7 @@ pub fn convert(_shard: ShardId, rows: &[Row]) -> Result<Vec<Row>, Damaged> {
             BookRow::View(old) => book.insert(&ViewKey, &view::view(old)),
         }
     }
-    traffic.convert(&mut book)?;
+    traffic.convert(shard, &mut book)?;
     Ok(book.0.into_iter().map(|(key, value)| Row { table: Table::Book, key, value }).collect())
 }
 

@@ -6,12 +6,15 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::outcome::Outgoing;
+use twinrun_proto::positions::Positions;
 use twinrun_proto::request::{Bounce, Origin, Purpose, Request};
+use twinrun_proto::stream::{Batch, Content, Epoch, PendingSend, Predecessor, StreamId};
 use twinrun_proto::{ShardId, codec};
 use twinrun_released as released;
+use twinrun_released::rows::BLOCK_POSITIONS;
 
 use super::{Book, effects, unchanged};
-use crate::rows::{BlockKey, FullBlocksKey, NextPositionKey, Parcel, SendKey, Timer, TimerKey};
+use crate::rows::{BatchKey, Outbound, OutboundKey, ReleasedKey, Timer, TimerKey, Unacknowledged};
 
 /// All that a released shard has stored about the sends between it and each other shard.
 #[derive(Default)]
@@ -35,31 +38,82 @@ pub struct Received {
 }
 
 impl Traffic {
-    pub(super) fn convert(self, book: &mut Book) -> Result<(), Damaged> {
-        for (to, Sent { next_position, pending }) in self.sent {
-            book.insert(&NextPositionKey(to), &next_position);
-            for (position, released::rows::Parcel { from, request: old, bounce, parked }) in pending
-            {
-                let send = Parcel { from, request: request(old)?, bounce, parked };
-                book.insert(&SendKey { to, position }, &send);
-            }
+    pub(super) fn convert(self, shard: ShardId, book: &mut Book) -> Result<(), Damaged> {
+        for (to, sent) in self.sent {
+            sent.convert(StreamId { from: shard, to, epoch: Epoch::RELEASED }, book)?;
         }
-        for (from, Received { full_blocks, blocks }) in self.received {
-            if !full_blocks.ranges().is_empty() {
-                book.insert(&FullBlocksKey(from), &unchanged(&full_blocks));
-            }
-            for (number, block) in blocks {
-                book.insert(&BlockKey { from, number }, &unchanged(&block));
-            }
+        for (from, received) in self.received {
+            book.insert(&ReleasedKey(from), &received.used_positions());
         }
         Ok(())
     }
 }
 
+impl Sent {
+    /// Each pending send keeps its position, in a batch of its own that reaches to the next one.
+    fn convert(self, stream: StreamId, book: &mut Book) -> Result<(), Damaged> {
+        let Self { next_position: next, pending } = self;
+        let floor = pending.keys().next().copied().unwrap_or(next);
+        let outbound = Outbound { acknowledged: floor, next, epoch: Some(stream.epoch) };
+        book.insert(&OutboundKey(stream.to), &outbound);
+
+        let mut end = next;
+        for (first, parcel) in pending.into_iter().rev() {
+            let (parked, since) = parcel.parked.clone().unzip();
+            let mut encoded = Vec::new();
+            Batch::encode_send(0, &pending_send(parcel)?, &mut encoded);
+            let predecessor = if first == 0 { Predecessor::None } else { Predecessor::SameEpoch };
+            let (length, content) = (end - first, Content::Sends(encoded.into()));
+            let batch = Batch { stream, predecessor, first, length, floor, content };
+            book.insert(
+                &BatchKey { to: stream.to, first },
+                &Unacknowledged { batch, since: since.unwrap_or_default(), parked },
+            );
+            end = first;
+        }
+        Ok(())
+    }
+}
+
+impl Received {
+    fn used_positions(self) -> Positions {
+        let mut used = Positions::default();
+        for (first, last) in self.full_blocks.ranges() {
+            used.insert_range(first * BLOCK_POSITIONS..(last + 1) * BLOCK_POSITIONS);
+        }
+        for (number, released::rows::Block(words)) in self.blocks {
+            let is_used = |bit: &u64| words[*bit as usize / 64].0 >> (bit % 64) & 1 == 1;
+            for bit in (0..BLOCK_POSITIONS).filter(is_used) {
+                used.insert(number * BLOCK_POSITIONS + bit);
+            }
+        }
+        used
+    }
+}
+
+/// A send that was parked is tried once more, and its receiver parks it again if it must.
+fn pending_send(parcel: released::rows::Parcel) -> Result<PendingSend, Damaged> {
+    let released::rows::Parcel { from, request: old, bounce, parked: _ } = parcel;
+    let Request { subject, handler, body, trace: _ } = request(old)?;
+    let purpose = subject.purpose().ok_or(Damaged("a stored send is a client's call".into()))?;
+    // The release did not record whether a reply waits for a send, so any handler's send may be asked about.
+    let is_direct = matches!(purpose, Purpose::Plain | Purpose::Bouncing);
+    Ok(PendingSend {
+        from,
+        to: subject.entity,
+        handler,
+        body,
+        purpose,
+        bounce,
+        cause: None,
+        is_direct,
+    })
+}
+
 pub fn timer(released::rows::Timer { key, from, send }: released::rows::Timer) -> Timer {
     let released::outcome::Outgoing { to, handler, body, delay, bounce } = send;
     let key = TimerKey { due: key.due, set: key.set };
-    Timer { key, from, send: Outgoing { to, handler, body, delay, bounce } }
+    Timer { key, from, send: Outgoing { to, handler, body, delay, bounce }, cause: None }
 }
 
 /// The request is sealed anew, so its old seal is checked first.
@@ -72,7 +126,7 @@ pub fn request(old: released::request::Request) -> Result<Request, Damaged> {
         released::request::Origin::Client { key } => (Origin::Client { key }, body),
         released::request::Origin::Send { from, to, position, purpose } => {
             let (purpose, body) = purpose_and_body(purpose, body)?;
-            (Origin::Send { from, to, position, purpose }, body)
+            (Origin::Send { from, to, epoch: Epoch::RELEASED, position, purpose }, body)
         }
     };
     Ok(Request { trace, ..Request::new(subject.entity, origin, handler, body) })

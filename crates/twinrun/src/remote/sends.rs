@@ -14,9 +14,10 @@ pub async fn run(_: Args, client: Client, output: Output) -> anyhow::Result<()> 
     let items = Listing::gather(|from| admin.parked_sends(from, PAGE_ITEMS)).await?;
     let all = Listing { items, next: None };
     let row = |send: &SendReport| {
-        let SendReport { from, to, handler, input, since, reason, .. } = send.clone();
-        [from.to_string(), to.to_string(), handler.into(), input.to_string(), since, reason]
+        let SendReport { id, from, to, handler, input, since, reason, .. } = send.clone();
+        let [from, to] = [from, to].map(|it| it.map_or("-".into(), |it| it.to_string()));
+        [id, from, to, handler.map_or("-".into(), Into::into), input.to_string(), since, reason]
     };
-    let headings = ["FROM", "TO", "HANDLER", "INPUT", "SINCE", "REASON"];
+    let headings = ["ID", "FROM", "TO", "HANDLER", "INPUT", "SINCE", "REASON"];
     output.show(&all.to_json("sends"), || table(headings, all.items.iter().map(row), "none"))
 }

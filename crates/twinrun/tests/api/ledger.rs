@@ -96,7 +96,12 @@ fn credits_are_committed_before_the_reply_or_bounce_back() {
         .problem(409, "declined", "overflow");
     let bounced = rig.invoke("account/alice/transfer", "b", json!({"to": "full", "amount": 5}));
     assert_eq!((bounced.status, &bounced.body["sends"]), (202, &json!("bounced")));
+    let which =
+        json!([{"index": 0, "to": "account/full", "handler": "credit", "reason": "overflow"}]);
+    assert_eq!(bounced.body["bounced"], which);
     rig.await_balance("alice", 80);
+    let repeat = rig.invoke("account/alice/transfer", "b", json!({"to": "full", "amount": 5}));
+    assert_eq!((repeat.status, repeat.body), (202, bounced.body));
 }
 
 #[test]

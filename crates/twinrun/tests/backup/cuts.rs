@@ -71,16 +71,14 @@ fn a_cut_under_load_adds_up_and_so_does_the_cluster_restored_from_it() {
     load.await_more();
 
     let mut before_the_cut = 0;
-    eventually("a cut catches a credit, a declined credit and a refund on their way", || {
+    eventually("a cut catches a credit and a refund on their way", || {
         _ = fs::remove_dir_all(&backup);
         before_the_cut = load.count();
         old.backup(&backup);
         let export = Export::of(&backup);
         assert_eq!(export.money(), MONEY);
-        let has = |kind: &str, declined: bool| {
-            export.all("send").iter().any(|it| it["kind"] == kind && it["declined"] == declined)
-        };
-        has("send", false) && has("send", true) && has("bounce", false)
+        let has = |kind: &str| export.all("send").iter().any(|it| it["kind"] == kind);
+        has("send") && has("bounce")
     });
     assert_eq!(old.export().money(), MONEY);
     let acknowledged = load.acknowledged.lock().unwrap()[..before_the_cut].to_vec();

@@ -3,6 +3,7 @@
 mod builds;
 mod lab;
 mod mistakes;
+mod sends;
 mod takedowns;
 
 use std::collections::BTreeSet;

@@ -27,6 +27,7 @@ pub struct Desk {
     /// Each effect whose outcome a handler learned, and whether it was performed.
     pub told: Vec<(Name, bool)>,
     is_open: bool,
+    pub dealt: usize,
     pub last_turn: Timestamp,
 }
 
@@ -34,7 +35,7 @@ impl State for Desk {
     const TYPE: &'static str = "desk";
 }
 
-struct Poll(usize);
+pub struct Poll(pub usize);
 
 impl Lookup for Poll {
     const SERVICE: &'static str = "risk";
@@ -59,7 +60,7 @@ pub fn app(worker: Host) -> App {
     let whim = move |cx: Context<Desk>, slip: Slip| async move {
         stamp(&cx, "Whim", &slip).await.map(|()| answer)
     };
-    twinrun_ledger::app()
+    super::order::register(twinrun_ledger::app())
         .public("Timer", timer)
         .public("Offer", offer)
         .public("Knock", knock)
@@ -77,7 +78,7 @@ pub fn app(worker: Host) -> App {
         .bounce("returned", returned)
 }
 
-async fn stamp(cx: &Context<Desk>, what: &str, slip: &Slip) -> Result<()> {
+pub async fn stamp(cx: &Context<Desk>, what: &str, slip: &Slip) -> Result<()> {
     let mut desk = cx.state().await;
     let last_turn = std::mem::replace(&mut desk.last_turn, cx.now());
     let what = if desk.last_turn < last_turn { "time ran backwards" } else { what };

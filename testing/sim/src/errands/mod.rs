@@ -5,6 +5,7 @@
 //! those that the replies imply.
 
 mod handlers;
+mod order;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -42,6 +43,8 @@ pub(crate) enum Task {
     Wire,
     /// Has another desk do `Wire`.
     Relay,
+    /// Makes numbered sends, which must run in order.
+    Deal,
     Whim,
     Panic,
 }
@@ -83,7 +86,7 @@ impl Errand {
             Task::Knock => Some((&**to, "entered")),
             Task::Relay if self.is_stranded => None,
             Task::Relay => Some((&**to, "Wire")),
-            Task::Open | Task::Survey | Task::Wire => None,
+            Task::Open | Task::Survey | Task::Wire | Task::Deal => None,
             Task::Whim | Task::Panic => Some((self.desk, "must never commit")),
         };
         let own = (self.desk, &*format!("{:?}", self.task));
@@ -177,9 +180,10 @@ impl Cluster {
     }
 
     /// Whether a parked send is one that may stay so.
-    pub(crate) fn excuse_parked(&mut self, send: &ParkedSend) -> bool {
-        let slip = send.input.as_ref().and_then(|input| serde_json::from_slice::<Slip>(input).ok());
-        let has_ended = send.reason == "diverged" || send.reason.starts_with("handler_failed");
+    pub(crate) fn excuse_parked(&mut self, ParkedSend { send, reason, .. }: &ParkedSend) -> bool {
+        let Some(send) = send else { return false };
+        let slip = send.input().and_then(|input| serde_json::from_slice::<Slip>(input).ok());
+        let has_ended = reason == "diverged" || reason.starts_with("handler_failed");
         let Some(Slip { id, .. }) = slip.filter(|_| send.handler == "Wire") else { return false };
         self.record.errands[id].is_stranded = has_ended;
         has_ended
@@ -227,6 +231,7 @@ impl Cluster {
             }
         }
         self.check_wires(&told)?;
+        self.check_order()?;
         let failure = |stamp| Failure::new("Errands", format!("a stamp is missing: {stamp:?}"));
         missing.pop().map_or(Ok(()), |stamp| Err(failure(stamp)))
     }

@@ -1,0 +1,179 @@
+//! Takes the batches that other shards offer, and tries parked sends again.
+//!
+//! A batch is never refused for want of room. Its sends join their entities' queues, where those
+//! that must wait cost a row and a few bytes, so a blocked entity never holds up a stream.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use twinrun_proto::disk::Damaged;
+use twinrun_proto::proof::Proven;
+use twinrun_proto::stream::{Batch, SendId, StreamId, TrackedSend};
+use twinrun_proto::{Entity, Moment};
+use twinrun_shard::Tables;
+use twinrun_shard::entry::Item;
+use twinrun_shard::rows::{Parked, Queued, QueuedKey, Retry};
+use twinrun_shard::sends::{Intake, Receiving, intake, taken_of};
+
+use super::action::{Action, StreamMessage};
+use super::proposal::Proposal;
+use super::queues::Queues;
+use super::timing::{ACCEPT_WITHIN, RETRY_PARKED};
+use crate::Map;
+
+/// How many queued sends a new leader reads in one flush, so that a backlog cannot stall its lane.
+const LOADED_AT_A_TIME: usize = 4096;
+
+pub struct Inbox {
+    /// How far each stream is taken, counting the batches that are not yet logged.
+    taken: Map<StreamId, u64>,
+    /// The last key read, until every queued send is in its entity's queue.
+    loading: Option<Bytes>,
+    /// The streams whose receipt this flush has already asked for.
+    reacknowledged: Vec<StreamId>,
+    parked: Map<SendId, Retrying>,
+    retries: BTreeSet<(Moment, SendId)>,
+}
+
+struct Retrying {
+    entity: Entity,
+    failures: u32,
+    at: Moment,
+}
+
+impl Inbox {
+    pub fn new() -> Self {
+        let (taken, reacknowledged, parked, retries) = Default::default();
+        Self { taken, loading: Some(Bytes::new()), reacknowledged, parked, retries }
+    }
+
+    /// An offer that is dropped is made again by its sender.
+    pub fn handle_offer(
+        &mut self,
+        now: Moment,
+        offer: Proven<Batch>,
+        (tables, queues): (&mut Tables, &mut Queues),
+        proposal: &mut Proposal,
+        actions: &mut Vec<Action>,
+    ) -> Result<(), Damaged> {
+        let (batch, stream) = (&offer.statement, offer.statement.stream);
+        if stream.to != proposal.shard || !offer.is_valid(stream.from) {
+            tracing::warn!(shard = %proposal.shard, "an offered batch fails its proof");
+            return Ok(());
+        }
+        // Its sends must not pass those that are still being read.
+        if self.loading.is_some() {
+            return Ok(());
+        }
+        let taken = |id| self.taken.get(&id).map_or_else(|| taken_of(tables, id), |it| Ok(*it));
+        match intake(batch, taken)? {
+            Intake::Early => actions
+                .push(Action::Answer { to: stream.from, message: StreamMessage::Gap(stream) }),
+            Intake::Duplicate if self.reacknowledged.contains(&stream) => {}
+            Intake::Duplicate => {
+                self.reacknowledged.push(stream);
+                proposal.accept_all_from(stream.from);
+                proposal.push(Item::Receiving(Receiving::Reacknowledge(stream)));
+            }
+            Intake::Next | Intake::AfterLoss => {
+                self.taken.insert(stream, batch.end());
+                let mut needs_rows = false;
+                for send in batch.sends() {
+                    let (id, send) = send.map_err(|it| Damaged(format!("a proven batch: {it}")))?;
+                    needs_rows |= !queues.add_fresh_send(now, id, send);
+                }
+                proposal.accept_by(now + ACCEPT_WITHIN, offer);
+                if needs_rows {
+                    proposal.accept_all_from(stream.from);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn handle_inquiry(
+        &self,
+        sends: Vec<TrackedSend>,
+        tables: &mut Tables,
+        proposal: &mut Proposal,
+    ) -> Result<(), Damaged> {
+        for send in sends {
+            if tables.size_of(&QueuedKey(send.id))? == 0 {
+                proposal.push(Item::Receiving(Receiving::Report(Box::new(send))));
+            }
+        }
+        Ok(())
+    }
+
+    pub fn note_parked(
+        &mut self,
+        now: Moment,
+        id: SendId,
+        tables: &mut Tables,
+    ) -> Result<(), Damaged> {
+        let failures = self.forget(id).map_or(0, |earlier| earlier.failures.saturating_add(1));
+        if let Some(queued) = tables.get(&QueuedKey(id))? {
+            self.schedule(now, queued, failures);
+        }
+        Ok(())
+    }
+
+    pub fn note_ended(&mut self, id: SendId) {
+        if !self.parked.is_empty() {
+            self.forget(id);
+        }
+    }
+
+    pub fn retry_now(&mut self, now: Moment, entity: &Entity) {
+        for (id, retrying) in self.parked.iter_mut().filter(|(_, it)| it.entity == *entity) {
+            self.retries.remove(&(retrying.at, *id));
+            retrying.at = now;
+            self.retries.insert((now, *id));
+        }
+    }
+
+    pub fn poll(
+        &mut self,
+        now: Moment,
+        tables: &mut Tables,
+        queues: &mut Queues,
+    ) -> Result<(), Damaged> {
+        self.reacknowledged.clear();
+        if let Some(after) = self.loading.take() {
+            let rows = tables.list::<QueuedKey>(&after, LOADED_AT_A_TIME)?;
+            self.loading = rows.get(LOADED_AT_A_TIME - 1).map(|(key, _)| key.clone());
+            for (_, queued) in rows {
+                match queued.parked {
+                    Some(_) => self.schedule(now, queued, 0),
+                    None => queues.add_stored_send(queued),
+                }
+            }
+        }
+        while let Some(&(_, id)) = self.retries.first().filter(|(at, _)| *at <= now) {
+            self.retries.pop_first();
+            if let Some(queued) = tables.get(&QueuedKey(id))? {
+                queues.add_stored_send(queued);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn next_wake(&self, now: Moment) -> Moment {
+        let retry = self.retries.first().map_or(Moment::NEVER, |(at, _)| *at);
+        if self.loading.is_some() { now } else { retry }
+    }
+
+    fn schedule(&mut self, now: Moment, Queued { id, send, parked, .. }: Queued, failures: u32) {
+        let Some(Parked { reason, retry }) = parked else { return };
+        tracing::info!(send = %id, entity = send.to.as_str(), reason, "a send is parked");
+        if retry == Retry::Automatic {
+            let at = now + RETRY_PARKED.pause(failures);
+            self.parked.insert(id, Retrying { entity: send.to, failures, at });
+            self.retries.insert((at, id));
+        }
+    }
+
+    fn forget(&mut self, id: SendId) -> Option<Retrying> {
+        self.parked.remove(&id).inspect(|retrying| _ = self.retries.remove(&(retrying.at, id)))
+    }
+}

@@ -1,0 +1,114 @@
+//! Finds out what became of direct sends that were still queued when their batch was acknowledged.
+//!
+//! A repeat of their invocation is answered from the sender's rows, which must therefore learn how
+//! each one ended. An inquiry about a send that is still queued costs neither shard a log entry.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+use std::ops::Bound;
+
+use twinrun_proto::disk::Damaged;
+use twinrun_proto::positions::Positions;
+use twinrun_proto::slots::SlotMap;
+use twinrun_proto::{Moment, ShardId};
+use twinrun_shard::Tables;
+use twinrun_shard::rows::OutstandingKey;
+
+use super::action::{Action, StreamMessage};
+use super::timing::INQUIRE_EVERY;
+
+/// How many sends are asked about in one flush.
+const AT_A_TIME: usize = 1024;
+
+#[derive(Default)]
+pub struct Inquiries {
+    /// Each with whether a receipt has shown it committed.
+    outstanding: BTreeMap<OutstandingKey, bool>,
+    due: BTreeSet<OutstandingKey>,
+    sweep_at: Moment,
+    /// The last send that the sweeps have come to, and how many there have been.
+    swept: (Option<OutstandingKey>, u32),
+}
+
+impl Inquiries {
+    pub fn load(tables: &mut Tables) -> Result<Self, Damaged> {
+        let rows = tables.all::<OutstandingKey>()?;
+        let outstanding = rows.map(|row| (row.send.id.into(), false)).collect();
+        Ok(Self { outstanding, ..Self::default() })
+    }
+
+    /// Its receipt may have passed already, so it is asked about at once.
+    pub fn note_outstanding(&mut self, send: OutstandingKey) {
+        self.outstanding.insert(send, false);
+        self.due.insert(send);
+    }
+
+    pub fn note_settled(&mut self, to: ShardId, positions: &Positions) {
+        for range in positions.ranges() {
+            let keys = OutstandingKey::range(to, range);
+            self.outstanding.extract_if(keys, |_, _| true).for_each(drop);
+        }
+    }
+
+    pub fn note_committed(&mut self, to: ShardId, positions: &Positions) {
+        for range in positions.ranges() {
+            for (send, is_known) in self.outstanding.range_mut(OutstandingKey::range(to, range)) {
+                if !mem::replace(is_known, true) {
+                    self.due.insert(*send);
+                }
+            }
+        }
+    }
+
+    /// A caller waits for this send.
+    pub fn hurry(&mut self, send: OutstandingKey) {
+        if self.outstanding.contains_key(&send) {
+            self.due.insert(send);
+        }
+    }
+
+    pub fn poll(
+        &mut self,
+        now: Moment,
+        slots: &SlotMap,
+        tables: &mut Tables,
+        actions: &mut Vec<Action>,
+    ) -> Result<(), Damaged> {
+        let mut silences = 0;
+        if now >= self.sweep_at && self.due.is_empty() {
+            self.sweep_at = now + INQUIRE_EVERY;
+            silences = self.sweep();
+        }
+        let mut by_receiver = BTreeMap::<_, Vec<_>>::new();
+        for key in std::iter::from_fn(|| self.due.pop_first()).take(AT_A_TIME) {
+            if let Some(row) = tables.get(&key)? {
+                by_receiver.entry(slots.shard_of(&row.send.to)).or_default().push(row.send);
+            }
+        }
+        let ask =
+            |(to, sends)| Action::Ask { to, silences, message: StreamMessage::Inquiry(sends) };
+        actions.extend(by_receiver.into_iter().map(ask));
+        Ok(())
+    }
+
+    pub fn next_wake(&self, now: Moment) -> Moment {
+        match (self.due.is_empty(), self.outstanding.is_empty()) {
+            (false, _) => now,
+            (true, false) => self.sweep_at,
+            (true, true) => Moment::NEVER,
+        }
+    }
+
+    /// Makes the next sends due. Returns how many times it has been through them all.
+    fn sweep(&mut self) -> u32 {
+        let (after, rounds) = self.swept;
+        let start = after.map_or(Bound::Unbounded, Bound::Excluded);
+        let sends = self.outstanding.range((start, Bound::Unbounded)).map(|(send, _)| *send);
+        self.due.extend(sends.take(AT_A_TIME));
+        self.swept = match self.due.last().filter(|_| self.due.len() == AT_A_TIME) {
+            Some(last) => (Some(*last), rounds),
+            None => (None, rounds.wrapping_add(1)),
+        };
+        rounds
+    }
+}

@@ -1,0 +1,96 @@
+//! An invocation that a leader has open.
+
+use smallvec::SmallVec;
+use twinrun_proto::outcome::Member;
+use twinrun_proto::request::{Purpose, Request};
+use twinrun_proto::stream::PendingSend;
+use twinrun_proto::tape::{Event, Tape};
+use twinrun_proto::{Moment, Seal, Timestamp};
+use twinrun_scheduler::Past;
+use twinrun_shard::entry::Candidate;
+
+use crate::lane::Asker;
+
+pub struct Invocation {
+    pub request: Request,
+    /// The clients that wait for it, each with the seal of the request that it sent.
+    pub askers: SmallVec<[(Asker, Seal); 1]>,
+    /// For a send that runs in order.
+    pub sender: Option<Sender>,
+    pub arrived: Moment,
+    /// When it joined its entity's queue, which is after any prelude.
+    pub queued: Moment,
+    pub past: Past,
+    /// The tape of its prelude, and who recorded that.
+    pub prelude: Option<(Tape, Member)>,
+    /// It has issued an inline effect. From then on its entity's hold schedules it, not the queue.
+    pub is_suspended: bool,
+    /// The time of the last event on the logged tape that it was last resumed on.
+    pub resumable_since: Option<Timestamp>,
+    /// It is a send that is in its prelude or waits to be retried. It keeps its place meanwhile, and
+    /// its sender's later sends wait.
+    pub is_away: bool,
+}
+
+/// What a queue needs to know of where a send comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sender {
+    /// A hash of the sending entity. Two senders that collide only wait for each other needlessly.
+    pub entity: u32,
+    pub class: Class,
+}
+
+/// Each class of sends has its own share of a shard's runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Class {
+    /// A client waits for it.
+    Direct,
+    Background,
+}
+
+impl Sender {
+    pub fn of(send: &PendingSend) -> Self {
+        let entity = Seal::of_bytes(send.from.as_str().as_bytes()).0 as u32;
+        Self { entity, class: if send.is_direct { Class::Direct } else { Class::Background } }
+    }
+}
+
+impl Invocation {
+    pub fn new(request: Request, sender: Option<Sender>, arrived: Moment) -> Self {
+        Self {
+            request,
+            askers: SmallVec::new(),
+            sender,
+            arrived,
+            queued: arrived,
+            past: Past::default(),
+            prelude: None,
+            is_suspended: false,
+            resumable_since: None,
+            is_away: false,
+        }
+    }
+
+    pub fn candidate(&self) -> Candidate {
+        Candidate { subject: self.request.subject.clone(), retried: !self.past.diverged.is_empty() }
+    }
+
+    /// A retry needs a crew chosen for it, and only a first probe is shared. A repair may be called
+    /// off, which would void any steps after it.
+    pub fn runs_alone(&self) -> bool {
+        !self.past.diverged.is_empty()
+            || self.past.casualties > 1
+            || matches!(self.request.subject.purpose(), Some(Purpose::Repair(_)))
+    }
+
+    /// The seal of its entity's type and its handler.
+    pub fn kind(&self) -> Seal {
+        Seal::of(&(self.request.subject.entity.kind(), &self.request.handler))
+    }
+
+    /// What it adds to a dispatch.
+    pub fn bytes(&self) -> usize {
+        let events = self.prelude.iter().flat_map(|(tape, _)| &tape.events);
+        self.request.body.len() + events.map(Event::size).sum::<usize>()
+    }
+}

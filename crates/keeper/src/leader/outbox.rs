@@ -1,0 +1,292 @@
+//! Offers a shard's batches of sends to their receivers, and logs the receipts.
+//!
+//! Each stream is a go-back-N window. The leader holds only the batches in that window. Those behind
+//! it stay in the store, and the log states them again when there is room, so neither a burst nor a
+//! dead receiver costs the leader memory, and a new leader reads one row for each stream.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+use twinrun_proto::disk::Damaged;
+use twinrun_proto::proof::Proven;
+use twinrun_proto::stream::{Batch, Epoch, Receipt, Report, StreamId};
+use twinrun_proto::{Moment, ShardId, codec, limits};
+use twinrun_shard::Tables;
+use twinrun_shard::entry::Item;
+use twinrun_shard::rows::OutboundKey;
+use twinrun_shard::sends::Sending;
+
+use super::action::{Action, StreamMessage};
+use super::proposal::Proposal;
+use super::timing::{ACKNOWLEDGE_EVERY, ACKNOWLEDGE_UNFINISHED_AFTER, OFFER_AGAIN};
+
+/// How much a stream may have on its way. It bounds what a burst adds to one of its receiver's entries.
+const WINDOW_SENDS: u64 = 1024;
+const WINDOW_BYTES: usize = limits::BATCH_BYTES;
+
+pub struct Outbox {
+    epoch: Epoch,
+    /// By receiver.
+    streams: BTreeMap<ShardId, Stream>,
+    /// No stream has anything to do before this.
+    due: Moment,
+}
+
+struct Stream {
+    to: ShardId,
+    /// The end of the last committed batch.
+    next: u64,
+    /// The end of the window.
+    offered: u64,
+    window: VecDeque<Proven<Batch>>,
+    window_bytes: usize,
+    is_restating: bool,
+    /// The latest, which shows the batches in `taken` as taken.
+    receipt: Option<Proven<Receipt>>,
+    /// Batches that are taken and not yet acknowledged in the log, and since when.
+    taken: VecDeque<(Range<u64>, Moment)>,
+    acknowledge_at: Moment,
+    offer_again_at: Moment,
+    silences: u32,
+    /// Every offer behind a lost one reports the gap, and one repeat of the window answers them all.
+    has_filled_gap: bool,
+}
+
+impl Outbox {
+    /// Begins a new epoch. It must be the first thing that a leader logs.
+    pub fn load(
+        epoch: Epoch,
+        tables: &mut Tables,
+        proposal: &mut Proposal,
+    ) -> Result<Self, Damaged> {
+        proposal.push_first(Item::Sending(Sending::Epoch(epoch)), 0);
+        let mut streams = BTreeMap::new();
+        for (key, row) in tables.list::<OutboundKey>(&[], usize::MAX)? {
+            let to = codec::decode(&key[1..]).map_err(|error| Damaged(error.to_string()))?;
+            let mut stream = Stream { next: row.next, ..Stream::new(to, row.acknowledged) };
+            stream.refill(proposal);
+            proposal.push(Item::Sending(Sending::Probe(to)));
+            streams.insert(to, stream);
+        }
+        Ok(Self { epoch, streams, due: Moment::NEVER })
+    }
+
+    /// Takes a batch that the log has proven, for the first time or again.
+    pub fn offer(
+        &mut self,
+        now: Moment,
+        batch: Proven<Batch>,
+        proposal: &mut Proposal,
+        actions: &mut Vec<Action>,
+    ) {
+        let (to, first) = (batch.statement.stream.to, batch.statement.first);
+        let stream = self.streams.entry(to).or_insert_with(|| Stream::new(to, first));
+        stream.next = stream.next.max(batch.statement.end());
+        if first != stream.offered || !stream.is_restating && stream.is_full() {
+            return stream.refill(proposal);
+        }
+        stream.offered = batch.statement.end();
+        stream.window_bytes += batch.statement.bytes();
+        actions.push(stream.offer(&batch));
+        stream.window.push_back(batch);
+        if stream.offer_again_at == Moment::NEVER {
+            stream.offer_again_at = now + OFFER_AGAIN.pause(stream.silences);
+            self.due = self.due.min(stream.offer_again_at);
+        }
+    }
+
+    pub fn note_restated(&mut self, to: ShardId, proposal: &mut Proposal) {
+        if let Some(stream) = self.streams.get_mut(&to) {
+            stream.is_restating = false;
+            stream.refill(proposal);
+        }
+    }
+
+    /// The receipt's proof has been checked.
+    pub fn handle_receipt(
+        &mut self,
+        now: Moment,
+        receipt: &Proven<Receipt>,
+        proposal: &mut Proposal,
+    ) {
+        let Receipt { stream: id, taken, .. } = receipt.statement;
+        let Some(stream) = self.streams.get_mut(&id.to) else { return };
+        let is_taken =
+            |it: &Proven<Batch>| it.statement.stream == id && it.statement.end() <= taken;
+        match &stream.receipt {
+            Some(last) if last.statement.stream == id => {
+                let place = |it: &Proven<Receipt>| (it.proof.place.term, it.proof.place.index);
+                if place(receipt) < place(last) {
+                    return;
+                }
+                // Its receiver has lost commits, so this one does not show all that the last did.
+                if taken < last.statement.taken {
+                    stream.acknowledge(u64::MAX, proposal);
+                }
+            }
+            _ if stream.window.front().is_some_and(is_taken) => {
+                stream.acknowledge(u64::MAX, proposal)
+            }
+            _ => return,
+        }
+        stream.receipt = Some(receipt.clone());
+
+        let before = stream.window.len();
+        while let Some(batch) = stream.window.pop_front_if(|batch| is_taken(batch)) {
+            stream.window_bytes -= batch.statement.bytes();
+            stream.taken.push_back((batch.statement.positions(), now));
+        }
+        if stream.window.len() < before {
+            (stream.silences, stream.has_filled_gap) = (0, false);
+            stream.offer_again_at =
+                if stream.window.is_empty() { Moment::NEVER } else { now + OFFER_AGAIN.first };
+            stream.acknowledge_at = stream.acknowledge_at.min(now + ACKNOWLEDGE_EVERY);
+            self.due = self.due.min(stream.acknowledge_at);
+            stream.refill(proposal);
+        }
+        // Replies cannot use the receipts of an earlier epoch, so they are waiting for the log.
+        if id.epoch != self.epoch {
+            stream.acknowledge(u64::MAX, proposal);
+        }
+    }
+
+    /// A report counts only for an outstanding send, so its batch is acknowledged first.
+    pub fn handle_report(&mut self, report: Box<Proven<Report>>, proposal: &mut Proposal) {
+        let id = report.statement.send.id;
+        if let Some(stream) = self.streams.get_mut(&id.stream.to) {
+            stream.acknowledge(id.position.saturating_add(1), proposal);
+        }
+        let bytes = report.statement.refusal.as_ref().map_or(0, String::len);
+        proposal.push_sized(Item::Sending(Sending::Settle(report)), bytes);
+    }
+
+    pub fn handle_gap(&mut self, id: StreamId, actions: &mut Vec<Action>) {
+        if let Some(stream) = self.streams.get_mut(&id.to).filter(|it| !it.has_filled_gap) {
+            stream.has_filled_gap = true;
+            actions.extend(stream.window.iter().map(|batch| stream.offer(batch)));
+        }
+    }
+
+    /// The last leader of that shard has forgotten the offers that it had not logged.
+    pub fn handle_new_leader(
+        &mut self,
+        to: ShardId,
+        proposal: &mut Proposal,
+        actions: &mut Vec<Action>,
+    ) {
+        if let Some(stream) = self.streams.get_mut(&to) {
+            (stream.silences, stream.has_filled_gap) = (0, false);
+            actions.extend(stream.window.iter().map(|batch| stream.offer(batch)));
+            if stream.window.is_empty() {
+                proposal.push(Item::Sending(Sending::Probe(to)));
+            }
+        }
+    }
+
+    /// Whether a client may be shown this receipt. After lost commits, one of an earlier epoch can
+    /// speak of positions that have since been given to other sends.
+    pub fn is_current(&self, receipt: &Receipt) -> bool {
+        receipt.stream.epoch == self.epoch
+    }
+
+    pub fn latest_receipt(&self, to: ShardId) -> Option<&Proven<Receipt>> {
+        self.streams.get(&to)?.receipt.as_ref().filter(|it| self.is_current(&it.statement))
+    }
+
+    pub fn poll(&mut self, now: Moment, proposal: &mut Proposal) {
+        if now < self.due {
+            return;
+        }
+        self.due = Moment::NEVER;
+        for stream in self.streams.values_mut() {
+            if stream.offer_again_at <= now {
+                stream.start_over(proposal);
+            }
+            // Those that are nearly due go along, so that a quiet shard logs one entry for them all.
+            if stream.acknowledge_at <= now + ACKNOWLEDGE_EVERY / 2 {
+                stream.acknowledge_finished(now, proposal);
+            }
+            self.due = self.due.min(stream.offer_again_at).min(stream.acknowledge_at);
+        }
+    }
+
+    pub fn next_wake(&self) -> Moment {
+        self.due
+    }
+}
+
+impl Stream {
+    fn new(to: ShardId, first: u64) -> Self {
+        Self {
+            to,
+            next: first,
+            offered: first,
+            window: VecDeque::new(),
+            window_bytes: 0,
+            is_restating: false,
+            receipt: None,
+            taken: VecDeque::new(),
+            acknowledge_at: Moment::NEVER,
+            offer_again_at: Moment::NEVER,
+            silences: 0,
+            has_filled_gap: false,
+        }
+    }
+
+    fn offer(&self, batch: &Proven<Batch>) -> Action {
+        let message = StreamMessage::Offer(batch.clone());
+        Action::Ask { to: self.to, silences: self.silences, message }
+    }
+
+    fn window_sends(&self) -> u64 {
+        self.window.front().map_or(0, |first| self.offered - first.statement.first)
+    }
+
+    fn is_full(&self) -> bool {
+        self.window_sends() >= WINDOW_SENDS || self.window_bytes >= WINDOW_BYTES
+    }
+
+    /// Asks the log for the batches behind the window, as far as there is room for them.
+    fn refill(&mut self, proposal: &mut Proposal) {
+        if self.offered < self.next && !self.is_restating && !self.is_full() {
+            self.is_restating = true;
+            let (sends, bytes) =
+                (WINDOW_SENDS - self.window_sends(), WINDOW_BYTES - self.window_bytes);
+            let (to, first) = (self.to, self.offered);
+            proposal.push(Item::Sending(Sending::Restate { to, first, sends, bytes }));
+        }
+    }
+
+    /// Has the window stated afresh. The new statements carry the present floor, without which a
+    /// receiver that has lost commits would wait for batches that the sender has forgotten.
+    fn start_over(&mut self, proposal: &mut Proposal) {
+        self.acknowledge(u64::MAX, proposal);
+        self.offered -= self.window_sends();
+        self.window.clear();
+        (self.window_bytes, self.has_filled_gap, self.offer_again_at) = (0, false, Moment::NEVER);
+        self.silences = self.silences.wrapping_add(1);
+        self.refill(proposal);
+    }
+
+    fn acknowledge_finished(&mut self, now: Moment, proposal: &mut Proposal) {
+        let committed = self.receipt.as_ref().map(|receipt| &receipt.statement.committed);
+        let is_due = |(batch, since): &&(Range<u64>, Moment)| {
+            committed.is_some_and(|committed| committed.covers(batch.clone()))
+                || now - *since >= ACKNOWLEDGE_UNFINISHED_AFTER
+        };
+        let through = self.taken.iter().take_while(is_due).last().map_or(0, |(batch, _)| batch.end);
+        self.acknowledge(through, proposal);
+        self.acknowledge_at =
+            if self.taken.is_empty() { Moment::NEVER } else { now + ACKNOWLEDGE_EVERY };
+    }
+
+    /// Logs the receipt for the taken batches that start below `end`.
+    fn acknowledge(&mut self, end: u64, proposal: &mut Proposal) {
+        let count = self.taken.partition_point(|(batch, _)| batch.start < end);
+        if let Some((last, _)) = self.taken.drain(..count).next_back()
+            && let Some(receipt) = self.receipt.clone()
+        {
+            proposal.push(Item::Sending(Sending::Acknowledge { receipt, through: last.end }));
+        }
+    }
+}

@@ -1,0 +1,164 @@
+//! What waits for one entity, and which of it goes into the entity's next run.
+
+use std::collections::VecDeque;
+
+use smallvec::SmallVec;
+use twinrun_proto::disk::Damaged;
+use twinrun_proto::stream::SendId;
+use twinrun_proto::{InvocationId, limits};
+
+use super::invocation::{Class, Invocation, Sender};
+
+/// The most steps in one run. It bounds how long a run keeps a worker's thread.
+pub const LONGEST_RUN: usize = 1024;
+/// How many waiting sends a run may pass over in search of one that can go.
+const LOOKAHEAD: usize = 256;
+
+pub type Ids = SmallVec<[InvocationId; 2]>;
+
+pub struct Queue {
+    /// Clients' calls and repairs, which are open and have no order to keep.
+    pub calls: VecDeque<InvocationId>,
+    /// In the order in which they arrived.
+    pub sends: VecDeque<(Sender, WaitingSend)>,
+    pub is_running: bool,
+    /// It waits in line for the shard to have room for its next send.
+    pub is_starved: bool,
+    /// The most steps in its next run. It shrinks when copies stop runs early.
+    pub stride: usize,
+    sends_go_first: bool,
+}
+
+pub enum WaitingSend {
+    /// Straight from its batch, which may not be logged yet.
+    Fresh(Box<Invocation>),
+    /// It is read from its row when its turn comes.
+    Stored(SendId),
+    Open(InvocationId),
+}
+
+/// The open invocations, as a queue sees them.
+pub trait Opener {
+    fn get(&self, id: InvocationId) -> &Invocation;
+
+    /// Opens a send whose turn has come, and starts any prelude. `None` if it is not to run.
+    fn open(&mut self, sender: Sender, send: WaitingSend) -> Result<Option<InvocationId>, Damaged>;
+
+    /// How many more sends of this class may be at the workers.
+    fn room(&self, class: Class) -> usize;
+}
+
+/// A run as it is put together.
+#[derive(Default)]
+pub struct Steps {
+    pub ids: Ids,
+    /// How many are sends, by class.
+    pub sends: [usize; 2],
+    /// The class of a send that the shard had no room for.
+    pub starved: Option<Class>,
+    bytes: usize,
+    casualties: u8,
+    is_closed: bool,
+}
+
+impl Default for Queue {
+    fn default() -> Self {
+        Self {
+            calls: VecDeque::new(),
+            sends: VecDeque::new(),
+            is_running: false,
+            is_starved: false,
+            stride: LONGEST_RUN,
+            sends_go_first: false,
+        }
+    }
+}
+
+impl Queue {
+    pub fn is_empty(&self) -> bool {
+        self.calls.is_empty() && self.sends.is_empty()
+    }
+
+    /// Calls and sends take turns to go first, and each may have half of a run, so that neither
+    /// waits for a backlog of the other.
+    pub fn take_run(&mut self, open: &mut impl Opener) -> Result<Steps, Damaged> {
+        let mut steps = Steps::default();
+        let is_shared = !self.calls.is_empty() && !self.sends.is_empty();
+        let half = if is_shared { self.stride.div_ceil(2) } else { self.stride };
+        self.sends_go_first = !self.sends_go_first;
+        if self.sends_go_first {
+            self.take_sends(&mut steps, half, open)?;
+            self.take_calls(&mut steps, self.stride, open);
+        } else {
+            self.take_calls(&mut steps, half, open);
+            self.take_sends(&mut steps, self.stride, open)?;
+        }
+        Ok(steps)
+    }
+
+    fn take_calls(&mut self, steps: &mut Steps, most: usize, open: &impl Opener) {
+        while steps.ids.len() < most
+            && self.calls.pop_front_if(|id| steps.add(*id, open.get(*id))).is_some()
+        {}
+    }
+
+    /// Takes sends from the front, but none that is behind an absent one of the same sender.
+    fn take_sends(
+        &mut self,
+        steps: &mut Steps,
+        most: usize,
+        open: &mut impl Opener,
+    ) -> Result<(), Damaged> {
+        let (mut passed, mut blocked) = (Vec::new(), Vec::new());
+        while steps.ids.len() < most
+            && passed.len() < LOOKAHEAD
+            && !steps.is_closed
+            && let Some((sender, send)) = self.sends.pop_front()
+        {
+            // A run leaves half of the room to others, so that a few slow entities cannot use it up.
+            let class = sender.class;
+            if steps.sends[class as usize] >= open.room(class).div_ceil(2) {
+                steps.starved = Some(class);
+                passed.push((sender, send));
+                break;
+            }
+            let Some(id) = open.open(sender, send)? else { continue };
+            let invocation = open.get(id);
+            let is_blocked = blocked.contains(&sender.entity);
+            if invocation.is_away && !is_blocked {
+                blocked.push(sender.entity);
+            }
+            if invocation.is_away || is_blocked {
+                passed.push((sender, WaitingSend::Open(id)));
+            } else if steps.add(id, invocation) {
+                steps.sends[class as usize] += 1;
+            } else {
+                passed.push((sender, WaitingSend::Open(id)));
+                break;
+            }
+        }
+        passed.into_iter().rev().for_each(|send| self.sends.push_front(send));
+        Ok(())
+    }
+}
+
+impl Steps {
+    /// A run of one step that its entity's hold has chosen.
+    pub fn only(id: Option<InvocationId>) -> Self {
+        Self { ids: id.into_iter().collect(), ..Self::default() }
+    }
+
+    /// Returns false if the invocation cannot share this run.
+    fn add(&mut self, id: InvocationId, invocation: &Invocation) -> bool {
+        let is_alone = invocation.runs_alone();
+        let differs = is_alone || invocation.past.casualties != self.casualties;
+        if self.is_closed || differs && !self.ids.is_empty() {
+            return false;
+        }
+        self.ids.push(id);
+        self.bytes += invocation.bytes();
+        self.casualties = invocation.past.casualties;
+        self.is_closed = is_alone || self.bytes >= limits::BATCH_BYTES;
+        true
+    }
+}

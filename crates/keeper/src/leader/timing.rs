@@ -1,0 +1,35 @@
+//! Every timeout and interval of a shard's leader.
+
+use std::time::Duration;
+
+use twinrun_proto::Backoff;
+
+const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+/// A batch is logged along with its first turn, which costs no extra entry. If no turn comes in this
+/// time, as when its entities are busy, it is logged alone so that its sender may go on.
+pub const ACCEPT_WITHIN: Duration = ms(20);
+/// Batches are offered again after this long with no sign that they were taken. It must be well over
+/// [`ACCEPT_WITHIN`] plus a round trip. A new leader or a gap in the stream does not wait for it.
+pub const OFFER_AGAIN: Backoff = Backoff::new(ms(200), ms(1000));
+/// Receipts are cumulative, so only one in this time is logged. Until then the batches stay rows.
+pub const ACKNOWLEDGE_EVERY: Duration = ms(50);
+/// A batch whose sends have not all committed is acknowledged only this long after it was taken,
+/// as each of those then needs a row of its own.
+pub const ACKNOWLEDGE_UNFINISHED_AFTER: Duration = ms(100);
+/// How often the receivers of outstanding sends are asked about them, in case a report was lost.
+pub const INQUIRE_EVERY: Duration = ms(1000);
+/// A parked send waits for a new build or another state of its entity, which may take days.
+pub const RETRY_PARKED: Backoff = Backoff::new(ms(250), ms(60_000));
+/// A send that has waited this long is listed for an operator, whatever it waits for.
+pub const LIST_SEND_AFTER: Duration = ms(5000);
+
+/// After this long, callers are told that the invocation is committed and a send is pending.
+pub const TELL_PENDING_AFTER: Duration = ms(100);
+/// For this long, a reply that waits for its sends counts as work in hand, so that a slow receiver
+/// slows its senders. A longer wait means a blocked entity, which must not take others' room.
+pub const WAITING_REPLY_COUNTS_FOR: Duration = ms(1000);
+/// After this long, a reply is dropped. A caller that still waits asks again.
+pub const FORGET_REPLY_AFTER: Duration = ms(5000);

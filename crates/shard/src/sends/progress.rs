@@ -1,0 +1,55 @@
+//! What a sending shard's rows say of an invocation's direct sends.
+
+use twinrun_proto::client::Sends;
+use twinrun_proto::disk::Damaged;
+use twinrun_proto::proof::{Conclusion, End};
+use twinrun_proto::stream::Undelivered;
+use twinrun_proto::{InvocationId, ShardId};
+
+use super::rows::{OutboundKey, OutstandingKey, UndeliveredKey, UndeliveredRow};
+use crate::Tables;
+use crate::turns::refusal;
+
+pub fn sends_of(conclusion: &Conclusion) -> impl Iterator<Item = OutstandingKey> {
+    let sends: &[(ShardId, u64)] = match &conclusion.end {
+        End::Committed { sends, .. } => sends,
+        _ => &[],
+    };
+    sends.iter().map(|&(to, position)| OutstandingKey { to, position })
+}
+
+/// Whether the log has yet to learn how this send ended.
+pub fn is_pending(tables: &mut Tables, send: OutstandingKey) -> Result<bool, Damaged> {
+    let stream = tables.get(&OutboundKey(send.to))?;
+    let is_on_its_way =
+        stream.is_some_and(|it| (it.acknowledged..it.next).contains(&send.position));
+    Ok(is_on_its_way || tables.size_of(&send)? > 0)
+}
+
+pub(crate) fn progress_at_commit(conclusion: &Conclusion) -> Sends {
+    if sends_of(conclusion).next().is_some() { Sends::Pending } else { Sends::Committed }
+}
+
+/// `root` is the shard that held the invocation's entity when the cluster was founded.
+pub(crate) fn progress(
+    tables: &mut Tables,
+    root: ShardId,
+    conclusion: &Conclusion,
+) -> Result<Sends, Damaged> {
+    let mut undelivered = Vec::new();
+    for (index, send) in (0..).zip(sends_of(conclusion)) {
+        if is_pending(tables, send)? {
+            return Ok(Sends::Pending);
+        }
+        if let Some(UndeliveredRow { to, handler, reason }) = tables.get(&UndeliveredKey(send))? {
+            undelivered.push(Undelivered { index, target: Some((to, handler)), reason });
+        } else if let Some(row) =
+            tables.get(&InvocationId::of_send(root, send.to, send.position))?
+        {
+            // This is how release 0.1 recorded a bounce.
+            let reason = refusal(&row.end).unwrap_or_default();
+            undelivered.push(Undelivered { index, target: None, reason });
+        }
+    }
+    Ok(if undelivered.is_empty() { Sends::Committed } else { Sends::Bounced(undelivered) })
+}

@@ -1,0 +1,188 @@
+//! The rows that hold streams and their sends.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize, Serializer};
+use twinrun_proto::disk::Table;
+use twinrun_proto::positions::Positions;
+use twinrun_proto::stream::{Batch, Epoch, PendingSend, SendId, StreamId, TrackedSend};
+use twinrun_proto::{Entity, InvocationId, Name, ShardId, Timestamp};
+
+use crate::rows::{Key, RawKey};
+
+/// The epoch of the sends that this shard makes from now on.
+#[derive(Serialize)]
+pub struct EpochKey;
+
+/// By receiver.
+#[derive(Serialize)]
+pub struct OutboundKey(pub ShardId);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outbound {
+    /// The receiver has taken everything below this position. The batches from here on are rows.
+    pub acknowledged: u64,
+    pub next: u64,
+    /// Of the position before `next`, if there is one.
+    pub epoch: Option<Epoch>,
+}
+
+#[derive(Serialize)]
+pub struct BatchKey {
+    pub to: ShardId,
+    #[serde(with = "postcard::fixint::be")]
+    pub first: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Unacknowledged {
+    pub batch: Batch,
+    pub since: Timestamp,
+    /// Why release 0.1, which parked sends at their sender, had parked this batch's only send.
+    pub parked: Option<String>,
+}
+
+/// A send as its invocation's conclusion names it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub struct OutstandingKey {
+    pub to: ShardId,
+    pub position: u64,
+}
+
+impl OutstandingKey {
+    pub fn range(to: ShardId, positions: &Range<u64>) -> Range<Self> {
+        Self { to, position: positions.start }..Self { to, position: positions.end }
+    }
+}
+
+impl From<SendId> for OutstandingKey {
+    fn from(SendId { stream, position }: SendId) -> Self {
+        Self { to: stream.to, position }
+    }
+}
+
+/// A direct send that had not committed when its batch was acknowledged.
+#[derive(Serialize, Deserialize)]
+pub struct Outstanding {
+    pub send: TrackedSend,
+    pub handler: Name,
+}
+
+/// Finds a direct send that ended without a commit. Like its invocation's ID, it is kept for ever.
+pub struct UndeliveredKey(pub OutstandingKey);
+
+#[derive(Serialize, Deserialize)]
+pub struct UndeliveredRow {
+    pub to: Entity,
+    pub handler: Name,
+    pub reason: String,
+}
+
+impl Key for UndeliveredKey {
+    type Row = UndeliveredRow;
+    const TABLE: Table = Table::Ids;
+
+    fn raw(&self) -> RawKey {
+        // The directory makes no sends, so no invocation has this ID.
+        InvocationId::of_send(ShardId::DIRECTORY, self.0.to, self.0.position).raw()
+    }
+}
+
+/// By sender: the stream that this shard last took a batch of.
+#[derive(Serialize)]
+pub struct InboundKey(pub ShardId);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Inbound {
+    pub epoch: Epoch,
+    pub taken: u64,
+    /// The latest that the sender has stated.
+    pub floor: u64,
+    pub committed: Positions,
+}
+
+/// How far an earlier stream was taken. It is kept for ever, because a sender that loses commits
+/// may offer its batches again.
+#[derive(Serialize)]
+pub struct PastStreamKey(pub StreamId);
+
+/// By sender: the positions that were used under release 0.1, which ran sends in any order.
+#[derive(Serialize)]
+pub struct ReleasedKey(pub ShardId);
+
+/// Sorts the sends from one entity to another in the order in which they were made, as a shard that
+/// a split makes has a higher number than its parent.
+pub struct QueuedKey(pub SendId);
+
+impl Serialize for QueuedKey {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let SendId { stream: StreamId { from, to, epoch }, position } = self.0;
+        let key = (to.0.to_be_bytes(), from.0.to_be_bytes(), position.to_be_bytes(), epoch);
+        key.serialize(serializer)
+    }
+}
+
+/// A send that this shard has taken, and that has not ended.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Queued {
+    pub id: SendId,
+    pub send: PendingSend,
+    pub since: Timestamp,
+    pub parked: Option<Parked>,
+}
+
+/// Why a send has given up its place to later ones.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Parked {
+    pub reason: String,
+    pub retry: Retry,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Retry {
+    /// After pauses that grow.
+    Automatic,
+    /// It may have had effects, which another run could repeat.
+    Never,
+}
+
+/// By sender.
+#[derive(Serialize)]
+pub struct LossesKey(pub ShardId);
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Losses(pub Vec<Loss>);
+
+/// Positions on which two shards disagree, because one of them has lost commits.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loss {
+    /// The first position of the batch that showed it.
+    pub found_at: SendId,
+    pub positions: Range<u64>,
+    pub side: Side,
+    pub since: Timestamp,
+}
+
+/// Which shard lost commits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Side {
+    /// The receiver has taken sends whose commits are gone.
+    Sender,
+    /// The sender has forgotten sends on the strength of receipts whose commits are gone.
+    Receiver,
+}
+
+impl Loss {
+    pub fn describe(&self) -> String {
+        let (StreamId { from, to, .. }, Range { start, end }) =
+            (self.found_at.stream, &self.positions);
+        let sends =
+            format!("up to {} sends (positions {start} to {end}) from shard {from}", end - start);
+        match self.side {
+            Side::Sender => {
+                format!("shard {to} took {sends}, which then lost the commits that made them")
+            }
+            Side::Receiver => format!("shard {to} lost commits, and with them {sends}"),
+        }
+    }
+}
