@@ -59,9 +59,8 @@ impl Content {
         match table {
             Table::State => {
                 let entity = str::from_utf8(key).ok().and_then(|name| name.parse().ok());
-                let sealed = entity.zip(codec::decode::<Record>(value).ok());
-                let sealed = sealed.filter(|(entity, record)| record.is_intact(entity));
-                let (entity, record) = sealed.ok_or_else(|| damaged("fails its seal"))?;
+                let entity = entity.ok_or_else(|| damaged("names no entity"))?;
+                let (record, _) = twinrun_shard::decode_state(&entity, value)?;
                 Ok(Self::Entity(entity, record))
             }
             Table::Ids => {

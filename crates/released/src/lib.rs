@@ -11,6 +11,7 @@
 //!
 //! From `twinrun-proto` it takes only names, seals and the codec, which stored rows pin anyway.
 
+pub mod divergence;
 pub mod effect;
 mod entry;
 mod evidence;

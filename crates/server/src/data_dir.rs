@@ -167,7 +167,9 @@ impl DataDir {
     pub fn divergences(&self, lane: u16, lanes: u16) -> Vec<Divergence> {
         let files = (lane..MOST_LANES_EVER).step_by(lanes.into()).map(divergences_file);
         let mut reports: Vec<_> = files
-            .filter_map(|file| self.load::<Vec<Divergence>>(&file, FORMAT))
+            .filter_map(|file| {
+                self.load(&file, FORMAT).or_else(|| self.divergences_in_format_1(&file))
+            })
             .flatten()
             .collect();
         reports.sort_by_key(|report| (report.at, report.id.to_string()));

@@ -13,7 +13,7 @@ use super::rows::ViewKey;
 use super::sends::{self, Streams};
 use super::tables::Slot;
 use super::{Answer, Note, Said, Tables, WARM_KEYS};
-use crate::directory;
+use crate::{directory, history};
 
 pub struct Applying<'a> {
     pub shard: ShardId,
@@ -28,6 +28,7 @@ pub struct Applying<'a> {
     pub voided: u64,
     pub timers_set: u32,
     pub streams: Streams,
+    pub history: history::Writer,
     /// Decoded once however many changes the entry holds, as when hundreds of workers join.
     view: Option<Slot<View>>,
 }
@@ -57,12 +58,14 @@ impl<'a> Applying<'a> {
         tables: &'a mut Tables,
     ) -> Self {
         let (seals, said, notes, voided, timers_set, streams, view) = Default::default();
+        let history = history::Writer::new(shard);
         Self {
             shard,
             shape,
             index,
             at,
             tables,
+            history,
             seals,
             said,
             notes,
@@ -79,6 +82,7 @@ impl<'a> Applying<'a> {
             self.tolerate_void(result)?;
         }
         self.finish_streams();
+        self.history.finish(self.tables);
         if let Some(view) =
             self.view.take().inspect(|slot| self.tables.save(slot)).and_then(|slot| slot.row)
         {

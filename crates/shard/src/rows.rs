@@ -9,7 +9,7 @@ use twinrun_proto::effect::{Effect, EffectKey, Settlement, Token};
 use twinrun_proto::outcome::{Crew, Outgoing};
 use twinrun_proto::positions::Positions;
 use twinrun_proto::proof::Conclusion;
-use twinrun_proto::request::{Record, Request};
+use twinrun_proto::request::Request;
 use twinrun_proto::stream::Epoch;
 use twinrun_proto::tape::Tape;
 use twinrun_proto::view::View;
@@ -25,15 +25,6 @@ pub trait Key {
     const TABLE: Table;
 
     fn raw(&self) -> RawKey;
-}
-
-impl Key for Entity {
-    type Row = Record;
-    const TABLE: Table = Table::State;
-
-    fn raw(&self) -> RawKey {
-        RawKey::from_slice(self.as_str().as_bytes())
-    }
 }
 
 /// Of sends, only those that ended without a commit have a row.
@@ -69,6 +60,7 @@ macro_rules! book {
 
 book! {
     b'E' EpochKey => Epoch,
+    b'H' OpenPageKey => crate::history::OpenPage,
     b'I' InboundKey => Inbound,
     b'L' LossesKey => Losses,
     b'O' OutboundKey => Outbound,
@@ -93,6 +85,9 @@ pub struct Strikes {
     pub id: InvocationId,
     pub crews: Vec<Crew>,
 }
+
+#[derive(Serialize)]
+pub struct OpenPageKey;
 
 #[derive(Serialize)]
 pub struct ViewKey;

@@ -1,5 +1,7 @@
 //! A shard's rows: a store that holds only what two replicas agree on, and an overlay above it.
 
+mod state;
+
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
@@ -8,9 +10,9 @@ use serde::{Deserialize, Serialize};
 use twinrun_proto::disk::{Damaged, Row, Store, Table};
 use twinrun_proto::fault::{FaultKind, Faults};
 use twinrun_proto::proof::Conclusion;
-use twinrun_proto::request::Record;
 use twinrun_proto::{Entity, InvocationId, Seal, codec};
 
+pub use self::state::{State, decode_state};
 use super::overlay::{Address, Overlay};
 use super::rows::{BookKey, Hold, HoldKey, Key, RawKey};
 
@@ -83,7 +85,7 @@ pub struct Tables {
     may_have_holds: Option<bool>,
     faults: Faults,
     /// Earlier records, kept only while the `stale_state` fault needs them.
-    earlier: Map<RawKey, Bytes>,
+    earlier: Map<Entity, Bytes>,
 }
 
 impl Tables {
@@ -135,21 +137,6 @@ impl Tables {
         let digest = self.read(address, |value| row_digest(address.hash, value))?;
         self.write(address, digest, None::<&()>);
         Ok(())
-    }
-
-    /// An entity's record, with its seal checked.
-    pub fn record(&mut self, entity: &Entity) -> Result<Slot<Record>, Damaged> {
-        let mut slot = self.open(entity)?;
-        if let Some(record) = &slot.row
-            && let Some(damaged) = self.expose_to_faults(entity, record)
-        {
-            self.store.put(Table::State, &slot.key, damaged.as_deref());
-            (slot.digest, slot.row) = parse(slot.hash, damaged.as_deref())?;
-        }
-        if slot.row.as_ref().is_some_and(|record| !record.is_intact(entity)) {
-            return Err(Damaged(format!("the record of {:?} fails its seal", entity.as_str())));
-        }
-        Ok(slot)
     }
 
     /// Every turn asks, and in most shards no entity is ever held.
@@ -214,6 +201,35 @@ impl Tables {
         Ok(rows.into_iter().map(|(key, value)| Row { table: Table::Book, key, value }).collect())
     }
 
+    pub(crate) fn read_bytes<T>(
+        &mut self,
+        table: Table,
+        key: &[u8],
+        look: impl FnOnce(Option<&[u8]>) -> T,
+    ) -> Result<T, Damaged> {
+        self.read(Address::new(table, key), look)
+    }
+
+    /// Changes a row from `old` to `new`. `None` is an absent row.
+    pub(crate) fn replace_bytes(
+        &mut self,
+        table: Table,
+        key: &[u8],
+        old: Option<&[u8]>,
+        new: Option<&[u8]>,
+    ) {
+        // `hold` asks only the store, which would not know of a hold that is written here.
+        if table == Table::Book && key.first() == Some(&HoldKey::PREFIX) {
+            self.may_have_holds = Some(true);
+        }
+        if old.is_some() || new.is_some() {
+            let address = Address::new(table, key);
+            self.overlay
+                .put(address, new.map(|new| move |buffer: &mut Vec<u8>| buffer.extend(new)));
+            self.sum.replace(row_digest(address.hash, old), row_digest(address.hash, new));
+        }
+    }
+
     fn write<R: Serialize>(&mut self, address: Address, old_digest: u64, row: Option<&R>) {
         if row.is_some() || old_digest != 0 {
             let write = row.map(|row| |buffer: &mut _| codec::encode_into(row, buffer));
@@ -232,43 +248,15 @@ impl Tables {
             None => look(self.store.get(address.table, address.key)?.as_deref()),
         })
     }
-
-    /// What an injected fault turns the stored row into. It stays so until it is repaired.
-    fn expose_to_faults(&mut self, entity: &Entity, record: &Record) -> Option<Option<Bytes>> {
-        if let Some(hit) = self.faults.chance(FaultKind::FlipState, Some(entity)) {
-            return Some(Some(hit.corrupt(&codec::encode(record))));
-        }
-        if !self.faults.is_armed(FaultKind::StaleState) {
-            return None;
-        }
-        let (key, value) = (entity.raw(), codec::encode(record));
-        if self.faults.chance(FaultKind::StaleState, Some(entity)).is_some() {
-            // Failing a remembered one, the oldest valid value of any entity is its absence.
-            return Some(self.earlier.remove(&key).filter(|earlier| *earlier != value));
-        }
-        if self.earlier.len() < 10_000 {
-            self.earlier.entry(key).or_insert(value);
-        }
-        None
-    }
 }
 
 impl twinrun_released::Rows for Tables {
     fn get(&mut self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, Damaged> {
-        self.read(Address::new(table, key), |value| value.map(<[u8]>::to_vec))
+        self.read_bytes(table, key, |value| value.map(<[u8]>::to_vec))
     }
 
     fn replace(&mut self, table: Table, key: &[u8], old: Option<&[u8]>, new: Option<&[u8]>) {
-        // `hold` asks only the store, which would not know of a hold that is written here.
-        if table == Table::Book && key.first() == Some(&HoldKey::PREFIX) {
-            self.may_have_holds = Some(true);
-        }
-        if old.is_some() || new.is_some() {
-            let address = Address::new(table, key);
-            self.overlay
-                .put(address, new.map(|new| move |buffer: &mut Vec<u8>| buffer.extend(new)));
-            self.sum.replace(row_digest(address.hash, old), row_digest(address.hash, new));
-        }
+        self.replace_bytes(table, key, old, new);
     }
 }
 

@@ -12,9 +12,10 @@ use twinrun_proto::{InvocationId, Name, Seal, codec};
 
 use super::apply::{Applying, Halt, ensure};
 use super::entry::{Candidate, Turn, Witnesses};
+use super::history;
 use super::rows::{Hold, Stage, StrikesKey};
 use super::sends::Received;
-use super::tables::Slot;
+use super::tables::State;
 use super::{Said, sends};
 
 /// An invocation that is new to this shard, and that its entity's hold lets through.
@@ -35,7 +36,7 @@ impl Admitted {
     }
 
     /// The input seal that its copies attest.
-    pub fn input(&self, state: &Slot<Record>) -> Seal {
+    pub fn input(&self, state: &State) -> Seal {
         let resumed_on = self.suspended().map(|suspended| &suspended.tape);
         input_seal(Record::seal_of(state.row.as_ref()), resumed_on)
     }
@@ -77,7 +78,7 @@ impl Applying<'_> {
         &self,
         Witnesses { attempt, build, crew }: &Witnesses,
         admitted: &Admitted,
-        state: &Slot<Record>,
+        state: &State,
         outcome: &[u8],
         attestations: &[Seal],
     ) -> Result<(), Halt> {
@@ -107,11 +108,11 @@ impl Applying<'_> {
     fn commit(
         &mut self,
         admitted: &Admitted,
-        state: &Slot<Record>,
+        state: &State,
         commit: Commit,
         crew: &Crew,
     ) -> Result<(), Halt> {
-        let Commit { record, result, sends, effects, doubted, .. } = commit;
+        let Commit { record, handler, events, result, sends, effects, doubted } = commit;
         let (version, at) = (record.version, record.at);
         let entity = &admitted.subject.entity;
         ensure(record.is_intact(entity), "the new record fails its seal")?;
@@ -119,7 +120,17 @@ impl Applying<'_> {
             version == state.row.as_ref().map_or(1, |old| old.version + 1),
             "a version out of turn",
         )?;
-        self.tables.replace(state, Some(&record));
+        let past = history::Commit {
+            entity: entity.as_str(),
+            version,
+            at,
+            handler: &handler,
+            cause: admitted.cause().map(Name::as_str),
+            events: &events,
+            links: state.links.clone(),
+        };
+        let links = self.history.append(self.tables, past)?;
+        self.tables.replace_state(entity, state, &record, &links);
 
         let undelayed = self.commit_sends(admitted, sends, at)?;
         for effect in effects {

@@ -104,7 +104,7 @@ impl Leader {
     ) -> Result<(), Damaged> {
         if self.has_room_for_question(cx, asker) {
             cx.counters.reads += 1;
-            let row_bytes = tables.size_of(&entity)?;
+            let row_bytes = tables.state_size(&entity)?;
             self.proposal.ask_for_row(asker, Item::Read { entity, nonce }, row_bytes);
         }
         Ok(())

@@ -1,6 +1,7 @@
-//! Reads the `owner` and `view` files of Twinrun 0.1, which knew of no history.
+//! Reads the files of Twinrun 0.1, which knew of no history.
 
 use twinrun_net::config::Config;
+use twinrun_proto::divergence::Divergence;
 use twinrun_proto::history::Beginning;
 use twinrun_proto::view::View;
 use twinrun_proto::{HistoryId, Name, Seal};
@@ -13,6 +14,11 @@ impl DataDir {
     /// The cluster and the node.
     pub(super) fn owner_in_format_1(&self) -> Option<(Name, Name)> {
         self.load::<(Name, Name, Seal)>(OWNER, FORMAT).map(|(cluster, node, _)| (cluster, node))
+    }
+
+    pub(super) fn divergences_in_format_1(&self, file: &str) -> Option<Vec<Divergence>> {
+        let reports = self.load::<Vec<twinrun_released::divergence::Divergence>>(file, FORMAT)?;
+        Some(reports.into_iter().map(twinrun_shard::migration::divergence::report).collect())
     }
 
     /// Each keeper works out the history alone, so it must follow from what all of them store.

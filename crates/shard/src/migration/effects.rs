@@ -116,7 +116,9 @@ fn suspended(old: released::rows::Suspended) -> Result<Suspended, Damaged> {
     })
 }
 
-fn tape(released::tape::Tape { began, turn, seed, prelude, events }: released::tape::Tape) -> Tape {
+pub fn tape(
+    released::tape::Tape { began, turn, seed, prelude, events }: released::tape::Tape,
+) -> Tape {
     use released::tape::Observed as Old;
 
     let event = |released::tape::Event { call, asked, at, observed, .. }| {

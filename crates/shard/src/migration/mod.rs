@@ -11,6 +11,7 @@
 //! Every field is named here, so that a change to a stored type does not compile until it says what
 //! becomes of the release's data.
 
+pub mod divergence;
 mod effects;
 mod sends;
 pub mod view;
@@ -73,19 +74,17 @@ pub fn convert(shard: ShardId, rows: &[Row]) -> Result<Vec<Row>, Damaged> {
 /// Converts the book as part of the entry that is being applied. Rows that come out the same are
 /// not written.
 pub(crate) fn convert_in_place(shard: ShardId, tables: &mut Tables) -> Result<(), Damaged> {
-    use released::Rows;
-
     let old = tables.whole_book()?;
     let new = convert(shard, &old)?;
     let mut old: BTreeMap<_, _> = old.iter().map(|row| (&row.key[..], &row.value[..])).collect();
     for Row { key, value, .. } in &new {
         let before = old.remove(&key[..]);
         if before != Some(value) {
-            Rows::replace(tables, Table::Book, key, before, Some(value));
+            tables.replace_bytes(Table::Book, key, before, Some(value));
         }
     }
     for (key, before) in old {
-        Rows::replace(tables, Table::Book, key, Some(before), None);
+        tables.replace_bytes(Table::Book, key, Some(before), None);
     }
     Ok(())
 }

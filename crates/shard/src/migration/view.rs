@@ -67,7 +67,7 @@ fn standing(old: released::Standing) -> Standing {
     Standing { trust, strikes: old.strikes.into_iter().map(strike).collect() }
 }
 
-fn attempt(old: twinrun_released::outcome::AttemptId) -> AttemptId {
+pub(super) fn attempt(old: twinrun_released::outcome::AttemptId) -> AttemptId {
     AttemptId { shard: old.shard, term: old.term, number: old.number }
 }
 

@@ -1,0 +1,144 @@
+//! The history of commits: one append-only sequence of pages for each shard.
+//!
+//! A page holds consecutive commits, of any entities, and once full is a row that never changes. So a
+//! commit costs a copy into a buffer and a twentieth of a row, and the pages in order are the shard's
+//! change feed. Each commit names its entity, and with it its slot.
+//!
+//! An entity's commits are chained from its state row, newest first, as a skip list whose levels
+//! follow from the versions: see [`Links`]. There is no index to keep up.
+
+mod reader;
+#[cfg(test)]
+mod tests;
+
+use serde::{Deserialize, Deserializer, Serialize};
+use smallvec::SmallVec;
+use twinrun_proto::disk::{Damaged, Table};
+use twinrun_proto::{ShardId, Timestamp, codec};
+
+pub use self::reader::{Position, before, newest, page, walk};
+use crate::Tables;
+use crate::rows::OpenPageKey;
+use crate::tables::Slot;
+
+/// A page is full at this size. Each entry writes the open page again, and finding one commit reads
+/// a whole page, while each page costs a row.
+const PAGE_BYTES: usize = 2 << 10;
+/// Each level of the skip list spans 2^5 times as many versions as the one below.
+const LEVEL_BITS: u32 = 5;
+
+/// A shard that splits off inherits pages, so a page is named by the shard that wrote it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PageId {
+    pub shard: ShardId,
+    /// Counts that shard's pages from 0.
+    pub number: u64,
+}
+
+impl PageId {
+    fn key(self) -> [u8; 10] {
+        let mut key = [0; 10];
+        key[..2].copy_from_slice(&self.shard.0.to_be_bytes());
+        key[2..].copy_from_slice(&self.number.to_be_bytes());
+        key
+    }
+}
+
+/// Where an entity's earlier commits are. Link `k` is the page of the latest one whose version is a
+/// multiple of 32^k. The list ends early if that commit is older than the history.
+pub type Links = SmallVec<[PageId; 4]>;
+
+/// One commit, as it lies in a page.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Commit<'a> {
+    pub entity: &'a str,
+    pub version: u64,
+    pub at: Timestamp,
+    pub handler: &'a str,
+    /// The idempotency key of the client's invocation that led to it.
+    pub cause: Option<&'a str>,
+    /// A canonical JSON array, or empty.
+    #[serde(with = "bytes_in_place")]
+    pub events: &'a [u8],
+    /// As they were before this commit, for as many levels as it is on.
+    pub links: Links,
+}
+
+/// The page that is being filled. It is a row of the book until it is full.
+#[derive(Serialize, Deserialize)]
+pub struct OpenPage {
+    id: PageId,
+    #[serde(serialize_with = "bytes_in_place::serialize", deserialize_with = "with_room")]
+    commits: Vec<u8>,
+}
+
+/// Adds the commits of one entry to the history.
+pub(crate) struct Writer {
+    shard: ShardId,
+    /// `None` before the entry's first commit.
+    open: Option<Slot<OpenPage>>,
+}
+
+impl Writer {
+    pub fn new(shard: ShardId) -> Self {
+        Self { shard, open: None }
+    }
+
+    /// `commit.links` are those of the entity's state row. Returns the ones that replace them.
+    pub fn append(&mut self, tables: &mut Tables, mut commit: Commit) -> Result<Links, Damaged> {
+        let page = self.open_page(tables)?;
+        let levels = 1 + (commit.version.trailing_zeros() / LEVEL_BITS) as usize;
+        let mut links = Links::from_elem(page.id, levels);
+        links.extend_from_slice(commit.links.get(levels..).unwrap_or_default());
+        commit.links.truncate(levels);
+        codec::encode_into(&commit, &mut page.commits);
+        if page.commits.len() >= PAGE_BYTES {
+            self.close_page(tables)?;
+        }
+        Ok(links)
+    }
+
+    /// Moves the open page to the history's table, unless it is empty.
+    pub fn close_page(&mut self, tables: &mut Tables) -> Result<(), Damaged> {
+        let page = self.open_page(tables)?;
+        if !page.commits.is_empty() {
+            tables.replace_bytes(Table::History, &page.id.key(), None, Some(&page.commits));
+            page.commits.clear();
+            page.id.number += 1;
+        }
+        Ok(())
+    }
+
+    /// Called at the end of the entry.
+    pub fn finish(&mut self, tables: &mut Tables) {
+        self.open.take().inspect(|slot| tables.save(slot));
+    }
+
+    fn open_page(&mut self, tables: &mut Tables) -> Result<&mut OpenPage, Damaged> {
+        let slot = match &mut self.open {
+            Some(slot) => slot,
+            closed => closed.insert(tables.open(&OpenPageKey)?),
+        };
+        let id = PageId { shard: self.shard, number: 0 };
+        Ok(slot.row.get_or_insert(OpenPage { id, commits: Vec::new() }))
+    }
+}
+
+fn with_room<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<u8>, D::Error> {
+    let mut commits = Vec::with_capacity(PAGE_BYTES + PAGE_BYTES / 4);
+    commits.extend_from_slice(bytes_in_place::deserialize(from)?);
+    Ok(commits)
+}
+
+/// Serde would write a slice a byte at a time.
+mod bytes_in_place {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(bytes: &[u8], to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_bytes(bytes)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<&'de [u8], D::Error> {
+        Deserialize::deserialize(from)
+    }
+}

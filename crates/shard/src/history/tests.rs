@@ -1,0 +1,123 @@
+use std::ops::ControlFlow;
+
+use twinrun_proto::disk::{Store, Table};
+use twinrun_proto::outcome::Ending;
+use twinrun_proto::request::Record;
+use twinrun_proto::{Entity, Timestamp, codec};
+
+use super::*;
+use crate::entry::Item;
+use crate::rig::{self, Rig, SHARD, account, request};
+
+/// One entry with a run of commits on each entity. Version `v` is made at the time `v / 2 * 10`.
+fn runs(rig: &mut Rig, runs: &[(&Entity, u64)]) -> Vec<Item> {
+    let mut turns = Vec::new();
+    for &(entity, count) in runs {
+        let mut record = rig.record(entity);
+        for _ in 0..count {
+            let version = record.as_ref().map_or(1, |record| record.version + 1);
+            let mut commit = rig::commit(entity, version, Timestamp(version / 2 * 10));
+            commit.events = format!("[{version}]").into();
+            let input = Record::seal_of(record.replace(commit.record.clone()).as_ref());
+            let subject = request(entity, &format!("key-{version}")).subject;
+            turns.push(rig::turn(&subject, input, Ending::Commit(commit)));
+        }
+    }
+    vec![Item::Turns { witnesses: rig::witnesses(), turns }]
+}
+
+fn commit_runs(rig: &mut Rig, counts: &[(&Entity, u64)]) {
+    let items = runs(rig, counts);
+    assert_eq!(rig.apply(items).voided, 0);
+}
+
+/// Newest first, in pages of 7, each from where the last one ended.
+fn versions(rig: &mut Rig, entity: &Entity) -> Vec<u64> {
+    let (tables, mut versions) = (&mut rig.machine.tables, Vec::new());
+    let mut next = newest(tables, entity).unwrap();
+    while let Some(start) = next {
+        let visit = |commit: &Commit| {
+            let version = commit.version;
+            assert_eq!(commit.cause, Some(&format!("key-{version}")[..]));
+            assert_eq!(
+                (commit.handler, commit.events),
+                ("deposit", format!("[{version}]").as_bytes())
+            );
+            versions.push(version);
+            if versions.len() % 7 == 0 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        };
+        next = walk(tables, entity, start, visit).unwrap();
+        assert_ne!(next, Some(start));
+    }
+    versions
+}
+
+fn feed(rig: &mut Rig) -> Vec<(String, u64)> {
+    let name = |commit: &Commit| (commit.entity.to_owned(), commit.version);
+    let mut read = |number| {
+        let list = |commits: &[Commit]| commits.iter().map(name).collect::<Vec<_>>();
+        page(&mut rig.machine.tables, PageId { shard: SHARD, number }, list).unwrap()
+    };
+    (0..).map_while(&mut read).flatten().collect()
+}
+
+#[test]
+fn every_commit_is_in_its_entitys_history_and_once_in_the_feed() {
+    let (mut rig, hot, cold) = (Rig::new(), account("hot"), account("cold"));
+    let mut expected = Vec::new();
+    for round in 0..12 {
+        commit_runs(&mut rig, &[(&hot, 200), (&cold, 1)]);
+        expected.extend((1..=200).map(|n| (hot.to_string(), 200 * round + n)));
+        expected.push((cold.to_string(), round + 1));
+    }
+    assert_eq!(versions(&mut rig, &hot), (1..=2400).rev().collect::<Vec<_>>());
+    assert_eq!(versions(&mut rig, &cold), (1..=12).rev().collect::<Vec<_>>());
+    assert!(versions(&mut rig, &account("new")).is_empty());
+    assert_eq!(feed(&mut rig), expected);
+    let pages = rig.store.rows().into_iter().filter(|row| row.table == Table::History);
+    assert!(pages.map(|page| page.value.len()).max() < Some(PAGE_BYTES + 100));
+}
+
+#[test]
+fn a_time_finds_the_last_commit_before_it() {
+    // The second entity has 1,000 versions from before there was any history.
+    for first in [1, 1001] {
+        let (mut rig, entity) = (Rig::new(), account("a"));
+        if first > 1 {
+            let record = rig::commit(&entity, first - 1, Timestamp(0)).record;
+            let (key, value) = (entity.as_str().as_bytes(), codec::encode(&record));
+            rig.store.put(Table::State, key, Some(&value));
+            assert!(versions(&mut rig, &entity).is_empty());
+        }
+        for _ in 0..11 {
+            let items = runs(&mut rig, &[(&entity, 200)]);
+            rig.propose(items);
+        }
+        let last = first + 2199;
+        assert_eq!(versions(&mut rig, &entity), (first..=last).rev().collect::<Vec<_>>());
+        for time in (0..=last * 5 + 20).step_by(5) {
+            let found = before(&mut rig.machine.tables, &entity, Timestamp(time)).unwrap();
+            let expected = (first..=last).rfind(|version| version / 2 * 10 < time);
+            assert_eq!(found.map(|position| position.version), expected, "before {time}");
+        }
+    }
+}
+
+#[test]
+fn a_replaced_entry_and_a_decline_leave_no_history() {
+    let (mut rig, entity) = (Rig::new(), account("a"));
+    commit_runs(&mut rig, &[(&entity, 2)]);
+    let replaced = runs(&mut rig, &[(&account("b"), 300), (&entity, 1)]);
+    rig.propose(replaced);
+    rig.machine.roll_back(1);
+    let commit = Ending::Commit(rig.commit(&account("b")));
+    let replaced = rig.turn(&request(&account("b"), "yes").subject, commit);
+    rig.propose(vec![replaced]);
+    rig.machine.roll_back(1);
+    let decline =
+        rig.turn(&request(&entity, "no").subject, Ending::Decline { reason: "no".into() });
+    rig.apply(vec![decline]);
+    commit_runs(&mut rig, &[(&entity, 1)]);
+    assert_eq!(feed(&mut rig), [1, 2, 3].map(|version| (entity.to_string(), version)));
+    assert_eq!(versions(&mut rig, &entity), [3, 2, 1]);
+}

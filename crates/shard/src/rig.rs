@@ -1,0 +1,179 @@
+//! A replica in memory, for tests that apply items and look at what comes of them.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use twinrun_proto::disk::{Damaged, LogEntry, Row, Scan, Store, Table};
+use twinrun_proto::fault::Faults;
+use twinrun_proto::outcome::{AttemptId, Commit, Crew, Ending, Execution, Member, Outcome};
+use twinrun_proto::proof::{Place, Proof, Verdict};
+use twinrun_proto::request::{Origin, Record, Request, Subject};
+use twinrun_proto::view::Shape;
+use twinrun_proto::{BuildId, Entity, MachineId, NodeId, Seal, ShardId, Timestamp, codec};
+
+use crate::entry::{Agreement, Candidate, Entry, Item, Turn, Witnesses};
+use crate::{Applied, Head, Machine, Sum};
+
+pub const SHARD: ShardId = ShardId(0);
+/// One shard, so that it holds every entity.
+pub const SHAPE: Shape = Shape { copies: 3, shards: 1 };
+
+pub struct Rig {
+    pub machine: Machine,
+    pub store: MemoryStore,
+    /// The time of the next entry, and of the records in it.
+    pub now: Timestamp,
+    shard: ShardId,
+}
+
+impl Rig {
+    pub fn new() -> Self {
+        Self::of(SHARD, SHAPE)
+    }
+
+    pub fn of(shard: ShardId, shape: Shape) -> Self {
+        let store = MemoryStore::default();
+        let machine =
+            Machine::new(shard, shape, Box::new(store.clone()), Head::default(), Faults::new(0));
+        Self { machine, store, now: Timestamp(1_000_000), shard }
+    }
+
+    /// Applies one entry, and leaves it in the overlay.
+    pub fn propose(&mut self, items: Vec<Item>) -> &Applied {
+        let (term, index) = (1, self.machine.applied() + 1);
+        let entry = Entry { at: self.now, items, ..Entry::default() };
+        let data = entry.encode(Place { shard: self.shard, term, index }, 0).into();
+        self.machine.apply(&LogEntry { index, term, data }, true).unwrap()
+    }
+
+    /// Applies one entry and stores it. The stored rows must then add up as a scrub expects.
+    pub fn apply(&mut self, items: Vec<Item>) -> Applied {
+        let (index, digest) = {
+            let applied = self.propose(items);
+            (applied.index, applied.digest())
+        };
+        let place = Place { shard: self.shard, term: 1, index };
+        let verdicts = [1, 2].map(|keeper| Verdict::new(NodeId(keeper), place, digest));
+        let agreement = Agreement { digest, proof: Proof { place, verdicts } };
+        let applied = self.machine.agree(agreement).unwrap().expect("the proof is sound");
+        let mut sum = Sum::default();
+        sum.add_rows(&self.store.rows());
+        assert_eq!(sum, self.machine.head().sum);
+        applied
+    }
+
+    pub fn record(&mut self, entity: &Entity) -> Option<Record> {
+        self.machine.tables.record(entity).unwrap().row
+    }
+
+    /// A commit of the entity's next version, which does nothing else.
+    pub fn commit(&mut self, entity: &Entity) -> Commit {
+        let version = self.record(entity).map_or(1, |record| record.version + 1);
+        commit(entity, version, self.now)
+    }
+
+    /// A turn on the entity's present state that every copy attests.
+    pub fn turn(&mut self, subject: &Subject, ending: Ending) -> Item {
+        let input = Record::seal_of(self.record(&subject.entity).as_ref());
+        Item::Turns { witnesses: witnesses(), turns: vec![turn(subject, input, ending)] }
+    }
+}
+
+pub fn account(name: &str) -> Entity {
+    Entity::new("account", name).unwrap()
+}
+
+/// A client's call.
+pub fn request(entity: &Entity, key: &str) -> Request {
+    Request::new(entity.clone(), Origin::Client { key: key.into() }, "deposit".into(), "1".into())
+}
+
+pub fn candidate(subject: &Subject) -> Candidate {
+    Candidate { subject: subject.clone(), retried: false }
+}
+
+pub fn commit(entity: &Entity, version: u64, at: Timestamp) -> Commit {
+    Commit {
+        record: Record::new(entity, version, 1, at, version.to_string().into()),
+        handler: "deposit".into(),
+        events: Bytes::new(),
+        result: "null".into(),
+        sends: Vec::new(),
+        effects: Vec::new(),
+        doubted: Vec::new(),
+    }
+}
+
+pub fn crew(machines: &[u32]) -> Crew {
+    let member =
+        |(n, machine): (u32, &u32)| Member { node: NodeId(n), machine: MachineId(*machine) };
+    (100..).zip(machines).map(member).collect()
+}
+
+pub fn witnesses() -> Witnesses {
+    let attempt = AttemptId { shard: SHARD, term: 1, number: 1 };
+    Witnesses { attempt, build: BuildId(1), crew: crew(&[1, 2, 3]) }
+}
+
+pub fn turn(subject: &Subject, input: Seal, ending: Ending) -> Turn {
+    turn_by(&witnesses(), subject, input, ending)
+}
+
+pub fn turn_by(by: &Witnesses, subject: &Subject, input: Seal, ending: Ending) -> Turn {
+    let outcome = codec::encode(&Outcome { ending, calls: Seal(0) });
+    let execution = Execution::new(by.attempt, by.build, subject, input, &outcome);
+    let attestations = by.crew.iter().map(|member| execution.attestation(*member)).collect();
+    Turn { candidate: candidate(subject), outcome, attestations, request: None }
+}
+
+/// Its clones share their rows.
+#[derive(Clone, Default)]
+pub struct MemoryStore(Arc<Mutex<BTreeMap<(Table, Bytes), Bytes>>>);
+
+impl MemoryStore {
+    pub fn rows(&self) -> Vec<Row> {
+        let row = |((table, key), value)| Row { table, key, value };
+        self.0.lock().unwrap().clone().into_iter().map(row).collect()
+    }
+}
+
+impl Store for MemoryStore {
+    fn get(&mut self, table: Table, key: &[u8]) -> Result<Option<Cow<'_, [u8]>>, Damaged> {
+        let key = (table, Bytes::copy_from_slice(key));
+        Ok(self.0.lock().unwrap().get(&key).map(|value| value.to_vec().into()))
+    }
+
+    fn put(&mut self, table: Table, key: &[u8], value: Option<&[u8]>) {
+        let (mut rows, key) = (self.0.lock().unwrap(), (table, Bytes::copy_from_slice(key)));
+        match value {
+            Some(value) => rows.insert(key, Bytes::copy_from_slice(value)),
+            None => rows.remove(&key),
+        };
+    }
+
+    fn book(&mut self, keys: Range<&[u8]>, limit: usize) -> Result<Vec<Row>, Damaged> {
+        let is_wanted = |row: &Row| row.table == Table::Book && keys.contains(&&row.key[..]);
+        Ok(self.rows().into_iter().filter(is_wanted).take(limit).collect())
+    }
+
+    fn checkpoint(&mut self, _head: Bytes) {}
+
+    fn is_saving(&self) -> bool {
+        false
+    }
+
+    fn check(&self) -> Result<(), Damaged> {
+        Ok(())
+    }
+
+    fn is_congested(&self) -> bool {
+        false
+    }
+
+    fn scan(&mut self) -> Box<dyn Scan> {
+        unreachable!("applying entries scans nothing")
+    }
+}
