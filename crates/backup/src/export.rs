@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde_json::value::RawValue;
 use twinrun_client::admin::rfc3339;
-use twinrun_keeper::image::{Content, Timer, Unacknowledged, describe_effect};
+use twinrun_keeper::image::{Content, Timer, Unacknowledged};
 use twinrun_proto::admin::{EffectInfo, EffectState};
 use twinrun_proto::outcome::Outgoing;
 use twinrun_proto::request::{Bounce, Purpose, Record};
@@ -117,7 +117,7 @@ impl Backup {
                 let due = rfc3339(Timestamp(key.due));
                 Line::Timer { due, from, to, handler, input: Json(body) }
             }
-            Content::Effect(row) => effect_line(describe_effect(*row)),
+            Content::Effect(row) => effect_line(row.describe()),
             _ => return Ok(Vec::new()),
         }])
     }

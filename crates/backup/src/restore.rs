@@ -87,7 +87,9 @@ impl Backup {
         view.beginning = Beginning::Backup(Seal::of(&self.manifest));
         view.services = self.manifest.services.clone();
         view.services.entry(OTHER_SERVICES.into()).or_default();
-        view.services.values_mut().for_each(|policy| policy.paused = true);
+        view.services
+            .values_mut()
+            .for_each(|policy| (policy.paused, policy.paused_by_restore) = (true, true));
         view
     }
 

@@ -5,30 +5,40 @@
 //! for the life of the process. What became of each is larger and may be dropped, which can only
 //! turn a known fate into an unknown one.
 //!
-//! Whoever gets a [`Permit`] redeems it and sends the effect. They call [`Claims::overdue`] when its
-//! timeout passes, stop sending [`LATE_WINDOW`] after that, and call [`Claims::finish`] once
-//! nothing more can be sent.
+//! Whoever gets a [`Permit`] redeems it, and writes the request only before its [`Expiry`]. They
+//! call [`Claims::overdue`] when its timeout passes, listen on for up to [`LISTEN_TIME`], and call
+//! [`Claims::finish`] once nothing more can be sent or heard.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use twinrun_proto::effect::{Account, Claim, EffectKey, Fate, Token, Unsent};
+use twinrun_proto::effect::{
+    Claim, ClaimReport, EffectKey, Fate, Setback, Token, Unsent, claim_lifetime,
+};
 use twinrun_proto::fault::{FaultKind, Faults};
+use twinrun_proto::limits::CLOCK_SKEW;
 use twinrun_proto::positions::Positions;
 use twinrun_proto::proof::Proven;
-use twinrun_proto::worker::FromWorker;
-use twinrun_proto::{Entity, Incarnation, NodeId, Sealed, ShardId};
+use twinrun_proto::{Entity, Incarnation, Moment, NodeId, Now, ShardId, Timestamp};
 
-/// How long after an effect's timeout its worker still listens for an answer.
-pub const LATE_WINDOW: Duration = Duration::from_secs(30);
+/// How long after an effect's timeout its worker still listens. A service that stalls and then
+/// performs the effect says so only in that answer, and by then it may have been settled otherwise.
+pub const LISTEN_TIME: Duration = Duration::from_secs(3600);
+/// How long a worker waits to be told that a report is committed before it looks for the shard's
+/// leader itself. It is long so that a failover does not make every worker dial the keepers.
+const ACKNOWLEDGEMENT: Duration = Duration::from_secs(10);
+/// The same for a claim that was overdue or had expired. Its leader may have stopped asking.
+const LATE_ACKNOWLEDGEMENT: Duration = Duration::from_millis(500);
+/// The same while the worker drains, as it cannot stop before.
+const LAST_ACKNOWLEDGEMENT: Duration = Duration::from_millis(100);
 /// Claims are handed back while this many are being sent.
 pub const OPEN_MAX: usize = 16_384;
 /// What the records of ended claims may take up. The oldest are dropped first.
 const ENDED_BYTES_MAX: usize = 64 << 20;
-/// How many claims one reminder names.
-const REMINDER_MAX: usize = 4096;
+/// How many reports a worker takes to the leaders itself at one time.
+const PUSH_MAX: usize = 256;
 
-/// `L` names the link that a message came by. Accounts go to the link that last asked.
+/// `L` names the link that a message came by. Reports go to the link that last asked.
 pub struct Claims<L> {
     worker: NodeId,
     incarnation: Incarnation,
@@ -43,12 +53,32 @@ pub struct Claims<L> {
 pub enum Claimed {
     Send(Permit),
     /// Nothing is to be sent. This goes back on the link that the claim came by.
-    Answer(Account),
+    Answer(ClaimReport),
 }
 
 /// The only way to an effect's request. A token gives rise to one at most.
 #[must_use]
-pub struct Permit(Proven<Claim>);
+pub struct Permit {
+    claim: Proven<Claim>,
+    received: Moment,
+}
+
+/// When a claim may be used. Operators are allowed to settle its effect as not performed soon after.
+#[derive(Clone, Copy, Debug)]
+pub struct Expiry {
+    granted: Timestamp,
+    received: Moment,
+    lifetime: Duration,
+}
+
+impl Expiry {
+    /// Either clock can end a claim. The monotonic one misses the time that a claim spent in a frozen
+    /// process's socket, and a wall clock that is behind would extend it.
+    pub fn has_passed(&self, now: Now) -> bool {
+        let is_behind = self.granted - now.wall > CLOCK_SKEW;
+        is_behind || (now.wall - self.granted).max(now.moment - self.received) >= self.lifetime
+    }
+}
 
 /// A claim of which more may yet be sent.
 struct Open<L> {
@@ -57,9 +87,12 @@ struct Open<L> {
 }
 
 struct Record {
-    account: Account,
+    report: ClaimReport,
     /// Only for faults that are tied to an entity.
     entity: Option<Entity>,
+    is_late: bool,
+    /// When [`Claims::unacknowledged`] first saw that it had ended.
+    ended: Option<Moment>,
 }
 
 impl<L: Clone> Claims<L> {
@@ -68,7 +101,7 @@ impl<L: Clone> Claims<L> {
         Self { worker, incarnation, faults, draining: false, destroyed, open, ended }
     }
 
-    pub fn claim(&mut self, link: L, claim: Proven<Claim>) -> Claimed {
+    pub fn claim(&mut self, now: Moment, link: L, claim: Proven<Claim>) -> Claimed {
         let Claim { token, key, .. } = claim.statement;
         if !self.destroy(token) {
             return Claimed::Answer(self.recall(link, token, key));
@@ -79,14 +112,14 @@ impl<L: Clone> Claims<L> {
         if self.draining || self.open.len() >= OPEN_MAX {
             return Claimed::Answer(self.hand_back(token, key, Unsent::HandedBack));
         }
-        let account = Account::new(token, key, Fate::InFlight);
-        let record = Record { account, entity: Some(claim.statement.entity.clone()) };
+        let report = ClaimReport::new(token, key, Fate::InFlight);
+        let record = Record::new(report, Some(claim.statement.entity.clone()));
         self.open.insert(token, Open { link, record });
-        Claimed::Send(Permit(claim))
+        Claimed::Send(Permit { claim, received: now })
     }
 
     /// The claim may still be on its way, so a token that was never seen is destroyed here.
-    pub fn inquire(&mut self, link: L, token: Token, key: EffectKey) -> Account {
+    pub fn inquire(&mut self, link: L, token: Token, key: EffectKey) -> ClaimReport {
         if self.destroy(token) {
             self.hand_back(token, key, Unsent::HandedBack)
         } else {
@@ -94,7 +127,7 @@ impl<L: Clone> Claims<L> {
         }
     }
 
-    /// An open claim stays on record, or a later inquiry would be told that it is fenced.
+    /// An open claim stays on record, or a later inquiry would be told that it has ended.
     pub fn forget(&mut self, tokens: &[Token]) {
         for token in tokens {
             self.destroy(*token);
@@ -103,18 +136,19 @@ impl<L: Clone> Claims<L> {
     }
 
     /// The effect's timeout has passed, and its sender still listens.
-    pub fn overdue(&mut self, token: Token) -> Option<(L, Account)> {
+    pub fn overdue(&mut self, token: Token) -> Option<(L, ClaimReport)> {
         let Open { link, record } = self.open.get_mut(&token)?;
-        let fate = Fate::Unknown { why: "no answer within the timeout".into(), fenced: false };
-        record.account = Account::new(token, record.account.key, fate);
-        Some((link.clone(), record.account.clone()))
+        record.report = ClaimReport::new(token, record.report.key, Fate::Overdue);
+        record.is_late = true;
+        Some((link.clone(), record.report.clone()))
     }
 
-    /// Nothing more of this effect can be sent. The caller seals the account where the answer
+    /// Nothing more of this effect can be sent. The caller seals the report where the answer
     /// arrives, so that no queue or lock lies between the socket and the seal.
-    pub fn finish(&mut self, account: Account) -> Option<(L, Account)> {
-        let Open { link, record } = self.open.remove(&account.token)?;
-        let record = Record { account, ..record };
+    pub fn finish(&mut self, report: ClaimReport) -> Option<(L, ClaimReport)> {
+        let Open { link, record } = self.open.remove(&report.token)?;
+        let is_late = record.is_late || report.fate == Fate::Unsent(Unsent::Expired);
+        let record = Record { report, is_late, ..record };
         let told = record.tell(&self.faults);
         self.ended.insert(record);
         Some((link, told))
@@ -130,16 +164,31 @@ impl<L: Clone> Claims<L> {
         self.open.len()
     }
 
-    /// How many final accounts no keeper is yet known to have committed.
+    /// How many final reports no keeper is yet known to have committed.
     pub fn unforgotten(&self) -> usize {
         self.ended.records.len()
     }
 
-    /// Asks after some of those. A leader that lost office may never say that they are committed.
-    pub fn reminder(&self) -> Option<FromWorker> {
-        let accounts = self.ended.records.values().map(|(_, record)| &record.account);
-        let claims: Vec<_> = accounts.map(|it| (it.token, it.key)).take(REMINDER_MAX).collect();
-        (!claims.is_empty()).then(|| FromWorker::Unforgotten(Sealed::new(claims)))
+    /// Some of those that have waited too long. The worker takes each to its shard's leader, as no
+    /// keeper may ever dial this process again, and then forgets it. Call this a few times a second.
+    pub fn unacknowledged(&mut self, now: Moment) -> Vec<ClaimReport> {
+        let is_due = |record: &mut Record| {
+            let patience = match (self.draining, record.is_late) {
+                (true, _) => LAST_ACKNOWLEDGEMENT,
+                (false, true) => LATE_ACKNOWLEDGEMENT,
+                (false, false) => ACKNOWLEDGEMENT,
+            };
+            now - *record.ended.get_or_insert(now) >= patience
+        };
+        let records = self.ended.records.values_mut();
+        let due =
+            records.filter_map(|(_, record)| is_due(record).then(|| record.tell(&self.faults)));
+        due.take(PUSH_MAX).collect()
+    }
+
+    /// Whether those who only listen for late answers should give up, to leave room for new claims.
+    pub fn is_crowded(&self) -> bool {
+        self.open.len() > OPEN_MAX / 2
     }
 
     fn owns(&self, token: Token) -> bool {
@@ -152,78 +201,91 @@ impl<L: Clone> Claims<L> {
             && self.destroyed.entry((token.shard, token.term)).or_default().insert(token.number)
     }
 
-    fn hand_back(&mut self, token: Token, key: EffectKey, why: Unsent) -> Account {
-        let account = Account::new(token, key, Fate::Unsent(why));
-        self.ended.insert(Record { account: account.clone(), entity: None });
-        account
+    fn hand_back(&mut self, token: Token, key: EffectKey, why: Unsent) -> ClaimReport {
+        let report = ClaimReport::new(token, key, Fate::Unsent(why));
+        self.ended.insert(Record::new(report.clone(), None));
+        report
     }
 
-    fn recall(&mut self, link: L, token: Token, key: EffectKey) -> Account {
-        let unknown =
-            |why: &str, fenced| Account::new(token, key, Fate::Unknown { why: why.into(), fenced });
+    fn recall(&mut self, link: L, token: Token, key: EffectKey) -> ClaimReport {
         if !self.owns(token) {
             // That process may only be paused, on another machine that had this worker's name.
-            return unknown("the worker has restarted since the claim", false);
+            return ClaimReport::new(token, key, Fate::SenderLost);
         }
         if let Some(open) = self.open.get_mut(&token) {
             open.link = link;
-            return open.record.account.clone();
+            return open.record.report.clone();
         }
         match self.ended.get(&token) {
-            Some(record) if record.account.key == key => record.tell(&self.faults),
+            Some(record) if record.report.key == key => record.tell(&self.faults),
             // A damaged message used up this token under another key, and nothing at all was sent.
-            Some(Record { account, .. })
-                if account.is_intact() && matches!(account.fate, Fate::Unsent(_)) =>
+            Some(Record { report, .. })
+                if report.is_intact() && matches!(report.fate, Fate::Unsent(_)) =>
             {
-                Account::new(token, key, account.fate.clone())
+                ClaimReport::new(token, key, report.fate.clone())
             }
-            _ => unknown("the worker no longer has a record of the claim", true),
+            _ => {
+                let why = "the worker no longer has a record of the claim".into();
+                ClaimReport::new(token, key, Fate::Unanswered { why, setback: Setback::Transient })
+            }
         }
     }
 }
 
 impl Permit {
     pub fn token(&self) -> Token {
-        self.0.statement.token
+        self.claim.statement.token
     }
 
     pub fn key(&self) -> EffectKey {
-        self.0.statement.key
+        self.claim.statement.key
     }
 
     pub fn timeout(&self) -> Duration {
-        self.0.statement.timeout
+        self.claim.statement.timeout
     }
 
-    /// Checks the proof once more. Call this as close to the socket as possible.
-    pub fn redeem(mut self, faults: &Faults) -> Result<Claim, Unsent> {
-        let claim = &mut self.0.statement;
+    /// Checks the proof once more. Call this as close to the socket as possible, and check the
+    /// expiry again just before writing.
+    pub fn redeem(mut self, now: Now, faults: &Faults) -> Result<(Claim, Expiry), Unsent> {
+        let claim = &mut self.claim.statement;
         if let Some(hit) = faults.chance(FaultKind::FlipEffect, Some(&claim.entity)) {
             claim.request = hit.corrupt(&claim.request);
         }
-        let shard = claim.token.shard;
-        if self.0.is_valid(shard) { Ok(self.0.statement) } else { Err(Unsent::Corrupted) }
+        let (shard, lifetime) = (claim.token.shard, claim_lifetime(claim.timeout));
+        let expiry = Expiry { granted: claim.granted, received: self.received, lifetime };
+        if !self.claim.is_valid(shard) {
+            return Err(Unsent::Corrupted);
+        }
+        if expiry.has_passed(now) {
+            return Err(Unsent::Expired);
+        }
+        Ok((self.claim.statement, expiry))
     }
 }
 
 impl Record {
-    /// The copy of the account that goes to a keeper.
-    fn tell(&self, faults: &Faults) -> Account {
-        let mut account = self.account.clone();
-        if let Fate::Answered(answer) = &mut account.fate
+    fn new(report: ClaimReport, entity: Option<Entity>) -> Self {
+        Self { report, entity, is_late: false, ended: None }
+    }
+
+    /// The copy of the report that goes to a keeper.
+    fn tell(&self, faults: &Faults) -> ClaimReport {
+        let mut report = self.report.clone();
+        if let Fate::Answered(answer) = &mut report.fate
             && let Some(hit) = faults.chance(FaultKind::FlipOutcome, self.entity.as_ref())
         {
             *answer = hit.corrupt(answer);
         }
-        account
+        report
     }
 
     fn size(&self) -> usize {
         size_of::<Self>()
-            + match &self.account.fate {
+            + match &self.report.fate {
                 Fate::Answered(answer) => answer.len(),
-                Fate::Unknown { why, .. } | Fate::Unsent(Unsent::Unreachable(why)) => why.len(),
-                Fate::Unsent(_) | Fate::InFlight => 0,
+                Fate::Unanswered { why, .. } | Fate::Unsent(Unsent::Unreachable(why)) => why.len(),
+                _ => 0,
             }
     }
 }
@@ -243,7 +305,7 @@ impl Ended {
     }
 
     fn insert(&mut self, record: Record) {
-        let token = record.account.token;
+        let token = record.report.token;
         self.inserted += 1;
         self.bytes += record.size();
         self.by_age.insert(self.inserted, token);

@@ -2,7 +2,7 @@
 
 use serde::de::{DeserializeOwned, Visitor};
 use serde::{Deserializer, Serialize};
-use twinrun_proto::effect::{News, Notice, Ruling};
+use twinrun_proto::effect::{Findings, News, Notice};
 use twinrun_proto::outcome::{Ending, Refusal};
 use twinrun_proto::request::Bounce;
 use twinrun_proto::{Entity, codec};
@@ -11,7 +11,7 @@ use crate::context::Context;
 use crate::error::{Result, refuse};
 use crate::invocation::Invocation;
 use crate::lossless;
-use crate::outside::{Effect, Finding, Outcome};
+use crate::outside::{Effect, Finding, Outcome, rule};
 
 /// An `async fn(Context<S>, I) -> Result<O>`.
 #[diagnostic::on_unimplemented(
@@ -111,38 +111,43 @@ pub(crate) fn bounce_input<I: DeserializeOwned>(
     Ok(Bounced { to, input: lossless::read_input(&body).map_err(malformed)?, reason })
 }
 
+/// The user's code runs only on news that decides the effect. Any other ends in a ruling.
 pub(crate) fn outcome_input<E: Effect>(invocation: &Invocation) -> Result<Outcome<E>, Box<Ending>> {
-    let outcome = notice(invocation)?;
-    match outcome.finding {
-        Finding::Unknown => Err(Box::new(Ending::Rule(Ruling::Inconclusive))),
-        Finding::Performed | Finding::Refused => Ok(outcome),
-    }
+    let Notice { memo, news } = binary(invocation)?;
+    let ruling = match &news {
+        News::Answered(answer) | News::AnsweredAmongOthers(answer) => {
+            let is_sole = matches!(news, News::Answered(_));
+            Some(rule::<E>(answer, invocation.clock.get())).filter(|it| !it.is_decisive(is_sole))
+        }
+        News::AnsweredAfterSettlement { answer, .. } => {
+            Some(rule::<E>(answer, invocation.clock.get()))
+        }
+        News::Settled { .. } | News::Unknown => None,
+    };
+    ruling.map_or_else(|| outcome(invocation, &memo, &news), |it| Err(Box::new(Ending::Rule(it))))
 }
 
 pub(crate) fn repair_input<E: Effect>(invocation: &Invocation) -> Result<Outcome<E>, Box<Ending>> {
-    let outcome = notice(invocation)?;
-    if outcome.finding == Finding::Unknown {
-        // A repair is about one effect, so any ordinal keeps that effect listed.
-        invocation.writes.borrow_mut().doubted.push(0);
-    }
-    Ok(outcome)
+    let Notice { memo, news } = binary(invocation)?;
+    outcome(invocation, &memo, &news)
 }
 
-fn notice<E: Effect>(invocation: &Invocation) -> Result<Outcome<E>, Box<Ending>> {
-    let Notice { memo, news } = binary(invocation)?;
-    let effect: E = lossless::read(&memo).map_err(malformed)?;
-    match news {
-        News::Answered(answer) => Ok(Outcome::answered(effect, &answer)),
-        News::Settled { performed } => Ok(Outcome::unanswered(effect, Finding::settled(performed))),
-        News::Unknown => Ok(Outcome::unanswered(effect, Finding::Unknown)),
-        News::AnsweredAfterSettlement { answer, performed } => {
-            Err(Box::new(Ending::Rule(match Outcome::answered(effect, &answer).finding {
-                Finding::Unknown => Ruling::Inconclusive,
-                finding if finding == Finding::settled(performed) => Ruling::AgreesWithSettlement,
-                _ => Ruling::ContradictsSettlement,
-            })))
-        }
-    }
+fn outcome<E: Effect>(
+    invocation: &Invocation,
+    memo: &[u8],
+    news: &News,
+) -> Result<Outcome<E>, Box<Ending>> {
+    let judged = |answer, is_sole| {
+        (Finding::of(rule::<E>(answer, invocation.clock.get()), is_sole), Some(answer))
+    };
+    let (finding, answer) = match news {
+        News::Answered(answer) => judged(answer, true),
+        News::AnsweredAmongOthers(answer) => judged(answer, false),
+        News::Settled { performed } => (Finding::settled(*performed), None),
+        News::Unknown | News::AnsweredAfterSettlement { .. } => (Finding::Unknown, None),
+    };
+    invocation.writes.borrow_mut().note_finding(Findings::NOTIFIED, finding);
+    Ok(Outcome::new(lossless::read(memo).map_err(malformed)?, finding, answer))
 }
 
 fn binary<T: DeserializeOwned>(invocation: &Invocation) -> Result<T, Box<Ending>> {

@@ -4,12 +4,15 @@
 //! worker that holds the socket cannot change either body unnoticed.
 
 use std::fmt::{self, Display, Write};
+use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
+use httpdate::parse_http_date;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 pub use twinrun_proto::digest::{CONTENT_DIGEST, check_content_digest, content_digest};
-use twinrun_proto::{Name, codec, json};
+use twinrun_proto::effect::Setback;
+use twinrun_proto::{Name, Timestamp, codec, json};
 
 use crate::wire::{BadWire, Wire};
 
@@ -131,6 +134,18 @@ impl HttpResponse {
     pub fn json<T: DeserializeOwned>(&self) -> Result<T, BadWire> {
         serde_json::from_slice(&self.body).map_err(BadWire::new)
     }
+
+    /// `Retry-After` is a number of seconds or a date (RFC 9110, section 10.2.3). A date is counted
+    /// from the answer's own `Date` if it has one, as the service's clock may differ from ours.
+    fn retry_after(&self, received: Timestamp) -> Option<Duration> {
+        let value = self.header("retry-after")?.trim();
+        if let Ok(seconds) = value.parse() {
+            return Some(Duration::from_secs(seconds));
+        }
+        let sent = self.header("date").and_then(|date| parse_http_date(date).ok());
+        let sent = sent.unwrap_or(UNIX_EPOCH + Duration::from_micros(received.0));
+        Some(parse_http_date(value).ok()?.duration_since(sent).unwrap_or_default())
+    }
 }
 
 impl Display for HttpRequest {
@@ -151,28 +166,52 @@ fn write_body(f: &mut fmt::Formatter<'_>, body: &[u8]) -> fmt::Result {
     if body.is_empty() { Ok(()) } else { write!(f, " {}", String::from_utf8_lossy(body)) }
 }
 
-macro_rules! digested_wire {
-    ($($message:ty),*) => {$(
-        impl Wire for $message {
-            fn to_bytes(&self) -> Result<Bytes, BadWire> {
-                Ok(codec::encode(self))
-            }
+impl Wire for HttpRequest {
+    fn to_bytes(&self) -> Result<Bytes, BadWire> {
+        Ok(codec::encode(self))
+    }
 
-            /// Fails if the body does not match its `Content-Digest`.
-            fn from_bytes(bytes: &Bytes) -> Result<Self, BadWire> {
-                let message: Self = codec::decode(bytes).map_err(BadWire::new)?;
-                check_digests(&message.headers, &message.body)?;
-                Ok(message)
-            }
+    /// Fails if the body does not match its `Content-Digest`.
+    fn from_bytes(bytes: &Bytes) -> Result<Self, BadWire> {
+        let request: Self = codec::decode(bytes).map_err(BadWire::new)?;
+        check_digests(&request.headers, &request.body).map(|()| request)
+    }
 
-            fn describe(bytes: &Bytes) -> String {
-                codec::decode::<Self>(bytes).map_or_else(|_| format!("{bytes:?}"), |m| m.to_string())
-            }
-        }
-    )*};
+    fn describe(bytes: &Bytes) -> String {
+        describe::<Self>(bytes)
+    }
 }
 
-digested_wire!(HttpRequest, HttpResponse);
+impl Wire for HttpResponse {
+    fn to_bytes(&self) -> Result<Bytes, BadWire> {
+        Ok(codec::encode(self))
+    }
+
+    /// Fails if the body does not match its `Content-Digest`.
+    fn from_bytes(bytes: &Bytes) -> Result<Self, BadWire> {
+        let answer: Self = codec::decode(bytes).map_err(BadWire::new)?;
+        check_digests(&answer.headers, &answer.body).map(|()| answer)
+    }
+
+    fn describe(bytes: &Bytes) -> String {
+        describe::<Self>(bytes)
+    }
+
+    fn setback(&self, received: Timestamp) -> Setback {
+        match (self.status, self.retry_after(received)) {
+            (202, _) => Setback::Accepted,
+            (_, Some(pause)) => Setback::Busy(pause),
+            (429 | 503, None) => Setback::Busy(Duration::ZERO),
+            // 409 is how a deduplicating service says that it still works on an earlier attempt.
+            (408 | 409 | 425 | 500.., None) => Setback::Transient,
+            _ => Setback::Persistent,
+        }
+    }
+}
+
+fn describe<M: DeserializeOwned + Display>(bytes: &Bytes) -> String {
+    codec::decode::<M>(bytes).map_or_else(|_| format!("{bytes:?}"), |message| message.to_string())
+}
 
 fn check_digests(headers: &[(Name, String)], body: &[u8]) -> Result<(), BadWire> {
     let check = |field| check_content_digest(field, body);

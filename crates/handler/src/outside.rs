@@ -5,6 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use twinrun_proto::Timestamp;
+use twinrun_proto::effect::{Ruling, Setback};
 
 use crate::error::Unavailable;
 use crate::wire::Wire;
@@ -42,6 +44,15 @@ pub trait Effect: Serialize + DeserializeOwned + 'static {
     /// What an answer proves. Every copy runs this, so no single worker decides. Anything short of
     /// proof, such as a 500, must be [`Finding::Unknown`].
     fn judge(answer: &Self::Answer) -> Finding;
+
+    /// The fourth finding: whether an answer proves "not performed, try later", as a rate limit's
+    /// does. It is asked only about answers that [`Self::judge`] finds unknown.
+    ///
+    /// The effect is then sent again, even to a service that does not deduplicate, so a wrong `true`
+    /// performs it twice. No handler hears of such an answer, which is why [`Finding`] lacks it.
+    fn try_later(_answer: &Self::Answer) -> bool {
+        false
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,6 +68,16 @@ impl Finding {
     pub(crate) fn settled(performed: bool) -> Self {
         if performed { Self::Performed } else { Self::Refused }
     }
+
+    /// The finding on a whole effect that gets no more attempts, given the ruling on one of them.
+    /// `is_sole` says that no other attempt can have performed it.
+    pub(crate) fn of(ruling: Ruling, is_sole: bool) -> Self {
+        match ruling {
+            Ruling::Performed => Self::Performed,
+            Ruling::Refused | Ruling::TryLater(_) if is_sole => Self::Refused,
+            _ => Self::Unknown,
+        }
+    }
 }
 
 /// What came of an effect. An outcome handler never gets [`Finding::Unknown`].
@@ -68,18 +89,25 @@ pub struct Outcome<E: Effect> {
 }
 
 impl<E: Effect> Outcome<E> {
-    pub(crate) fn answered(effect: E, answer: &Bytes) -> Self {
-        let (finding, answer) = examine::<E>(answer);
+    pub(crate) fn new(effect: E, finding: Finding, answer: Option<&Bytes>) -> Self {
+        let answer = answer.and_then(|answer| E::Answer::from_bytes(answer).ok());
         Self { effect, finding, answer }
-    }
-
-    pub(crate) fn unanswered(effect: E, finding: Finding) -> Self {
-        Self { effect, finding, answer: None }
     }
 }
 
-/// An answer that cannot be decoded, or fails its digest, proves nothing.
-pub(crate) fn examine<E: Effect>(answer: &Bytes) -> (Finding, Option<E::Answer>) {
-    let answer = E::Answer::from_bytes(answer).ok();
-    (answer.as_ref().map_or(Finding::Unknown, E::judge), answer)
+/// What one answer proves about its own attempt. `received` is when it was logged.
+pub(crate) fn rule<E: Effect>(answer: &Bytes, received: Timestamp) -> Ruling {
+    // The damage may be its sender's, so another attempt is worth making.
+    let Ok(answer) = E::Answer::from_bytes(answer) else {
+        return Ruling::Inconclusive(Setback::Persistent);
+    };
+    match E::judge(&answer) {
+        Finding::Performed => Ruling::Performed,
+        Finding::Refused => Ruling::Refused,
+        Finding::Unknown => match (E::try_later(&answer), answer.setback(received)) {
+            (true, Setback::Busy(pause)) => Ruling::TryLater(pause),
+            (true, _) => Ruling::TryLater(Duration::ZERO),
+            (false, setback) => Ruling::Inconclusive(setback),
+        },
+    }
 }

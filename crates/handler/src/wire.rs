@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use twinrun_proto::json;
+use twinrun_proto::effect::Setback;
+use twinrun_proto::{Timestamp, json};
 
 use crate::lossless;
 
@@ -17,6 +18,12 @@ pub trait Wire: Sized {
     /// How the bytes read in the report of a divergence.
     fn describe(bytes: &Bytes) -> String {
         String::from_utf8_lossy(bytes).into_owned()
+    }
+
+    /// For an answer that decides nothing: when its effect is worth sending again, where that is
+    /// safe. `received` is the recorded time of the answer.
+    fn setback(&self, _received: Timestamp) -> Setback {
+        Setback::Transient
     }
 }
 

@@ -1,15 +1,18 @@
-//! A token leads to one send at most, and "unsent" and "fenced" are never said falsely.
+//! A token leads to one send at most, and "unsent" and "ended" are never said falsely.
+
+use std::time::Duration;
 
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use twinrun_handler::claims::{Claimed, Claims, OPEN_MAX, Permit};
-use twinrun_proto::effect::{Account, Claim, EffectKey, Fate, Token, Unsent};
+use twinrun_proto::effect::{Claim, ClaimReport, EffectKey, Fate, Token, Unsent};
 use twinrun_proto::fault::{Fault, FaultKind, Faults};
 use twinrun_proto::proof::{Place, Proof, Proven, Statement, Verdict};
-use twinrun_proto::{Incarnation, InvocationId, NodeId, ShardId, limits};
+use twinrun_proto::{Incarnation, InvocationId, Moment, NodeId, Now, ShardId, Timestamp, limits};
 
 const SHARD: ShardId = ShardId(3);
+const NOW: Now = Now { moment: Moment(0), wall: Timestamp(100_000_000) };
 
 fn table() -> (Claims<&'static str>, Faults) {
     let faults = Faults::new(1);
@@ -30,7 +33,8 @@ fn proven(token: Token) -> Proven<Claim> {
         key: key(token.number),
         service: "bank".into(),
         request: "pay 5".into(),
-        timeout: std::time::Duration::from_secs(1),
+        timeout: Duration::from_secs(1),
+        granted: NOW.wall,
         entity: "account/alice".parse().unwrap(),
         trace: None,
     };
@@ -42,32 +46,32 @@ fn proven(token: Token) -> Proven<Claim> {
 fn permit(claimed: Claimed) -> Permit {
     match claimed {
         Claimed::Send(permit) => permit,
-        Claimed::Answer(account) => panic!("expected a permit, got {account:?}"),
+        Claimed::Answer(report) => panic!("expected a permit, got {report:?}"),
     }
 }
 
 fn fate(claimed: Claimed) -> Fate {
     match claimed {
         Claimed::Send(_) => panic!("the effect would have been sent"),
-        Claimed::Answer(account) => account.fate,
+        Claimed::Answer(report) => report.fate,
     }
 }
 
-fn paid(number: u64) -> Account {
-    Account::new(token(number), key(number), Fate::Answered("paid".into()))
+fn paid(number: u64) -> ClaimReport {
+    ClaimReport::new(token(number), key(number), Fate::Answered("paid".into()))
 }
 
 #[test]
-fn accounts_follow_the_link_that_last_asked() {
+fn reports_follow_the_link_that_last_asked() {
     let (mut claims, faults) = table();
-    permit(claims.claim("old leader", proven(token(0)))).redeem(&faults).unwrap();
+    permit(claims.claim(NOW.moment, "old leader", proven(token(0)))).redeem(NOW, &faults).unwrap();
     assert_eq!(claims.inquire("new leader", token(0), key(0)).fate, Fate::InFlight);
 
-    let (link, account) = claims.overdue(token(0)).unwrap();
+    let (link, report) = claims.overdue(token(0)).unwrap();
     assert_eq!(link, "new leader");
-    assert!(matches!(account.fate, Fate::Unknown { fenced: false, .. }));
+    assert_eq!(report.fate, Fate::Overdue);
     assert_eq!(claims.finish(paid(0)), Some(("new leader", paid(0))));
-    assert_eq!(fate(claims.claim("old leader", proven(token(0)))), paid(0).fate);
+    assert_eq!(fate(claims.claim(NOW.moment, "old leader", proven(token(0)))), paid(0).fate);
 }
 
 #[test]
@@ -75,7 +79,7 @@ fn a_claim_that_arrives_after_its_inquiry_is_not_sent() {
     let (mut claims, _) = table();
     let handed_back = Fate::Unsent(Unsent::HandedBack);
     assert_eq!(claims.inquire("new leader", token(0), key(0)).fate, handed_back);
-    assert_eq!(fate(claims.claim("old leader", proven(token(0)))), handed_back);
+    assert_eq!(fate(claims.claim(NOW.moment, "old leader", proven(token(0)))), handed_back);
 }
 
 #[test]
@@ -83,12 +87,9 @@ fn another_process_is_never_spoken_for() {
     let (mut claims, _) = table();
     let earlier = Token { incarnation: Incarnation(4), ..token(0) };
     for token in [earlier, Token { worker: NodeId(8), ..token(0) }] {
-        assert!(matches!(
-            fate(claims.claim("", proven(token))),
-            Fate::Unknown { fenced: false, .. }
-        ));
+        assert!(matches!(fate(claims.claim(NOW.moment, "", proven(token))), Fate::SenderLost));
         let fate = claims.inquire("", token, key(0)).fate;
-        assert!(matches!(fate, Fate::Unknown { fenced: false, .. }));
+        assert!(matches!(fate, Fate::SenderLost));
     }
 }
 
@@ -97,17 +98,49 @@ fn damage_before_the_socket_sends_nothing() {
     let (mut claims, faults) = table();
     let mut damaged = proven(token(0));
     damaged.statement.request = "pay 7".into();
-    assert_eq!(fate(claims.claim("", damaged)), Fate::Unsent(Unsent::Corrupted));
+    assert_eq!(fate(claims.claim(NOW.moment, "", damaged)), Fate::Unsent(Unsent::Corrupted));
 
     faults.inject(Fault::always(FaultKind::FlipEffect));
-    assert_eq!(permit(claims.claim("", proven(token(1)))).redeem(&faults), Err(Unsent::Corrupted));
+    assert_eq!(
+        permit(claims.claim(NOW.moment, "", proven(token(1)))).redeem(NOW, &faults).err(),
+        Some(Unsent::Corrupted)
+    );
+}
+
+#[test]
+fn either_clock_ends_a_claim() {
+    // Seconds by the monotonic clock since the claim came, and by the wall clock since its grant.
+    for (monotonic, wall, is_live) in
+        [(14, 14, true), (0, -5, true), (0, 15, false), (15, 0, false), (0, -6, false)]
+    {
+        let (mut claims, faults) = table();
+        let permit = permit(claims.claim(NOW.moment, "", proven(token(0))));
+        let wall = Timestamp(NOW.wall.0.saturating_add_signed(wall * 1_000_000));
+        let now = Now { moment: NOW.moment + Duration::from_secs(monotonic), wall };
+        assert_eq!(permit.redeem(now, &faults).err(), (!is_live).then_some(Unsent::Expired));
+    }
+}
+
+#[test]
+fn a_late_answer_is_taken_to_the_leader_sooner_than_a_timely_one() {
+    let (mut claims, _) = table();
+    for number in 0..2 {
+        drop(permit(claims.claim(NOW.moment, "", proven(token(number)))));
+    }
+    claims.overdue(token(1));
+    (0..2).for_each(|number| drop(claims.finish(paid(number))));
+    let after = |seconds| NOW.moment + Duration::from_secs(seconds);
+    assert_eq!(claims.unacknowledged(after(0)), []);
+    assert_eq!(claims.unacknowledged(after(1)), [paid(1)]);
+    claims.forget(&[token(1)]);
+    assert_eq!(claims.unacknowledged(after(10)), [paid(0)]);
 }
 
 #[test]
 fn a_damaged_answer_shows_and_can_be_asked_for_again() {
     let (mut claims, faults) = table();
     faults.inject(Fault { count: Some(1), ..Fault::always(FaultKind::FlipOutcome) });
-    permit(claims.claim("", proven(token(0)))).redeem(&faults).unwrap();
+    permit(claims.claim(NOW.moment, "", proven(token(0)))).redeem(NOW, &faults).unwrap();
     assert!(!claims.finish(paid(0)).unwrap().1.is_intact());
     assert_eq!(claims.inquire("", token(0), key(0)), paid(0));
 }
@@ -116,12 +149,18 @@ fn a_damaged_answer_shows_and_can_be_asked_for_again() {
 fn a_full_or_draining_worker_hands_claims_back() {
     let (mut claims, _) = table();
     let full = OPEN_MAX as u64;
-    (0..full).for_each(|number| drop(permit(claims.claim("", proven(token(number))))));
-    assert_eq!(fate(claims.claim("", proven(token(full)))), Fate::Unsent(Unsent::HandedBack));
+    (0..full).for_each(|number| drop(permit(claims.claim(NOW.moment, "", proven(token(number))))));
+    assert_eq!(
+        fate(claims.claim(NOW.moment, "", proven(token(full)))),
+        Fate::Unsent(Unsent::HandedBack)
+    );
 
     claims.finish(paid(0)).unwrap();
     claims.drain();
-    assert_eq!(fate(claims.claim("", proven(token(full + 1)))), Fate::Unsent(Unsent::HandedBack));
+    assert_eq!(
+        fate(claims.claim(NOW.moment, "", proven(token(full + 1)))),
+        Fate::Unsent(Unsent::HandedBack)
+    );
 }
 
 #[test]
@@ -129,12 +168,15 @@ fn dropped_records_become_unknown_and_their_tokens_stay_destroyed() {
     let (mut claims, _) = table();
     let answer = Bytes::from(vec![1; limits::BODY_BYTES]);
     for number in 0..1000 {
-        drop(permit(claims.claim("", proven(token(number)))));
-        claims.finish(Account::new(token(number), key(number), Fate::Answered(answer.clone())));
+        drop(permit(claims.claim(NOW.moment, "", proven(token(number)))));
+        claims.finish(ClaimReport::new(token(number), key(number), Fate::Answered(answer.clone())));
     }
     assert!(claims.unforgotten() < 300);
-    assert!(matches!(fate(claims.claim("", proven(token(0)))), Fate::Unknown { fenced: true, .. }));
-    assert!(matches!(fate(claims.claim("", proven(token(999)))), Fate::Answered(_)));
+    assert!(matches!(
+        fate(claims.claim(NOW.moment, "", proven(token(0)))),
+        Fate::Unanswered { .. }
+    ));
+    assert!(matches!(fate(claims.claim(NOW.moment, "", proven(token(999)))), Fate::Answered(_)));
 }
 
 #[test]
@@ -146,9 +188,9 @@ fn no_order_of_messages_sends_twice_or_lies() {
         for _ in 0..60 {
             let at = rng.random_range(0..6);
             let (token, key) = (token(at as u64), key(at as u64));
-            let account = match rng.random_range(0..6) {
-                0 | 1 => match claims.claim("", proven(token)) {
-                    Claimed::Answer(account) => Some(account),
+            let report = match rng.random_range(0..6) {
+                0 | 1 => match claims.claim(NOW.moment, "", proven(token)) {
+                    Claimed::Answer(report) => Some(report),
                     Claimed::Send(_) => {
                         assert!(sends[at] == 0 && !said_no_more[at], "seed {seed}");
                         (sends[at], sending[at]) = (1, true);
@@ -156,19 +198,19 @@ fn no_order_of_messages_sends_twice_or_lies() {
                     }
                 },
                 2 => Some(claims.inquire("", token, key)),
-                3 => claims.overdue(token).map(|(_, account)| account),
+                3 => claims.overdue(token).map(|(_, report)| report),
                 4 => {
                     sending[at] = false;
-                    claims.finish(paid(at as u64)).map(|(_, account)| account)
+                    claims.finish(paid(at as u64)).map(|(_, report)| report)
                 }
                 _ => {
                     claims.forget(&[token]);
                     None
                 }
             };
-            match account.map(|account| account.fate) {
+            match report.map(|report| report.fate) {
                 Some(Fate::Unsent(_)) => assert_eq!(sends[at], 0, "seed {seed}"),
-                Some(Fate::Unknown { fenced: true, .. }) => assert!(!sending[at], "seed {seed}"),
+                Some(Fate::Unanswered { .. }) => assert!(!sending[at], "seed {seed}"),
                 _ => continue,
             }
             said_no_more[at] = true;

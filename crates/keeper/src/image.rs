@@ -8,14 +8,13 @@ use twinrun_proto::proof::Place;
 use twinrun_proto::request::Record;
 use twinrun_proto::{Entity, InvocationId, ShardId, Timestamp, codec};
 
-pub use crate::leader::describe_effect;
 use crate::machine::entry::{Entry, Item};
 pub use crate::machine::migration::convert;
 use crate::machine::rows::{
     BatchKey, BookKey, InboundKey, Outbound, OutboundKey, QueuedKey, ReleasedKey, TimerKey,
 };
 pub use crate::machine::rows::{
-    Delivery, EffectRow, Inbound, Queued, Stage, Timer, Unacknowledged,
+    EffectRow, Inbound, Queued, Stage, Timer, Unacknowledged,
 };
 pub use crate::machine::sends::first_position;
 pub use crate::machine::{Head, Sum};

@@ -1,17 +1,17 @@
 //! Messages between keepers' lanes.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use twinrun_proto::admin::CutId;
 use twinrun_proto::client::Leadership;
 use twinrun_proto::disk::{LogEntry, Row};
-use twinrun_proto::effect::{EffectKey, Token};
 use twinrun_proto::view::{Change, View};
-use twinrun_proto::{Seal, Sealed, ShardId};
+use twinrun_proto::{NodeId, Seal, Sealed, ShardId};
 
 use crate::directory::Census;
-use crate::leader::StreamMessage;
+use crate::leader::{EffectMessage, StreamMessage};
 use crate::machine::Head;
 
 /// Opaque to the shell, which only carries it.
@@ -50,8 +50,10 @@ pub enum Peer {
     /// The marker of a backup's cut. What the sender says after it is not in the cut.
     /// Sealed because it is passed on: damaged markers would each start a cut, and never die out.
     Cut(Sealed<CutId>),
-    /// For the effect's leader, from a lane that a stopping worker has asked about it.
-    Unforgotten(Sealed<(Token, EffectKey)>),
+    /// For this shard's leader, about the limits and senders of effects.
+    Effects(ShardId, EffectMessage),
+    /// This worker should send no effects for so long.
+    AvoidSender(Sealed<(NodeId, Duration)>),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

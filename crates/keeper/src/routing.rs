@@ -85,7 +85,8 @@ impl Router {
         self.route(match message {
             Peer::Replica(envelope, _) => Some(envelope.shard),
             Peer::Stream { to, .. } => Some(*to),
-            Peer::Unforgotten(claim) => claim.clone().open().map(|(_, key)| key.shard),
+            Peer::Effects(shard, _) => Some(*shard),
+            Peer::AvoidSender(_) => None,
             Peer::Change { .. } | Peer::Census(_) | Peer::ViewVersion(_) => {
                 Some(ShardId::DIRECTORY)
             }

@@ -1,7 +1,7 @@
 //! What keepers and workers have in common: flags, identity, faults and a clock.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
@@ -265,7 +265,11 @@ fn check_credentials(identity: &Identity, role: Role, path: &Path) -> anyhow::Re
 fn default_listen(role: Role, advertise: Option<&str>) -> SocketAddr {
     let advertised = advertise.and_then(|address| split_address(address).ok());
     let usual = if role == Role::Keeper { KEEPER_PORT } else { WORKER_PORT };
-    (Ipv4Addr::UNSPECIFIED, advertised.map_or(usual, |(_, port)| port)).into()
+    let any = match advertised {
+        Some((host, _)) if host.contains(':') => IpAddr::from(Ipv6Addr::UNSPECIFIED),
+        _ => IpAddr::from(Ipv4Addr::UNSPECIFIED),
+    };
+    (any, advertised.map_or(usual, |(_, port)| port)).into()
 }
 
 fn reachable_at(listen: SocketAddr, seeds: &[String]) -> anyhow::Result<String> {

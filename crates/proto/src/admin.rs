@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::activity::Activity;
 use crate::catalog::Catalog;
 use crate::divergence::{Divergence, DivergenceId};
-use crate::effect::{EffectKey, Settlement};
+use crate::effect::{ClaimReport, EffectKey, Settlement};
 use crate::fault::{Fault, FiredFault};
 use crate::stream::{PendingSend, SendId};
 use crate::view::Change;
@@ -59,6 +59,10 @@ pub enum ShardAsk {
     },
     /// Makes an effect that waits to be sent unknown instead, so that it can be settled.
     Withhold(EffectKey),
+    /// From a worker whose leader has not acknowledged this report. Answered once it is committed.
+    Report(ClaimReport),
+    /// Answered with `Queues`.
+    Queues,
     /// Answered once the leader's store has every commit that a follower may have told a client of.
     CatchUp,
 }
@@ -91,6 +95,7 @@ pub enum AdminAnswer {
     Refused(String),
     Effects(Page<EffectInfo>),
     Effect(EffectInfo),
+    Queues(Vec<ServiceQueue>),
     ParkedSends(Page<ParkedSend>),
     Status(LaneStatus),
     /// What each lane of a keeper says to a [`LaneAsk`].
@@ -144,6 +149,49 @@ pub struct EffectInfo {
     /// Canonical JSON.
     pub memo: Bytes,
     pub settlement: Option<Settlement>,
+}
+
+/// One shard's effects on one service that have not reached an outcome.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServiceQueue {
+    pub service: Name,
+    /// Requests that the service may be working on.
+    pub in_flight: u64,
+    /// How many effects wait to be sent, for each reason that applies.
+    pub waiting: Vec<(WaitReason, u64)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WaitReason {
+    /// An operator or a restore has paused the service.
+    Paused,
+    /// No healthy worker can send it.
+    NoWorker,
+    /// The service keeps failing, so only one effect a second is sent.
+    CircuitOpen,
+    /// The service has asked for fewer requests.
+    ServiceBusy,
+    /// A backlog is being released gradually.
+    RampUp,
+    /// The service is at its limit on rate or concurrency.
+    Limit,
+    /// The effect pauses between two attempts.
+    Backoff,
+}
+
+impl WaitReason {
+    pub fn describe(self) -> &'static str {
+        match self {
+            Self::Paused => "its service is paused",
+            Self::NoWorker => "no worker can send it",
+            Self::CircuitOpen => "its service's circuit breaker is open",
+            Self::ServiceBusy => "its service has asked for fewer requests",
+            Self::RampUp => "a backlog is being released gradually",
+            Self::Limit => "its service is at its limit",
+            Self::Backoff => "it pauses before its next attempt",
+        }
+    }
 }
 
 /// A send that an operator should know of, or a range of sends that a shard has lost.

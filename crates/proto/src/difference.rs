@@ -126,9 +126,9 @@ mod tests {
     fn commit(state: &'static str) -> Bytes {
         let entity = "account/alice".parse().unwrap();
         let record = Record::new(&entity, 1, 0, Timestamp(0), state.into());
-        let (handler, events, sends, effects, doubted) = Default::default();
+        let (handler, events, sends, effects, findings) = Default::default();
         let commit =
-            Commit { record, handler, events, result: "null".into(), sends, effects, doubted };
+            Commit { record, handler, events, result: "null".into(), sends, effects, findings };
         codec::encode(&Outcome { ending: Ending::Commit(commit), calls: Seal(0) })
     }
 

@@ -8,9 +8,20 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Entity, Incarnation, InvocationId, Name, NodeId, Seal, ShardId, Timestamp};
 
-/// A leader asks after a claim that has no final account at least this often. A worker that is
-/// about to end waits for that question if it may have missed a claim.
+/// A leader asks about a claim that has no final report at least this often. A worker that is
+/// about to stop waits for that question, in case it has missed a claim.
 pub const SLOWEST_INQUIRY: Duration = Duration::from_secs(2);
+/// A claim lasts for half of its effect's timeout, and at least this long. That leaves time to
+/// connect even for a sender whose clock is ahead by the most that is tolerated.
+const SHORTEST_CLAIM: Duration = Duration::from_secs(15);
+/// A sender's kernel gives up on bytes that it could not deliver for this long. It goes on
+/// retransmitting while the process is frozen, so a claim's expiry alone would not stop a request.
+pub const TRANSMIT_TIME: Duration = Duration::from_secs(10);
+
+/// How long after a claim is granted its sender may still begin to write.
+pub fn claim_lifetime(timeout: Duration) -> Duration {
+    (timeout / 2).max(SHORTEST_CLAIM)
+}
 
 /// An effect as its handler asked for it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,14 +100,16 @@ pub struct Claim {
     pub service: Name,
     pub request: Bytes,
     pub timeout: Duration,
+    /// The time of the log entry. The claim expires [`claim_lifetime`] after it.
+    pub granted: Timestamp,
     /// The entity whose handler issued the effect.
     pub entity: Entity,
     pub trace: Option<Box<str>>,
 }
 
-/// The claiming worker's word on what became of a claim.
+/// What became of a claim, as its worker reports it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Account {
+pub struct ClaimReport {
     pub token: Token,
     pub key: EffectKey,
     pub fate: Fate,
@@ -110,11 +123,20 @@ pub enum Fate {
     Answered(Bytes),
     /// The token is destroyed and nothing was sent, so the effect may be claimed again.
     Unsent(Unsent),
-    /// Being sent, and its timeout has not passed.
+    /// It may have been performed. The sender will write no more, and will hear no answer.
+    Unanswered { why: String, setback: Setback },
+    /// It is being sent, and its timeout has not passed.
     InFlight,
-    /// It may have been performed. `fenced` says that this worker will send no more of it; if
-    /// false, another account follows.
-    Unknown { why: String, fenced: bool },
+    /// Its timeout has passed. A final report may still follow.
+    Overdue,
+    /// The claim's process seems to have ended. It may only be frozen, so a report may still follow.
+    SenderLost,
+}
+
+impl Fate {
+    pub fn is_final(&self) -> bool {
+        matches!(self, Self::Answered(_) | Self::Unsent(_) | Self::Unanswered { .. })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -123,11 +145,29 @@ pub enum Unsent {
     HandedBack,
     /// The request failed its last check before the socket.
     Corrupted,
+    /// The claim had expired by the sender's clock.
+    Expired,
     /// The service provably received nothing, as when it refused the connection.
     Unreachable(String),
 }
 
-impl Account {
+/// Why an attempt did not decide its effect. It affects when the effect is sent again, and never
+/// whether that is safe.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Setback {
+    /// The service asks for fewer requests, and for none during this time, which may be zero.
+    Busy(Duration),
+    /// A failure that is likely to pass, such as a broken connection.
+    Transient,
+    /// The same request will probably get the same answer.
+    Persistent,
+    /// There was an answer that no worker can read.
+    Unreadable,
+    /// The service has taken the request, and will tell the outcome some other way.
+    Accepted,
+}
+
+impl ClaimReport {
     pub fn new(token: Token, key: EffectKey, fate: Fate) -> Self {
         let seal = Seal::of(&(token, key, &fate));
         Self { token, key, fate, seal }
@@ -138,7 +178,7 @@ impl Account {
     }
 }
 
-/// The input of an outcome handler or a repair handler.
+/// The input of an outcome handler or a repair handler. Pending sends store it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Notice {
     pub memo: Bytes,
@@ -147,8 +187,8 @@ pub struct Notice {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum News {
-    /// If an outcome handler's copies find this inconclusive, they end with
-    /// [`Ruling::Inconclusive`] and the user's code does not run.
+    /// The answer to the only attempt that can have performed the effect. Unless it says performed
+    /// or refused, an outcome handler's copies end with a [`Ruling`] and the user's code does not run.
     Answered(Bytes),
     Settled {
         performed: bool,
@@ -160,16 +200,56 @@ pub enum News {
     },
     /// Only for repair handlers: the effect may or may not have happened.
     Unknown,
+    /// As `Answered`, but another attempt may have performed the effect, so a refusal decides nothing.
+    AnsweredAmongOthers(Bytes),
 }
 
+impl News {
+    pub fn answered(answer: Bytes, is_sole: bool) -> Self {
+        if is_sole { Self::Answered(answer) } else { Self::AnsweredAmongOthers(answer) }
+    }
+}
+
+/// What the copies find that one answer proves about its own attempt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Ruling {
-    Inconclusive,
-    AgreesWithSettlement,
-    ContradictsSettlement,
+    Performed,
+    /// This attempt was not performed, and the effect should not be sent again.
+    Refused,
+    /// This attempt was not performed, and the effect should be sent again after this pause.
+    TryLater(Duration),
+    Inconclusive(Setback),
 }
 
-/// An operator's decision on an effect in doubt.
+impl Ruling {
+    /// Whether it decides the whole effect. `is_sole` says that no other attempt can have performed it.
+    pub fn is_decisive(self, is_sole: bool) -> bool {
+        self == Self::Performed || (self == Self::Refused && is_sole)
+    }
+}
+
+/// What a committing handler has learned about effects. They are named by their ordinals.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Findings {
+    /// Effects that the handler was told may or may not have happened.
+    pub unknown: Vec<u16>,
+    /// Effects that it was told were refused.
+    pub refused: Vec<u16>,
+    /// Effects of its entity that the handler settles, each with whether it was performed.
+    pub settled: Vec<(EffectKey, bool)>,
+}
+
+impl Findings {
+    /// Stands for the effect that an outcome handler or a repair handler was invoked about.
+    pub const NOTIFIED: u16 = u16::MAX;
+
+    /// Whether the handler was told that this effect was performed, if it was told either way.
+    pub fn performed(&self, ordinal: u16) -> Option<bool> {
+        (!self.unknown.contains(&ordinal)).then(|| !self.refused.contains(&ordinal))
+    }
+}
+
+/// An operator's or a handler's decision on an effect in doubt.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settlement {
     pub performed: bool,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::effect::{Effect, Ruling};
+use crate::effect::{Effect, Findings, Ruling};
 use crate::request::{Record, Subject};
 use crate::tape::Tape;
 use crate::{BuildId, Entity, MachineId, Name, NodeId, Seal, ShardId, Timestamp, codec};
@@ -37,6 +37,9 @@ pub enum Ending {
         call: u32,
         asked: Seal,
         tape: Box<Tape>,
+        /// Set if the last event was an answer that decided nothing. It is left off `tape`, and the
+        /// handler goes on waiting for the same effect.
+        ruling: Option<Ruling>,
     },
     /// An answer to an effect was decoded, and gave the outcome handler nothing to do.
     Rule(Ruling),
@@ -84,8 +87,7 @@ pub struct Commit {
     pub sends: Vec<Outgoing>,
     /// On-commit effects.
     pub effects: Vec<Effect>,
-    /// Ordinals of the inline effects whose answers proved nothing. They are listed as unknown.
-    pub doubted: Vec<u16>,
+    pub findings: Findings,
 }
 
 impl Outcome {

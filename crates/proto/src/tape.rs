@@ -44,8 +44,13 @@ pub enum Observed {
     NoAnswer(String),
     /// A sleep elapsed, or work on a thread finished.
     Done,
-    /// An inline effect was never sent, and never will be.
+    /// A request was never sent, and never will be.
     NotSent(String),
+    /// The answer to one attempt at an inline effect. The handler gets it only if it decides the
+    /// effect. `is_sole` says that no other attempt can have performed it.
+    Attempt { answer: Bytes, is_sole: bool },
+    /// The last answer to an inline effect that may or may not have happened.
+    Inconclusive(Bytes),
 }
 
 impl Tape {
@@ -73,7 +78,9 @@ impl Event {
     /// Roughly the encoded size, for filling batches.
     pub fn size(&self) -> usize {
         32 + match &self.observed {
-            Observed::Answer(bytes) => bytes.len(),
+            Observed::Answer(answer)
+            | Observed::Attempt { answer, .. }
+            | Observed::Inconclusive(answer) => answer.len(),
             Observed::NoAnswer(text) | Observed::NotSent(text) => text.len(),
             Observed::Done => 0,
         }

@@ -124,6 +124,13 @@ pub struct ServicePolicy {
     /// The service performs each key once within this many seconds, so an effect whose outcome is
     /// unknown may be sent again inside that window.
     pub deduplicates_for_s: Option<u64>,
+    /// The most effects that the whole cluster sends to it in a second.
+    pub max_per_s: Option<u32>,
+    /// The most effects that the whole cluster has open at it.
+    pub max_in_flight: Option<u32>,
+    /// A restore paused it. Inline effects then wait for as long as the pause lasts, so that an
+    /// operator can find and withhold those that the earlier cluster performed.
+    pub paused_by_restore: bool,
 }
 
 /// A machine's record. It outlives the machine's processes, so a restart clears nothing.
@@ -319,9 +326,10 @@ impl View {
     }
 
     pub fn policy(&self, service: &str) -> ServicePolicy {
-        self.services.get(service).copied().unwrap_or_else(|| ServicePolicy {
-            paused: self.services.get(OTHER_SERVICES).is_some_and(|others| others.paused),
-            deduplicates_for_s: None,
+        self.services.get(service).copied().unwrap_or_else(|| {
+            let ServicePolicy { paused, paused_by_restore, .. } =
+                self.services.get(OTHER_SERVICES).copied().unwrap_or_default();
+            ServicePolicy { paused, paused_by_restore, ..ServicePolicy::default() }
         })
     }
 

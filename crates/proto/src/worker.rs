@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::effect::{Account, Claim, EffectKey, Token};
+use crate::effect::{Claim, ClaimReport, EffectKey, Token};
 use crate::incident::Incident;
 use crate::limits::CLOCK_SKEW;
 use crate::outcome::{AttemptId, Member};
@@ -39,7 +39,7 @@ pub enum ToWorker {
         token: Token,
         key: EffectKey,
     },
-    /// The final accounts of these claims are committed. The tokens stay destroyed.
+    /// The final reports on these claims are committed. The tokens stay destroyed.
     Forget(Sealed<Vec<Token>>),
     /// Answered with [`FromWorker::Holding`], after any reports that are ready. It tells a long
     /// wait from a lost message.
@@ -71,14 +71,12 @@ pub enum FromWorker {
     /// A handler is still waiting at its deadline.
     Overdue(Incident),
     Replayed(Box<Replayed>),
-    Account(Account),
+    ClaimReport(ClaimReport),
     /// The runs or preludes of an attempt that have not ended here. None, if it is unknown.
     Holding {
         attempt: AttemptId,
         runs: Vec<u32>,
     },
-    /// A worker that is stopping still waits to be told to forget these claims.
-    Unforgotten(Sealed<Vec<(Token, EffectKey)>>),
 }
 
 /// Who a worker is. It also sends one unasked, with number 0, when it starts to drain.

@@ -8,7 +8,7 @@ use proptest::sample::Index;
 use proptest::test_runner::RngSeed;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use twinrun_proto::effect::{Account, EffectKey, Fate, Token};
+use twinrun_proto::effect::{ClaimReport, EffectKey, Fate, Token};
 use twinrun_proto::outcome::{AttemptId, Execution, Member};
 use twinrun_proto::proof::{Place, Proof, Proven, Reading, Statement, Verdict};
 use twinrun_proto::request::{Origin, Record, Request};
@@ -75,7 +75,7 @@ proptest! {
         let (worker, incarnation, shard) = (NodeId(call), Incarnation(word), ShardId(3));
         let token = Token { worker, incarnation, shard, term: word >> 40, number: word };
         let key = EffectKey::new(shard, InvocationId([7; 16]), call as u16);
-        shows_any_flip(&Account::new(token, key, Fate::Answered(answer)), Account::is_intact);
+        shows_any_flip(&ClaimReport::new(token, key, Fate::Answered(answer)), ClaimReport::is_intact);
         prop_assert_eq!(key.to_string().parse::<EffectKey>().unwrap(), key);
     }
 

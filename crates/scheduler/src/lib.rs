@@ -48,8 +48,6 @@ use twinrun_proto::view::{Change, View};
 use twinrun_proto::worker::{FromWorker, Stamp, StepSpec, ToWorker};
 use twinrun_proto::{BuildId, Incarnation, Moment, NodeId, Now, ShardId};
 
-const BAD_SENDER_PAUSE: Duration = Duration::from_secs(60);
-
 pub struct Scheduler {
     cx: Context,
     jobs: Queue<Job>,
@@ -188,7 +186,7 @@ impl Scheduler {
             FromWorker::Replayed(replayed) => {
                 return cx.court.handle(&mut cx.pool, from, *replayed);
             }
-            FromWorker::Account(_) | FromWorker::Unforgotten(_) => return,
+            FromWorker::ClaimReport(_) => return,
             FromWorker::Events(ref events) => events.attempt,
             FromWorker::Reports { attempt, .. }
             | FromWorker::Waiting { attempt, .. }
@@ -262,10 +260,12 @@ impl Scheduler {
     }
 
     /// A worker damaged an effect or its answer. It should send no effects for a while.
-    pub fn distrust_sender(&mut self, now: Now, worker: NodeId) {
+    pub fn distrust_sender(&mut self, now: Now, worker: NodeId, pause: Duration) {
         self.cx.pool.clock.advance(now);
-        let until = self.cx.pool.now() + BAD_SENDER_PAUSE;
-        self.cx.pool.update(worker, |worker| worker.bad_sender_until = until);
+        let until = self.cx.pool.now() + pause;
+        self.cx
+            .pool
+            .update(worker, |worker| worker.bad_sender_until = worker.bad_sender_until.max(until));
     }
 
     /// Whether this process is known to have ended: it was replaced, or its port refuses

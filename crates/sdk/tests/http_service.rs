@@ -188,7 +188,10 @@ async fn an_answer_is_bounded() {
     let head = "HTTP/1.1 200 OK\r\ncontent-length: 999999999999\r\n\r\n";
     let server = server(&[Act::Say(format!("{head}{}", "x".repeat(size)))]).await;
     let failure = Http::new(&server.url).unwrap().call(payout(), &effect()).await.unwrap_err();
-    assert_eq!(failure, Failure::Unknown("the answer is over 262144 bytes".into()));
+    assert_eq!(
+        failure,
+        Failure::Unknown("the answer cannot be read: it is over 262144 bytes".into())
+    );
 }
 
 #[tokio::test]

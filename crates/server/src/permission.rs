@@ -17,7 +17,13 @@ pub(crate) fn check(caller: &Peer, ask: &Ask) -> Result<(), String> {
     match caller {
         // A keeper's HTTP server checks its callers' tokens before it asks for them.
         Peer::Node(node) if node.role == Role::Keeper => Ok(()),
-        Peer::Node(_) => require(matches!(ask, Ask::Subscribe), || "a worker may only join".into()),
+        Peer::Node(worker) => {
+            let is_own_report = matches!(ask, Ask::Admin(admin) if matches!(&**admin,
+                AdminAsk::Shard(_, ShardAsk::Report(it)) if it.token.worker == worker.id()));
+            require(is_own_report || matches!(ask, Ask::Subscribe), || {
+                "a worker may only join, and report on its own claims".into()
+            })
+        }
         Peer::Client(has) => {
             let needs = scope_needed(ask);
             require(*has >= needs, || {
@@ -36,7 +42,10 @@ fn scope_needed(ask: &Ask) -> Scope {
             | AdminAsk::Node(_, NodeAsk::Catalog)
             | AdminAsk::Shard(
                 _,
-                ShardAsk::Effects { .. } | ShardAsk::Effect(_) | ShardAsk::ParkedSends { .. },
+                ShardAsk::Effects { .. }
+                | ShardAsk::Effect(_)
+                | ShardAsk::Queues
+                | ShardAsk::ParkedSends { .. },
             ) => Scope::Read,
             _ => Scope::Admin,
         },

@@ -150,16 +150,15 @@ impl<'a> Applying<'a> {
                 ensure(timers.iter().all(|timer| timer.due <= now.0), "a timer that is not due")?;
                 timers.into_iter().try_for_each(|timer| self.fire(timer))?;
             }
-            Item::Claim { key, token } => self.claim(key, token)?,
-            Item::Account { account, deduplicates } => self.account(account, deduplicates)?,
-            Item::GiveUp { key, why } => self.give_up(key, why)?,
+            Item::Effects { time, steps } => self.effect_steps(time, steps)?,
+            Item::Barrier => self.answer(Answer::Admin(Box::new(AdminAnswer::Done))),
             Item::Restored(key) => self.restored(key)?,
             Item::Withhold(key) => {
                 let answer = self.withhold(key)?;
                 self.answer(Answer::Admin(Box::new(answer)));
             }
-            Item::Settle { key, settlement } => {
-                let answer = self.settle(key, settlement)?;
+            Item::Settle { key, settlement, time } => {
+                let answer = self.settle(key, settlement, time)?;
                 self.answer(Answer::Admin(Box::new(answer)));
             }
             Item::Publish(view) => self.publish(*view)?,

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use twinrun_proto::disk::{Damaged, LogEntry};
-use twinrun_proto::effect::{Account, EffectKey, Settlement, Token};
+use twinrun_proto::effect::{ClaimReport, EffectKey, Settlement, Token};
 use twinrun_proto::evidence::Disagreement;
 use twinrun_proto::incident::Incident;
 use twinrun_proto::outcome::{AttemptId, Crew};
@@ -79,24 +79,16 @@ pub enum Item {
         time: WitnessedTime,
     },
 
-    Claim {
-        key: EffectKey,
-        token: Token,
+    /// Their time decides when claims expire, and goes on tapes, so one machine's word is not enough.
+    Effects {
+        time: WitnessedTime,
+        steps: Vec<EffectStep>,
     },
-    /// `deduplicates` names a service that may be sent the effect again if its outcome is unknown.
-    /// It is a name and not a flag so that no flipped bit can grant that.
-    Account {
-        account: Account,
-        deduplicates: Option<Name>,
-    },
-    /// Stops trying to send an effect that is not claimed.
-    GiveUp {
-        key: EffectKey,
-        why: String,
-    },
+    /// Without a `time`, an effect that has an open claim cannot be settled as not performed.
     Settle {
         key: EffectKey,
         settlement: Settlement,
+        time: Option<WitnessedTime>,
     },
 
     /// States the directory's view, which is this one if it has none yet.
@@ -106,6 +98,31 @@ pub enum Item {
     /// This effect was open in the backup that the shard is restored from.
     Restored(EffectKey),
     Withhold(EffectKey),
+    /// Changes nothing. Its answer shows that every item before it is committed.
+    Barrier,
+}
+
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EffectStep {
+    /// An effect that may already have been performed is claimed only under `deduplication`.
+    Claim {
+        key: EffectKey,
+        token: Token,
+        deduplication: Option<Deduplication>,
+    },
+    Report(ClaimReport),
+    /// Stops resending an effect that may have been performed, which makes it unknown.
+    GiveUp(EffectKey),
+    /// An inline effect has held its entity too long, or a deferred settlement is due.
+    TimeOut(EffectKey),
+}
+
+/// An operator's declaration that a service performs each key once within this window. It names
+/// the service, so that no single flipped bit can grant a second send.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deduplication {
+    pub service: Name,
+    pub window_s: u64,
 }
 
 impl Item {

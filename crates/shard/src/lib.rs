@@ -11,7 +11,6 @@ mod effects;
 pub mod entry;
 mod head;
 pub mod history;
-mod holds;
 pub mod migration;
 mod overlay;
 mod rejections;
@@ -26,7 +25,7 @@ mod turns;
 use std::collections::VecDeque;
 
 use apply::Applying;
-pub use effects::check_settlement;
+pub use effects::{AttemptResult, check_settlement};
 use entry::{Agreement, Decoded, Entry};
 use head::Basis;
 pub use head::Head;

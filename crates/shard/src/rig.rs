@@ -103,7 +103,7 @@ pub fn commit(entity: &Entity, version: u64, at: Timestamp) -> Commit {
         result: "null".into(),
         sends: Vec::new(),
         effects: Vec::new(),
-        doubted: Vec::new(),
+        findings: Default::default(),
     }
 }
 

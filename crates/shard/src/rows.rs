@@ -1,11 +1,10 @@
 //! The rows that a shard stores, and their keys. Their format is versioned with the store's head.
 
-use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use twinrun_proto::disk::Table;
-use twinrun_proto::effect::{Effect, EffectKey, Settlement, Token};
+use twinrun_proto::effect::EffectKey;
 use twinrun_proto::outcome::{Crew, Outgoing};
 use twinrun_proto::positions::Positions;
 use twinrun_proto::proof::Conclusion;
@@ -16,6 +15,8 @@ use twinrun_proto::view::View;
 use twinrun_proto::{BuildId, Entity, InvocationId, Name, Seal, Timestamp, codec};
 
 pub use super::sends::rows::*;
+
+pub use crate::effects::{EffectRow, OpenClaim, Progress, Received, Stage};
 
 pub type RawKey = SmallVec<[u8; 32]>;
 
@@ -142,56 +143,4 @@ pub struct Awaited {
     pub key: EffectKey,
     pub call: u32,
     pub asked: Seal,
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct EffectRow {
-    pub key: EffectKey,
-    pub entity: Entity,
-    pub idempotency_key: Option<Name>,
-    pub effect: Effect,
-    pub inline: bool,
-    pub issued: Timestamp,
-    pub delivery: Delivery,
-    pub stage: Stage,
-    /// The latest claim.
-    pub claim: Option<Token>,
-    /// Claims whose worker may still send. With none, the effect is fenced.
-    pub unfenced: Vec<Token>,
-    /// When it was claimed for the first send that may have reached the service.
-    pub first_sent: Option<Timestamp>,
-    /// Whether an earlier claim ended unknown, and the service's deduplication allowed another.
-    pub resent: bool,
-    /// Whether the inline or repair handler that owns it was given the service's answer.
-    pub answer_told: bool,
-    /// The position of the send that invokes its repair handler, unless that was called off.
-    pub repair: Option<u64>,
-    pub detail: String,
-}
-
-/// What is known of an effect's way to its service.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Delivery {
-    Unclaimed,
-    Claimed,
-    Doubtful,
-    Answered(Bytes),
-}
-
-/// Who is to learn what came of an effect.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Stage {
-    /// Its outcome handler, once there is an answer.
-    Open,
-    /// The suspended invocation that issued it.
-    Inline,
-    /// Its repair handler, or an operator.
-    Orphaned,
-    /// The answer is on its way to the outcome handler.
-    Notifying,
-    /// Nobody, until a late answer or a settlement.
-    Unknown,
-    Settled(Settlement),
-    /// A late answer contradicts the settlement.
-    Conflict(Settlement),
 }

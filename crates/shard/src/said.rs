@@ -5,8 +5,9 @@ use twinrun_proto::effect::{Claim, EffectKey, Token};
 use twinrun_proto::proof::{Concluded, Reading, Statement, Unused};
 use twinrun_proto::stream::{Batch, Receipt, Report};
 use twinrun_proto::view::View;
-use twinrun_proto::{Entity, Name, Seal, Timestamp};
+use twinrun_proto::{Entity, InvocationId, Name, NodeId, Seal, Timestamp};
 
+use super::effects::AttemptResult;
 use super::sends::SendNote;
 
 /// Something that leaves the shard, and so needs a proof.
@@ -43,12 +44,18 @@ pub enum Note {
     Effect(EffectKey),
     /// For the process's log: once, when it is committed, and not again at each replay.
     Notable(EffectKey, &'static str),
-    /// The worker may forget this claim.
-    Accounted(Token),
-    /// A service gave a conclusive answer, or failed to.
-    Service {
-        name: Name,
-        well: bool,
+    /// The final report on this claim is committed, so its worker may forget it.
+    Reported(Token),
+    /// How one attempt at an effect went.
+    Attempted {
+        service: Name,
+        sender: NodeId,
+        result: AttemptResult,
+    },
+    /// A suspended invocation's effect could not be sent, so it ended without using up its ID.
+    Withdrawn {
+        id: InvocationId,
+        reason: String,
     },
 }
 

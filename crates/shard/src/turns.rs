@@ -65,7 +65,10 @@ impl Applying<'_> {
             Ending::Decline { reason } => Ok(self.reject(admitted, End::Declined { reason })?),
             Ending::Fail { message } => Ok(self.reject(admitted, End::Failed { message })?),
             Ending::Rule(ruling) => self.rule(admitted, ruling),
-            Ending::Suspend { effect, call, asked, tape } => {
+            Ending::Suspend { call, asked, ruling: Some(ruling), .. } => {
+                self.keep_waiting(admitted, (call, asked), ruling)
+            }
+            Ending::Suspend { effect, call, asked, tape, ruling: None } => {
                 let request = turn.request.ok_or(Halt::Void("a suspension without its request"))?;
                 self.suspend(admitted, *request, *build, *tape, *effect, (call, asked))
             }
@@ -112,7 +115,7 @@ impl Applying<'_> {
         commit: Commit,
         crew: &Crew,
     ) -> Result<(), Halt> {
-        let Commit { record, handler, events, result, sends, effects, doubted } = commit;
+        let Commit { record, handler, events, result, sends, effects, findings } = commit;
         let (version, at) = (record.version, record.at);
         let entity = &admitted.subject.entity;
         ensure(record.is_intact(entity), "the new record fails its seal")?;
@@ -136,12 +139,7 @@ impl Applying<'_> {
         for effect in effects {
             self.issue(admitted, effect, Stage::Open)?;
         }
-        self.release_inline_effects(admitted, &doubted)?;
-        match admitted.subject.purpose() {
-            Some(Purpose::Outcome(key)) => self.notified(key, None)?,
-            Some(Purpose::Repair(key)) => self.repaired(key, !doubted.is_empty())?,
-            _ => {}
-        }
+        self.apply_findings(admitted, &findings)?;
         let copies = crew.iter().map(|member| member.node).collect();
         let end = End::Committed { result, version, copies, sends: undelayed };
         Ok(self.conclude(admitted, Some((end, Vec::new())))?)
@@ -151,7 +149,7 @@ impl Applying<'_> {
         let Some(Purpose::Outcome(key)) = admitted.subject.purpose() else {
             return Err(Halt::Void("a ruling on no effect"));
         };
-        self.notified(key, Some(ruling))?;
+        self.ruled(key, ruling)?;
         Ok(self.conclude(admitted, None)?)
     }
 

@@ -65,16 +65,26 @@ impl Effect for BankPayout {
 
     /// The status code and the body must say the same thing.
     fn judge(answer: &HttpResponse) -> Finding {
-        #[derive(Deserialize)]
-        struct Body {
-            status: PayoutStatus,
-        }
-        match (answer.status, answer.json::<Body>().map(|body| body.status)) {
-            (200, Ok(PayoutStatus::Paid)) => Finding::Performed,
-            (402, Ok(PayoutStatus::Refused)) => Finding::Refused,
+        match (answer.status, status_in(answer)) {
+            (200, Some(PayoutStatus::Paid)) => Finding::Performed,
+            (402, Some(PayoutStatus::Refused)) => Finding::Refused,
             _ => Finding::Unknown,
         }
     }
+
+    /// The bank applies its rate limit before it looks at a payout. A 503 may come from a proxy
+    /// that has already passed the payout on, so it proves nothing.
+    fn try_later(answer: &HttpResponse) -> bool {
+        answer.status == 429 && status_in(answer).is_none()
+    }
+}
+
+fn status_in(answer: &HttpResponse) -> Option<PayoutStatus> {
+    #[derive(Deserialize)]
+    struct Body {
+        status: PayoutStatus,
+    }
+    answer.json::<Body>().ok().map(|body| body.status)
 }
 
 pub(crate) async fn payout(cx: Context<Account>, payout: Payout, cost: Cost) -> Result<Balance> {

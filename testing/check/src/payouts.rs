@@ -1,5 +1,5 @@
 //! Promises 2, 6 and 7: the bank gets each payout at most once and unaltered, and a payout that was
-//! debited is either sent or listed.
+//! debited is either sent or listed. One that was both paid and refunded is listed as a conflict.
 //!
 //! This also works out the refunds and repairs that each payout must have led to, so that the books
 //! can hold that what was paid is debited and what was refused is not.
@@ -38,6 +38,9 @@ pub fn check<'a>(
         let altered = |r: &&BankRequest| r.amount != *amount || r.destination != *destination;
         let fault = match () {
             () if trail.requests.len() > 1 => Some("reached the bank more than once"),
+            () if trail.is_paid_and_refunded_unlisted() && !history.unheard.contains(&call.key) => {
+                Some("was paid and refunded, and is not listed")
+            }
             () if invocation.in_doubt => None,
             () if trail.requests.iter().any(altered) => Some("was altered"),
             () => trail.fault(&call.operation, &call.answer),
@@ -74,6 +77,13 @@ fn trails(history: &History) -> BTreeMap<(&str, &str), Trail<'_>> {
 impl Trail<'_> {
     fn at_bank(&self) -> Option<PayoutOutcome> {
         self.requests.first().map(|request| request.outcome)
+    }
+
+    /// Without a settlement, the books show such a refund.
+    fn is_paid_and_refunded_unlisted(&self) -> bool {
+        self.at_bank() == Some(PayoutOutcome::Paid)
+            && self.settled == Some(false)
+            && self.listed != Some(EffectState::Conflict)
     }
 
     fn fault(&self, operation: &Operation, answer: &Answer) -> Option<&'static str> {

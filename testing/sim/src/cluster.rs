@@ -105,6 +105,7 @@ impl Cluster {
         cluster.nodes().into_iter().for_each(|host| cluster.restart(host));
         if cluster.plan.bank_deduplicates {
             cluster.outside.deduplicates = true;
+            cluster.outside.policy.deduplicates_for_s = Some(45);
             cluster.set_bank_paused(false);
         }
         cluster.run_until(Duration::from_secs(30), Self::has_formed);
@@ -173,7 +174,8 @@ impl Cluster {
 
     pub(crate) fn submit(&mut self, after: Duration, job: Job) {
         let client = self.clients[self.world.dice.random_range(0..self.clients.len())].host;
-        self.record.open_calls += usize::from(!matches!(job.purpose, Purpose::Unheeded));
+        self.record.open_calls +=
+            usize::from(!matches!(job.purpose, Purpose::Unheeded | Purpose::Report(..)));
         self.world.remind(after, client.port(0), Chore::Submit(Box::new(job)));
     }
 
@@ -212,10 +214,15 @@ impl Cluster {
             keeper.handle(world, &self.plan, to, mail);
         } else if let Some(worker) = self.workers.get_mut(index - self.plan.keepers) {
             worker.handle(world, &mut self.outside, mail);
+            self.push_reports();
         } else {
             let client = &mut self.clients[index - self.plan.keepers - self.plan.workers];
             client.handle(world, mail);
             while let Some(finished) = client.poll_finished() {
+                if let (Purpose::Report(host, token), Ok(_)) = (&finished.purpose, &finished.result)
+                {
+                    self.workers[host.index() - self.plan.keepers].forget(*token);
+                }
                 self.record.note(world.now, finished);
             }
         }

@@ -14,6 +14,7 @@
 //! | `timing` | latencies of the ledger's handlers at a chosen round trip |
 
 mod audit;
+mod bank_faults;
 mod clocks;
 mod cluster;
 mod disk;

@@ -237,6 +237,16 @@ impl Nemesis<'_> {
                 self.later(move |it| it.world.process_mut(host).skew_us = 0);
             }
             Trouble::BadServices => self.spoil_services(),
+            Trouble::BankGateway => {
+                self.cluster.spoil_gateway();
+                self.later(|it| it.set_services(Services::SOUND));
+            }
+            Trouble::StallingBank => {
+                let settle_after = self.cluster.stall_bank();
+                self.pass(settle_after);
+                self.settle_in_haste();
+            }
+            Trouble::BankLimits => self.cluster.change_bank_limits(),
             Trouble::HastyOperator => self.settle_in_haste(),
         }
     }
@@ -349,6 +359,7 @@ impl Nemesis<'_> {
             connect: Duration::from_millis(self.pick(&[1, 100])),
             risk: Duration::from_millis(self.pick(&[1, 30, 600])),
             bank: Duration::from_millis(self.pick(&[1, 600])),
+            ..Services::SOUND
         };
         tracing::info!(?services, "fault: bad services");
         self.cluster.set_services(services);

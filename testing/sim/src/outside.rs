@@ -8,11 +8,12 @@ use twinrun_check::{BankRequest, PayoutOutcome};
 use twinrun_handler::Wire;
 use twinrun_handler::http::{CONTENT_DIGEST, HttpRequest, HttpResponse, content_digest};
 use twinrun_proto::Name;
-use twinrun_proto::effect::{Account, Claim, EffectKey, Fate, Unsent};
+use twinrun_proto::effect::{Claim, ClaimReport, EffectKey, Fate, Setback, Unsent};
 use twinrun_proto::tape::Observed;
+use twinrun_proto::view::ServicePolicy;
 
 use crate::hosts::Chore;
-use crate::world::{Event, Mail, Port, World};
+use crate::world::{Event, Host, Mail, Port, World};
 
 /// How the services behave. Each fraction is a share of the requests.
 #[derive(Clone, Copy, Debug)]
@@ -29,6 +30,13 @@ pub struct Services {
     pub bank_hangs_up: f64,
     /// It answers after the ledger's timeout.
     pub bank_late: f64,
+    /// It holds the request for `stall`, and only then decides.
+    pub bank_stalls: f64,
+    pub stall: Duration,
+    /// A layer in front refuses the request, whatever the bank has done with an earlier one.
+    pub gateway_refuses: f64,
+    /// A layer in front answers 429.
+    pub gateway_throttles: f64,
 }
 
 impl Services {
@@ -41,6 +49,10 @@ impl Services {
         bank_fails: 0.0,
         bank_hangs_up: 0.0,
         bank_late: 0.0,
+        bank_stalls: 0.0,
+        stall: Duration::from_secs(80),
+        gateway_refuses: 0.0,
+        gateway_throttles: 0.0,
     };
 }
 
@@ -49,12 +61,21 @@ pub(crate) struct BankCall {
     from: Port,
     life: u16,
     claim: Claim,
+    has_stalled: bool,
 }
 
 pub(crate) struct Outside {
     pub services: Services,
     pub deduplicates: bool,
+    /// What the operator has declared about the bank, pauses aside.
+    pub policy: ServicePolicy,
     pub payouts: Vec<BankRequest>,
+    /// The payouts that the bank has answered as paid, each with the process that it answered.
+    pub told_paid: Vec<(Name, Host, u16)>,
+    /// The requests that the bank is holding.
+    stalled: Vec<EffectKey>,
+    /// Reports that workers are taking to the leaders themselves.
+    pub pushed: Vec<(Host, ClaimReport)>,
     /// The key of every request that has left a worker.
     pub sent: Vec<EffectKey>,
     /// Requests that failed their `Content-Digest`, or did not parse.
@@ -73,11 +94,16 @@ struct Payout {
 
 impl Outside {
     pub fn new() -> Self {
-        let (deduplicates, payouts, sent, mangled, gave_cause_for_doubt) = Default::default();
+        let (deduplicates, policy, payouts, told_paid, stalled) = Default::default();
+        let (pushed, sent, mangled, gave_cause_for_doubt) = Default::default();
         Self {
             services: Services::SOUND,
             deduplicates,
+            policy,
             payouts,
+            told_paid,
+            stalled,
+            pushed,
             sent,
             mangled,
             gave_cause_for_doubt,
@@ -102,7 +128,7 @@ impl Outside {
         self.sent.push(claim.key);
         let (at, life) =
             (world.now + world.about(self.services.connect), world.process(from.host).life);
-        world.schedule(at, Event::Bank(BankCall { from, life, claim }));
+        world.schedule(at, Event::Bank(BankCall { from, life, claim, has_stalled: false }));
         Ok(())
     }
 
@@ -110,37 +136,64 @@ impl Outside {
         let is_repeat = |earlier: &&mut BankRequest| earlier.reference == request.reference;
         match self.payouts.iter_mut().filter(|_| self.deduplicates).find(is_repeat) {
             Some(earlier) if earlier.outcome == PayoutOutcome::Unknown => *earlier = request,
+            Some(earlier) if request.outcome == PayoutOutcome::Paid => *earlier = request,
             Some(_) => {}
             None => self.payouts.push(request),
         }
     }
 
-    pub fn serve(&mut self, world: &mut World, BankCall { from, life, claim }: BankCall) {
+    pub fn serve(&mut self, world: &mut World, call: BankCall) {
+        let BankCall { from, life, ref claim, has_stalled } = call;
         let request = HttpRequest::from_bytes(&claim.request).ok();
         let payout = request.and_then(|request| serde_json::from_slice(&request.body).ok());
         let Some(Payout { account, reference, amount, destination }) = payout else {
             self.mangled += 1;
             return;
         };
-        let (outcome, answer) = if world.happens(self.services.bank_fails) {
-            (PayoutOutcome::Unknown, respond(500, "{}"))
-        } else if destination.starts_with("refuse") {
-            (PayoutOutcome::Refused, respond(402, r#"{"status":"refused"}"#))
-        } else {
-            (PayoutOutcome::Paid, respond(200, r#"{"status":"paid"}"#))
+        let refusal = || (Some(PayoutOutcome::Refused), respond(402, r#"{"status":"refused"}"#));
+        if has_stalled {
+            self.stalled.retain(|key| *key != claim.key);
+        }
+        let (outcome, answer) = match () {
+            () if !has_stalled && world.happens(self.services.gateway_throttles) => {
+                (None, respond(429, "{}"))
+            }
+            () if !has_stalled && world.happens(self.services.gateway_refuses) => refusal(),
+            () if self.deduplicates && self.stalled.contains(&claim.key) => {
+                (None, respond(409, "{}"))
+            }
+            () if !has_stalled && world.happens(self.services.bank_stalls) => {
+                self.gave_cause_for_doubt = true;
+                self.stalled.push(claim.key);
+                let call = Event::Bank(BankCall { has_stalled: true, ..call });
+                return world.schedule(world.now + self.services.stall, call);
+            }
+            () if world.happens(self.services.bank_fails) => {
+                (Some(PayoutOutcome::Unknown), respond(500, "{}"))
+            }
+            () if destination.starts_with("refuse") => refusal(),
+            () => (Some(PayoutOutcome::Paid), respond(200, r#"{"status":"paid"}"#)),
         };
-        self.book(BankRequest { account, reference, destination, amount, outcome });
-
         let hangs_up = world.happens(self.services.bank_hangs_up);
-        self.gave_cause_for_doubt |= hangs_up || outcome == PayoutOutcome::Unknown;
+        if outcome == Some(PayoutOutcome::Paid) && !hangs_up {
+            self.told_paid.push((reference.clone(), from.host, life));
+        }
+        if let Some(outcome) = outcome {
+            self.book(BankRequest { account, reference, destination, amount, outcome });
+        }
+
+        self.gave_cause_for_doubt |= hangs_up || outcome == Some(PayoutOutcome::Unknown);
         let fate = match hangs_up {
-            true => Fate::Unknown { why: "the connection was reset".into(), fenced: true },
+            true => Fate::Unanswered {
+                why: "the connection was reset".into(),
+                setback: Setback::Transient,
+            },
             false => Fate::Answered(answer),
         };
         let late =
             if world.happens(self.services.bank_late) { claim.timeout } else { Duration::ZERO };
         let at = world.now + late + world.about(self.services.bank);
-        let mail = Mail::Chore(Chore::EffectEnded(Account::new(claim.token, claim.key, fate)));
+        let mail = Mail::Chore(Chore::EffectEnded(ClaimReport::new(claim.token, claim.key, fate)));
         world.schedule(at, Event::Mail { to: from, life, mail });
     }
 }

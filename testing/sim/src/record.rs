@@ -37,7 +37,7 @@ impl Record {
     }
 
     pub fn note(&mut self, now: Moment, Finished { purpose, sent, result }: Finished) {
-        self.open_calls -= usize::from(!matches!(purpose, Purpose::Unheeded));
+        self.open_calls -= usize::from(!matches!(purpose, Purpose::Unheeded | Purpose::Report(..)));
         let (sent, answered) = (sent.0, now.0);
         if let Ok(Answer::State(Some(record))) = &result
             && record.at > EPOCH + (now - Moment(0)) + CLOCK_SKEW
@@ -67,7 +67,10 @@ impl Record {
                 }
             }
             (Purpose::Awaited(nth), result) => self.awaited[nth] = Some(result),
-            (Purpose::Read(_) | Purpose::Errand(_) | Purpose::Unheeded, _) => {}
+            (
+                Purpose::Read(_) | Purpose::Errand(_) | Purpose::Unheeded | Purpose::Report(..),
+                _,
+            ) => {}
         }
     }
 

@@ -51,6 +51,12 @@ troubles! {
     MachineClock,
     BadServices,
     PausedBank,
+    /// A layer in front of the bank refuses or throttles requests, while the bank loses answers.
+    BankGateway,
+    /// The bank holds requests past their timeout, an operator settles them, and it then decides.
+    StallingBank,
+    /// An operator sets or lifts limits on the bank's rate and concurrency.
+    BankLimits,
     /// An operator settles effects while they may still be under way.
     HastyOperator,
 }

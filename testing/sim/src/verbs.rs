@@ -84,7 +84,7 @@ impl Cluster {
         info!(host = %self.name(host), "fault: drain");
         match self.keepers.get_mut(host.index()) {
             Some(keeper) => keeper.drain(&mut self.world),
-            None => self.workers[host.index() - self.plan.keepers].drain(&mut self.world),
+            None => self.workers[host.index() - self.plan.keepers].drain(),
         }
     }
 
@@ -104,11 +104,8 @@ impl Cluster {
     }
 
     pub fn set_bank_paused(&mut self, paused: bool) {
-        let deduplicates_for_s = self.plan.bank_deduplicates.then_some(45);
-        self.change(Change::SetService(
-            "bank".into(),
-            ServicePolicy { paused, deduplicates_for_s },
-        ));
+        let policy = ServicePolicy { paused, ..self.outside.policy };
+        self.change(Change::SetService("bank".into(), policy));
     }
 
     /// Drops what the first hosts send to the second.

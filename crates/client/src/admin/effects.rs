@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use twinrun_proto::admin::{AdminAnswer, EffectInfo, EffectState, Page, ParkedSend, ShardAsk};
-use twinrun_proto::effect::{EffectKey, Settlement};
+use twinrun_proto::effect::{ClaimReport, EffectKey, Settlement};
 use twinrun_proto::stream::PendingSend;
 use twinrun_proto::view::View;
 use twinrun_proto::{Entity, Name, ShardId, limits};
@@ -141,6 +141,11 @@ impl Admin {
     /// Makes an effect that waits to be sent unknown instead. It is then never sent.
     pub async fn withhold(&self, key: EffectKey) -> Result<(), Error> {
         self.ask_about(key, ShardAsk::Withhold(key)).await.map(drop)
+    }
+
+    /// For a worker: returns once this report on one of its claims is committed.
+    pub async fn report_claim(&self, report: ClaimReport) -> Result<(), Error> {
+        self.ask_about(report.key, ShardAsk::Report(report)).await.map(drop)
     }
 
     pub async fn parked_sends(

@@ -77,6 +77,7 @@ impl Admin {
         let view = self.directory_view().await?;
         let mut policy = view.policy(name);
         edit(&mut policy);
+        policy.paused_by_restore &= policy.paused;
         self.change(Change::SetService(name.into(), policy)).await?;
         Ok(policy)
     }

@@ -11,9 +11,9 @@ use super::Context;
 use crate::app::Invoker;
 use crate::error::Unavailable;
 use crate::handler::Handler;
-use crate::invocation::{Call, Invocation, Question, ShowWire};
+use crate::invocation::{Call, Invocation, Question, ShowWire, finding_of};
 use crate::lossless;
-use crate::outside::{Effect, Finding, Lookup, Outcome, examine};
+use crate::outside::{Effect, Lookup, Outcome, rule};
 use crate::state::State;
 use crate::wire::Wire;
 
@@ -36,7 +36,7 @@ impl<S: State> Context<S> {
                     L::Answer::from_bytes(&raw).map_err(Unavailable::from).and_then(L::interpret)
                 }
                 Observed::NoAnswer(why) | Observed::NotSent(why) => Err(Unavailable::new(why)),
-                Observed::Done => Err(Unavailable::new("no answer")),
+                _ => Err(Unavailable::new("no answer")),
             };
             output.map_err(|why| Unavailable::new(format_args!("{}: {why}", L::SERVICE)))
         }
@@ -72,17 +72,13 @@ impl<S: State> Context<S> {
             let on_orphan = Some(invocation.name_of::<R>(Invoker::Repair));
             let question = Question::Effect {
                 effect: Box::new(prepare(&invocation, &effect, on_outcome, on_orphan)),
-                is_conclusive: |answer| examine::<E>(answer).0 != Finding::Unknown,
+                rule: rule::<E>,
                 show: ShowWire::of::<E::Request, E::Answer>(),
             };
             invocation.turn.ask();
-            match invocation.read(question).await {
-                Observed::Answer(raw) => Outcome::answered(effect, &raw),
-                Observed::NotSent(_) => Outcome::unanswered(effect, Finding::Refused),
-                Observed::NoAnswer(_) | Observed::Done => {
-                    Outcome::unanswered(effect, Finding::Unknown)
-                }
-            }
+            let observed = invocation.read(question).await;
+            let (finding, answer) = finding_of(&observed, rule::<E>);
+            Outcome::new(effect, finding, answer)
         }
     }
 }

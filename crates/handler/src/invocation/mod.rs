@@ -22,7 +22,7 @@ use bytes::Bytes;
 pub(crate) use calls::{Call, text};
 pub(crate) use player::{Outside, Played, Player, Role};
 use rand_chacha::ChaCha12Rng;
-pub(crate) use reads::{Question, ShowWire};
+pub(crate) use reads::{Question, ShowWire, finding_of};
 use serde::Serialize;
 use twinrun_proto::fault::{FaultKind, Faults};
 use twinrun_proto::limits::CALLS;

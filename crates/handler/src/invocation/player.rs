@@ -291,7 +291,7 @@ impl Player {
             tape.events.extend_from_slice(&self.added);
             let (mut effect, asked, tape) = (effect.clone(), *asked, Box::new(tape));
             effect.trace = self.step().request.trace.clone();
-            return Some(Ending::Suspend { effect, call, asked, tape });
+            return Some(Ending::Suspend { effect, call, asked, tape, ruling: None });
         }
         match reads.open.first_key_value() {
             None => Some(fail(
@@ -300,6 +300,24 @@ impl Player {
             )),
             Some((call, read)) => self.closed.then(|| off_tape(*call, Some(read))),
         }
+    }
+
+    /// An inline effect's answer that decides nothing is kept from the handler. The invocation
+    /// suspends on the same call again, and the shard decides whether to make another attempt.
+    fn keep_waiting(&self, event: &Event, read: &OpenRead) -> Option<Ending> {
+        let (Observed::Attempt { answer, is_sole }, Question::Effect { effect, rule, .. }) =
+            (&event.observed, &read.question)
+        else {
+            return None;
+        };
+        let ruling = rule(answer, event.at);
+        let is_latest = self.taken + 1 == self.step().tape.events.len();
+        (is_latest && !ruling.is_decisive(*is_sole)).then(|| {
+            let mut tape = Box::new(self.step().tape.clone());
+            tape.events.pop();
+            let Event { call, asked, .. } = *event;
+            Ending::Suspend { effect: effect.clone(), call, asked, tape, ruling: Some(ruling) }
+        })
     }
 
     fn take_event(&mut self) -> Progress {
@@ -314,6 +332,9 @@ impl Player {
             Some(read) if read.asked == event.asked => {
                 if matches!(read.question, Question::Thread { finished: false, .. }) {
                     return Progress::Waiting;
+                }
+                if let Some(ending) = self.keep_waiting(event, read) {
+                    return Progress::Ended(ending);
                 }
             }
             other => return Progress::Ended(off_tape(event.call, other)),
@@ -380,7 +401,7 @@ fn bounded(observed: Observed) -> Observed {
             Observed::NoAnswer(format!("the answer is over the limit of {BODY_BYTES} bytes"))
         }
         Observed::NoAnswer(why) | Observed::NotSent(why) => Observed::NoAnswer(message(why)),
-        Observed::Answer(_) | Observed::Done => observed,
+        other => other,
     }
 }
 

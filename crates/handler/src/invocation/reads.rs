@@ -6,13 +6,17 @@ use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
-use twinrun_proto::effect::Effect;
+use twinrun_proto::effect::{Effect, Ruling};
 use twinrun_proto::tape::{Event, Observed};
 use twinrun_proto::{Seal, Timestamp};
 
 use super::{Call, Invocation};
 use crate::engine::TaskId;
+use crate::outside::Finding;
 use crate::wire::Wire;
+
+/// What an answer that was received at some time proves.
+type Rule = fn(&Bytes, Timestamp) -> Ruling;
 
 pub(crate) enum Question {
     Lookup {
@@ -23,7 +27,7 @@ pub(crate) enum Question {
     },
     Effect {
         effect: Box<Effect>,
-        is_conclusive: fn(&Bytes) -> bool,
+        rule: Rule,
         show: ShowWire,
     },
     Sleep {
@@ -83,13 +87,32 @@ impl Question {
 
     fn describe_result(&self, observed: &Observed) -> String {
         match (self, observed) {
-            (Self::Lookup { show, .. } | Self::Effect { show, .. }, Observed::Answer(raw)) => {
+            (
+                Self::Lookup { show, .. } | Self::Effect { show, .. },
+                Observed::Answer(raw)
+                | Observed::Attempt { answer: raw, .. }
+                | Observed::Inconclusive(raw),
+            ) => {
                 format!("was answered {}", (show.answer)(raw))
             }
             (_, Observed::NoAnswer(why)) => format!("had no answer: {why}"),
             (_, Observed::NotSent(why)) => format!("was not sent: {why}"),
             _ => "finished".into(),
         }
+    }
+}
+
+/// What a handler is told about an inline effect, and the answer that it is shown.
+pub(crate) fn finding_of(observed: &Observed, rule: Rule) -> (Finding, Option<&Bytes>) {
+    // The time matters only to the pause before another attempt.
+    let judge = |answer, is_sole| Finding::of(rule(answer, Timestamp::default()), is_sole);
+    match observed {
+        Observed::Attempt { answer, is_sole } => (judge(answer, *is_sole), Some(answer)),
+        Observed::Inconclusive(answer) => (Finding::Unknown, Some(answer)),
+        Observed::NoAnswer(_) | Observed::Done => (Finding::Unknown, None),
+        // Only migrated tapes hold these two, and they must replay as they first did.
+        Observed::Answer(answer) => (judge(answer, true), Some(answer)),
+        Observed::NotSent(_) => (Finding::Refused, None),
     }
 }
 
@@ -177,15 +200,10 @@ impl Invocation {
             // The lead's clock may be behind the one that the sleep started on.
             Question::Sleep { until } => self.advance_clock(*until),
             // Judged here and not by the task, which the handler might never poll again.
-            Question::Effect { effect, is_conclusive, .. } => {
-                let known = match observed {
-                    Observed::Answer(raw) => is_conclusive(raw),
-                    Observed::NotSent(_) => true,
-                    Observed::NoAnswer(_) | Observed::Done => false,
-                };
+            Question::Effect { effect, rule, .. } => {
                 let mut writes = self.writes.borrow_mut();
                 writes.after_effect = true;
-                writes.doubted.extend((!known).then_some(effect.ordinal));
+                writes.note_finding(effect.ordinal, finding_of(observed, *rule).0);
             }
             Question::Lookup { .. } | Question::Thread { .. } => {}
         }

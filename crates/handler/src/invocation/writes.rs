@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::Serialize;
-use twinrun_proto::effect::Effect;
+use twinrun_proto::effect::{Effect, Findings};
 use twinrun_proto::fault::FaultKind;
 use twinrun_proto::json;
 use twinrun_proto::limits::{EVENT_BYTES, OUTCOME_BYTES, SENDS};
@@ -11,12 +11,13 @@ use twinrun_proto::request::Record;
 
 use super::{Invocation, text};
 use crate::error::fail;
+use crate::outside::Finding;
 
 #[derive(Default)]
 pub(crate) struct Writes {
     pub sends: Vec<Outgoing>,
     pub effects: Vec<Effect>,
-    pub doubted: Vec<u16>,
+    pub findings: Findings,
     /// Whether an inline effect has been answered.
     pub after_effect: bool,
     /// A JSON array that lacks its closing bracket, or nothing.
@@ -27,6 +28,15 @@ pub(crate) struct Writes {
 }
 
 impl Writes {
+    /// The shard keeps an effect open if the commit reflects only that its outcome is unknown.
+    pub fn note_finding(&mut self, ordinal: u16, finding: Finding) {
+        match finding {
+            Finding::Performed => {}
+            Finding::Refused => self.findings.refused.push(ordinal),
+            Finding::Unknown => self.findings.unknown.push(ordinal),
+        }
+    }
+
     pub fn next_ordinal(&mut self) -> u16 {
         self.ordinals += 1;
         self.ordinals - 1
@@ -66,7 +76,7 @@ impl Invocation {
     }
 
     pub fn commit(&self, schema: u32, mut value: Bytes, mut result: Bytes) -> Commit {
-        let Writes { sends, effects, doubted, after_effect, mut events, held, held_bytes, .. } =
+        let Writes { sends, effects, findings, after_effect, mut events, held, held_bytes, .. } =
             self.writes.take();
         if !events.is_empty() {
             events.push(b']');
@@ -89,6 +99,6 @@ impl Invocation {
         let version = self.record.as_ref().map_or(1, |record| record.version.saturating_add(1));
         let record = Record::new(self.entity(), version, schema, self.clock.get(), value);
         let (handler, events) = (self.step.request.handler.clone(), events.into());
-        Commit { record, handler, events, result, sends, effects, doubted }
+        Commit { record, handler, events, result, sends, effects, findings }
     }
 }

@@ -1,13 +1,18 @@
 //! The kit's effects: performed once, and in doubt until an answer or the test settles them.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use twinrun_proto::effect::{Effect, EffectKey, News, Notice, Ruling};
 use twinrun_proto::request::{Purpose, Request};
 use twinrun_proto::tape::Observed;
-use twinrun_proto::{Entity, Name, codec};
+use twinrun_proto::{Entity, Name, Timestamp, codec};
 
 use super::invoke::SHARD;
 use super::{Due, TestKit};
+
+/// The least pause before an effect is sent again. It lets a test's clock move on.
+const RESEND_PAUSE: Duration = Duration::from_millis(100);
 
 /// An effect that has no conclusive answer, or whose answer contradicts its settlement.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -23,14 +28,20 @@ pub(super) struct Tracked {
     entity: Entity,
     /// The answer that its inline call got in time.
     answer: Option<Bytes>,
+    /// When its handler asked for it.
+    issued: Timestamp,
     standing: Standing,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Standing {
     Open,
+    /// Its service has asked for it to be sent later.
+    Waiting,
     Resolved,
-    Settled { performed: bool },
+    Settled {
+        performed: bool,
+    },
     Conflict,
 }
 
@@ -57,12 +68,17 @@ impl TestKit {
     pub(super) fn track(&mut self, request: &Request, effect: Effect) -> EffectKey {
         let key = EffectKey::new(SHARD, request.subject.id(), effect.ordinal);
         let entity = request.subject.entity.clone();
-        self.effects
-            .insert(key, Tracked { effect, entity, answer: None, standing: Standing::Open });
+        let (issued, standing) = (self.now(), Standing::Open);
+        self.effects.insert(key, Tracked { effect, entity, answer: None, issued, standing });
         key
     }
 
     pub(super) fn perform(&mut self, key: EffectKey) {
+        let standing = &mut self.tracked(key).standing;
+        if !matches!(standing, Standing::Open | Standing::Waiting) {
+            return;
+        }
+        *standing = Standing::Open;
         let Effect { service, request, .. } = &self.effects[&key].effect;
         if let Some((delay, answer)) = self.fakes.call(service, request) {
             self.schedule(self.now() + delay, Due::Answer(key, answer));
@@ -76,7 +92,7 @@ impl TestKit {
             Some((delay, answer)) if delay <= timeout => {
                 self.crew.clock = self.now() + delay;
                 self.tracked(key).answer = Some(answer.clone());
-                return Observed::Answer(answer);
+                return Observed::Attempt { answer, is_sole: true };
             }
             Some((delay, late)) => self.schedule(self.now() + delay, Due::Answer(key, late)),
             None => {}
@@ -85,13 +101,52 @@ impl TestKit {
         Observed::NoAnswer(format!("no answer within {timeout:?}"))
     }
 
+    /// What follows an inline effect's answer that decided nothing. `None` withdraws the invocation,
+    /// which `may_withdraw` allows if it has had no other effect.
+    pub(super) fn keep_waiting(
+        &mut self,
+        key: EffectKey,
+        ruling: Ruling,
+        may_withdraw: bool,
+    ) -> Option<Observed> {
+        let Ruling::TryLater(pause) = ruling else {
+            return self.tracked(key).answer.clone().map(Observed::Inconclusive);
+        };
+        self.crew.clock = self.now() + pause.max(RESEND_PAUSE);
+        let (now, tracked) = (self.now(), self.tracked(key));
+        tracked.answer = None;
+        if now - tracked.issued <= tracked.effect.timeout {
+            return Some(self.perform_inline(key));
+        }
+        assert!(may_withdraw, "the invocation would hold its entity until {key} can be sent");
+        self.effects.remove(&key);
+        None
+    }
+
+    /// Settles an effect on a handler's word, which is never refused.
+    pub(super) fn settle_from_handler(&mut self, entity: &Entity, key: EffectKey, performed: bool) {
+        let Some(tracked) = self.effects.get_mut(&key).filter(|it| it.entity == *entity) else {
+            return;
+        };
+        match tracked.standing {
+            Standing::Open | Standing::Waiting => {
+                tracked.standing = Standing::Settled { performed };
+                self.tell_outcome(key, News::Settled { performed });
+            }
+            Standing::Settled { performed: earlier } if earlier != performed => {
+                tracked.standing = Standing::Conflict;
+            }
+            _ => {}
+        }
+    }
+
     pub(super) fn hear(&mut self, key: EffectKey, answer: Bytes) {
         match self.tracked(key).standing {
             Standing::Open => self.tell_outcome(key, News::Answered(answer)),
             Standing::Settled { performed } => {
                 self.tell_outcome(key, News::AnsweredAfterSettlement { answer, performed });
             }
-            Standing::Resolved | Standing::Conflict => {}
+            Standing::Waiting | Standing::Resolved | Standing::Conflict => {}
         }
     }
 
@@ -111,8 +166,17 @@ impl TestKit {
     }
 
     pub(super) fn rule(&mut self, key: EffectKey, ruling: Ruling) {
-        if ruling == Ruling::ContradictsSettlement {
-            self.tracked(key).standing = Standing::Conflict;
+        let standing = &mut self.tracked(key).standing;
+        match (*standing, ruling) {
+            (Standing::Open, Ruling::TryLater(pause)) => {
+                *standing = Standing::Waiting;
+                self.schedule(self.now() + pause.max(RESEND_PAUSE), Due::Perform(key));
+            }
+            (Standing::Settled { performed: false }, Ruling::Performed)
+            | (Standing::Settled { performed: true }, Ruling::Refused | Ruling::TryLater(_)) => {
+                *standing = Standing::Conflict;
+            }
+            _ => {}
         }
     }
 

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use rand::Rng;
-use twinrun_proto::effect::{EffectKey, Ruling};
+use twinrun_proto::effect::{EffectKey, Findings, Ruling};
 use twinrun_proto::limits::{ATTEMPT_TIME, RETRIES};
 use twinrun_proto::outcome::{Commit, Ending};
 use twinrun_proto::request::{Bounce, Origin, Purpose, Request};
@@ -108,10 +108,21 @@ impl TestKit {
             let step = Step { request: request.clone(), tape, resumed: logged.is_some() };
             let record = self.records.get(&request.subject.entity);
             match self.crew.attempt(step, record, &mut self.fakes) {
-                Attempted::Agreed(Ending::Suspend { effect, call, asked, mut tape }) => {
-                    let key = self.track(request, *effect);
-                    inline.push(key);
-                    let observed = self.perform_inline(key);
+                Attempted::Agreed(Ending::Suspend { effect, call, asked, mut tape, ruling }) => {
+                    let observed = match (ruling, inline.last()) {
+                        (Some(ruling), Some(&key)) => {
+                            self.keep_waiting(key, ruling, inline.len() == 1)
+                        }
+                        _ => {
+                            let key = self.track(request, *effect);
+                            inline.push(key);
+                            Some(self.perform_inline(key))
+                        }
+                    };
+                    let Some(observed) = observed else {
+                        inline.clear();
+                        return Err(Rejection::Unavailable("an effect could not be sent".into()));
+                    };
                     tape.events.push(Event::new(call, asked, self.now(), observed));
                     logged = Some(*tape);
                 }
@@ -128,7 +139,7 @@ impl TestKit {
     }
 
     fn commit(&mut self, request: &Request, commit: Commit, inline: &[EffectKey]) -> Done {
-        let Commit { record, events, result, sends, effects, doubted, .. } = commit;
+        let Commit { record, events, result, sends, effects, findings, .. } = commit;
         let (entity, at) = (&request.subject.entity, record.at);
         self.records.insert(entity.clone(), record);
         if !events.is_empty() {
@@ -146,12 +157,17 @@ impl TestKit {
             self.schedule(self.now(), Due::Perform(key));
         }
         for key in inline {
-            if !doubted.contains(&self.effects[key].effect.ordinal) {
+            if findings.performed(self.effects[key].effect.ordinal).is_some() {
                 self.resolve(*key);
             }
         }
-        if let (Some(Purpose::Repair(key)), []) = (request.subject.purpose(), &*doubted) {
+        if let Some(Purpose::Repair(key)) = request.subject.purpose()
+            && findings.performed(Findings::NOTIFIED).is_some()
+        {
             self.resolve(key);
+        }
+        for (key, performed) in findings.settled {
+            self.settle_from_handler(entity, key, performed);
         }
         Done::Committed(result)
     }

@@ -16,10 +16,9 @@ pub use context::{Asker, Context};
 pub use survey::Survey;
 use twinrun_proto::disk::{Damaged, Disk};
 use twinrun_proto::divergence::Divergence;
-use twinrun_proto::effect::{EffectKey, Token};
 use twinrun_proto::view::View;
 use twinrun_proto::worker::FromWorker;
-use twinrun_proto::{Moment, NodeId, Now, Sealed, ShardId};
+use twinrun_proto::{Moment, NodeId, Now, ShardId};
 
 use self::census::Stewardship;
 use self::cuts::Cuts;
@@ -184,7 +183,16 @@ impl Lane {
             }
             Peer::Changed { number } => self.views.note_changed(number),
             Peer::Cut(cut) => cut.open().into_iter().for_each(|cut| self.take_cut(cut)),
-            Peer::Unforgotten(claim) => _ = claim.open().map(|claim| self.release_claim(claim)),
+            Peer::Effects(shard, message) => {
+                self.tell_leader(shard, |leader, cx| {
+                    leader.handle_effect_message(cx, from, message)
+                });
+            }
+            Peer::AvoidSender(sealed) => {
+                if let Some((worker, pause)) = sealed.open() {
+                    self.cx.scheduler.distrust_sender(self.cx.now, worker, pause);
+                }
+            }
             Peer::Census(census) => self.record_census(from, census),
             Peer::ViewVersion(version) => self.compare_views(from, version),
             Peer::View { view, seal } => _ = self.adopt_view(view, seal),
@@ -192,27 +200,12 @@ impl Lane {
     }
 
     fn handle_worker(&mut self, worker: NodeId, message: FromWorker) {
-        if let FromWorker::Account(account) = &message {
-            let (shard, account) = (account.key.shard, (worker, account.clone()));
-            self.with_leader(shard, |leader, cx, tables| {
-                leader.handle_account(cx, tables, account)
+        if let FromWorker::ClaimReport(report) = &message {
+            self.with_leader(report.token.shard, |leader, cx, tables| {
+                leader.handle_claim_report(cx, tables, (worker, report.clone()))
             });
         }
-        if let FromWorker::Unforgotten(claims) = &message {
-            let claims = claims.clone().open().unwrap_or_default();
-            for claim in claims.into_iter().filter(|(token, _)| token.worker == worker) {
-                // The shard's present leader may have no link to that worker.
-                if !self.release_claim(claim) {
-                    self.cx.send_to_leader(claim.1.shard, 0, Peer::Unforgotten(Sealed::new(claim)));
-                }
-            }
-        }
         self.cx.scheduler.handle(self.cx.now, worker, message);
-    }
-
-    /// Returns false if this lane does not lead the effect's shard.
-    fn release_claim(&mut self, claim: (Token, EffectKey)) -> bool {
-        self.with_leader(claim.1.shard, |leader, _, tables| leader.release_claim(tables, claim))
     }
 
     fn handle_link_lost(&mut self, node: NodeId, refused: bool) {

@@ -5,9 +5,8 @@
 
 mod action;
 mod admission;
-mod claims;
+mod effects;
 mod endings;
-mod gate;
 mod inbox;
 mod inquiries;
 mod invocation;
@@ -28,7 +27,7 @@ use std::collections::VecDeque;
 use rand::Rng;
 use twinrun_proto::client::{Leadership, Reply};
 use twinrun_proto::disk::Damaged;
-use twinrun_proto::effect::Account;
+use twinrun_proto::effect::EffectKey;
 use twinrun_proto::proof::{Proof, Proven};
 use twinrun_proto::request::Request;
 use twinrun_proto::stream::Epoch;
@@ -38,11 +37,11 @@ use twinrun_proto::{Entity, InvocationId, Moment, NodeId, Seal, ShardId};
 
 use self::action::Action;
 pub use self::action::StreamMessage;
-use self::claims::Claims;
+pub use self::effects::Message as EffectMessage;
+use self::effects::{Claims, Coordinator};
 use self::inbox::Inbox;
 use self::inquiries::Inquiries;
 use self::load::Load;
-pub use self::operator::describe_effect;
 use self::outbox::Outbox;
 use self::proposal::Proposal;
 use self::queues::Queues;
@@ -72,6 +71,8 @@ pub struct Leader {
     actions: Vec<Action>,
     timers: Timers,
     claims: Claims,
+    /// Only the directory's leader is sent work for it.
+    coordinator: Coordinator,
     /// The keeper that last spoke for each shard, and so gets the answers.
     senders: Map<ShardId, NodeId>,
     /// Entities whose suspended invocation is to be tried again, and when.
@@ -97,7 +98,8 @@ impl Leader {
             inquiries: Inquiries::load(tables)?,
             inbox: Inbox::new(),
             actions: Vec::new(),
-            claims: Claims::load(cx, tables)?,
+            claims: Claims::new(effects::now(cx), shard, term, tables.all::<EffectKey>()?),
+            coordinator: Coordinator::new(cx.now.moment),
             took_office: cx.now.moment,
             arrivals: Vec::new(),
             load: Load::new(limit),
@@ -176,19 +178,6 @@ impl Leader {
         self.perform(cx);
     }
 
-    pub fn handle_account(
-        &mut self,
-        cx: &mut Context,
-        tables: &mut Tables,
-        account: (NodeId, Account),
-    ) -> Result<(), Damaged> {
-        // An account dates the event on a tape. One that is dropped is asked for again.
-        if !cx.is_wall_confirmed() {
-            return Ok(());
-        }
-        self.claims.handle_account(cx, tables, &mut self.proposal, account)
-    }
-
     /// Acts on timers. The slow ones rely on the heartbeat to wake the lane.
     pub fn poll(&mut self, cx: &mut Context, tables: &mut Tables) -> Result<(), Damaged> {
         while let Some((_, entity)) = self.resumptions.pop_front_if(|(at, _)| *at <= cx.now.moment)
@@ -204,9 +193,7 @@ impl Leader {
         self.inbox.poll(now, tables, &mut self.queues)?;
         self.proposal.accept_overdue(now);
         self.perform(cx);
-        if cx.is_wall_confirmed() {
-            self.claims.poll(cx, tables, &mut self.proposal)?;
-        }
+        self.poll_effects(cx);
         if let Some(time) = self.time_for_timers(cx) {
             self.timers.poll(time, tables, &mut self.proposal)?;
         }
@@ -229,7 +216,7 @@ impl Leader {
         }
         let timers = self.time_for_timers(cx).and_then(|time| self.timers.wait(time));
         let timers = timers.map_or(Moment::NEVER, |wait| cx.now.moment + wait);
-        let claims = if cx.is_wall_confirmed() { self.claims.next_wake() } else { Moment::NEVER };
+        let claims = if cx.is_wall_confirmed() { self.claims.next_wake(&cx.view) } else { Moment::NEVER };
         let now = cx.now.moment;
         let receiving = self.inbox.next_wake(now).min(self.proposal.next_wake(now));
         let sending = self.outbox.next_wake().min(self.inquiries.next_wake(now));
@@ -319,10 +306,18 @@ impl Leader {
             Note::TimerSet(due) => self.timers.note_set(due),
             Note::TimerFired => self.timers.note_fired(),
             Note::Wake(entity) => self.queues.wake(entity),
-            Note::Effect(key) => self.claims.review(cx, tables, key)?,
+            Note::Effect(key) => self.review_effect(cx, tables, key)?,
             Note::Notable(effect, what) => tracing::warn!(%effect, "{what}"),
-            Note::Accounted(token) => self.claims.note_accounted(token),
-            Note::Service { name, well } => self.claims.note_service(name, well),
+            Note::Reported(token) => self.claims.note_reported(token),
+            Note::Attempted { service, sender, result } => {
+                self.claims.note_attempt(cx.now.moment, &service, sender, result);
+            }
+            Note::Withdrawn { id, reason } => {
+                if let Some(invocation) = self.queues.open.remove(&id) {
+                    let reply = Reply::Unavailable { message: reason.clone() };
+                    self.turn_away(cx, &invocation, &reply, reason);
+                }
+            }
         }
         Ok(())
     }

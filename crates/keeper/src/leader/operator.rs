@@ -1,17 +1,16 @@
 //! Lists effects and parked sends for an operator, and settles effects.
 
-use twinrun_proto::admin::{AdminAnswer, EffectInfo, EffectState, ShardAsk};
+use twinrun_proto::admin::{AdminAnswer, EffectInfo, ShardAsk};
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::EffectKey;
 use twinrun_proto::limits;
 use twinrun_proto::view::Change;
 
 use super::Leader;
-use super::claims::fence_gone_workers;
 use super::listing::{page, parked_sends};
 use crate::lane::{Asker, Context};
 use crate::machine::entry::Item;
-use crate::machine::rows::{EffectRow, Stage};
+use crate::machine::rows::EffectRow;
 use crate::machine::{Tables, check_settlement};
 
 impl Leader {
@@ -31,7 +30,7 @@ impl Leader {
     ) -> Result<(), Damaged> {
         let answer = match ask {
             ShardAsk::Effects { state, after, limit } => {
-                let pick = |row| Some(describe_effect(row)).filter(|info| info.state == state);
+                let pick = |row| Some(self.describe_effect(cx, row)).filter(|info| info.state == state);
                 AdminAnswer::Effects(page::<EffectKey, _, _>(tables, &after, limit, pick)?)
             }
             ShardAsk::ParkedSends { after, limit } => {
@@ -43,10 +42,15 @@ impl Leader {
                 }
                 return Ok(());
             }
+            ShardAsk::Report(report) => {
+                self.handle_brought_report(cx, asker, report);
+                return Ok(());
+            }
+            ShardAsk::Queues => AdminAnswer::Queues(self.claims.status(cx.now.moment, &cx.view)),
             ShardAsk::CatchUp => AdminAnswer::CaughtUp { term: self.proposal.term },
             ShardAsk::Effect(key) => match tables.get(&key)? {
-                Some(row) => AdminAnswer::Effect(describe_effect(row)),
-                None => check_settlement(None, true).expect("there is nothing to settle"),
+                Some(row) => AdminAnswer::Effect(self.describe_effect(cx, row)),
+                None => check_settlement(None, true, None).expect("there is nothing to settle"),
             },
             ShardAsk::Settle { settlement, .. }
                 if settlement.note.len().max(settlement.by.len()) > limits::MESSAGE_BYTES =>
@@ -54,14 +58,13 @@ impl Leader {
                 AdminAnswer::Refused(format!("a note may have {} bytes", limits::MESSAGE_BYTES))
             }
             ShardAsk::Settle { key, settlement, dry_run } => {
-                let row = tables.get(&key)?;
+                let time = cx.scheduler.witnessed_time(cx.now);
                 if dry_run {
-                    check_settlement(row.as_ref(), settlement.performed)
+                    check_settlement(tables.get(&key)?.as_ref(), settlement.performed, time)
                         .unwrap_or(AdminAnswer::Done)
                 } else {
                     if self.has_room_for_question(cx, asker) {
-                        row.inspect(|row| fence_gone_workers(cx, &mut self.proposal, row));
-                        self.proposal.ask(asker, Item::Settle { key, settlement });
+                        self.proposal.ask(asker, Item::Settle { key, settlement, time });
                     }
                     return Ok(());
                 }
@@ -70,30 +73,15 @@ impl Leader {
         cx.reply_admin(asker, answer);
         Ok(())
     }
-}
 
-pub fn describe_effect(row: EffectRow) -> EffectInfo {
-    let (state, settlement) = match row.stage {
-        Stage::Open | Stage::Inline | Stage::Notifying => (EffectState::Pending, None),
-        Stage::Unknown => (EffectState::Unknown, None),
-        Stage::Orphaned => (EffectState::Orphaned, None),
-        Stage::Settled(settlement) => (EffectState::Settled, Some(settlement)),
-        Stage::Conflict(settlement) => (EffectState::Conflict, Some(settlement)),
-    };
-    let EffectRow { key, entity, idempotency_key, inline, issued, detail, .. } = row;
-    let (service, memo) = (row.effect.service, row.effect.memo);
-    let claimed_by = row.claim.map(|token| token.worker);
-    EffectInfo {
-        key,
-        entity,
-        idempotency_key,
-        state,
-        service,
-        inline,
-        issued,
-        claimed_by,
-        detail,
-        memo,
-        settlement,
+    /// Adds what only the leader knows: why the effect waits to be sent.
+    fn describe_effect(&self, cx: &Context, row: EffectRow) -> EffectInfo {
+        let mut info = row.describe();
+        if let Some(reason) = self.claims.wait_reason(cx.now.moment, &cx.view, info.key) {
+            let separator = if info.detail.is_empty() { "" } else { "; " };
+            info.detail = format!("{}{separator}{}", reason.describe(), info.detail);
+        }
+        info
     }
 }
+

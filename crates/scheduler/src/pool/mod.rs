@@ -238,7 +238,7 @@ impl Pool {
     pub fn handle_message(&mut self, from: NodeId, message: &FromWorker) {
         let Some(worker) = self.workers.get_mut(&from) else { return };
         // Effects have a thread of their own, which goes on while a handler hangs.
-        if !matches!(message, FromWorker::Account(_)) {
+        if !matches!(message, FromWorker::ClaimReport(_)) {
             worker.handle_message(self.clock.now());
         }
         if let FromWorker::Pong(pong) = message

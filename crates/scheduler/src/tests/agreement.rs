@@ -320,7 +320,7 @@ fn a_process_is_gone_only_on_proof() {
 fn effects_avoid_a_distrusted_sender_while_there_is_another() {
     let mut rig = Rig::new(2, 2);
     let (bad, good) = (rig.id(0), rig.id(1));
-    rig.scheduler.distrust_sender(rig.now(), bad);
+    rig.scheduler.distrust_sender(rig.now(), bad, std::time::Duration::from_secs(60));
     assert!((0..10).all(|_| rig.scheduler.pick_sender(None) == Some((good, Incarnation(1)))));
     rig.kill(1);
     rig.run_for(ms(1));

@@ -3,10 +3,13 @@
 mod http;
 mod registry;
 
+use std::fmt;
+use std::sync::Arc;
 use std::time::Instant;
 
 use twinrun_handler::Wire;
 pub use twinrun_proto::effect::EffectKey;
+use twinrun_proto::effect::{Fate, Setback, Unsent};
 
 pub use self::http::{BadHttpService, Http};
 pub(crate) use self::registry::Services;
@@ -16,11 +19,12 @@ pub(crate) use self::registry::Services;
 /// One worker calls it, once, for all the copies of a handler. Requests and answers are recorded,
 /// so credentials belong in the service's own fields.
 ///
-/// Two rules keep an effect from happening twice:
+/// Three rules keep an effect from happening twice:
 ///
 /// - Send the request once. Turn off any retries and redirects in the client that you use.
 /// - Do all the sending inside the returned future. A worker drops that future when it gives up,
 ///   and then tells the cluster that nothing more can be sent.
+/// - Call [`Call::check_claim`] just before writing an effect's request.
 ///
 /// The future shares its thread with other work, so it must not block.
 pub trait Service: Send + Sync + 'static {
@@ -43,13 +47,24 @@ pub struct Call {
     pub effect: Option<EffectCall>,
     /// The W3C `traceparent` of the request that invoked the handler.
     pub traceparent: Option<Box<str>>,
+    pub(crate) claim: Option<ClaimCheck>,
+}
+
+/// Tells whether an effect's claim has expired.
+#[derive(Clone)]
+pub(crate) struct ClaimCheck(pub Arc<dyn Fn() -> bool + Send + Sync>);
+
+impl fmt::Debug for ClaimCheck {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("ClaimCheck").field("has_expired", &self.0()).finish()
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
 pub struct EffectCall {
     /// The same on every worker and after every failover. Use it as an idempotency key.
     pub key: EffectKey,
-    /// When the effect is listed as unknown. An answer soon after that still settles it.
+    /// When the effect is listed as unknown. An answer after that still settles it.
     pub deadline: Instant,
 }
 
@@ -59,7 +74,16 @@ impl Call {
     }
 
     pub fn effect(key: EffectKey, deadline: Instant) -> Self {
-        Self { effect: Some(EffectCall { key, deadline }), traceparent: None }
+        Self { effect: Some(EffectCall { key, deadline }), ..Self::default() }
+    }
+
+    /// Fails if the effect's claim has expired, as after a freeze of this process. An operator may
+    /// since have settled the effect as not performed, so it must not be sent. Lookups always pass.
+    pub fn check_claim(&self) -> Result<(), Failure> {
+        match &self.claim {
+            Some(ClaimCheck(has_expired)) if has_expired() => Err(Failure::expired()),
+            _ => Ok(()),
+        }
     }
 }
 
@@ -75,13 +99,38 @@ pub enum Failure {
     Unknown(String),
 }
 
+const UNSENDABLE: &str = "the request is malformed, and was not sent";
+const UNREADABLE: &str = "the answer cannot be read";
+
 impl Failure {
+    /// For an answer that no worker could read, so that sending the effect again would not help.
+    pub fn unreadable(cause: impl fmt::Display) -> Self {
+        Self::Unknown(format!("{UNREADABLE}: {cause}"))
+    }
+
     /// For a request that no worker could send. As `Unsent`, it would be offered again for ever.
-    fn unsendable(cause: impl std::fmt::Display) -> Self {
-        Self::Unknown(format!("the request is malformed, and was not sent: {cause}"))
+    fn unsendable(cause: impl fmt::Display) -> Self {
+        Self::Unknown(format!("{UNSENDABLE}: {cause}"))
     }
 
     fn too_large() -> Self {
-        Self::Unknown(format!("the answer is over {} bytes", twinrun_proto::limits::BODY_BYTES))
+        Self::unreadable(format_args!("it is over {} bytes", twinrun_proto::limits::BODY_BYTES))
+    }
+
+    fn expired() -> Self {
+        Self::Unsent("the claim has expired".into())
+    }
+
+    /// What became of an effect that failed in this way.
+    pub(crate) fn into_fate(self) -> Fate {
+        match self {
+            _ if self == Self::expired() => Fate::Unsent(Unsent::Expired),
+            Self::Unsent(why) => Fate::Unsent(Unsent::Unreachable(why)),
+            Self::Unknown(why) => {
+                let would_recur = why.starts_with(UNREADABLE) || why.starts_with(UNSENDABLE);
+                let setback = if would_recur { Setback::Unreadable } else { Setback::Transient };
+                Fate::Unanswered { why, setback }
+            }
+        }
     }
 }

@@ -26,7 +26,7 @@ impl<S: Service> Erased for S {
         Box::pin(async move {
             let request = S::Request::from_bytes(request).map_err(Failure::unsendable)?;
             let answer = Service::call(self, request, call).await?;
-            answer.to_bytes().map_err(|error| Failure::Unknown(format!("bad answer: {error}")))
+            answer.to_bytes().map_err(Failure::unreadable)
         })
     }
 }

@@ -2,58 +2,70 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures_util::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, timeout, timeout_at};
-use twinrun_handler::claims::{Claimed, Claims, LATE_WINDOW, Permit};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+use twinrun_client::Client;
+use twinrun_handler::claims::{Claimed, Claims, LISTEN_TIME, Permit};
 use twinrun_net::{Node, Sender};
-use twinrun_proto::effect::{Account, Fate, Unsent};
-use twinrun_proto::fault::Faults;
+use twinrun_proto::effect::{ClaimReport, Fate, Unsent};
 use twinrun_proto::worker::{FromWorker, ToWorker};
 
 use super::threads::spawn_thread;
-use crate::service::{Call, Failure, Services};
+use crate::service::{Call, ClaimCheck, Failure, Services};
+
+/// How often a sender that listens for a late answer checks whether it must make room.
+const LISTEN_STEP: Duration = Duration::from_secs(30);
+/// How often a worker looks for reports that no leader has acknowledged.
+const PUSH_EVERY: Duration = Duration::from_millis(200);
+/// Keeps a deadline within what an `Instant` can hold.
+const YEAR: Duration = Duration::from_secs(365 * 86_400);
 
 type Link = Sender<FromWorker>;
 
 #[derive(Clone)]
 pub struct Effects {
+    node: Node,
     claims: Arc<Mutex<Claims<Link>>>,
     /// Bounded by the table's own limit on open claims.
     permits: mpsc::UnboundedSender<Permit>,
 }
 
-struct Courier {
+/// Runs on a thread of its own, so that no handler holds up an effect.
+struct EffectSender {
+    node: Node,
     claims: Arc<Mutex<Claims<Link>>>,
     services: Services,
-    faults: Faults,
 }
 
 impl Effects {
     pub fn start(node: &Node, services: Services) -> anyhow::Result<Self> {
-        let faults = node.faults().clone();
-        let claims =
-            Arc::new(Mutex::new(Claims::new(node.id(), node.incarnation(), faults.clone())));
-        let courier = Arc::new(Courier { claims: claims.clone(), services, faults });
+        let claims = Claims::new(node.id(), node.incarnation(), node.faults().clone());
+        let claims = Arc::new(Mutex::new(claims));
+        let sender =
+            Arc::new(EffectSender { node: node.clone(), claims: claims.clone(), services });
         let (permits, mut granted) = mpsc::unbounded_channel();
         spawn_thread("effects", async move || {
+            tokio::task::spawn_local(sender.clone().push_reports());
             while let Some(permit) = granted.recv().await {
-                tokio::task::spawn_local(courier.clone().deliver(permit));
+                tokio::task::spawn_local(sender.clone().deliver(permit));
             }
         })?;
-        Ok(Self { claims, permits })
+        Ok(Self { node: node.clone(), claims, permits })
     }
 
     /// Deals with a message about claims, and gives back any other.
     pub fn intercept(&self, link: &Link, message: ToWorker) -> Option<ToWorker> {
-        // Accounts are queued under the lock, so a link carries those of one claim in order.
+        // Reports are queued under the lock, so a link carries those of one claim in order.
         match message {
             ToWorker::Claim(claim) => {
                 let mut claims = self.claims.lock();
-                match claims.claim(link.clone(), claim) {
+                match claims.claim(self.node.clock().now().moment, link.clone(), claim) {
                     Claimed::Send(permit) => drop(self.permits.send(permit)),
-                    Claimed::Answer(account) => tell(link, account),
+                    Claimed::Answer(report) => tell(link, report),
                 }
             }
             ToWorker::Inquire { token, key } => {
@@ -73,51 +85,80 @@ impl Effects {
     }
 }
 
-impl Courier {
+impl EffectSender {
     async fn deliver(self: Arc<Self>, permit: Permit) {
         let (token, key) = (permit.token(), permit.key());
-        let account = Account::new(token, key, self.send(permit).await);
-        self.update(|claims| claims.finish(account));
+        let report = ClaimReport::new(token, key, self.send(permit).await);
+        self.update(|claims| claims.finish(report));
     }
 
     /// When this returns, the service's future has been dropped and can send no more.
     async fn send(&self, permit: Permit) -> Fate {
-        let claim = match permit.redeem(&self.faults) {
-            Ok(claim) if self.services.contains(&claim.service) => claim,
-            Ok(claim) => {
-                tracing::warn!(service = %claim.service, "an effect names a service that is not set up");
-                return Fate::Unsent(Unsent::HandedBack);
-            }
+        let (claim, expiry) = match permit.redeem(self.node.clock().now(), self.node.faults()) {
+            Ok(redeemed) => redeemed,
             Err(unsent) => return Fate::Unsent(unsent),
         };
-        let deadline = Instant::now() + claim.timeout.min(YEAR);
-        let call = Call { traceparent: claim.trace, ..Call::effect(claim.key, deadline.into()) };
+        if !self.services.contains(&claim.service) {
+            tracing::warn!(service = %claim.service, "an effect names a service that is not set up");
+            return Fate::Unsent(Unsent::HandedBack);
+        }
+        let (deadline, node) = (Instant::now() + claim.timeout.min(YEAR), self.node.clone());
+        let call = Call {
+            traceparent: claim.trace,
+            claim: Some(ClaimCheck(Arc::new(move || expiry.has_passed(node.clock().now())))),
+            ..Call::effect(claim.key, deadline.into())
+        };
         let mut calling = pin!(self.services.call(&claim.service, &claim.request, &call));
         let mut result = timeout_at(deadline, &mut calling).await;
         if result.is_err() {
             self.update(|claims| claims.overdue(claim.token));
-            result = timeout(LATE_WINDOW, calling).await;
         }
-        match result {
-            Ok(Ok(answer)) => Fate::Answered(answer),
-            Ok(Err(Failure::Unsent(why))) => Fate::Unsent(Unsent::Unreachable(why)),
-            Ok(Err(Failure::Unknown(why))) => Fate::Unknown { why, fenced: true },
-            Err(_) => Fate::Unknown { why: "the service never answered".into(), fenced: true },
+        // Steps are counted, so a process that wakes from a long freeze still reads what has come.
+        for _ in 0..LISTEN_TIME.as_secs() / LISTEN_STEP.as_secs() {
+            if result.is_ok() {
+                break;
+            }
+            result = timeout(LISTEN_STEP, &mut calling).await;
+            if self.claims.lock().is_crowded() {
+                break;
+            }
+        }
+        let silence = |_| Err(Failure::Unknown("the service never answered".into()));
+        result.unwrap_or_else(silence).map_or_else(Failure::into_fate, Fate::Answered)
+    }
+
+    /// Takes unacknowledged reports to their shards' leaders. This is the only way for the answer to
+    /// a payment that was given up for lost, once this worker is removed or its name has moved.
+    async fn push_reports(self: Arc<Self>) {
+        loop {
+            sleep(PUSH_EVERY).await;
+            let reports = self.claims.lock().unacknowledged(self.node.clock().now().moment);
+            if reports.is_empty() {
+                continue;
+            }
+            let Ok(client) = Client::discover(self.node.dialer(), &self.node.contacts()).await
+            else {
+                continue;
+            };
+            let push = async |report: ClaimReport| {
+                let token = report.token;
+                if client.admin().report_claim(report).await.is_ok() {
+                    self.claims.lock().forget(&[token]);
+                }
+            };
+            join_all(reports.into_iter().map(push)).await;
         }
     }
 
-    fn update(&self, change: impl FnOnce(&mut Claims<Link>) -> Option<(Link, Account)>) {
+    fn update(&self, change: impl FnOnce(&mut Claims<Link>) -> Option<(Link, ClaimReport)>) {
         let mut claims = self.claims.lock();
-        if let Some((link, account)) = change(&mut claims) {
-            tell(&link, account);
+        if let Some((link, report)) = change(&mut claims) {
+            tell(&link, report);
         }
     }
 }
 
-/// Keeps a deadline within what an `Instant` can hold.
-const YEAR: std::time::Duration = std::time::Duration::from_secs(365 * 86_400);
-
 /// If the link has ended, the shard's leader asks again on another.
-fn tell(link: &Link, account: Account) {
-    link.send(&FromWorker::Account(account));
+fn tell(link: &Link, report: ClaimReport) {
+    link.send(&FromWorker::ClaimReport(report));
 }

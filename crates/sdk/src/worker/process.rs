@@ -27,13 +27,11 @@ use crate::service::Services;
 const REJOIN: Duration = Duration::from_secs(30);
 /// How long a draining worker waits for its open effects.
 const DRAIN: Duration = Duration::from_secs(90);
-/// How long it then waits for handlers to end and for keepers to commit its last accounts.
+/// How long it then waits for handlers to end and for keepers to commit its last reports.
 const HANDOVER: Duration = SLOWEST_INQUIRY.saturating_mul(3);
 /// A claim may be on its way through a log when draining starts. If it found this process gone, its
 /// effect would be unknown, so the process stays for this long to hand it back.
 const LINGER: Duration = Duration::from_secs(1);
-/// How often a draining worker asks after accounts that no leader has said are committed.
-const REMIND_EVERY: Duration = Duration::from_millis(200);
 
 struct Process {
     listener: Listener,
@@ -130,7 +128,6 @@ impl Process {
         let mut alarms = Box::pin(self.watchdog.alarm());
         let (began, mut last_sending) = (Instant::now(), Instant::now());
         let mut linger_until = if self.runners.has_links() { began + LINGER } else { began };
-        let mut remind = interval_at(began + REMIND_EVERY, REMIND_EVERY);
         self.effects.claims().drain();
         self.runners.drain()?;
         loop {
@@ -153,7 +150,6 @@ impl Process {
                     Next::Exit => return Ok(next),
                     Next::Restart => (next, stop) = (Next::Exit, Box::pin(shutdown_signal())),
                 },
-                _ = remind.tick() => self.runners.remind(),
                 () = sleep(Duration::from_millis(10)) => {}
             }
             let claims = self.effects.claims();

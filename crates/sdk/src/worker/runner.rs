@@ -40,8 +40,6 @@ pub enum Order {
     Drain,
     /// This request has stopped one of the worker's threads.
     Name(Seal, Harm),
-    /// For the link that this number picks, counting round them.
-    Tell(usize, FromWorker),
 }
 
 struct Runner {
@@ -97,11 +95,6 @@ impl Runner {
                 spawn_local(async move { self.tell_engine(Input::Name(request, harm)).await });
             }
             Order::Drain => _ = spawn_local(async move { self.tell_engine(Input::Drain).await }),
-            Order::Tell(nth, message) => {
-                let links = self.links.borrow();
-                let link = links.values().nth(nth % links.len().max(1));
-                link.into_iter().for_each(|link| _ = link.send(&message));
-            }
         }
     }
 

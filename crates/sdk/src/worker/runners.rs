@@ -18,7 +18,6 @@ pub struct Runners {
     setting: Arc<Setting>,
     hang_limit: Duration,
     threads: Vec<Thread>,
-    reminders: usize,
 }
 
 struct Thread {
@@ -33,7 +32,7 @@ impl Runners {
     pub fn start(setting: Setting, count: u16, hang_limit: Duration) -> anyhow::Result<Self> {
         let setting = Arc::new(setting);
         let threads = (0..count).map(|_| Thread::start(&setting, hang_limit));
-        Ok(Self { threads: threads.collect::<Result<_, _>>()?, setting, hang_limit, reminders: 0 })
+        Ok(Self { threads: threads.collect::<Result<_, _>>()?, setting, hang_limit })
     }
 
     /// Gives the link to the thread that has fewest.
@@ -67,18 +66,6 @@ impl Runners {
     pub fn name_culprit(&self, culprit: Option<(Seal, Harm)>) {
         if let Some((request, harm)) = culprit {
             self.threads.iter().for_each(|it| drop(it.orders.send(Order::Name(request, harm))));
-        }
-    }
-
-    /// Tells one keeper, and by turns another, of accounts that are not known to be committed.
-    pub fn remind(&mut self) {
-        self.reminders += 1;
-        let linked: Vec<_> = self.threads.iter().filter(|thread| thread.links() > 0).collect();
-        if let Some(reminder) = self.setting.effects.claims().reminder()
-            && !linked.is_empty()
-        {
-            let (round, nth) = (self.reminders / linked.len(), self.reminders % linked.len());
-            let _ = linked[nth].orders.send(Order::Tell(round, reminder));
         }
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use serde::Deserialize;
 use twinrun_proto::Name;
 use twinrun_proto::names::check_identifier;
@@ -24,8 +24,11 @@ struct File {
 #[serde(deny_unknown_fields)]
 struct Settings {
     url: Option<String>,
-    /// Relative to the file's folder.
+    /// The three paths are relative to the file's folder.
     ca_file: Option<PathBuf>,
+    cert_file: Option<PathBuf>,
+    /// By default, the key is read from `cert_file`.
+    key_file: Option<PathBuf>,
     #[serde(default)]
     headers: BTreeMap<String, String>,
 }
@@ -51,13 +54,15 @@ fn read(path: &Path) -> anyhow::Result<BTreeMap<Name, Settings>> {
     // The parser's own message can quote the line, which may hold a secret.
     let mut file: File = toml::from_str(&text).map_err(|error| {
         let line = 1 + text[..error.span().unwrap_or_default().start].matches('\n').count();
-        let shape =
-            "`format = 1`, then [services.NAME] with `url`, `ca_file` and a `headers` table";
+        let shape = "`format = 1`, then [services.NAME] with `url`, `ca_file`, `cert_file`, \
+             `key_file` and a `headers` table";
         anyhow!("{}, line {line}: expected {shape}", path.display())
     })?;
     ensure!(file.format == FORMAT, "{}: this program reads format {FORMAT}", path.display());
-    for ca_file in file.services.values_mut().filter_map(|settings| settings.ca_file.as_mut()) {
-        *ca_file = path.parent().unwrap_or(path).join(&ca_file);
+    for Settings { ca_file, cert_file, key_file, .. } in file.services.values_mut() {
+        for named in [ca_file, cert_file, key_file].into_iter().flatten() {
+            *named = path.parent().unwrap_or(path).join(&named);
+        }
     }
     Ok(file.services)
 }
@@ -68,6 +73,11 @@ impl Settings {
         let http = match self.ca_file {
             Some(ca_file) => Http::trusting(&url, &ca_file)?,
             None => Http::new(&url)?,
+        };
+        let http = match (&self.cert_file, &self.key_file) {
+            (Some(cert), key) => http.client_certificate(cert, key.as_ref().unwrap_or(cert))?,
+            (None, Some(_)) => bail!("it has a `key_file` and no `cert_file`"),
+            (None, None) => http,
         };
         Ok(self.headers.iter().try_fold(http, |http, (name, value)| http.header(name, value))?)
     }

@@ -1,31 +1,62 @@
 //! Converts effects, and the holds of inline ones.
 
-use twinrun_proto::Incarnation;
+use twinrun_proto::NodeId;
 use twinrun_proto::disk::Damaged;
-use twinrun_proto::effect::{Effect, News, Notice, Settlement, Token};
+use twinrun_proto::effect::{Effect, News, Notice, Settlement};
 use twinrun_proto::tape::{Event, Observed, Tape};
 use twinrun_released as released;
 
 use super::{sends, unchanged};
-use crate::rows::{Awaited, Delivery, EffectRow, Hold, Stage, Suspended};
+use crate::rows::{Awaited, EffectRow, Hold, Received, Stage, Suspended};
 
+/// The upgrade is a full stop, so no worker of the release will report on its claims. An effect that
+/// was being sent may have been performed, as after the loss of its sender.
 pub fn row(old: released::rows::EffectRow) -> EffectRow {
+    use released::rows::{Delivery, Stage as Old};
+
+    let settlement = |released::effect::Settlement { performed, by, note, at }| Settlement {
+        performed,
+        by,
+        note,
+        at,
+    };
+    let is_untold = match old.delivery {
+        Delivery::Unclaimed | Delivery::Claimed => false,
+        Delivery::Doubtful => true,
+        Delivery::Answered(_) => !old.answer_told,
+    };
+    let (stage, is_judging, is_stopped) = match old.stage.clone() {
+        Old::Open => (Stage::Open, false, false),
+        Old::Notifying => (Stage::Open, true, false),
+        Old::Unknown => (Stage::Open, false, true),
+        Old::Inline if is_untold => (Stage::InlineUnknown, false, true),
+        Old::Inline => (Stage::Inline, old.answer_told, false),
+        Old::Orphaned => (Stage::Orphaned, old.answer_told, true),
+        Old::Settled(old) => (Stage::Settled(settlement(old)), false, true),
+        Old::Conflict(old) => (Stage::Conflict(settlement(old)), false, true),
+    };
+    let last_sender = old.claim.map(|token| token.worker);
+    let (answers, maybe_performed) = match old.delivery {
+        Delivery::Unclaimed => (Vec::new(), old.resent),
+        Delivery::Answered(answer) if old.stage != Old::Unknown => {
+            (vec![Received { sender: last_sender.unwrap_or(NodeId(0)), answer }], old.resent)
+        }
+        Delivery::Answered(_) | Delivery::Claimed | Delivery::Doubtful => (Vec::new(), true),
+    };
+    let was_sent = maybe_performed || !answers.is_empty();
+    let issuer = (old.entity, old.idempotency_key);
     EffectRow {
-        key: unchanged(&old.key),
-        entity: old.entity,
-        idempotency_key: old.idempotency_key,
-        effect: effect(old.effect),
         inline: old.inline,
-        issued: old.issued,
-        delivery: delivery(old.delivery),
-        stage: stage(old.stage),
-        claim: old.claim.map(token),
-        unfenced: old.unfenced.into_iter().map(token).collect(),
-        first_sent: old.first_sent,
-        resent: old.resent,
-        answer_told: old.answer_told,
+        is_judging: is_judging && !answers.is_empty(),
+        answers,
+        maybe_performed,
+        is_stopped,
+        attempts: was_sent.into(),
+        first_sent: old.first_sent.filter(|_| was_sent),
+        last_sender,
         repair: old.repair,
         detail: old.detail,
+        ..EffectRow::new(unchanged(&old.key), issuer, effect(old.effect), stage, old.issued)
     }
 }
 
@@ -62,42 +93,6 @@ fn effect(old: released::effect::Effect) -> Effect {
         memo: old.memo,
         trace: old.trace,
     }
-}
-
-fn delivery(old: released::rows::Delivery) -> Delivery {
-    use released::rows::Delivery as Old;
-
-    match old {
-        Old::Unclaimed => Delivery::Unclaimed,
-        Old::Claimed => Delivery::Claimed,
-        Old::Doubtful => Delivery::Doubtful,
-        Old::Answered(answer) => Delivery::Answered(answer),
-    }
-}
-
-fn stage(old: released::rows::Stage) -> Stage {
-    use released::rows::Stage as Old;
-
-    let settlement = |released::effect::Settlement { performed, by, note, at }| Settlement {
-        performed,
-        by,
-        note,
-        at,
-    };
-    match old {
-        Old::Open => Stage::Open,
-        Old::Inline => Stage::Inline,
-        Old::Orphaned => Stage::Orphaned,
-        Old::Notifying => Stage::Notifying,
-        Old::Unknown => Stage::Unknown,
-        Old::Settled(old) => Stage::Settled(settlement(old)),
-        Old::Conflict(old) => Stage::Conflict(settlement(old)),
-    }
-}
-
-fn token(old: released::effect::Token) -> Token {
-    let released::effect::Token { worker, incarnation, shard, term, number } = old;
-    Token { worker, incarnation: Incarnation(incarnation.0), shard, term, number }
 }
 
 fn suspended(old: released::rows::Suspended) -> Result<Suspended, Damaged> {

@@ -36,7 +36,8 @@ pub fn shape(old: released::Shape) -> Shape {
 }
 
 pub fn policy(old: released::ServicePolicy) -> ServicePolicy {
-    ServicePolicy { paused: old.paused, deduplicates_for_s: old.deduplicates_for_s }
+    let released::ServicePolicy { paused, deduplicates_for_s } = old;
+    ServicePolicy { paused, deduplicates_for_s, ..ServicePolicy::default() }
 }
 
 fn node(released::Node { name, role, address, machine, zone, build }: released::Node) -> Node {

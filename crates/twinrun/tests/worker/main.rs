@@ -39,7 +39,7 @@ async fn a_late_answer_follows_an_unknown() {
     let mut link = rig.link().await;
     link.claim(0, "bank", Duration::from_secs(2));
     let payout = rig.payout().await;
-    assert!(matches!(link.fate().await, Fate::Unknown { fenced: false, .. }));
+    assert_eq!(link.fate().await, Fate::Overdue);
     pay(payout).await;
     assert!(is_paid(link.fate().await));
 }
@@ -117,7 +117,7 @@ async fn a_hung_handler_costs_a_restart_and_no_outcome() {
     assert!(fresh.hello.incarnation != before.incarnation && !fresh.hello.draining);
     assert_eq!(fresh.hello.build, before.build);
     fresh.sender.send(&ToWorker::Claim(claim));
-    assert!(matches!(fresh.fate().await, Fate::Unknown { .. }));
+    assert_eq!(fresh.fate().await, Fate::SenderLost);
     rig.dispatch(&fresh, "panic");
     assert!(matches!(fresh.next().await, FromWorker::Reports { .. }));
 }
@@ -133,19 +133,17 @@ async fn a_handler_that_eats_memory_costs_a_restart() {
 }
 
 #[tokio::test]
-async fn a_stopping_worker_asks_after_an_account_that_it_was_never_told_to_forget() {
-    let rig = Rig::start(&[]).await;
+async fn a_stopping_worker_brings_a_report_that_it_was_never_told_to_forget() {
+    let mut rig = Rig::start(&[]).await;
     let mut link = rig.link().await;
     let claim = link.claim(0, "bank", LONG).statement;
     pay(rig.payout().await).await;
     assert!(is_paid(link.fate().await));
 
     rig.cluster.signal(WORKER, Signal::TERM).unwrap();
-    loop {
-        if let FromWorker::Unforgotten(claims) = link.next().await {
-            break assert_eq!(claims.open().unwrap(), [(claim.token, claim.key)]);
-        }
-    }
+    let report = eventually(rig.brought_report()).await;
+    assert_eq!((report.token, report.key), (claim.token, claim.key));
+    assert!(is_paid(report.fate));
 }
 
 #[tokio::test]

@@ -1,6 +1,6 @@
 //! A real worker process, with the test as its keeper and as its bank.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -9,14 +9,16 @@ use tokio::sync::mpsc;
 use twinrun_local::{Cluster, Options};
 use twinrun_net::provision::Folder;
 use twinrun_net::{Connection, Node, NodeArgs, Purpose, Receiver, Sender};
-use twinrun_proto::effect::{Claim, EffectKey, Fate, Token};
+use twinrun_proto::admin::{AdminAsk, ShardAsk};
+use twinrun_proto::client::{Ask, Call, Reply, ToClient};
+use twinrun_proto::effect::{Claim, ClaimReport, EffectKey, Fate, Token};
 use twinrun_proto::history::{Standing, StandingAsk, StandingReply};
 use twinrun_proto::outcome::AttemptId;
 use twinrun_proto::proof::{Place, Proof, Proven, Statement, Verdict};
 use twinrun_proto::request::{Origin, Request};
 use twinrun_proto::view::{Role, Shape, View};
 use twinrun_proto::worker::{Dispatch, FromWorker, Pong, Run, Stamp, StepSpec, ToWorker};
-use twinrun_proto::{InvocationId, NodeId, Seal, Sealed, ShardId};
+use twinrun_proto::{InvocationId, NodeId, Seal, Sealed, ShardId, Timestamp};
 use twinrun_sdk::Wire;
 use twinrun_sdk::http::HttpRequest;
 
@@ -43,9 +45,13 @@ pub async fn eventually<T>(work: impl Future<Output = T>) -> T {
     tokio::time::timeout(Duration::from_secs(60), work).await.expect("it never happened")
 }
 
+fn view_of(keeper: &Node) -> View {
+    View::founding(Shape { copies: 2, shards: 8 }, vec![keeper.describe(None)])
+}
+
 /// Gives the worker a history to belong to.
 async fn tell_standing(keeper: Node, other_links: mpsc::UnboundedSender<Connection>) {
-    let view = View::founding(Shape { copies: 2, shards: 8 }, vec![keeper.describe(None)]);
+    let view = view_of(&keeper);
     keeper.bind(view.history);
     let standing = Standing::Member { view: view.into(), is_serving: true };
     let mut listener = keeper.listen().await.unwrap();
@@ -110,6 +116,30 @@ impl Rig {
         .await
     }
 
+    /// Plays the only keeper, until the worker dials in with a report.
+    pub async fn brought_report(&mut self) -> ClaimReport {
+        let (brought, mut reports) = mpsc::unbounded_channel();
+        loop {
+            let link = tokio::select! {
+                link = eventually(self.joins.recv()) => link.unwrap(),
+                report = reports.recv() => return report.unwrap(),
+            };
+            let (brought, view) = (brought.clone(), Reply::View(view_of(&self.keeper).into()));
+            tokio::spawn(async move {
+                let (sender, mut receiver) = link.split();
+                while let Ok(Call { number, ask }) = receiver.recv().await {
+                    let Ask::Admin(ask) = ask else {
+                        sender.send(&ToClient::Reply { number, reply: view.clone() });
+                        continue;
+                    };
+                    if let AdminAsk::Shard(_, ShardAsk::Report(report)) = *ask {
+                        drop(brought.send(report));
+                    }
+                }
+            });
+        }
+    }
+
     /// The next request that reaches the bank, not yet answered.
     pub async fn payout(&self) -> TcpStream {
         let (mut stream, _) = eventually(self.bank.accept()).await.unwrap();
@@ -148,6 +178,7 @@ impl Link {
             service: service.into(),
             request: HttpRequest::post("/payouts").json(&5).to_bytes().unwrap(),
             timeout,
+            granted: Timestamp(UNIX_EPOCH.elapsed().unwrap().as_micros() as u64),
             entity: "account/alice".parse().unwrap(),
             trace: None,
         };
@@ -166,9 +197,9 @@ impl Link {
 
     pub async fn fate(&mut self) -> Fate {
         loop {
-            if let FromWorker::Account(account) = self.next().await {
-                assert!(account.is_intact());
-                return account.fate;
+            if let FromWorker::ClaimReport(report) = self.next().await {
+                assert!(report.is_intact());
+                return report.fate;
             }
         }
     }

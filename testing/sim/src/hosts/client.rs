@@ -34,6 +34,8 @@ pub enum Purpose {
     Errand(usize),
     /// The simulator itself waits for it, under this number.
     Awaited(usize),
+    /// A worker's report on a claim, which the worker forgets once it is committed.
+    Report(Host, twinrun_proto::effect::Token),
     Unheeded,
 }
 

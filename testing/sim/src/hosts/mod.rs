@@ -9,7 +9,7 @@ pub(crate) use keeper::Keeper;
 use twinrun_handler::claims::Permit;
 use twinrun_handler::engine::TaskId;
 use twinrun_proto::NodeId;
-use twinrun_proto::effect::{Account, Token};
+use twinrun_proto::effect::{ClaimReport, Token};
 use twinrun_proto::tape::Observed;
 pub(crate) use worker::Worker;
 
@@ -23,7 +23,9 @@ pub(crate) enum Chore {
     /// A worker has a connection for this effect.
     Connected(Permit),
     Overdue(Token),
-    EffectEnded(Account),
+    EffectEnded(ClaimReport),
+    /// A worker looks for reports that no leader has acknowledged.
+    PushReports,
     StallEnded,
     Submit(Box<Job>),
     Redial(NodeId),

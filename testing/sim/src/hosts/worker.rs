@@ -4,12 +4,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::Rng;
-use rand::seq::IteratorRandom;
-use twinrun_handler::claims::{Claimed, Claims, LATE_WINDOW, Permit};
+use twinrun_handler::claims::{Claimed, Claims, LISTEN_TIME, Permit};
 use twinrun_handler::engine::{Identity, LinkId, Output};
 use twinrun_handler::{App, Engine};
 use twinrun_proto::Incarnation;
-use twinrun_proto::effect::{Account, Fate};
+use twinrun_proto::effect::{ClaimReport, Fate, Setback, Token};
 use twinrun_proto::fault::Faults;
 use twinrun_proto::outcome::Member;
 use twinrun_proto::tape::Observed;
@@ -22,6 +21,7 @@ use crate::outside::Outside;
 use crate::world::{Host, Mail, World};
 
 const THREAD_WORK: Duration = Duration::from_micros(300);
+const PUSH_EVERY: Duration = Duration::from_millis(200);
 
 pub struct Worker {
     pub host: Host,
@@ -37,6 +37,7 @@ struct Running {
     faults: Faults,
     engine: Engine,
     claims: Claims<u64>,
+    will_push: bool,
     links: BTreeSet<u64>,
     /// Set during a stall: what came meanwhile.
     stalled: Option<Vec<Mail>>,
@@ -56,6 +57,7 @@ impl Worker {
             faults: self.faults.clone(),
             engine: Engine::new(app, Identity { member, incarnation, build }, self.faults.clone()),
             claims: Claims::new(member.node, incarnation, self.faults.clone()),
+            will_push: false,
             links: BTreeSet::new(),
             stalled: None,
         });
@@ -65,20 +67,20 @@ impl Worker {
         self.running = None;
     }
 
-    pub fn drain(&mut self, world: &mut World) {
+    pub fn drain(&mut self) {
         if let Some(running) = &mut self.running {
             running.engine.drain();
             running.claims.drain();
-            let link = running.links.iter().choose(&mut world.dice);
-            if let Some((link, reminder)) = link.zip(running.claims.reminder()) {
-                world.answer(self.host.port(0), *link, Message::FromWorker(reminder));
-            }
         }
     }
 
-    /// How many of its accounts it would wait for, were it stopping.
+    /// How many of its reports it would wait for, were it stopping.
     pub fn unforgotten(&self) -> usize {
         self.running.as_ref().map_or(0, |running| running.claims.unforgotten())
+    }
+
+    pub fn forget(&mut self, token: Token) {
+        self.running.iter_mut().for_each(|running| running.claims.forget(&[token]));
     }
 
     /// Whether it holds a claim of which more may yet be sent.
@@ -106,9 +108,14 @@ impl Running {
                 let told = self.claims.overdue(token);
                 self.tell(world, told);
             }
-            (Mail::Chore(Chore::EffectEnded(account)), _) => {
-                let told = self.claims.finish(account);
+            (Mail::Chore(Chore::EffectEnded(report)), _) => {
+                let told = self.claims.finish(report);
                 self.tell(world, told);
+            }
+            (Mail::Chore(Chore::PushReports), _) => {
+                self.will_push = false;
+                let reports = self.claims.unacknowledged(now.moment);
+                outside.pushed.extend(reports.into_iter().map(|report| (self.host, report)));
             }
             (mail, Some(backlog)) => backlog.push(mail),
             (Mail::Packet(packet), _) => {
@@ -125,22 +132,27 @@ impl Running {
             (Mail::Chore(Chore::TaskEnded(task, seen)), _) => self.engine.finish(now, task, seen),
             (Mail::Chore(_) | Mail::Survey(_), _) => unreachable!("workers have no other chores"),
         }
+        if self.claims.unforgotten() > 0 && !std::mem::replace(&mut self.will_push, true) {
+            world.remind(PUSH_EVERY, self.host.port(0), Chore::PushReports);
+        }
         self.act(world, outside);
     }
 
     fn receive(&mut self, world: &mut World, outside: &Outside, link: u64, message: ToWorker) {
         self.links.insert(link);
         match message {
-            ToWorker::Claim(claim) => match self.claims.claim(link, claim) {
-                Claimed::Answer(account) => self.tell(world, Some((link, account))),
-                Claimed::Send(permit) => {
-                    let connecting = world.about(outside.services.connect);
-                    world.remind(connecting, self.host.port(0), Chore::Connected(permit));
+            ToWorker::Claim(claim) => {
+                match self.claims.claim(world.clocks(self.host).moment, link, claim) {
+                    Claimed::Answer(report) => self.tell(world, Some((link, report))),
+                    Claimed::Send(permit) => {
+                        let connecting = world.about(outside.services.connect);
+                        world.remind(connecting, self.host.port(0), Chore::Connected(permit));
+                    }
                 }
-            },
+            }
             ToWorker::Inquire { token, key } => {
-                let account = self.claims.inquire(link, token, key);
-                self.tell(world, Some((link, account)));
+                let report = self.claims.inquire(link, token, key);
+                self.tell(world, Some((link, report)));
             }
             ToWorker::Forget(tokens) => self.claims.forget(&tokens.open().unwrap_or_default()),
             message => self.engine.handle(world.clocks(self.host), LinkId(link), message),
@@ -150,20 +162,22 @@ impl Running {
     fn perform(&mut self, world: &mut World, outside: &mut Outside, permit: Permit) {
         let (port, token, key) = (self.host.port(0), permit.token(), permit.key());
         let timeout = permit.timeout();
-        let ended = |fate| Chore::EffectEnded(Account::new(token, key, fate));
-        match permit.redeem(&self.faults).and_then(|claim| outside.call_bank(world, port, claim)) {
+        let ended = |fate| Chore::EffectEnded(ClaimReport::new(token, key, fate));
+        let redeemed = permit.redeem(world.clocks(self.host), &self.faults);
+        match redeemed.and_then(|(claim, _)| outside.call_bank(world, port, claim)) {
             Ok(()) => {
                 world.remind(timeout, port, Chore::Overdue(token));
-                let given_up = Fate::Unknown { why: "no answer".into(), fenced: true };
-                world.remind(timeout.saturating_add(LATE_WINDOW), port, ended(given_up));
+                let given_up =
+                    Fate::Unanswered { why: "no answer".into(), setback: Setback::Transient };
+                world.remind(timeout.saturating_add(LISTEN_TIME), port, ended(given_up));
             }
             Err(unsent) => world.remind(Duration::ZERO, port, ended(Fate::Unsent(unsent))),
         }
     }
 
-    fn tell(&self, world: &mut World, told: Option<(u64, Account)>) {
-        if let Some((link, account)) = told {
-            let message = Message::FromWorker(FromWorker::Account(account));
+    fn tell(&self, world: &mut World, told: Option<(u64, ClaimReport)>) {
+        if let Some((link, report)) = told {
+            let message = Message::FromWorker(FromWorker::ClaimReport(report));
             world.answer(self.host.port(0), link, message);
         }
     }

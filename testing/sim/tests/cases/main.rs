@@ -1,6 +1,7 @@
 //! The hardest known orders of events, one script each. Each ends with the full audit.
 
 mod clocks;
+mod effects;
 mod failed_syncs;
 mod moves;
 mod storms;
@@ -9,10 +10,8 @@ mod stragglers;
 use std::time::Duration;
 
 use twinrun_check::{Answer, Operation, State};
-use twinrun_client::calls::Patience;
-use twinrun_proto::admin::EffectState;
 use twinrun_proto::fault::{Fault, FaultKind};
-use twinrun_sim::{Cluster, Damage, Failure, Host, Image, Plan, Services};
+use twinrun_sim::{Cluster, Damage, Failure, Host, Image, Plan};
 
 const SECOND: Duration = Duration::from_secs(1);
 const SEEDS: u64 = 5;
@@ -120,31 +119,6 @@ fn a_full_power_cut_leaves_one_old_disk() -> Result<(), Failure> {
 }
 
 #[test]
-fn a_sender_is_paused_between_its_claim_and_the_socket() -> Result<(), Failure> {
-    script(|cluster, leader, _| {
-        cluster.invoke("ann", Operation::Payout { destination: "iban".into(), amount: 30 });
-        assert!(cluster.run_until(SECOND, |cluster| cluster.sender().is_some()));
-        let sender = cluster.sender().unwrap();
-        cluster.pause(sender);
-        cluster.kill(leader);
-        cluster.run_for(90 * SECOND);
-
-        let unknown = cluster.effects(EffectState::Unknown).unwrap();
-        assert_eq!((unknown.len(), cluster.payouts().len()), (1, 0));
-        assert!(
-            !cluster.settle(Patience::default(), &unknown[0], false),
-            "the sender may still wake"
-        );
-
-        cluster.resume(sender);
-        cluster.run_for(10 * SECOND);
-        assert_eq!(cluster.payouts().len(), 1);
-        assert!(cluster.effects(EffectState::Unknown).unwrap().is_empty());
-        assert_eq!(balance(cluster), Some(70));
-    })
-}
-
-#[test]
 fn all_workers_but_one_are_cut_off() -> Result<(), Failure> {
     script(|cluster, _, _| {
         let workers = cluster.workers();
@@ -222,28 +196,6 @@ fn a_corrupt_leader_is_not_elected_again_although_its_peers_are_in_disgrace_too(
     })
 }
 
-fn settle_as_performed_while_the_sender_is_paused(cluster: &mut Cluster, destination: &str) {
-    cluster.invoke("ann", Operation::Payout { destination: destination.into(), amount: 30 });
-    assert!(cluster.run_until(SECOND, |cluster| cluster.sender().is_some()));
-    let sender = cluster.sender().unwrap();
-    cluster.pause(sender);
-    cluster.run_for(40 * SECOND);
-    let unknown = cluster.effects(EffectState::Unknown).unwrap();
-    assert!(cluster.settle(Patience::default(), &unknown[0], true));
-
-    cluster.resume(sender);
-    cluster.run_for(10 * SECOND);
-}
-
-#[test]
-fn a_late_refusal_contradicts_a_settlement() -> Result<(), Failure> {
-    script(|cluster, _, _| {
-        settle_as_performed_while_the_sender_is_paused(cluster, "refuse");
-        assert_eq!(cluster.effects(EffectState::Conflict).unwrap().len(), 1);
-        assert_eq!(balance(cluster), Some(70));
-    })
-}
-
 #[test]
 fn a_store_is_replaced_although_its_checkpoint_never_ends() -> Result<(), Failure> {
     script(|cluster, leader, [damaged, _]| {
@@ -271,16 +223,6 @@ fn a_replica_that_stays_corrupt_copies_ever_fewer_snapshots() -> Result<(), Fail
         assert!((3..20).contains(&copied), "{copied} snapshots");
         cluster.clear_faults(corrupt);
         assert!(cluster.run_until(10 * SECOND, |cluster| cluster.is_ready(corrupt)));
-    })
-}
-
-#[test]
-fn an_effect_that_was_never_sent_contradicts_a_settlement() -> Result<(), Failure> {
-    script(|cluster, _, _| {
-        cluster.set_services(Services { bank_unreachable: 1.0, ..Services::SOUND });
-        settle_as_performed_while_the_sender_is_paused(cluster, "iban");
-        assert_eq!(cluster.effects(EffectState::Conflict).unwrap().len(), 1);
-        assert!(cluster.payouts().is_empty());
     })
 }
 

@@ -2,36 +2,42 @@
 
 use std::future::poll_fn;
 use std::io;
+use std::net::SocketAddr;
 use std::pin::pin;
-use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
 use hyper::client::conn::http1::{self, SendRequest};
 use hyper_util::rt::TokioIo;
-use rustls::ClientConfig;
-use rustls::pki_types::ServerName;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpStream;
-use tokio_rustls::TlsConnector;
+use tokio::net::{TcpStream, lookup_host};
+use tokio::time::{Instant, timeout, timeout_at};
 use twinrun_handler::http::HttpResponse;
+use twinrun_proto::effect::TRANSMIT_TIME;
 use twinrun_proto::limits;
 
+use super::fenced::{Fence, Fenced};
 use super::message::{self, Outgoing};
-use crate::service::Failure;
+use super::tls::{Tls, is_certificate_alert};
+use crate::service::{Call, Failure};
 
 const HEAD_BYTES: usize = 64 << 10;
+/// A connection that waits long for an answer is probed, so that no firewall forgets it.
+const KEEPALIVE: Duration = Duration::from_secs(60);
 
 pub struct Endpoint {
     pub host: String,
     pub port: u16,
-    pub tls: Option<(Arc<ClientConfig>, ServerName<'static>)>,
+    pub tls: Option<Tls>,
 }
 
 pub struct Connection {
     sender: SendRequest<Full<Bytes>>,
     socket: Socket,
+    fence: Fence,
 }
 
 pub enum Exchange {
@@ -44,47 +50,74 @@ pub enum Exchange {
 struct Socket(Option<BoxFuture<'static, hyper::Result<()>>>);
 
 impl Connection {
-    pub async fn open(endpoint: &Endpoint) -> io::Result<Self> {
-        let stream = TcpStream::connect((&*endpoint.host, endpoint.port)).await?;
+    pub async fn open(endpoint: &Endpoint, patience: Duration) -> io::Result<Self> {
+        let deadline = Instant::now() + patience;
+        let addresses =
+            timeout_at(deadline, lookup_host((&*endpoint.host, endpoint.port))).await??;
+        Self::open_any(endpoint, &addresses.collect::<Vec<_>>(), deadline).await
+    }
+
+    /// Each address gets its share of the time that is left, so that a silent one hides no other.
+    async fn open_any(
+        endpoint: &Endpoint,
+        addresses: &[SocketAddr],
+        deadline: Instant,
+    ) -> io::Result<Self> {
+        let mut failure = io::Error::other("its name has no address");
+        for (tried, address) in addresses.iter().enumerate() {
+            let share = deadline.duration_since(Instant::now()) / (addresses.len() - tried) as u32;
+            match timeout(share, Self::open_at(endpoint, *address)).await {
+                Ok(Ok(connection)) => return Ok(connection),
+                Ok(Err(error)) => failure = error,
+                Err(elapsed) => failure = elapsed.into(),
+            }
+        }
+        Err(failure)
+    }
+
+    async fn open_at(endpoint: &Endpoint, address: SocketAddr) -> io::Result<Self> {
+        let stream = TcpStream::connect(address).await?;
         stream.set_nodelay(true)?;
-        // After an ordinary close the kernel keeps trying to deliver what it holds, for minutes.
-        // A request that was reported as fenced must not arrive then.
+        // The kernel would otherwise go on trying to deliver a request for minutes, after a close or
+        // while this process is frozen. By then its effect may be settled as not performed.
         stream.set_zero_linger()?;
+        SockRef::from(&stream).set_tcp_user_timeout(Some(TRANSMIT_TIME))?;
+        SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
         match &endpoint.tls {
             None => Self::over(stream).await,
-            Some((config, name)) => {
-                let connector = TlsConnector::from(config.clone());
-                Self::over(connector.connect(name.clone(), stream).await?).await
-            }
+            Some(tls) => Self::over(tls.connect(stream).await?).await,
         }
     }
 
     async fn over(
         stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
     ) -> io::Result<Self> {
-        let mut http = http1::Builder::new();
+        let (mut http, fence) = (http1::Builder::new(), Fence::default());
+        let stream = Fenced { stream, fence: fence.clone() };
         // Copying a small request beside its head is cheaper than a vectored write.
         let handshake = http.max_buf_size(HEAD_BYTES).writev(false).handshake(TokioIo::new(stream));
         let (sender, socket) = handshake.await.map_err(io::Error::other)?;
-        Ok(Self { sender, socket: Socket(Some(Box::pin(socket))) })
+        Ok(Self { sender, socket: Socket(Some(Box::pin(socket))), fence })
     }
 
     pub fn is_open(&self) -> bool {
         self.socket.0.is_some()
     }
 
-    pub async fn exchange(&mut self, request: Outgoing) -> Result<Exchange, Failure> {
-        let Self { sender, socket } = self;
+    pub async fn exchange(&mut self, request: Outgoing, call: &Call) -> Result<Exchange, Failure> {
+        let Self { sender, socket, fence } = self;
+        fence.lock().clone_from(&call.claim);
         let exchange = async {
             // The socket is polled before this, and so has seen any close that came while it idled.
             if sender.ready().await.is_err() {
                 return Ok(Exchange::Closed(request));
             }
+            call.check_claim()?;
             let (head, body) = match sender.try_send_request(request).await {
                 Ok(response) => response.into_parts(),
                 Err(mut error) => {
                     let unwritten = error.take_message().map(Exchange::Closed);
-                    return unwritten.ok_or_else(|| broken(error.into_error().into()));
+                    return unwritten.ok_or_else(|| unanswered(error.into_error()));
                 }
             };
             let body = Limited::new(body, limits::BODY_BYTES).collect().await.map_err(broken)?;
@@ -106,9 +139,35 @@ impl Socket {
     }
 }
 
+fn unanswered(error: hyper::Error) -> Failure {
+    match () {
+        () if is_certificate_alert(&error) => {
+            Failure::Unsent(format!("{:#}", anyhow::Error::new(error)))
+        }
+        () if error.is_parse() => Failure::unreadable(error),
+        () => broken(error.into()),
+    }
+}
+
 fn broken(error: Box<dyn std::error::Error + Send + Sync>) -> Failure {
     if error.is::<LengthLimitError>() {
         return Failure::too_large();
     }
     Failure::Unknown(format!("{:#}", anyhow::Error::from_boxed(error)))
+}
+
+#[tokio::test]
+async fn a_silent_address_leaves_time_for_the_next() {
+    // Once a listener's backlog is full, the kernel drops further attempts without an answer.
+    let silent = tokio::net::TcpSocket::new_v4().unwrap();
+    silent.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let silent = silent.listen(0).unwrap();
+    let _backlog = TcpStream::connect(silent.local_addr().unwrap()).await.unwrap();
+    let sound = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+
+    let endpoint = Endpoint { host: "bank".into(), port: 0, tls: None };
+    let addresses = [silent.local_addr().unwrap(), sound.local_addr().unwrap()];
+    let deadline = Instant::now() + Duration::from_secs(2);
+    Connection::open_any(&endpoint, &addresses, deadline).await.unwrap();
+    timeout(KEEPALIVE, sound.accept()).await.unwrap().unwrap();
 }

@@ -40,6 +40,8 @@ pub fn outgoing(
     for (name, value) in service_headers {
         headers.try_insert(name, value.clone())?;
     }
+    // Without this a server may compress its answer, which the copies could not read.
+    headers.try_entry(header::ACCEPT_ENCODING)?.or_insert(HeaderValue::from_static("identity"));
     if needs_length {
         headers.try_insert(header::CONTENT_LENGTH, length.into())?;
     }

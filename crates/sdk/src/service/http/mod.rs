@@ -4,22 +4,23 @@
 //! of its own, which may go on writing after its caller has given up, and so cannot be fenced.
 
 mod connection;
+mod fenced;
 mod message;
 mod pool;
+mod tls;
 
 use std::path::Path;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hyper::Uri;
 use hyper::header::{HeaderMap, HeaderName, HeaderValue};
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, ServerName};
-use rustls::{ClientConfig, RootCertStore};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use twinrun_handler::http::{HttpRequest, HttpResponse};
 
 use self::connection::{Connection, Endpoint, Exchange};
 use self::pool::Pool;
+use self::tls::Tls;
 use super::{Call, Failure, Service};
 
 const CONNECT_TIME: Duration = Duration::from_secs(5);
@@ -57,13 +58,27 @@ impl Http {
 
     /// Checks the server against the certificate authorities in this PEM file, and no others.
     pub fn trusting(url: &str, ca_file: &Path) -> Result<Self, BadHttpService> {
-        let read = || CertificateDer::pem_file_iter(ca_file)?.collect::<Result<_, _>>();
-        let unreadable = |error| bad(format_args!("cannot read {}: {error}", ca_file.display()));
-        let http = Self::build(url, || read().map_err(unreadable))?;
+        let http = Self::build(url, || read_certificates(ca_file))?;
         match http.endpoint.tls {
             Some(_) => Ok(http),
             None => Err(bad("a certificate authority needs an https:// URL")),
         }
+    }
+
+    /// Presents this certificate chain to a server that asks for one. Both files are PEM.
+    pub fn client_certificate(
+        mut self,
+        cert_file: &Path,
+        key_file: &Path,
+    ) -> Result<Self, BadHttpService> {
+        let tls = self.endpoint.tls.as_mut();
+        let tls = tls.ok_or_else(|| bad("a client certificate needs an https:// URL"))?;
+        // The parser's own message may quote a line of the key.
+        let key = PrivateKeyDer::from_pem_file(key_file).map_err(|_| {
+            bad(format_args!("cannot read a private key from {}", key_file.display()))
+        })?;
+        tls.set_certificate(read_certificates(cert_file)?, key)?;
+        Ok(self)
     }
 
     /// Adds a header to every request. It reaches no tape and no log.
@@ -102,7 +117,7 @@ impl Http {
         };
         let host = authority.host().trim_matches(['[', ']']).to_owned();
         let name = ServerName::try_from(host.clone()).map_err(bad)?;
-        let tls = if secure { Some((tls_config(authorities()?)?, name)) } else { None };
+        let tls = if secure { Some(Tls::new(name, authorities()?)?) } else { None };
         let http = Self {
             endpoint: Endpoint { host, port, tls },
             prefix: uri.path().trim_end_matches('/').to_owned(),
@@ -116,29 +131,15 @@ impl Http {
     async fn connect(&self, call: &Call) -> Result<Connection, Failure> {
         let left = call.effect.map(|e| e.deadline.saturating_duration_since(Instant::now()) / 2);
         let patience = left.unwrap_or(CONNECT_TIME).min(CONNECT_TIME);
-        tokio::time::timeout(patience, Box::pin(Connection::open(&self.endpoint)))
+        Box::pin(Connection::open(&self.endpoint, patience))
             .await
-            .unwrap_or_else(|elapsed| Err(elapsed.into()))
             .map_err(|error| Failure::Unsent(format!("cannot connect: {error}")))
     }
 }
 
-#[allow(deprecated, reason = "ring lacks post-quantum key exchange, but is what the links use")]
-fn tls_config(
-    authorities: Vec<CertificateDer<'static>>,
-) -> Result<Arc<ClientConfig>, BadHttpService> {
-    let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(authorities);
-    if roots.is_empty() {
-        return Err(bad("found no certificate authority to check the server against"));
-    }
-    let config =
-        ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into())
-            .with_safe_default_protocol_versions()
-            .map_err(bad)?
-            .with_root_certificates(roots)
-            .with_no_client_auth();
-    Ok(Arc::new(config))
+fn read_certificates(file: &Path) -> Result<Vec<CertificateDer<'static>>, BadHttpService> {
+    let read = || CertificateDer::pem_file_iter(file)?.collect::<Result<_, _>>();
+    read().map_err(|error| bad(format_args!("cannot read {}: {error}", file.display())))
 }
 
 impl Service for Http {
@@ -161,7 +162,7 @@ impl Service for Http {
                 Some(connection) => connection,
                 None => self.connect(call).await?,
             };
-            match connection.exchange(request).await? {
+            match connection.exchange(request, call).await? {
                 Exchange::Answered(answer) => {
                     self.pool.put(connection, lease);
                     return Ok(answer);

@@ -124,7 +124,7 @@ async fn what_a_flood_left_is_closed_a_few_at_a_time() {
     let endpoint = super::Endpoint { host: "127.0.0.1".into(), port, tls: None };
     let pool = Pool::default();
     for _ in 0..5 * CLOSING {
-        pool.put(Connection::open(&endpoint).await.unwrap(), None);
+        pool.put(Connection::open(&endpoint, IDLE_MAX).await.unwrap(), None);
     }
     tokio::time::pause();
     let left = || pool.0.get().unwrap().idle.lock().connections.len();

@@ -5,15 +5,16 @@
 //! that commit, through a repair handler's, or through an operator's settlement.
 
 use twinrun_proto::disk::Damaged;
-use twinrun_proto::effect::{Effect, EffectKey, News};
+use twinrun_proto::effect::{Effect, EffectKey, News, Ruling};
 use twinrun_proto::request::{Origin, Purpose, Request, Subject};
 use twinrun_proto::tape::{Event, Observed, Tape};
 use twinrun_proto::{BuildId, Entity, Seal};
 
-use super::Note;
-use super::apply::{Applying, Halt, ensure};
-use super::rows::{Awaited, Delivery, EffectRow, Hold, Stage, Suspended};
-use super::turns::Admitted;
+use super::{EffectRow, Row, Stage, start_judging};
+use crate::Note;
+use crate::apply::{Applying, Halt, ensure};
+use crate::rows::{Awaited, Hold, Suspended};
+use crate::turns::Admitted;
 
 impl Hold {
     /// Whether this invocation may take a turn.
@@ -64,32 +65,76 @@ impl Applying<'_> {
         })?)
     }
 
-    /// Puts what came of an inline effect on its invocation's tape. That happens only once, so every
-    /// retry sees the same. Returns false if the invocation was no longer waiting.
-    pub fn tell_suspended(&mut self, row: &EffectRow, observed: Observed) -> Result<bool, Damaged> {
-        let at = self.at;
-        let told = self.change_hold(&row.entity, |hold| {
-            let suspended = hold.suspended.as_mut()?;
-            let Awaited { key, call, asked } = suspended.awaits.take_if(|a| a.key == row.key)?;
-            if matches!(observed, Observed::NotSent(_)) {
-                suspended.effects.retain(|(_, issued)| *issued != key);
-            }
-            suspended.tape.events.push(Event::new(call, asked, at, observed));
-            Some(())
-        })?;
-        Ok(told.is_some())
-    }
-
-    /// The invocation has committed, so its entity reflects what it was told of its effects.
-    pub fn release_inline_effects(
+    /// The copies found that the answer at the end of the tape decides nothing. It comes off the
+    /// tape before any handler has seen it, and the invocation waits for the same effect again.
+    pub fn keep_waiting(
         &mut self,
         admitted: &Admitted,
-        doubted: &[u16],
-    ) -> Result<(), Damaged> {
-        for (ordinal, key) in self.end_suspension(admitted)? {
-            self.change_effect(key, |this, row| this.release(row, doubted.contains(&ordinal)))?;
+        (call, asked): (u32, Seal),
+        ruling: Ruling,
+    ) -> Result<(), Halt> {
+        let key = admitted.suspended().and_then(|suspended| {
+            let last = suspended.tape.events.last()?;
+            let is_attempt = matches!(last.observed, Observed::Attempt { .. });
+            suspended.effects.last().filter(|_| is_attempt && last.call == call).map(|it| it.1)
+        });
+        let key = key.ok_or(Halt::Void("a ruling on no inline effect"))?;
+        self.change_hold(&admitted.subject.entity, |hold| {
+            let suspended = hold.suspended.as_mut().expect("it was just found");
+            suspended.tape.events.pop();
+            suspended.awaits = Some(Awaited { key, call, asked });
+        })?;
+        Ok(self.ruled(key, ruling)?)
+    }
+
+    /// Frees an entity from an inline effect that has kept it too long. For any other effect this
+    /// only moves the row's time on, which applies a deferred settlement that has become due.
+    pub(super) fn time_out(&mut self, row: &mut EffectRow) -> Result<Row, Damaged> {
+        match row.stage {
+            Stage::Inline if !row.may_have_happened() => self.withdraw(row),
+            Stage::Inline if row.is_in_doubt() && !row.is_judging => {
+                self.tell_unknown(row).map(|()| Row::Keep)
+            }
+            _ => Ok(Row::Keep),
         }
-        Ok(())
+    }
+
+    /// The effect is proven not to have happened, which is no answer to give a handler. The
+    /// invocation is forgotten as if it had never arrived, so its caller can repeat it. One that has
+    /// had other effects cannot be forgotten, and goes on waiting.
+    fn withdraw(&mut self, row: &EffectRow) -> Result<Row, Damaged> {
+        let withdrawn = self.change_hold(&row.entity, |hold| {
+            hold.suspended.take_if(|it| matches!(it.effects[..], [(_, key)] if key == row.key))
+        })?;
+        let Some(suspended) = withdrawn else { return Ok(Row::Keep) };
+        let why = if row.detail.is_empty() { "it is paused or at its limit" } else { &row.detail };
+        let reason = format!("an effect could not be sent to {}: {why}", row.effect.service);
+        self.notes.push(Note::Notable(row.key, "an inline effect is withdrawn"));
+        self.notes.push(Note::Withdrawn { id: suspended.request.subject.id(), reason });
+        Ok(Row::Close)
+    }
+
+    pub(super) fn tell_unknown(&mut self, row: &mut EffectRow) -> Result<(), Damaged> {
+        row.stage = Stage::InlineUnknown;
+        let unanswered = || Observed::NoAnswer(row.detail.clone());
+        let observed = row.inconclusive.take().map_or_else(unanswered, Observed::Inconclusive);
+        self.tell_suspended(row, observed)
+    }
+
+    /// Puts an event on the tape of the invocation that waits for this effect, which resumes it.
+    pub(super) fn tell_suspended(
+        &mut self,
+        row: &EffectRow,
+        observed: Observed,
+    ) -> Result<(), Damaged> {
+        let at = row.witnessed;
+        self.change_hold(&row.entity, |hold| {
+            if let Some(suspended) = &mut hold.suspended
+                && let Some(awaited) = suspended.awaits.take_if(|it| it.key == row.key)
+            {
+                suspended.tape.events.push(Event::new(awaited.call, awaited.asked, at, observed));
+            }
+        })
     }
 
     /// The invocation has ended without a commit. Returns the effects that may have happened.
@@ -104,37 +149,27 @@ impl Applying<'_> {
             let entity = &admitted.subject.entity;
             self.change_hold(entity, |hold| hold.orphans.push(key))?;
             self.change_effect(key, |this, row| {
-                row.stage = Stage::Orphaned;
+                (row.stage, row.is_stopped) = (Stage::Orphaned, true);
                 row.detail = "its invocation ended without a commit".into();
-                let news = match &row.delivery {
-                    Delivery::Answered(answer) => News::Answered(answer.clone()),
-                    _ => News::Unknown,
-                };
-                row.answer_told = news != News::Unknown;
+                let news = start_judging(row)
+                    .map_or(News::Unknown, |(answer, is_sole)| News::answered(answer, is_sole));
                 if let Some(handler) = row.effect.on_orphan.clone() {
                     row.repair = Some(this.notify(row, handler, Purpose::Repair(key), news)?);
                 }
-                Ok(true)
+                Ok(Row::Keep)
             })?;
         }
         Ok(orphans)
     }
 
-    pub fn repaired(&mut self, key: EffectKey, doubted: bool) -> Result<(), Damaged> {
-        self.change_effect(key, |this, row| {
-            this.let_go_of_entity(row)?;
-            if row.stage == Stage::Orphaned { this.release(row, doubted) } else { Ok(true) }
-        })
-    }
-
     /// A repair that declines holds its entity only until an operator has settled the effect.
     pub fn repair_declined(&mut self, key: EffectKey) -> Result<(), Damaged> {
         let settled = self.tables.get(&key)?.filter(|row| row.stage != Stage::Orphaned);
-        settled.map_or(Ok(()), |row| self.let_go_of_entity(&row))
+        settled.map_or(Ok(()), |row| self.release_entity(&row))
     }
 
     /// This orphan holds its entity no longer.
-    pub fn let_go_of_entity(&mut self, row: &EffectRow) -> Result<(), Damaged> {
+    pub(super) fn release_entity(&mut self, row: &EffectRow) -> Result<(), Damaged> {
         self.change_hold(&row.entity, |hold| hold.orphans.retain(|orphan| *orphan != row.key))
     }
 
@@ -146,7 +181,10 @@ impl Applying<'_> {
         Ok(self.tables.get(&key)?.is_none_or(|row| row.repair != Some(position)))
     }
 
-    fn end_suspension(&mut self, admitted: &Admitted) -> Result<Vec<(u16, EffectKey)>, Damaged> {
+    pub(super) fn end_suspension(
+        &mut self,
+        admitted: &Admitted,
+    ) -> Result<Vec<(u16, EffectKey)>, Damaged> {
         if admitted.suspended().is_none() {
             return Ok(Vec::new());
         }

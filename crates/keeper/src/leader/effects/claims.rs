@@ -1,0 +1,376 @@
+//! Gets one shard's effects sent: claims each for one worker process, and finds out what became of
+//! the claim. It is told of changed rows, and returns what to log and whom to tell.
+//!
+//! Nothing here is needed for safety, as the replicas check every item against the row. A new leader
+//! needs no special path either: it finds open claims in the rows and asks their workers, as any
+//! leader does when a report is slow to come.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use twinrun_proto::admin::{ServiceQueue, WaitReason};
+use twinrun_proto::effect::{ClaimReport, EffectKey, Fate, SLOWEST_INQUIRY, Token};
+use twinrun_proto::view::View;
+use twinrun_proto::worker::ToWorker;
+use twinrun_proto::{Incarnation, Moment, Name, NodeId, Now, Sealed, ShardId};
+use twinrun_shard::AttemptResult;
+use twinrun_shard::entry::{Deduplication, EffectStep};
+use twinrun_shard::rows::{EffectRow, Progress, Stage};
+
+use super::coordinator::{Demand, Grant, Message};
+use super::queue::{Ask, Queue};
+use super::timing::{FIRST_INQUIRY, SILENT_SENDER};
+use crate::Map;
+
+/// A new leader that finds more effects waiting for one service releases them gradually.
+const BACKLOG: usize = 64;
+
+/// What the scheduler knows of the workers.
+pub trait Workers {
+    /// A healthy worker process, other than `avoid` if there is another.
+    fn pick_sender(&mut self, avoid: Option<NodeId>) -> Option<(NodeId, Incarnation)>;
+    /// Whether this process seems to have ended.
+    fn is_gone(&mut self, worker: NodeId, incarnation: Incarnation) -> bool;
+}
+
+#[derive(Debug)]
+pub enum Action {
+    Log(EffectStep),
+    Worker(NodeId, ToWorker),
+    /// With the number of earlier messages in a row that the coordinator has not answered.
+    Coordinator(Message, u32),
+}
+
+pub struct Claims {
+    shard: ShardId,
+    term: u64,
+    watches: Map<EffectKey, Watch>,
+    schedule: BTreeSet<(Moment, EffectKey)>,
+    queues: BTreeMap<Name, Queue>,
+    /// The number of the next token of each worker process.
+    tokens: Map<(NodeId, Incarnation), u64>,
+    forgettable: BTreeMap<NodeId, Vec<Token>>,
+}
+
+/// An effect that needs a claim, has one open, or has a deadline.
+struct Watch {
+    /// Without its request and memo.
+    row: EffectRow,
+    /// When it is next looked at.
+    due: Moment,
+    /// When its pause between attempts ends.
+    ready_at: Moment,
+    /// When this leader first knew of its latest claim. A worker is given its time from then on.
+    claim_known: Moment,
+    is_queued: bool,
+    /// Whether a claim for it is on its way into the log.
+    is_proposed: bool,
+}
+
+impl Watch {
+    fn in_flight(&self) -> usize {
+        self.row.claims.len() + usize::from(self.is_proposed)
+    }
+
+    fn wants_claim(&self) -> bool {
+        self.row.wants_claim() && !self.is_proposed
+    }
+
+    fn has_deadline(&self) -> bool {
+        let row = &self.row;
+        let is_awaited = row.stage == Stage::Inline && !row.is_judging;
+        is_awaited || row.deferred.is_some() || (row.wants_claim() && row.may_have_happened())
+    }
+}
+
+impl Claims {
+    pub fn new(now: Now, shard: ShardId, term: u64, rows: impl Iterator<Item = EffectRow>) -> Self {
+        let (watches, schedule, queues, tokens, forgettable) = Default::default();
+        let mut claims = Self { shard, term, watches, schedule, queues, tokens, forgettable };
+        let mut waiting = BTreeMap::<Name, usize>::new();
+        for row in rows {
+            *waiting.entry(row.effect.service.clone()).or_default() +=
+                usize::from(row.wants_claim());
+            claims.watch(now, row, Duration::ZERO);
+        }
+        for (service, _) in waiting.iter().filter(|(_, count)| **count > BACKLOG) {
+            claims.queue(now.moment, service).pacer.ramp_up(now.moment);
+        }
+        claims
+    }
+
+    /// Call this when an effect's row has changed, or is gone.
+    pub fn review(&mut self, now: Now, key: EffectKey, row: Option<EffectRow>) {
+        let Some(row) = row else { return drop(self.unwatch(key)) };
+        if row.last_sender.is_none() && !self.watches.contains_key(&key) {
+            self.queue(now.moment, &row.effect.service).pacer.note_issued();
+        }
+        let pause = if row.wants_claim() { Duration::ZERO } else { FIRST_INQUIRY };
+        self.watch(now, row, pause);
+    }
+
+    pub fn note_attempt(
+        &mut self,
+        now: Moment,
+        service: &Name,
+        sender: NodeId,
+        result: AttemptResult,
+    ) {
+        let queue = self.queue(now, service);
+        queue.pacer.note_result(now, result);
+        if !matches!(result, AttemptResult::Busy(_)) {
+            queue.note_sender(sender, result == AttemptResult::Succeeded);
+        }
+    }
+
+    pub fn note_reported(&mut self, token: Token) {
+        self.forgettable.entry(token.worker).or_default().push(token);
+    }
+
+    pub fn handle_grant(&mut self, grant: &Grant) {
+        if let Some(queue) =
+            self.queues.get_mut(&grant.service).filter(|_| grant.number.0 == self.term)
+        {
+            queue.handle_grant(grant);
+        }
+    }
+
+    /// `now.wall` must be a time that other machines bear out.
+    pub fn poll(&mut self, now: Now, view: &View, workers: &mut impl Workers) -> Vec<Action> {
+        let mut actions = Vec::new();
+        while let Some(&(due, key)) = self.schedule.first()
+            && due <= now.moment
+        {
+            let mut watch = self.unwatch(key).expect("only watched effects are scheduled");
+            check_claims(now, view, workers, &mut watch, &mut actions);
+            self.check_deadlines(now, view, &mut watch, &mut actions);
+            self.keep(now, watch);
+        }
+        let mut queues = std::mem::take(&mut self.queues);
+        for (service, queue) in &mut queues {
+            self.claim_ready(now, view, workers, (service, queue), &mut actions);
+            self.coordinate(now.moment, view, (service, queue), &mut actions);
+        }
+        self.queues = queues;
+        let forget =
+            |(worker, tokens)| Action::Worker(worker, ToWorker::Forget(Sealed::new(tokens)));
+        actions.extend(std::mem::take(&mut self.forgettable).into_iter().map(forget));
+        actions
+    }
+
+    pub fn next_wake(&self, view: &View) -> Moment {
+        let queues = self.queues.iter().map(|(service, it)| it.next_wake(view.policy(service)));
+        queues.fold(self.schedule.first().map_or(Moment::NEVER, |(due, _)| *due), Moment::min)
+    }
+
+    /// Why this effect waits to be sent, if it does.
+    pub fn wait_reason(&self, now: Moment, view: &View, key: EffectKey) -> Option<WaitReason> {
+        let watch = self.watches.get(&key).filter(|watch| watch.wants_claim())?;
+        let (service, is_ready) = (&watch.row.effect.service, watch.ready_at <= now);
+        let reason = self.queues.get(service)?.reason(now, view.policy(service));
+        Some(if is_ready || reason == WaitReason::Paused { reason } else { WaitReason::Backoff })
+    }
+
+    pub fn status(&self, now: Moment, view: &View) -> Vec<ServiceQueue> {
+        let mut waiting = BTreeMap::<&Name, BTreeMap<WaitReason, u64>>::new();
+        for (key, watch) in &self.watches {
+            if let Some(reason) = self.wait_reason(now, view, *key) {
+                *waiting
+                    .entry(&watch.row.effect.service)
+                    .or_default()
+                    .entry(reason)
+                    .or_default() += 1;
+            }
+        }
+        let describe = |(service, queue): (&Name, &Queue)| ServiceQueue {
+            service: service.clone(),
+            in_flight: queue.in_flight as u64,
+            waiting: waiting
+                .get(service)
+                .into_iter()
+                .flatten()
+                .map(|(why, n)| (*why, *n))
+                .collect(),
+        };
+        self.queues.iter().map(describe).collect()
+    }
+
+    fn check_deadlines(
+        &mut self,
+        now: Now,
+        view: &View,
+        watch: &mut Watch,
+        actions: &mut Vec<Action>,
+    ) {
+        let (row, key) = (&watch.row, watch.row.key);
+        if is_timed_out(now, view, row) {
+            actions.push(Action::Log(EffectStep::TimeOut(key)));
+        }
+        if !watch.wants_claim() {
+            return;
+        }
+        if row.may_have_happened() && deduplication(now, view, row).is_none() {
+            actions.push(Action::Log(EffectStep::GiveUp(key)));
+        } else if watch.ready_at <= now.moment && !std::mem::replace(&mut watch.is_queued, true) {
+            self.queue(now.moment, &row.effect.service).ready.push_back(key);
+        }
+    }
+
+    fn claim_ready(
+        &mut self,
+        now: Now,
+        view: &View,
+        workers: &mut impl Workers,
+        (service, queue): (&Name, &mut Queue),
+        actions: &mut Vec<Action>,
+    ) {
+        let mut allowed =
+            queue.take_allowance(now.moment, view.policy(service), view.slots.count());
+        while allowed > 0
+            && let Some(key) = queue.ready.pop_front()
+        {
+            let Some(watch) = self.watches.get_mut(&key).filter(|it| it.is_queued) else {
+                continue;
+            };
+            let deduplication = deduplication(now, view, &watch.row);
+            let is_safe = !watch.row.may_have_happened() || deduplication.is_some();
+            if !watch.wants_claim() || !is_safe || watch.ready_at > now.moment {
+                watch.is_queued = false;
+                continue;
+            }
+            let Some((worker, incarnation)) = workers.pick_sender(watch.row.last_sender) else {
+                queue.ready.push_front(key);
+                return queue.note_no_worker(now.moment);
+            };
+            let next = self.tokens.entry((worker, incarnation)).or_default();
+            let token =
+                Token { worker, incarnation, shard: self.shard, term: self.term, number: *next };
+            *next += 1;
+            actions.push(Action::Log(EffectStep::Claim { key, token, deduplication }));
+            (watch.is_queued, watch.is_proposed) = (false, true);
+            (allowed, queue.in_flight) = (allowed - 1, queue.in_flight + 1);
+            queue.pacer.note_claimed(now.moment);
+        }
+    }
+
+    fn coordinate(
+        &self,
+        now: Moment,
+        view: &View,
+        (service, queue): (&Name, &mut Queue),
+        actions: &mut Vec<Action>,
+    ) {
+        if let Some(Ask { number, wanted, unanswered }) = queue.ask(now, view.policy(service)) {
+            let (service, in_flight) = (service.clone(), queue.in_flight as u32);
+            let demand = Demand {
+                service,
+                shard: self.shard,
+                number: (self.term, number),
+                wanted,
+                in_flight,
+            };
+            actions.push(Action::Coordinator(Message::Demand(Sealed::new(demand)), unanswered));
+        }
+        if let Some(results) = queue.take_results(now) {
+            actions.push(Action::Coordinator(Message::Results(service.clone(), results), 0));
+        }
+    }
+
+    fn watch(&mut self, now: Now, mut row: EffectRow, pause: Duration) {
+        (row.effect.request, row.effect.memo) = (Bytes::new(), Bytes::new());
+        let earlier = self.unwatch(row.key);
+        let latest = |row: &EffectRow| row.claims.last().map(|claim| claim.token);
+        let same_claim = earlier.as_ref().filter(|earlier| latest(&earlier.row) == latest(&row));
+        let watch = Watch {
+            due: now.moment + pause,
+            ready_at: now.moment + (row.not_before - now.wall),
+            claim_known: same_claim.map_or(now.moment, |earlier| earlier.claim_known),
+            is_queued: earlier.is_some_and(|earlier| earlier.is_queued),
+            is_proposed: false,
+            row,
+        };
+        self.insert(now.moment, watch);
+    }
+
+    /// Puts back a watch that has just been looked at.
+    fn keep(&mut self, now: Now, mut watch: Watch) {
+        let age = now.moment - watch.claim_known;
+        let check = now.moment + (age / 2).clamp(FIRST_INQUIRY, SLOWEST_INQUIRY);
+        let needs_checks = watch.in_flight() > 0 || watch.has_deadline();
+        let is_pausing = watch.wants_claim() && watch.ready_at > now.moment;
+        watch.due = if needs_checks { check } else { Moment::NEVER };
+        watch.due = watch.due.min(if is_pausing { watch.ready_at } else { Moment::NEVER });
+        self.insert(now.moment, watch);
+    }
+
+    fn insert(&mut self, now: Moment, watch: Watch) {
+        if watch.in_flight() > 0 || watch.has_deadline() || watch.wants_claim() {
+            self.queue(now, &watch.row.effect.service).in_flight += watch.in_flight();
+            self.schedule.insert((watch.due, watch.row.key));
+            self.watches.insert(watch.row.key, watch);
+        }
+    }
+
+    fn unwatch(&mut self, key: EffectKey) -> Option<Watch> {
+        let watch = self.watches.remove(&key)?;
+        self.schedule.remove(&(watch.due, key));
+        let queue = self.queues.get_mut(&watch.row.effect.service);
+        queue.expect("a watched effect has a queue").in_flight -= watch.in_flight();
+        Some(watch)
+    }
+
+    fn queue(&mut self, now: Moment, service: &Name) -> &mut Queue {
+        self.queues.entry(service.clone()).or_insert_with(|| Queue::new(now))
+    }
+}
+
+/// Asks the workers about an effect's open claims, and logs what their silence shows.
+fn check_claims(
+    now: Now,
+    view: &View,
+    workers: &mut impl Workers,
+    Watch { row, claim_known, .. }: &mut Watch,
+    actions: &mut Vec<Action>,
+) {
+    let (key, timeout) = (row.key, row.effect.timeout);
+    // Nothing more can be sent under these. A worker that hears an answer brings it unasked.
+    let open = row.claims.len();
+    row.claims.retain(|it| it.progress == Progress::Sending || now.wall < it.fenced_at(timeout));
+    row.maybe_performed |= row.claims.len() < open;
+
+    for claim in &row.claims {
+        let token = claim.token;
+        actions.push(Action::Worker(token.worker, ToWorker::Inquire { token, key }));
+        let is_removed = view.removed.get(&token.worker).is_some_and(|at| *at > claim.granted);
+        let is_silent = now.moment - *claim_known > timeout.saturating_add(SILENT_SENDER);
+        let fate = match claim.progress {
+            Progress::SenderLost => continue,
+            _ if is_removed || workers.is_gone(token.worker, token.incarnation) => Fate::SenderLost,
+            Progress::Sending if is_silent => Fate::Overdue,
+            Progress::Sending | Progress::Overdue => continue,
+        };
+        actions.push(Action::Log(EffectStep::Report(ClaimReport::new(token, key, fate))));
+    }
+}
+
+/// An inline effect holds its entity, so it waits one timeout to be sent, and one more for a resend.
+fn is_timed_out(now: Now, view: &View, row: &EffectRow) -> bool {
+    let (waited, timeout) = (now.wall - row.issued, row.effect.timeout);
+    match row.stage {
+        Stage::Inline if !row.may_have_happened() => {
+            let policy = view.policy(&row.effect.service);
+            waited > timeout && !(policy.paused && policy.paused_by_restore)
+        }
+        Stage::Inline => row.is_in_doubt() && !row.is_judging && waited / 2 > timeout,
+        Stage::Open => row.deferred.is_some() && !row.is_busy() && row.fenced_at() <= now.wall,
+        _ => false,
+    }
+}
+
+/// The declaration under which an effect that may have been performed can be sent again now.
+fn deduplication(now: Now, view: &View, row: &EffectRow) -> Option<Deduplication> {
+    let window_s = view.policy(&row.effect.service).deduplicates_for_s?;
+    let service = row.effect.service.clone();
+    row.fits_window(now.wall, window_s).then_some(Deduplication { service, window_s })
+}

@@ -1,0 +1,134 @@
+//! What the directory's leader does for all shards' effects: it shares out the permits of services
+//! that have a limit, and compares the workers that send effects.
+//!
+//! None of it is logged. A new coordinator learns it all from the shards within a second. While
+//! there is none, effects on services with a limit wait, and all others go on.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use twinrun_proto::view::ServicePolicy;
+use twinrun_proto::{Moment, Name, NodeId, Sealed, ShardId};
+
+use super::senders::Senders;
+use super::timing::{COORDINATOR_WARMUP, IN_FLIGHT_LAPSES, WAITING_LAPSES};
+
+/// The share of a second's permits that can be saved up.
+const BURST: f64 = 0.05;
+
+/// Between shards' leaders and the coordinator. Any of them may be lost.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    Demand(Sealed<Demand>),
+    Grant(Sealed<Grant>),
+    /// Attempts on one service, in order, each with its sender and whether it succeeded.
+    Results(Name, Vec<(NodeId, bool)>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Demand {
+    pub service: Name,
+    pub shard: ShardId,
+    /// The leader's term, and a count within it. Any earlier grant has been used or dropped.
+    pub number: (u64, u64),
+    pub wanted: u32,
+    pub in_flight: u32,
+}
+
+/// Permits for so many claims, to be made at once or not at all.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    pub service: Name,
+    pub number: (u64, u64),
+    pub permits: u32,
+}
+
+pub struct Coordinator {
+    took_office: Moment,
+    limits: BTreeMap<Name, Limit>,
+    senders: BTreeMap<Name, Senders>,
+}
+
+/// A token bucket for the rate, and each shard's share of the concurrency.
+#[derive(Default)]
+struct Limit {
+    tokens: f64,
+    refilled: Moment,
+    shards: BTreeMap<ShardId, Share>,
+}
+
+#[derive(Default)]
+struct Share {
+    number: (u64, u64),
+    heard: Moment,
+    /// As last reported, plus what was granted since.
+    in_flight: u32,
+    is_waiting: bool,
+    last_served: Moment,
+}
+
+impl Coordinator {
+    pub fn new(now: Moment) -> Self {
+        Self { took_office: now, limits: BTreeMap::new(), senders: BTreeMap::new() }
+    }
+
+    /// Gives nothing for a demand that a later one has overtaken.
+    pub fn grant(&mut self, now: Moment, policy: ServicePolicy, demand: Demand) -> Option<Grant> {
+        let Demand { service, shard, number, wanted, in_flight } = demand;
+        let limit = self.limits.entry(service.clone()).or_default();
+        limit.shards.retain(|_, share| now - share.heard < IN_FLIGHT_LAPSES);
+        let share = limit.shards.entry(shard).or_default();
+        if number <= share.number {
+            return None;
+        }
+        *share = Share { number, heard: now, in_flight, is_waiting: wanted > 0, ..*share };
+        let is_warm = now - self.took_office >= COORDINATOR_WARMUP;
+        let permits = if is_warm { limit.take(now, policy, shard, wanted) } else { 0 };
+        Some(Grant { service, number, permits })
+    }
+
+    /// Returns the workers that should send no effects, and for how long.
+    pub fn compare_senders(
+        &mut self,
+        now: Moment,
+        service: Name,
+        results: &[(NodeId, bool)],
+    ) -> Vec<(NodeId, Duration)> {
+        let senders = self.senders.entry(service).or_default();
+        let judge = |&(sender, is_success)| Some((sender, senders.note(now, sender, is_success)?));
+        results.iter().filter_map(judge).collect()
+    }
+}
+
+impl Limit {
+    fn take(&mut self, now: Moment, policy: ServicePolicy, shard: ShardId, wanted: u32) -> u32 {
+        let in_flight: u32 = self.shards.values().map(|share| share.in_flight).sum();
+        let room = policy.max_in_flight.map_or(u32::MAX, |most| most.saturating_sub(in_flight));
+        let available = policy.max_per_s.map_or(room, |rate| room.min(self.refill(now, rate)));
+
+        // Equal parts for the shards that wait, and the rest to those that have waited longest.
+        let own = (self.shards[&shard].last_served, shard);
+        let waiting =
+            self.shards.iter().filter(|(_, it)| it.is_waiting && now - it.heard < WAITING_LAPSES);
+        let count = waiting.clone().count().max(1) as u32;
+        let rank = waiting.filter(|(id, it)| (it.last_served, **id) < own).count() as u32;
+        let permits = wanted.min(available / count + u32::from(rank < available % count));
+
+        if let Some(share) = self.shards.get_mut(&shard).filter(|_| permits > 0) {
+            (share.in_flight, share.last_served) = (share.in_flight + permits, now);
+            share.is_waiting = permits < wanted;
+            self.tokens = (self.tokens - f64::from(permits)).max(0.0);
+        }
+        permits
+    }
+
+    /// The burst is taken out of the rate, so that no second holds more than the limit.
+    fn refill(&mut self, now: Moment, per_s: u32) -> u32 {
+        let burst = (f64::from(per_s) * BURST).max(1.0);
+        let elapsed = now - std::mem::replace(&mut self.refilled, now);
+        let added = elapsed.as_secs_f64() * (f64::from(per_s) - burst + 1.0);
+        self.tokens = (self.tokens + added).min(burst);
+        self.tokens as u32
+    }
+}

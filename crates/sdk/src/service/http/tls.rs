@@ -1,0 +1,137 @@
+//! TLS to a service, with or without a client certificate.
+
+use std::future::poll_fn;
+use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::Poll;
+use std::time::{Duration, Instant};
+
+use rustls::client::ResolvesClientCert;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::sign::CertifiedKey;
+use rustls::{AlertDescription, ClientConfig, ProtocolVersion, RootCertStore, SignatureScheme};
+use tokio::io::{AsyncRead, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
+
+use super::{BadHttpService, bad};
+
+/// What a server is given, beyond the time that the handshake took, to reject a client certificate.
+const VERDICT_TIME: Duration = Duration::from_millis(100);
+
+pub struct Tls {
+    config: Arc<ClientConfig>,
+    name: ServerName<'static>,
+    identity: Arc<Identity>,
+}
+
+#[derive(Debug, Default)]
+struct Identity {
+    key: Option<Arc<CertifiedKey>>,
+    /// Whether this server has ever asked for a certificate.
+    was_asked: AtomicBool,
+}
+
+impl ResolvesClientCert for Identity {
+    fn resolve(&self, _: &[&[u8]], _: &[SignatureScheme]) -> Option<Arc<CertifiedKey>> {
+        self.was_asked.store(true, Relaxed);
+        self.key.clone()
+    }
+
+    fn has_certs(&self) -> bool {
+        self.key.is_some()
+    }
+}
+
+impl Tls {
+    #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but is what the links use")]
+    pub fn new(
+        name: ServerName<'static>,
+        authorities: Vec<CertificateDer<'static>>,
+    ) -> Result<Self, BadHttpService> {
+        let mut roots = RootCertStore::empty();
+        roots.add_parsable_certificates(authorities);
+        if roots.is_empty() {
+            return Err(bad("found no certificate authority to check the server against"));
+        }
+        let identity = Arc::new(Identity::default());
+        let config =
+            ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into())
+                .with_safe_default_protocol_versions()
+                .map_err(bad)?
+                .with_root_certificates(roots)
+                .with_client_cert_resolver(identity.clone());
+        Ok(Self { config: Arc::new(config), name, identity })
+    }
+
+    pub fn set_certificate(
+        &mut self,
+        chain: Vec<CertificateDer<'static>>,
+        key: PrivateKeyDer<'static>,
+    ) -> Result<(), BadHttpService> {
+        let key = CertifiedKey::from_der(chain, key, self.config.crypto_provider())
+            .map_err(|error| bad(format_args!("cannot use the client certificate: {error}")))?;
+        self.identity = Arc::new(Identity { key: Some(Arc::new(key)), ..Identity::default() });
+        Arc::make_mut(&mut self.config).client_auth_cert_resolver = self.identity.clone();
+        Ok(())
+    }
+
+    /// Under TLS 1.3 a client's handshake ends before the server has looked at its certificate. A
+    /// request that was written then, to a server that hangs up, would have an unknown outcome. So
+    /// this waits for a session ticket, which servers send once they have accepted the client.
+    pub async fn connect(&self, stream: TcpStream) -> io::Result<TlsStream<TcpStream>> {
+        let (connector, began) = (TlsConnector::from(self.config.clone()), Instant::now());
+        let mut stream = connector.connect(self.name.clone(), stream).await?;
+        let is_early = stream.get_ref().1.protocol_version() == Some(ProtocolVersion::TLSv1_3);
+        if is_early && self.identity.was_asked.load(Relaxed) {
+            let verdict = poll_fn(|context| {
+                let read = Pin::new(&mut stream).poll_read(context, &mut ReadBuf::new(&mut [0]));
+                match read.map(Result::err) {
+                    Poll::Pending if stream.get_ref().1.tls13_tickets_received() == 0 => {
+                        Poll::Pending
+                    }
+                    Poll::Pending => Poll::Ready(Ok(())),
+                    Poll::Ready(error) => Poll::Ready(Err(self.rejected(error))),
+                }
+            });
+            // Not every server sends tickets.
+            timeout(2 * began.elapsed() + VERDICT_TIME, verdict).await.unwrap_or(Ok(()))?;
+        }
+        Ok(stream)
+    }
+
+    fn rejected(&self, error: Option<io::Error>) -> io::Error {
+        let cause = error.map_or("it hung up".into(), |error| error.to_string());
+        io::Error::other(match self.identity.key {
+            Some(_) => format!("the server did not accept the client certificate ({cause})"),
+            None => format!("the server wants a client certificate ({cause})"),
+        })
+    }
+}
+
+/// Whether the server ended the handshake over the client's certificate, and so has read no request.
+pub fn is_certificate_alert(error: &(dyn std::error::Error + 'static)) -> bool {
+    use AlertDescription as Alert;
+
+    let causes = std::iter::successors(Some(error), |error| error.source());
+    let mut alerts =
+        causes.filter_map(|it| it.downcast_ref::<io::Error>()?.get_ref()?.downcast_ref());
+    alerts.any(|error| {
+        matches!(
+            error,
+            rustls::Error::AlertReceived(
+                Alert::CertificateRequired
+                    | Alert::BadCertificate
+                    | Alert::UnsupportedCertificate
+                    | Alert::CertificateRevoked
+                    | Alert::CertificateExpired
+                    | Alert::CertificateUnknown
+                    | Alert::UnknownCA
+            )
+        )
+    })
+}

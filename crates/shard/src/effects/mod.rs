@@ -1,0 +1,387 @@
+//! The life of an effect: issued, claimed, reported on, judged, and told to its entity.
+//!
+//! Each claim is one *attempt*. Three rules keep an entity's books true to its service's:
+//!
+//! - An effect is claimed only while every earlier attempt is proven not to have performed it, or
+//!   while its service is declared to deduplicate and still remembers the first attempt.
+//! - It is performed as soon as any attempt's answer says so, however late that comes.
+//! - It is refused only once *every* attempt is proven not to have performed it. A refusal may come
+//!   from a layer in front of the service, and so says nothing about the other attempts.
+//!
+//! Answers are opaque here. A crew judges them one at a time, by running the handler that is to
+//! hear the outcome: a decisive answer ends in that handler's commit, and any other in a [`Ruling`].
+
+mod holds;
+mod row;
+mod settlement;
+#[cfg(test)]
+mod tests;
+mod timing;
+
+use std::time::Duration;
+
+use twinrun_proto::disk::Damaged;
+use twinrun_proto::effect::{
+    Claim, ClaimReport, Effect, EffectKey, Fate, Findings, News, Notice, Ruling, Setback, Token,
+    Unsent,
+};
+use twinrun_proto::request::Purpose;
+use twinrun_proto::tape::Observed;
+use twinrun_proto::time::WitnessedTime;
+use twinrun_proto::{Name, NodeId, codec};
+
+pub use self::row::{EffectRow, OpenClaim, Progress, Received, Stage};
+pub use self::settlement::check_settlement;
+use self::timing::{LONGEST_RETRY_AFTER, PERSISTENT_ATTEMPTS, RECLAIM, RESEND};
+use crate::apply::{Applying, Halt, ensure};
+use crate::entry::{Deduplication, EffectStep};
+use crate::turns::Admitted;
+use crate::{Note, Said};
+
+/// How an attempt went, for the leader to pace the service and to compare senders by.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AttemptResult {
+    /// The service performed the effect, or accepted it.
+    Succeeded,
+    Refused,
+    /// The service asked for fewer requests, and for none during this time.
+    Busy(Duration),
+    /// An effect that fails again says more about itself than about its service.
+    Failed {
+        is_repeat: bool,
+    },
+}
+
+/// Whether a changed effect's row is still needed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Row {
+    Keep,
+    Close,
+}
+
+impl Applying<'_> {
+    pub fn issue(
+        &mut self,
+        by: &Admitted,
+        effect: Effect,
+        stage: Stage,
+    ) -> Result<EffectKey, Damaged> {
+        let key = EffectKey::new(self.shard, by.id, effect.ordinal);
+        let issuer = (by.subject.entity.clone(), by.subject.idempotency_key().cloned());
+        let mut slot = self.tables.open(&key)?;
+        slot.row.get_or_insert(EffectRow::new(key, issuer, effect, stage, self.at));
+        self.tables.save(&slot);
+        self.notes.push(Note::Effect(key));
+        Ok(key)
+    }
+
+    pub fn effect_steps(
+        &mut self,
+        time: WitnessedTime,
+        steps: Vec<EffectStep>,
+    ) -> Result<(), Halt> {
+        let now = time.get().ok_or(Halt::Void("a time that two machines do not bear out"))?;
+        let is_damaged = |step: &_| matches!(step, EffectStep::Report(it) if !it.is_intact());
+        ensure(!steps.iter().any(is_damaged), "a report on a claim fails its seal")?;
+        for step in steps {
+            let key = match &step {
+                EffectStep::Report(ClaimReport { key, token, fate, .. }) => {
+                    self.notes.extend(fate.is_final().then_some(Note::Reported(*token)));
+                    *key
+                }
+                EffectStep::Claim { key, .. }
+                | EffectStep::GiveUp(key)
+                | EffectStep::TimeOut(key) => *key,
+            };
+            self.change_effect(key, |this, row| {
+                row.witnessed = now;
+                match step {
+                    EffectStep::Claim { token, deduplication, .. } => {
+                        this.claim(row, token, deduplication)
+                    }
+                    EffectStep::Report(report) if row.is_news(&report) => {
+                        this.record_fate(row, report.token, report.fate);
+                    }
+                    EffectStep::GiveUp(_) if row.wants_claim() => this.stop_sending(row),
+                    EffectStep::TimeOut(_) => return this.time_out(row),
+                    EffectStep::Report(_) | EffectStep::GiveUp(_) => {}
+                }
+                Ok(Row::Keep)
+            })?;
+        }
+        Ok(())
+    }
+
+    /// An outcome handler's copies have judged an answer, and found nothing to tell the handler.
+    pub fn ruled(&mut self, key: EffectKey, ruling: Ruling) -> Result<(), Damaged> {
+        self.change_effect(key, |this, row| {
+            this.record_ruling(row, ruling);
+            Ok(Row::Keep)
+        })
+    }
+
+    /// A handler has committed, so its entity now reflects all that it was told about effects.
+    pub fn apply_findings(
+        &mut self,
+        admitted: &Admitted,
+        findings: &Findings,
+    ) -> Result<(), Damaged> {
+        for (ordinal, key) in self.end_suspension(admitted)? {
+            self.change_effect(key, |this, row| Ok(this.heard(row, findings.performed(ordinal))))?;
+        }
+        let performed = findings.performed(Findings::NOTIFIED);
+        match admitted.subject.purpose() {
+            Some(Purpose::Outcome(key)) => self.change_effect(key, |this, row| {
+                Ok(if row.stage == Stage::Open { this.heard(row, performed) } else { Row::Keep })
+            })?,
+            Some(Purpose::Repair(key)) => self.change_effect(key, |this, row| {
+                this.release_entity(row)?;
+                Ok(if row.stage == Stage::Orphaned {
+                    this.heard(row, performed)
+                } else {
+                    Row::Keep
+                })
+            })?,
+            _ => {}
+        }
+        for &(key, performed) in &findings.settled {
+            self.settle_from_handler(&admitted.subject.entity, key, performed)?;
+        }
+        Ok(())
+    }
+
+    /// Every change to an effect passes through here. It does nothing to one that is closed.
+    fn change_effect(
+        &mut self,
+        key: EffectKey,
+        change: impl FnOnce(&mut Self, &mut EffectRow) -> Result<Row, Damaged>,
+    ) -> Result<(), Damaged> {
+        let mut slot = self.tables.open(&key)?;
+        if let Some(row) = &mut slot.row
+            && (change(self, row)? == Row::Close || self.advance(row)? == Row::Close)
+        {
+            slot.row = None;
+        }
+        self.tables.save(&slot);
+        self.notes.push(Note::Effect(key));
+        Ok(())
+    }
+
+    /// Takes whatever step the row is now ready for.
+    fn advance(&mut self, row: &mut EffectRow) -> Result<Row, Damaged> {
+        if row.is_judging {
+            return Ok(Row::Keep);
+        }
+        self.apply_deferred_settlement(row)?;
+        match row.stage {
+            Stage::Open | Stage::Inline => self.seek_outcome(row)?,
+            Stage::Settled(_) => return self.compare_with_settlement(row),
+            Stage::InlineUnknown | Stage::Orphaned | Stage::Conflict(_) => {}
+        }
+        Ok(Row::Keep)
+    }
+
+    fn seek_outcome(&mut self, row: &mut EffectRow) -> Result<(), Damaged> {
+        if !row.may_have_happened() {
+            // This also reopens an unknown effect whose lost sender came back with its token unused.
+            (row.is_stopped, row.first_sent, row.inconclusive) = (false, None, None);
+            row.answers.extend(row.refusal.take());
+        }
+        match (start_judging(row), &row.stage) {
+            (Some((answer, is_sole)), Stage::Inline) => {
+                self.tell_suspended(row, Observed::Attempt { answer, is_sole })
+            }
+            (Some((answer, is_sole)), _) => {
+                self.notify_outcome(row, News::answered(answer, is_sole))
+            }
+            (None, Stage::Inline) if row.is_stopped && !row.is_busy() => self.tell_unknown(row),
+            (None, _) => Ok(()),
+        }
+    }
+
+    fn claim(&mut self, row: &mut EffectRow, token: Token, deduplication: Option<Deduplication>) {
+        let granted = row.witnessed;
+        let is_deduplicated = deduplication.is_some_and(|it| {
+            it.service == row.effect.service && row.fits_window(granted, it.window_s)
+        });
+        if row.wants_claim() && (!row.may_have_happened() || is_deduplicated) {
+            row.claims.push(OpenClaim { token, granted, progress: Progress::Sending });
+            row.first_sent.get_or_insert(granted);
+            (row.attempts, row.last_sender) = (row.attempts + 1, Some(token.worker));
+            let Effect { service, request, timeout, trace, .. } = row.effect.clone();
+            let (key, entity) = (row.key, row.entity.clone());
+            self.say(Said::Claim(Claim {
+                token,
+                key,
+                service,
+                request,
+                timeout,
+                granted,
+                entity,
+                trace,
+            }));
+        }
+    }
+
+    fn record_fate(&mut self, row: &mut EffectRow, token: Token, fate: Fate) {
+        let at = row.claims.iter().position(|it| it.token == token).expect("the report is news");
+        let (sender, was_on_time) = (token.worker, row.claims[at].progress == Progress::Sending);
+        let failed = AttemptResult::Failed { is_repeat: row.attempts > 1 };
+        if fate.is_final() {
+            row.claims.remove(at);
+        }
+        match fate {
+            Fate::InFlight => {}
+            Fate::Overdue => {
+                row.claims[at].progress = Progress::Overdue;
+                row.detail = "there was no answer within the timeout".into();
+                self.note_attempt(row, sender, failed);
+            }
+            Fate::SenderLost => {
+                row.claims[at].progress = Progress::SenderLost;
+                row.detail = "its worker's process has ended".into();
+            }
+            Fate::Answered(answer) => {
+                if !was_on_time {
+                    self.notes.push(Note::Notable(row.key, "an effect is answered late"));
+                }
+                row.answers.push(Received { sender, answer });
+            }
+            Fate::Unsent(unsent) => {
+                row.attempts = row.attempts.saturating_sub(1);
+                back_off(row, RECLAIM);
+                match unsent {
+                    Unsent::HandedBack | Unsent::Corrupted => {}
+                    Unsent::Expired => row.detail = "its claim expired before it was sent".into(),
+                    Unsent::Unreachable(why) => {
+                        row.detail = why;
+                        self.note_attempt(row, sender, AttemptResult::Failed { is_repeat: false });
+                    }
+                }
+            }
+            Fate::Unanswered { why, setback } => {
+                row.detail = why;
+                self.record_setback(row, setback);
+                if was_on_time {
+                    self.note_attempt(row, sender, failed);
+                }
+            }
+        }
+    }
+
+    /// Records what the answer that was being judged proves, when it does not decide the effect.
+    fn record_ruling(&mut self, row: &mut EffectRow, ruling: Ruling) {
+        let Some(received) = finish_judging(row) else { return };
+        let sender = received.sender;
+        let (result, detail) = match ruling {
+            Ruling::Performed => {
+                self.confirm_performed(row);
+                return self.note_attempt(row, sender, AttemptResult::Succeeded);
+            }
+            Ruling::Refused => {
+                row.refusal = Some(received);
+                self.stop_sending(row);
+                (
+                    AttemptResult::Refused,
+                    "one attempt was refused, and another may have been performed",
+                )
+            }
+            Ruling::TryLater(pause) => {
+                back_off(row, resend_pause(row).max(pause));
+                (AttemptResult::Busy(pause), "the service asked for it to be sent later")
+            }
+            Ruling::Inconclusive(setback) => {
+                row.inconclusive = (row.stage == Stage::Inline).then_some(received.answer);
+                self.record_setback(row, setback);
+                let result = match setback {
+                    Setback::Busy(pause) => AttemptResult::Busy(pause),
+                    Setback::Accepted => AttemptResult::Succeeded,
+                    _ => AttemptResult::Failed { is_repeat: row.attempts > 1 },
+                };
+                (result, "the service's answer proves nothing")
+            }
+        };
+        row.detail = detail.into();
+        self.note_attempt(row, sender, result);
+    }
+
+    /// An attempt has ended, and may have performed the effect.
+    fn record_setback(&mut self, row: &mut EffectRow, setback: Setback) {
+        row.maybe_performed = true;
+        match setback {
+            Setback::Busy(pause) => back_off(row, resend_pause(row).max(pause)),
+            Setback::Persistent if row.attempts >= PERSISTENT_ATTEMPTS => self.stop_sending(row),
+            Setback::Transient | Setback::Persistent => back_off(row, resend_pause(row)),
+            Setback::Unreadable | Setback::Accepted => self.stop_sending(row),
+        }
+    }
+
+    /// The handler that owned this effect has committed on `performed`, or on an unknown outcome.
+    fn heard(&mut self, row: &mut EffectRow, performed: Option<bool>) -> Row {
+        let Some(performed) = performed else {
+            self.record_ruling(row, Ruling::Inconclusive(Setback::Unreadable));
+            row.stage = Stage::Open;
+            return Row::Keep;
+        };
+        if let Some(Received { sender, .. }) = finish_judging(row) {
+            let result = if performed { AttemptResult::Succeeded } else { AttemptResult::Refused };
+            self.note_attempt(row, sender, result);
+        }
+        match row.deferred.take().filter(|settlement| settlement.performed != performed) {
+            None => Row::Close,
+            Some(settlement) => {
+                let why = "the entity acted on the service's answer, and a handler says otherwise";
+                self.list_conflict(row, settlement, why);
+                Row::Keep
+            }
+        }
+    }
+
+    fn stop_sending(&mut self, row: &mut EffectRow) {
+        if !std::mem::replace(&mut row.is_stopped, true) && row.may_have_happened() {
+            self.notes.push(Note::Notable(row.key, "an effect's outcome is unknown"));
+        }
+    }
+
+    /// Invokes one of the effect's handlers, and returns the position of that send.
+    fn notify(
+        &mut self,
+        row: &EffectRow,
+        handler: Name,
+        purpose: Purpose,
+        news: News,
+    ) -> Result<u64, Damaged> {
+        let notice = codec::encode(&Notice { memo: row.effect.memo.clone(), news });
+        let cause = row.idempotency_key.clone();
+        Ok(self.post_to_self(&row.entity, (handler, notice), purpose, cause)?.position)
+    }
+
+    fn notify_outcome(&mut self, row: &EffectRow, news: News) -> Result<(), Damaged> {
+        self.notify(row, row.effect.on_outcome.clone(), Purpose::Outcome(row.key), news).map(drop)
+    }
+
+    fn note_attempt(&mut self, row: &EffectRow, sender: NodeId, result: AttemptResult) {
+        self.notes.push(Note::Attempted { service: row.effect.service.clone(), sender, result });
+    }
+}
+
+/// The oldest answer, and whether its attempt is the only one that can have performed the effect.
+/// No claim is granted while it is judged, so a sole attempt stays so.
+fn start_judging(row: &mut EffectRow) -> Option<(bytes::Bytes, bool)> {
+    let answer = row.answers.first()?.answer.clone();
+    row.is_judging = true;
+    Some((answer, !row.maybe_performed && row.claims.is_empty() && row.answers.len() == 1))
+}
+
+fn finish_judging(row: &mut EffectRow) -> Option<Received> {
+    std::mem::take(&mut row.is_judging).then(|| row.answers.remove(0))
+}
+
+/// A pause that the service asked for is never shortened by another attempt's.
+fn back_off(row: &mut EffectRow, pause: Duration) {
+    row.not_before = row.not_before.max(row.witnessed + pause.min(LONGEST_RETRY_AFTER));
+}
+
+fn resend_pause(row: &EffectRow) -> Duration {
+    RESEND.pause(row.attempts.saturating_sub(1))
+}

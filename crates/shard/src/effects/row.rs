@@ -1,0 +1,223 @@
+//! What a shard stores about one effect.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use twinrun_proto::admin::{EffectInfo, EffectState};
+use twinrun_proto::effect::{
+    ClaimReport, Effect, EffectKey, Fate, Settlement, TRANSMIT_TIME, Token, claim_lifetime,
+};
+use twinrun_proto::limits::CLOCK_SKEW;
+use twinrun_proto::{Entity, Name, NodeId, Timestamp};
+
+use super::timing::LATE_ANSWER;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EffectRow {
+    pub key: EffectKey,
+    pub entity: Entity,
+    pub idempotency_key: Option<Name>,
+    pub effect: Effect,
+    pub inline: bool,
+    /// By the leader's clock alone.
+    pub issued: Timestamp,
+    /// The time of its latest step, which two machines bore out. All its deadlines count from this.
+    pub witnessed: Timestamp,
+    pub stage: Stage,
+
+    /// Claims that have no final report, oldest first.
+    pub claims: Vec<OpenClaim>,
+    /// Answers that no crew has judged yet, oldest first.
+    pub answers: Vec<Received>,
+    /// Whether the first of `answers` has been handed to a handler.
+    pub is_judging: bool,
+    /// Whether an attempt that has ended may have performed the effect.
+    pub maybe_performed: bool,
+    /// A refusal that came while other attempts were open. It counts if none of those was performed.
+    pub refusal: Option<Received>,
+    /// An inline effect's latest answer that proved nothing, for its handler to look at.
+    pub inconclusive: Option<Bytes>,
+
+    /// Whether it gets no more claims while it may have been performed.
+    pub is_stopped: bool,
+    /// How many attempts may have reached the service.
+    pub attempts: u32,
+    /// The earliest time for the next attempt.
+    pub not_before: Timestamp,
+    /// When it was claimed for the first attempt that may have performed it.
+    pub first_sent: Option<Timestamp>,
+    pub last_sender: Option<NodeId>,
+
+    /// A handler's settlement that waits for an open attempt or for an answer to be judged.
+    pub deferred: Option<Settlement>,
+    /// The position of the send that invokes its repair handler, unless that was called off.
+    pub repair: Option<u64>,
+    /// Why it is in its present state, for operators.
+    pub detail: String,
+}
+
+/// Who is to learn the outcome of an effect.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stage {
+    /// Its outcome handler.
+    Open,
+    /// The suspended invocation that issued it.
+    Inline,
+    /// That invocation was told that the outcome is unknown. Answers wait until it has ended.
+    InlineUnknown,
+    /// Its repair handler, or an operator.
+    Orphaned,
+    /// Nobody. Later answers are only compared with the settlement.
+    Settled(Settlement),
+    /// The entity acted on a settlement that the service's answers contradict.
+    Conflict(Settlement),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenClaim {
+    pub token: Token,
+    pub granted: Timestamp,
+    pub progress: Progress,
+}
+
+/// It only moves forward.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Progress {
+    Sending,
+    Overdue,
+    SenderLost,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Received {
+    pub sender: NodeId,
+    pub answer: Bytes,
+}
+
+impl OpenClaim {
+    /// From then on, no request under this claim can leave its machine, whatever has become of the
+    /// process. A sender that still seems to be alive is also given time to hear a late answer.
+    pub fn fenced_at(&self, timeout: Duration) -> Timestamp {
+        let silent = self.granted + claim_lifetime(timeout) + CLOCK_SKEW + TRANSMIT_TIME;
+        match self.progress {
+            Progress::SenderLost => silent,
+            Progress::Sending | Progress::Overdue => {
+                silent.max(self.granted + timeout + LATE_ANSWER)
+            }
+        }
+    }
+}
+
+impl EffectRow {
+    pub fn new(
+        key: EffectKey,
+        (entity, idempotency_key): (Entity, Option<Name>),
+        effect: Effect,
+        stage: Stage,
+        issued: Timestamp,
+    ) -> Self {
+        Self {
+            key,
+            entity,
+            idempotency_key,
+            effect,
+            inline: stage == Stage::Inline,
+            issued,
+            witnessed: Timestamp::default(),
+            stage,
+            claims: Vec::new(),
+            answers: Vec::new(),
+            is_judging: false,
+            maybe_performed: false,
+            refusal: None,
+            inconclusive: None,
+            is_stopped: false,
+            attempts: 0,
+            not_before: Timestamp::default(),
+            first_sent: None,
+            last_sender: None,
+            deferred: None,
+            repair: None,
+            detail: String::new(),
+        }
+    }
+
+    /// False only if every attempt so far is proven not to have performed it.
+    pub fn may_have_happened(&self) -> bool {
+        self.maybe_performed || !self.claims.is_empty() || !self.answers.is_empty()
+    }
+
+    /// Whether an attempt has ended or timed out without showing that it was not performed.
+    pub fn is_in_doubt(&self) -> bool {
+        self.maybe_performed || self.claims.iter().any(|it| it.progress != Progress::Sending)
+    }
+
+    /// Whether an attempt is within its timeout, or an answer waits to be judged.
+    pub fn is_busy(&self) -> bool {
+        !self.answers.is_empty() || self.claims.iter().any(|it| it.progress == Progress::Sending)
+    }
+
+    pub fn wants_claim(&self) -> bool {
+        let is_awaited = matches!(self.stage, Stage::Open | Stage::Inline | Stage::InlineUnknown);
+        is_awaited && !self.is_stopped && !self.is_busy()
+    }
+
+    /// Whether an attempt that is claimed now ends while the service still remembers the first.
+    pub fn fits_window(&self, now: Timestamp, window_s: u64) -> bool {
+        let timeout = self.effect.timeout;
+        let ends = now + claim_lifetime(timeout) + TRANSMIT_TIME + 2 * CLOCK_SKEW;
+        self.first_sent.is_some_and(|first| ends < first + Duration::from_secs(window_s))
+    }
+
+    /// When the last of its open claims can no longer be used.
+    pub fn fenced_at(&self) -> Timestamp {
+        let fences = self.claims.iter().map(|claim| claim.fenced_at(self.effect.timeout));
+        fences.max().unwrap_or_default()
+    }
+
+    /// Whether logging this report would change the row.
+    pub fn is_news(&self, report: &ClaimReport) -> bool {
+        let claim = self.claims.iter().find(|claim| claim.token == report.token);
+        claim.is_some_and(|claim| match report.fate {
+            Fate::InFlight => false,
+            Fate::Overdue => claim.progress < Progress::Overdue,
+            Fate::SenderLost => claim.progress < Progress::SenderLost,
+            Fate::Answered(_) | Fate::Unsent(_) | Fate::Unanswered { .. } => true,
+        })
+    }
+
+    pub fn state(&self) -> EffectState {
+        match self.stage {
+            Stage::Open if self.is_stopped && !self.is_busy() => EffectState::Unknown,
+            Stage::Open | Stage::Inline | Stage::InlineUnknown => EffectState::Pending,
+            Stage::Orphaned => EffectState::Orphaned,
+            Stage::Settled(_) => EffectState::Settled,
+            Stage::Conflict(_) => EffectState::Conflict,
+        }
+    }
+
+    pub fn describe(self) -> EffectInfo {
+        let state = self.state();
+        let Self { key, entity, idempotency_key, effect, inline, issued, detail, .. } = self;
+        let settlement = match self.stage {
+            Stage::Settled(settlement) | Stage::Conflict(settlement) => Some(settlement),
+            _ => None,
+        };
+        let Effect { service, memo, .. } = effect;
+        let claimed_by = self.last_sender;
+        EffectInfo {
+            key,
+            entity,
+            idempotency_key,
+            state,
+            service,
+            inline,
+            issued,
+            claimed_by,
+            detail,
+            memo,
+            settlement,
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! What goes wrong between workers and the bank, and what the simulator does on workers' behalf.
+
+use std::time::Duration;
+
+use tracing::info;
+use twinrun_check::PayoutOutcome;
+use twinrun_client::Question;
+use twinrun_client::calls::{Destination, Patience};
+use twinrun_proto::Name;
+use twinrun_proto::admin::{AdminAsk, ShardAsk};
+use twinrun_proto::view::ServicePolicy;
+
+use crate::hosts::{Job, Purpose};
+use crate::outside::Outside;
+use crate::plan::pick;
+use crate::world::World;
+use crate::{Cluster, Services};
+
+impl Cluster {
+    /// Declares a policy for the bank. A bank that is declared to deduplicate does so.
+    pub fn set_bank_policy(&mut self, policy: ServicePolicy) {
+        self.outside.policy = policy;
+        self.outside.deduplicates = policy.deduplicates_for_s.is_some();
+        self.set_bank_paused(policy.paused);
+    }
+
+    /// How many requests have left workers for the bank.
+    pub fn bank_requests(&self) -> usize {
+        self.outside.sent.len()
+    }
+
+    pub(crate) fn spoil_gateway(&mut self) {
+        let mut share = || pick(&mut self.world.dice, &[0.0, 0.3, 0.7]);
+        let services = Services {
+            gateway_refuses: share(),
+            gateway_throttles: share(),
+            bank_hangs_up: share(),
+            ..Services::SOUND
+        };
+        info!(?services, "fault: a gateway in front of the bank");
+        self.set_services(services);
+    }
+
+    /// Stalls the requests of the next moments. Returns when an operator should look at them.
+    pub(crate) fn stall_bank(&mut self) -> Duration {
+        let stall = Duration::from_secs(pick(&mut self.world.dice, &[2, 35, 80]));
+        info!(?stall, "fault: the bank stalls");
+        if self.plan.bank_deduplicates {
+            let deduplicates_for_s = Some(pick(&mut self.world.dice, &[45, 90]));
+            self.set_bank_policy(ServicePolicy { deduplicates_for_s, ..self.outside.policy });
+        }
+        self.set_services(Services { bank_stalls: 0.7, stall, ..Services::SOUND });
+        self.load(8, Duration::ZERO, Duration::ZERO);
+        self.run_for(Duration::from_millis(300));
+        self.set_services(Services::SOUND);
+        stall.mul_f32(0.85)
+    }
+
+    pub(crate) fn change_bank_limits(&mut self) {
+        let dice = &mut self.world.dice;
+        let max_per_s = pick(dice, &[None, Some(5), Some(100)]);
+        let max_in_flight = pick(dice, &[None, Some(4), Some(20)]);
+        info!(max_per_s, max_in_flight, "fault: limits on the bank");
+        self.set_bank_policy(ServicePolicy { max_per_s, max_in_flight, ..self.outside.policy });
+    }
+
+    /// A real worker is a client for this. Here one of the clients stands in for it.
+    pub(crate) fn push_reports(&mut self) {
+        for (worker, report) in std::mem::take(&mut self.outside.pushed) {
+            let (shard, purpose) = (report.token.shard, Purpose::Report(worker, report.token));
+            let ask = Box::new(AdminAsk::Shard(shard, ShardAsk::Report(report)));
+            let question = Question::Admin(Destination::Leader(shard), ask);
+            let patience = Patience::yielding(Duration::from_millis(200));
+            self.submit(Duration::ZERO, Job { question, patience, purpose });
+        }
+    }
+}
+
+impl Outside {
+    pub fn unheard_payments(&self, world: &World) -> Vec<Name> {
+        let is_heard = |reference: &Name| {
+            let mut told = self.told_paid.iter().filter(|(it, ..)| it == reference);
+            told.any(|(_, worker, life)| world.process(*worker).life == *life)
+        };
+        let paid = self.payouts.iter().filter(|payout| payout.outcome == PayoutOutcome::Paid);
+        paid.map(|payout| payout.reference.clone()).filter(|it| !is_heard(it)).collect()
+    }
+}

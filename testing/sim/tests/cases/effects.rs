@@ -1,0 +1,225 @@
+//! Payouts whose answers are lost, late, refused in front of the bank or overtaken by an operator.
+
+use twinrun_check::{Answer, Operation, PayoutOutcome};
+use twinrun_client::calls::Patience;
+use twinrun_proto::admin::EffectState::{self, Conflict, Pending, Unknown};
+use twinrun_proto::view::ServicePolicy;
+use twinrun_sim::{Cluster, Failure, Host, Services};
+
+use super::{SECOND, balance, deposit, script};
+
+fn payout(destination: &str) -> Operation {
+    Operation::Payout { destination: destination.into(), amount: 30 }
+}
+
+fn payout_now(destination: &str) -> Operation {
+    Operation::PayoutNow { destination: destination.into(), amount: 30 }
+}
+
+/// Plays a script with an effect on commit, and again with an inline one.
+fn both_kinds(play: impl Fn(&mut Cluster, Operation)) -> Result<(), Failure> {
+    script(|cluster, _, _| play(cluster, payout("iban")))?;
+    script(|cluster, _, _| play(cluster, payout_now("iban")))
+}
+
+fn declare(cluster: &mut Cluster, policy: ServicePolicy) {
+    cluster.set_bank_policy(policy);
+    cluster.run_for(SECOND);
+}
+
+fn deduplicate(cluster: &mut Cluster) {
+    declare(cluster, ServicePolicy { deduplicates_for_s: Some(3600), ..Default::default() });
+}
+
+/// The bank treats the first request in one way, and all later ones in another.
+fn first_then(cluster: &mut Cluster, payout: Operation, first: Services, later: Services) {
+    cluster.set_services(first);
+    cluster.invoke("ann", payout);
+    assert!(cluster.run_until(SECOND, |cluster| cluster.bank_requests() == 1));
+    cluster.run_for(SECOND / 50);
+    cluster.set_services(later);
+}
+
+fn listed(cluster: &mut Cluster, state: EffectState) -> usize {
+    cluster.effects(state).unwrap().len()
+}
+
+fn settle(cluster: &mut Cluster, presumes_performed: bool) -> bool {
+    let unknown = cluster.effects(Unknown).unwrap();
+    cluster.settle(Patience::default(), &unknown[0], presumes_performed)
+}
+
+fn pause_sender(cluster: &mut Cluster, payout: Operation) -> Host {
+    cluster.invoke("ann", payout);
+    assert!(cluster.run_until(SECOND, |cluster| cluster.sender().is_some()));
+    let sender = cluster.sender().unwrap();
+    cluster.pause(sender);
+    sender
+}
+
+const HANGS_UP: Services = Services { bank_hangs_up: 1.0, ..Services::SOUND };
+const REFUSES: Services = Services { gateway_refuses: 1.0, ..Services::SOUND };
+const THROTTLES: Services = Services { gateway_throttles: 1.0, ..Services::SOUND };
+
+fn stalls(seconds: u32) -> Services {
+    Services { bank_stalls: 1.0, stall: seconds * SECOND, ..Services::SOUND }
+}
+
+#[test]
+fn a_refused_resend_is_not_a_refused_payout() -> Result<(), Failure> {
+    both_kinds(|cluster, payout| {
+        deduplicate(cluster);
+        first_then(cluster, payout, HANGS_UP, REFUSES);
+        cluster.run_for(5 * SECOND);
+        assert_eq!(cluster.bank_requests(), 2);
+        assert_eq!((listed(cluster, Unknown), balance(cluster)), (1, Some(70)));
+    })
+}
+
+#[test]
+fn a_refused_resend_does_not_hide_the_late_success_of_the_first_request() -> Result<(), Failure> {
+    both_kinds(|cluster, payout| {
+        deduplicate(cluster);
+        first_then(cluster, payout, stalls(35), REFUSES);
+        cluster.run_for(40 * SECOND);
+        assert_eq!((listed(cluster, Unknown), balance(cluster)), (0, Some(70)));
+    })
+}
+
+#[test]
+fn a_payout_is_refunded_once_every_attempt_is_refused() -> Result<(), Failure> {
+    script(|cluster, _, _| {
+        deduplicate(cluster);
+        first_then(cluster, payout("refuse"), stalls(35), REFUSES);
+        cluster.run_for(33 * SECOND);
+        assert_eq!(balance(cluster), Some(70));
+        cluster.run_for(5 * SECOND);
+        assert_eq!((listed(cluster, Unknown), balance(cluster)), (0, Some(100)));
+    })
+}
+
+#[test]
+fn a_late_success_counts_although_the_resends_got_409() -> Result<(), Failure> {
+    both_kinds(|cluster, payout| {
+        deduplicate(cluster);
+        first_then(cluster, payout, stalls(35), Services::SOUND);
+        cluster.run_for(36 * SECOND);
+        assert!(cluster.bank_requests() > 1);
+        assert_eq!((listed(cluster, Unknown), listed(cluster, Pending)), (0, 0));
+    })
+}
+
+#[test]
+fn a_payment_after_a_refund_is_listed_although_the_leader_has_changed() -> Result<(), Failure> {
+    both_kinds(|cluster, payout| {
+        first_then(cluster, payout, stalls(200), Services::SOUND);
+        cluster.run_for(45 * SECOND);
+        assert!(!settle(cluster, false), "a late answer is still likely");
+        cluster.run_for(20 * SECOND);
+        assert!(settle(cluster, false));
+        cluster.kill(super::leader(cluster));
+        cluster.run_for(140 * SECOND);
+        assert_eq!((listed(cluster, Conflict), balance(cluster)), (1, Some(100)));
+    })
+}
+
+#[test]
+fn a_sender_is_paused_between_its_claim_and_the_socket() -> Result<(), Failure> {
+    script(|cluster, leader, _| {
+        let sender = pause_sender(cluster, payout("iban"));
+        cluster.kill(leader);
+        cluster.run_for(45 * SECOND);
+        assert_eq!((listed(cluster, Unknown), cluster.payouts().len()), (1, 0));
+        assert!(!settle(cluster, false), "the sender may still have an answer");
+        cluster.run_for(45 * SECOND);
+
+        cluster.resume(sender);
+        cluster.run_for(10 * SECOND);
+        assert_eq!((listed(cluster, Unknown), cluster.payouts().len()), (0, 1));
+        assert_eq!(balance(cluster), Some(70));
+    })
+}
+
+#[test]
+fn a_sender_that_wakes_after_a_refund_sends_nothing() -> Result<(), Failure> {
+    both_kinds(|cluster, payout| {
+        let sender = pause_sender(cluster, payout);
+        cluster.run_for(65 * SECOND);
+        assert!(settle(cluster, false));
+        cluster.resume(sender);
+        cluster.run_for(10 * SECOND);
+        assert_eq!((cluster.bank_requests(), listed(cluster, Conflict)), (0, 0));
+        assert_eq!(balance(cluster), Some(100));
+    })
+}
+
+#[test]
+fn a_sender_that_seems_dead_keeps_its_claim_until_that_expires() -> Result<(), Failure> {
+    script(|cluster, _, _| {
+        let sender = pause_sender(cluster, payout("iban"));
+        cluster.kill(sender);
+        cluster.restart(sender);
+        cluster.run_for(20 * SECOND);
+        assert!(!settle(cluster, false), "the first process may only be frozen");
+        cluster.run_for(12 * SECOND);
+        assert!(settle(cluster, false));
+    })
+}
+
+#[test]
+fn a_late_refusal_contradicts_a_settlement() -> Result<(), Failure> {
+    script(|cluster, _, _| {
+        first_then(cluster, payout("refuse"), stalls(50), Services::SOUND);
+        cluster.run_for(40 * SECOND);
+        assert!(settle(cluster, true));
+        cluster.run_for(15 * SECOND);
+        assert_eq!((listed(cluster, Conflict), balance(cluster)), (1, Some(70)));
+    })
+}
+
+#[test]
+fn an_effect_that_was_never_sent_contradicts_a_settlement() -> Result<(), Failure> {
+    script(|cluster, _, _| {
+        cluster.set_services(Services { bank_unreachable: 1.0, ..Services::SOUND });
+        let sender = pause_sender(cluster, payout("iban"));
+        cluster.run_for(40 * SECOND);
+        assert!(settle(cluster, true));
+        cluster.resume(sender);
+        cluster.run_for(10 * SECOND);
+        assert_eq!((listed(cluster, Conflict), cluster.payouts().len()), (1, 0));
+    })
+}
+
+#[test]
+fn an_inline_payout_that_cannot_be_sent_is_not_refused() -> Result<(), Failure> {
+    let unreachable = Services { bank_unreachable: 1.0, ..Services::SOUND };
+    let causes = [(true, Services::SOUND), (false, unreachable), (false, THROTTLES)];
+    causes.into_iter().try_for_each(|(paused, services)| {
+        script(|cluster, _, _| {
+            declare(cluster, ServicePolicy { paused, ..Default::default() });
+            cluster.set_services(services);
+            let key = cluster.invoke("ann", payout_now("iban"));
+            cluster.run_for(40 * SECOND);
+            assert!(cluster.answer(&key).is_none_or(|answer| !answer.is_final()));
+            assert_eq!(deposit(cluster, 1), Some(101), "the account is free, and not debited");
+
+            declare(cluster, ServicePolicy::default());
+            cluster.set_services(Services::SOUND);
+            cluster.audit().unwrap();
+            let Some(Answer::Committed { commit, .. }) = cluster.answer(&key) else { panic!() };
+            assert_eq!(commit.outcome, Some(PayoutOutcome::Paid));
+        })
+    })
+}
+
+#[test]
+fn a_throttled_payout_is_sent_again_to_a_bank_that_does_not_deduplicate() -> Result<(), Failure> {
+    both_kinds(|cluster, payout| {
+        first_then(cluster, payout, THROTTLES, THROTTLES);
+        cluster.run_for(5 * SECOND);
+        assert!((3..8).contains(&cluster.bank_requests()), "{}", cluster.bank_requests());
+        cluster.set_services(Services::SOUND);
+        cluster.run_for(10 * SECOND);
+        assert_eq!((listed(cluster, Pending), cluster.payouts().len()), (0, 1));
+    })
+}
