@@ -504,6 +504,18 @@ components:
           type: object
           description: The last bucket holds all that is slower than the last bound
           properties: {bounds_us: &counts {type: array, items: *count}, buckets: *counts, sum_us: *count}
+        effects:
+          type: object
+          description: Effects that have no answer yet, by service
+          additionalProperties:
+            type: object
+            required: [in_flight, waiting]
+            properties:
+              in_flight: *count
+              waiting:
+                type: object
+                description: 'By reason: paused, no_worker, circuit_open, service_busy, ramp_up, limit or backoff'
+                additionalProperties: *count
         hot: {type: array, items: {type: object, properties: {entity: *text, per_s: {type: number}}}}
         shards:
           description: Shard 65535 is the directory
@@ -545,7 +557,11 @@ components:
     Service:
       type: object
       additionalProperties: false
-      properties: {paused: *flag, deduplicates_for_s: {type: [integer, 'null'], minimum: 0}}
+      properties:
+        paused: *flag
+        deduplicates_for_s: {type: [integer, 'null'], minimum: 0}
+        max_per_s: {type: [integer, 'null'], minimum: 1, description: For the whole cluster. Left out of answers if there is no limit}
+        max_in_flight: {type: [integer, 'null'], minimum: 1, description: For the whole cluster. Left out of answers if there is no limit}
     Divergence:
       type: object
       required: [id, at, entity, handler, crew, cause, finding, advice]

@@ -10,7 +10,7 @@ use prometheus::proto::{
 };
 use serde::Serialize;
 use twinrun_client::Client;
-use twinrun_client::admin::{Backlog, sum_counters};
+use twinrun_client::admin::{Backlog, sum_counters, sum_queues, word};
 use twinrun_proto::activity::{LATENCY_BOUNDS_US, Latency};
 use twinrun_proto::admin::{Health, LaneStatus, ReplicaRole, ShardStatus};
 use twinrun_proto::view::View;
@@ -60,6 +60,7 @@ pub(crate) async fn scrape(client: &Client, host: &Host) -> Result<Response, Pro
     page.replicas(&replicas);
     page.workers(&lanes);
     page.backlog(&backlogs);
+    page.queues(&lanes);
     page.directory(&view);
     page.latency(&lanes);
     let text = prometheus::TextEncoder.encode_to_string(&page.0).expect("no family is empty");
@@ -142,6 +143,19 @@ impl Page {
         self.gauge("parked_sends", "Parked sends in the shards that it leads", [(None, parked)]);
     }
 
+    fn queues(&mut self, lanes: &[LaneStatus]) {
+        let queues = sum_queues(lanes.iter());
+        let service = |name: &Name| ("service", name.to_string());
+        let in_flight = queues.iter().map(|(name, it)| (Some(service(name)), it.in_flight));
+        self.gauge("effects_in_flight", "Open requests of the shards that it leads", in_flight);
+        let waiting = queues.iter().flat_map(|(name, queue)| {
+            let labels = move |reason| [service(name), ("reason", word(reason))];
+            queue.waiting.iter().map(move |(reason, count)| (labels(reason), *count))
+        });
+        let help = "Effects that wait to be sent in the shards that it leads";
+        self.add("effects_waiting", help, MetricType::GAUGE, metrics(waiting, set_gauge));
+    }
+
     fn directory(&mut self, view: &View) {
         let quarantined = view.machines.keys().filter(|id| view.is_quarantined(**id)).count();
         self.gauge("quarantined_machines", "In the whole cluster", [(None, quarantined as u64)]);
@@ -184,12 +198,7 @@ impl Page {
     }
 
     fn gauge(&mut self, name: &str, help: &str, samples: impl IntoIterator<Item = Sample>) {
-        let metrics = metrics(samples, |metric, value| {
-            let mut gauge = Gauge::default();
-            gauge.set_value(value);
-            metric.set_gauge(gauge);
-        });
-        self.add(name, help, MetricType::GAUGE, metrics);
+        self.add(name, help, MetricType::GAUGE, metrics(samples, set_gauge));
     }
 
     fn add(&mut self, name: &str, help: &str, kind: MetricType, metrics: Vec<Metric>) {
@@ -205,15 +214,25 @@ impl Page {
     }
 }
 
-fn metrics(samples: impl IntoIterator<Item = Sample>, set: fn(&mut Metric, f64)) -> Vec<Metric> {
-    let metric = |(label, value): Sample| {
+fn set_gauge(metric: &mut Metric, value: f64) {
+    let mut gauge = Gauge::default();
+    gauge.set_value(value);
+    metric.set_gauge(gauge);
+}
+
+fn metrics<Labels: IntoIterator<Item = (&'static str, String)>>(
+    samples: impl IntoIterator<Item = (Labels, u64)>,
+    set: fn(&mut Metric, f64),
+) -> Vec<Metric> {
+    let label = |(name, text): (&str, String)| {
+        let mut pair = LabelPair::default();
+        pair.set_name(name.into());
+        pair.set_value(text);
+        pair
+    };
+    let metric = |(labels, value): (Labels, u64)| {
         let mut metric = Metric::default();
-        if let Some((name, text)) = label {
-            let mut pair = LabelPair::default();
-            pair.set_name(name.into());
-            pair.set_value(text);
-            metric.set_label(vec![pair]);
-        }
+        metric.set_label(labels.into_iter().map(label).collect());
         set(&mut metric, value as f64);
         metric
     };
@@ -221,5 +240,5 @@ fn metrics(samples: impl IntoIterator<Item = Sample>, set: fn(&mut Metric, f64))
 }
 
 fn state_label(state: impl Serialize) -> Option<(&'static str, String)> {
-    Some(("state", twinrun_client::admin::word(&state)))
+    Some(("state", word(&state)))
 }

@@ -3,7 +3,7 @@
 use hyper::StatusCode;
 use serde::{Deserialize, Deserializer};
 use serde_json::json;
-use twinrun_client::admin::{Cursor, Decision, Deployment, PAGE_ITEMS};
+use twinrun_client::admin::{Cursor, Decision, Deployment, PAGE_ITEMS, PolicyReport, policies};
 use twinrun_client::{Client, Patience};
 use twinrun_proto::admin::EffectState;
 
@@ -22,6 +22,10 @@ struct ServiceEdit {
     paused: Option<bool>,
     #[serde(default, deserialize_with = "present")]
     deduplicates_for_s: Option<Option<u64>>,
+    #[serde(default, deserialize_with = "present")]
+    max_per_s: Option<Option<u32>>,
+    #[serde(default, deserialize_with = "present")]
+    max_in_flight: Option<Option<u32>>,
 }
 
 #[derive(Deserialize)]
@@ -71,15 +75,17 @@ pub(crate) async fn run(
             let (cursor, limit) = page(&request)?;
             admin.parked_sends(cursor, limit).await?.to_json("sends")
         }
-        Command::Services => json!({"services": admin.view().await?.services}),
+        Command::Services => json!({"services": policies(&*admin.view().await?)}),
         Command::SetService(name) => {
             let edit: ServiceEdit = request.json()?;
             let edited = admin.set_service(&name, |policy| {
                 policy.paused = edit.paused.unwrap_or(policy.paused);
                 policy.deduplicates_for_s =
                     edit.deduplicates_for_s.unwrap_or(policy.deduplicates_for_s);
+                policy.max_per_s = edit.max_per_s.unwrap_or(policy.max_per_s);
+                policy.max_in_flight = edit.max_in_flight.unwrap_or(policy.max_in_flight);
             });
-            json!(edited.await?)
+            json!(PolicyReport::from(edited.await?))
         }
         Command::Divergences => json!(admin.divergences(page(&request)?.1 as usize).await?),
         Command::Divergence(id) => json!(admin.divergence(id).await?.0),

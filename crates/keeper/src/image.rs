@@ -13,9 +13,7 @@ pub use crate::machine::migration::convert;
 use crate::machine::rows::{
     BatchKey, BookKey, InboundKey, Outbound, OutboundKey, QueuedKey, ReleasedKey, TimerKey,
 };
-pub use crate::machine::rows::{
-    EffectRow, Inbound, Queued, Stage, Timer, Unacknowledged,
-};
+pub use crate::machine::rows::{EffectRow, Inbound, Queued, Stage, Timer, Unacknowledged};
 pub use crate::machine::sends::first_position;
 pub use crate::machine::{Head, Sum};
 use crate::peer::Mark;

@@ -61,8 +61,6 @@ pub enum ShardAsk {
     Withhold(EffectKey),
     /// From a worker whose leader has not acknowledged this report. Answered once it is committed.
     Report(ClaimReport),
-    /// Answered with `Queues`.
-    Queues,
     /// Answered once the leader's store has every commit that a follower may have told a client of.
     CatchUp,
 }
@@ -95,7 +93,6 @@ pub enum AdminAnswer {
     Refused(String),
     Effects(Page<EffectInfo>),
     Effect(EffectInfo),
-    Queues(Vec<ServiceQueue>),
     ParkedSends(Page<ParkedSend>),
     Status(LaneStatus),
     /// What each lane of a keeper says to a [`LaneAsk`].
@@ -211,6 +208,8 @@ pub struct LaneStatus {
     /// The workers that this lane draws crews from.
     pub workers: Vec<(NodeId, Health)>,
     pub activity: Activity,
+    /// Of the shards that it leads.
+    pub queues: Vec<ServiceQueue>,
     pub is_disk_full: bool,
 }
 

@@ -42,10 +42,7 @@ fn scope_needed(ask: &Ask) -> Scope {
             | AdminAsk::Node(_, NodeAsk::Catalog)
             | AdminAsk::Shard(
                 _,
-                ShardAsk::Effects { .. }
-                | ShardAsk::Effect(_)
-                | ShardAsk::Queues
-                | ShardAsk::ParkedSends { .. },
+                ShardAsk::Effects { .. } | ShardAsk::Effect(_) | ShardAsk::ParkedSends { .. },
             ) => Scope::Read,
             _ => Scope::Admin,
         },

@@ -12,7 +12,7 @@ use twinrun_proto::request::Request;
 use twinrun_proto::stream::Epoch;
 use twinrun_proto::tape::Tape;
 use twinrun_proto::view::View;
-use twinrun_proto::{BuildId, Entity, InvocationId, Name, Seal, Timestamp, codec};
+use twinrun_proto::{BuildId, Entity, InvocationId, Name, Seal, codec};
 
 pub use super::sends::rows::*;
 

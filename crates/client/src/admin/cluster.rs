@@ -10,7 +10,7 @@ use twinrun_proto::admin::{Counters, Health, LaneStatus, ReplicaRole};
 use twinrun_proto::view::{Node, Role, View};
 use twinrun_proto::{Entity, Name, NodeId, ShardId};
 
-use super::{Admin, natural};
+use super::{Admin, QueueReport, natural, sum_queues};
 use crate::calls::Destination;
 use crate::{Error, Question};
 
@@ -24,6 +24,8 @@ pub struct Cluster {
     pub counters: BTreeMap<String, u64>,
     pub latency: LatencyReport,
     pub hot: Vec<HotEntity>,
+    /// Effects that are in flight or wait to be sent, by service.
+    pub effects: BTreeMap<Name, QueueReport>,
     pub shards: Vec<ShardReport>,
     pub recovering: Vec<Recovering>,
     /// What an operator should know, in words.
@@ -122,6 +124,7 @@ impl Cluster {
             counters: sum_counters(lanes()),
             latency: LatencyReport { bounds_us: &LATENCY_BOUNDS_US, latency },
             hot: hottest(lanes()),
+            effects: sum_queues(lanes()),
             shards: shards(view, statuses),
             recovering: recovering(view, statuses),
             warnings: Vec::new(),

@@ -10,6 +10,7 @@ mod faults;
 mod machines;
 mod nodes;
 mod paging;
+mod services;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,7 +18,7 @@ use std::time::Duration;
 use futures_util::future::select_ok;
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, LaneAsk, LaneStatus, ShardAsk};
 use twinrun_proto::names::check_policy_name;
-use twinrun_proto::view::{Change, Role, ServicePolicy, View};
+use twinrun_proto::view::{Change, OTHER_SERVICES, Role, ServicePolicy, View};
 use twinrun_proto::{Name, NodeId, ShardId, Timestamp};
 
 pub use self::builds::{BuildList, BuildReport, Deployment};
@@ -27,6 +28,7 @@ pub use self::effects::{Backlog, Decision, EffectReport, SendReport};
 pub use self::faults::{FaultList, FaultOrder, FaultReport, Reach};
 pub use self::machines::{MachineList, MachineReport};
 pub use self::paging::{Cursor, Listing, PAGE_ITEMS};
+pub use self::services::{PolicyReport, QueueReport, policies, sum_queues};
 use crate::calls::Destination;
 use crate::client::unexpected;
 use crate::{Answer, Client, Error, Patience, Question};
@@ -77,6 +79,12 @@ impl Admin {
         let view = self.directory_view().await?;
         let mut policy = view.policy(name);
         edit(&mut policy);
+        if [policy.max_per_s, policy.max_in_flight].contains(&Some(0)) {
+            return Err(Error::bad_request("a limit is at least 1; pause the service instead"));
+        }
+        if name == OTHER_SERVICES && policy.max_per_s.or(policy.max_in_flight).is_some() {
+            return Err(Error::bad_request("a limit is set for one service, by its name"));
+        }
         policy.paused_by_restore &= policy.paused;
         self.change(Change::SetService(name.into(), policy)).await?;
         Ok(policy)

@@ -120,12 +120,17 @@ impl Lane {
     }
 
     fn status(&mut self) -> LaneStatus {
+        let mut queues = Vec::new();
+        for shard in self.replicas.keys().copied().collect::<Vec<_>>() {
+            self.tell_leader(shard, |leader, cx| queues.extend(leader.service_queues(cx)));
+        }
         let cx = &mut self.cx;
         let seated = self.replicas.values().filter(|replica| !replica.is_understudy());
         LaneStatus {
             counters: Counters { executions: cx.scheduler.executions(), ..cx.counters },
             shards: seated.map(|replica| replica.status(cx)).collect(),
             workers: cx.scheduler.health(),
+            queues,
             activity: cx.meter.read(cx.now.moment),
             is_disk_full: cx.is_disk_full,
         }

@@ -192,7 +192,13 @@ impl Leader {
     }
 
     /// Ends an invocation with no outcome. A send is parked, and a client is told so.
-    fn turn_away(&mut self, cx: &mut Context, id: InvocationId, reply: &Reply, mut reason: String) {
+    pub(super) fn turn_away(
+        &mut self,
+        cx: &mut Context,
+        id: InvocationId,
+        reply: &Reply,
+        mut reason: String,
+    ) {
         if let Some(send) = self.invocation(id).request.subject.send_id() {
             reason.truncate(reason.floor_char_boundary(limits::MESSAGE_BYTES));
             let park = Item::Receiving(Receiving::Park { send, reason });

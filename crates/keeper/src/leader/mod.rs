@@ -216,7 +216,8 @@ impl Leader {
         }
         let timers = self.time_for_timers(cx).and_then(|time| self.timers.wait(time));
         let timers = timers.map_or(Moment::NEVER, |wait| cx.now.moment + wait);
-        let claims = if cx.is_wall_confirmed() { self.claims.next_wake(&cx.view) } else { Moment::NEVER };
+        let claims =
+            if cx.is_wall_confirmed() { self.claims.next_wake(&cx.view) } else { Moment::NEVER };
         let now = cx.now.moment;
         let receiving = self.inbox.next_wake(now).min(self.proposal.next_wake(now));
         let sending = self.outbox.next_wake().min(self.inquiries.next_wake(now));
@@ -313,9 +314,8 @@ impl Leader {
                 self.claims.note_attempt(cx.now.moment, &service, sender, result);
             }
             Note::Withdrawn { id, reason } => {
-                if let Some(invocation) = self.queues.open.remove(&id) {
-                    let reply = Reply::Unavailable { message: reason.clone() };
-                    self.turn_away(cx, &invocation, &reply, reason);
+                if self.queues.open.contains(id) {
+                    self.turn_away(cx, id, &Reply::Unavailable { message: reason.clone() }, reason);
                 }
             }
         }

@@ -30,7 +30,8 @@ impl Leader {
     ) -> Result<(), Damaged> {
         let answer = match ask {
             ShardAsk::Effects { state, after, limit } => {
-                let pick = |row| Some(self.describe_effect(cx, row)).filter(|info| info.state == state);
+                let pick =
+                    |row| Some(self.describe_effect(cx, row)).filter(|info| info.state == state);
                 AdminAnswer::Effects(page::<EffectKey, _, _>(tables, &after, limit, pick)?)
             }
             ShardAsk::ParkedSends { after, limit } => {
@@ -46,7 +47,6 @@ impl Leader {
                 self.handle_brought_report(cx, asker, report);
                 return Ok(());
             }
-            ShardAsk::Queues => AdminAnswer::Queues(self.claims.status(cx.now.moment, &cx.view)),
             ShardAsk::CatchUp => AdminAnswer::CaughtUp { term: self.proposal.term },
             ShardAsk::Effect(key) => match tables.get(&key)? {
                 Some(row) => AdminAnswer::Effect(self.describe_effect(cx, row)),
@@ -84,4 +84,3 @@ impl Leader {
         info
     }
 }
-

@@ -110,7 +110,11 @@ impl Applying<'_> {
         let why = if row.detail.is_empty() { "it is paused or at its limit" } else { &row.detail };
         let reason = format!("an effect could not be sent to {}: {why}", row.effect.service);
         self.notes.push(Note::Notable(row.key, "an inline effect is withdrawn"));
-        self.notes.push(Note::Withdrawn { id: suspended.request.subject.id(), reason });
+        let subject = suspended.request.subject;
+        match subject.send_id() {
+            Some(send) => self.park(send, reason)?,
+            None => self.notes.push(Note::Withdrawn { id: subject.id(), reason }),
+        }
         Ok(Row::Close)
     }
 

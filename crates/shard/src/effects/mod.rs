@@ -158,7 +158,7 @@ impl Applying<'_> {
     ) -> Result<(), Damaged> {
         let mut slot = self.tables.open(&key)?;
         if let Some(row) = &mut slot.row
-            && (change(self, row)? == Row::Close || self.advance(row)? == Row::Close)
+            && (change(self, row)? == Row::Close || self.advance_effect(row)? == Row::Close)
         {
             slot.row = None;
         }
@@ -168,7 +168,7 @@ impl Applying<'_> {
     }
 
     /// Takes whatever step the row is now ready for.
-    fn advance(&mut self, row: &mut EffectRow) -> Result<Row, Damaged> {
+    fn advance_effect(&mut self, row: &mut EffectRow) -> Result<Row, Damaged> {
         if row.is_judging {
             return Ok(Row::Keep);
         }

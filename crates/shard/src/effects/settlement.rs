@@ -38,7 +38,7 @@ impl Applying<'_> {
         self.change_effect(key, |_, row| {
             answer = match row.state() {
                 EffectState::Pending if row.is_busy() => AdminAnswer::Refused(
-                    "this effect is being sent; pause its service, and try again".into(),
+                    "this effect may have been sent, and its answer is awaited".into(),
                 ),
                 EffectState::Pending | EffectState::Unknown => {
                     if !row.is_stopped {

@@ -1,10 +1,13 @@
 //! `twinrun service`
 
+use std::collections::BTreeMap;
+
 use twinrun_client::Client;
+use twinrun_client::admin::{PolicyReport, QueueReport, policies, word};
 use twinrun_proto::Name;
 use twinrun_proto::view::ServicePolicy;
 
-use super::output::{Output, table};
+use super::output::{Output, or_blank, table};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -29,6 +32,17 @@ enum Action {
         #[arg(long = "for", value_name = "SECONDS")]
         seconds: u64,
     },
+    /// Limit the effects that the whole cluster sends to a service. The others wait, as pending
+    #[command(group = clap::ArgGroup::new("limits").required(true).multiple(true))]
+    Limit {
+        name: Name,
+        /// The most requests in a second. 0 lifts the limit
+        #[arg(long, value_name = "N", group = "limits")]
+        per_second: Option<u32>,
+        /// The most requests that await an answer at once. 0 lifts the limit
+        #[arg(long, value_name = "N", group = "limits")]
+        in_flight: Option<u32>,
+    },
 }
 
 pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<()> {
@@ -41,15 +55,35 @@ pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<(
             let window = (seconds > 0).then_some(seconds);
             admin.set_service(&name, |it| it.deduplicates_for_s = window).await?;
         }
+        Action::Limit { name, per_second, in_flight } => {
+            let limit = |new: Option<u32>, old| new.map_or(old, |most| (most > 0).then_some(most));
+            let edit = |policy: &mut ServicePolicy| {
+                policy.max_per_s = limit(per_second, policy.max_per_s);
+                policy.max_in_flight = limit(in_flight, policy.max_in_flight);
+            };
+            admin.set_service(&name, edit).await?;
+        }
     }
-    let services = &admin.view().await?.services;
-    let row = |(name, policy): (&Name, &ServicePolicy)| {
+    let services = policies(&*admin.view().await?);
+    let row = |(name, policy): (&Name, &PolicyReport)| {
         let state = if policy.paused { "paused" } else { "running" };
         let window = policy.deduplicates_for_s.map_or("no".into(), |it| format!("for {it} s"));
-        [name.to_string(), state.into(), window]
+        let (rate, in_flight) = (or_blank(&policy.max_per_s), or_blank(&policy.max_in_flight));
+        [name.to_string(), state.into(), window, rate, in_flight]
     };
     output.show(&serde_json::json!({"services": services}), || {
-        let empty = "no service is paused or declared to deduplicate";
-        table(["SERVICE", "STATE", "DEDUPLICATES"], services.iter().map(row), empty)
+        let headings = ["SERVICE", "STATE", "DEDUPLICATES", "MAX PER SECOND", "MAX IN FLIGHT"];
+        let empty = "no service is paused, limited or declared to deduplicate";
+        table(headings, services.iter().map(row), empty)
     })
+}
+
+/// For `twinrun status`. There is nothing to say while no effect is open.
+pub fn describe_queues(queues: &BTreeMap<Name, QueueReport>) -> Option<String> {
+    let row = |(name, queue): (&Name, &QueueReport)| {
+        let reasons = queue.waiting.iter().map(|(why, count)| format!("{count} {}", word(why)));
+        [name.to_string(), queue.in_flight.to_string(), reasons.collect::<Vec<_>>().join(", ")]
+    };
+    let is_busy = queues.values().any(|queue| queue.in_flight > 0 || !queue.waiting.is_empty());
+    is_busy.then(|| table(["SERVICE", "IN FLIGHT", "WAITING"], queues.iter().map(row), ""))
 }

@@ -26,6 +26,7 @@ fn describe(cluster: &Cluster) -> String {
     let headings = ["NODE", "STATE", "MACHINE", "LEADS", "BUILD"];
     let counters = cluster.counters.iter().map(|(name, count)| (name.as_str(), count.to_string()));
     let mut parts = vec![table(headings, cluster.nodes.iter().map(row), ""), fields(counters)];
+    parts.extend(super::service::describe_queues(&cluster.effects));
     if !cluster.recovering.is_empty() {
         parts.push(recover::describe(&cluster.recovering));
     }

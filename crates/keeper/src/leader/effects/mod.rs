@@ -10,6 +10,7 @@ mod senders;
 mod tests;
 mod timing;
 
+use twinrun_proto::admin::ServiceQueue;
 use twinrun_proto::client::Reply;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::{ClaimReport, EffectKey, Fate, Unsent};
@@ -115,6 +116,10 @@ impl Leader {
                 }
             }
         }
+    }
+
+    pub fn service_queues(&self, cx: &Context) -> Vec<ServiceQueue> {
+        self.claims.status(cx.now.moment, &cx.view)
     }
 
     pub(super) fn review_effect(

@@ -1,0 +1,50 @@
+//! Outside services: what operators have said about them, and the effects that wait for them.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+use twinrun_proto::Name;
+use twinrun_proto::admin::{LaneStatus, ServiceQueue, WaitReason};
+use twinrun_proto::view::{ServicePolicy, View};
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct PolicyReport {
+    pub paused: bool,
+    pub deduplicates_for_s: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_per_s: Option<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_in_flight: Option<u32>,
+}
+
+/// One service's effects that have no answer yet.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct QueueReport {
+    /// Requests that the service may be working on.
+    pub in_flight: u64,
+    /// How many effects wait to be sent, by the reason.
+    pub waiting: BTreeMap<WaitReason, u64>,
+}
+
+impl From<ServicePolicy> for PolicyReport {
+    fn from(policy: ServicePolicy) -> Self {
+        let ServicePolicy { paused, deduplicates_for_s, max_per_s, max_in_flight, .. } = policy;
+        Self { paused, deduplicates_for_s, max_per_s, max_in_flight }
+    }
+}
+
+pub fn policies(view: &View) -> BTreeMap<Name, PolicyReport> {
+    view.services.iter().map(|(name, policy)| (name.clone(), (*policy).into())).collect()
+}
+
+pub fn sum_queues<'a>(lanes: impl Iterator<Item = &'a LaneStatus>) -> BTreeMap<Name, QueueReport> {
+    let mut sums = BTreeMap::<Name, QueueReport>::new();
+    for ServiceQueue { service, in_flight, waiting } in lanes.flat_map(|lane| &lane.queues) {
+        let sum = sums.entry(service.clone()).or_default();
+        sum.in_flight += in_flight;
+        for (reason, count) in waiting {
+            *sum.waiting.entry(*reason).or_default() += count;
+        }
+    }
+    sums
+}
