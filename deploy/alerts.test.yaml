@@ -125,3 +125,8 @@ tests:
       - {series: 'twinrun_invocation_seconds_bucket{instance="k0",le="+Inf"}', values: 0+100x9 1010+110x80}
     alert_rule_test: [{alertname: LatencyHigh, eval_time: 9m}]
     promql_expr_test: [{expr: 'count(ALERTS{alertname="LatencyHigh",alertstate="firing"})', eval_time: 22m, exp_samples: *fired}]
+  - interval: 1m
+    input_series:
+      - {series: 'twinrun_vain_reads_total{instance="k0"}', values: 0+6000x9 200000+120000x80}
+    alert_rule_test: [{alertname: IndexCacheSmall, eval_time: 9m}]
+    promql_expr_test: [{expr: 'count(ALERTS{alertname="IndexCacheSmall",alertstate="firing"})', eval_time: 25m, exp_samples: *fired}]

@@ -32,6 +32,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} found damage on its disk"}
 
+      - alert: IndexCacheSmall
+        expr: rate(twinrun_vain_reads_total[5m]) > 1000
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} reads its disk {{ $value | humanize }} times a second for new IDs"}
+
       - alert: CertificateExpiring
         expr: twinrun_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: ticket}

@@ -31,6 +31,7 @@ pub struct Vitals {
     pub rejected_files: usize,
     /// 0 if none was found.
     pub last_disk_damage: u64,
+    pub vain_reads: u64,
 }
 
 pub(crate) fn count_response(status: StatusCode) {
@@ -87,6 +88,8 @@ impl Page {
         self.gauge("rejected_files", help, [(None, vitals.rejected_files as u64)]);
         let help = "When this process last found damage on its disk, or 0";
         self.gauge("disk_damage_timestamp_seconds", help, [(None, vitals.last_disk_damage)]);
+        let help = "Reads of the disk for an ID or a history page that was not there";
+        self.counter("vain_reads_total", help, [(None, vitals.vain_reads)]);
     }
 
     fn counters(&mut self, lanes: &[LaneStatus]) {

@@ -1,7 +1,7 @@
 //! A keeper's flags.
 
 use std::net::SocketAddr;
-use std::num::NonZeroU16;
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 
 use twinrun_net::NodeArgs;
@@ -19,9 +19,9 @@ pub struct Args {
     /// Serve HTTPS with the key and certificate chain in this PEM file [default: the node's own]
     #[arg(long, value_name = "FILE", env = "TWINRUN_HTTPS_CERTIFICATE")]
     pub https_certificate: Option<PathBuf>,
-    /// Threads that serve HTTP. Each has links of its own to every lane, so few are best
-    #[arg(long, value_name = "N", env = "TWINRUN_HTTP_THREADS", default_value = "2")]
-    pub http_threads: NonZeroU16,
+    /// MiB of memory for finding invocation IDs [default: an eighth of what the process may use]
+    #[arg(long, value_name = "MIB", env = "TWINRUN_INDEX_CACHE_MB")]
+    pub index_cache_mb: Option<NonZeroU32>,
 }
 
 impl Args {

@@ -22,5 +22,5 @@ pub(crate) fn storage_options(faults: Faults) -> Options {
         file.write_all_at(&vec![0; (length - start).min(4096) as usize], unsynced.start + start)?;
         Err(io::Error::other("the failed_sync fault was injected"))
     };
-    Options { before_sync: Some(Arc::new(before_sync)) }
+    Options { before_sync: Some(Arc::new(before_sync)), ..Options::default() }
 }

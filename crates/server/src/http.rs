@@ -22,6 +22,8 @@ use crate::lane::Lanes;
 pub(crate) const THREAD_NAME: &str = "http";
 /// Any more are closed at once. [`Budgets`] keeps half of these for callers with a token.
 const CONNECTIONS: usize = 32_768;
+/// More threads would each have smaller batches, and a link of their own to every keeper.
+const CORES_PER_THREAD: usize = 4;
 const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
 /// The kernel ends a connection whose caller has taken none of its answer for this long.
 const WRITE_TIME: Duration = Duration::from_secs(30);
@@ -49,6 +51,7 @@ impl Keeper {
             https_expires: self.node.https_expires(),
             worker_expires: self.workers.borrow().clone(),
             rejected_files: self.node.rejected_files(),
+            vain_reads: twinrun_storage::vain_reads(),
             last_disk_damage: twinrun_storage::last_damage(),
         }
     }
@@ -80,8 +83,8 @@ impl Server {
             let thread = std::thread::Builder::new().name(format!("{THREAD_NAME}-{number}"));
             thread.spawn(move || runtime.block_on(serve)).map(|_| hand_over)
         };
-        let count = args.http_threads;
-        let threads = (0..count.get()).map(start_thread).collect::<io::Result<_>>()?;
+        let count = twinrun_net::cores().div_ceil(CORES_PER_THREAD);
+        let threads = (0..count).map(start_thread).collect::<io::Result<_>>()?;
         let closing = watch::Sender::new(false);
         let accepting = tokio::spawn(deal(listener, threads, closing.clone())).abort_handle();
         Ok(Self { accepting, closing })

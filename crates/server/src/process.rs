@@ -57,7 +57,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 fn open_storage(args: &Args, node: &Node) -> anyhow::Result<Storage> {
-    Ok(Storage::open(&args.data_dir, storage_options(node.faults().clone()))?)
+    let mut options = storage_options(node.faults().clone());
+    options.index_cache_bytes = args.index_cache_mb.map(|mb| u64::from(mb.get()) << 20);
+    Ok(Storage::open(&args.data_dir, options)?)
 }
 
 async fn serve(

@@ -12,6 +12,7 @@ mod directory;
 mod frame;
 mod lane;
 mod log;
+mod memory;
 mod spares;
 mod store;
 mod threads;
@@ -30,6 +31,7 @@ use crate::directory::Directory;
 use crate::lane::Lane;
 use crate::log::Log;
 use crate::store::Stores;
+pub use crate::store::vain_reads;
 use crate::volume::Volume;
 
 /// Why a data directory could not be opened. Damaged content is never a reason.
@@ -55,6 +57,9 @@ pub struct Options {
     /// Runs on the log's writer thread before each sync, with the bytes of the file that are not yet
     /// durable. An error counts as a failed sync. Injected faults go here.
     pub before_sync: Option<Arc<BeforeSync>>,
+    /// Bounds the memory for finding IDs and history pages. By default it is an eighth of what the
+    /// process may use.
+    pub index_cache_bytes: Option<u64>,
 }
 
 pub type BeforeSync = dyn Fn(&File, Range<u64>) -> io::Result<()> + Send + Sync;
@@ -108,8 +113,9 @@ impl Storage {
         let directory = Directory::lock(dir)?;
         let load = || {
             let volume = Arc::new(Volume::new(dir)?);
+            let cache_bytes = options.index_cache_bytes.unwrap_or_else(|| memory::limit() / 8);
             let log = Log::open(directory.log(), &volume, options, sizes.segment_bytes)?;
-            let stores = Stores::open(directory.stores(), &volume, sizes.spill_bytes)?;
+            let stores = Stores::open(directory.stores(), &volume, sizes.spill_bytes, cache_bytes)?;
             Ok((volume, log, stores))
         };
         let (volume, log, stores) =

@@ -38,6 +38,9 @@ struct Load {
     /// How many IDs `--fill` stores.
     #[arg(long, default_value_t = 0)]
     ids: u64,
+    /// Bounds the memory for finding IDs.
+    #[arg(long)]
+    index_cache_mb: Option<u64>,
     /// Commits a second. Each updates a state row; 8 in 15 add an ID; 5 in 9 put and delete a book
     /// row; and each adds 178 bytes to the log.
     #[arg(long, default_value_t = 450_000)]
@@ -59,7 +62,8 @@ struct Load {
 fn main() -> anyhow::Result<()> {
     let load = Load::parse();
     let started = Instant::now();
-    let storage = Storage::open(&load.dir, Options::default())?;
+    let index_cache_bytes = load.index_cache_mb.map(|mb| mb << 20);
+    let storage = Storage::open(&load.dir, Options { index_cache_bytes, ..Options::default() })?;
     println!("opened in {:.2?}, {} MB resident", started.elapsed(), Usage::now().resident_mb);
 
     let barrier = std::sync::Barrier::new(LANES + 1);
@@ -79,12 +83,13 @@ fn main() -> anyhow::Result<()> {
     thread::scope(|scope| {
         let lanes: Vec<_> = (0..LANES).map(|n| scope.spawn(move || run_lane(n))).collect();
         barrier.wait();
-        let before = Usage::now();
+        let (before, vain_reads) = (Usage::now(), twinrun_storage::vain_reads());
         report::print_start(started.elapsed(), &before);
         let lanes = lanes.into_iter().map(|lane| lane.join().expect("a lane does not panic"));
         // The lanes stay alive until their memory has been measured.
         let (tallies, _lanes): (Vec<_>, Vec<_>) = lanes.unzip();
         report::print(&tallies, &before, &Usage::now());
+        println!("reads in vain: {}", twinrun_storage::vain_reads() - vain_reads);
     });
     Ok(())
 }

@@ -7,26 +7,33 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use smallvec::smallvec;
+use smallvec::{SmallVec, smallvec};
 use twinrun_proto::disk::Damaged;
 
 use super::locator::Locator;
 use super::row::Key;
-use super::run::Run;
+use super::run::{BlockStart, Run, RunInfo};
+use super::run_writer::{MERGED_MARGIN_BITS, SPILLED_PREFIX_BITS};
 
 /// A bundle with this many runs is full: it takes no more, and waits to be merged into one run.
-const RUNS_WHEN_FULL: usize = if cfg!(test) { 12 } else { 256 };
+const RUNS_WHEN_FULL: usize = if cfg!(test) { 12 } else { 64 };
 /// The checkpoints of a quiet shard make small runs, which cost little to merge sooner.
 const SMALL_RUNS_WHEN_FULL: usize = if cfg!(test) { 6 } else { 16 };
 pub const SMALL_RUN_BYTES: u64 = if cfg!(test) { 256 } else { 1 << 20 };
 /// A bundle is rebuilt when the newer ones hold this share of its rows. A higher number means
 /// fewer bundles to search, and more rebuilding.
 const REBUILD_SHARE: u64 = 8;
+/// However small the cache, a full bundle mistakes only one absent key in eight. A shard has few.
+const SPILLED_PRECISION_MIN: u32 = if cfg!(test) { 8 } else { 26 };
+/// Blocks are fetched ahead for a bundle that mistakes one absent key in 2 to this power, or more.
+const PREFETCH_MARGIN_BITS: u32 = 8;
+/// About what a block takes in its file.
+const STORED_BLOCK_BYTES: u64 = if cfg!(test) { 128 } else { 4 << 10 };
 
 /// How to tell which runs may hold a key. A run's footer holds its own, so the order is fixed.
 #[derive(Serialize, Deserialize)]
 pub enum Guide {
-    /// The table is resident, and its runs are never searched.
+    /// The table is resident, and its runs are never searched. Or the cache has no room for a guide.
     None,
     /// Never written. It keeps the stored numbers of the variants that follow.
     Unused,
@@ -42,6 +49,46 @@ pub struct Bundle {
     guide: Guide,
 }
 
+/// What decides the memory that a bundle's locator and block indexes take.
+#[derive(Clone, Copy)]
+pub struct Footprint {
+    rows: u64,
+    runs: usize,
+    blocks: u64,
+    is_spilled: bool,
+}
+
+impl Footprint {
+    /// An estimate, for a run whose footer has not been read.
+    pub fn of_stored(run: &RunInfo) -> Self {
+        let blocks = run.footer.start.div_ceil(STORED_BLOCK_BYTES);
+        Self { rows: run.rows, runs: 1, blocks, is_spilled: false }
+    }
+
+    /// The length of its locator's prefixes, if it keeps one, and the stride of its block index.
+    ///
+    /// With fewer prefixes than rows, a locator rules out little. Past that point it is dropped, and
+    /// the block index is halved for each further bit.
+    fn plan(self, precision: u32) -> (Option<u32>, u64) {
+        let row_bits = self.rows.next_power_of_two().ilog2();
+        match row_bits.saturating_sub(precision) {
+            _ if self.is_spilled => (Some(precision.max(SPILLED_PRECISION_MIN)), 1),
+            0 => (Some(precision), 1),
+            lacking => (None, 1 << (lacking - 1)),
+        }
+    }
+
+    pub fn bytes_at(self, precision: u32) -> u64 {
+        let (prefix_bits, stride) = self.plan(precision);
+        let row_bits = self.rows.next_power_of_two().ilog2();
+        let merged_bits = if self.is_spilled { 0 } else { row_bits + MERGED_MARGIN_BITS };
+        let stored_bits = SPILLED_PREFIX_BITS.max(merged_bits);
+        let locator = |bits: u32| Locator::bytes_for(self.rows, self.runs, bits.min(stored_bits));
+        prefix_bits.map_or(0, locator)
+            + self.blocks.div_ceil(stride) * size_of::<BlockStart>() as u64
+    }
+}
+
 impl Bundle {
     pub fn of_one(run: Run, guide: Guide) -> Self {
         Self { runs: vec![Arc::new(run)], guide }
@@ -53,8 +100,56 @@ impl Bundle {
             Guide::Spilled(locator) => (locator, part.runs.len()),
             _ => unreachable!("only spilled runs are bundled"),
         });
-        let guide = Guide::Spilled(Locator::merge(&locators.collect::<Vec<_>>()));
+        let guide = Guide::Spilled(Locator::merge(&locators.collect::<Vec<_>>(), u32::MAX));
         Self { runs: parts.iter().flat_map(|part| part.runs.clone()).collect(), guide }
+    }
+
+    pub fn footprint(&self) -> Footprint {
+        let blocks = self.runs.iter().map(|run| run.blocks.len() as u64 * run.stride).sum();
+        Footprint {
+            rows: self.rows(),
+            runs: self.runs.len(),
+            blocks,
+            is_spilled: self.is_spilled(),
+        }
+    }
+
+    #[cfg(test)]
+    pub fn measured_bytes(&self) -> u64 {
+        let indexes = self.runs.iter().map(|run| size_of_val(&*run.blocks) as u64).sum::<u64>();
+        indexes + self.locator().map_or(0, Locator::measured_bytes)
+    }
+
+    /// The same runs in less memory, unless they are within `precision` already.
+    pub fn coarsened(&self, precision: u32) -> Option<Self> {
+        let (prefix_bits, stride) = self.footprint().plan(precision);
+        let Some(bits) = prefix_bits else {
+            let run = &self.runs[0];
+            let is_finer = self.locator().is_some() || run.stride < stride;
+            return is_finer
+                .then(|| Self::of_one(run.thinned(stride.max(run.stride)), Guide::None));
+        };
+        let finer = self.locator().filter(|locator| locator.prefix_bits() > bits)?;
+        let locator = Locator::merge(&[(finer, self.runs.len())], bits);
+        let guide =
+            if self.is_spilled() { Guide::Spilled(locator) } else { Guide::Merged(locator) };
+        Some(Self { runs: self.runs.clone(), guide })
+    }
+
+    fn locator(&self) -> Option<&Locator> {
+        match &self.guide {
+            Guide::Spilled(locator) | Guide::Merged(locator) => Some(locator),
+            Guide::None | Guide::Unused => None,
+        }
+    }
+
+    /// The runs that may hold a row with this hash.
+    #[inline]
+    fn runs_of(&self, hash: u64) -> SmallVec<[usize; 2]> {
+        let mut runs = self.locator().map_or_else(|| smallvec![0], |locator| locator.runs_of(hash));
+        runs.sort_unstable();
+        runs.dedup();
+        runs
     }
 
     pub fn rows(&self) -> u64 {
@@ -81,18 +176,17 @@ impl Bundle {
 
     /// `Some(None)` is a deletion.
     pub fn get(&self, key: Key) -> Result<Option<Option<Vec<u8>>>, Damaged> {
-        let mut runs = match &self.guide {
-            Guide::Spilled(locator) | Guide::Merged(locator) => locator.runs_of(key.hash),
-            Guide::None | Guide::Unused => smallvec![0],
-        };
-        runs.sort_unstable();
-        runs.into_iter().rev().find_map(|run| self.runs[run].get(key).transpose()).transpose()
+        let mut newest_first = self.runs_of(key.hash).into_iter().rev();
+        newest_first.find_map(|run| self.runs[run].get(key).transpose()).transpose()
     }
 
+    /// If many of the lookups will go to the disk, this starts all their reads at once.
     pub fn warm(&self, hashes: &[u64]) {
-        match &self.guide {
-            Guide::Spilled(locator) | Guide::Merged(locator) => locator.warm(hashes),
-            Guide::None | Guide::Unused => {}
+        let locator = self.locator().inspect(|locator| locator.warm(hashes));
+        if locator.is_none_or(|locator| locator.margin_bits() <= PREFETCH_MARGIN_BITS) {
+            for &hash in hashes {
+                self.runs_of(hash).into_iter().for_each(|run| self.runs[run].prefetch(hash));
+            }
         }
     }
 }

@@ -10,8 +10,9 @@ use serde::{Deserialize, Serialize};
 use twinrun_proto::ShardId;
 use twinrun_proto::disk::{Damaged, Table};
 
-use super::bundle::Bundle;
-use super::layers::{Layer, Layers, PerTable};
+use super::bundle::{Bundle, Footprint};
+use super::index_cache::IndexCache;
+use super::layers::{Layer, Layers, PerTable, is_resident};
 use super::recycler::Recycler;
 use super::row::Hasher;
 use super::run::{self, Run, RunFile, RunInfo};
@@ -116,21 +117,31 @@ impl Home {
         Ok(home)
     }
 
+    /// Those of the checkpoint's runs that the cache must find room for.
+    pub fn footprints(&self) -> impl Iterator<Item = Footprint> {
+        let tables = self.manifest.iter().flat_map(|it| Table::ALL.into_iter().zip(&it.runs));
+        let searched = tables.filter(|(table, _)| !is_resident(*table));
+        searched.flat_map(|(_, runs)| runs).map(Footprint::of_stored)
+    }
+
     /// The saved checkpoint, or an empty store if there is none or it is damaged.
-    pub fn load(&self) -> Loaded {
+    pub fn load(&self, cache: &IndexCache) -> Loaded {
         let Some(manifest) = &self.manifest else { return Loaded::empty(self.shard) };
-        self.load_intact(manifest).unwrap_or_else(|damage| {
+        self.load_intact(manifest, cache).unwrap_or_else(|damage| {
             damage::report!(shard = self.shard.0, %damage, "the store starts empty");
             Loaded::empty(self.shard)
         })
     }
 
-    fn load_intact(&self, manifest: &Manifest) -> Result<Loaded, Damaged> {
+    fn load_intact(&self, manifest: &Manifest, cache: &IndexCache) -> Result<Loaded, Damaged> {
         let mut tables: PerTable<Vec<Layer>> = Default::default();
-        for (layers, runs) in tables.iter_mut().zip(&manifest.runs) {
+        for ((table, layers), runs) in Table::ALL.into_iter().zip(&mut tables).zip(&manifest.runs) {
+            let open = |info: &RunInfo| {
+                let _turn = cache.loading_turn(info.footer.end - info.footer.start);
+                Ok(Arc::new(cache.admit(table, self.open_run(info)?)))
+            };
             for some in runs.chunks(RUNS_JOINED_AT_THE_START) {
-                let bundles = some.iter().map(|info| self.open_run(info).map(Arc::new));
-                let bundles = bundles.collect::<Result<Vec<_>, _>>()?;
+                let bundles = some.iter().map(open).collect::<Result<Vec<_>, Damaged>>()?;
                 for alike in bundles.chunk_by(|a, b| a.is_spilled() && b.is_spilled()) {
                     layers.push(Layer::Saved(match alike {
                         [alone] => alone.clone(),
@@ -140,6 +151,7 @@ impl Home {
             }
         }
         let layers = Arc::new(Layers::new(self.shard, manifest.hasher, tables));
+        cache.track(&layers);
         Ok(Loaded { tables: Tables::load(&layers)?, layers, head: Some(manifest.head.clone()) })
     }
 

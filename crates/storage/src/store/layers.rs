@@ -42,7 +42,10 @@ impl Layer {
     fn is(&self, other: &Self) -> bool {
         match (self, other) {
             (Self::Frozen(this), Self::Frozen(other)) => Arc::ptr_eq(this, other),
-            (Self::Saved(this), Self::Saved(other)) => Arc::ptr_eq(this, other),
+            // The cache may have put a coarser bundle of the same runs in its place.
+            (Self::Saved(this), Self::Saved(other)) => {
+                (this.runs[0].file.id, this.runs.len()) == (other.runs[0].file.id, other.runs.len())
+            }
             _ => false,
         }
     }
@@ -104,13 +107,24 @@ impl Layers {
         self.tables[table as usize].lock().push(Layer::Frozen(changes));
     }
 
-    /// Puts `bundle` in the place of the adjacent layers that it was made from. The caller's
-    /// references keep those from being freed under the lock.
+    /// Puts `bundle` in the place of the adjacent layers that it was made from.
     pub fn replace(&self, table: Table, sources: &[Layer], bundle: Bundle) {
         let mut layers = self.tables[table as usize].lock();
         let start = layers.iter().position(|layer| layer.is(&sources[0]));
         let start = start.expect("a layer is replaced by one thread only");
-        layers.splice(start..start + sources.len(), [Layer::Saved(Arc::new(bundle))]);
+        let new = [Layer::Saved(Arc::new(bundle))];
+        let _freed_after_the_lock: Vec<_> =
+            layers.splice(start..start + sources.len(), new).collect();
+        drop(layers);
+    }
+
+    /// Puts `bundle` in the place of the one with the same runs, unless a merge has taken that.
+    pub fn swap_if_present(&self, table: Table, bundle: Bundle) {
+        let mut other = Layer::Saved(Arc::new(bundle));
+        let mut layers = self.tables[table as usize].lock();
+        if let Some(layer) = layers.iter_mut().find(|layer| layer.is(&other)) {
+            std::mem::swap(layer, &mut other);
+        }
     }
 
     pub fn get(&self, table: Table, key: Key) -> Result<Option<Vec<u8>>, Damaged> {

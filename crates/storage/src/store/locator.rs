@@ -17,7 +17,7 @@ use super::row_map::Batch;
 
 /// An entry in transit is one word, with the prefix at the top and this much for the run.
 const RUN_BITS_MAX: u32 = 18;
-const PREFIX_BITS_MAX: u32 = u64::BITS - RUN_BITS_MAX;
+pub const PREFIX_BITS_MAX: u32 = u64::BITS - RUN_BITS_MAX;
 const BUCKETS_PER_GROUP: u64 = 64;
 /// A merge sorts a slice of the hashes at a time, small enough to stay in the cache.
 const ENTRIES_PER_SLICE: u64 = if cfg!(test) { 64 } else { 1024 };
@@ -44,6 +44,13 @@ struct Shape {
 }
 
 impl Shape {
+    fn new(entries: u64, runs: usize, prefix_bits: u32) -> Self {
+        let prefix_bits = prefix_bits.min(PREFIX_BITS_MAX);
+        let bucket_bits = entries.max(2).ilog2().min(prefix_bits);
+        let run_bits = runs.next_power_of_two().ilog2();
+        Self { bucket_bits, rest_bits: prefix_bits - bucket_bits, run_bits }
+    }
+
     fn field_bits(self) -> u32 {
         self.rest_bits + self.run_bits
     }
@@ -61,6 +68,30 @@ impl Shape {
 }
 
 impl Locator {
+    /// The memory that such a list takes.
+    pub fn bytes_for(entries: u64, runs: usize, prefix_bits: u32) -> u64 {
+        let shape = Shape::new(entries, runs, prefix_bits);
+        let buckets = (1 << shape.bucket_bits).max(BUCKETS_PER_GROUP);
+        let starts = (buckets / BUCKETS_PER_GROUP + 1) * u64::from(START_BITS);
+        // Each of the three rows of bits ends in two spare words.
+        (entries * u64::from(1 + shape.field_bits()) + buckets + starts) / 8 + 3 * 16
+    }
+
+    #[cfg(test)]
+    pub fn measured_bytes(&self) -> u64 {
+        8 * [&self.sizes, &self.starts, &self.fields].into_iter().flat_map(Bits::words).count()
+            as u64
+    }
+
+    pub fn prefix_bits(&self) -> u32 {
+        self.shape.prefix_bits()
+    }
+
+    /// About one absent key in 2 to this power is mistaken for a row.
+    pub fn margin_bits(&self) -> u32 {
+        self.shape.rest_bits
+    }
+
     /// The runs with a row whose hash starts like this one, in no order.
     #[inline]
     pub fn runs_of(&self, hash: u64) -> SmallVec<[usize; 2]> {
@@ -101,16 +132,17 @@ impl Locator {
     }
 
     /// One list for all of `parts`. Each comes with its number of runs, which are renumbered to
-    /// follow those of the parts before it.
-    pub fn merge(parts: &[(&Self, usize)]) -> Self {
-        let prefix_bits = parts.iter().map(|(part, _)| part.shape.prefix_bits()).min();
+    /// follow those of the parts before it. Its prefixes are no longer than `precision`.
+    pub fn merge(parts: &[(&Self, usize)], precision: u32) -> Self {
+        let prefix_bits =
+            parts.iter().map(|(part, _)| part.prefix_bits()).fold(precision, u32::min);
         let entries = parts.iter().map(|(part, _)| part.entries).sum();
         let (mut lists, mut runs) = (Vec::new(), 0);
         for (part, count) in parts {
             lists.push(Reader::new(part, runs as u64));
             runs += count;
         }
-        let mut builder = Builder::new(entries, runs, prefix_bits.expect("there is a part"));
+        let mut builder = Builder::new(entries, runs, prefix_bits);
         let slice_bits = (entries / ENTRIES_PER_SLICE).max(2).ilog2();
         let mut slice = Vec::new();
         for number in 0..1 << slice_bits {
@@ -202,10 +234,7 @@ impl Builder {
     /// The count of entries may be an estimate.
     pub fn new(entries: u64, runs: usize, prefix_bits: u32) -> Self {
         assert!(runs <= 1 << RUN_BITS_MAX && entries < 1 << START_BITS, "a merge is bounded");
-        let prefix_bits = prefix_bits.min(PREFIX_BITS_MAX);
-        let bucket_bits = entries.max(2).ilog2().min(prefix_bits);
-        let run_bits = runs.next_power_of_two().ilog2();
-        let shape = Shape { bucket_bits, rest_bits: prefix_bits - bucket_bits, run_bits };
+        let shape = Shape::new(entries, runs, prefix_bits);
         let [sizes, starts, fields] = Default::default();
         Self { shape, entries: 0, bucket: 0, groups: 0, sizes, starts, fields }
     }
@@ -286,13 +315,14 @@ mod tests {
             runs in vec((vec(hash(), 0..300), 0..600_u64, 1..=PREFIX_BITS_MAX), 1..10),
             others in vec(hash(), 50),
             at_a_time in 1..4_usize,
+            precision in 1..=2 * PREFIX_BITS_MAX,
         ) {
             let singles: Vec<_> = runs.iter().map(|(all, n, bits)| of_one_run(all.clone(), *n, *bits)).collect();
             let singles: Vec<_> = singles.iter().map(|single| (single, 1)).collect();
-            let some: Vec<_> = singles.chunks(at_a_time).map(|it| (Locator::merge(it), it.len())).collect();
-            let all = Locator::merge(&some.iter().map(|(part, runs)| (part, *runs)).collect::<Vec<_>>());
+            let some: Vec<_> = singles.chunks(at_a_time).map(|it| (Locator::merge(it, u32::MAX), it.len())).collect();
+            let all = Locator::merge(&some.iter().map(|(part, runs)| (part, *runs)).collect::<Vec<_>>(), precision);
 
-            let shift = u64::BITS - runs.iter().map(|(.., bits)| *bits).min().unwrap();
+            let shift = u64::BITS - runs.iter().map(|(.., bits)| *bits).fold(precision, u32::min);
             for &hash in runs.iter().flat_map(|(hashes, ..)| hashes.iter().step_by(3)).chain(&others) {
                 let expected = runs.iter().enumerate().flat_map(|(run, (hashes, ..))| {
                     hashes.iter().filter(|row| **row >> shift == hash >> shift).map(move |_| run)
@@ -307,17 +337,17 @@ mod tests {
     }
 
     #[test]
-    fn a_full_bundle_takes_under_21_bits_a_key_and_mistakes_few() {
+    fn a_large_bundle_takes_under_21_bits_a_key_and_mistakes_few() {
         // The proportions of 256 runs of 130,000 rows with 35 bits, at a 128th of the size.
         let hash = |number: u64| xxhash_rust::xxh3::xxh3_64(&number.to_le_bytes());
         let run = |run: u64| of_one_run((run << 10..(run + 1) << 10).map(hash).collect(), 1024, 28);
         let runs: Vec<_> = (0..256).map(run).collect();
-        let all = Locator::merge(&runs.iter().map(|run| (run, 1)).collect::<Vec<_>>());
+        let all = Locator::merge(&runs.iter().map(|run| (run, 1)).collect::<Vec<_>>(), u32::MAX);
         assert!(
             (0..1 << 18).all(|number| all.runs_of(hash(number)).contains(&(number as usize >> 10)))
         );
-        let words = all.sizes.words().chain(all.starts.words()).chain(all.fields.words()).count();
-        assert!(words * 64 < 21 << 18, "{words} words");
+        let bytes = all.measured_bytes();
+        assert!(bytes * 8 < 21 << 18 && bytes <= Locator::bytes_for(1 << 18, 256, 28), "{bytes}");
         let absent = 1 << 20..2 << 20;
         let mistaken = absent.filter(|&number| !all.runs_of(hash(number)).is_empty()).count();
         assert!(mistaken < 1200, "{mistaken} in a million");

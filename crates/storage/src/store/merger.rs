@@ -11,6 +11,7 @@ use twinrun_proto::disk::Table;
 
 use super::bundle::{Bundle, SMALL_RUN_BYTES, due_to_join, split_settled};
 use super::home::folder;
+use super::index_cache::IndexCache;
 use super::layers::{Layer, Layers, is_resident};
 use super::recycler::Recycler;
 use super::run_writer::{Failure, RunPlan, Urgency};
@@ -45,17 +46,20 @@ impl Mergers {
         stores: &Path,
         volume: &Arc<Volume>,
         recycler: &Arc<Recycler>,
+        cache: &Arc<IndexCache>,
     ) -> io::Result<Self> {
         let spawn_merger = || {
             let (volume, recycler) = (volume.clone(), recycler.clone());
-            let merger = Merger { stores: stores.to_owned(), volume, recycler };
+            let merger =
+                Merger { stores: stores.to_owned(), volume, recycler, cache: cache.clone() };
             spawn("store-merger", move |layers, table| merger.merge_if_due(layers, table))
         };
-        let of_ids = spawn_merger()?;
+        let (of_ids, cache) = (spawn_merger()?, cache.clone());
         let bundler = spawn("store-bundler", move |layers, table| {
             while let Some(parts) = due_to_join(&layers.bundles(table)) {
                 layers.replace(table, &as_layers(parts), Bundle::join(parts));
             }
+            cache.fit();
             of_ids.send((Arc::downgrade(layers), table));
         })?;
         Ok(Self { resident: spawn_merger()?, bundler })
@@ -93,6 +97,7 @@ struct Merger {
     stores: PathBuf,
     volume: Arc<Volume>,
     recycler: Arc<Recycler>,
+    cache: Arc<IndexCache>,
 }
 
 impl Merger {
@@ -107,7 +112,7 @@ impl Merger {
             keeps_deletions: !is_oldest,
         };
         match plan.write(&sources, layers.hasher) {
-            Ok(bundle) => layers.replace(table, &sources, bundle),
+            Ok(bundle) => layers.replace(table, &sources, self.cache.admit(table, bundle)),
             Err(Failure::Damaged(damage)) => layers.report(damage),
             Err(Failure::GaveUp) => {}
         }
@@ -122,7 +127,9 @@ impl Merger {
         let start = if is_stale(layers, table, settled) && fits(sizes.iter().sum()) {
             Some(0)
         } else {
-            first_of_full_tier(&sizes, table == Table::Ids, fits)
+            let is_within_cache =
+                |bytes| is_resident(table) || bytes <= self.cache.merged_bytes_max();
+            first_of_full_tier(&sizes, table == Table::Ids, |it| is_within_cache(it) && fits(it))
         };
         let full_bundle =
             (0..settled.len()).find(|&at| settled[at].is_spilled() && fits(sizes[at]));

@@ -12,6 +12,7 @@ mod book;
 mod bundle;
 mod changes;
 mod home;
+mod index_cache;
 mod layers;
 mod locator;
 mod merge;
@@ -39,6 +40,8 @@ use parking_lot::Mutex;
 use twinrun_proto::ShardId;
 
 use self::home::{Home, Loaded};
+use self::index_cache::IndexCache;
+pub use self::index_cache::vain_reads;
 use self::merger::Mergers;
 use self::recycler::Recycler;
 use self::saver::{Job, Saver};
@@ -59,26 +62,37 @@ pub struct Stores {
     savers: Vec<Worker<Job>>,
     scanners: Starter,
     spill_bytes: usize,
+    pub cache: Arc<IndexCache>,
 }
 
 impl Stores {
-    pub fn open(dir: PathBuf, volume: &Arc<Volume>, spill_bytes: usize) -> io::Result<Self> {
+    pub fn open(
+        dir: PathBuf,
+        volume: &Arc<Volume>,
+        spill_bytes: usize,
+        cache_bytes: u64,
+    ) -> io::Result<Self> {
         sync_all(&File::open(&dir)?);
         let recycler = Arc::new(Recycler::open(&dir, volume)?);
-        let recovered = map_parallel(shards_in(&dir)?, LOADERS, |shard| {
+        let homes = map_parallel(shards_in(&dir)?, LOADERS, |shard| {
             let home = Home::recover(&dir, shard, &recycler).unwrap_or_else(|error| {
                 damage::report!(shard = shard.0, %error, "cannot read the store; it starts empty");
                 Home::new(&dir, shard)
             });
-            ((shard, Some(home.load())), (shard, home))
+            (shard, home)
+        });
+        let stored: Vec<_> = homes.iter().flat_map(|(_, home)| home.footprints()).collect();
+        let cache = Arc::new(IndexCache::new(cache_bytes, &stored));
+        let recovered = map_parallel(homes, LOADERS, |(shard, home)| {
+            ((shard, Some(home.load(&cache))), (shard, home))
         });
         let (known, mut homes): (_, BTreeMap<_, _>) = recovered.into_iter().unzip();
-        let mergers = Arc::new(Mergers::spawn(&dir, volume, &recycler)?);
+        let mergers = Arc::new(Mergers::spawn(&dir, volume, &recycler, &cache)?);
         let spawn_saver = |number| {
             let homes = homes.extract_if(.., |shard, _| saver_of(*shard) == number).collect();
             let (dir, volume, mergers) = (dir.clone(), volume.clone(), mergers.clone());
-            let (owners, recycler) = (BTreeMap::new(), recycler.clone());
-            let saver = Saver { dir, volume, homes, owners, mergers, recycler };
+            let (owners, recycler, cache) = (BTreeMap::new(), recycler.clone(), cache.clone());
+            let saver = Saver { dir, volume, homes, owners, mergers, recycler, cache };
             Worker::spawn("store-saver", |jobs| {
                 give_way();
                 saver.run(jobs)
@@ -86,7 +100,7 @@ impl Stores {
         };
         let savers = (0..SAVERS).map(spawn_saver).collect::<io::Result<_>>()?;
         let scanners = Starter::spawn("store-scan")?;
-        Ok(Self { known: Mutex::new(known), savers, scanners, spill_bytes })
+        Ok(Self { known: Mutex::new(known), savers, scanners, spill_bytes, cache })
     }
 
     fn queue(&self, shard: ShardId, job: Job) {

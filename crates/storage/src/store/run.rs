@@ -18,10 +18,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
+use rustix::fs::{Advice, fadvise};
 use serde::{Deserialize, Serialize};
 use twinrun_proto::disk::Damaged;
 
 use super::bundle::{Bundle, Guide};
+use super::index_cache::note_vain_read;
 use super::recycler::Recycler;
 use super::row::{self, Key};
 use crate::directory::numbered_file;
@@ -104,7 +106,7 @@ pub struct Footer {
     pub guide: Guide,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Trailer {
     pub format: u32,
     /// Of all keys and values, before compression.
@@ -121,7 +123,9 @@ pub struct BlockStart {
 pub struct Run {
     pub file: Arc<RunFile>,
     pub info: RunInfo,
+    /// Of every `stride`th block. From one of these to the next is a *span*.
     pub blocks: Box<[BlockStart]>,
+    pub stride: u64,
     pub trailer: Trailer,
 }
 
@@ -130,19 +134,35 @@ impl Run {
         let body = file.body(&file.read(info.footer.clone())?, info.footer.start)?;
         let (Footer { blocks, guide }, trailer) =
             postcard::from_bytes(&body).map_err(|error| file.damaged(error))?;
-        Ok(Bundle::of_one(Self { file, info, blocks, trailer }, guide))
+        Ok(Bundle::of_one(Self { file, info, blocks, stride: 1, trailer }, guide))
     }
 
     pub fn bytes(&self) -> u64 {
         self.info.footer.end
     }
 
-    /// Reads one block. `Some(None)` is a deletion.
+    /// The same run with less of its index in memory. `stride` is a multiple of the present one.
+    pub fn thinned(&self, stride: u64) -> Self {
+        let blocks = self.blocks.iter().step_by((stride / self.stride) as usize).copied().collect();
+        Self { file: self.file.clone(), info: self.info.clone(), blocks, stride, ..*self }
+    }
+
+    fn span_of(&self, hash: u64) -> Option<Range<u64>> {
+        let after = self.blocks.partition_point(|block| block.hash <= hash);
+        Some(self.offset_of(after.checked_sub(1)?)..self.offset_of(after))
+    }
+
+    /// Has the kernel start reading what [`Run::get`] will, and does not wait for it.
+    pub fn prefetch(&self, hash: u64) {
+        if let Some(Range { start, end }) = self.span_of(hash) {
+            _ = fadvise(&self.file.file, start, (end - start).try_into().ok(), Advice::WillNeed);
+        }
+    }
+
+    /// Reads one span. `Some(None)` is a deletion.
     pub fn get(&self, key: Key) -> Result<Option<Option<Vec<u8>>>, Damaged> {
-        let after = self.blocks.partition_point(|block| block.hash <= key.hash);
-        let Some(at) = after.checked_sub(1) else { return Ok(None) };
-        let start = self.offset_of(at);
-        let block = self.rows_in(&self.file.read(start..self.offset_of(after))?, start)?;
+        let Some(span) = self.span_of(key.hash) else { return Ok(None) };
+        let block = self.rows_in(&self.file.read(span.clone())?, span.start)?;
         let mut rest = &block[..];
         while !rest.is_empty() {
             let row = row::decode(rest).ok_or_else(|| self.file.damaged("a row is malformed"))?;
@@ -151,14 +171,21 @@ impl Run {
             }
             rest = &rest[row.encoded_bytes..];
         }
+        note_vain_read();
         Ok(None)
     }
 
-    /// The rows of the block that was read at `offset`.
-    fn rows_in(&self, block: &Bytes, offset: u64) -> Result<Bytes, Damaged> {
-        let body = self.file.body(block, offset)?;
-        let rows = lz4_flex::block::decompress_size_prepended(&body);
-        Ok(rows.map_err(|error| self.file.damaged(error))?.into())
+    /// The rows of the span that was read at `offset`.
+    fn rows_in(&self, span: &Bytes, offset: u64) -> Result<Bytes, Damaged> {
+        let (mut rows, mut at) = (Vec::new(), 0);
+        while at < span.len() {
+            let body = self.file.body(&span.slice(at..), offset + at as u64)?;
+            at += frame::HEADER_BYTES + body.len();
+            let block = lz4_flex::block::decompress_size_prepended(&body);
+            let block = block.map_err(|error| self.file.damaged(error))?;
+            if rows.is_empty() { rows = block } else { rows.extend(block) }
+        }
+        Ok(rows.into())
     }
 
     fn offset_of(&self, block: usize) -> u64 {

@@ -18,10 +18,10 @@ use crate::frame;
 use crate::volume::{Closed, PIECE_BYTES, Volume};
 
 const BLOCK_BYTES: usize = if cfg!(test) { 256 } else { 8 << 10 };
-/// A full bundle has about 2^25 rows, so one absent key in 1,000 is mistaken for one of them.
-const SPILLED_PREFIX_BITS: u32 = if cfg!(test) { 10 } else { 35 };
+/// A full bundle has about 2^23 rows, so one absent key in 1,000 is mistaken for one of them.
+pub const SPILLED_PREFIX_BITS: u32 = if cfg!(test) { 10 } else { 33 };
 /// A merged run mistakes at most one absent key in 2 to this power.
-const MERGED_MARGIN_BITS: u32 = if cfg!(test) { 2 } else { 13 };
+pub const MERGED_MARGIN_BITS: u32 = if cfg!(test) { 2 } else { 13 };
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Urgency {
@@ -185,7 +185,8 @@ impl RunWriter<'_> {
         self.write_out()?;
         let info =
             RunInfo { id: self.file.id, rows: self.rows, footer: footer_start..self.written };
-        let run = Run { file: Arc::new(self.file), info, blocks: footer.blocks, trailer };
+        let run =
+            Run { file: Arc::new(self.file), info, blocks: footer.blocks, stride: 1, trailer };
         Ok(Bundle::of_one(run, footer.guide))
     }
 }

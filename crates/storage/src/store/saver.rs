@@ -15,6 +15,7 @@ use twinrun_proto::disk::Table;
 
 use super::changes::Changes;
 use super::home::{Home, Loaded};
+use super::index_cache::IndexCache;
 use super::layers::{Layer, Layers, is_resident};
 use super::merger::Mergers;
 use super::recycler::Recycler;
@@ -53,6 +54,7 @@ pub struct Saver {
     pub owners: BTreeMap<ShardId, Weak<Layers>>,
     pub mergers: Arc<Mergers>,
     pub recycler: Arc<Recycler>,
+    pub cache: Arc<IndexCache>,
 }
 
 impl Saver {
@@ -88,7 +90,10 @@ impl Saver {
                 layers.is_saving.store(false, Ordering::Release);
                 wake();
             }
-            Job::Load(shard, reply) => _ = reply.send(self.home(shard).load()),
+            Job::Load(shard, reply) => {
+                let cache = self.cache.clone();
+                _ = reply.send(self.home(shard).load(&cache));
+            }
             Job::Remove(shard) => {
                 self.owners.remove(&shard);
                 self.home(shard).clear(&volume)?;

@@ -33,6 +33,7 @@ pub struct ShardStore {
 impl ShardStore {
     pub fn open(shared: Arc<Shared>, shard: ShardId, wake: Wake) -> (Self, Option<Bytes>) {
         let Loaded { layers, tables, head } = shared.stores.load(shard);
+        shared.stores.cache.track(&layers);
         shared.stores.queue(shard, Job::Adopt(layers.clone()));
         (Self { layers, tables, is_staged: false, wake, shared }, head)
     }
@@ -40,6 +41,7 @@ impl ShardStore {
     pub fn stage(shared: Arc<Shared>, shard: ShardId, wake: Wake) -> Self {
         shared.stores.mark_in_use(shard);
         let Loaded { layers, tables, .. } = Loaded::empty(shard);
+        shared.stores.cache.track(&layers);
         Self { layers, tables, is_staged: true, wake, shared }
     }
 

@@ -123,7 +123,7 @@ fn a_ticket_waits_for_its_sync_and_then_wakes_the_lane() {
         at_sync.send(()).unwrap();
         released.lock().recv().map_err(std::io::Error::other)
     };
-    let options = Options { before_sync: Some(Arc::new(before_sync)) };
+    let options = Options { before_sync: Some(Arc::new(before_sync)), ..Options::default() };
     let (wake, woken) = channel();
     let mut disk = Storage::open(dir.path(), options).unwrap().lane(move || wake.send(()).unwrap());
 

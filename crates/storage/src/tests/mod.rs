@@ -3,6 +3,7 @@
 mod damage;
 mod formats;
 mod full_disk;
+mod index_cache;
 mod log;
 mod merges;
 mod privacy;
