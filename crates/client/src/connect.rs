@@ -184,7 +184,7 @@ async fn ask_once(dialer: &Dialer, address: &str, ask: Ask) -> Result<Reply, Dia
         loop {
             match receiver.recv().await.map_err(|why| DialError::Lost(why.to_string()))? {
                 ToClient::Reply { reply, .. } => return Ok(reply),
-                ToClient::Leader(_) => {}
+                ToClient::Leader(_) | ToClient::Receipt { .. } => {}
             }
         }
     };

@@ -62,8 +62,7 @@ fn commit(invocation: &Invocation) -> Concluded {
 }
 
 fn concluded(sends: Sends) -> Reply {
-    let outcome = prove(Concluded { sends, ..commit(&deposit(5)) });
-    Reply::Concluded { outcome, receipts: Default::default() }
+    Reply::Concluded(prove(Concluded { sends, ..commit(&deposit(5)) }))
 }
 
 impl Rig {
@@ -166,7 +165,7 @@ fn no_conclusion_is_believed_without_two_replicas_of_its_shard() {
         prove_at(SHARD, [1, 1], good.clone()),
         prove_at(ShardId(9), [0, 1], good),
     ] {
-        rig.assert_distrusts(&call, Reply::Concluded { outcome, receipts: Default::default() });
+        rig.assert_distrusts(&call, Reply::Concluded(outcome));
     }
     rig.reply(0, &call, concluded(Sends::Committed));
     assert!(rig.outcome().is_ok());
@@ -313,19 +312,30 @@ fn a_send_is_committed_only_by_its_receivers_proven_receipt() {
         committed.insert(position);
         Receipt { stream: StreamId { from, to: SHARD, epoch: Epoch(5) }, taken: 9, committed }
     };
-    let with = |receipt| Reply::Concluded {
-        outcome: prove(commit(&deposit(5))),
-        receipts: [receipt].into(),
+    let give = |rig: &mut Rig, call: &Call, receipt| {
+        let numbers = [call.number][..].into();
+        rig.calls.handle_message(rig.now, link(2), ToClient::Receipt { numbers, receipt });
     };
     let mut rig = Rig::new();
     let call = rig.submit(deposit(5));
-    for of_another_send in [receipt(SHARD, 2), receipt(ShardId(9), 1)] {
-        rig.reply(0, &call, with(prove(of_another_send)));
+    rig.reply(0, &call, concluded(Sends::Pending));
+    for no_proof in [
+        prove(receipt(SHARD, 2)),
+        prove(receipt(ShardId(9), 1)),
+        prove_at(SHARD, [1, 1], receipt(SHARD, 1)),
+        prove_at(ShardId(9), [0, 1], receipt(SHARD, 1)),
+    ] {
+        give(&mut rig, &call, no_proof);
         assert!(rig.result().is_none());
     }
-    rig.assert_distrusts(&call, with(prove_at(SHARD, [1, 1], receipt(SHARD, 1))));
-    rig.assert_distrusts(&call, with(prove_at(ShardId(9), [0, 1], receipt(SHARD, 1))));
-    rig.reply(0, &call, with(prove(receipt(SHARD, 1))));
+    give(&mut rig, &call, prove(receipt(SHARD, 1)));
+    assert_eq!(rig.outcome().unwrap().sends, Sends::Committed);
+
+    // A receipt may overtake the commit, and proves nothing without it.
+    let call = rig.submit(deposit(5));
+    give(&mut rig, &call, prove(receipt(SHARD, 1)));
+    assert!(rig.result().is_none());
+    rig.reply(0, &call, concluded(Sends::Pending));
     assert_eq!(rig.outcome().unwrap().sends, Sends::Committed);
 }
 

@@ -69,7 +69,7 @@ impl Router {
             Ask::Invoke(request) => Some(view.shard_of(&request.subject.entity)),
             Ask::Read { entity, .. } | Ask::Recall { entity, .. } => Some(view.shard_of(entity)),
             Ask::Distrust(shard) => Some(*shard),
-            Ask::Subscribe => None,
+            Ask::Subscribe | Ask::Introduce(_) => None,
             Ask::Admin(ask) => match &**ask {
                 AdminAsk::Shard(shard, _)
                 | AdminAsk::Backup(_, shard, _)

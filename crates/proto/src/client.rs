@@ -40,6 +40,9 @@ pub enum Ask {
     /// This leader sent a reply whose proof failed, so it should hand over. Not answered.
     Distrust(ShardId),
     Admin(Box<AdminAsk>),
+    /// A client that gives the same random name on all its links gets each [`ToClient::Receipt`]
+    /// straight from the keeper that made it, which saves a hop. Not answered.
+    Introduce(Seal),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -50,6 +53,11 @@ pub enum ToClient {
     },
     /// Calls that were sent to an earlier leader should be sent again now.
     Leader(Leadership),
+    /// Shows that a send of each of these calls has committed. It may come from any keeper.
+    Receipt {
+        numbers: SmallVec<[u64; 4]>,
+        receipt: Proven<Receipt>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,12 +69,8 @@ pub struct Leadership {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Reply {
-    /// If the outcome's sends are [`Sends::Pending`], the receipts may prove that all of them have
-    /// committed since. If they do not, another reply may follow under the same number.
-    Concluded {
-        outcome: Proven<Concluded>,
-        receipts: Receipts,
-    },
+    /// If its sends are [`Sends::Pending`], [`ToClient::Receipt`]s or another reply will follow.
+    Concluded(Proven<Concluded>),
     Read(Proven<Reading>),
     Unused(Proven<Unused>),
     /// Not run, and the ID is not used up.
@@ -107,5 +111,3 @@ pub enum Sends {
     /// All have ended, and these did so without a commit.
     Bounced(Vec<Undelivered>),
 }
-
-pub type Receipts = SmallVec<[Proven<Receipt>; 1]>;

@@ -20,7 +20,7 @@ pub(crate) fn check(caller: &Peer, ask: &Ask) -> Result<(), String> {
         Peer::Node(worker) => {
             let is_own_report = matches!(ask, Ask::Admin(admin) if matches!(&**admin,
                 AdminAsk::Shard(_, ShardAsk::Report(it)) if it.token.worker == worker.id()));
-            require(is_own_report || matches!(ask, Ask::Subscribe), || {
+            require(is_own_report || matches!(ask, Ask::Subscribe | Ask::Introduce(_)), || {
                 "a worker may only join, and report on its own claims".into()
             })
         }
@@ -35,7 +35,7 @@ pub(crate) fn check(caller: &Peer, ask: &Ask) -> Result<(), String> {
 
 fn scope_needed(ask: &Ask) -> Scope {
     match ask {
-        Ask::Read { .. } | Ask::Recall { .. } | Ask::Subscribe => Scope::Read,
+        Ask::Read { .. } | Ask::Recall { .. } | Ask::Subscribe | Ask::Introduce(_) => Scope::Read,
         Ask::Invoke(_) | Ask::Distrust(_) => Scope::Invoke,
         Ask::Admin(admin) => match **admin {
             AdminAsk::Lane(LaneAsk::Status)

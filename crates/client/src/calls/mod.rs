@@ -13,7 +13,9 @@ use std::time::Duration;
 
 use foldhash::fast::FixedState;
 use twinrun_proto::client::{Ask, Call, Leadership, Reply, ToClient};
+use twinrun_proto::proof::Proven;
 use twinrun_proto::request::{Request, Subject};
+use twinrun_proto::stream::Receipt;
 use twinrun_proto::view::View;
 use twinrun_proto::{Moment, NodeId, Seal, ShardId};
 
@@ -119,6 +121,7 @@ impl<T> Calls<T> {
         self.refusal = None;
         self.subscribed.remove(&link);
         self.subscribe(now, link);
+        self.unawaited.push((link, Ask::Introduce(Seal(self.seed).then(Seal(UNAWAITED)))));
         self.resend(now, |open, routes| {
             open.sent_on.is_none() && routes.pick(open.destination, open.tries) == Some(link)
         });
@@ -131,8 +134,10 @@ impl<T> Calls<T> {
             return;
         }
         self.routes.set_up(link, false);
-        self.resend(now, |open, _| {
-            open.sent_on == Some(link) || open.destination == Destination::Keeper(link)
+        self.resend(now, |open, routes| {
+            open.sent_on == Some(link)
+                || open.destination == Destination::Keeper(link)
+                || open.awaits_receipt_from(|shard| routes.leader(shard) == Some(link))
         });
     }
 
@@ -146,6 +151,9 @@ impl<T> Calls<T> {
         match message {
             ToClient::Leader(leadership) => self.follow(now, leadership, link),
             ToClient::Reply { number, reply } => self.handle_reply(now, link, number, reply),
+            ToClient::Receipt { numbers, receipt } => {
+                self.handle_receipt(now, link, &numbers, &receipt)
+            }
         }
     }
 
@@ -214,8 +222,9 @@ impl<T> Calls<T> {
             _ => {}
         }
         let redirect = if let Reply::NotLeader(hint) = reply { Some(hint) } else { None };
-        match open.judge(reply) {
+        match open.judge(now, reply) {
             Next::Finish(result) => self.finish(number, result),
+            Next::Wait if open.deadline < open.wake => self.set_wake(number, Moment::NEVER),
             Next::Wait => {}
             Next::Retry => self.retry_later(now, number),
             Next::Distrust => {
@@ -229,6 +238,28 @@ impl<T> Calls<T> {
             self.routes.depose(shard, link);
             if let Some(hint) = hint.filter(|hint| hint.leader != link) {
                 self.redirect(now, number, hint, link);
+            }
+        }
+    }
+
+    fn handle_receipt(
+        &mut self,
+        now: Moment,
+        link: NodeId,
+        numbers: &[u64],
+        receipt: &Proven<Receipt>,
+    ) {
+        let shard = receipt.statement.stream.to;
+        let is_valid = receipt.is_valid(shard);
+        if !is_valid {
+            self.unawaited.push((link, Ask::Distrust(shard)));
+        }
+        for &number in numbers {
+            let Some(open) = self.open.get_mut(&number) else { continue };
+            if !is_valid {
+                self.retry_later(now, number);
+            } else if let Some(answer) = open.take_receipt(&receipt.statement) {
+                self.finish(number, Ok(answer));
             }
         }
     }

@@ -3,8 +3,12 @@
 use std::borrow::Cow;
 use std::time::Duration;
 
+use smallvec::SmallVec;
+use twinrun_proto::ShardId;
 use twinrun_proto::admin::{AdminAsk, NodeAsk};
 use twinrun_proto::client::{Ask, Call, Reply, Sends};
+use twinrun_proto::proof::End;
+use twinrun_proto::stream::Receipt;
 use twinrun_proto::view::View;
 use twinrun_proto::{Backoff, Moment, NodeId, Seal};
 
@@ -19,6 +23,8 @@ const RESEND: Backoff = Backoff::new(SILENCE, LONGEST_WAIT);
 /// The pause after a reply that says to try again.
 const RETRY: Backoff = Backoff::new(Duration::from_millis(10), LONGEST_WAIT);
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
+/// A recall starts nothing, so it gives sends only the time that they take when all is well.
+const RECALL_AWAITS_SENDS_FOR: Duration = Duration::from_millis(100);
 
 pub(super) struct Open<T> {
     pub tag: T,
@@ -36,6 +42,10 @@ pub(super) struct Open<T> {
     live_sends: u32,
     /// The commit, while its sends are on their way.
     pending: Option<Outcome>,
+    /// The shard and position of each of its sends that no receipt has covered.
+    unproven: SmallVec<[(ShardId, u64); 1]>,
+    /// They come from other keepers, and so may overtake the commit.
+    early_receipts: Vec<Receipt>,
     /// What to tell the caller if the deadline comes first.
     pub obstacle: Cow<'static, str>,
 }
@@ -79,6 +89,8 @@ impl<T> Open<T> {
             tries: 0,
             live_sends: 0,
             pending: None,
+            unproven: SmallVec::new(),
+            early_receipts: Vec::new(),
             obstacle: UNANSWERED.into(),
         }
     }
@@ -106,12 +118,12 @@ impl<T> Open<T> {
         RETRY.pause(self.tries)
     }
 
-    pub fn judge(&mut self, reply: Reply) -> Next {
+    pub fn judge(&mut self, now: Moment, reply: Reply) -> Next {
         let ask = &self.call.ask;
         let answer = match (reply, self.destination) {
-            (Reply::Concluded { outcome, receipts }, Destination::Leader(shard)) => {
-                match verify::conclusion(ask, shard, outcome, &receipts) {
-                    Some(outcome) => return self.conclude(outcome),
+            (Reply::Concluded(proven), Destination::Leader(shard)) => {
+                match verify::conclusion(ask, shard, proven) {
+                    Some(outcome) => return self.conclude(now, outcome),
                     None => None,
                 }
             }
@@ -149,6 +161,24 @@ impl<T> Open<T> {
         })
     }
 
+    /// Takes a receipt whose proof holds. Gives the answer once every send has one.
+    pub fn take_receipt(&mut self, receipt: &Receipt) -> Option<Answer> {
+        let Receipt { stream, committed, .. } = receipt;
+        if self.pending.is_none() {
+            self.early_receipts.push(receipt.clone());
+        } else if self.destination == Destination::Leader(stream.from) {
+            self.unproven
+                .retain(|(to, position)| *to != stream.to || !committed.contains(*position));
+        }
+        let outcome = self.pending.take_if(|_| self.unproven.is_empty())?;
+        Some(Answer::Concluded(Outcome { sends: Sends::Committed, ..outcome }))
+    }
+
+    /// Whether it waits for a receipt that a keeper of these shards would bring.
+    pub fn awaits_receipt_from(&self, mut is_theirs: impl FnMut(ShardId) -> bool) -> bool {
+        self.unproven.iter().any(|(to, _)| is_theirs(*to))
+    }
+
     /// What the caller gets when no more can be done.
     pub fn give_up(&mut self) -> Result<Answer, Error> {
         let message = match self.call.ask {
@@ -158,14 +188,26 @@ impl<T> Open<T> {
         self.pending.take().map(Answer::Concluded).ok_or(Error::Unavailable(message))
     }
 
-    fn conclude(&mut self, outcome: Outcome) -> Next {
+    fn conclude(&mut self, now: Moment, outcome: Outcome) -> Next {
         match &self.call.ask {
             Ask::Invoke(request) if request.subject.seal != outcome.conclusion.request => {
                 Next::Finish(Err(Error::KeyReused))
             }
-            Ask::Invoke(_) if outcome.sends == Sends::Pending => {
+            ask if outcome.sends == Sends::Pending => {
+                if !matches!(ask, Ask::Invoke(_)) {
+                    self.deadline = self.deadline.min(now + RECALL_AWAITS_SENDS_FOR);
+                }
+                if let End::Committed { sends, .. } = &outcome.conclusion.end
+                    && self.pending.is_none()
+                {
+                    self.unproven = sends.clone();
+                }
                 self.pending = Some(outcome);
-                Next::Wait
+                let early = std::mem::take(&mut self.early_receipts);
+                early
+                    .iter()
+                    .find_map(|it| self.take_receipt(it))
+                    .map_or(Next::Wait, |it| Next::Finish(Ok(it)))
             }
             _ => Next::Finish(Ok(Answer::Concluded(outcome))),
         }

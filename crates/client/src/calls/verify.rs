@@ -1,19 +1,13 @@
 //! Checks that a reply answers the question that was put, and that two replicas vouch for it.
 
-use twinrun_proto::client::{Ask, Sends};
-use twinrun_proto::proof::{Concluded, End, Proven, Reading, Unused};
+use twinrun_proto::client::Ask;
+use twinrun_proto::proof::{Concluded, Proven, Reading, Unused};
 use twinrun_proto::request::Record;
-use twinrun_proto::stream::Receipt;
 use twinrun_proto::{InvocationId, ShardId};
 
 use super::Outcome;
 
-pub(super) fn conclusion(
-    ask: &Ask,
-    shard: ShardId,
-    proven: Proven<Concluded>,
-    receipts: &[Proven<Receipt>],
-) -> Option<Outcome> {
+pub(super) fn conclusion(ask: &Ask, shard: ShardId, proven: Proven<Concluded>) -> Option<Outcome> {
     let id = match ask {
         Ask::Invoke(request) => request.subject.id(),
         Ask::Recall { entity, key, .. } => InvocationId::of(entity, key),
@@ -23,22 +17,6 @@ pub(super) fn conclusion(
         return None;
     }
     let Concluded { conclusion, sends, .. } = proven.statement;
-    if !receipts.iter().all(|receipt| receipt.is_valid(receipt.statement.stream.to)) {
-        return None;
-    }
-    let has_receipt = |&(to, position): &(ShardId, u64)| {
-        receipts.iter().map(|receipt| &receipt.statement).any(
-            |Receipt { stream, committed, .. }| {
-                (stream.from, stream.to) == (shard, to) && committed.contains(position)
-            },
-        )
-    };
-    let sends = match (sends, &conclusion.end) {
-        (Sends::Pending, End::Committed { sends, .. }) if sends.iter().all(has_receipt) => {
-            Sends::Committed
-        }
-        (sends, _) => sends,
-    };
     Some(Outcome { conclusion, sends })
 }
 

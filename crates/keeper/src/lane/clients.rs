@@ -41,6 +41,7 @@ impl Lane {
                 }
             }
             Ask::Subscribe => self.subscribe(client, asker),
+            Ask::Introduce(name) => self.cx.callers.introduce(client, name),
             Ask::Distrust(shard) => {
                 if self.replicas.get(&shard).is_some_and(|replica| replica.is_leader())
                     && self.cx.fitness.note_distrust(self.cx.now.moment)

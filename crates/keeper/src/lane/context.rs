@@ -5,15 +5,18 @@ use std::sync::Arc;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
+use smallvec::SmallVec;
 use twinrun_proto::activity::Meter;
 use twinrun_proto::admin::{AdminAnswer, Counters};
 use twinrun_proto::client::{Leadership, Reply, ToClient};
 use twinrun_proto::disk::Disk;
-use twinrun_proto::proof::Statement;
+use twinrun_proto::proof::{Proven, Statement};
+use twinrun_proto::stream::Receipt;
 use twinrun_proto::view::{Role, View};
 use twinrun_proto::worker::ToWorker;
 use twinrun_proto::{Moment, NodeId, Now, Seal, Sealed, ShardId, Timestamp};
 
+use super::Callers;
 use super::fitness::Fitness;
 use crate::peer::{Peer, PeerMessage};
 use crate::replica::SharedDisk;
@@ -50,6 +53,7 @@ pub struct Context {
     /// The latest leader heard of, for each shard of the cluster.
     pub leaders: BTreeMap<ShardId, Leadership>,
     pub subscribers: BTreeSet<ClientId>,
+    pub callers: Callers,
     pub outputs: Vec<Output>,
     /// Shards whose leader has changed, for the lane to pass on.
     pub new_leaders: Vec<ShardId>,
@@ -84,6 +88,7 @@ impl Context {
             meter: Meter::default(),
             leaders: BTreeMap::new(),
             subscribers: BTreeSet::new(),
+            callers: Callers::default(),
             outputs: Vec::new(),
             new_leaders: Vec::new(),
             published: None,
@@ -123,6 +128,24 @@ impl Context {
                 self.send(to, Peer::Leader(Sealed::new(hint)))
             }
             (Asker::Keeper(..) | Asker::Nobody, _) => {}
+        }
+    }
+
+    /// One message for each client, however many of its calls the receipt is for.
+    pub fn give_receipt(&mut self, mut askers: SmallVec<[Asker; 8]>, receipt: &Proven<Receipt>) {
+        while let Some(&Asker::Client(client, _)) = askers.first() {
+            let mut numbers = SmallVec::new();
+            askers.retain(|asker| match *asker {
+                Asker::Client(it, number) if it == client => {
+                    numbers.extend(Some(number).filter(|_| numbers.last() != Some(&number)));
+                    false
+                }
+                _ => true,
+            });
+            self.outputs.push(Output::Client(
+                client,
+                ToClient::Receipt { numbers, receipt: receipt.clone() },
+            ));
         }
     }
 

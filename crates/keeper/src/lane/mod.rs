@@ -1,5 +1,6 @@
 //! One thread's share of a keeper: some replicas, and the crews that their leaders use.
 
+mod callers;
 mod census;
 mod clients;
 mod context;
@@ -12,6 +13,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use callers::{Caller, Callers};
 pub use context::{Asker, Context};
 pub use survey::Survey;
 use twinrun_proto::disk::{Damaged, Disk};
@@ -60,7 +62,10 @@ impl Lane {
         self.set_time(now);
         match input {
             Input::Client(client, call) => self.handle_call(client, call),
-            Input::ClientGone(client) => _ = self.cx.subscribers.remove(&client),
+            Input::ClientGone(client) => {
+                self.cx.subscribers.remove(&client);
+                self.cx.callers.forget(client);
+            }
             Input::Keeper(from, PeerMessage(message)) => self.handle_peer(from, message),
             Input::Worker(worker, message) => self.handle_worker(worker, message),
             Input::LinkLost(node) | Input::Silent(node) => self.handle_link_lost(node, false),

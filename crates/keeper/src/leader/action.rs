@@ -1,16 +1,26 @@
 //! What a leader's parts ask to have sent.
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use twinrun_proto::ShardId;
 use twinrun_proto::client::Reply;
+use twinrun_proto::positions::Positions;
 use twinrun_proto::proof::Proven;
 use twinrun_proto::stream::{Batch, Receipt, Report, StreamId, TrackedSend};
 
-use crate::lane::Asker;
+use crate::lane::{Asker, Caller};
+
+pub type Waiters = SmallVec<[(u64, Caller); 2]>;
 
 #[derive(Debug)]
 pub enum Action {
     Reply(Asker, Reply),
+    /// For the clients whose sends it shows to be committed.
+    Receipt(SmallVec<[Asker; 8]>, Proven<Receipt>),
+    Offer {
+        silences: u32,
+        batch: Proven<Batch>,
+    },
     /// For the leader of a shard. `silences` counts the times that this has gone unanswered.
     Ask {
         to: ShardId,
@@ -27,8 +37,10 @@ pub enum Action {
 /// Between the leaders of two shards.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum StreamMessage {
-    Offer(Proven<Batch>),
-    Receipt(Proven<Receipt>),
+    /// With the call that waits for each send, by the send's distance from the start of the batch.
+    Offer(Proven<Batch>, Waiters),
+    /// With the positions whose callers have been given it.
+    Receipt(Proven<Receipt>, Positions),
     /// An offer has come before the one that it follows.
     Gap(StreamId),
     /// Asks for reports on those of these sends that have ended.

@@ -4,22 +4,27 @@
 //! that must wait cost a row and a few bytes, so a blocked entity never holds up a stream.
 
 use std::collections::BTreeSet;
+use std::mem;
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 use twinrun_proto::disk::Damaged;
+use twinrun_proto::positions::Positions;
 use twinrun_proto::proof::Proven;
-use twinrun_proto::stream::{Batch, SendId, StreamId, TrackedSend};
-use twinrun_proto::{Entity, Moment};
+use twinrun_proto::stream::{Batch, Epoch, Receipt, SendId, StreamId, TrackedSend};
+use twinrun_proto::{Entity, Moment, ShardId};
 use twinrun_shard::Tables;
 use twinrun_shard::entry::Item;
 use twinrun_shard::rows::{Parked, Queued, QueuedKey, Retry};
 use twinrun_shard::sends::{Intake, Receiving, intake, taken_of};
 
-use super::action::{Action, StreamMessage};
+use super::action::{Action, StreamMessage, Waiters};
+use super::awaited::Awaited;
 use super::proposal::Proposal;
 use super::queues::Queues;
-use super::timing::{ACCEPT_WITHIN, RETRY_PARKED};
+use super::timing::{ACCEPT_WITHIN, FORGET_REPLY_AFTER, RETRY_PARKED};
 use crate::Map;
+use crate::lane::{Caller, Callers};
 
 /// How many queued sends a new leader reads in one flush, so that a backlog cannot stall its lane.
 const LOADED_AT_A_TIME: usize = 4096;
@@ -31,6 +36,8 @@ pub struct Inbox {
     loading: Option<Bytes>,
     /// The streams whose receipt this flush has already asked for.
     reacknowledged: Vec<StreamId>,
+    /// By sender: the calls that wait for the sends of its latest stream, and since when.
+    awaited: Map<ShardId, (Epoch, Awaited<(Caller, Moment)>)>,
     parked: Map<SendId, Retrying>,
     retries: BTreeSet<(Moment, SendId)>,
 }
@@ -43,15 +50,15 @@ struct Retrying {
 
 impl Inbox {
     pub fn new() -> Self {
-        let (taken, reacknowledged, parked, retries) = Default::default();
-        Self { taken, loading: Some(Bytes::new()), reacknowledged, parked, retries }
+        let (taken, reacknowledged, awaited, parked, retries) = Default::default();
+        Self { taken, loading: Some(Bytes::new()), reacknowledged, awaited, parked, retries }
     }
 
     /// An offer that is dropped is made again by its sender.
     pub fn handle_offer(
         &mut self,
         now: Moment,
-        offer: Proven<Batch>,
+        (offer, waiters): (Proven<Batch>, Waiters),
         (tables, queues): (&mut Tables, &mut Queues),
         proposal: &mut Proposal,
         actions: &mut Vec<Action>,
@@ -77,6 +84,17 @@ impl Inbox {
             }
             Intake::Next | Intake::AfterLoss => {
                 self.taken.insert(stream, batch.end());
+                let (epoch, awaited) = self
+                    .awaited
+                    .entry(stream.from)
+                    .or_insert_with(|| (stream.epoch, Awaited::default()));
+                if mem::replace(epoch, stream.epoch) != stream.epoch {
+                    *awaited = Awaited::default();
+                }
+                awaited.drop_while(|(_, since)| now - *since > FORGET_REPLY_AFTER);
+                for (offset, caller) in waiters {
+                    awaited.insert(batch.first.saturating_add(offset), (caller, now));
+                }
                 let mut needs_rows = false;
                 for send in batch.sends() {
                     let (id, send) = send.map_err(|it| Damaged(format!("a proven batch: {it}")))?;
@@ -89,6 +107,35 @@ impl Inbox {
             }
         }
         Ok(())
+    }
+
+    /// Gives a proven receipt to the clients that wait for it, and then to its sender, who tells the
+    /// clients that have no link to this keeper.
+    pub fn give_receipt(
+        &mut self,
+        receipt: Proven<Receipt>,
+        callers: &Callers,
+        actions: &mut Vec<Action>,
+    ) {
+        let Receipt { stream, ref committed, .. } = receipt.statement;
+        let (mut askers, mut told) = (SmallVec::new(), Positions::default());
+        if let Some((_, awaited)) =
+            self.awaited.get_mut(&stream.from).filter(|(epoch, _)| *epoch == stream.epoch)
+        {
+            awaited.take(committed, |position, (caller, _)| {
+                if let Some(asker) = callers.find(caller) {
+                    askers.push(asker);
+                    told.insert(position);
+                }
+            });
+        }
+        if !askers.is_empty() {
+            actions.push(Action::Receipt(askers, receipt.clone()));
+        }
+        actions.push(Action::Answer {
+            to: stream.from,
+            message: StreamMessage::Receipt(receipt, told),
+        });
     }
 
     pub fn handle_inquiry(

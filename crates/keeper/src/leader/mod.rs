@@ -5,6 +5,7 @@
 
 mod action;
 mod admission;
+mod awaited;
 mod effects;
 mod endings;
 mod inbox;
@@ -143,12 +144,12 @@ impl Leader {
         let now = cx.now.moment;
         self.senders.insert(from, keeper);
         match message {
-            StreamMessage::Offer(_) | StreamMessage::Inquiry(_) if cx.is_disk_full => {}
-            StreamMessage::Offer(batch) => {
-                inbox.handle_offer(now, batch, (tables, queues), proposal, actions)?
+            StreamMessage::Offer(..) | StreamMessage::Inquiry(_) if cx.is_disk_full => {}
+            StreamMessage::Offer(batch, waiters) => {
+                inbox.handle_offer(now, (batch, waiters), (tables, queues), proposal, actions)?
             }
             StreamMessage::Inquiry(sends) => inbox.handle_inquiry(sends, tables, proposal)?,
-            StreamMessage::Receipt(receipt)
+            StreamMessage::Receipt(receipt, told)
                 if receipt.statement.stream.from == proposal.shard
                     && receipt.is_valid(receipt.statement.stream.to) =>
             {
@@ -157,14 +158,14 @@ impl Leader {
                 self.inquiries.note_committed(committed.0, committed.1);
                 if outbox.is_current(&receipt.statement) {
                     let sinks = Sinks { proposal, load, actions };
-                    self.replies.note_ended(now, committed, Some(&receipt), sinks);
+                    self.replies.note_ended(now, committed, Some((&receipt, &told)), sinks);
                 }
             }
             StreamMessage::Report(report) if report.is_valid(report.proof.place.shard) => {
                 outbox.handle_report(report, proposal)
             }
             StreamMessage::Gap(stream) => outbox.handle_gap(stream, actions),
-            StreamMessage::Receipt(_) | StreamMessage::Report(_) => {
+            StreamMessage::Receipt(..) | StreamMessage::Report(_) => {
                 tracing::warn!(shard = %proposal.shard, "a receipt fails its proof");
             }
         }
@@ -187,7 +188,7 @@ impl Leader {
         self.load.poll(cx.now.moment, self.open());
         self.admit_arrivals(cx, tables)?;
         let now = cx.now.moment;
-        self.replies.poll(now, &mut self.actions);
+        self.replies.poll(now);
         self.outbox.poll(now, &mut self.proposal);
         self.inquiries.poll(now, &cx.view.slots, tables, &mut self.actions)?;
         self.inbox.poll(now, tables, &mut self.queues)?;
@@ -253,20 +254,20 @@ impl Leader {
                 if !invocation.is_suspended {
                     self.load.note_finished(cx.now.moment - invocation.queued);
                 }
+                let caller =
+                    invocation.askers.first().and_then(|(asker, _)| cx.callers.name(*asker));
                 let askers = invocation.askers.iter().map(|(asker, _)| *asker).collect();
                 let entity = invocation.request.subject.entity;
                 cx.meter.record(cx.now.moment, &entity, cx.now.moment - invocation.arrived);
                 let owed = Owed { outcome: Proven { statement, proof }, entity, askers };
-                self.replies.conclude(cx.now.moment, owed, &mut self.actions);
+                self.replies.conclude(cx.now.moment, owed, caller, &mut self.actions);
             }
             Said::Batch(statement) => {
                 let batch = Proven { statement, proof };
                 self.outbox.offer(cx.now.moment, batch, &mut self.proposal, &mut self.actions);
             }
             Said::Receipt(statement) => {
-                let to = statement.stream.from;
-                let message = StreamMessage::Receipt(Proven { statement, proof });
-                self.actions.push(Action::Answer { to, message });
+                self.inbox.give_receipt(Proven { statement, proof }, &cx.callers, &mut self.actions)
             }
             Said::Report(report) => {
                 let to = cx.view.shard_of(&report.send.from);
@@ -371,6 +372,13 @@ impl Leader {
         for action in self.actions.drain(..) {
             match action {
                 Action::Reply(asker, reply) => cx.reply(asker, reply),
+                Action::Receipt(askers, receipt) => cx.give_receipt(askers, &receipt),
+                Action::Offer { silences, batch } => {
+                    let (to, waiters) =
+                        (batch.statement.stream.to, self.replies.waiters(&batch.statement));
+                    let message = StreamMessage::Offer(batch, waiters);
+                    cx.send_to_leader(to, silences, Peer::Stream { from, to, message })
+                }
                 Action::Ask { to, silences, message } => {
                     cx.send_to_leader(to, silences, Peer::Stream { from, to, message })
                 }

@@ -16,7 +16,7 @@ use twinrun_shard::entry::Item;
 use twinrun_shard::rows::OutboundKey;
 use twinrun_shard::sends::Sending;
 
-use super::action::{Action, StreamMessage};
+use super::action::Action;
 use super::proposal::Proposal;
 use super::timing::{ACKNOWLEDGE_EVERY, ACKNOWLEDGE_UNFINISHED_AFTER, OFFER_AGAIN};
 
@@ -234,8 +234,7 @@ impl Stream {
     }
 
     fn offer(&self, batch: &Proven<Batch>) -> Action {
-        let message = StreamMessage::Offer(batch.clone());
-        Action::Ask { to: self.to, silences: self.silences, message }
+        Action::Offer { silences: self.silences, batch: batch.clone() }
     }
 
     fn window_sends(&self) -> u64 {

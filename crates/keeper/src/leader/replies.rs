@@ -1,28 +1,29 @@
-//! Answers clients. A committed invocation's reply waits for its direct sends.
+//! Answers clients. An outcome is given at once, and the proof of its direct sends follows.
 //!
-//! That they have committed is never the leader's word. The reply either carries their receivers'
-//! proven receipts, or is asked of the log again once the sending shard's replicas know the answer.
+//! That they have committed is never the leader's word. The client gets their receivers' proven
+//! receipts, mostly from the receivers themselves. Failing those, the outcome is asked of the log
+//! again once the sending shard's replicas know the answer.
 
-use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 
 use smallvec::SmallVec;
-use twinrun_proto::client::{Receipts, Reply, Sends};
+use twinrun_proto::client::{Reply, Sends};
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::fault::{FaultKind, Faults};
 use twinrun_proto::positions::Positions;
 use twinrun_proto::proof::{Concluded, End, Proven, Reading};
-use twinrun_proto::stream::Receipt;
+use twinrun_proto::stream::{Batch, Receipt};
 use twinrun_proto::{Entity, InvocationId, Moment, Seal, ShardId};
 use twinrun_shard::entry::Item;
 use twinrun_shard::rows::OutstandingKey;
 use twinrun_shard::sends::sends_of;
 
-use super::action::Action;
+use super::action::{Action, Waiters};
+use super::awaited::Awaited;
 use super::load::Load;
 use super::proposal::Proposal;
-use super::timing::{FORGET_REPLY_AFTER, TELL_PENDING_AFTER, WAITING_REPLY_COUNTS_FOR};
-use crate::lane::Asker;
+use super::timing::{FORGET_REPLY_AFTER, SWEEP_REPLIES_EVERY, WAITING_REPLY_COUNTS_FOR};
+use crate::lane::{Asker, Caller};
 use crate::{Map, tighten};
 
 pub type Askers = SmallVec<[Asker; 1]>;
@@ -42,21 +43,23 @@ pub enum Known<'a> {
     Pending,
 }
 
+/// Callers that have an outcome whose sends are pending.
 struct Waiting {
-    owed: Owed,
-    /// How many of the askers have been told that a send is pending.
-    told: usize,
+    entity: Entity,
+    askers: Askers,
+    /// Whether the first asker is the one that the offers name, whom the receivers tell.
+    is_named: bool,
     sends_left: usize,
-    /// `None` once a send has ended with no receipt to show for it.
-    receipts: Option<Receipts>,
+    /// A send has ended with no receipt to show for it.
+    needs_recall: bool,
     since: Moment,
     is_counted: bool,
 }
 
 pub struct Replies {
-    waiting: Map<InvocationId, Box<Waiting>>,
-    /// By receiver: the sends that are waited for, in order of position.
-    awaited: Map<ShardId, VecDeque<(u64, InvocationId)>>,
+    waiting: Map<InvocationId, Waiting>,
+    /// By receiver.
+    awaited: Map<ShardId, Awaited<(InvocationId, Option<Caller>)>>,
     counted: usize,
     sweep_at: Moment,
     faults: Faults,
@@ -75,15 +78,27 @@ impl Replies {
         Self { waiting, awaited, counted, sweep_at, faults }
     }
 
-    /// For an invocation that has just ended.
-    pub fn conclude(&mut self, now: Moment, owed: Owed, actions: &mut Vec<Action>) {
-        let Concluded { id, ref conclusion, ref sends } = owed.outcome.statement;
+    /// For an invocation that has just ended. `caller` names its first asker.
+    pub fn conclude(
+        &mut self,
+        now: Moment,
+        owed: Owed,
+        caller: Option<Caller>,
+        actions: &mut Vec<Action>,
+    ) {
+        let Owed { outcome, entity, askers } = owed;
+        let Concluded { id, ref conclusion, ref sends } = outcome.statement;
         if *sends != Sends::Pending {
-            return self.give(owed, Receipts::new(), actions);
+            return self.give(outcome, &entity, &askers, actions);
         }
-        let sends_left = sends_of(conclusion).map(|send| self.await_send(send, id)).count();
-        let waiting = Waiting { sends_left, is_counted: true, ..Waiting::new(now, owed) };
-        self.waiting.insert(id, Box::new(waiting));
+        let mut waiting =
+            Waiting { is_named: true, is_counted: true, ..Waiting::new(now, entity, askers) };
+        for OutstandingKey { to, position } in sends_of(conclusion) {
+            self.awaited.entry(to).or_default().insert(position, (id, caller));
+            waiting.sends_left += 1;
+        }
+        self.give(outcome, &waiting.entity, &waiting.askers, actions);
+        self.waiting.insert(id, waiting);
         self.counted += 1;
     }
 
@@ -91,93 +106,109 @@ impl Replies {
     pub fn repeat<'a>(
         &mut self,
         now: Moment,
-        owed: Owed,
+        Owed { outcome, entity, askers }: Owed,
         mut known: impl FnMut(OutstandingKey) -> Result<Known<'a>, Damaged>,
         sinks: Sinks,
     ) -> Result<(), Damaged> {
-        let Concluded { id, ref conclusion, ref sends } = owed.outcome.statement;
-        if *sends != Sends::Pending {
-            self.give(owed, Receipts::new(), sinks.actions);
+        let Concluded { id, ref conclusion, ref sends } = outcome.statement;
+        let (is_pending, sends) =
+            (*sends == Sends::Pending, sends_of(conclusion).collect::<Vec<_>>());
+        self.give(outcome, &entity, &askers, sinks.actions);
+        if !is_pending {
             return Ok(());
         }
-        let sends = sends_of(conclusion).map(|send| Ok((send, known(send)?)));
-        let sends = sends.collect::<Result<Vec<_>, Damaged>>()?;
-        if let Some(waiting) = self.waiting.get_mut(&id) {
-            waiting.owed.askers.extend(owed.askers);
-            return Ok(());
-        }
-        let mut waiting = Waiting::new(now, owed);
-        for (send, known) in sends {
-            match known {
-                Known::Committed(receipt) => waiting.note_end(Some(receipt)),
-                Known::Settled => waiting.note_end(None),
-                Known::Pending => {
-                    waiting.sends_left += 1;
-                    self.await_send(send, id);
+        let (mut waiting, mut pending, mut given) =
+            (Waiting::new(now, entity, askers), Vec::new(), Vec::new());
+        for send in sends {
+            match known(send)? {
+                Known::Committed(_) if given.contains(&send.to) => {}
+                Known::Committed(receipt) => {
+                    given.push(send.to);
+                    sinks.actions.push(Action::Receipt(waiting.askers[..].into(), receipt.clone()));
                 }
+                Known::Settled => waiting.needs_recall = true,
+                Known::Pending => pending.push(send),
             }
         }
-        match waiting.sends_left {
-            0 => self.finish(waiting, sinks.proposal, sinks.actions),
-            _ => _ = self.waiting.insert(id, Box::new(waiting)),
+        if let Some(earlier) = self.waiting.get_mut(&id) {
+            // A send that ended before this repeat may have no receipt that can still be given.
+            earlier.needs_recall |= waiting.needs_recall || pending.len() > earlier.sends_left;
+            earlier.is_named &=
+                earlier.askers.first().is_some_and(|it| !waiting.askers.contains(it));
+            waiting.askers.retain(|asker| !earlier.askers.contains(asker));
+            earlier.askers.extend(waiting.askers);
+        } else if pending.is_empty() {
+            waiting.finish(id, sinks.proposal);
+        } else {
+            waiting.sends_left = pending.len();
+            for OutstandingKey { to, position } in pending {
+                self.awaited.entry(to).or_default().insert(position, (id, None));
+            }
+            self.waiting.insert(id, waiting);
         }
         Ok(())
     }
 
-    /// These sends to `to` have ended: by this receipt, or else as the log now records.
+    /// The calls that wait for the sends of a batch.
+    pub fn waiters(&self, batch: &Batch) -> Waiters {
+        let awaited = self.awaited.get(&batch.stream.to).into_iter();
+        let waiter = |(position, (_, caller)): &(u64, (_, Option<Caller>))| {
+            Some((position - batch.first, (*caller)?))
+        };
+        awaited.flat_map(|awaited| awaited.within(batch.positions())).filter_map(waiter).collect()
+    }
+
+    /// These sends to `to` have ended. Either a receipt shows it, which the named callers of some
+    /// positions have been given already, or else the log now records it.
     pub fn note_ended(
         &mut self,
         now: Moment,
         (to, positions): (ShardId, &Positions),
-        receipt: Option<&Proven<Receipt>>,
+        receipt: Option<(&Proven<Receipt>, &Positions)>,
         sinks: Sinks,
     ) {
         let Some(awaited) = self.awaited.get_mut(&to) else { return };
-        let mut ended = SmallVec::<[InvocationId; 16]>::new();
-        for range in positions.ranges() {
-            let place = |position| awaited.partition_point(|(it, _)| *it < position);
-            let places = place(range.start)..place(range.end);
-            ended.extend(awaited.drain(places).map(|(_, id)| id));
-        }
-        for id in ended {
-            let Entry::Occupied(mut entry) = self.waiting.entry(id) else { continue };
-            entry.get_mut().note_end(receipt);
-            entry.get_mut().sends_left -= 1;
-            if entry.get().sends_left == 0 {
-                let waiting = entry.remove();
+        let mut untold = SmallVec::new();
+        awaited.take(positions, |position, (id, _)| {
+            let Entry::Occupied(mut entry) = self.waiting.entry(id) else { return };
+            let waiting = entry.get_mut();
+            match receipt {
+                Some((_, told)) => {
+                    let is_told = waiting.is_named && told.contains(position);
+                    untold.extend(waiting.askers.iter().skip(is_told.into()).copied());
+                }
+                None => waiting.needs_recall = true,
+            }
+            waiting.sends_left -= 1;
+            if waiting.sends_left == 0 {
                 if waiting.is_counted {
                     self.counted -= 1;
                     sinks.load.note_finished(now - waiting.since);
                 }
-                self.finish(*waiting, sinks.proposal, sinks.actions);
+                entry.remove().finish(id, sinks.proposal);
             }
+        });
+        if let Some((receipt, _)) = receipt.filter(|_| !untold.is_empty()) {
+            sinks.actions.push(Action::Receipt(untold, receipt.clone()));
         }
     }
 
-    pub fn poll(&mut self, now: Moment, actions: &mut Vec<Action>) {
+    pub fn poll(&mut self, now: Moment) {
         if now < self.sweep_at {
             return;
         }
-        self.sweep_at = now + TELL_PENDING_AFTER / 2;
+        self.sweep_at = now + SWEEP_REPLIES_EVERY;
         tighten(&mut self.waiting);
         let before = self.waiting.len();
         self.waiting.retain(|_, waiting| {
-            let (waited, Owed { outcome, entity, askers }) = (now - waiting.since, &waiting.owed);
-            if waited > TELL_PENDING_AFTER {
-                for asker in &askers[waiting.told..] {
-                    let reply = concluded(&self.faults, entity, outcome.clone(), Receipts::new());
-                    actions.push(Action::Reply(*asker, reply));
-                }
-                waiting.told = askers.len();
-            }
-            if waited > WAITING_REPLY_COUNTS_FOR {
+            if now - waiting.since > WAITING_REPLY_COUNTS_FOR {
                 self.counted -= usize::from(std::mem::take(&mut waiting.is_counted));
             }
-            waited < FORGET_REPLY_AFTER
+            now - waiting.since < FORGET_REPLY_AFTER
         });
         if self.waiting.len() < before {
             for awaited in self.awaited.values_mut() {
-                awaited.retain(|(_, id)| self.waiting.contains_key(id));
+                awaited.retain(|(id, _)| self.waiting.contains_key(id));
             }
         }
     }
@@ -201,66 +232,45 @@ impl Replies {
         Action::Reply(asker, Reply::Read(reading))
     }
 
-    fn await_send(&mut self, OutstandingKey { to, position }: OutstandingKey, id: InvocationId) {
-        let awaited = self.awaited.entry(to).or_default();
-        match awaited.back() {
-            Some((last, _)) if *last > position => {
-                awaited.insert(awaited.partition_point(|(it, _)| *it < position), (position, id));
+    fn give(
+        &self,
+        outcome: Proven<Concluded>,
+        entity: &Entity,
+        askers: &[Asker],
+        actions: &mut Vec<Action>,
+    ) {
+        for (asker, mut outcome) in askers.iter().zip(std::iter::repeat_n(outcome, askers.len())) {
+            if let Some(hit) = self.faults.chance(FaultKind::FlipReply, Some(entity)) {
+                let conclusion = &mut outcome.statement.conclusion;
+                match &mut conclusion.end {
+                    End::Committed { result, .. } => *result = hit.corrupt(result),
+                    _ => conclusion.attempts ^= 1,
+                }
             }
-            _ => awaited.push_back((position, id)),
+            actions.push(Action::Reply(*asker, Reply::Concluded(outcome)));
         }
-    }
-
-    fn finish(&self, waiting: Waiting, proposal: &mut Proposal, actions: &mut Vec<Action>) {
-        let Waiting { owed, receipts, .. } = waiting;
-        if let Some(receipts) = receipts {
-            return self.give(owed, receipts, actions);
-        }
-        for asker in owed.askers {
-            let (entity, id) = (owed.entity.clone(), owed.outcome.statement.id);
-            proposal.ask(asker, Item::Recall { entity, id, nonce: Seal::default() });
-        }
-    }
-
-    fn give(&self, owed: Owed, receipts: Receipts, actions: &mut Vec<Action>) {
-        let Owed { outcome, entity, mut askers } = owed;
-        let Some(last) = askers.pop() else { return };
-        for asker in askers {
-            let reply = concluded(&self.faults, &entity, outcome.clone(), receipts.clone());
-            actions.push(Action::Reply(asker, reply));
-        }
-        actions.push(Action::Reply(last, concluded(&self.faults, &entity, outcome, receipts)));
     }
 }
 
 impl Waiting {
-    fn new(since: Moment, owed: Owed) -> Self {
-        let receipts = Some(Receipts::new());
-        Self { owed, told: 0, sends_left: 0, receipts, since, is_counted: false }
-    }
-
-    fn note_end(&mut self, receipt: Option<&Proven<Receipt>>) {
-        match (&mut self.receipts, receipt) {
-            (Some(receipts), Some(receipt)) if receipts.contains(receipt) => {}
-            (Some(receipts), Some(receipt)) => receipts.push(receipt.clone()),
-            _ => self.receipts = None,
+    fn new(since: Moment, entity: Entity, askers: Askers) -> Self {
+        Self {
+            entity,
+            askers,
+            is_named: false,
+            sends_left: 0,
+            needs_recall: false,
+            since,
+            is_counted: false,
         }
     }
-}
 
-/// The reply, after an injected fault has had its chance.
-fn concluded(
-    faults: &Faults,
-    entity: &Entity,
-    mut outcome: Proven<Concluded>,
-    receipts: Receipts,
-) -> Reply {
-    if let Some(hit) = faults.chance(FaultKind::FlipReply, Some(entity)) {
-        let conclusion = &mut outcome.statement.conclusion;
-        match &mut conclusion.end {
-            End::Committed { result, .. } => *result = hit.corrupt(result),
-            _ => conclusion.attempts ^= 1,
+    fn finish(self, id: InvocationId, proposal: &mut Proposal) {
+        for asker in self.askers.into_iter().filter(|_| self.needs_recall) {
+            proposal.ask(
+                asker,
+                Item::Recall { entity: self.entity.clone(), id, nonce: Seal::default() },
+            );
         }
     }
-    Reply::Concluded { outcome, receipts }
 }

@@ -26,10 +26,10 @@ pub const RETRY_PARKED: Backoff = Backoff::new(ms(250), ms(60_000));
 /// A send that has waited this long is listed for an operator, whatever it waits for.
 pub const LIST_SEND_AFTER: Duration = ms(5000);
 
-/// After this long, callers are told that the invocation is committed and a send is pending.
-pub const TELL_PENDING_AFTER: Duration = ms(100);
+/// How often the replies that wait for sends are checked against the next two limits.
+pub const SWEEP_REPLIES_EVERY: Duration = ms(100);
 /// For this long, a reply that waits for its sends counts as work in hand, so that a slow receiver
 /// slows its senders. A longer wait means a blocked entity, which must not take others' room.
 pub const WAITING_REPLY_COUNTS_FOR: Duration = ms(1000);
-/// After this long, a reply is dropped. A caller that still waits asks again.
+/// After this long, a caller that waits for its sends is forgotten. If it still waits, it asks again.
 pub const FORGET_REPLY_AFTER: Duration = ms(5000);
