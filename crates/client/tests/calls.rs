@@ -70,7 +70,15 @@ impl Rig {
         let keeper = |n| {
             let name = format!("keeper-{n}");
             let (name, machine) = (name.as_str().into(), name.as_str().into());
-            Node { name, machine, role: Role::Keeper, address: "".into(), zone: None, build: None }
+            Node {
+                name,
+                machine,
+                role: Role::Keeper,
+                address: "".into(),
+                zone: None,
+                build: None,
+                versions: Default::default(),
+            }
         };
         let view = View::founding(Shape { copies: 3, shards: 1 }, (0..3).map(keeper).collect());
         let mut rig = Self { calls: Calls::new(Arc::new(view), 1), now: Moment(0) };

@@ -147,6 +147,12 @@ impl Cluster {
         Ok(child.wait()?)
     }
 
+    /// Changes the command with which a node is started from now on.
+    pub fn set_command(&mut self, name: &str, argv: &[String]) {
+        let nodes = self.manifest.nodes.iter_mut();
+        nodes.filter(|node| node.name == name).for_each(|node| node.argv = argv.to_vec());
+    }
+
     /// Kills the node if it runs, and starts it again. It does not wait until the node serves.
     pub fn restart(&mut self, name: &str) -> anyhow::Result<()> {
         let Member { argv, log, data_dir, .. } = self.manifest.node(name)?.clone();

@@ -120,7 +120,15 @@ impl Config {
         let keeper = |Founder { name, address, zone }| {
             // It says which machine it is really on when it joins.
             let machine = Name::clone(&name);
-            Node { name, role: Role::Keeper, address, machine, zone, build: None }
+            Node {
+                name,
+                role: Role::Keeper,
+                address,
+                machine,
+                zone,
+                build: None,
+                versions: Default::default(),
+            }
         };
         View::dealt(self.copies, slots, self.founders.iter().cloned().map(keeper).collect())
     }

@@ -8,6 +8,7 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use twinrun_proto::NodeId;
+use twinrun_proto::version::Version;
 use twinrun_proto::view::Role;
 
 use crate::access::Evidence;
@@ -60,6 +61,8 @@ impl fmt::Display for Peer {
 
 pub struct Connection {
     pub purpose: Purpose,
+    /// The newest that both ends speak.
+    pub version: Version,
     pub peer: Peer,
     /// If a node dialled this link to us, the address at which that node is reached.
     pub dialled_from: Option<String>,
@@ -72,7 +75,7 @@ pub struct Connection {
 impl Connection {
     pub(crate) fn new(
         mut stream: Stream,
-        purpose: Purpose,
+        (purpose, version): (Purpose, Version),
         evidence: Evidence,
         node: Option<Node>,
     ) -> Self {
@@ -84,7 +87,15 @@ impl Connection {
             Evidence::Certificate(_, identity) => Peer::Node(identity.clone()),
             Evidence::Token(_, scope) => Peer::Client(*scope),
         };
-        Self { purpose, peer, dialled_from: None, stream: Box::new(stream), evidence, node }
+        Self {
+            purpose,
+            version,
+            peer,
+            dialled_from: None,
+            stream: Box::new(stream),
+            evidence,
+            node,
+        }
     }
 
     /// A second handle on the socket, with which another thread can shut the link down.

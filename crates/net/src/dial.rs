@@ -9,6 +9,7 @@ use rustls::pki_types::ServerName;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
+use twinrun_proto::version::Versions;
 use twinrun_proto::view::Role;
 use twinrun_proto::{HistoryId, NodeId};
 
@@ -122,9 +123,12 @@ impl Dialer {
 
         let history = self.history();
         let address = node.map(|node| node.address().to_owned());
-        hello::write(&mut stream, &Hello { purpose, token, history, address }).await?;
-        hello::read::<Welcome>(&mut stream).await?.flatten().map_err(DialError::Rejected)?;
-        Ok(Connection::new(stream, purpose, evidence, node.cloned()))
+        let ours = node.map_or(Versions::OF_THIS_BUILD, Node::versions);
+        hello::write(&mut stream, ours, &Hello { purpose, token, history, address }).await?;
+        let answer = hello::read::<Welcome>(&mut stream, ours).await?;
+        let version = answer.and_then(|(version, welcome)| welcome.map(|()| version));
+        let version = version.map_err(DialError::Rejected)?;
+        Ok(Connection::new(stream, (purpose, version), evidence, node.cloned()))
     }
 }
 

@@ -10,6 +10,7 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::task::AbortHandle;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
+use twinrun_proto::version::Version;
 use twinrun_proto::view::Role;
 
 use crate::access::{Access, Evidence};
@@ -102,19 +103,21 @@ async fn greet(node: &Node, socket: TcpStream) -> anyhow::Result<Connection> {
     let access = node.access();
     let tls = TlsAcceptor::from(access.credentials.server.clone());
     let mut stream = Stream::from(tls.accept(prepare(socket)?).await?);
-    let admitted = hello::read(&mut stream).await?.and_then(|hello: Hello| {
+    let ours = node.versions();
+    let admitted = hello::read::<Hello>(&mut stream, ours).await?.and_then(|(version, hello)| {
         let evidence = authenticate(&access, &stream, &hello)?;
+        check_version(node, &evidence, version)?;
         check_purpose(&access, &evidence, hello.purpose)?;
-        Ok((hello, evidence))
+        Ok((hello, evidence, version))
     });
     let admitted = match admitted {
         Ok(caller) => check_history(node, &caller.0, &caller.1).await.map(|()| caller),
         refused => refused,
     };
     let welcome: Welcome = admitted.as_ref().map(drop).map_err(String::clone);
-    hello::write(&mut stream, &welcome).await?;
-    let (hello, evidence) = admitted.map_err(|why| anyhow!(why))?;
-    let mut link = Connection::new(stream, hello.purpose, evidence, Some(node.clone()));
+    hello::write(&mut stream, ours, &welcome).await?;
+    let (hello, evidence, version) = admitted.map_err(|why| anyhow!(why))?;
+    let mut link = Connection::new(stream, (hello.purpose, version), evidence, Some(node.clone()));
     link.dialled_from = hello.address;
     Ok(link)
 }
@@ -126,6 +129,16 @@ fn authenticate(access: &Access, stream: &Stream, hello: &Hello) -> Result<Evide
     let token = hello.token.as_ref().ok_or("a token is needed")?.digest();
     let scope = access.scope_of(token).ok_or("the token is not one of this cluster's")?;
     Ok(Evidence::Token(token, scope))
+}
+
+/// A client may stay on an older version. A node may not, once the cluster has left that version.
+fn check_version(node: &Node, caller: &Evidence, version: Version) -> Result<(), String> {
+    match (caller, node.cluster_version()) {
+        (Evidence::Certificate(..), Some(cluster)) if version < cluster => Err(format!(
+            "the cluster is at version {cluster}, which the caller does not speak: run a newer build"
+        )),
+        _ => Ok(()),
+    }
 }
 
 async fn check_history(node: &Node, hello: &Hello, caller: &Evidence) -> Result<(), String> {

@@ -12,6 +12,7 @@ use tokio_rustls::TlsAcceptor;
 use twinrun_proto::catalog::Catalog;
 use twinrun_proto::fault::Faults;
 use twinrun_proto::names::check_identifier;
+use twinrun_proto::version::{Version, Versions};
 use twinrun_proto::view::{self, Role};
 use twinrun_proto::{BuildId, HistoryId, Incarnation, Name, NodeId};
 
@@ -52,6 +53,9 @@ pub struct NodeArgs {
     /// Let an admin token inject faults into this node. Never set this in production.
     #[arg(long)]
     pub allow_faults: bool,
+    /// Also speak the next version, as a later build would, to rehearse an upgrade.
+    #[arg(long, hide = true, requires = "allow_faults")]
+    pub next_version: bool,
 }
 
 fn address(text: &str) -> Result<String, String> {
@@ -64,6 +68,8 @@ pub struct Node(Arc<Shared>);
 
 struct Shared {
     description: view::Node,
+    /// Only a keeper knows it.
+    cluster_version: watch::Sender<Option<Version>>,
     listen: SocketAddr,
     _reserved: Option<TcpSocket>,
     seeds: Vec<String>,
@@ -115,9 +121,12 @@ impl Node {
         zone.iter().try_for_each(|zone| check_identifier("zone", zone))?;
 
         let name = identity.name.clone();
+        let versions = Versions::OF_THIS_BUILD;
+        let versions = if args.next_version { versions.and_the_next() } else { versions };
         let faults = Faults::new(rand::random());
         Ok(Self(Arc::new(Shared {
-            description: view::Node { name, role, address, machine, zone, build: None },
+            description: view::Node { name, role, address, machine, zone, build: None, versions },
+            cluster_version: watch::Sender::default(),
             listen,
             _reserved: reserved,
             seeds,
@@ -155,6 +164,21 @@ impl Node {
 
     pub fn incarnation(&self) -> Incarnation {
         self.0.incarnation
+    }
+
+    pub fn versions(&self) -> Versions {
+        self.0.description.versions
+    }
+
+    pub(crate) fn cluster_version(&self) -> Option<Version> {
+        *self.0.cluster_version.borrow()
+    }
+
+    /// From now on, nodes that speak only older versions are refused. Fails if this node is one.
+    pub fn adopt_version(&self, cluster: Version) -> anyhow::Result<()> {
+        self.versions().check(cluster).map_err(anyhow::Error::msg)?;
+        self.0.cluster_version.send_replace(Some(cluster));
+        Ok(())
     }
 
     /// What this node tells the directory when it joins.

@@ -6,9 +6,6 @@ use bytes::Bytes;
 use postcard::ser_flavors::Flavor;
 use serde::{Deserialize, Serialize};
 
-/// The version of every message format. Both ends state it when a link opens.
-pub const WIRE_VERSION: u16 = 4;
-
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("malformed data: {0}")]
 pub struct Malformed(#[from] postcard::Error);

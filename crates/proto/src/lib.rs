@@ -9,6 +9,7 @@
 //! | [`stream`] | how sends travel between shards |
 //! | [`client`], [`admin`], [`activity`], [`worker`] | messages to and from keepers |
 //! | [`history`], [`slots`] | which cluster this is, and which shard holds an entity |
+//! | [`version`] | which builds can work together |
 //! | [`view`] | the directory's picture of the cluster |
 //! | [`divergence`], [`difference`], [`evidence`] | what is said of copies that disagreed |
 //! | [`incident`] | what a worker says of a request that stopped it |
@@ -42,6 +43,7 @@ pub mod slots;
 pub mod stream;
 pub mod tape;
 pub mod time;
+pub mod version;
 pub mod view;
 pub mod word;
 pub mod worker;

@@ -9,6 +9,7 @@ use crate::evidence::Evidence;
 use crate::history::Beginning;
 use crate::outcome::AttemptId;
 use crate::slots::SlotMap;
+use crate::version::{Version, Versions};
 use crate::{BuildId, Entity, HistoryId, MachineId, Name, NodeId, Seal, ShardId, Timestamp};
 
 /// How many keepers hold each shard.
@@ -22,6 +23,8 @@ pub struct View {
     pub beginning: Beginning,
     /// 0 for the view that a cluster is founded with, and higher after each change.
     pub version: u64,
+    /// The cluster's version of the protocol, which every node speaks.
+    pub protocol: Version,
     pub shape: Shape,
     pub slots: SlotMap,
     pub nodes: BTreeMap<NodeId, Node>,
@@ -107,6 +110,8 @@ pub struct Node {
     pub zone: Option<Name>,
     /// The build that a worker ran when it last joined.
     pub build: Option<BuildId>,
+    /// What it spoke when it last joined.
+    pub versions: Versions,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -211,6 +216,8 @@ pub enum Change {
         machine: Name,
     },
     ClearAlarm,
+    /// Raises the cluster's version, if every node speaks this one.
+    FinishUpgrade(Version),
     /// Makes a build run every entity, which ends any trial.
     ActivateBuild(BuildId),
     TryBuild(Trial),
@@ -261,8 +268,8 @@ impl Trial {
 impl Node {
     /// A node on a machine of the same name, with no address, zone or build.
     pub fn named(name: &str, role: Role) -> Self {
-        let (address, zone, build) = Default::default();
-        Self { name: name.into(), role, address, machine: name.into(), zone, build }
+        let (address, zone, build, versions) = Default::default();
+        Self { name: name.into(), role, address, machine: name.into(), zone, build, versions }
     }
 
     pub fn id(&self) -> NodeId {
@@ -294,6 +301,7 @@ impl View {
             history: HistoryId::default(),
             beginning: Beginning::Empty,
             version: 0,
+            protocol: Versions::OF_THIS_BUILD.newest,
             shape: Shape { copies, shards: slots.roots() },
             slots,
             placement: shards.map(|shard| (shard, place(shard))).collect(),

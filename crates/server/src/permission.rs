@@ -77,8 +77,7 @@ mod tests {
         ];
         let admin = |ask| Ask::Admin(Box::new(ask));
         let join = |role, name: &str| {
-            let (address, machine, zone, build) = Default::default();
-            let node = Node { name: name.into(), role, address, machine, zone, build };
+            let node = Node::named(name, role);
             admin(AdminAsk::Directory(Change::Join(node)))
         };
         let entity: Entity = "account/alice".parse().unwrap();

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use tokio::sync::watch;
 use tokio::time::timeout;
 use twinrun_client::Client;
 use twinrun_net::{Listener, Node, Purpose, Retries, shutdown_signal};
@@ -34,6 +35,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
     let data_dir = DataDir::at(&args.data_dir);
     let past = data_dir.past(&node.identity(), &config)?;
+    if let Past::Member(view) = &past {
+        node.adopt_version(view.protocol)?;
+    }
     // The ports stay closed while this loads, which tells the peers not to wait for us. A folder
     // that holds nothing is left untouched until the keeper has a history.
     let storage = (past != Past::Nothing).then(|| open_storage(&args, &node)).transpose()?;
@@ -75,9 +79,12 @@ async fn serve(
     let http = http::Server::start(args, http_listener, &node, &lanes)?;
     tokio::spawn(deal_links(listener, node.clone(), lanes.clone()));
     tokio::spawn(data_dir.keep_view(lanes.watch_view()));
-    tokio::spawn(join(node, view));
+    tokio::spawn(join(node.clone(), view));
 
-    told_to_stop.await;
+    tokio::select! {
+        () = told_to_stop => {}
+        left_behind = follow_version(&node, lanes.watch_view()) => return left_behind,
+    }
     tracing::info!("draining");
     let drain = async {
         lanes.drain().await;
@@ -90,6 +97,14 @@ async fn serve(
         () = shutdown_signal() => tracing::warn!("stopping at once"),
     }
     Ok(())
+}
+
+/// Fails if the cluster moves to a version that this build does not speak.
+async fn follow_version(node: &Node, mut views: watch::Receiver<Arc<View>>) -> anyhow::Result<()> {
+    loop {
+        node.adopt_version(views.borrow_and_update().protocol)?;
+        views.changed().await?;
+    }
 }
 
 async fn deal_links(mut listener: Listener, node: Node, lanes: Lanes) {

@@ -50,7 +50,15 @@ pub struct Tally {
 
 pub(crate) fn node(name: Name, role: Role, machine: Name) -> Node {
     let build = (role == Role::Worker).then_some(BuildId(1));
-    Node { address: format!("{name}:7400"), name, role, machine, zone: None, build }
+    Node {
+        address: format!("{name}:7400"),
+        name,
+        role,
+        machine,
+        zone: None,
+        build,
+        versions: Default::default(),
+    }
 }
 
 impl Cluster {

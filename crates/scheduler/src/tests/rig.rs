@@ -52,7 +52,15 @@ pub struct Rig {
 
 pub fn node(name: &str, role: Role, machine: &str, build: Option<u64>) -> Node {
     let (name, machine, build) = (name.into(), machine.into(), build.map(BuildId));
-    Node { name, role, address: "127.0.0.1:1".into(), machine, zone: None, build }
+    Node {
+        name,
+        role,
+        address: "127.0.0.1:1".into(),
+        machine,
+        zone: None,
+        build,
+        versions: Default::default(),
+    }
 }
 
 impl Rig {

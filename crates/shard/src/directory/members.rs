@@ -12,6 +12,7 @@ pub fn join(view: &mut View, node: &Node, at: Timestamp) -> Result<(), String> {
         .and(check_key("address", &node.address))
         .and(node.zone.as_ref().map_or(Ok(()), |zone| check_key("zone", zone)))
         .map_err(|bad| bad.to_string())?;
+    node.versions.check(view.protocol)?;
     if let Some(known) = view.nodes.get(&node.id()) {
         check_return(view, known, node)?;
     }

@@ -9,6 +9,7 @@ mod quarantine;
 mod seats;
 #[cfg(test)]
 mod tests;
+mod upgrade;
 
 use twinrun_proto::Timestamp;
 use twinrun_proto::names::check_policy_name;
@@ -33,6 +34,7 @@ pub fn apply(view: &mut View, change: &Change, at: Timestamp) -> Result<(), Stri
             view.alarm = None;
             Ok(())
         }
+        Change::FinishUpgrade(version) => upgrade::finish(view, *version),
         Change::ActivateBuild(build) => builds::activate(view, *build),
         Change::TryBuild(trial) => builds::start_trial(view, *trial),
         Change::RollBack(build) => builds::roll_back(view, *build),

@@ -3,6 +3,7 @@ use std::time::Duration;
 use twinrun_proto::evidence::{Charge, Evidence, Testimony};
 use twinrun_proto::outcome::{AttemptId, Execution, Member};
 use twinrun_proto::request::{Origin, Request};
+use twinrun_proto::version::Versions;
 use twinrun_proto::view::{Change, Node, Role, Seat, Shape, Trial, Trust, View};
 use twinrun_proto::{BuildId, MachineId, NodeId, Seal, ShardId, Timestamp};
 
@@ -19,7 +20,15 @@ struct Directory {
 
 fn node(name: &str, role: Role, build: Option<u64>) -> Node {
     let (name, machine, build) = (name.into(), name.into(), build.map(BuildId));
-    Node { name, role, address: "127.0.0.1:1".into(), machine, zone: None, build }
+    Node {
+        name,
+        role,
+        address: "127.0.0.1:1".into(),
+        machine,
+        zone: None,
+        build,
+        versions: Default::default(),
+    }
 }
 
 fn member(worker: usize) -> Member {
@@ -241,4 +250,24 @@ fn a_holder_that_has_stayed_is_not_unseated_by_a_late_resignation() {
     directory.refuse(Change::Resign { at, to }, "not being vacated");
     directory.accept(Change::Filled(at));
     assert_eq!(directory.view.placement[&shard], before);
+}
+
+#[test]
+fn the_version_rises_only_once_every_node_speaks_the_next() {
+    let mut directory = Directory::new(6);
+    let (old, new) = (Versions::OF_THIS_BUILD, Versions::OF_THIS_BUILD.and_the_next());
+    let nodes: Vec<Node> = directory.view.nodes.values().cloned().collect();
+    let join = |node: &Node, versions| Change::Join(Node { versions, ..node.clone() });
+    for node in &nodes {
+        directory.refuse(Change::FinishUpgrade(new.newest), &node.name);
+        directory.accept(join(node, new));
+    }
+    directory.accept(join(&nodes[0], old));
+    directory.refuse(Change::FinishUpgrade(new.newest), "1 of the nodes");
+    directory.refuse(join(&nodes[0], Versions { oldest: new.newest, ..new }), "first upgrade");
+    directory.accept(join(&nodes[0], new));
+    directory.accept(Change::FinishUpgrade(new.newest));
+    assert_eq!(directory.view.protocol, new.newest);
+    directory.refuse(join(&nodes[0], old), "run a newer build");
+    directory.refuse(Change::FinishUpgrade(old.newest), "never goes back");
 }

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 
 use twinrun_proto::outcome::AttemptId;
 use twinrun_proto::slots::SlotMap;
+use twinrun_proto::version::{Version, Versions};
 use twinrun_proto::view::{
     Alarm, Builds, Node, Placement, Role, ServicePolicy, Shape, Standing, Strike, Trial, Trust,
     View,
@@ -17,6 +18,7 @@ pub fn view(old: released::View) -> View {
         history: Default::default(),
         beginning: Default::default(),
         version: old.version,
+        protocol: Version::FIRST,
         slots: SlotMap::unsplit(old.shape.shards),
         shape: shape(old.shape),
         nodes: each(old.nodes, node),
@@ -45,7 +47,8 @@ fn node(released::Node { name, role, address, machine, zone, build }: released::
         released::Role::Keeper => Role::Keeper,
         released::Role::Worker => Role::Worker,
     };
-    Node { name, role, address, machine, zone, build }
+    let versions = Versions { oldest: Version::FIRST, newest: Version::FIRST };
+    Node { name, role, address, machine, zone, build, versions }
 }
 
 fn placement(old: released::Placement) -> Placement {

@@ -17,6 +17,7 @@ mod service;
 mod settlements;
 mod status;
 mod target;
+mod upgrade;
 
 use serde::de::DeserializeOwned;
 use twinrun_client::{Client, Entity};
@@ -48,6 +49,8 @@ pub enum Command {
     Node(Remote<node::Args>),
     /// List, activate, try and roll back builds
     Build(Remote<build::Args>),
+    /// Show which versions the nodes speak, and finish a rolling upgrade
+    Upgrade(Remote<upgrade::Args>),
     /// Inject, list and clear faults
     Fault(Remote<fault::Args>),
     /// Make shards serve without replicas that are lost for good, at the risk of losing commits
@@ -81,6 +84,7 @@ pub fn run(command: Command) -> ! {
         Command::Machine(remote) => remote.run(machine::run),
         Command::Node(remote) => remote.run(node::run),
         Command::Build(remote) => remote.run(build::run),
+        Command::Upgrade(remote) => remote.run(upgrade::run),
         Command::Fault(remote) => remote.run(fault::run),
         Command::Recover(remote) => remote.run(recover::run),
     })
