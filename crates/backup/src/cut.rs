@@ -5,6 +5,8 @@
 //!
 //! - the receiver has used no position that the sender has not given out, and
 //! - each position that the sender has given out is used at the receiver, or is still in the outbox.
+//!
+//! Each slot must also have exactly one owner, which it has not at the handover of a split.
 
 use twinrun_keeper::image::first_position;
 use twinrun_proto::ShardId;
@@ -19,6 +21,8 @@ pub enum Inconsistent {
     MadeUp { from: ShardId, to: ShardId },
     #[error("the cut is inconsistent: sends from shard {from} to shard {to} are in neither")]
     Lost { from: ShardId, to: ShardId },
+    #[error("the cut is inconsistent: shard {0} has split or handed slots over meanwhile")]
+    Split(ShardId),
 }
 
 /// What has become of a send whose batch its sender still keeps.
@@ -36,6 +40,7 @@ pub struct Cut(Vec<Survey>);
 impl Cut {
     /// `surveys` is in the order of the shards.
     pub fn check(surveys: Vec<Survey>) -> Result<Self, Inconsistent> {
+        check_owners(&surveys)?;
         for sender in &surveys {
             for receiver in &surveys {
                 check_pair(sender, receiver)?;
@@ -66,7 +71,7 @@ impl Cut {
             let sends = shard.sent.iter().flat_map(|(to, it)| it.sends.iter().map(|at| (*to, *at)));
             let is_untaken =
                 |&(to, position): &_| self.progress((shard.shard, to), position) != Progress::Taken;
-            shard.queued + sends.filter(is_untaken).count() as u64
+            shard.held().queued + sends.filter(is_untaken).count() as u64
         };
         self.0.iter().map(of_shard).sum()
     }
@@ -75,6 +80,15 @@ impl Cut {
 /// The positions that release 0.1 used, until a later stream has passed them.
 fn released(received: &Received) -> Option<&Positions> {
     received.latest.is_none_or(|(epoch, _)| epoch == Epoch::RELEASED).then_some(&received.released)
+}
+
+fn check_owners(surveys: &[Survey]) -> Result<(), Inconsistent> {
+    let is_adopted = surveys.iter().any(|it| it.sides[0].slots.is_none() && it.owned.is_some());
+    let misfit = surveys.iter().find(|it| {
+        it.owned != it.sides[usize::from(is_adopted)].slots
+            || it.child.iter().chain(it.sent.keys()).any(|to| usize::from(to.0) >= surveys.len())
+    });
+    misfit.map_or(Ok(()), |it| Err(Inconsistent::Split(it.shard)))
 }
 
 fn check_pair(sender: &Survey, receiver: &Survey) -> Result<(), Inconsistent> {
@@ -98,6 +112,7 @@ fn check_pair(sender: &Survey, receiver: &Survey) -> Result<(), Inconsistent> {
 #[cfg(test)]
 mod tests {
     use twinrun_keeper::image::Head;
+    use twinrun_proto::slots::SlotMap;
 
     use super::*;
     use crate::survey::Sent;
@@ -107,7 +122,8 @@ mod tests {
 
     /// The receiver has used positions 0 to 255, under release 0.1 or since.
     fn cut(is_released: bool, next: u64, sends: &[u64]) -> Result<Cut, Inconsistent> {
-        let [mut sender, mut receiver] = [FROM, TO].map(|it| Survey::new(it, 2, Head::default()));
+        let [mut sender, mut receiver] =
+            [FROM, TO].map(|it| Survey::new(it, &SlotMap::unsplit(2), None, Head::default()));
         sender.sent.insert(TO, Sent { next, sends: sends.to_vec(), others: Vec::new() });
         let received = receiver.received.entry(FROM).or_default();
         if is_released {

@@ -80,10 +80,14 @@ impl Backup {
             out.write_all(b"\n")
         };
         write(Line::Cut { format: FORMAT, summary: self.summary() })?;
-        for shard in self.manifest.slots.shards() {
+        for shard in self.manifest.shards() {
+            let survey = &self.cut.surveys()[usize::from(shard.0)];
             self.read_shard(shard)?.for_each_current(|rows| {
                 for row in rows {
-                    self.lines(Content::of(row)?)?.into_iter().try_for_each(&mut write)?;
+                    let content = Content::of(row)?;
+                    if survey.holds(row, &content)? {
+                        self.lines(content)?.into_iter().try_for_each(&mut write)?;
+                    }
                 }
                 Ok(())
             })?;

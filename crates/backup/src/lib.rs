@@ -62,13 +62,12 @@ impl Backup {
         let manifest = Manifest::read(dir)?;
         let survey = |shard| {
             let reader = read_shard(dir, &manifest, shard)?;
-            let mut survey = Survey::new(shard, manifest.slots.roots(), reader.head());
+            let mut survey = Survey::new(shard, &manifest.slots, manifest.split, reader.head());
             reader.for_each_current(|rows| survey.note(rows))?;
             anyhow::Ok(survey)
         };
-        let surveys = (0..manifest.slots.count()).into_par_iter().map(|shard| {
-            survey(ShardId(shard))
-                .with_context(|| format!("shard {shard} of the backup is damaged"))
+        let surveys = manifest.shards().collect::<Vec<_>>().into_par_iter().map(|shard| {
+            survey(shard).with_context(|| format!("shard {shard} of the backup is damaged"))
         });
         let cut = Cut::check(surveys.collect::<Result<_, _>>()?)?;
         Ok(Self { dir: dir.into(), manifest, cut })
@@ -86,11 +85,11 @@ impl Backup {
             history: history.map(|it| it.to_string()),
             taken: rfc3339(*taken),
             shards: slots.count(),
-            entities: total(|survey| survey.entities),
-            ids: total(|survey| survey.ids),
+            entities: total(|survey| survey.held().entities),
+            ids: total(|survey| survey.held().ids),
             sends_in_flight: self.cut.sends_in_flight(),
-            timers: total(|survey| survey.timers),
-            effects: total(|survey| survey.effects.len() as u64),
+            timers: total(|survey| survey.held().timers),
+            effects: total(|survey| survey.held().effects.len() as u64),
             bytes: total(|survey| survey.bytes),
         }
     }

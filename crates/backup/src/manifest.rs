@@ -7,9 +7,9 @@ use anyhow::{Context, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use twinrun_net::files;
-use twinrun_proto::slots::SlotMap;
+use twinrun_proto::slots::{SlotMap, Split};
 use twinrun_proto::view::ServicePolicy;
-use twinrun_proto::{HistoryId, Name, Seal, Timestamp};
+use twinrun_proto::{HistoryId, Name, Seal, ShardId, Timestamp};
 use twinrun_released::view as released;
 use twinrun_shard::migration;
 
@@ -26,6 +26,8 @@ pub struct Manifest {
     pub taken: Timestamp,
     pub copies: u8,
     pub slots: SlotMap,
+    /// A restored cluster carries on with it.
+    pub split: Option<Split>,
     pub services: BTreeMap<Name, ServicePolicy>,
     /// The seal of each shard's head.
     pub heads: Vec<Seal>,
@@ -48,6 +50,10 @@ struct Sealed<T> {
 }
 
 impl Manifest {
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> {
+        self.slots.shards().chain(self.split.map(|split| split.child))
+    }
+
     pub fn write(&self, dir: &Path) -> anyhow::Result<()> {
         let sealed = Sealed { format: FORMAT, backup: self, seal: Seal::of(self) };
         files::replace(&dir.join(FILE), serde_json::to_string_pretty(&sealed)? + "\n")
@@ -83,7 +89,16 @@ impl From<Format1> for Manifest {
         let policy = |(name, policy)| (name, migration::view::policy(policy));
         let (slots, services) =
             (SlotMap::unsplit(shape.shards), services.into_iter().map(policy).collect());
-        Self { cluster, history: None, taken, copies: shape.copies, slots, services, heads }
+        Self {
+            cluster,
+            history: None,
+            taken,
+            copies: shape.copies,
+            slots,
+            split: None,
+            services,
+            heads,
+        }
     }
 }
 

@@ -46,7 +46,7 @@ impl Backup {
 
         let view = self.first_view(config);
         let is_held = |shard: &ShardId| view.replicas(*shard).contains(&identity.id());
-        let held: Vec<ShardId> = view.slots.shards().filter(is_held).collect();
+        let held: Vec<ShardId> = view.shards().filter(is_held).collect();
         held.into_par_iter().try_for_each(|shard| {
             let mut disk = storage.lane(|| {});
             let log = self.fill_store(&mut disk, shard)?;
@@ -83,7 +83,7 @@ impl Backup {
 
     /// The founding view, with every service paused.
     fn first_view(&self, config: &Config) -> View {
-        let mut view = config.view_with(self.manifest.slots.clone());
+        let mut view = config.view_with(self.manifest.slots.clone(), self.manifest.split);
         view.beginning = Beginning::Backup(Seal::of(&self.manifest));
         view.services = self.manifest.services.clone();
         view.services.entry(OTHER_SERVICES.into()).or_default();
@@ -103,7 +103,7 @@ impl Backup {
         })?;
         store.checkpoint(head.encode());
         wait_while(disk, || store.is_saving())?;
-        let effects = &self.cut.surveys()[usize::from(shard.0)].effects;
+        let effects = &self.cut.surveys()[usize::from(shard.0)].held().effects;
         Ok(restored_log(shard, &head, effects, self.manifest.taken))
     }
 }

@@ -4,11 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::ensure;
 use twinrun_keeper::image::{Content, Head, Sum, Unacknowledged};
+use twinrun_proto::ShardId;
 use twinrun_proto::disk::Row;
 use twinrun_proto::effect::EffectKey;
 use twinrun_proto::positions::Positions;
+use twinrun_proto::slots::{Slot, SlotMap, SlotRange, Split};
 use twinrun_proto::stream::{Batch, Epoch};
-use twinrun_proto::{InvocationId, ShardId};
+use twinrun_shard::split::Home;
 
 pub struct Survey {
     pub shard: ShardId,
@@ -19,15 +21,49 @@ pub struct Survey {
     pub sent: BTreeMap<ShardId, Sent>,
     /// By sender.
     pub received: BTreeMap<ShardId, Received>,
-    /// How many sends this shard has taken and not ended.
-    pub queued: u64,
     /// The sender and position of each send that this shard declined under release 0.1.
     pub declined: BTreeSet<(ShardId, u64)>,
+    pub bytes: u64,
+    /// The slots that its rows say that it owns.
+    pub owned: Option<SlotRange>,
+    /// The child of its latest split, unless that is over.
+    pub child: Option<ShardId>,
+    /// What it holds if the cut lies before the handover of a split that is under way, and if after.
+    /// The row that tells which may come last.
+    pub sides: [Holdings; 2],
+}
+
+/// The rows that a shard answers for. During and after a split it also has rows of the other half.
+#[derive(Default)]
+pub struct Holdings {
+    pub slots: Option<SlotRange>,
+    /// How many sends it has taken and not ended.
+    pub queued: u64,
     pub effects: Vec<EffectKey>,
     pub entities: u64,
     pub ids: u64,
     pub timers: u64,
-    pub bytes: u64,
+}
+
+impl Holdings {
+    fn includes(&self, shard: ShardId, home: Home, content: &Content) -> bool {
+        match (self.slots, content) {
+            (Some(slots), _) => !home.has_left(slots),
+            (None, Content::Queued(queued)) => queued.id.stream.to == shard,
+            (None, _) => home == Home::Shard,
+        }
+    }
+
+    fn add(&mut self, content: &Content) {
+        match content {
+            Content::Entity(..) => self.entities += 1,
+            Content::Id(_) => self.ids += 1,
+            Content::Queued(_) => self.queued += 1,
+            Content::Timer(_) => self.timers += 1,
+            Content::Effect(effect) => self.effects.push(effect.key),
+            _ => {}
+        }
+    }
 }
 
 /// A sender's rows about one receiver.
@@ -63,24 +99,23 @@ impl Sent {
 
 impl Survey {
     /// `head` has a valid proof.
-    pub fn new(shard: ShardId, shards: u16, head: Head) -> Self {
-        let (sum, sent, received, queued, declined, effects) = Default::default();
-        let (entities, ids, timers, bytes) = Default::default();
-        Self {
-            shard,
-            shards,
-            head,
-            sum,
-            sent,
-            received,
-            queued,
-            declined,
-            effects,
-            entities,
-            ids,
-            timers,
-            bytes,
-        }
+    pub fn new(shard: ShardId, slots: &SlotMap, split: Option<Split>, head: Head) -> Self {
+        let mut after = slots.clone();
+        split.inspect(|split| _ = after.split(split.parent, split.offset));
+        let side = |map: &SlotMap| Holdings { slots: map.range_of(shard), ..Holdings::default() };
+        let (shards, sides) = (slots.roots(), [side(slots), side(&after)]);
+        let owned = (shard.0 < shards).then(|| SlotRange::whole(shard));
+        let (sum, sent, received, declined, bytes, child) = Default::default();
+        Self { shard, shards, head, sum, sent, received, declined, bytes, owned, child, sides }
+    }
+
+    /// For a shard of a [`Cut`](crate::cut::Cut), which has checked that one side fits.
+    pub fn held(&self) -> &Holdings {
+        &self.sides[usize::from(self.sides[0].slots != self.owned)]
+    }
+
+    pub fn holds(&self, row: &Row, content: &Content) -> anyhow::Result<bool> {
+        Ok(self.held().includes(self.shard, self.home(row)?, content))
     }
 
     pub fn add(&mut self, rows: &[Row]) -> anyhow::Result<()> {
@@ -92,13 +127,20 @@ impl Survey {
     pub fn note(&mut self, rows: &[Row]) -> anyhow::Result<()> {
         for row in rows {
             self.bytes += (row.key.len() + row.value.len()) as u64;
-            match Content::of(row)? {
+            let (home, content) = (self.home(row)?, Content::of(row)?);
+            let sides = self.sides.iter_mut().filter(|it| it.includes(self.shard, home, &content));
+            sides.for_each(|side| side.add(&content));
+            match content {
                 Content::Entity(entity, _) => {
-                    let is_at_home = entity.shard(self.shards) == self.shard;
+                    let root = Slot::of(&entity, self.shards).root;
+                    let is_at_home =
+                        self.sides.iter().flat_map(|it| it.slots).all(|it| it.root == root);
                     ensure!(is_at_home, "{:?} belongs to another shard", entity.as_str());
-                    self.entities += 1;
                 }
-                Content::Id(id) => self.add_id(id),
+                // Of sends, only those that did not commit leave their ID behind.
+                Content::Id(id) => self.declined.extend(id.as_send_to(self.shard)),
+                Content::Owned(slots) => self.owned = slots,
+                Content::Splitting { child } => self.child = Some(child),
                 Content::Outbound { to, next } => self.sent.entry(to).or_default().next = next,
                 Content::Batch(Unacknowledged { batch, .. }) => {
                     self.sent.entry(batch.stream.to).or_default().add(&batch)?
@@ -110,10 +152,7 @@ impl Survey {
                 Content::Released { from, used } => {
                     self.received.entry(from).or_default().released = used;
                 }
-                Content::Queued(_) => self.queued += 1,
-                Content::Timer(_) => self.timers += 1,
-                Content::Effect(effect) => self.effects.push(effect.key),
-                Content::Other => {}
+                _ => {}
             }
         }
         Ok(())
@@ -124,9 +163,11 @@ impl Survey {
         Ok(self)
     }
 
-    /// Of sends, only those that did not commit leave their ID behind.
-    fn add_id(&mut self, id: InvocationId) {
-        self.ids += 1;
-        self.declined.extend(id.as_send_to(self.shard));
+    fn home(&self, row: &Row) -> anyhow::Result<Home> {
+        // Working it out means decoding the row once more, which a shard that never split is spared.
+        if self.sides[1].slots == Some(SlotRange::whole(self.shard)) {
+            return Ok(Home::Both);
+        }
+        Ok(Home::of(row.table, &row.key, Some(&row.value), self.shards)?)
     }
 }

@@ -17,7 +17,7 @@ use twinrun_client::{Client, Error, Patience};
 use twinrun_keeper::image::Head;
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, BackupAsk, CutId, ReplicaRole, ShardAsk};
 use twinrun_proto::disk::Row;
-use twinrun_proto::view::REPLICAS;
+use twinrun_proto::view::{REPLICAS, View};
 use twinrun_proto::{Name, NodeId, ShardId, codec};
 
 use crate::Backup;
@@ -74,7 +74,7 @@ fn may_pass(error: &anyhow::Error) -> bool {
 
 async fn attempt(source: &Source, dir: &Path) -> anyhow::Result<Backup> {
     let view = source.client.admin().view().await?;
-    let shards = || view.slots.shards();
+    let shards = || view.shards();
     let terms = try_join_all(shards().map(|shard| catch_up(&source.client, shard))).await?;
     let (cut, taken) = (CutId(rand::random()), wall_clock());
     let find = |(shard, term)| async move {
@@ -86,7 +86,7 @@ async fn attempt(source: &Source, dir: &Path) -> anyhow::Result<Backup> {
     let pace = Pace { bytes_per_second: source.bytes_per_second, next: Mutex::new(Instant::now()) };
     let copy = async |part: &Part| {
         let keeper = view.name_of(part.keeper);
-        let copied = part.copy(dir, view.shape.shards, &pace).await;
+        let copied = part.copy(dir, &view, &pace).await;
         copied.with_context(|| format!("cannot copy shard {} from {keeper}", part.shard))
     };
     let cut = Cut::check(try_join_all(parts.iter().map(copy)).await?)?;
@@ -97,6 +97,7 @@ async fn attempt(source: &Source, dir: &Path) -> anyhow::Result<Backup> {
         taken,
         copies: view.shape.copies,
         slots: view.slots.clone(),
+        split: view.split(),
         services: view.services.clone(),
         heads: parts.iter().map(|part| part.head.seal()).collect(),
     };
@@ -159,9 +160,9 @@ impl<'a> Part<'a> {
             == majority
     }
 
-    async fn copy(&self, dir: &Path, shards: u16, pace: &Pace) -> anyhow::Result<Survey> {
+    async fn copy(&self, dir: &Path, view: &View, pace: &Pace) -> anyhow::Result<Survey> {
         let mut writer = Writer::create(dir, self.shard, &self.head)?;
-        let mut survey = Survey::new(self.shard, shards, self.head);
+        let mut survey = Survey::new(self.shard, &view.slots, view.split(), self.head);
         for chunk in 1.. {
             let ask = AdminAsk::Backup(self.cut, self.shard, BackupAsk::Rows { chunk });
             let AdminAnswer::Rows(rows) = self.ask(self.keeper, ask).await? else {

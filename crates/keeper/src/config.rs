@@ -38,6 +38,22 @@ pub struct Tuning {
     pub answer_bytes: usize,
     /// How long a keeper may be silent before its shards are given to other keepers.
     pub keeper_dead_after: Duration,
+    pub split: SplitLimits,
+}
+
+/// When a shard asks to be split. Rates count the invocations and sends that it runs in a second.
+#[derive(Clone, Debug)]
+pub struct SplitLimits {
+    /// Rates are measured over this long.
+    pub window: Duration,
+    /// About a third of what one thread can lead, so that the copy still fits beside it.
+    pub rate: f64,
+    /// For how many windows in a row. A split cannot be undone, so a burst must not cause one.
+    pub busy_windows: u32,
+    /// While there are more keepers than shards, any steady use is enough.
+    pub rate_with_idle_keepers: f64,
+    /// This bounds the time that a move or a rebuild of one shard takes.
+    pub state_bytes: u64,
 }
 
 impl Default for Tuning {
@@ -52,6 +68,13 @@ impl Default for Tuning {
             open_invocations: 16_384,
             answer_bytes: 16 << 20,
             keeper_dead_after: Duration::from_secs(120),
+            split: SplitLimits {
+                window: Duration::from_secs(5),
+                rate: 30_000.0,
+                busy_windows: 12,
+                rate_with_idle_keepers: 10.0,
+                state_bytes: 1 << 30,
+            },
         }
     }
 }

@@ -6,7 +6,9 @@ use twinrun_proto::effect::EffectKey;
 use twinrun_proto::positions::Positions;
 use twinrun_proto::proof::Place;
 use twinrun_proto::request::Record;
+use twinrun_proto::slots::SlotRange;
 use twinrun_proto::{Entity, InvocationId, ShardId, Timestamp, codec};
+use twinrun_shard::split::{Layout, LayoutKey, Splitting, SplittingKey};
 
 use crate::machine::entry::{Entry, Item};
 pub use crate::machine::migration::convert;
@@ -45,6 +47,11 @@ pub enum Content {
     Queued(Box<Queued>),
     Timer(Timer),
     Effect(Box<EffectRow>),
+    /// The shard's slots, if it has heard of any split.
+    Owned(Option<SlotRange>),
+    Splitting {
+        child: ShardId,
+    },
     /// A row that no other shard's depend on, and that is not exported.
     Other,
 }
@@ -86,6 +93,10 @@ impl Content {
             QueuedKey::PREFIX => Self::Queued(codec::decode(value)?),
             TimerKey::PREFIX => Self::Timer(codec::decode(value)?),
             EffectKey::PREFIX => Self::Effect(codec::decode(value)?),
+            LayoutKey::PREFIX => Self::Owned(codec::decode::<Layout>(value)?.owned),
+            SplittingKey::PREFIX => {
+                Self::Splitting { child: codec::decode::<Splitting>(value)?.child }
+            }
             _ => Self::Other,
         })
     }

@@ -20,7 +20,7 @@ mod peer;
 mod replica;
 mod routing;
 
-pub use config::{Config, Tuning};
+pub use config::{Config, SplitLimits, Tuning};
 pub use io::{ClientId, Input, Output};
 pub use lane::{Lane, Survey};
 pub use peer::PeerMessage;

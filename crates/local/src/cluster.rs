@@ -64,7 +64,8 @@ impl Cluster {
             let child = process::spawn(&argv, &log, Kind::Mocks)?;
             cluster.running.insert(MOCKS.into(), child);
         }
-        for node in cluster.manifest.nodes.clone() {
+        let manifest = cluster.manifest.clone();
+        for node in manifest.keepers().take(options.keepers).chain(manifest.workers()) {
             cluster.restart(&node.name)?;
         }
         Ok(cluster)

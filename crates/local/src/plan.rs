@@ -22,6 +22,8 @@ pub struct Options {
     /// Holds all data. A second start on it resumes the cluster.
     pub dir: PathBuf,
     pub keepers: usize,
+    /// More keepers, which run only once [`Cluster::restart`](crate::Cluster::restart) starts them.
+    pub spare_keepers: usize,
     pub workers: usize,
     /// These two count only at the first start. `None` takes what `dir` has, or else the default.
     pub copies: Option<u8>,
@@ -48,6 +50,7 @@ impl Options {
             program: program.into(),
             dir: dir.into(),
             keepers: Self::KEEPERS,
+            spare_keepers: 0,
             workers: Self::WORKERS,
             copies: None,
             shards: None,
@@ -87,15 +90,16 @@ pub(crate) struct Plan {
 impl Plan {
     /// `dir` is `options.dir`, made absolute.
     pub fn prepare(options: &Options, dir: &Path) -> anyhow::Result<Self> {
-        let count = 2 * options.keepers + MOCKS.len() + options.workers;
+        let keepers = options.keepers + options.spare_keepers;
+        let count = 2 * keepers + MOCKS.len() + options.workers;
         let ports = Ports::claim(options.port, count as u16)?;
         let addresses: Vec<String> = ports.addresses().collect();
-        let (https, rest) = addresses.split_at(options.keepers);
-        let (seeds, rest) = rest.split_at(options.keepers);
+        let (https, rest) = addresses.split_at(keepers);
+        let (seeds, rest) = rest.split_at(keepers);
         let (mocks, workers) = rest.split_at(MOCKS.len());
 
         let folder = config_folder(dir);
-        configure(&folder, options, seeds)?;
+        configure(&folder, options, &seeds[..options.keepers])?;
         let mut services = options.services.clone();
         let mocks = mock_missing(options, mocks, &mut services)?;
 
@@ -106,7 +110,7 @@ impl Plan {
         let manifest = Manifest {
             format: Manifest::FORMAT,
             token: files::read(&folder.token_file("admin"))?.as_str().into(),
-            seeds: seeds.to_vec(),
+            seeds: seeds[..options.keepers].to_vec(),
             ca: files::read(&folder.authority_file())?,
             nodes: keepers.chain(workers).collect::<Result<_, _>>()?,
             services,

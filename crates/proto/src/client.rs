@@ -93,6 +93,8 @@ pub enum Reply {
     Admin(Box<AdminAnswer>),
     /// As `Overloaded`, and the shard has no room for any other entity either.
     Full,
+    /// A split is handing this over to another shard. Ask again, by a newer view.
+    Moving,
 }
 
 impl Reply {

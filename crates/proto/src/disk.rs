@@ -156,6 +156,11 @@ pub trait Store: Send {
     /// True when puts have outrun the disk. The keeper then pauses copying a snapshot in.
     fn is_congested(&self) -> bool;
 
+    /// The size of the rows of [`Table::State`], which are all in memory.
+    fn state_bytes(&self) -> u64 {
+        0
+    }
+
     /// Every row as it is now, once each, in any order, unaffected by later puts.
     fn scan(&mut self) -> Box<dyn Scan>;
 }

@@ -45,7 +45,7 @@ pub struct Effect {
 /// An effect's stable name: 36 characters, fit to be a service's idempotency key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct EffectKey {
-    /// Lets an operator's command find the effect from its key alone.
+    /// The root of its entity's slot. The effect is in that shard or in one that descends from it.
     pub shard: ShardId,
     hash: [u8; 16],
 }

@@ -46,7 +46,7 @@ impl fmt::Debug for Seal {
 }
 
 /// A value with a seal of its own, for one that no proof or attestation covers.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sealed<T>(T, Seal);
 
 impl<T: Serialize> Sealed<T> {

@@ -48,6 +48,10 @@ impl SlotRange {
         slot.root == self.root && self.has_offset(slot.offset)
     }
 
+    pub fn holds(self, entity: &Entity, roots: u16) -> bool {
+        self.contains(Slot::of(entity, roots))
+    }
+
     pub fn has_offset(self, offset: u16) -> bool {
         (self.first..=self.last).contains(&offset)
     }

@@ -152,6 +152,8 @@ pub enum Content {
     /// Uses up a position after an election, so that two shards compare their streams even if no
     /// send is due. Either of them may have lost commits.
     Probe,
+    /// One position that holds a message from shard to shard, as in a split.
+    Control(Bytes),
 }
 
 impl Batch {
@@ -165,7 +167,10 @@ impl Batch {
 
     /// The size of its content.
     pub fn bytes(&self) -> usize {
-        self.encoded_sends().len()
+        match &self.content {
+            Content::Sends(bytes) | Content::Control(bytes) => bytes.len(),
+            Content::Probe => 0,
+        }
     }
 
     /// Appends a send to what will become a batch's [`Content::Sends`].
@@ -188,7 +193,7 @@ impl Batch {
     fn encoded_sends(&self) -> &[u8] {
         match &self.content {
             Content::Sends(encoded) => encoded,
-            Content::Probe => &[],
+            Content::Probe | Content::Control(_) => &[],
         }
     }
 }

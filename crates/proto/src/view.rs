@@ -8,9 +8,11 @@ use serde::{Deserialize, Serialize};
 use crate::evidence::Evidence;
 use crate::history::Beginning;
 use crate::outcome::AttemptId;
-use crate::slots::SlotMap;
+use crate::slots::{SlotMap, Split};
 use crate::version::{Version, Versions};
-use crate::{BuildId, Entity, HistoryId, MachineId, Name, NodeId, Seal, ShardId, Timestamp};
+use crate::{
+    BuildId, Entity, HistoryId, MachineId, Name, NodeId, Seal, Sealed, ShardId, Timestamp,
+};
 
 /// How many keepers hold each shard.
 pub const REPLICAS: usize = 3;
@@ -27,6 +29,8 @@ pub struct View {
     pub protocol: Version,
     pub shape: Shape,
     pub slots: SlotMap,
+    /// The split that is under way. Its child has a placement, and is not yet in `slots`.
+    pub splitting: Option<Sealed<Split>>,
     pub nodes: BTreeMap<NodeId, Node>,
     /// When each removed worker was removed. Being absent from `nodes` says nothing, as this view
     /// may be older than the worker.
@@ -229,6 +233,13 @@ pub enum Change {
         keeper: Name,
         is_draining: bool,
     },
+    /// Gives the shard's slots from this offset on to a new shard.
+    Split {
+        shard: ShardId,
+        offset: u16,
+    },
+    /// From that new shard's leader, once it has adopted them.
+    FinishSplit(ShardId),
     /// These four come from the directory's own steward.
     Vacate {
         at: Seat,
@@ -285,13 +296,14 @@ impl View {
     /// The first view of a cluster: its keepers, with shards and leaders dealt out in turn.
     /// Whoever founds the cluster gives it its history.
     pub fn founding(shape: Shape, keepers: Vec<Node>) -> Self {
-        Self::dealt(shape.copies, SlotMap::unsplit(shape.shards), keepers)
+        Self::dealt(shape.copies, SlotMap::unsplit(shape.shards), None, keepers)
     }
 
     /// The same for shards that may have split already, as those of a backup.
-    pub fn dealt(copies: u8, slots: SlotMap, keepers: Vec<Node>) -> Self {
+    pub fn dealt(copies: u8, slots: SlotMap, split: Option<Split>, keepers: Vec<Node>) -> Self {
         let ids: Vec<NodeId> = keepers.iter().map(Node::id).collect();
-        let shards = slots.shards().chain([ShardId::DIRECTORY]);
+        let shards =
+            slots.shards().chain(split.map(|split| split.child)).chain([ShardId::DIRECTORY]);
         let place = |shard: ShardId| {
             let first = usize::from(shard.0);
             let seats = std::array::from_fn(|seat| ids[(first + seat) % ids.len()]);
@@ -304,6 +316,7 @@ impl View {
             protocol: Versions::OF_THIS_BUILD.newest,
             shape: Shape { copies, shards: slots.roots() },
             slots,
+            splitting: split.map(Sealed::new),
             placement: shards.map(|shard| (shard, place(shard))).collect(),
             nodes: keepers.into_iter().map(|node| (node.id(), node)).collect(),
             draining: BTreeSet::new(),
@@ -319,6 +332,15 @@ impl View {
     /// What it compares never changes, so a view that fails is damaged or of another cluster.
     pub fn is_of_the_cluster_of(&self, other: &Self) -> bool {
         (self.history, self.shape) == (other.history, other.shape)
+    }
+
+    /// Every shard but the directory, with the child of a split that is under way.
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> {
+        self.placement.keys().copied().filter(|shard| *shard != ShardId::DIRECTORY)
+    }
+
+    pub fn split(&self) -> Option<Split> {
+        self.splitting.clone()?.open()
     }
 
     pub fn shard_of(&self, entity: &Entity) -> ShardId {

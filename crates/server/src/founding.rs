@@ -129,7 +129,7 @@ impl Newcomer {
         let holders = self.holders(survey)?;
         let has_every_shard = || {
             let is_held = |shard| view.replicas(shard).iter().any(|it| holders.contains(it));
-            view.slots.shards().all(is_held)
+            view.shards().all(is_held)
         };
         let is_first = self.founders().find(|it| holders.contains(it)) == Some(self.node.id());
         let may_start = is_first && self.check_founders(survey).is_ok() && has_every_shard();

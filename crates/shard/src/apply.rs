@@ -1,5 +1,8 @@
 //! Applies one entry's items, each by the module that knows its kind.
 
+use std::sync::Arc;
+
+use bytes::Bytes;
 use smallvec::SmallVec;
 use twinrun_proto::admin::AdminAnswer;
 use twinrun_proto::disk::{Damaged, Table};
@@ -11,6 +14,7 @@ use twinrun_proto::{Entity, Seal, ShardId, Timestamp};
 use super::entry::{Item, Turn, Witnesses};
 use super::rows::ViewKey;
 use super::sends::{self, Streams};
+use super::split::Layout;
 use super::tables::Slot;
 use super::{Answer, Note, Said, Tables, WARM_KEYS};
 use crate::{directory, history};
@@ -28,6 +32,9 @@ pub struct Applying<'a> {
     pub voided: u64,
     pub timers_set: u32,
     pub streams: Streams,
+    pub layout: Arc<Layout>,
+    /// The rows that this entry has listed for a split.
+    pub listed: Vec<(Table, Bytes)>,
     pub history: history::Writer,
     /// Decoded once however many changes the entry holds, as when hundreds of workers join.
     view: Option<Slot<View>>,
@@ -56,10 +63,12 @@ impl<'a> Applying<'a> {
         shape: Shape,
         (index, at): (u64, Timestamp),
         tables: &'a mut Tables,
-    ) -> Self {
+    ) -> Result<Self, Damaged> {
         let (seals, said, notes, voided, timers_set, streams, view) = Default::default();
         let history = history::Writer::new(shard);
-        Self {
+        Ok(Self {
+            layout: tables.layout()?,
+            listed: Vec::new(),
             shard,
             shape,
             index,
@@ -73,7 +82,7 @@ impl<'a> Applying<'a> {
             timers_set,
             streams,
             view,
-        }
+        })
     }
 
     pub fn items(&mut self, items: Vec<Item>) -> Result<(), Damaged> {
@@ -83,6 +92,7 @@ impl<'a> Applying<'a> {
         }
         self.finish_streams();
         self.history.finish(self.tables);
+        self.finish_splitting()?;
         if let Some(view) =
             self.view.take().inspect(|slot| self.tables.save(slot)).and_then(|slot| slot.row)
         {
@@ -91,9 +101,9 @@ impl<'a> Applying<'a> {
         Ok(())
     }
 
-    /// The shard that holds this entity.
+    /// The shard that sends to this entity go to.
     pub fn shard_of(&self, entity: &Entity) -> ShardId {
-        entity.shard(self.shape.shards)
+        self.layout.routes.shard_of(entity)
     }
 
     pub fn say(&mut self, said: Said) {
@@ -130,6 +140,11 @@ impl<'a> Applying<'a> {
             }
             Item::Fatal { candidate, incidents } => self.fatal(candidate, &incidents)?,
             Item::Expired { witnesses, turn, time } => self.expired(&witnesses, *turn, time)?,
+            Item::Read { entity, .. } | Item::Recall { entity, .. }
+                if !self.layout.owns(&entity) =>
+            {
+                return Err(Halt::Void("a question about another shard's entity"));
+            }
             Item::Read { entity, nonce } => {
                 let record = self.tables.record(&entity)?.row;
                 self.answer(Answer::Reading(Reading { entity, nonce, record }));
@@ -142,6 +157,7 @@ impl<'a> Applying<'a> {
                 }
                 None => self.answer(Answer::Unused(Unused { id, nonce })),
             },
+            Item::Split(step) => self.split_step(step)?,
             Item::Sending(item) => self.sending(item)?,
             Item::Receiving(item) => self.receiving(item)?,
             Item::Fire { timers, time } => {

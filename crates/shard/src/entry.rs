@@ -73,6 +73,7 @@ pub enum Item {
 
     Sending(Sending),
     Receiving(Receiving),
+    Split(crate::split::Step),
     /// Fires timers that are due by `time`.
     Fire {
         timers: Vec<TimerKey>,

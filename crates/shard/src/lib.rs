@@ -19,6 +19,7 @@ mod rig;
 pub mod rows;
 mod said;
 pub mod sends;
+pub mod split;
 mod tables;
 mod turns;
 
@@ -78,7 +79,8 @@ impl Machine {
         head: Head,
         faults: Faults,
     ) -> Self {
-        let tables = Tables::new(store, head.sum, faults);
+        let tables =
+            Tables::new(store, head.sum, split::Layout::unsplit(shard, shape.shards), faults);
         Self { shard, shape, tables, head, checkpointed: head.index(), pending: VecDeque::new() }
     }
 
@@ -123,7 +125,7 @@ impl Machine {
             migration::convert_in_place(self.shard, &mut self.tables)?;
         }
         let mut applying =
-            Applying::new(self.shard, self.shape, (index, entry.at), &mut self.tables);
+            Applying::new(self.shard, self.shape, (index, entry.at), &mut self.tables)?;
         applying.said = is_leader.then(|| Vec::with_capacity(data.len() / 128));
         applying.items(entry.items)?;
         let Applying { seals, said, notes, voided, .. } = applying;
@@ -149,8 +151,7 @@ impl Machine {
         if index < self.applied() {
             self.pending.truncate(index.saturating_sub(self.head.index()) as usize);
             let sum = self.pending.back().map_or(self.head.sum, |applied| applied.sum);
-            self.tables.overlay.roll_back(self.applied());
-            self.tables.sum = sum;
+            self.tables.roll_back(self.applied(), sum);
         }
     }
 
@@ -198,6 +199,7 @@ impl Machine {
         }
         let agreed = self.pending.drain(..count).next_back().expect("at least one is pending");
         self.tables.overlay.store_through(index, &mut *self.tables.store);
+        self.tables.stored_sum = agreed.sum;
         self.head = Head { chain: agreed.chain, sum: agreed.sum, basis };
         Ok(Some(agreed))
     }

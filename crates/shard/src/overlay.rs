@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use bytes::Bytes;
 use hashbrown::HashTable;
 use twinrun_proto::Seal;
 use twinrun_proto::disk::{Store, Table};
@@ -83,6 +84,14 @@ impl Overlay {
             let changes = changes.iter().filter(move |change| change.table == table);
             changes
                 .map(|it| (&buffer[it.key.clone()], it.value.clone().map(|value| &buffer[value])))
+        })
+    }
+
+    /// The rows that the entry being applied has changed so far, once each.
+    pub fn changed_by_last_entry(&self) -> impl Iterator<Item = (Table, Bytes)> {
+        self.layers.back().into_iter().flat_map(|Layer { buffer, changes, .. }| {
+            let latest = changes.iter().filter(|change| change.replaced_in.is_none());
+            latest.map(|change| (change.table, Bytes::copy_from_slice(&buffer[change.key.clone()])))
         })
     }
 

@@ -3,7 +3,7 @@
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use twinrun_proto::disk::Table;
+use twinrun_proto::disk::{Damaged, Table};
 use twinrun_proto::effect::EffectKey;
 use twinrun_proto::outcome::{Crew, Outgoing};
 use twinrun_proto::positions::Positions;
@@ -15,6 +15,7 @@ use twinrun_proto::view::View;
 use twinrun_proto::{BuildId, Entity, InvocationId, Name, Seal, codec};
 
 pub use super::sends::rows::*;
+use crate::split::{Home, IdRow, Layout, LayoutKey, Splitting, SplittingKey};
 
 pub use crate::effects::{EffectRow, OpenClaim, Progress, Received, Stage};
 
@@ -26,6 +27,15 @@ pub trait Key {
     const TABLE: Table;
 
     fn raw(&self) -> RawKey;
+
+    /// The entity that a row of the book moves with in a split.
+    fn entity(_: &Self::Row) -> Option<&Entity> {
+        None
+    }
+
+    fn decode(value: &[u8]) -> Result<Self::Row, Damaged> {
+        crate::tables::decode(value)
+    }
 }
 
 /// Of sends, only those that ended without a commit have a row.
@@ -36,12 +46,20 @@ impl Key for InvocationId {
     fn raw(&self) -> RawKey {
         RawKey::from_slice(&self.0)
     }
+
+    fn decode(value: &[u8]) -> Result<Conclusion, Damaged> {
+        IdRow::conclusion(value)
+    }
 }
 
 /// A key in the book: one byte for its kind, then its encoding.
 pub trait BookKey: Serialize {
     type Row: Serialize + DeserializeOwned;
     const PREFIX: u8;
+
+    fn entity(_: &Self::Row) -> Option<&Entity> {
+        None
+    }
 }
 
 impl<K: BookKey> Key for K {
@@ -51,30 +69,67 @@ impl<K: BookKey> Key for K {
     fn raw(&self) -> RawKey {
         codec::with_encoded(&(K::PREFIX, self), RawKey::from_slice)
     }
+
+    fn entity(row: &K::Row) -> Option<&Entity> {
+        <K as BookKey>::entity(row)
+    }
 }
 
+/// Each kind of row must say what a split does with it.
 macro_rules! book {
-    ($($prefix:literal $key:ty => $row:ty,)*) => {
+    (
+        stays { $($prefix:literal $key:ty => $row:ty,)* }
+        is_copied { $($copied:literal $copied_key:ty => $copied_row:ty,)* }
+        moves { $($moved:literal $moved_key:ty => $moved_row:ty: $($entity:ident).+,)* }
+    ) => {
         $(impl BookKey for $key { type Row = $row; const PREFIX: u8 = $prefix; })*
+        $(impl BookKey for $copied_key { type Row = $copied_row; const PREFIX: u8 = $copied; })*
+        $(impl BookKey for $moved_key {
+            type Row = $moved_row;
+            const PREFIX: u8 = $moved;
+
+            fn entity(row: &$moved_row) -> Option<&Entity> {
+                Some(&row.$($entity).+)
+            }
+        })*
+
+        pub(crate) fn home_in_book(key: &[u8], value: Option<&[u8]>, roots: u16) -> Result<Home, Damaged> {
+            Ok(match (key.first(), value) {
+                $((Some($moved), Some(value)) => {
+                    Home::of_entity(&crate::tables::decode::<$moved_row>(value)?.$($entity).+, roots)
+                })*
+                (Some($($moved)|* | $($copied)|*), _) => Home::Both,
+                $((Some($prefix), _))|* => Home::Shard,
+                _ => return Err(Damaged(format!("the book has a row {key:?} of no known kind"))),
+            })
+        }
     };
 }
 
 book! {
-    b'E' EpochKey => Epoch,
-    b'H' OpenPageKey => crate::history::OpenPage,
-    b'I' InboundKey => Inbound,
-    b'L' LossesKey => Losses,
-    b'O' OutboundKey => Outbound,
-    b'P' PastStreamKey => u64,
-    b'Q' QueuedKey => Queued,
-    b'R' ReleasedKey => Positions,
-    b'S' BatchKey => Unacknowledged,
-    b'W' OutstandingKey => Outstanding,
-    b'd' StrikesKey => Strikes,
-    b'e' EffectKey => EffectRow,
-    b'h' HoldKey<'_> => Hold,
-    b't' TimerKey => Timer,
-    b'v' ViewKey => View,
+    stays {
+        b'E' EpochKey => Epoch,
+        b'H' OpenPageKey => crate::history::OpenPage,
+        b'I' InboundKey => Inbound,
+        b'L' LossesKey => Losses,
+        b'M' LayoutKey => Layout,
+        b'O' OutboundKey => Outbound,
+        b'P' PastStreamKey => u64,
+        b'R' ReleasedKey => Positions,
+        b'S' BatchKey => Unacknowledged,
+        b'X' SplittingKey => Splitting,
+        b'v' ViewKey => View,
+    }
+    is_copied {
+        b'd' StrikesKey => Strikes,
+    }
+    moves {
+        b'Q' QueuedKey => Queued: send.to,
+        b'W' OutstandingKey => Outstanding: send.from,
+        b'e' EffectKey => EffectRow: entity,
+        b'h' HoldKey<'_> => Hold: entity,
+        b't' TimerKey => Timer: from,
+    }
 }
 
 #[derive(Serialize)]

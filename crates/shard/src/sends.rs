@@ -73,7 +73,9 @@ impl Applying<'_> {
         for mut send in sends {
             let (from, cause) = (by.subject.entity.clone(), by.cause().cloned());
             if let Some(delay) = send.delay.take() {
-                let key = TimerKey { due: (at + delay).0, set: (self.index, self.timers_set) };
+                // A split brings timers that another shard's entries have set.
+                let entry = first_position(self.shard, self.shape.shards) + self.index;
+                let key = TimerKey { due: (at + delay).0, set: (entry, self.timers_set) };
                 self.timers_set += 1;
                 self.tables.insert(&key, &Timer { key, from, send, cause });
                 self.notes.push(Note::TimerSet(at + delay));

@@ -3,6 +3,7 @@
 mod state;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
@@ -15,6 +16,7 @@ use twinrun_proto::{Entity, InvocationId, Seal, codec};
 pub use self::state::{State, decode_state};
 use super::overlay::{Address, Overlay};
 use super::rows::{BookKey, Hold, HoldKey, Key, RawKey};
+use super::split::{IdRow, Layout, LayoutKey};
 
 // Seeded alike in every process, so that a simulation replays exactly.
 type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
@@ -32,6 +34,11 @@ impl Sum {
         for row in rows {
             self.replace(0, row_digest(Address::new(row.table, &row.key).hash, Some(&row.value)));
         }
+    }
+
+    /// Adds a row of which only the value's seal is known.
+    pub(crate) fn add_sealed(&mut self, table: Table, key: &[u8], value: Seal) {
+        self.replace(0, Address::new(table, key).hash.then(value).0);
     }
 
     pub fn seal(self) -> Seal {
@@ -68,19 +75,17 @@ impl<R> Slot<R> {
     }
 }
 
-/// A row's digest and its content.
-fn parse<R: DeserializeOwned>(
-    address: Seal,
-    value: Option<&[u8]>,
-) -> Result<(u64, Option<R>), Damaged> {
-    Ok((row_digest(address, value), value.map(decode).transpose()?))
-}
-
 pub struct Tables {
     pub store: Box<dyn Store>,
     pub overlay: Overlay,
     /// Of the rows as the overlay shows them.
     pub sum: Sum,
+    /// Of the store alone.
+    pub stored_sum: Sum,
+    /// As the overlay shows it. `None` until it has been read.
+    layout: Option<Arc<Layout>>,
+    /// What a shard's layout is while it has no such row.
+    unsplit: Arc<Layout>,
     /// `None` until the store has been asked.
     may_have_holds: Option<bool>,
     faults: Faults,
@@ -89,19 +94,46 @@ pub struct Tables {
 }
 
 impl Tables {
-    pub fn new(store: Box<dyn Store>, sum: Sum, faults: Faults) -> Self {
+    pub fn new(store: Box<dyn Store>, sum: Sum, unsplit: Layout, faults: Faults) -> Self {
         Self {
             store,
             overlay: Overlay::default(),
             sum,
+            stored_sum: sum,
+            layout: None,
+            unsplit: unsplit.into(),
             may_have_holds: None,
             faults,
             earlier: Map::default(),
         }
     }
 
+    pub fn layout(&mut self) -> Result<Arc<Layout>, Damaged> {
+        if self.layout.is_none() {
+            self.layout = Some(self.get(&LayoutKey)?.map_or(self.unsplit.clone(), Arc::new));
+        }
+        Ok(self.layout.clone().expect("it was just read"))
+    }
+
+    pub(crate) fn set_layout(&mut self, layout: Layout) -> Result<(), Damaged> {
+        let slot = self.open(&LayoutKey)?;
+        self.replace(&slot, Some(&layout));
+        self.layout = Some(layout.into());
+        Ok(())
+    }
+
+    /// Forgets the changes of entries after `index`, which left the rows with this sum.
+    pub(crate) fn roll_back(&mut self, index: u64, sum: Sum) {
+        self.overlay.roll_back(index);
+        (self.sum, self.layout) = (sum, None);
+    }
+
+    /// This, `open` and `list` take a row of the book for absent if its entity is in the other half
+    /// of a split. So no timer, effect or send is ever acted on by both halves.
     pub fn get<K: Key>(&mut self, key: &K) -> Result<Option<K::Row>, Damaged> {
-        self.read(Address::new(K::TABLE, &key.raw()), |value| value.map(decode).transpose())?
+        let row = self
+            .read(Address::new(K::TABLE, &key.raw()), |value| value.map(K::decode).transpose())??;
+        self.unless_foreign::<K>(row)
     }
 
     /// The length of a row's encoding, or 0 if it is absent.
@@ -111,7 +143,12 @@ impl Tables {
 
     pub fn open<K: Key>(&mut self, key: &K) -> Result<Slot<K::Row>, Damaged> {
         let mut slot = Slot::vacant(K::TABLE, key.raw());
-        (slot.digest, slot.row) = self.read(slot.address(), |value| parse(slot.hash, value))??;
+        let (digest, row) = self.read(slot.address(), |value| {
+            (row_digest(slot.hash, value), value.map(K::decode).transpose())
+        })?;
+        slot.row = self.unless_foreign::<K>(row?)?;
+        // A foreign row gets no digest, so that saving the slot as it is deletes nothing.
+        slot.digest = if slot.row.is_some() { digest } else { 0 };
         Ok(slot)
     }
 
@@ -142,7 +179,9 @@ impl Tables {
     /// Every turn asks, and in most shards no entity is ever held.
     pub fn hold(&mut self, entity: &Entity) -> Result<Option<Hold>, Damaged> {
         if self.may_have_holds.is_none() {
-            self.may_have_holds = Some(!self.list::<HoldKey>(&[], 1)?.is_empty());
+            self.may_have_holds = Some(
+                !self.store.book(&[HoldKey::PREFIX][..]..&[HoldKey::PREFIX + 1][..], 1)?.is_empty(),
+            );
         }
         if self.may_have_holds == Some(true) { self.get(&HoldKey(entity)) } else { Ok(None) }
     }
@@ -172,13 +211,18 @@ impl Tables {
         after: &[u8],
         limit: usize,
     ) -> Result<Vec<(Bytes, K::Row)>, Damaged> {
-        let start = [after, &[0]].concat().max(vec![K::PREFIX]);
-        let end = [K::PREFIX + 1];
-        if start[..] >= end[..] {
-            return Ok(Vec::new());
+        let (mut start, end) = ([after, &[0]].concat().max(vec![K::PREFIX]), [K::PREFIX + 1]);
+        let mut listed = Vec::new();
+        while start[..] < end[..] && listed.len() < limit {
+            let wanted = limit - listed.len();
+            let rows = self.store.book(&start[..]..&end[..], wanted)?;
+            start = rows.get(wanted - 1).map_or(end.into(), |last| [&last.key, &[0][..]].concat());
+            for Row { key, value, .. } in rows {
+                listed
+                    .extend(self.unless_foreign::<K>(Some(decode(&value)?))?.map(|row| (key, row)));
+            }
         }
-        let rows = self.store.book(&start[..]..&end[..], limit)?;
-        rows.into_iter().map(|row| Ok((row.key, decode(&row.value)?))).collect()
+        Ok(listed)
     }
 
     /// Every agreed row of one kind.
@@ -230,6 +274,43 @@ impl Tables {
         }
     }
 
+    /// Reads a row as it is stored, whoever it belongs to.
+    pub(crate) fn get_raw(&mut self, table: Table, key: &[u8]) -> Result<Option<Bytes>, Damaged> {
+        self.read_bytes(table, key, |value| value.map(Bytes::copy_from_slice))
+    }
+
+    pub(crate) fn put_raw(
+        &mut self,
+        table: Table,
+        key: &[u8],
+        value: Option<&[u8]>,
+    ) -> Result<(), Damaged> {
+        let old = self.get_raw(table, key)?;
+        if old.as_deref() != value {
+            self.replace_bytes(table, key, old.as_deref(), value);
+        }
+        Ok(())
+    }
+
+    /// Writes the row of a client's invocation that has ended.
+    pub(crate) fn insert_conclusion(
+        &mut self,
+        entity: &Entity,
+        id: InvocationId,
+        conclusion: &Conclusion,
+    ) {
+        let row = IdRow::of(conclusion, self.unsplit.routes.slot_of(entity));
+        self.write(Address::new(Table::Ids, &id.0), 0, Some(&row));
+    }
+
+    fn unless_foreign<K: Key>(&mut self, row: Option<K::Row>) -> Result<Option<K::Row>, Damaged> {
+        let is_foreign = match row.as_ref().and_then(K::entity) {
+            Some(entity) => !self.layout()?.owns(entity),
+            None => false,
+        };
+        Ok(row.filter(|_| !is_foreign))
+    }
+
     fn write<R: Serialize>(&mut self, address: Address, old_digest: u64, row: Option<&R>) {
         if row.is_some() || old_digest != 0 {
             let write = row.map(|row| |buffer: &mut _| codec::encode_into(row, buffer));
@@ -260,6 +341,6 @@ impl twinrun_released::Rows for Tables {
     }
 }
 
-fn decode<R: DeserializeOwned>(value: &[u8]) -> Result<R, Damaged> {
+pub(crate) fn decode<R: DeserializeOwned>(value: &[u8]) -> Result<R, Damaged> {
     codec::decode(value).map_err(|error| Damaged(format!("a stored row: {error}")))
 }

@@ -99,7 +99,7 @@ impl Applying<'_> {
     pub fn admit(&mut self, id: InvocationId, candidate: Candidate) -> Result<Admitted, Halt> {
         let Candidate { subject, retried } = candidate;
 
-        ensure(self.shard_of(&subject.entity) == self.shard, "another shard's entity")?;
+        ensure(self.layout.owns(&subject.entity), "another shard's entity")?;
         let send = subject.send_id().map(|send| self.find_send(send, &subject)).transpose()?;
         if send.is_none() {
             ensure(self.tables.conclusion(&subject.entity, id)?.is_none(), "the ID is used")?;
@@ -187,7 +187,7 @@ impl Applying<'_> {
         if let Some(send) = send {
             self.end_send(send, conclusion)?;
         } else if let Some(conclusion) = conclusion {
-            self.tables.insert(&id, &conclusion);
+            self.tables.insert_conclusion(&subject.entity, id, &conclusion);
             let sends = sends::progress_at_commit(&conclusion);
             self.say(Said::Concluded(Concluded { id, conclusion, sends }));
         }

@@ -51,8 +51,13 @@ impl Cluster {
         let deadline = self.world.now + TIME_TO_FINISH;
         self.await_calls();
         self.open_doors();
-        let steps: [Step; 4] =
-            [Self::recover, Self::conclude_invocations, Self::conclude_errands, Self::close_books];
+        let steps: [Step; 5] = [
+            Self::recover,
+            Self::finish_splits,
+            Self::conclude_invocations,
+            Self::conclude_errands,
+            Self::close_books,
+        ];
         steps.into_iter().try_for_each(|step| self.persist(deadline, step))?;
         if self.world.now > deadline + 2 * PATIENT.wait {
             return Err(unfinished(TIME_TO_FINISH, "everything ended, but not within"));

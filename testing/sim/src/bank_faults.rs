@@ -2,12 +2,15 @@
 
 use std::time::Duration;
 
+use crate::Host;
 use tracing::info;
 use twinrun_check::PayoutOutcome;
 use twinrun_client::Question;
 use twinrun_client::calls::{Destination, Patience};
 use twinrun_proto::Name;
+use twinrun_proto::ShardId;
 use twinrun_proto::admin::{AdminAsk, ShardAsk};
+use twinrun_proto::effect::ClaimReport;
 use twinrun_proto::view::ServicePolicy;
 
 use crate::hosts::{Job, Purpose};
@@ -67,12 +70,24 @@ impl Cluster {
     /// A real worker is a client for this. Here one of the clients stands in for it.
     pub(crate) fn push_reports(&mut self) {
         for (worker, report) in std::mem::take(&mut self.outside.pushed) {
-            let (shard, purpose) = (report.token.shard, Purpose::Report(worker, report.token));
-            let ask = Box::new(AdminAsk::Shard(shard, ShardAsk::Report(report)));
-            let question = Question::Admin(Destination::Leader(shard), ask);
-            let patience = Patience::yielding(Duration::from_millis(200));
-            self.submit(Duration::ZERO, Job { question, patience, purpose });
+            self.push_report(worker, report.key.shard, report);
         }
+    }
+
+    /// A shard has taken a report. The worker forgets it once the effect's whole family has.
+    pub(crate) fn note_pushed(&mut self, worker: Host, shard: ShardId, report: ClaimReport) {
+        match self.next_in_family(report.key.shard, shard) {
+            Some(next) => self.push_report(worker, next, report),
+            None => self.worker(worker).forget(report.token),
+        }
+    }
+
+    fn push_report(&mut self, worker: Host, shard: ShardId, report: ClaimReport) {
+        let purpose = Purpose::Report(worker, shard, report.clone());
+        let ask = Box::new(AdminAsk::Shard(shard, ShardAsk::Report(report)));
+        let question = Question::Admin(Destination::Leader(shard), ask);
+        let patience = Patience::yielding(Duration::from_millis(200));
+        self.submit(Duration::ZERO, Job { question, patience, purpose });
     }
 }
 

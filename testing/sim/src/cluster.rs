@@ -226,12 +226,13 @@ impl Cluster {
         } else {
             let client = &mut self.clients[index - self.plan.keepers - self.plan.workers];
             client.handle(world, mail);
-            while let Some(finished) = client.poll_finished() {
-                if let (Purpose::Report(host, token), Ok(_)) = (&finished.purpose, &finished.result)
+            for finished in std::iter::from_fn(|| client.poll_finished()).collect::<Vec<_>>() {
+                if let (Purpose::Report(host, shard, report), Ok(_)) =
+                    (&finished.purpose, &finished.result)
                 {
-                    self.workers[host.index() - self.plan.keepers].forget(*token);
+                    self.note_pushed(*host, *shard, report.clone());
                 }
-                self.record.note(world.now, finished);
+                self.record.note(self.world.now, finished);
             }
         }
     }

@@ -30,6 +30,7 @@ mod outside;
 mod plan;
 mod record;
 mod scale;
+mod splits;
 mod timing;
 mod trouble;
 mod verbs;

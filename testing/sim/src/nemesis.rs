@@ -141,6 +141,19 @@ impl Nemesis<'_> {
                 let at = self.cluster.world.now + SECOND * self.pick(&[0, 2, 5]);
                 self.undos.push((at, Box::new(move |it| it.evacuate(keeper, false))));
             }
+            Trouble::Split => {
+                self.cluster.split_somewhere();
+                let span = self.pick(&[10, 40, 100])
+                    * (self.cluster.plan.latency + self.cluster.plan.sync);
+                self.cluster.load(30, Duration::ZERO, span);
+                let into_split = span.mul_f32(self.cluster.world.dice.random());
+                self.pass(into_split);
+                let trouble = self.pick(&self.cluster.plan.troubles.clone());
+                if !matches!(trouble, Trouble::Split | Trouble::Evacuation) {
+                    let other = self.pick(&self.cluster.keepers());
+                    self.strike(trouble, other);
+                }
+            }
             // A shard has no replica to spare while one of its seats is being filled.
             Trouble::OldDisk | Trouble::EmptyDisk | Trouble::DamagedDisk if self.is_moving() => {}
             Trouble::Blackout => {

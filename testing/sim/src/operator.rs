@@ -45,7 +45,7 @@ impl Cluster {
     }
 
     pub(crate) fn effect(&mut self, key: EffectKey) -> Option<AdminAnswer> {
-        self.ask_shard(PATIENT, key.shard, ShardAsk::Effect(key))
+        self.ask_family(PATIENT, key.shard, ShardAsk::Effect(key))
     }
 
     /// Settles an effect by what the bank's log says now, which a slow request can yet make wrong.
@@ -62,7 +62,7 @@ impl Cluster {
         let settlement = Settlement { performed, by: "operator".into(), note: String::new(), at };
         self.record.settling.insert(key, reference.into());
         let ask = ShardAsk::Settle { key, settlement, dry_run: false };
-        let answer = self.ask_shard(patience, key.shard, ask);
+        let answer = self.ask_family(patience, key.shard, ask);
         let is_accepted = matches!(answer, Some(AdminAnswer::Done | AdminAnswer::Effect(_)));
         if is_accepted && !performed {
             self.record.fenced.push((key, self.outside.sent.len()));
@@ -78,7 +78,10 @@ impl Cluster {
         page_of: impl Fn(AdminAnswer) -> Option<Page<T>>,
     ) -> Option<Vec<T>> {
         let mut items = Vec::new();
-        for shard in (0..self.plan.shape.shards).map(ShardId) {
+        for shard in (0..).map(ShardId) {
+            if shard.0 >= self.shard_count() {
+                break;
+            }
             let mut next = Some(Bytes::new());
             while let Some(after) = next {
                 let page = page_of(self.ask_shard(patience, shard, ask(after))?)?;
@@ -87,6 +90,22 @@ impl Cluster {
             }
         }
         Some(items)
+    }
+
+    fn ask_family(
+        &mut self,
+        patience: Patience,
+        root: ShardId,
+        ask: ShardAsk,
+    ) -> Option<AdminAnswer> {
+        let mut shard = root;
+        loop {
+            let answer = self.ask_shard(patience, shard, ask.clone())?;
+            match self.next_in_family(root, shard) {
+                Some(next) if matches!(answer, AdminAnswer::NotFound(_)) => shard = next,
+                _ => return Some(answer),
+            }
+        }
     }
 
     fn ask_shard(

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use twinrun_keeper::Tuning;
+use twinrun_keeper::{SplitLimits, Tuning};
 use twinrun_proto::Name;
 use twinrun_proto::view::Shape;
 
@@ -144,6 +144,10 @@ fn tuning(dice: &mut Dice) -> Tuning {
         scrub_interval: Duration::from_millis(pick(dice, &[300, 2000, 10_000])),
         open_invocations: pick(dice, &[8, 1000, 1000, 1000]),
         keeper_dead_after: Duration::from_secs(pick(dice, &[1, 3, 120])),
+        split: SplitLimits {
+            window: Duration::from_millis(pick(dice, &[300, 5000])),
+            ..Tuning::default().split
+        },
         ..Tuning::default()
     }
 }

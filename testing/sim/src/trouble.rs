@@ -21,6 +21,8 @@ troubles! {
     KeeperDrain,
     /// A keeper's shards move to the others, and may later move back.
     Evacuation,
+    /// A shard starts to split, and the next trouble strikes at some step of that.
+    Split,
     /// Every keeper loses power at once.
     Blackout,
     WorkerCrash,

@@ -215,7 +215,7 @@ impl Cluster {
 
     /// Whom a client takes for the leader of an entity's shard.
     pub fn leader(&self, entity: &Entity) -> Option<Host> {
-        let leader = self.clients[0].calls.leader(self.founding.shard_of(entity))?;
+        let leader = self.clients[0].calls.leader(self.clients[0].calls.view().shard_of(entity))?;
         self.world.network.hosts.get(&leader).copied()
     }
 
@@ -302,7 +302,7 @@ impl Cluster {
         self.change(join);
     }
 
-    fn change(&mut self, change: Change) {
+    pub(crate) fn change(&mut self, change: Change) {
         let ask = Box::new(AdminAsk::Directory(change));
         let question = Question::Admin(Destination::Leader(ShardId::DIRECTORY), ask);
         let patience = Patience::insisting(Duration::from_secs(600));

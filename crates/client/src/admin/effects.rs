@@ -145,7 +145,7 @@ impl Admin {
 
     /// For a worker: returns once this report on one of its claims is committed.
     pub async fn report_claim(&self, report: ClaimReport) -> Result<(), Error> {
-        self.ask_about(report.key, ShardAsk::Report(report)).await.map(drop)
+        self.ask_family(report.key.shard, ShardAsk::Report(report)).await.map(drop)
     }
 
     pub async fn parked_sends(
@@ -162,10 +162,9 @@ impl Admin {
     }
 
     async fn ask_about(&self, key: EffectKey, ask: ShardAsk) -> Result<AdminAnswer, Error> {
-        if key.shard.0 >= self.client.view().shape.shards {
-            return Err(Error::NotFound(format!("there is no effect {key}")));
-        }
-        self.ask_shard(key.shard, ask).await
+        self.ask_family(key.shard, ask).await?.ok_or_else(|| {
+            Error::NotFound(format!("no effect with the key {key} is open or settled"))
+        })
     }
 }
 

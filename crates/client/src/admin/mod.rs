@@ -11,6 +11,7 @@ mod machines;
 mod nodes;
 mod paging;
 mod services;
+mod shards;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,6 +30,7 @@ pub use self::faults::{FaultList, FaultOrder, FaultReport, Reach};
 pub use self::machines::{MachineList, MachineReport};
 pub use self::paging::{Cursor, Listing, PAGE_ITEMS};
 pub use self::services::{PolicyReport, QueueReport, policies, sum_queues};
+pub use self::shards::SlotsReport;
 use crate::calls::Destination;
 use crate::client::unexpected;
 use crate::{Answer, Client, Error, Patience, Question};

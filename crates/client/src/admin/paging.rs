@@ -70,9 +70,9 @@ impl Admin {
         if !(1..=PAGE_ITEMS).contains(&limit) {
             return Err(Error::bad_request(format_args!("the limit must be 1 to {PAGE_ITEMS}")));
         }
-        let (shards, start) = (self.client.view().slots.count(), Instant::now());
-        let mut items = Vec::new();
-        while cursor.shard < shards {
+        let (start, mut items) = (Instant::now(), Vec::new());
+        // An item that a split moves meanwhile goes to a later shard, and may be listed twice.
+        while cursor.shard < self.client.view().slots.count() {
             let room = limit.saturating_sub(items.len() as u32);
             if room == 0 || start.elapsed() > PAGE_TIME {
                 return Ok(Listing { items, next: Some(cursor) });

@@ -201,7 +201,7 @@ impl<T> Calls<T> {
 
     fn handle_reply(&mut self, now: Moment, link: NodeId, number: u64, reply: Reply) {
         if let Reply::View(view) = &reply {
-            self.routes.adopt(view);
+            self.adopt(now, view);
         }
         let Some(open) = self.open.get_mut(&number) else { return };
         let destination = open.destination;
@@ -222,6 +222,14 @@ impl<T> Calls<T> {
             _ => {}
         }
         let redirect = if let Reply::NotLeader(hint) = reply { Some(hint) } else { None };
+        // A keeper whose view differs from this client's has asked the other half of a split.
+        let is_other_half = matches!((answering_shard(&reply), destination),
+            (Some(theirs), Destination::Leader(ours)) if self.routes.may_be_halves(theirs, ours));
+        let reply = if is_other_half { Reply::Moving } else { reply };
+        if matches!(reply, Reply::Moving) {
+            self.subscribe(now, link);
+        }
+        let open = self.open.get_mut(&number).expect("it was found above");
         match open.judge(now, reply) {
             Next::Finish(result) => self.finish(number, result),
             Next::Wait if open.deadline < open.wake => self.set_wake(number, Moment::NEVER),
@@ -234,7 +242,9 @@ impl<T> Calls<T> {
                 self.retry_later(now, number);
             }
         }
-        if let (Some(hint), Destination::Leader(shard)) = (redirect, destination) {
+        if let (Some(hint), Destination::Leader(shard), false) =
+            (redirect, destination, is_other_half)
+        {
             self.routes.depose(shard, link);
             if let Some(hint) = hint.filter(|hint| hint.leader != link) {
                 self.redirect(now, number, hint, link);
@@ -262,6 +272,22 @@ impl<T> Calls<T> {
                 self.finish(number, Ok(answer));
             }
         }
+    }
+
+    fn adopt(&mut self, now: Moment, view: &Arc<View>) {
+        let shards = self.view().slots.count();
+        self.routes.adopt(view);
+        if self.view().slots.count() == shards {
+            return;
+        }
+        let mut moved = BTreeSet::new();
+        for (number, open) in &mut self.open {
+            let destination = open.destination_in(self.routes.view());
+            if std::mem::replace(&mut open.destination, destination) != destination {
+                moved.insert(*number);
+            }
+        }
+        moved.into_iter().for_each(|number| self.send(now, number));
     }
 
     /// Two keepers may each name the other for a moment, so only a call's first tries follow a
@@ -353,6 +379,16 @@ impl<T> Calls<T> {
         let open = self.open.remove(&number).expect("a call finishes once");
         self.wakes.remove(&(open.wake, number));
         self.finished.push_back((open.tag, result));
+    }
+}
+
+fn answering_shard(reply: &Reply) -> Option<ShardId> {
+    match reply {
+        Reply::Concluded(Proven { proof, .. })
+        | Reply::Read(Proven { proof, .. })
+        | Reply::Unused(Proven { proof, .. }) => Some(proof.place.shard),
+        Reply::NotLeader(hint) => hint.map(|hint| hint.shard),
+        _ => None,
     }
 }
 

@@ -8,6 +8,7 @@ use twinrun_proto::ShardId;
 use twinrun_proto::admin::{AdminAsk, NodeAsk};
 use twinrun_proto::client::{Ask, Call, Reply, Sends};
 use twinrun_proto::proof::End;
+use twinrun_proto::request::{Request, Subject};
 use twinrun_proto::stream::Receipt;
 use twinrun_proto::view::View;
 use twinrun_proto::{Backoff, Moment, NodeId, Seal};
@@ -95,6 +96,16 @@ impl<T> Open<T> {
         }
     }
 
+    /// Where it must go by this view. A split changes that.
+    pub fn destination_in(&self, view: &View) -> Destination {
+        match &self.call.ask {
+            Ask::Invoke(Request { subject: Subject { entity, .. }, .. })
+            | Ask::Read { entity, .. }
+            | Ask::Recall { entity, .. } => Destination::Leader(view.shard_of(entity)),
+            _ => self.destination,
+        }
+    }
+
     /// A fault that arrived twice would be injected twice. Everything else is safe to repeat.
     pub fn may_send(&self) -> bool {
         let Ask::Admin(ask) = &self.call.ask else { return true };
@@ -151,6 +162,7 @@ impl<T> Open<T> {
                 self.live_sends = self.live_sends.saturating_sub(1);
                 return self.retry("the request was damaged on its way");
             }
+            (Reply::Moving, _) => return self.retry("its shard is splitting"),
             // A deposed leader says this of work that it had started, so the send stays live.
             (Reply::NotLeader(_), _) => return self.retry("the shard has no leader in reach"),
             _ => None,

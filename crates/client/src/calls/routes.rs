@@ -33,6 +33,12 @@ impl Routes {
         }
     }
 
+    /// Whether a split may have moved an entity from one of these shards to the other.
+    pub fn may_be_halves(&self, a: ShardId, b: ShardId) -> bool {
+        let later = a.max(b);
+        a != b && later.0 >= self.view.shape.shards && self.view.shards().any(|it| it == later)
+    }
+
     pub fn links(&self) -> impl Iterator<Item = NodeId> {
         self.view.with_role(Role::Keeper).map(|(keeper, _)| keeper)
     }

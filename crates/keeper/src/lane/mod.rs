@@ -206,9 +206,14 @@ impl Lane {
 
     fn handle_worker(&mut self, worker: NodeId, message: FromWorker) {
         if let FromWorker::ClaimReport(report) = &message {
-            self.with_leader(report.token.shard, |leader, cx, tables| {
-                leader.handle_claim_report(cx, tables, (worker, report.clone()))
-            });
+            // A split may have moved the effect since it was claimed.
+            let view = self.cx.view.clone();
+            for shard in view.slots.family(report.key.shard).chain(view.split().map(|it| it.child))
+            {
+                self.with_leader(shard, |leader, cx, tables| {
+                    leader.handle_claim_report(cx, tables, (worker, report.clone()))
+                });
+            }
         }
         self.cx.scheduler.handle(self.cx.now, worker, message);
     }

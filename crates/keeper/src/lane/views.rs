@@ -73,7 +73,9 @@ impl Lane {
         {
             return false;
         }
-        if view.placement != cx.view.placement && cx.speaks_for(ShardId::DIRECTORY) {
+        if (&view.placement, &view.slots) != (&cx.view.placement, &cx.view.slots)
+            && cx.speaks_for(ShardId::DIRECTORY)
+        {
             for client in cx.subscribers.clone() {
                 cx.reply(Asker::Client(client, 0), Reply::View(view.clone()));
             }

@@ -7,6 +7,7 @@ use twinrun_proto::client::Reply;
 use twinrun_proto::positions::Positions;
 use twinrun_proto::proof::Proven;
 use twinrun_proto::stream::{Batch, Receipt, Report, StreamId, TrackedSend};
+use twinrun_proto::view::Change;
 
 use crate::lane::{Asker, Caller};
 
@@ -32,6 +33,8 @@ pub enum Action {
         to: ShardId,
         message: StreamMessage,
     },
+    /// For the directory, after so many silences. Its answer is the next view.
+    Change(u32, Box<Change>),
 }
 
 /// Between the leaders of two shards.

@@ -28,6 +28,9 @@ const PORTIONS: usize = 32;
 impl Leader {
     pub fn invoke(&mut self, cx: &mut Context, asker: Asker, request: Request) {
         match check(&request) {
+            Ok(()) if !self.splitter.owns(&request.subject.entity) => {
+                cx.reply(asker, Reply::Moving)
+            }
             Ok(()) => self.arrivals.push((asker, request.subject.id(), request)),
             Err(refusal) => cx.reply(asker, *refusal),
         }
@@ -102,7 +105,9 @@ impl Leader {
         asker: Asker,
         (entity, nonce): (Entity, Seal),
     ) -> Result<(), Damaged> {
-        if self.has_room_for_question(cx, asker) {
+        if !self.splitter.owns(&entity) {
+            cx.reply(asker, Reply::Moving);
+        } else if self.has_room_for_question(cx, asker) {
             cx.counters.reads += 1;
             let row_bytes = tables.state_size(&entity)?;
             self.proposal.ask_for_row(asker, Item::Read { entity, nonce }, row_bytes);
@@ -143,7 +148,9 @@ impl Leader {
         asker: Asker,
         (entity, id, nonce): (Entity, InvocationId, Seal),
     ) -> Result<(), Damaged> {
-        if self.has_room_for_question(cx, asker) {
+        if !self.splitter.owns(&entity) {
+            cx.reply(asker, Reply::Moving);
+        } else if self.has_room_for_question(cx, asker) {
             let row_bytes = tables.size_of(&id)?;
             self.proposal.ask_for_row(asker, Item::Recall { entity, id, nonce }, row_bytes);
         }

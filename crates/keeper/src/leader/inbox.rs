@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::positions::Positions;
 use twinrun_proto::proof::Proven;
-use twinrun_proto::stream::{Batch, Epoch, Receipt, SendId, StreamId, TrackedSend};
+use twinrun_proto::stream::{Batch, Content, Epoch, Receipt, SendId, StreamId, TrackedSend};
 use twinrun_proto::{Entity, Moment, ShardId};
 use twinrun_shard::Tables;
 use twinrun_shard::entry::Item;
@@ -95,10 +95,12 @@ impl Inbox {
                 for (offset, caller) in waiters {
                     awaited.insert(batch.first.saturating_add(offset), (caller, now));
                 }
-                let mut needs_rows = false;
+                let mut needs_rows = matches!(batch.content, Content::Control(_));
+                let layout = tables.layout()?;
                 for send in batch.sends() {
                     let (id, send) = send.map_err(|it| Damaged(format!("a proven batch: {it}")))?;
-                    needs_rows |= !queues.add_fresh_send(now, id, send);
+                    // A new shard queues sends before it has the entities that they are for.
+                    needs_rows |= !layout.owns(&send.to) || !queues.add_fresh_send(now, id, send);
                 }
                 proposal.accept_by(now + ACCEPT_WITHIN, offer);
                 if needs_rows {

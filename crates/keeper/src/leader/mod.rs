@@ -8,6 +8,7 @@ mod admission;
 mod awaited;
 mod effects;
 mod endings;
+mod hot_slots;
 mod inbox;
 mod inquiries;
 mod invocation;
@@ -20,6 +21,7 @@ mod questions;
 mod queue;
 mod queues;
 mod replies;
+mod splitter;
 mod timers;
 mod timing;
 
@@ -47,6 +49,7 @@ use self::outbox::Outbox;
 use self::proposal::Proposal;
 use self::queues::Queues;
 use self::replies::{Known, Owed, Replies, Sinks};
+use self::splitter::{Splitter, Surroundings};
 use self::timers::Timers;
 use crate::Map;
 use crate::lane::{Asker, Context};
@@ -71,6 +74,7 @@ pub struct Leader {
     /// What the parts have asked to be sent.
     actions: Vec<Action>,
     timers: Timers,
+    splitter: Splitter,
     claims: Claims,
     /// Only the directory's leader is sent work for it.
     coordinator: Coordinator,
@@ -106,6 +110,7 @@ impl Leader {
             load: Load::new(limit),
             replies: Replies::new(cx.config.faults.clone()),
             timers: Timers::new(),
+            splitter: Splitter::load(cx.now.moment, shard, tables)?,
             senders: Map::default(),
             resumptions: VecDeque::new(),
             proposal,
@@ -192,6 +197,10 @@ impl Leader {
         self.outbox.poll(now, &mut self.proposal);
         self.inquiries.poll(now, &cx.view.slots, tables, &mut self.actions)?;
         self.inbox.poll(now, tables, &mut self.queues)?;
+        let (view, tuning, outbox) = (&cx.view, &cx.config.tuning, &self.outbox);
+        let it =
+            Surroundings { now, view, tuning, threads: cx.config.router.lanes().len(), outbox };
+        self.splitter.poll(&it, tables, (&mut self.proposal, &mut self.actions))?;
         self.proposal.accept_overdue(now);
         self.perform(cx);
         self.poll_effects(cx);
@@ -203,7 +212,17 @@ impl Leader {
 
     /// What is to be logged, each entry with roughly its size.
     pub fn take_entries(&mut self) -> Vec<(Entry, usize)> {
+        if self.splitter.has_released() {
+            return Vec::new();
+        }
+        self.splitter.close(&mut self.proposal);
         self.proposal.take()
+    }
+
+    /// Whether a split has changed the shard's slots. This leader's queues are then of no use, and it
+    /// must make way for a new term.
+    pub fn is_outdated(&self, tables: &mut Tables) -> Result<bool, Damaged> {
+        self.splitter.is_outdated(tables)
     }
 
     /// Every turn that was taken for the log must have been applied to `tables`.
@@ -222,7 +241,7 @@ impl Leader {
         let now = cx.now.moment;
         let receiving = self.inbox.next_wake(now).min(self.proposal.next_wake(now));
         let sending = self.outbox.next_wake().min(self.inquiries.next_wake(now));
-        timers.min(claims).min(receiving).min(sending)
+        timers.min(claims).min(receiving).min(sending).min(self.splitter.next_wake())
     }
 
     /// Lets out what a proven entry gave rise to.
@@ -258,6 +277,7 @@ impl Leader {
                     invocation.askers.first().and_then(|(asker, _)| cx.callers.name(*asker));
                 let askers = invocation.askers.iter().map(|(asker, _)| *asker).collect();
                 let entity = invocation.request.subject.entity;
+                self.splitter.note_invocation(&entity);
                 cx.meter.record(cx.now.moment, &entity, cx.now.moment - invocation.arrived);
                 let owed = Owed { outcome: Proven { statement, proof }, entity, askers };
                 self.replies.conclude(cx.now.moment, owed, caller, &mut self.actions);
@@ -339,7 +359,9 @@ impl Leader {
             SendNote::Outstanding(send) => self.inquiries.note_outstanding(send),
             SendNote::Restated(to) => self.outbox.note_restated(to, proposal),
             SendNote::Ended(send) => {
-                self.queues.close(send.invocation());
+                if let Some(ended) = self.queues.close(send.invocation()) {
+                    self.splitter.note_invocation(&ended.request.subject.entity);
+                }
                 self.inbox.note_ended(send);
             }
             SendNote::Parked(send) => {
@@ -378,6 +400,10 @@ impl Leader {
                         (batch.statement.stream.to, self.replies.waiters(&batch.statement));
                     let message = StreamMessage::Offer(batch, waiters);
                     cx.send_to_leader(to, silences, Peer::Stream { from, to, message })
+                }
+                Action::Change(silences, change) => {
+                    let message = Peer::Change { number: u64::MAX, change };
+                    cx.send_to_leader(ShardId::DIRECTORY, silences, message)
                 }
                 Action::Ask { to, silences, message } => {
                     cx.send_to_leader(to, silences, Peer::Stream { from, to, message })

@@ -1,6 +1,7 @@
 //! Lists effects and parked sends for an operator, and settles effects.
 
 use twinrun_proto::admin::{AdminAnswer, EffectInfo, ShardAsk};
+use twinrun_proto::client::Reply;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::EffectKey;
 use twinrun_proto::limits;
@@ -28,6 +29,10 @@ impl Leader {
         tables: &mut Tables,
         (asker, ask): (Asker, ShardAsk),
     ) -> Result<(), Damaged> {
+        if !matches!(ask, ShardAsk::CatchUp) && self.splitter.is_handing_over(&cx.view) {
+            cx.reply(asker, Reply::Moving);
+            return Ok(());
+        }
         let answer = match ask {
             ShardAsk::Effects { state, after, limit } => {
                 let pick =

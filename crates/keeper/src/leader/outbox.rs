@@ -193,6 +193,18 @@ impl Outbox {
         self.streams.get(&to)?.receipt.as_ref().filter(|it| self.is_current(&it.statement))
     }
 
+    /// Whether that shard takes batches about as fast as they are made.
+    pub fn is_keeping_up(&self, to: ShardId) -> bool {
+        self.streams.get(&to).is_none_or(|stream| {
+            stream.offered == stream.next && stream.window_bytes < WINDOW_BYTES / 2
+        })
+    }
+
+    /// Whether that shard has answered this leader.
+    pub fn has_reached(&self, to: ShardId) -> bool {
+        self.latest_receipt(to).is_some()
+    }
+
     pub fn poll(&mut self, now: Moment, proposal: &mut Proposal) {
         if now < self.due {
             return;

@@ -33,3 +33,8 @@ pub const SWEEP_REPLIES_EVERY: Duration = ms(100);
 pub const WAITING_REPLY_COUNTS_FOR: Duration = ms(1000);
 /// After this long, a caller that waits for its sends is forgotten. If it still waits, it asks again.
 pub const FORGET_REPLY_AFTER: Duration = ms(5000);
+
+/// A splitting shard lists or prunes one portion of its rows in this time, so that it goes on serving.
+pub const SPLIT_STEP: Duration = ms(2);
+/// Clients reach a new shard only once the directory has heard that it has adopted its slots.
+pub const FINISH_SPLIT_AGAIN: Backoff = Backoff::new(ms(20), ms(200));

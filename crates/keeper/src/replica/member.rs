@@ -177,6 +177,13 @@ impl Member {
             self.follow_raft(cx, seats);
             self.write_log(cx, seats, machine);
         }
+        if let (Some(leader), Some(tally)) = (&self.leader, &self.tally)
+            && leader.is_outdated(&mut machine.tables)?
+        {
+            self.election.consider_handover(cx, seats, &mut self.consensus, tally, true);
+            self.follow_raft(cx, seats);
+            self.write_log(cx, seats, machine);
+        }
         self.voice(seats, machine);
         self.prove(cx, seats, machine)?;
         match &mut self.leader {

@@ -7,6 +7,7 @@ mod builds;
 mod members;
 mod quarantine;
 mod seats;
+mod splits;
 #[cfg(test)]
 mod tests;
 mod upgrade;
@@ -39,6 +40,8 @@ pub fn apply(view: &mut View, change: &Change, at: Timestamp) -> Result<(), Stri
         Change::TryBuild(trial) => builds::start_trial(view, *trial),
         Change::RollBack(build) => builds::roll_back(view, *build),
         Change::Drain { keeper, is_draining } => seats::drain(view, keeper, *is_draining),
+        Change::Split { shard, offset } => splits::begin(view, *shard, *offset),
+        Change::FinishSplit(child) => splits::finish(view, *child),
         Change::Vacate { at, to } => seats::vacate(view, *at, *to),
         Change::Reseat { at, to } => seats::reseat(view, *at, *to),
         Change::Filled(at) => seats::filled(view, *at),

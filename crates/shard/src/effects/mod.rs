@@ -66,7 +66,8 @@ impl Applying<'_> {
         effect: Effect,
         stage: Stage,
     ) -> Result<EffectKey, Damaged> {
-        let key = EffectKey::new(self.shard, by.id, effect.ordinal);
+        // Of the root, so that a retry has the same key after a split or a restore.
+        let key = EffectKey::new(by.subject.entity.shard(self.shape.shards), by.id, effect.ordinal);
         let issuer = (by.subject.entity.clone(), by.subject.idempotency_key().cloned());
         let mut slot = self.tables.open(&key)?;
         slot.row.get_or_insert(EffectRow::new(key, issuer, effect, stage, self.at));
@@ -86,7 +87,10 @@ impl Applying<'_> {
         for step in steps {
             let key = match &step {
                 EffectStep::Report(ClaimReport { key, token, fate, .. }) => {
-                    self.notes.extend(fate.is_final().then_some(Note::Reported(*token)));
+                    // After a split the row may be in the other half, which has yet to hear this.
+                    if fate.is_final() && self.tables.get(key)?.is_some() {
+                        self.notes.push(Note::Reported(*token));
+                    }
                     *key
                 }
                 EffectStep::Claim { key, .. }

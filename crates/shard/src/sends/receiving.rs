@@ -169,6 +169,9 @@ impl Applying<'_> {
         ensure(matches!(intake, Intake::Next | Intake::AfterLoss), "a batch out of turn")?;
         self.advance(batch, intake)?;
 
+        if let Content::Control(message) = &batch.content {
+            return Ok(self.control(stream.from, message)?);
+        }
         let used = match stream.epoch {
             Epoch::RELEASED => self.tables.get(&ReleasedKey(stream.from))?.unwrap_or_default(),
             _ => Positions::default(),
@@ -178,6 +181,11 @@ impl Applying<'_> {
             if stream.epoch == Epoch::RELEASED {
                 // The release may have suspended it on an inline effect, and it can now resume.
                 self.notes.push(Note::Wake(send.to.clone()));
+            }
+            // Its sender has lost commits, and with them the news of a split.
+            if self.layout.owned.is_some() && !self.layout.owns(&send.to) {
+                self.post(&PendingSend { is_direct: false, ..send })?;
+                continue;
             }
             self.streams.fresh.push(Queued { id, send, since: self.at, parked: None });
             if used.contains(id.position) {

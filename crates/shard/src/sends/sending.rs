@@ -1,5 +1,8 @@
 //! The sender's side of a stream: it numbers sends, keeps their batches, and logs what became of them.
 
+use std::ops::Range;
+
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twinrun_proto::ShardId;
 use twinrun_proto::disk::Damaged;
@@ -72,7 +75,7 @@ impl Applying<'_> {
     }
 
     /// Gives a send the next position in the stream to its receiver.
-    pub(super) fn post(&mut self, send: &PendingSend) -> Result<SendId, Damaged> {
+    pub(crate) fn post(&mut self, send: &PendingSend) -> Result<SendId, Damaged> {
         let to = self.shard_of(&send.to);
         let at = self.outbound(to)?;
         let stream = self.stream_to(to);
@@ -86,7 +89,19 @@ impl Applying<'_> {
         Ok(id)
     }
 
-    pub(super) fn finish_sending(&mut self) {
+    pub(crate) fn post_control(&mut self, to: ShardId, message: Bytes) -> Result<(), Damaged> {
+        self.post_alone(to, Content::Control(message))
+    }
+
+    /// The positions of the stream to this shard that the log holds no receipt for.
+    pub(crate) fn unacknowledged(&mut self, to: ShardId) -> Result<Range<u64>, Damaged> {
+        if let Some(open) = self.streams.outbound.iter().find(|open| open.to == to) {
+            return Ok(open.row.acknowledged..open.row.next + open.length);
+        }
+        Ok(self.tables.get(&OutboundKey(to))?.map_or(0..0, |row| row.acknowledged..row.next))
+    }
+
+    pub(crate) fn finish_sending(&mut self) {
         for at in 0..self.streams.outbound.len() {
             self.close_batch(at);
         }

@@ -122,6 +122,10 @@ impl Store for ShardStore {
         waiting >= CONGESTED_SPILLS * self.shared.stores.spill_bytes
     }
 
+    fn state_bytes(&self) -> u64 {
+        self.tables.state_bytes()
+    }
+
     fn scan(&mut self) -> Box<dyn Scan> {
         self.freeze_all();
         Box::new(LayerScan::start(&self.layers, self.wake.clone(), &self.shared.stores.scanners))

@@ -15,6 +15,7 @@ mod recover;
 mod sends;
 mod service;
 mod settlements;
+mod shard;
 mod status;
 mod target;
 mod upgrade;
@@ -47,6 +48,8 @@ pub enum Command {
     Machine(Remote<machine::Args>),
     /// Drain and remove nodes, and ask whether one is safe to stop
     Node(Remote<node::Args>),
+    /// List shards, or split one
+    Shard(Remote<shard::Args>),
     /// List, activate, try and roll back builds
     Build(Remote<build::Args>),
     /// Show which versions the nodes speak, and finish a rolling upgrade
@@ -83,6 +86,7 @@ pub fn run(command: Command) -> ! {
         Command::Divergences(remote) => remote.run(divergences::run),
         Command::Machine(remote) => remote.run(machine::run),
         Command::Node(remote) => remote.run(node::run),
+        Command::Shard(remote) => remote.run(shard::run),
         Command::Build(remote) => remote.run(build::run),
         Command::Upgrade(remote) => remote.run(upgrade::run),
         Command::Fault(remote) => remote.run(fault::run),

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::Path;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 
 use rand::rngs::StdRng;
@@ -19,37 +20,48 @@ const ACCOUNTS: u64 = 40;
 const FUNDS: u64 = 1_000_000;
 const CALLERS: u64 = 32;
 /// The account `full` declines every credit, so that some of the money in flight is bouncing.
-const MONEY: u128 = (ACCOUNTS * FUNDS) as u128 + Amount::MAX as u128;
+pub const MONEY: u128 = (ACCOUNTS * FUNDS) as u128 + Amount::MAX as u128;
 
 /// Transfers, until it is dropped.
-struct Load {
+pub struct Load {
+    errors: Arc<AtomicUsize>,
     acknowledged: Arc<Mutex<Vec<(Invocation, Outcome)>>>,
     _callers: JoinSet<()>,
 }
 
 impl Load {
-    fn start(site: &Site) -> Self {
+    pub fn start(site: &Site) -> Self {
         (0..ACCOUNTS).for_each(|account| site.fund(&account.to_string(), FUNDS));
         site.fund("full", Amount::MAX);
         let (acknowledged, mut callers) = (Arc::<Mutex<Vec<_>>>::default(), JoinSet::new());
+        let errors = Arc::<AtomicUsize>::default();
         for seed in 0..CALLERS {
-            let caller = call(site.client.clone(), seed, acknowledged.clone());
+            let caller = call(site.client.clone(), seed, acknowledged.clone(), errors.clone());
             callers.spawn_on(caller, site.runtime.handle());
         }
-        Self { acknowledged, _callers: callers }
+        Self { errors, acknowledged, _callers: callers }
     }
 
     fn count(&self) -> usize {
         self.acknowledged.lock().unwrap().len()
     }
 
-    fn await_more(&self) {
+    pub fn errors(&self) -> usize {
+        self.errors.load(Ordering::Relaxed)
+    }
+
+    pub fn await_more(&self) {
         let enough = self.count() + 300;
         eventually("transfers are acknowledged", || self.count() >= enough);
     }
 }
 
-async fn call(client: Client, seed: u64, acknowledged: Arc<Mutex<Vec<(Invocation, Outcome)>>>) {
+async fn call(
+    client: Client,
+    seed: u64,
+    acknowledged: Arc<Mutex<Vec<(Invocation, Outcome)>>>,
+    errors: Arc<AtomicUsize>,
+) {
     let mut rng = StdRng::seed_from_u64(seed);
     for number in 0u64.. {
         let [from, to] = [(); 2].map(|()| rng.random_range(0..ACCOUNTS).to_string());
@@ -57,8 +69,9 @@ async fn call(client: Client, seed: u64, acknowledged: Arc<Mutex<Vec<(Invocation
         let input = json!({"to": to, "amount": rng.random_range(1..1000)});
         let transfer =
             invocation(&format!("account/{from} transfer"), &format!("{seed}-{number}"), input);
-        if let Ok(outcome) = client.invoke_raw(transfer.clone()).await {
-            acknowledged.lock().unwrap().push((transfer, outcome));
+        match client.invoke_raw(transfer.clone()).await {
+            Ok(outcome) => acknowledged.lock().unwrap().push((transfer, outcome)),
+            Err(_) => _ = errors.fetch_add(1, Ordering::Relaxed),
         }
     }
 }

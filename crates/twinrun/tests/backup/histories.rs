@@ -1,5 +1,6 @@
 //! Every restore starts a history of its own.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 
@@ -9,13 +10,17 @@ use twinrun_local::Cluster;
 use twinrun_net::provision::Folder;
 
 use crate::refusals::restore_keeper;
-use crate::site::{Site, options};
+use crate::site::{Site, eventually, options};
 
 const KEEPERS: [&str; 3] = ["keeper-0", "keeper-1", "keeper-2"];
 
 fn restore(backup: &Path, folder: &Folder, dir: &Path, keeper: &str) {
     let _ = fs::remove_dir_all(dir.join(keeper));
     restore_keeper(backup, folder, keeper, &dir.join(keeper)).unwrap();
+}
+
+fn history(site: &Site) -> twinrun_proto::HistoryId {
+    site.client.view().history
 }
 
 #[test]
@@ -47,4 +52,37 @@ fn keepers_restored_from_different_backups_refuse_each_other() {
     let refusal = new.cluster.wait_until_ready().unwrap_err().to_string();
     assert!(refusal.contains("must never be mixed"), "{refusal}");
     assert_eq!([new.balance("alice"), new.balance("bob")], [100, 0]);
+}
+
+#[test]
+fn only_the_effects_of_a_clients_invocation_have_the_same_key_in_another_history() {
+    let dir = TempDir::new().unwrap();
+    let at = |name: &str| dir.path().join(name);
+    // Gives the keys of a client's payout and of a timer's.
+    let pay = |site: &Site, amount: u64| {
+        site.run("service resume *");
+        site.invoke("account/a payout", "same", json!({"amount": 1, "destination": "elsewhere"}));
+        eventually("the client's is paid", || site.payouts() == 1);
+        site.invoke("specimen/s wire_later", "same", json!(amount));
+        eventually("the timer's is paid", || site.payouts() == 2);
+        <[String; 2]>::try_from(site.payout_keys()).unwrap()
+    };
+    let mut seen = Vec::new();
+    for (name, amount) in [("unrelated", 1), ("old", 2)] {
+        let site = Site::start(&at(name), |_| {});
+        site.fund("a", 100);
+        site.backup(&at(&format!("{name}.backup")));
+        seen.push((history(&site), pay(&site, amount)));
+    }
+    // Both restores have the same backup, configuration and credentials.
+    let (folder, _) = Cluster::configure(&options(&at("new"))).unwrap();
+    for amount in [3, 4] {
+        KEEPERS.iter().for_each(|it| restore(&at("old.backup"), &folder, &at("new"), it));
+        let site = Site::start(&at("new"), |_| {});
+        seen.push((history(&site), pay(&site, amount)));
+    }
+
+    let histories: BTreeSet<_> = seen.iter().map(|(history, _)| history).collect();
+    let keys = |nth: usize| seen.iter().map(|(_, keys)| &keys[nth]).collect::<BTreeSet<_>>().len();
+    assert_eq!((histories.len(), keys(0), keys(1)), (4, 1, 4), "{seen:?}");
 }

@@ -6,3 +6,4 @@ mod fixture;
 mod histories;
 mod refusals;
 mod site;
+mod splits;

@@ -11,7 +11,7 @@ use tempfile::TempDir;
 use twinrun_local::Cluster;
 use twinrun_net::provision::Folder;
 use twinrun_proto::disk::{Row, Table};
-use twinrun_proto::slots::SlotMap;
+use twinrun_proto::slots::{SlotMap, Split};
 use twinrun_proto::view::ServicePolicy;
 use twinrun_proto::{HistoryId, Seal, Timestamp, codec};
 
@@ -38,9 +38,11 @@ pub fn edit_manifest(backup: &Path, edit: impl FnOnce(&mut Value)) {
     let path = backup.join("manifest.json");
     let mut manifest: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
     edit(&mut manifest["backup"]);
-    let fields = ["cluster", "history", "taken", "copies", "slots", "services", "heads"];
+    let fields = ["cluster", "history", "taken", "copies", "slots", "split", "services", "heads"];
     type Services = BTreeMap<String, ServicePolicy>;
-    let content: (String, Option<HistoryId>, Timestamp, u8, SlotMap, Services, Vec<Seal>) =
+    type Content =
+        (String, Option<HistoryId>, Timestamp, u8, SlotMap, Option<Split>, Services, Vec<Seal>);
+    let content: Content =
         from_value(fields.iter().map(|field| manifest["backup"][field].clone()).collect()).unwrap();
     manifest["seal"] = serde_json::to_value(Seal::of(&content)).unwrap();
     fs::write(path, manifest.to_string()).unwrap();

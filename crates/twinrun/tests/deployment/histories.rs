@@ -107,9 +107,9 @@ fn removed_founders_with_empty_disks_found_no_second_cluster() {
 fn a_keeper_of_an_earlier_cluster_with_the_same_credentials_changes_nothing() {
     let dir = tempfile::tempdir().unwrap();
     let mut cluster = small_cluster(dir.path());
-    // Its view is then far newer than the next cluster's.
+    // Its view is then far newer than the next cluster's, and ends with the bank paused.
     for _ in 0..20 {
-        for action in ["pause", "resume"] {
+        for action in ["resume", "pause"] {
             twinrun(dir.path(), &["service", "--cluster", ".", action, "bank"]).unwrap();
         }
     }
@@ -141,5 +141,7 @@ fn a_keeper_of_an_earlier_cluster_with_the_same_credentials_changes_nothing() {
     }
     eventually("the worker is back", || http.state_of("worker-0") == "up");
     traffic.assert_undisturbed();
+    let services = twinrun(dir.path(), &["service", "--cluster", ".", "list"]).unwrap();
+    assert!(!services.contains("bank"), "the earlier view has spread: {services}");
     assert_eq!(stray.get("/healthz").0, 503);
 }

@@ -1,6 +1,7 @@
 //! Faults under load, each with the figures that it must meet.
 
 mod corruption;
+mod growth;
 mod handlers;
 mod overload;
 mod payouts;
@@ -35,6 +36,8 @@ pub enum Scenario {
     KeeperCut,
     /// One keeper is rebuilt from an empty disk
     KeeperRebuilt,
+    /// The cluster grows to 12 keepers, splitting its shards, and shrinks back
+    Growth,
     /// One worker corrupts every handler
     WorkerCorrupt,
     /// One worker corrupts 1 handler in 10,000
@@ -81,6 +84,9 @@ impl Scenario {
     pub fn configure(self, options: &mut twinrun_local::Options) {
         use Scenario::*;
         options.allow_faults = true;
+        if self == Growth {
+            options.spare_keepers = growth::KEEPERS.saturating_sub(options.keepers);
+        }
         if matches!(self, Nondeterministic | RequestHangs | RequestAborts | RequestEatsMemory) {
             crate::serve_specimens(options);
         }
@@ -96,6 +102,7 @@ impl Scenario {
             Self::KeeperKilled => stalls::keeper(bench, load, KeeperFault::Kill).await,
             Self::KeeperCut => stalls::keeper(bench, load, KeeperFault::Cut).await,
             Self::KeeperRebuilt => rebuild::play(bench, load).await,
+            Self::Growth => growth::play(bench, load).await,
             Self::WorkerCorrupt => corruption::constant(bench, load).await,
             Self::WorkerRarelyCorrupt => corruption::rare(bench, load).await,
             Self::Nondeterministic => handlers::nondeterministic(bench, load).await,

@@ -35,7 +35,7 @@ pub enum Purpose {
     /// The simulator itself waits for it, under this number.
     Awaited(usize),
     /// A worker's report on a claim, which the worker forgets once it is committed.
-    Report(Host, twinrun_proto::effect::Token),
+    Report(Host, twinrun_proto::ShardId, twinrun_proto::effect::ClaimReport),
     Unheeded,
 }
 

@@ -1,0 +1,76 @@
+//! Shards and their slots.
+
+use std::sync::Arc;
+
+use serde::Serialize;
+use twinrun_proto::ShardId;
+use twinrun_proto::admin::{AdminAnswer, ShardAsk};
+use twinrun_proto::slots::Slot;
+use twinrun_proto::view::{Change, View};
+
+use super::Admin;
+use crate::calls::Destination;
+use crate::{Error, Question};
+
+#[derive(Clone, Debug, Serialize)]
+pub struct SlotsReport {
+    pub shard: ShardId,
+    /// As in `3:0-32767`: the shard that the cluster was founded with, and a range of its slots.
+    pub slots: String,
+    pub keepers: Vec<String>,
+    pub splitting_into: Option<ShardId>,
+}
+
+impl Admin {
+    pub async fn shards(&self) -> Result<Vec<SlotsReport>, Error> {
+        let view = self.directory_view().await?;
+        let report = |shard| {
+            Some(SlotsReport {
+                shard,
+                slots: view.slots.range_of(shard)?.to_string(),
+                keepers: view.replicas(shard).iter().map(|it| view.name_of(*it)).collect(),
+                splitting_into: view.split().filter(|it| it.parent == shard).map(|it| it.child),
+            })
+        };
+        Ok(view.slots.shards().filter_map(report).collect())
+    }
+
+    /// Asks a root and the shards that descend from it, until one has what is asked about. A report
+    /// goes to them all, as none says whether it had a use for it. Rows only move to shards with higher numbers, so a split meanwhile cannot hide it.
+    pub(super) async fn ask_family(
+        &self,
+        root: ShardId,
+        ask: ShardAsk,
+    ) -> Result<Option<AdminAnswer>, Error> {
+        let mut asked = None;
+        loop {
+            let next = |view: &View| view.slots.family(root).filter(|it| Some(*it) > asked).min();
+            let Some(shard) = (match next(&self.client.view()) {
+                None => next(&*self.view_of_leader(asked.unwrap_or(ShardId(0))).await?),
+                known => known,
+            }) else {
+                return Ok(None);
+            };
+            match self.ask_shard(shard, ask.clone()).await {
+                Err(Error::NotFound(_)) => asked = Some(shard),
+                Ok(_) if matches!(ask, ShardAsk::Report(_)) => asked = Some(shard),
+                answer => return answer.map(Some),
+            }
+        }
+    }
+
+    /// A leader answers for its rows only while its view shows where all its other rows have gone.
+    pub(super) async fn view_of_leader(&self, shard: ShardId) -> Result<Arc<View>, Error> {
+        self.client.ask(Question::View(Destination::Leader(shard))).await?;
+        Ok(self.client.view())
+    }
+
+    /// Starts to halve a shard, and returns the first slot that will move. The split has finished
+    /// when the view gives that slot another owner.
+    pub async fn split(&self, shard: ShardId) -> Result<Slot, Error> {
+        let range = self.directory_view().await?.slots.range_of(shard);
+        let range = range.ok_or_else(|| Error::NotFound(format!("there is no shard {shard}")))?;
+        self.change(Change::Split { shard, offset: range.middle() }).await?;
+        Ok(Slot { root: range.root, offset: range.middle() })
+    }
+}

@@ -1,0 +1,102 @@
+//! Shards split while money moves, keepers die and backups are taken.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use serde_json::json;
+use tempfile::TempDir;
+
+use crate::cuts::{Load, MONEY};
+use crate::site::{Export, Site, eventually};
+
+fn shards(site: &Site) -> usize {
+    let listed: serde_json::Value = serde_json::from_str(&site.run("shard list --json")).unwrap();
+    listed["shards"].as_array().unwrap().len()
+}
+
+#[test]
+fn every_backup_taken_during_splits_adds_up_and_its_cluster_finishes_them() {
+    let dir = TempDir::new().unwrap();
+    let old = Site::start(&dir.path().join("old"), |_| {});
+    let (load, is_splitting) = (Load::start(&old), AtomicBool::new(true));
+    let mut backups = Vec::new();
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            for shard in [0, 1, 4, 0, 2, 6] {
+                load.await_more();
+                old.run(&format!("shard split {shard}"));
+            }
+            is_splitting.store(false, Ordering::Relaxed);
+        });
+        while is_splitting.load(Ordering::Relaxed) {
+            let backup = dir.path().join(backups.len().to_string());
+            old.backup(&backup);
+            assert_eq!(Export::of(&backup).money(), MONEY);
+            backups.push(backup);
+        }
+    });
+    assert_eq!((shards(&old), old.export().money()), (10, MONEY));
+    assert_eq!(load.errors(), 0);
+    drop((load, old));
+
+    let is_mid_split = |backup: &&std::path::PathBuf| {
+        std::fs::read_to_string(backup.join("manifest.json")).unwrap().contains("\"child\"")
+    };
+    let backup = backups.iter().rfind(is_mid_split).or(backups.last()).unwrap();
+    let new = Site::restore(backup, &dir.path().join("new"), |_| {});
+    eventually("it can split again", || new.try_run(&[&"shard", &"split", &"3"]).is_ok());
+    eventually("the sends arrive", || new.export().all("send").is_empty());
+    assert_eq!(new.export().money(), MONEY);
+}
+
+#[test]
+fn a_split_keeps_ids_timers_and_effects_with_their_keys() {
+    let dir = TempDir::new().unwrap();
+    let mut site = Site::start(dir.path(), |options| options.shards = Some(1));
+    let names: Vec<String> = (0..12).map(|number| number.to_string()).collect();
+    let payout = json!({"amount": 7, "destination": "elsewhere"});
+    site.run("service pause bank");
+    for name in &names {
+        site.fund(name, 100);
+        site.invoke(&format!("account/{name} payout"), "payout", payout.clone());
+        site.invoke(&format!("specimen/{name} note_later"), "timer", json!(6000));
+    }
+    let keys = |site: &Site| {
+        let export = site.export();
+        let mut keys: Vec<_> =
+            export.all("effect").iter().map(|it| it["key"].as_str().unwrap().to_owned()).collect();
+        keys.sort();
+        keys
+    };
+    let before = keys(&site);
+
+    for (shard, keeper) in [(0, "keeper-0"), (1, "keeper-1"), (0, "keeper-2")] {
+        site.runtime.block_on(site.client.admin().split(twinrun_proto::ShardId(shard))).unwrap();
+        let count = shards(&site);
+        site.cluster.restart(keeper).unwrap();
+        eventually("the split ends", || {
+            site.client.view().splitting.is_none() && shards(&site) >= count
+        });
+        site.cluster.wait_until_ready().unwrap();
+    }
+    assert_eq!((shards(&site), keys(&site)), (4, before.clone()));
+    before.iter().for_each(|key| _ = site.run(&format!("effects show {key}")));
+
+    site.run("service resume bank");
+    eventually("the payouts are paid", || site.export().all("effect").is_empty());
+    let mut paid = site.payout_keys();
+    paid.sort();
+    assert_eq!(paid, before);
+    eventually("the timers fire", || {
+        site.export().all("timer").is_empty() && site.export().all("send").is_empty()
+    });
+    let export = site.export();
+    assert_eq!(
+        export.all("entity").iter().filter(|it| it["state"]["tally"]["later"] == 1).count(),
+        12
+    );
+    for name in &names {
+        let repeat = site.invoke(&format!("account/{name} payout"), "payout", payout.clone());
+        assert_eq!((&repeat["balance"], site.balance(name)), (&json!(93), 93));
+    }
+    assert_eq!(site.payouts(), 12);
+}
