@@ -20,8 +20,7 @@ use crate::{BuildId, Incarnation, NodeId, Seal, Sealed, Timestamp};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToWorker {
-    /// Answered with [`FromWorker::Pong`] by the thread that runs this link's handlers, before it
-    /// starts any work that was sent later.
+    /// Answered with [`FromWorker::Pong`] at once, however long handlers compute.
     Ping(u64),
     Dispatch(Arc<Dispatch>),
     /// The lead's events, passed on to the other copies. If their place on the tape were damaged
@@ -49,10 +48,12 @@ pub enum ToWorker {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FromWorker {
     Pong(Pong),
-    /// Runs that have ended. Runs that wait on the outside follow in later messages.
+    /// Runs that have ended. Runs that compute for long or wait on the outside follow in later messages.
     Reports {
         attempt: AttemptId,
         runs: Vec<RunReport>,
+        /// How long the oldest work that has not started has waited here, in microseconds.
+        backlog_us: u32,
     },
     /// These runs wait on the outside or on the lead's events, which is not a stall.
     Waiting {
@@ -87,6 +88,8 @@ pub struct Pong {
     pub incarnation: Incarnation,
     pub build: BuildId,
     pub clock: ClockReading,
+    /// How many handlers it computes at once.
+    pub cores: u16,
     /// It finishes what it has, and wants no more.
     pub draining: bool,
     /// The request that has made it drain, or that made it restart.
@@ -236,6 +239,8 @@ pub struct RunReport {
     /// How many events the last step added to its tape, so that the loss of the lead's last
     /// [`Events`] shows.
     pub added: u32,
+    /// How long the run held a thread after its last wait, in microseconds.
+    pub busy_us: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

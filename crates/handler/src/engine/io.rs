@@ -13,13 +13,30 @@ pub struct Identity {
     pub build: BuildId,
 }
 
-/// A link from a keeper's lane. The engine's owner numbers them.
+/// A link from one of a keeper's threads. The engine's owner numbers them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LinkId(pub u64);
 
-/// A lookup, or work on a thread. An engine never uses one twice.
+/// Tells a worker's executors apart. Their owner numbers them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ExecutorId(pub u16);
+
+/// A lookup, or work on a thread. No two of a worker's are alike.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct TaskId(pub u64);
+
+impl TaskId {
+    const COUNT_BITS: u32 = 48;
+
+    pub(super) fn first_of(executor: ExecutorId) -> Self {
+        Self(u64::from(executor.0) << Self::COUNT_BITS)
+    }
+
+    /// The executor that waits for it.
+    pub fn executor(self) -> ExecutorId {
+        ExecutorId((self.0 >> Self::COUNT_BITS) as u16)
+    }
+}
 
 /// What the engine's owner must do, in order.
 pub enum Output {

@@ -1,61 +1,18 @@
 //! One copy of a run: its steps in order, each on the state that the one before left.
 
-use std::iter::Enumerate;
 use std::rc::Rc;
-use std::vec;
 
 use twinrun_proto::limits::BATCH_BYTES;
 use twinrun_proto::outcome::{AttemptId, Ending, Execution, Outcome, input_seal};
 use twinrun_proto::request::Record;
 use twinrun_proto::tape::Observed;
-use twinrun_proto::worker::{
-    Events, FromWorker, Replayed, Report, Reports, Run, RunReport, Stamp, Step, StepSpec,
-};
-use twinrun_proto::{Entity, Seal, codec};
+use twinrun_proto::worker::{Events, FromWorker, Replayed, Report, Reports, RunReport, Step};
+use twinrun_proto::{Seal, codec};
 
-use super::errands::Window;
-use super::{Identity, LinkId};
+use super::waits::Window;
+use super::work::Steps;
+use super::{Identity, Output, RunId, Update, Work};
 use crate::invocation::{Host, Played, Player, Role};
-
-/// A prelude or a replay counts as a run of one step.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct RunId {
-    pub link: LinkId,
-    pub attempt: AttemptId,
-    pub index: u32,
-}
-
-/// The steps of a run that have not started, and the state that the first one starts from.
-pub(super) struct Steps {
-    record: Option<Record>,
-    first: Option<Step>,
-    /// The later ones, with what completes them: the dispatch's stamp and the run's index.
-    rest: Option<(Stamp, u32, Enumerate<vec::IntoIter<StepSpec>>)>,
-}
-
-impl Steps {
-    pub fn single(record: Option<Record>, step: Step) -> Self {
-        Self { record, first: Some(step), rest: None }
-    }
-
-    pub fn dispatched(stamp: Stamp, index: u32, Run { record, steps }: Run) -> Self {
-        let rest = Some((stamp, index, steps.into_iter().enumerate()));
-        let mut this = Self { record, first: None, rest };
-        this.first = this.next();
-        this
-    }
-
-    pub fn entity(&self) -> Option<&Entity> {
-        self.first.as_ref().map(|step| &step.request.subject.entity)
-    }
-
-    fn next(&mut self) -> Option<Step> {
-        self.first.take().or_else(|| {
-            let (stamp, run, rest) = self.rest.as_mut()?;
-            rest.next().map(|(at, spec)| stamp.complete(*run, at as u32, spec))
-        })
-    }
-}
 
 pub(super) struct RunCopy {
     role: Role,
@@ -71,12 +28,11 @@ pub(super) struct RunCopy {
 
 impl RunCopy {
     /// `None` for a run with no steps.
-    pub fn new(host: &Rc<Host>, role: Role, mut steps: Steps) -> Option<Self> {
-        let reports =
-            Reports::with_capacity(1 + steps.rest.as_ref().map_or(0, |rest| rest.2.len()));
+    pub fn new(host: &Rc<Host>, Work { role, record, mut steps, .. }: Work) -> Option<Self> {
+        let reports = Reports::with_capacity(steps.size_hint().0);
         Some(Self {
             role,
-            player: Player::new(host.clone(), role, steps.next()?, steps.record.take()),
+            player: Player::new(host.clone(), role, steps.next()?, record),
             later_steps: steps,
             reports,
             reported_bytes: 0,
@@ -85,15 +41,11 @@ impl RunCopy {
         })
     }
 
-    pub fn follows(&self) -> bool {
-        self.role == Role::Follower
-    }
-
     /// The request that this copy waits on, if it can tell for itself that the handler is slow. A
     /// follower cannot if there are lookups, as the lead's machine may be what is slow.
     pub fn witnessed_wait(&self) -> Option<Seal> {
         let request = self.player.step().request.subject.seal;
-        (!(self.follows() && self.player.has_lookups())).then_some(request)
+        (!(self.role == Role::Follower && self.player.has_lookups())).then_some(request)
     }
 
     pub fn finish(&mut self, call: u32, observed: Observed) {
@@ -129,13 +81,14 @@ impl RunCopy {
                 return false;
             };
             if self.role == Role::Prelude {
-                window.outbox.prelude(link, attempt, index, added);
+                window.updates.push(Update::Recorded(window.run, added));
                 return true;
             }
             let report = self.attest(attempt, identity, &outcome);
             if self.role == Role::Replay {
                 let replayed = Replayed { attempt, report, calls: transcript };
-                window.outbox.send(link, FromWorker::Replayed(Box::new(replayed)));
+                window.output(Output::Send(link, FromWorker::Replayed(Box::new(replayed))));
+                window.updates.push(Update::Ended(window.run));
                 return true;
             }
             self.reported_bytes += report.outcome.len();
@@ -146,8 +99,8 @@ impl RunCopy {
                 && self.reported_bytes <= BATCH_BYTES;
             let Some(step) = self.later_steps.next().filter(|_| goes_on) else {
                 let steps = std::mem::take(&mut self.reports);
-                let report = RunReport { run: index, steps, added: added.len() as u32 };
-                window.outbox.report(link, attempt, report, self.reported_bytes);
+                let report = RunReport { run: index, steps, added: added.len() as u32, busy_us: 0 };
+                window.updates.push(Update::Ran(window.run, report));
                 return true;
             };
             let record = match outcome.ending {

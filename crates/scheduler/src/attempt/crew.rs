@@ -52,8 +52,17 @@ pub(super) struct OpenRun {
     event_bytes: usize,
     /// When the copies were last given something to work on.
     fed: Moment,
-    /// When the first report came, and how long that copy took.
-    pub first_report: Option<(Moment, Duration)>,
+    pub first_report: Option<FirstReport>,
+}
+
+/// What the other copies of a run are measured against.
+#[derive(Clone, Copy)]
+pub(super) struct FirstReport {
+    pub at: Moment,
+    /// Since that copy was last given something to work on.
+    pub took: Duration,
+    /// How much of that it computed. Another copy may share its core, and take twice as long.
+    pub busy: Duration,
 }
 
 impl OpenRun {
@@ -185,7 +194,7 @@ impl CrewAttempt {
     fn handle_reports(&mut self, cx: &mut Context, copy: usize, reports: Vec<RunReport>) {
         let (now, Assignment { member, since, .. }) = (cx.pool.now(), self.copies[copy]);
         let (mut finished, mut lag) = (0, Duration::ZERO);
-        for RunReport { run: index, steps, added } in reports {
+        for RunReport { run: index, steps, added, busy_us } in reports {
             let index = index as usize;
             let Some(work) = self.dispatch.runs.get(index) else { continue };
             finished += work.steps.len();
@@ -198,8 +207,10 @@ impl CrewAttempt {
                 self.end(cx, index, Some(Setback::Abandoned));
                 continue;
             }
-            let (first, _) = *run.first_report.get_or_insert((now, now - run.fed.max(since)));
-            lag = lag.max(now - first.max(since));
+            let took = now - run.fed.max(since);
+            let busy = Duration::from_micros(busy_us.into()).min(took);
+            let first = *run.first_report.get_or_insert(FirstReport { at: now, took, busy });
+            lag = lag.max(now - (first.at + first.busy).max(since));
             run.reports.push(Reported { copy, member, steps });
             self.reported[copy] += 1;
             if run.reports.len() == cx.pool.copies() {

@@ -7,7 +7,7 @@
 use smallvec::SmallVec;
 use twinrun_proto::worker::{Events, ToWorker};
 
-use super::crew::{CrewAttempt, LEAD, OpenRun};
+use super::crew::{CrewAttempt, FirstReport, LEAD, OpenRun};
 use super::{Assignment, Presence, Setback};
 use crate::Context;
 use crate::pool::{Demand, MOST_FOR_CREWS, Shortage};
@@ -171,7 +171,7 @@ impl CrewAttempt {
 
     /// Whether a copy is further behind the first to report than its own work can explain.
     fn is_late(&self, cx: &mut Context, run: &OpenRun, copy: usize, standing: Standing) -> bool {
-        let Some((first, took)) = run.first_report else { return false };
+        let Some(FirstReport { at: first, took, busy }) = run.first_report else { return false };
         let assignment = &self.copies[copy];
         if standing.ailing {
             return cx.pool.clock.reached(assignment.since + took + took / 2);
@@ -180,7 +180,8 @@ impl CrewAttempt {
             return false;
         }
         let due = first.max(assignment.since + took);
-        let late = cx.pool.clock.reached(due + cx.pool.patience.for_copies() + took / 2);
+        let late =
+            cx.pool.clock.reached(due + cx.pool.patience.for_copies() + (took / 2).max(busy));
         if late {
             cx.pool.lapse(assignment.node(), due);
         }

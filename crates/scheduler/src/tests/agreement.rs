@@ -280,7 +280,8 @@ fn nonsense_from_workers_is_survived() {
         let message = match kind {
             0 => FromWorker::Reports {
                 attempt,
-                runs: vec![RunReport { run, steps: steps.into(), added: step }; 2],
+                runs: vec![RunReport { run, steps: steps.into(), added: step, busy_us: step }; 2],
+                backlog_us: step,
             },
             1 => FromWorker::Events(Events { attempt, run, step, first: index(count + 1), events }),
             2 => FromWorker::Waiting { attempt, runs: vec![run] },

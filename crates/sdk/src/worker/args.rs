@@ -6,6 +6,8 @@ use clap::value_parser;
 use twinrun_net::NodeArgs;
 use twinrun_proto::limits;
 
+pub(super) const MOST_THREADS: u16 = 256;
+
 #[derive(Clone, Debug, clap::Args)]
 pub struct WorkerArgs {
     #[command(flatten)]
@@ -17,10 +19,10 @@ pub struct WorkerArgs {
     /// A file of HTTP services, with their credentials.
     #[arg(long = "services", value_name = "FILE", env = "TWINRUN_SERVICES")]
     pub(super) services_file: Option<PathBuf>,
-    /// Threads that run handlers. Each serves some of the keepers' links.
-    #[arg(long, value_name = "N", env = "TWINRUN_THREADS", default_value_t = 1)]
-    #[arg(value_parser = value_parser!(u16).range(1..=256))]
-    pub(super) threads: u16,
+    /// How many handlers compute at once. The default is one for each core.
+    #[arg(long, value_name = "N", env = "TWINRUN_THREADS")]
+    #[arg(value_parser = value_parser!(u16).range(1..=i64::from(MOST_THREADS)))]
+    pub(super) threads: Option<u16>,
     /// Restart if a handler holds its thread for this long without awaiting.
     #[arg(long, value_name = "MS", env = "TWINRUN_HANG_LIMIT_MS")]
     #[arg(default_value_t = limits::BUSY_TIME.as_millis() as u32)]

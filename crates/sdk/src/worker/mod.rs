@@ -2,21 +2,19 @@
 //!
 //! | Thread | Runs |
 //! | --- | --- |
-//! | main | the listener, joining, signals and the [`watchdog`]; none of the user's code |
-//! | links | some of the keepers' links, and their handlers' lookups: see [`runner`] |
-//! | handlers | those links' handlers, with no files or sockets: see [`engine_thread`] |
+//! | main | the keepers' links and lookups (see [`runner`]), joining, signals and the [`watchdog`] |
+//! | handlers | handlers, with no files or sockets: see [`pool`] |
 //! | work | the closures of `cx.thread`, confined in the same way |
 //! | effects | claimed effects, so that a handler that hangs cannot lose a bank's answer |
 
 mod args;
 mod crashes;
 mod effects;
-mod engine_thread;
 mod join;
+mod pool;
 mod process;
 mod program;
 mod runner;
-mod runners;
 mod services_file;
 mod threads;
 mod watchdog;

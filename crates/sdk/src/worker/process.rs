@@ -1,6 +1,7 @@
 //! A worker's life: start, serve, drain, and then exit or restart.
 
 use std::pin::pin;
+use std::rc::Rc;
 use std::time::Duration;
 
 use tokio::task::JoinHandle;
@@ -12,13 +13,12 @@ use twinrun_proto::effect::SLOWEST_INQUIRY;
 use twinrun_proto::outcome::Member;
 use twinrun_proto::view::Role;
 
-use super::WorkerArgs;
+use super::args::{MOST_THREADS, WorkerArgs};
 use super::crashes;
 use super::effects::Effects;
 use super::join::{await_another_history, join};
 use super::program::Program;
-use super::runner::Setting;
-use super::runners::Runners;
+use super::runner::{Runner, Setting};
 use super::threads::runtime;
 use super::watchdog::{Alarm, Watchdog};
 use crate::service::Services;
@@ -35,7 +35,7 @@ const LINGER: Duration = Duration::from_secs(1);
 
 struct Process {
     listener: Listener,
-    runners: Runners,
+    runner: Rc<Runner>,
     effects: Effects,
     watchdog: Watchdog,
 }
@@ -70,13 +70,14 @@ pub fn run(app: App, services: Services, args: WorkerArgs) -> anyhow::Result<()>
             services,
             effects: effects.clone(),
             watchdog: watchdog.clone(),
+            cores: args.threads.map_or_else(cores, Ok)?,
+            hang_limit: Duration::from_millis(args.hang_limit_ms.into()),
         };
-        let hang_limit = Duration::from_millis(args.hang_limit_ms.into());
-        let runners = Runners::start(setting, args.threads, hang_limit)?;
+        let runner = Runner::start(setting)?;
+        runner.name_culprit(Program::culprit());
         tracing::info!(name = %node.name(), address = %description.address, build = %program.build, "serving");
 
-        runners.name_culprit(Program::culprit());
-let mut process = Process { listener, runners, effects, watchdog: watchdog.clone() };
+        let mut process = Process { listener, runner, effects, watchdog: watchdog.clone() };
         let start_joining = || tokio::spawn(join(node.clone(), description.clone()));
         let alarm = tokio::select! {
             () = &mut stop => None,
@@ -91,6 +92,11 @@ let mut process = Process { listener, runners, effects, watchdog: watchdog.clone
     })
 }
 
+/// This heeds the process's affinity and its cgroup's quota.
+fn cores() -> std::io::Result<u16> {
+    Ok(std::thread::available_parallelism()?.get().min(MOST_THREADS.into()) as u16)
+}
+
 impl Process {
     /// Keepers that know this worker dial it whether or not the directory can be reached.
     async fn serve(&mut self, start_joining: impl Fn() -> JoinHandle<()>) -> Alarm {
@@ -99,8 +105,8 @@ impl Process {
         let mut alarm = pin!(self.watchdog.alarm());
         loop {
             tokio::select! {
-                connection = self.listener.accept() => self.runners.serve(connection),
-                _ = rejoin.tick() => if joining.is_finished() && !self.runners.has_links() {
+                connection = self.listener.accept() => self.runner.serve(connection),
+                _ = rejoin.tick() => if joining.is_finished() && !self.runner.has_links() {
                     joining = start_joining();
                 },
                 alarm = &mut alarm => return alarm,
@@ -127,21 +133,17 @@ impl Process {
         let mut stop = Box::pin(shutdown_signal());
         let mut alarms = Box::pin(self.watchdog.alarm());
         let (began, mut last_sending) = (Instant::now(), Instant::now());
-        let mut linger_until = if self.runners.has_links() { began + LINGER } else { began };
+        let linger_until = if self.runner.has_links() { began + LINGER } else { began };
         self.effects.claims().drain();
-        self.runners.drain()?;
+        self.runner.drain();
         loop {
             match alarm.take() {
                 Some(Alarm::FarOverMemory) => return Ok(next),
-                Some(Alarm::Hung) => {
-                    self.runners.drain()?;
-                    // Claims that the thread never read come to light only when a leader asks.
-                    linger_until = Instant::now() + SLOWEST_INQUIRY + LINGER;
-                }
+                Some(Alarm::Hung) => self.runner.drain(),
                 Some(Alarm::OverMemory | Alarm::AnotherHistory) | None => {}
             }
             tokio::select! {
-                connection = self.listener.accept() => self.runners.serve(connection),
+                connection = self.listener.accept() => self.runner.serve(connection),
                 raised = &mut alarms => {
                     alarm = Some(raised);
                     alarms = Box::pin(self.watchdog.alarm());
@@ -156,7 +158,7 @@ impl Process {
             if claims.open() > 0 {
                 last_sending = Instant::now();
             }
-            let finished = claims.open() + claims.unforgotten() == 0 && self.runners.are_idle();
+            let finished = claims.open() + claims.unforgotten() == 0 && self.runner.is_idle();
             let may_go = finished || last_sending.elapsed() > HANDOVER;
             if (may_go && Instant::now() >= linger_until) || began.elapsed() > DRAIN {
                 return Ok(next);

@@ -3,12 +3,13 @@
 use std::io;
 use std::os::fd::RawFd;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::thread::Thread;
 
 use tokio::runtime::{Builder, LocalOptions, LocalRuntime, Runtime};
 use tokio::task::JoinHandle;
 use twinrun_handler::boundary::{Boundary, STACK_BYTES};
 
-/// For each runner: work that handlers hand to threads. More than this waits its turn.
+/// For work that handlers hand to threads. More than this waits its turn.
 const WORK_THREADS: usize = 64;
 
 pub fn runtime() -> io::Result<LocalRuntime> {
@@ -20,35 +21,29 @@ pub fn spawn_thread<F: Future<Output = ()> + 'static>(
     name: &str,
     body: impl FnOnce() -> F + Send + 'static,
 ) -> io::Result<()> {
-    spawn(name, runtime, body)
-}
-
-/// Starts a thread that has tasks and timers, and is confined before any of them runs.
-pub fn spawn_confined<F: Future<Output = ()> + 'static>(
-    name: &str,
-    boundary: Boundary,
-    body: impl FnOnce() -> F + Send + 'static,
-) -> io::Result<()> {
-    let runtime = move || {
-        let runtime =
-            Builder::new_current_thread().enable_time().build_local(LocalOptions::default())?;
-        boundary.confine().map(|()| runtime)
-    };
-    spawn(name, runtime, body)
-}
-
-fn spawn<F: Future<Output = ()> + 'static>(
-    name: &str,
-    runtime: impl FnOnce() -> io::Result<LocalRuntime> + Send + 'static,
-    body: impl FnOnce() -> F + Send + 'static,
-) -> io::Result<()> {
     let run = move || {
         let runtime = runtime().expect("cannot set up a thread");
         // As a task, so that other tasks can wake it without a system call.
         runtime.block_on(runtime.spawn_local(body())).expect("the thread's main task failed");
     };
+    spawn(name, run).map(drop)
+}
+
+/// Starts a thread that is confined before `body` runs.
+pub fn spawn_confined(
+    name: &str,
+    boundary: Boundary,
+    body: impl FnOnce() + Send + 'static,
+) -> io::Result<Thread> {
+    spawn(name, move || {
+        boundary.confine().expect("cannot set up a thread");
+        body();
+    })
+}
+
+fn spawn(name: &str, run: impl FnOnce() + Send + 'static) -> io::Result<Thread> {
     let thread = std::thread::Builder::new().name(name.into()).stack_size(STACK_BYTES);
-    thread.spawn(|| or_abort(run)).map(drop)
+    thread.spawn(|| or_abort(run)).map(|handle| handle.thread().clone())
 }
 
 /// Panics of the user's code are caught before they get here. Any other ends the process, which

@@ -97,11 +97,11 @@ async fn sigterm_finishes_open_effects_and_takes_no_more() {
 #[tokio::test]
 async fn a_hung_handler_costs_a_restart_and_no_outcome() {
     let rig = Rig::start(&["--hang-limit-ms", "500", "--threads", "1"]).await;
-    let hung = rig.link().await;
+    let mut hung = rig.link().await;
     let (claim, before) = (hung.claim(0, "bank", LONG), hung.hello);
     let payout = rig.payout().await;
     let culprit = rig.dispatch(&hung, "hang");
-    hung.closed().await;
+    assert!(matches!(hung.next().await, FromWorker::Pong(Pong { draining: true, .. })));
 
     let mut draining = rig.link().await;
     assert_eq!(draining.hello.incident.map(|incident| incident.request), Some(culprit));
@@ -120,6 +120,21 @@ async fn a_hung_handler_costs_a_restart_and_no_outcome() {
     assert_eq!(fresh.fate().await, Fate::SenderLost);
     rig.dispatch(&fresh, "panic");
     assert!(matches!(fresh.next().await, FromWorker::Reports { .. }));
+}
+
+#[tokio::test]
+async fn a_handler_that_computes_for_long_holds_up_neither_its_batch_nor_a_ping() {
+    let rig = Rig::start(&["--hang-limit-ms", "600000", "--threads", "1"]).await;
+    let mut link = rig.link().await;
+    rig.dispatch_all(&link, &["panic", "hang", "panic"]);
+    let mut reported = Vec::new();
+    while reported.len() < 2 {
+        let FromWorker::Reports { runs, .. } = link.next().await else { panic!("not a report") };
+        reported.extend(runs.iter().map(|report| report.run));
+    }
+    assert_eq!(reported, [0, 2]);
+    link.sender.send(&ToWorker::Ping(7));
+    assert!(matches!(link.next().await, FromWorker::Pong(Pong { number: 7, .. })));
 }
 
 #[tokio::test]

@@ -151,11 +151,20 @@ impl Rig {
     }
 
     pub fn dispatch(&self, link: &Link, handler: &str) -> Seal {
+        self.dispatch_all(link, &[handler])
+    }
+
+    /// One run for each handler. Returns the seal of the first request.
+    pub fn dispatch_all(&self, link: &Link, handlers: &[&str]) -> Seal {
         let stamp = Stamp { clock: self.keeper.clock().now().wall, seed: [0; 16] };
-        let (entity, origin) = ("specimen/a".parse().unwrap(), Origin::Client { key: "k".into() });
-        let request = Request::new(entity, origin, handler.into(), "null".into());
-        let seal = request.subject.seal;
-        let runs = vec![Run { record: None, steps: vec![StepSpec::fresh(request)] }];
+        let run = |handler: &&str| {
+            let (entity, key) = ("specimen/a".parse().unwrap(), "k".into());
+            let request =
+                Request::new(entity, Origin::Client { key }, (*handler).into(), "null".into());
+            Run { record: None, steps: vec![StepSpec::fresh(request)] }
+        };
+        let runs: Vec<_> = handlers.iter().map(run).collect();
+        let seal = runs[0].steps[0].request.subject.seal;
         let attempt = AttemptId { shard: SHARD, term: 1, number: 0 };
         let dispatch =
             Dispatch::new(attempt, link.hello.build, stamp, link.hello.member.node, runs);

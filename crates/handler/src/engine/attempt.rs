@@ -1,0 +1,115 @@
+//! One dispatch, batch of preludes or replay, as the frontend follows it.
+
+use std::mem::take;
+
+use twinrun_proto::Moment;
+use twinrun_proto::outcome::AttemptId;
+use twinrun_proto::tape::Event;
+use twinrun_proto::worker::{Events, FromWorker, RunReport};
+
+use super::ExecutorId;
+use crate::invocation::Role;
+
+pub(super) struct Attempt {
+    pub role: Role,
+    pub arrived: Moment,
+    runs: Vec<RunState>,
+    /// How many runs are queued, and how many have not ended.
+    queued: usize,
+    open: usize,
+    unsent: Unsent,
+}
+
+pub(super) enum RunState {
+    /// It has neither ended nor begun to wait. With the lead's events that have come meanwhile.
+    Queued(Vec<Events>),
+    Waiting(ExecutorId),
+    Ended,
+}
+
+/// News that is held back, so that it shares a message.
+#[derive(Default)]
+struct Unsent {
+    reports: Vec<RunReport>,
+    recordings: Vec<(u32, Vec<Event>)>,
+    waiting: Vec<u32>,
+    bytes: usize,
+}
+
+impl Attempt {
+    pub fn new(role: Role, arrived: Moment, count: usize) -> Self {
+        let runs = std::iter::repeat_with(|| RunState::Queued(Vec::new())).take(count).collect();
+        Self { role, arrived, runs, queued: count, open: count, unsent: Unsent::default() }
+    }
+
+    pub fn run_mut(&mut self, index: u32) -> Option<&mut RunState> {
+        self.runs.get_mut(index as usize)
+    }
+
+    /// The runs that have not ended.
+    pub fn open_runs(&self) -> impl Iterator<Item = (u32, &RunState)> {
+        (0..).zip(&self.runs).filter(|(_, state)| !matches!(state, RunState::Ended))
+    }
+
+    pub fn has_queued(&self) -> bool {
+        self.queued > 0
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.open > 0
+    }
+
+    /// Returns the events that have been kept for it, or `None` if it is not wanted.
+    pub fn note_waiting(&mut self, index: u32, on: ExecutorId) -> Option<Vec<Events>> {
+        let state = self.run_mut(index)?;
+        let RunState::Queued(events) = state else { return None };
+        let events = take(events);
+        *state = RunState::Waiting(on);
+        self.queued -= 1;
+        self.unsent
+            .waiting
+            .extend(matches!(self.role, Role::Lead | Role::Follower).then_some(index));
+        Some(events)
+    }
+
+    /// Returns false if it had ended before.
+    pub fn note_ended(&mut self, index: u32) -> bool {
+        let was = self.run_mut(index).map(|state| std::mem::replace(state, RunState::Ended));
+        let is_news = !matches!(was, None | Some(RunState::Ended));
+        self.queued -= usize::from(matches!(was, Some(RunState::Queued(_))));
+        self.open -= usize::from(is_news);
+        is_news
+    }
+
+    pub fn note_report(&mut self, report: RunReport) {
+        if self.note_ended(report.run) {
+            self.unsent.bytes += report.steps.iter().map(|it| it.outcome.len()).sum::<usize>();
+            self.unsent.reports.push(report);
+        }
+    }
+
+    pub fn note_recording(&mut self, index: u32, events: Vec<Event>) {
+        if self.note_ended(index) {
+            self.unsent.bytes += events.iter().map(Event::size).sum::<usize>();
+            self.unsent.recordings.push((index, events));
+        }
+    }
+
+    pub fn unsent_bytes(&self) -> usize {
+        self.unsent.bytes
+    }
+
+    pub fn take_messages(
+        &mut self,
+        attempt: AttemptId,
+        backlog_us: u32,
+    ) -> impl Iterator<Item = FromWorker> + use<> {
+        let Unsent { reports, recordings, waiting, .. } = take(&mut self.unsent);
+        let messages = [
+            (!reports.is_empty(), FromWorker::Reports { attempt, runs: reports, backlog_us }),
+            (!recordings.is_empty(), FromWorker::Preludes { attempt, ended: recordings }),
+            (!waiting.is_empty(), FromWorker::Waiting { attempt, runs: waiting }),
+        ];
+        messages.into_iter().filter_map(|(has_news, message)| has_news.then_some(message))
+    }
+}

@@ -1,0 +1,158 @@
+//! Runs handlers on one thread, and keeps those that wait.
+
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use twinrun_proto::fault::Faults;
+use twinrun_proto::incident::{Harm, Incident};
+use twinrun_proto::limits::ATTEMPT_TIME;
+use twinrun_proto::tape::Observed;
+use twinrun_proto::worker::FromWorker;
+use twinrun_proto::{Moment, Now};
+
+use super::run::RunCopy;
+use super::waits::{Wait, Waits, Window};
+use super::{ExecutorId, Identity, Notice, Output, Progress, RunId, TaskId, Update, Work};
+use crate::App;
+use crate::invocation::Host;
+
+/// How far the two clocks of a machine may drift apart during a sleep.
+const SLEEP_SLACK: Duration = Duration::from_millis(100);
+
+/// Each call of [`Self::start`] or [`Self::handle`] runs the user's code for one run at most.
+pub struct Executor {
+    host: Rc<Host>,
+    identity: Identity,
+    /// The runs that did not end at once, each with its deadline's timer.
+    waiting: HashMap<RunId, (Box<RunCopy>, TaskId)>,
+    waits: Waits,
+    updates: Vec<Update>,
+}
+
+impl Executor {
+    pub fn new(id: ExecutorId, app: App, identity: Identity, faults: Faults) -> Self {
+        let host = Rc::new(Host { app, faults, pulse: Arc::default() });
+        let (waiting, updates) = Default::default();
+        Self { host, identity, waiting, waits: Waits::new(id), updates }
+    }
+
+    pub fn start(&mut self, now: Now, work: Work) {
+        let run = work.id;
+        let Some(mut copy) = RunCopy::new(&self.host, work) else {
+            return self.updates.push(Update::Ended(run));
+        };
+        let window = &mut Window::new(now, run, &mut self.waits, &mut self.updates);
+        if !copy.play(&self.host, &self.identity, window) {
+            let deadline = self.waits.start(run, Wait::Deadline, now.moment + ATTEMPT_TIME);
+            self.waiting.insert(run, (Box::new(copy), deadline));
+            self.updates.push(Update::Waiting(run));
+        }
+    }
+
+    pub fn handle(&mut self, now: Now, notice: Notice) {
+        match notice {
+            Notice::Events(run, events) => self.resume(now, run, |copy| copy.follow(events)),
+            Notice::Finished(task, observed) => self.finish(now, task, observed),
+            Notice::Due(task) => self.expire(now, task),
+            Notice::Cancel(run) => self.drop_run(run),
+        }
+    }
+
+    /// The run that a notice is about, if it still waits.
+    pub fn run_of(&self, notice: &Notice) -> Option<RunId> {
+        match notice {
+            Notice::Events(run, _) | Notice::Cancel(run) => Some(*run),
+            Notice::Finished(task, _) | Notice::Due(task) => self.waits.run_of(*task),
+        }
+    }
+
+    /// A timer that is due, to be given to [`Self::handle`].
+    pub fn due(&self, now: Now) -> Option<Notice> {
+        self.waits
+            .earliest()
+            .filter(|(due, _)| *due <= now.moment)
+            .map(|(_, task)| Notice::Due(task))
+    }
+
+    /// [`Moment::NEVER`] if nothing waits for a time.
+    pub fn next_wake(&self) -> Moment {
+        self.waits.earliest().map_or(Moment::NEVER, |(due, _)| due)
+    }
+
+    /// What has happened since the last call, for which the thread was `busy` so long.
+    pub fn take_updates(&mut self, busy: Duration) -> impl Iterator<Item = Update> {
+        self.updates.drain(..).map(move |mut update| {
+            if let Update::Ran(_, report) = &mut update {
+                report.busy_us = busy.as_micros().try_into().unwrap_or(u32::MAX);
+            }
+            update
+        })
+    }
+
+    pub fn progress(&self) -> Arc<Progress> {
+        self.host.pulse.clone()
+    }
+
+    fn finish(&mut self, now: Now, task: TaskId, observed: Observed) {
+        match self.waits.remove(task) {
+            Some((run, Wait::Lookup { call, .. })) => {
+                self.resume(now, run, |copy| copy.finish(call, observed));
+            }
+            Some((run, Wait::Thread { call })) => {
+                self.resume(now, run, |copy| copy.finish(call, Observed::Done));
+            }
+            Some((_, Wait::Sleep { .. } | Wait::Deadline | Wait::Expiry)) | None => {}
+        }
+    }
+
+    fn expire(&mut self, now: Now, task: TaskId) {
+        let Some((due, _)) = self.waits.earliest() else { return };
+        let Some((run, wait)) = self.waits.cancel(task, &mut self.updates) else { return };
+        match wait {
+            // A handler's clock moves on to the end of its sleep, so the monotonic clock alone
+            // must not end one. The other copies check the wall clock, in the event.
+            Wait::Sleep { until, .. } if until - now.wall > SLEEP_SLACK => {
+                self.waits.reopen(task, run, wait, now.moment + (until - now.wall));
+            }
+            Wait::Sleep { call, .. } => self.resume(now, run, |it| it.finish(call, Observed::Done)),
+            Wait::Lookup { call, timeout } => {
+                let late = Observed::NoAnswer(format!("no answer within {timeout:?}"));
+                self.resume(now, run, |copy| copy.finish(call, late));
+            }
+            Wait::Deadline => {
+                // The run goes on, as the keeper is the one that decides.
+                self.waits.reopen(task, run, Wait::Expiry, due + ATTEMPT_TIME);
+                self.report_overdue(run);
+            }
+            Wait::Expiry => self.drop_run(run),
+            Wait::Thread { .. } => unreachable!("work on a thread has no timer"),
+        }
+    }
+
+    fn resume(&mut self, now: Now, run: RunId, input: impl FnOnce(&mut RunCopy)) {
+        let Some((copy, deadline)) = self.waiting.get_mut(&run) else { return };
+        input(copy);
+        let window = &mut Window::new(now, run, &mut self.waits, &mut self.updates);
+        if copy.play(&self.host, &self.identity, window) {
+            self.waits.remove(*deadline);
+            self.waiting.remove(&run);
+        }
+    }
+
+    fn report_overdue(&mut self, run: RunId) {
+        if let Some(request) = self.waiting.get(&run).and_then(|(copy, _)| copy.witnessed_wait()) {
+            let incident = Incident::new(request, Harm::OutOfTime, self.identity.member.machine);
+            self.updates
+                .push(Update::Output(Output::Send(run.link, FromWorker::Overdue(incident))));
+        }
+    }
+
+    fn drop_run(&mut self, run: RunId) {
+        let Some((copy, deadline)) = self.waiting.remove(&run) else { return };
+        self.waits.remove(deadline);
+        copy.stop(&mut Window::new(Now::default(), run, &mut self.waits, &mut self.updates));
+        self.updates.push(Update::Ended(run));
+    }
+}

@@ -1,0 +1,277 @@
+//! Speaks with keepers for all of a worker's executors.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use twinrun_proto::fault::{FaultKind, Faults};
+use twinrun_proto::incident::{Harm, Incident};
+use twinrun_proto::limits::BATCH_BYTES;
+use twinrun_proto::outcome::AttemptId;
+use twinrun_proto::time::ClockReading;
+use twinrun_proto::worker::{Dispatch, Events, FromWorker, Pong, Preludes, Replay, ToWorker};
+use twinrun_proto::{Entity, Moment, Now, Seal};
+
+use super::attempt::{Attempt, RunState};
+use super::{Batch, Command, ExecutorId, Identity, LinkId, Notice, Output, RunId, Update};
+use crate::invocation::Role;
+
+/// An attempt's reports wait this long for the rest of it, so that they share a packet.
+const GATHER_FOR: Duration = Duration::from_millis(3);
+const LED_KEPT: usize = 64;
+
+type Key = (LinkId, AttemptId);
+
+/// After any inputs, call [`Self::flush`], and take every command and output. While an executor is
+/// at work, flush each millisecond too.
+pub struct Frontend {
+    identity: Identity,
+    cores: u16,
+    faults: Faults,
+    draining: bool,
+    incident: Option<Incident>,
+    attempts: BTreeMap<Key, Attempt>,
+    /// The attempts that have had an update since they were last flushed.
+    updated: BTreeSet<Key>,
+    /// The latest attempts in which this copy performed reads.
+    led: VecDeque<Key>,
+    backlog_us: u32,
+    commands: VecDeque<Command>,
+    outputs: VecDeque<Output>,
+}
+
+impl Frontend {
+    pub fn new(identity: Identity, cores: u16, faults: Faults) -> Self {
+        let (draining, incident, attempts, updated, led, backlog_us, commands, outputs) =
+            Default::default();
+        Self {
+            identity,
+            cores,
+            faults,
+            draining,
+            incident,
+            attempts,
+            updated,
+            led,
+            backlog_us,
+            commands,
+            outputs,
+        }
+    }
+
+    /// Messages about claims are not the frontend's, and are ignored.
+    pub fn handle(&mut self, now: Now, link: LinkId, message: ToWorker) {
+        match message {
+            ToWorker::Ping(number) => self.send(link, FromWorker::Pong(self.pong(now, number))),
+            ToWorker::Dispatch(it) => self.handle_dispatch(now, link, Arc::unwrap_or_clone(it)),
+            ToWorker::Events(it) => _ = it.open().map(|it| self.handle_events(now, link, it)),
+            ToWorker::Preludes(Preludes { attempt, steps }) => {
+                if !steps.iter().all(|step| step.tape.began.is_near(now.wall)) {
+                    return self.send(link, FromWorker::Skewed(attempt));
+                }
+                self.maybe_stall(steps.iter().map(|step| &step.request.subject.entity));
+                let first = RunId { link, attempt, index: 0 };
+                self.queue(now, Role::Prelude, Batch::single(first, Role::Prelude, None, steps));
+            }
+            ToWorker::Replay(replay) => {
+                let Replay { attempt, record, step } = *replay;
+                self.maybe_stall([&step.request.subject.entity].into_iter());
+                let first = RunId { link, attempt, index: 0 };
+                self.queue(
+                    now,
+                    Role::Replay,
+                    Batch::single(first, Role::Replay, record, vec![step]),
+                );
+            }
+            ToWorker::RollCall(attempt) => {
+                self.send_news((link, attempt));
+                let open =
+                    self.attempts.get(&(link, attempt)).into_iter().flat_map(Attempt::open_runs);
+                let runs = open.map(|(index, _)| index).collect();
+                self.send(link, FromWorker::Holding { attempt, runs });
+            }
+            ToWorker::Cancel(attempt) => self.cancel((link, attempt)),
+            ToWorker::Claim(_) | ToWorker::Inquire { .. } | ToWorker::Forget(_) => {}
+        }
+    }
+
+    /// Drops all the work that came by this link.
+    pub fn link_closed(&mut self, link: LinkId) {
+        let keys: Vec<_> = self.attempts.keys().copied().filter(|key| key.0 == link).collect();
+        keys.into_iter().for_each(|key| self.cancel(key));
+    }
+
+    pub fn update(&mut self, from: ExecutorId, update: Update) {
+        match update {
+            Update::Output(output) => self.outputs.push_back(output),
+            Update::Waiting(run) => self.note_waiting(from, run),
+            Update::Ran(run, report) => _ = self.amend(run, |it| it.note_report(report)),
+            Update::Recorded(run, events) => {
+                self.amend(run, |it| it.note_recording(run.index, events));
+            }
+            Update::Ended(run) => _ = self.amend(run, |it| it.note_ended(run.index)),
+        }
+    }
+
+    /// Gives up the runs that wait on an executor whose thread is held, but for the one that holds
+    /// it. Their keepers hear of that at the next roll call, and run them elsewhere.
+    pub fn give_up_on(&mut self, executor: ExecutorId, except: Option<RunId>) {
+        let runs = self.attempts.iter().flat_map(|(&(link, attempt), open)| {
+            let is_there =
+                |(_, state): &(_, &_)| matches!(state, RunState::Waiting(on) if *on == executor);
+            open.open_runs().filter(is_there).map(move |(index, _)| RunId { link, attempt, index })
+        });
+        for run in runs.filter(|run| Some(*run) != except).collect::<Vec<_>>() {
+            self.update(executor, Update::Ended(run));
+            self.commands.push_back(Command::Notify(executor, Notice::Cancel(run)));
+        }
+    }
+
+    /// Sends the news that should wait no longer. `backlog` is how long the oldest run that no
+    /// executor has started has been queued.
+    pub fn flush(&mut self, now: Moment, backlog: Duration) {
+        self.backlog_us = backlog.as_micros().try_into().unwrap_or(u32::MAX);
+        let mut updated = std::mem::take(&mut self.updated);
+        updated.retain(|key| {
+            let is_young = |it: &Attempt| it.has_queued() && now - it.arrived < GATHER_FOR;
+            let waits = self.attempts.get(key).is_some_and(is_young);
+            if !waits {
+                self.send_news(*key);
+            }
+            waits
+        });
+        self.updated = updated;
+    }
+
+    pub fn poll_command(&mut self) -> Option<Command> {
+        self.commands.pop_front()
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    /// From now on, pongs say that this worker wants no more work.
+    pub fn drain(&mut self) {
+        self.draining = true;
+    }
+
+    /// From now on, pongs say that this request has stopped one of the worker's threads.
+    pub fn report_incident(&mut self, request: Seal, harm: Harm) {
+        self.incident = Some(Incident::new(request, harm, self.identity.member.machine));
+    }
+
+    /// Whether every handler has ended.
+    pub fn is_idle(&self) -> bool {
+        self.attempts.is_empty()
+    }
+
+    pub fn pong(&self, now: Now, number: u64) -> Pong {
+        let Self {
+            identity: Identity { member, incarnation, build },
+            cores,
+            draining,
+            incident,
+            ..
+        } = *self;
+        let (clock, seal) = (ClockReading::new(member.machine, now.wall), Seal::default());
+        Pong { number, member, incarnation, build, clock, cores, draining, incident, seal }.sealed()
+    }
+
+    fn handle_dispatch(&mut self, now: Now, link: LinkId, dispatch: Dispatch) {
+        let is_intact = dispatch.is_intact_for(self.identity.build);
+        let Dispatch { attempt, stamp, lead, runs, .. } = dispatch;
+        if !is_intact {
+            return self.send(link, FromWorker::Holding { attempt, runs: Vec::new() });
+        }
+        if !stamp.clock.is_near(now.wall) {
+            return self.send(link, FromWorker::Skewed(attempt));
+        }
+        let steps = runs.iter().filter_map(|run| run.steps.first());
+        self.maybe_stall(steps.map(|step| &step.request.subject.entity));
+        let role = if lead == self.identity.member.node { Role::Lead } else { Role::Follower };
+        let first = RunId { link, attempt, index: 0 };
+        self.queue(now, role, Batch::dispatched(first, role, stamp, runs));
+    }
+
+    fn handle_events(&mut self, now: Now, link: LinkId, events: Events) {
+        let run = RunId { link, attempt: events.attempt, index: events.run };
+        let attempt = self.attempts.get_mut(&(link, run.attempt));
+        let following = attempt.filter(|attempt| attempt.role == Role::Follower);
+        match following.and_then(|attempt| attempt.run_mut(run.index)) {
+            None | Some(RunState::Ended) => {}
+            _ if events.events.iter().any(|it| it.is_intact() && !it.at.is_near(now.wall)) => {
+                self.cancel((link, run.attempt));
+                self.send(link, FromWorker::Skewed(run.attempt));
+            }
+            Some(RunState::Queued(early)) => early.push(events),
+            Some(RunState::Waiting(on)) => {
+                self.commands.push_back(Command::Notify(*on, Notice::Events(run, events)));
+            }
+        }
+    }
+
+    fn queue(&mut self, now: Now, role: Role, batch: Batch) {
+        let key = batch.attempt();
+        // A repeated message must not perform its lookups again.
+        if batch.len() > 0 && !self.attempts.contains_key(&key) && !self.led.contains(&key) {
+            self.attempts.insert(key, Attempt::new(role, now.moment, batch.len()));
+            self.commands.push_back(Command::Queue(batch));
+        }
+    }
+
+    fn note_waiting(&mut self, on: ExecutorId, run: RunId) {
+        let key = (run.link, run.attempt);
+        let noted = self.amend(run, |it| Some((it.note_waiting(run.index, on)?, it.role)));
+        let Some((early, role)) = noted.flatten() else {
+            return self.commands.push_back(Command::Notify(on, Notice::Cancel(run)));
+        };
+        let notices = early.into_iter().map(|events| Notice::Events(run, events));
+        self.commands.extend(notices.map(|notice| Command::Notify(on, notice)));
+        if role == Role::Lead && self.led.front() != Some(&key) {
+            self.led.truncate(LED_KEPT - 1);
+            self.led.push_front(key);
+        }
+    }
+
+    /// `None` if the run's attempt has been cancelled.
+    fn amend<T>(&mut self, run: RunId, change: impl FnOnce(&mut Attempt) -> T) -> Option<T> {
+        let key = (run.link, run.attempt);
+        let attempt = self.attempts.get_mut(&key)?;
+        let result = change(attempt);
+        if attempt.unsent_bytes() >= BATCH_BYTES {
+            self.send_news(key);
+        }
+        self.updated.insert(key);
+        Some(result)
+    }
+
+    fn send_news(&mut self, key @ (link, id): Key) {
+        let Some(attempt) = self.attempts.get_mut(&key) else { return };
+        let messages = attempt.take_messages(id, self.backlog_us);
+        self.outputs.extend(messages.map(|message| Output::Send(link, message)));
+        if !attempt.is_open() {
+            self.attempts.remove(&key);
+        }
+    }
+
+    fn cancel(&mut self, key @ (link, attempt): Key) {
+        let Some(cancelled) = self.attempts.remove(&key) else { return };
+        self.commands.extend(cancelled.has_queued().then_some(Command::Withdraw(link, attempt)));
+        for (index, state) in cancelled.open_runs() {
+            if let RunState::Waiting(on) = state {
+                let run = RunId { link, attempt, index };
+                self.commands.push_back(Command::Notify(*on, Notice::Cancel(run)));
+            }
+        }
+    }
+
+    fn maybe_stall<'a>(&mut self, mut entities: impl Iterator<Item = &'a Entity>) {
+        let hit = entities.find_map(|entity| self.faults.chance(FaultKind::Stall, Some(entity)));
+        self.outputs.extend(hit.map(|hit| Output::Stall(hit.ms.unsigned_abs())));
+    }
+
+    fn send(&mut self, link: LinkId, message: FromWorker) {
+        self.outputs.push_back(Output::Send(link, message));
+    }
+}
