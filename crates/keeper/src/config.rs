@@ -10,6 +10,7 @@ pub struct Config {
     pub node: NodeId,
     pub lane: u16,
     pub router: crate::Router,
+    pub bookings: crate::Bookings,
     pub incarnation: Incarnation,
     /// Seeds nonces and the random draws of handlers. It must be secret, and new at each start.
     pub seed: [u8; 32],

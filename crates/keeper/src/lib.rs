@@ -25,6 +25,7 @@ pub use io::{ClientId, Input, Output};
 pub use lane::{Lane, Survey};
 pub use peer::PeerMessage;
 pub use routing::Router;
+pub use twinrun_scheduler::Bookings;
 use twinrun_shard as machine;
 
 // Seeded alike in every process, so that a simulation replays exactly.

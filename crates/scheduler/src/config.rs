@@ -3,6 +3,8 @@
 use twinrun_proto::fault::Faults;
 use twinrun_proto::{Incarnation, NodeId};
 
+use crate::Bookings;
+
 #[derive(Clone)]
 pub struct Config {
     pub keeper: NodeId,
@@ -11,5 +13,7 @@ pub struct Config {
     pub incarnation: Incarnation,
     /// Seeds the random draws of handlers. It must be secret, and new at each start.
     pub seed: [u8; 32],
+    /// Shared by the schedulers of one keeper.
+    pub bookings: Bookings,
     pub faults: Faults,
 }

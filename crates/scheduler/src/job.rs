@@ -128,3 +128,8 @@ pub enum PreludeEnd {
     Fatal(Vec<Incident>),
     Withheld(&'static str),
 }
+
+/// Names a request's handler, whatever the build.
+pub(crate) fn handler_of(request: &Request) -> Seal {
+    Seal::of(&(request.subject.entity.kind(), &request.handler))
+}

@@ -6,6 +6,7 @@
 //! | Part | Job |
 //! | --- | --- |
 //! | `queue` | gathers waiting work into batches |
+//! | `costs` | learns what each handler costs |
 //! | `pool` | knows which workers are well, and draws crews |
 //! | `attempt` | follows one batch: relays events, compares reports, makes up for stalls |
 //! | `hazard` | contains requests that take down their workers |
@@ -17,6 +18,7 @@ mod blame;
 mod budget;
 mod clock;
 mod config;
+mod costs;
 mod hazard;
 mod job;
 mod pool;
@@ -32,10 +34,12 @@ use std::time::Duration;
 use attempt::{CrewAttempt, PreludeAttempt};
 use blame::Court;
 pub use config::Config;
+use costs::Costs;
 use hazard::{Hazards, PROBE_STEPS};
 pub use job::*;
-use pool::{Demand, Pool};
-use queue::{Batch, Queue, Work};
+pub use pool::Bookings;
+use pool::{Cost, Demand, PER_PRELUDE, PER_STEP, Pool};
+use queue::{Queue, Work};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use retries::Retries;
@@ -64,6 +68,7 @@ pub struct Scheduler {
 struct Context {
     pool: Pool,
     hazards: Hazards,
+    costs: Costs,
     court: Court,
     faults: Faults,
     ended: Vec<Ended>,
@@ -83,6 +88,7 @@ impl Scheduler {
         let cx = Context {
             pool: Pool::new(config, view, now),
             hazards: Hazards::default(),
+            costs: Costs::default(),
             court: Court::new(config),
             faults: config.faults.clone(),
             ended: Vec::new(),
@@ -103,7 +109,7 @@ impl Scheduler {
 
     /// Queues a run. It waits here for as long as no crew can be drawn.
     pub fn run(&mut self, mut job: Job) {
-        let Context { pool, hazards, ended, .. } = &mut self.cx;
+        let Context { pool, hazards, costs, ended, .. } = &mut self.cx;
         let steps = &mut job.run.steps;
         let is_shed = |step: &StepSpec| job.past.diverged.is_empty() && self.retries.sheds(step);
         match steps.iter().position(is_shed) {
@@ -128,9 +134,10 @@ impl Scheduler {
         }
         let recorder = job.recorders.first().map(|(_, recorder)| *recorder);
         let demand = pool.demand(&first.request.subject.entity, &job.past, recorder);
+        let (carrying, computing) = (PER_STEP * job.steps() as u32, costs.estimate(&job.run.steps));
         match is_probe {
             true => self.jobs.push_probe(pool, hazards, demand, job),
-            false => self.jobs.push(demand, job),
+            false => self.jobs.push(demand, Cost { carrying, computing }, job),
         }
         self.has_news = true;
     }
@@ -144,7 +151,11 @@ impl Scheduler {
         let demand = Demand { away_from_keeper: true, ..demand };
         match prelude.past.casualties > 0 || hazards.is_known(prelude.request()) {
             true => self.preludes.push_probe(pool, hazards, demand, prelude),
-            false => self.preludes.push(demand, prelude),
+            false => self.preludes.push(
+                demand,
+                Cost { carrying: PER_PRELUDE, ..Cost::default() },
+                prelude,
+            ),
         }
         self.has_news = true;
     }
@@ -231,15 +242,14 @@ impl Scheduler {
         let cx = &mut self.cx;
         cx.pool.clock.advance(now);
         let copies = cx.pool.copies();
-        while let Some(Batch { demand, build, crew, work }) = self.jobs.next(&mut cx.pool, copies) {
-            let id = cx.pool.new_attempt(work[0].ticket.shard, work[0].ticket.term);
+        while let Some(batch) = self.jobs.next(&mut cx.pool, copies) {
+            let id = cx.pool.new_attempt(batch.work[0].ticket.shard, batch.work[0].ticket.term);
             cx.pool.patience.count_dispatch();
-            self.crews.insert(id.number, CrewAttempt::start(cx, id, demand, (build, crew), work));
+            self.crews.insert(id.number, CrewAttempt::start(cx, id, batch));
         }
-        while let Some(Batch { demand, crew, work, .. }) = self.preludes.next(&mut cx.pool, 1) {
-            let id = cx.pool.new_attempt(work[0].ticket.shard, work[0].ticket.term);
-            let batch = PreludeAttempt::start(cx, id, crew[0], work, demand.probe_since.is_some());
-            self.recorders.insert(id.number, batch);
+        while let Some(batch) = self.preludes.next(&mut cx.pool, 1) {
+            let id = cx.pool.new_attempt(batch.work[0].ticket.shard, batch.work[0].ticket.term);
+            self.recorders.insert(id.number, PreludeAttempt::start(cx, id, batch));
         }
         cx.pool.note_backlog(!(self.jobs.is_empty() && self.preludes.is_empty()));
         cx.pool.drain_output(send);

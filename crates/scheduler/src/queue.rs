@@ -1,6 +1,7 @@
 //! Work that waits for workers, gathered into batches.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use twinrun_proto::limits::BATCH_BYTES;
 use twinrun_proto::request::Request;
@@ -9,11 +10,14 @@ use twinrun_proto::worker::StepSpec;
 use twinrun_proto::{BuildId, Moment, Seal};
 
 use super::hazard::Hazards;
-use super::pool::{Demand, Pool};
+use super::pool::{Cost, Demand, Pool};
 use super::{Crew, Job, Prelude, Ticket};
 
-/// A worker runs a batch on one thread, so a larger flush ends sooner when crews share it.
-const BATCH_STEPS: usize = 128;
+// A batch is closed at either of these, as a larger flush ends sooner when crews share it.
+const BATCH_STEPS: usize = 256;
+const BATCH_COMPUTING: Duration = Duration::from_micros(2500);
+/// From this cost for each step, work is worth spreading.
+const COSTLY: Duration = Duration::from_micros(50);
 /// More than the encoding of a step or a record adds to the sizes of its parts.
 const FRAMING_BYTES: usize = 256;
 /// So many probes in a row that find no worker show that the rest will not either.
@@ -32,11 +36,12 @@ pub struct Batch<W> {
     pub demand: Demand,
     pub build: BuildId,
     pub crew: Crew,
+    pub cost: Cost,
     pub work: Vec<W>,
 }
 
 pub struct Queue<W> {
-    by_demand: BTreeMap<Demand, VecDeque<W>>,
+    by_demand: BTreeMap<Demand, VecDeque<(Cost, W)>>,
     /// Each with the time from which its worker must have been heard.
     probes: VecDeque<(Demand, Moment, W)>,
 }
@@ -46,8 +51,9 @@ impl<W: Work> Queue<W> {
         Self { by_demand: BTreeMap::new(), probes: VecDeque::new() }
     }
 
-    pub fn push(&mut self, demand: Demand, work: W) {
-        self.by_demand.entry(demand).or_default().push_back(work);
+    pub fn push(&mut self, mut demand: Demand, cost: Cost, work: W) {
+        demand.is_costly = cost.computing >= COSTLY * work.steps() as u32;
+        self.by_demand.entry(demand).or_default().push_back((cost, work));
     }
 
     pub fn push_probe(&mut self, pool: &Pool, hazards: &Hazards, mut demand: Demand, work: W) {
@@ -61,7 +67,7 @@ impl<W: Work> Queue<W> {
     }
 
     pub fn retain(&mut self, keep: impl Fn(Ticket) -> bool) {
-        self.by_demand.values_mut().for_each(|queue| queue.retain(|work| keep(work.ticket())));
+        self.by_demand.values_mut().for_each(|queue| queue.retain(|(_, work)| keep(work.ticket())));
         self.by_demand.retain(|_, queue| !queue.is_empty());
         self.probes.retain(|(.., work)| keep(work.ticket()));
     }
@@ -78,18 +84,22 @@ impl<W: Work> Queue<W> {
             .iter_mut()
             .rev()
             .find_map(|(d, queue)| Some((d.clone(), queue, pool.draw(d, workers).ok()?)))?;
-        let (mut steps, mut bytes) = (0, 0);
-        let has_room = |work: &&W| {
-            let room = steps < BATCH_STEPS && bytes < BATCH_BYTES;
-            (steps, bytes) = (steps + work.steps(), bytes + work.bytes());
-            room
-        };
-        let count = queue.iter().take_while(has_room).count();
-        let work = queue.drain(..count).collect();
+        let (mut steps, mut bytes, mut cost, mut work) = (0, 0, Cost::default(), Vec::new());
+        while steps < BATCH_STEPS
+            && bytes < BATCH_BYTES
+            && let Some((more, next)) = queue.pop_front_if(|(more, _)| {
+                work.is_empty() || cost.computing + more.computing <= BATCH_COMPUTING
+            })
+        {
+            (steps, bytes) = (steps + next.steps(), bytes + next.bytes());
+            cost += more;
+            work.push(next);
+        }
+        pool.count_steps(steps);
         if queue.is_empty() {
             self.by_demand.remove(&demand);
         }
-        Some(Batch { demand, build, crew, work })
+        Some(Batch { demand, build, crew, cost, work })
     }
 
     fn next_probe(&mut self, pool: &mut Pool) -> Option<Batch<W>> {
@@ -102,7 +112,13 @@ impl<W: Work> Queue<W> {
             demand.probe_since = Some(*since);
             if let Ok((build, crew)) = pool.draw(demand, 1) {
                 let (demand, _, work) = self.probes.remove(at)?;
-                return Some(Batch { demand, build, crew, work: vec![work] });
+                return Some(Batch {
+                    demand,
+                    build,
+                    crew,
+                    cost: Cost::default(),
+                    work: vec![work],
+                });
             }
             misses += 1;
             if misses == PROBE_MISSES {

@@ -13,6 +13,7 @@ use twinrun_proto::{Moment, Seal, ShardId};
 
 use super::budget::Budget;
 use super::clock::Clock;
+use super::job::handler_of;
 use super::{Ended, Retry};
 
 /// Enough for the work that a machine has in hand when it goes wrong.
@@ -81,8 +82,4 @@ impl Retries {
             account.waiting.retain(|retry| retry.ticket.shard != shard);
         }
     }
-}
-
-fn handler_of(request: &Request) -> Seal {
-    Seal::of(&(request.subject.entity.kind(), &request.handler))
 }

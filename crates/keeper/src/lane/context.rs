@@ -70,6 +70,7 @@ impl Context {
             thread: config.lane,
             incarnation: config.incarnation,
             seed: rng.random(),
+            bookings: config.bookings.clone(),
             faults: config.faults.clone(),
         };
         Self {

@@ -17,7 +17,8 @@ use twinrun_proto::{BuildId, Moment, NodeId, Seal, Sealed, ShardId};
 use super::compare::{Comparison, Reported};
 use super::{Age, Assignment, Setback};
 use crate::blame::Dispute;
-use crate::pool::Demand;
+use crate::pool::{Cost, Demand};
+use crate::queue::Batch;
 use crate::{Agreed, Context, Crew, Ended, Job, RunEnded, Stop, Ticket};
 
 /// The lead's place among the copies.
@@ -36,6 +37,7 @@ pub struct CrewAttempt {
     /// It began on the lead alone.
     pub(super) probe: bool,
     pub(super) age: Age,
+    cost: Cost,
     open: usize,
     /// How many runs each copy has reported.
     reported: SmallVec<[usize; 4]>,
@@ -53,6 +55,8 @@ pub(super) struct OpenRun {
     /// When the copies were last given something to work on.
     fed: Moment,
     pub first_report: Option<FirstReport>,
+    /// The other copies may have been interrupted, so the quickest says most about the handlers.
+    least_busy: Duration,
 }
 
 /// What the other copies of a run are measured against.
@@ -90,13 +94,8 @@ impl OpenRun {
 
 impl CrewAttempt {
     /// A crew of one starts a probe.
-    pub fn start(
-        cx: &mut Context,
-        attempt: AttemptId,
-        demand: Demand,
-        (build, crew): (BuildId, Crew),
-        jobs: Vec<Job>,
-    ) -> Self {
+    pub fn start(cx: &mut Context, attempt: AttemptId, batch: Batch<Job>) -> Self {
+        let Batch { demand, build, crew, cost, work: jobs } = batch;
         let (open, fed) = (jobs.len(), cx.pool.now());
         let split = jobs.into_iter().map(|Job { ticket, run, recorders, .. }| {
             let (reports, waiting, events, event_bytes, first_report) = Default::default();
@@ -109,15 +108,17 @@ impl CrewAttempt {
                 event_bytes,
                 fed,
                 first_report,
+                least_busy: Duration::MAX,
             };
             (run, Some(open))
         });
         let (work, runs) = split.unzip();
         let (stamp, lead) = (cx.stamp(), crew[LEAD].node);
         let dispatch = Arc::new(Dispatch::new(attempt, build, stamp, lead, work));
-        let (probe, age) = (crew.len() == 1, Age::new(&mut cx.pool));
+        let (probe, age) = (crew.len() == 1, Age::new(&mut cx.pool, cost));
         let (copies, reported) = Default::default();
-        let mut this = Self { dispatch, build, demand, copies, runs, probe, age, open, reported };
+        let mut this =
+            Self { dispatch, build, demand, cost, copies, runs, probe, age, open, reported };
         if probe {
             cx.pool.ping(lead);
         }
@@ -145,7 +146,7 @@ impl CrewAttempt {
     pub(super) fn enlist(&mut self, cx: &mut Context, member: Member) {
         let steps = self.dispatch.runs.iter().map(|run| run.steps.len()).sum();
         cx.executions += steps as u64;
-        self.copies.push(Assignment::new(&mut cx.pool, member, steps));
+        self.copies.push(Assignment::new(&mut cx.pool, member, steps, self.cost));
         self.reported.push(0);
         cx.pool.send(member.node, ToWorker::Dispatch(self.dispatch.clone()));
         for events in self.runs.iter().flatten().flat_map(|run| &run.events) {
@@ -156,7 +157,12 @@ impl CrewAttempt {
     pub fn handle(&mut self, cx: &mut Context, from: NodeId, message: FromWorker) {
         let Some(copy) = self.copies.iter().position(|copy| copy.node() == from) else { return };
         match message {
-            FromWorker::Reports { runs, .. } => self.handle_reports(cx, copy, runs),
+            FromWorker::Reports { runs, backlog_us, .. } => {
+                let (now, backlog) =
+                    (cx.pool.clock.monotonic(), Duration::from_micros(backlog_us.into()));
+                cx.pool.update(from, |worker| worker.booked.raise(now, backlog));
+                self.handle_reports(cx, copy, runs);
+            }
             FromWorker::Waiting { runs, .. } => {
                 for index in runs {
                     if let Some(Some(run)) = self.runs.get_mut(index as usize) {
@@ -194,6 +200,14 @@ impl CrewAttempt {
     fn handle_reports(&mut self, cx: &mut Context, copy: usize, reports: Vec<RunReport>) {
         let (now, Assignment { member, since, .. }) = (cx.pool.now(), self.copies[copy]);
         let (mut finished, mut lag) = (0, Duration::ZERO);
+        if self.reported.iter().all(|count| *count == 0)
+            && self.open_runs().all(|(_, it)| it.waiting == 0)
+        {
+            let busy = reports.iter().map(|report| u64::from(report.busy_us)).sum();
+            cx.pool
+                .patience
+                .note_round_trip((now - since).saturating_sub(Duration::from_micros(busy)));
+        }
         for RunReport { run: index, steps, added, busy_us } in reports {
             let index = index as usize;
             let Some(work) = self.dispatch.runs.get(index) else { continue };
@@ -211,9 +225,12 @@ impl CrewAttempt {
             let busy = Duration::from_micros(busy_us.into()).min(took);
             let first = *run.first_report.get_or_insert(FirstReport { at: now, took, busy });
             lag = lag.max(now - (first.at + first.busy).max(since));
+            run.least_busy = run.least_busy.min(busy);
             run.reports.push(Reported { copy, member, steps });
             self.reported[copy] += 1;
             if run.reports.len() == cx.pool.copies() {
+                let ran = run.reports[0].steps.len().min(work.steps.len());
+                cx.costs.learn(&work.steps[..ran], run.least_busy);
                 self.end(cx, index, None);
             }
         }

@@ -16,7 +16,7 @@ use twinrun_proto::tape::Event;
 use twinrun_proto::worker::ToWorker;
 use twinrun_proto::{Incarnation, Moment, NodeId};
 
-use super::pool::Pool;
+use super::pool::{Cost, Pool};
 use super::{PreludeEnd, Stop};
 
 /// The bounds on the pause between roll calls, which is otherwise the attempt's age.
@@ -61,6 +61,7 @@ enum Presence {
 /// An attempt's age, and the timers that follow from it.
 struct Age {
     began: Moment,
+    expected_by: Moment,
     began_monotonic: Moment,
     next_roll_call: Moment,
     /// Of the patience for crews.
@@ -90,10 +91,12 @@ impl From<Setback> for PreludeEnd {
 }
 
 impl Assignment {
-    fn new(pool: &mut Pool, member: Member, steps: usize) -> Self {
+    fn new(pool: &mut Pool, member: Member, steps: usize, cost: Cost) -> Self {
+        let now = pool.clock.monotonic();
         let (mut process, mut epoch) = (Incarnation(0), 0);
         pool.update(member.node, |worker| {
             worker.load += steps;
+            worker.booked.add(now, cost.on(worker));
             (process, epoch) = (worker.process.unwrap_or(process), worker.epoch);
         });
         Self { member, process, epoch, since: pool.now(), steps, excused: false }
@@ -134,21 +137,23 @@ impl Assignment {
     /// Whether it has ignored a ping for `limit`. Older work is asked after less often.
     fn is_silent(&self, pool: &mut Pool, limit: Duration) -> bool {
         let quiet =
-            ((pool.now() - self.since) / 4).min(LONGEST_QUIET).max(pool.patience.for_copies());
+            ((pool.now() - self.since) / 4).min(LONGEST_QUIET).max(pool.patience.for_answers());
         pool.is_silent(self.node(), quiet, limit)
     }
 
-    fn has_stalled_lookups(&self, pool: &mut Pool) -> bool {
+    fn has_stopped(&self, pool: &mut Pool) -> bool {
         self.is_silent(pool, pool.patience.for_lookups())
     }
 }
 
 impl Age {
-    fn new(pool: &mut Pool) -> Self {
+    fn new(pool: &mut Pool, cost: Cost) -> Self {
         let began = pool.now();
-        pool.clock.wake_by(began + pool.patience.for_copies());
+        let expected_by = began + pool.patience.for_answers() + cost.computing.min(LONGEST_QUIET);
+        pool.clock.wake_by(expected_by);
         Self {
             began,
+            expected_by,
             began_monotonic: pool.clock.monotonic(),
             next_roll_call: began + ROLL_CALL.0,
             doublings: pool.patience.doublings(began),
@@ -157,7 +162,7 @@ impl Age {
 
     /// Nearly every attempt ends while it is this young, and costs its review nothing.
     fn is_young(&self, pool: &mut Pool) -> bool {
-        !pool.clock.reached(self.began + pool.patience.for_copies())
+        !pool.clock.reached(self.expected_by)
     }
 
     fn is_overdue(&self, pool: &mut Pool) -> bool {

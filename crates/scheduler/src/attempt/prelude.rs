@@ -1,11 +1,12 @@
 //! A batch of preludes on one worker.
 
-use twinrun_proto::outcome::{AttemptId, Member};
+use twinrun_proto::outcome::AttemptId;
 use twinrun_proto::tape::{Event, Tape};
 use twinrun_proto::worker::{FromWorker, Preludes, Stamp, Step, ToWorker};
 use twinrun_proto::{NodeId, ShardId};
 
 use super::{Age, Assignment, Presence, Setback};
+use crate::queue::Batch;
 use crate::{Context, Ended, Prelude, PreludeEnd, Ticket};
 
 pub struct PreludeAttempt {
@@ -21,13 +22,9 @@ pub struct PreludeAttempt {
 }
 
 impl PreludeAttempt {
-    pub fn start(
-        cx: &mut Context,
-        id: AttemptId,
-        by: Member,
-        batch: Vec<Prelude>,
-        probe: bool,
-    ) -> Self {
+    pub fn start(cx: &mut Context, id: AttemptId, batch: Batch<Prelude>) -> Self {
+        let Batch { demand, crew, cost, work: batch, .. } = batch;
+        let (by, probe) = (crew[0], demand.probe_since.is_some());
         let (open, request) = (batch.len(), batch[0].request.subject.seal);
         let stamp = cx.stamp();
         let (tickets, steps) = (0..)
@@ -36,7 +33,7 @@ impl PreludeAttempt {
                 (Some(ticket), Step { request, tape: stamp.tape(index, 0), resumed: false })
             })
             .unzip();
-        let worker = Assignment::new(&mut cx.pool, by, open);
+        let worker = Assignment::new(&mut cx.pool, by, open, cost);
         if probe {
             cx.pool.ping(by.node);
         }
@@ -44,7 +41,15 @@ impl PreludeAttempt {
         if probe {
             cx.hazards.start(&mut cx.pool, id.number, vec![request], worker);
         }
-        Self { id, stamp, worker, tickets, open, unfinished: false, age: Age::new(&mut cx.pool) }
+        Self {
+            id,
+            stamp,
+            worker,
+            tickets,
+            open,
+            unfinished: false,
+            age: Age::new(&mut cx.pool, cost),
+        }
     }
 
     pub fn id(&self) -> AttemptId {
@@ -110,7 +115,7 @@ impl PreludeAttempt {
             if let Some(setback) = cx.hazards.review(&mut cx.pool, self.id.number) {
                 return Some(setback);
             }
-        } else if presence == Presence::Vanished || self.worker.has_stalled_lookups(&mut cx.pool) {
+        } else if presence == Presence::Vanished || self.worker.has_stopped(&mut cx.pool) {
             // From here a paused worker looks the same as one that a request has hung.
             cx.pool.lapse(self.worker.node(), self.worker.since);
             return Some(Setback::Casualty);

@@ -21,6 +21,8 @@ struct Standing {
     presence: Presence,
     /// It ignores pings, or has fallen behind in other work.
     ailing: bool,
+    /// It has ignored pings for longer than any healthy worker does.
+    stopped: bool,
 }
 
 /// A run that some copy has finished, and too few others are about to.
@@ -29,6 +31,8 @@ struct Short {
     missing: usize,
     /// The copies that it lacks are only late, and may yet report.
     could_end: bool,
+    /// None of those has stopped, so a spare is a luxury that the budget may refuse.
+    should_end: bool,
 }
 
 impl CrewAttempt {
@@ -57,9 +61,10 @@ impl CrewAttempt {
             let presence = copy.presence(pool);
             let ailing = presence == Presence::Present
                 && self.is_owed_by(at)
-                && (copy.is_silent(pool, pool.patience.for_copies())
+                && (copy.is_silent(pool, pool.patience.for_answers())
                     || pool.get(copy.node()).is_some_and(|worker| worker.has_lapsed()));
-            Standing { presence, ailing }
+            let stopped = ailing && copy.has_stopped(pool);
+            Standing { presence, ailing, stopped }
         };
         self.copies.iter().enumerate().map(standing).collect()
     }
@@ -116,9 +121,7 @@ impl CrewAttempt {
             if standings[LEAD].presence == Presence::Excused {
                 return Some(Setback::Abandoned);
             }
-            if standings[LEAD].presence == Presence::Vanished
-                || lead.has_stalled_lookups(&mut cx.pool)
-            {
+            if standings[LEAD].presence == Presence::Vanished || lead.has_stopped(&mut cx.pool) {
                 cx.pool.lapse(lead.node(), lead.since);
                 return Some(Setback::Casualty);
             }
@@ -142,13 +145,14 @@ impl CrewAttempt {
 
         let now = cx.pool.now();
         cx.pool.clock.wake_by(now + cx.pool.patience.for_copies());
-        if short.iter().all(|short| short.could_end) && !cx.pool.patience.allows_spare(now) {
+        let is_full = self.copies.len() + spares > MOST_COPIES;
+        if !is_full && short.iter().all(|it| it.should_end) && !cx.pool.patience.allows_spare(now) {
             return;
         }
-        if self.enlist_spares(cx, spares) == Err(Shortage::Lasting) {
+        if is_full || self.enlist_spares(cx, spares) == Err(Shortage::Lasting) {
             // On a pool with nobody better, waiting a while for a laggard beats starting again.
-            let last_joined = self.copies[self.copies.len() - 1].since;
-            let has_waited = cx.pool.clock.reached(last_joined + MOST_FOR_CREWS);
+            let wait = if is_full { cx.pool.patience.for_lookups() } else { MOST_FOR_CREWS };
+            let has_waited = cx.pool.clock.reached(self.copies[self.copies.len() - 1].since + wait);
             for short in short.iter().filter(|short| has_waited || !short.could_end) {
                 self.end(cx, short.run, Some(Setback::Abandoned));
             }
@@ -158,15 +162,22 @@ impl CrewAttempt {
     fn shortfall(&self, cx: &mut Context, index: usize, standings: &[Standing]) -> Option<Short> {
         let run = self.runs[index].as_ref().filter(|run| !run.reports.is_empty())?;
         let (mut prompt, mut possible) = (run.reports.len(), run.reports.len());
+        let mut stopped = 0;
         for (copy, standing) in standings.iter().enumerate() {
             if run.report_of(copy).is_none() && standing.presence == Presence::Present {
                 possible += 1;
+                stopped += usize::from(standing.stopped);
                 prompt += usize::from(!self.is_late(cx, run, copy, *standing));
             }
         }
         let needed = cx.pool.copies();
-        let could_end = possible >= needed;
-        (prompt < needed).then(|| Short { run: index, missing: needed - prompt, could_end })
+        let (could_end, should_end) = (possible >= needed, possible - stopped >= needed);
+        (prompt < needed).then(|| Short {
+            run: index,
+            missing: needed - prompt,
+            could_end,
+            should_end,
+        })
     }
 
     /// Whether a copy is further behind the first to report than its own work can explain.
@@ -189,9 +200,6 @@ impl CrewAttempt {
     }
 
     fn enlist_spares(&mut self, cx: &mut Context, count: usize) -> Result<(), Shortage> {
-        if self.copies.len() + count > MOST_COPIES {
-            return Err(Shortage::Lasting);
-        }
         let taken: Vec<_> = self.copies.iter().map(|copy| copy.member.machine).collect();
         let demand = Demand { probe_since: None, ..self.demand.clone() };
         let spares = cx.pool.draw_from(self.build, &demand, &taken, count)?;

@@ -5,6 +5,7 @@ use twinrun_proto::outcome::Member;
 use twinrun_proto::view::Trust;
 use twinrun_proto::{BuildId, Entity, Incarnation, MachineId, Moment, NodeId};
 
+use super::order::{Order, SPILL_AFTER};
 use super::{Listed, Pool, Worker};
 use crate::{Crew, Past};
 
@@ -21,6 +22,8 @@ pub struct Demand {
     /// A prelude's clock readings are checked by its worker and its keeper alone, so those two must
     /// not share a clock.
     pub away_from_keeper: bool,
+    /// Its handlers cost more than their messages do.
+    pub is_costly: bool,
     /// For a probe: only workers that have been heard from since then, and are trying no other.
     pub probe_since: Option<Moment>,
 }
@@ -56,7 +59,7 @@ impl Pool {
         Demand { build, last_crew, shunned, ..Demand::default() }
     }
 
-    /// Draws `count` workers of one build, on distinct machines, the least loaded first.
+    /// Draws `count` workers of one build, on distinct machines.
     pub fn draw(&mut self, demand: &Demand, count: usize) -> Result<(BuildId, Crew), Shortage> {
         for build in demand.build.into_iter().chain(self.view.builds.active) {
             // A lone worker is no use if the rest of a crew cannot follow it on the same build.
@@ -80,6 +83,11 @@ impl Pool {
         taken: &[MachineId],
         count: usize,
     ) -> Result<Crew, Shortage> {
+        // Packed workers are neighbours, and what has stopped one may have stopped the next.
+        let order = match self.order_for(demand.is_costly) {
+            Order::Packed if !taken.is_empty() || demand.probe_since.is_some() => Order::Scattered,
+            order => order,
+        };
         let own = self.machine().filter(|_| demand.away_from_keeper);
         let allowed = |machine| {
             self.allows(demand, machine) && !taken.contains(&machine) && Some(machine) != own
@@ -91,10 +99,14 @@ impl Pool {
                 && allowed(worker.member.machine)
                 && demand.probe_since.is_none_or(free)
         };
-        let crew = self.best(count, fits, |worker| reluctance(worker.member.machine));
+        let crew = self.best(count, order, fits, |worker| reluctance(worker.member.machine));
         let complete = crew.len() == count;
         let worst = crew.iter().map(|member| reluctance(member.machine)).max().filter(|_| complete);
         if worst == Some(Reluctance::None) {
+            let booked = crew.iter().filter_map(|it| self.get(it.node)).map(|it| it.booked.until());
+            if booked.max().is_some_and(|until| until - self.clock.monotonic() > SPILL_AFTER) {
+                self.widen();
+            }
             return Ok(self.mark_drawn(crew));
         }
 
@@ -145,7 +157,7 @@ impl Pool {
                 && !matches!(self.view.trust(machine), Trust::Probation { until } if wall < *until)
                 && !excluded.iter().any(|member| member.machine == machine)
         };
-        let witnesses = self.best(count, fits, |_| Reluctance::None);
+        let witnesses = self.best(count, Order::Scattered, fits, |_| Reluctance::None);
         self.mark_drawn(witnesses)
     }
 
@@ -161,7 +173,7 @@ impl Pool {
             true => Reluctance::Shunned,
             false => Reluctance::None,
         };
-        let sender = self.best(1, fits, unwanted);
+        let sender = self.best(1, Order::Scattered, fits, unwanted);
         let node = self.mark_drawn(sender).first()?.node;
         Some((node, self.get(node)?.process?))
     }
@@ -178,29 +190,27 @@ impl Pool {
     fn best(
         &self,
         count: usize,
+        order: Order,
         fits: impl Fn(&Worker) -> bool,
         reluctance: impl Fn(&Worker) -> Reluctance,
     ) -> Crew {
         let (now, size) = (self.now(), self.workers.len());
         // When most are resting the trouble is general, and the rest could not carry the load.
         let may_rest = 3 * self.workers.values().filter(|w| w.is_resting(now)).count() <= size;
-        let usable =
-            self.workers.values().enumerate().filter(|(_, worker)| {
-                worker.is_ready(now, self.patience.for_copies()) && fits(worker)
-            });
-        let mut ranked: SmallVec<[_; 16]> = usable
-            .map(|(position, worker)| {
-                let resting = worker.is_resting(now) && (may_rest || worker.is_ailing(now));
-                let tier = (reluctance(worker), worker.is_suspect(now), resting);
-                (tier, worker.load, (position + size - self.turn % size) % size, worker.member)
-            })
-            .collect();
-        ranked.sort_unstable();
+        let (patience, key) = (self.patience.for_answers(), self.ranking(order));
+        let usable = self.workers.values().filter(|it| it.is_ready(now, patience) && fits(it));
+        let rank = |worker: &Worker| {
+            let resting = worker.is_resting(now) && (may_rest || worker.is_ailing(now));
+            let tier = (reluctance(worker), worker.is_suspect(now), resting);
+            (tier, key(worker), worker.member)
+        };
+        let mut ranked: SmallVec<[_; 16]> = usable.map(rank).collect();
         let mut crew = Crew::new();
-        for (.., member) in ranked {
-            if crew.len() < count && crew.iter().all(|other| other.machine != member.machine) {
-                crew.push(member);
-            }
+        while crew.len() < count
+            && let Some(&(.., best)) = ranked.iter().min()
+        {
+            crew.push(best);
+            ranked.retain(|(.., other)| other.machine != best.machine);
         }
         crew
     }

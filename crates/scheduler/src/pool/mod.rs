@@ -1,11 +1,14 @@
-//! The workers that one lane talks to.
+//! The workers that one scheduler talks to.
 //!
-//! All workers stand in a ring, and each lane keeps to its own stretch of it, so that links and
-//! heartbeats do not grow with the size of the cluster. A lane reaches further round the ring when
-//! workers are down or a retry needs fresh machines, and lets go of the extra ones afterwards.
+//! All workers stand in a ring, and each keeper has its own *share* of it, so that the links and
+//! heartbeats of a worker do not grow with the size of the cluster. A scheduler reaches further round
+//! the ring when workers are down or overloaded, or a retry needs fresh machines, and lets go of the
+//! extra ones afterwards.
 
+mod bookings;
 mod clocks;
 mod draw;
+mod order;
 mod patience;
 mod worker;
 
@@ -13,7 +16,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use bookings::Bookings;
 pub use draw::{Demand, Shortage};
+pub use order::{Cost, PER_PRELUDE, PER_STEP};
 pub use patience::MOST_FOR_CREWS;
 use patience::Patience;
 use twinrun_proto::admin::Health;
@@ -26,11 +31,15 @@ pub use worker::{DOWN_AFTER, Worker};
 use super::clock::Clock;
 use crate::Config;
 
-/// The bounds on how many workers of each build a lane keeps in reach.
-const STRETCH: (usize, usize) = (16, 64);
+/// The fewest workers of each build that a scheduler keeps in reach, however small its share.
+const LEAST_REACH: usize = 16;
+/// The place of a worker that is not in the ring.
+const NOWHERE: usize = usize::MAX;
+/// The pause between two widenings of the reach, in which the new workers answer.
+const WIDEN_EVERY: Duration = Duration::from_millis(100);
 /// Only keeps the picture of an idle cluster fresh. Stalls are found by the work itself.
 const HEARTBEAT: Duration = Duration::from_secs(4);
-/// A worker outside the lane's stretch is let go after so long without work.
+/// A worker beyond the reach is let go after so long without work.
 const LINGER: Duration = Duration::from_secs(30);
 /// Long enough for another lane's hearing to take its second look, and for the strike to arrive.
 const REMAND: Duration = Duration::from_millis(1500);
@@ -43,15 +52,19 @@ pub struct Pool {
     keeper: NodeId,
     thread: u16,
     view: Arc<View>,
-    /// Every worker that may be given work, beginning with this lane's stretch.
+    /// Every worker that may be given work, beginning with this keeper's share.
     ring: Vec<Listed>,
-    stretch: usize,
+    share: usize,
+    /// How many live workers of each build are kept in reach.
+    reach: usize,
+    widened_at: Moment,
+    bookings: Bookings,
     workers: BTreeMap<NodeId, Worker>,
     patience_set: Moment,
     next_heartbeat: Moment,
     last_survey: Option<Moment>,
     /// Rotates the choice among equally good workers.
-    turn: usize,
+    turn: u64,
     attempts: u64,
     /// Since when work has been waiting for workers.
     backlog_since: Option<Moment>,
@@ -62,6 +75,8 @@ pub struct Pool {
 struct Listed {
     member: Member,
     build: Option<BuildId>,
+    /// Its index in the ring.
+    place: usize,
 }
 
 impl Pool {
@@ -72,7 +87,10 @@ impl Pool {
             thread: config.thread,
             view: view.clone(),
             ring: Vec::new(),
-            stretch: 0,
+            share: 0,
+            reach: 0,
+            widened_at: Moment::default(),
+            bookings: config.bookings.clone(),
             workers: BTreeMap::new(),
             patience: Patience::new(),
             patience_set: now.moment,
@@ -91,6 +109,7 @@ impl Pool {
         let listed = view.with_role(Role::Worker).map(|(node, about)| Listed {
             member: Member { node, machine: about.machine_id() },
             build: about.build,
+            place: NOWHERE,
         });
         // With fewer than two crews in service, a retry would hold its entity for ever. So it may
         // borrow a machine that strikes put in quarantine, whose work is compared like any other's.
@@ -101,20 +120,20 @@ impl Pool {
         };
         self.ring = listed.filter(is_usable).collect();
 
-        let lanes =
-            usize::from(view.slots.count()).div_ceil(view.with_role(Role::Keeper).count().max(1));
         let keepers: Vec<_> = view.with_role(Role::Keeper).map(|(node, _)| node).collect();
         let rank = keepers.iter().position(|node| *node == self.keeper).unwrap_or(0);
-        let slots = (keepers.len() * lanes).max(1);
-        let slot = (usize::from(self.thread) * keepers.len() + rank) % slots;
-        let workers = self.ring.len();
-        self.ring.rotate_left(slot * workers / slots);
-        // Stretches overlap, so that every worker serves at least two lanes.
-        self.stretch = (2 * workers).div_ceil(slots).clamp(STRETCH.0, STRETCH.1);
+        let start_of = |rank| rank * self.ring.len() / keepers.len().max(1);
+        let (start, end) = (start_of(rank), start_of(rank + 1));
+        self.ring.rotate_left(start);
+        self.ring.iter_mut().enumerate().for_each(|(place, listed)| listed.place = place);
+        self.share = end - start;
+        self.reach = self.least_reach();
 
         self.workers.retain(|node, _| view.nodes.contains_key(node));
         for worker in self.workers.values_mut() {
-            let machine = worker.member.machine;
+            let Member { node, machine } = worker.member;
+            worker.place =
+                self.ring.iter().position(|it| it.member.node == node).unwrap_or(NOWHERE);
             if view.is_quarantined(machine) {
                 worker.handle_quarantine();
             } else if view.remands.get(&machine) != self.view.remands.get(&machine) {
@@ -169,7 +188,7 @@ impl Pool {
             let ready = self
                 .workers
                 .values()
-                .filter(|w| w.is_ready(now, self.patience.for_copies()))
+                .filter(|w| w.is_ready(now, self.patience.for_answers()))
                 .count();
             tracing::warn!(
                 lane = self.thread,
@@ -272,11 +291,7 @@ impl Pool {
     pub fn review(&mut self) {
         let now = self.now();
         if self.clock.reached(self.next_heartbeat) {
-            self.next_heartbeat = now + HEARTBEAT;
-            self.clock.wake_by(self.next_heartbeat);
-            self.restock();
-            // Busy workers too, as only a pong shows a worker's clock.
-            self.ping_each(|worker| worker.unanswered_since().is_none());
+            self.beat();
         }
         self.ping_each(|worker| worker.reping_at().is_some_and(|at| at <= now));
         let repings = self.workers.values().filter_map(Worker::reping_at);
@@ -290,10 +305,9 @@ impl Pool {
 
     pub fn is_gone(&mut self, node: NodeId, process: Incarnation) -> bool {
         let Some(about) = self.view.nodes.get(&node) else { return false };
-        self.admit(Listed {
-            member: Member { node, machine: about.machine_id() },
-            build: about.build,
-        });
+        let member = Member { node, machine: about.machine_id() };
+        let listed = self.ring.iter().find(|listed| listed.member.node == node).copied();
+        self.admit(listed.unwrap_or(Listed { member, build: about.build, place: NOWHERE }));
         if let Some(ended) = self.workers.get(&node).and_then(|worker| worker.has_ended(process)) {
             return ended;
         }
@@ -328,14 +342,14 @@ impl Pool {
         self.workers.iter().map(|(node, worker)| (*node, health(worker))).collect()
     }
 
-    /// Brings into reach a stretch of live workers of each build, and lets go of idle extras.
+    /// Brings into reach enough live workers of each build, and lets go of idle extras.
     fn restock(&mut self) {
         let now = self.now();
         let mut live: BTreeMap<Option<BuildId>, usize> = BTreeMap::new();
         let mut wanted = self.ring.clone();
         wanted.retain(|listed| {
             let count = live.entry(listed.build).or_default();
-            let is_wanted = *count < self.stretch;
+            let is_wanted = *count < self.reach;
             *count += usize::from(!self.is_out(listed.member.node));
             is_wanted
         });
@@ -346,11 +360,40 @@ impl Pool {
         wanted.into_iter().for_each(|listed| self.admit(listed));
     }
 
-    fn admit(&mut self, Listed { member, build }: Listed) {
+    fn admit(&mut self, Listed { member, build, place }: Listed) {
         if !self.workers.contains_key(&member.node) {
-            self.workers.insert(member.node, Worker::new(member, build, self.now()));
+            let booked = self.bookings.of(member.node);
+            self.workers.insert(member.node, Worker::new(member, build, place, booked, self.now()));
             self.ping(member.node);
         }
+    }
+
+    fn least_reach(&self) -> usize {
+        self.share.max(LEAST_REACH)
+    }
+
+    /// Every worker in reach is booked well ahead, so other keepers' workers should help.
+    fn widen(&mut self) {
+        if self.reach < self.ring.len() && self.now() - self.widened_at >= WIDEN_EVERY {
+            (self.reach, self.widened_at) = (2 * self.reach, self.now());
+            self.restock();
+        }
+    }
+
+    /// Pings the workers whose turn it is, a few at a time so that a large pool causes no burst.
+    /// Busy ones are pinged too, as only a pong shows a worker's clock.
+    fn beat(&mut self) {
+        if self.now() - self.widened_at > LINGER {
+            self.reach = self.least_reach();
+        }
+        self.restock();
+        let beats = self.workers.len().div_ceil(LEAST_REACH).max(1);
+        self.next_heartbeat = self.now() + HEARTBEAT / beats as u32;
+        self.clock.wake_by(self.next_heartbeat);
+        let answering = self.workers.values().filter(|it| it.unanswered_since().is_none());
+        let mut turns: Vec<_> = answering.map(|it| (it.last_ping(), it.member.node)).collect();
+        turns.sort_unstable();
+        turns.into_iter().take(LEAST_REACH).for_each(|(_, node)| _ = self.ping(node));
     }
 
     fn ping_each(&mut self, wanted: impl Fn(&Worker) -> bool) {

@@ -12,6 +12,8 @@ use crate::budget::Budget;
 
 const LEAST: Duration = Duration::from_millis(3);
 const MOST: Duration = Duration::from_millis(250);
+/// A batch that took longer says more about its worker than about the network.
+const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(10);
 const LEAST_FOR_LOOKUPS: Duration = Duration::from_millis(20);
 /// Added to the wait for lookups. Those that a hung worker held are probed first, in every lane, and
 /// so do not meet the probe of the request that hung it.
@@ -31,6 +33,8 @@ pub struct Patience {
     for_copies: Duration,
     /// A lag that is unusual even for a busy pool.
     unusual: Duration,
+    /// How long a batch takes to be answered, apart from its handlers.
+    round_trip: Duration,
     spares: Budget,
     /// When every silent crew so far is forgotten.
     wary_until: Moment,
@@ -39,12 +43,27 @@ pub struct Patience {
 impl Patience {
     pub fn new() -> Self {
         let spares = Budget::new(SPARE_LIMIT.1, SPARE_LIMIT.2);
-        Self { for_copies: LEAST, unusual: LEAST, spares, wary_until: Moment::default() }
+        Self {
+            for_copies: LEAST,
+            unusual: LEAST,
+            round_trip: Duration::ZERO,
+            spares,
+            wary_until: Moment::default(),
+        }
     }
 
     /// How far a copy may lag behind its crew.
     pub fn for_copies(&self) -> Duration {
         self.for_copies
+    }
+
+    /// How long after a message is sent its answer is late.
+    pub fn for_answers(&self) -> Duration {
+        self.round_trip + self.for_copies
+    }
+
+    pub fn note_round_trip(&mut self, took: Duration) {
+        self.round_trip = (self.round_trip * 15 + took.min(LONGEST_ROUND_TRIP)) / 16;
     }
 
     /// How long a worker that is performing lookups may ignore a ping.

@@ -1,5 +1,6 @@
 //! What one lane knows of one worker: whether it is there, and whether it is prompt.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use smallvec::SmallVec;
@@ -9,6 +10,7 @@ use twinrun_proto::time::ClockReading;
 use twinrun_proto::worker::Pong;
 use twinrun_proto::{BuildId, Incarnation, Moment};
 
+use super::bookings::Booked;
 use crate::clock::Clock;
 
 /// A worker that ignores pings for this long is taken for down, and nothing waits for it.
@@ -36,6 +38,11 @@ pub struct Worker {
     pub heard: Moment,
     /// Steps that it has been given and has not finished.
     pub load: usize,
+    /// By all of this keeper's threads, on the monotonic clock.
+    pub booked: Arc<Booked>,
+    pub cores: u16,
+    /// Its index in the keeper's ring.
+    pub place: usize,
     pub last_drawn: Moment,
     /// It is used only as a last resort until then.
     pub suspected_until: Moment,
@@ -75,7 +82,13 @@ struct Watched {
 }
 
 impl Worker {
-    pub fn new(member: Member, build: Option<BuildId>, now: Moment) -> Self {
+    pub fn new(
+        member: Member,
+        build: Option<BuildId>,
+        place: usize,
+        booked: Arc<Booked>,
+        now: Moment,
+    ) -> Self {
         let never = Moment::default();
         Self {
             member,
@@ -84,6 +97,9 @@ impl Worker {
             epoch: 0,
             heard: never,
             load: 0,
+            booked,
+            cores: 1,
+            place,
             last_drawn: now,
             suspected_until: never,
             bad_sender_until: never,
@@ -155,7 +171,7 @@ impl Worker {
         }
         self.process = Some(pong.incarnation);
         (self.member.machine, self.build) = (pong.member.machine, Some(pong.build));
-        (self.draining, self.lost) = (pong.draining, false);
+        (self.cores, self.draining, self.lost) = (pong.cores, pong.draining, false);
         self.skewed = !clock.believes(pong.clock.wall, clock.monotonic() - Moment(pong.number));
         self.clock = Some((pong.clock, clock.monotonic()));
         for watched in self.watched.iter_mut().filter(|watched| watched.after_ping < pong.number) {

@@ -34,6 +34,8 @@ pub struct Host {
     pub skew_s: i64,
     /// How long each dispatch keeps it busy.
     pub dispatch_time: Duration,
+    /// How long each step of a run keeps it busy, which it reports.
+    pub step_time: Duration,
     pub lookup_time: Duration,
     pub inbox: VecDeque<ToWorker>,
     pub dispatches: usize,
@@ -61,6 +63,7 @@ impl Host {
             paused_until: Moment(0),
             skew_s: 0,
             dispatch_time: Duration::ZERO,
+            step_time: Duration::ZERO,
             lookup_time: Duration::from_millis(1),
             inbox: VecDeque::new(),
             dispatches: 0,
@@ -125,7 +128,8 @@ impl Host {
         self.pings += usize::from(matches!(message, ToWorker::Ping(_)));
         if !steps.is_empty() {
             self.dispatches += 1;
-            self.paused_until = now.moment + self.dispatch_time;
+            self.paused_until =
+                now.moment + self.dispatch_time + self.step_time * steps.len() as u32;
         }
         let has = |key| steps.iter().any(|request| request.subject.entity.key() == key);
         self.dead |= has(ABORTS);
@@ -144,7 +148,15 @@ impl Host {
     fn collect(&mut self, now: Now) {
         while let Some(output) = self.engine.poll_output() {
             match output {
-                Output::Send(_, message) => self.outbox.push(message),
+                Output::Send(_, mut message) => {
+                    if let FromWorker::Reports { runs, .. } = &mut message {
+                        for run in runs {
+                            run.busy_us =
+                                (self.step_time * run.steps.len() as u32).as_micros() as u32;
+                        }
+                    }
+                    self.outbox.push(message);
+                }
                 Output::Lookup { task, request, .. } => {
                     self.lookups += 1;
                     let deadly = request == format!("{{\"n\":{ABORTS_LATER}}}");

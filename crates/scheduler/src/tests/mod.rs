@@ -8,6 +8,7 @@ mod handlers;
 mod hazards;
 mod host;
 mod leader;
+mod placement;
 mod rig;
 mod stalls;
 

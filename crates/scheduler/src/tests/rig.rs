@@ -42,6 +42,8 @@ pub struct Rig {
     pub repeats: f64,
     /// The most that a message is delayed beyond the wire's own time. It may overtake others.
     pub jitter: Duration,
+    /// The least time that a message takes.
+    pub latency: Duration,
     /// Workers whose messages do not reach the keeper.
     pub muted: BTreeSet<usize>,
     /// If set, what ends is left here and not given to the leader.
@@ -70,8 +72,14 @@ impl Rig {
         let view = View::founding(Shape { copies, shards: 64 }, keepers.into());
         let faults = Faults::new(0);
         let (keeper, incarnation) = (NodeId::of("k0"), Incarnation(1));
-        let config =
-            Config { keeper, thread: 0, incarnation, seed: [0; 32], faults: faults.clone() };
+        let config = Config {
+            keeper,
+            thread: 0,
+            incarnation,
+            seed: [0; 32],
+            bookings: Default::default(),
+            faults: faults.clone(),
+        };
         let now = Now { moment: Moment(0), wall: Timestamp(EPOCH) };
         let mut rig = Self {
             scheduler: Scheduler::new(&config, Arc::new(view.clone()), now),
@@ -86,6 +94,7 @@ impl Rig {
             loss: 0.0,
             repeats: 0.0,
             jitter: Duration::ZERO,
+            latency: Duration::from_micros(100),
             muted: BTreeSet::new(),
             captured: None,
             wire: BTreeMap::new(),
@@ -275,7 +284,7 @@ impl Rig {
     }
 
     fn post(&mut self, worker: usize, packet: Packet) {
-        let delay = Duration::from_micros(100 + 20 * (worker as u64 % 5));
+        let delay = self.latency + Duration::from_micros(20 * (worker as u64 % 5));
         let at = self.moment + delay + self.jitter.mul_f64(self.rng.random());
         self.posted += 1;
         self.wire.insert((at, self.posted), (worker, packet));

@@ -49,6 +49,7 @@ impl<'a> Driver<'a> {
             node: node.id(),
             lane: number,
             router: shared.inboxes.router.clone(),
+            bookings: shared.bookings.clone(),
             incarnation: node.incarnation(),
             seed: rand::random(),
             faults: node.faults().clone(),

@@ -37,6 +37,7 @@ struct Shared {
     node: Node,
     inboxes: Arc<Inboxes>,
     network: Arc<Network>,
+    bookings: twinrun_keeper::Bookings,
     conditions: watch::Sender<Vec<Condition>>,
     /// The newest that any lane has.
     view: watch::Sender<Arc<View>>,
@@ -60,6 +61,7 @@ impl Lanes {
             node: node.clone(),
             network: Network::start(node, inboxes.clone(), newest.subscribe())?,
             inboxes,
+            bookings: Default::default(),
             conditions: watch::Sender::new(vec![Condition::Recovering; count]),
             view: newest,
             is_draining: AtomicBool::new(false),

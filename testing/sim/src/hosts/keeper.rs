@@ -55,11 +55,13 @@ impl Keeper {
         let (node, incarnation) = (world.process(self.host).id, Incarnation(world.dice.random()));
         // A keeper may come back on a machine of another size.
         self.router = Router::new(world.dice.random_range(1..=plan.most_lanes));
+        let bookings = twinrun_keeper::Bookings::default();
         for lane in self.router.lanes() {
+            let bookings = bookings.clone();
             let (seed, faults, tuning) =
                 (world.dice.random(), self.faults.clone(), plan.tuning.clone());
             let router = self.router.clone();
-            let config = Config { node, lane, router, incarnation, seed, faults, tuning };
+            let config = Config { node, lane, router, bookings, incarnation, seed, faults, tuning };
             let disk = Box::new(LaneDisk { drive: self.drive.clone(), lane });
             world.wake_at(self.host.port(lane), Moment(0));
             let lane = Lane::new(config, view.clone(), disk, world.clocks(self.host));

@@ -1,0 +1,89 @@
+//! The order in which equally healthy workers are chosen.
+//!
+//! Between machines a packet costs far more than a cheap handler does. So a busy keeper *packs* cheap
+//! work onto as few workers as can carry it, where all its threads' dispatches share each packet.
+//! Costly work is *spread*, as a batch that waits behind another loses more than a packet saves. A
+//! quiet keeper *scatters* its work, so that every worker is exercised and a faulty one shows.
+
+use std::time::Duration;
+
+use super::{LEAST_REACH, Pool, Worker};
+
+/// A packed worker takes no more while it is booked this far ahead.
+const PACKED_UP_TO: Duration = Duration::from_millis(1);
+/// The packed workers shift by one this often, so that none goes untried for long. Keepers shift
+/// together, by the wall clock, and so stay out of each other's way.
+const SHIFT_EVERY: Duration = Duration::from_millis(100);
+/// Costly work goes to another keeper's workers only when this keeper's are booked so far ahead.
+pub const SPILL_AFTER: Duration = Duration::from_millis(2);
+
+// What a worker's one thread for sockets is booked for. These are generous guesses, so that a packed
+// worker has time to spare. One that falls behind all the same says so, and is booked for longer.
+const PER_BATCH: Duration = Duration::from_micros(50);
+pub const PER_STEP: Duration = Duration::from_micros(6);
+pub const PER_PRELUDE: Duration = Duration::from_micros(100);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Order {
+    Packed,
+    Spread,
+    Scattered,
+}
+
+/// What a batch is expected to cost each of its workers.
+#[derive(Clone, Copy, Default)]
+pub struct Cost {
+    /// To read, answer and perform lookups for, which one thread does.
+    pub carrying: Duration,
+    /// In costly handlers, which share all the cores.
+    pub computing: Duration,
+}
+
+impl Pool {
+    pub(super) fn order_for(&self, is_costly: bool) -> Order {
+        match self.bookings.is_busy(self.clock.monotonic()) {
+            _ if is_costly => Order::Spread,
+            true => Order::Packed,
+            false => Order::Scattered,
+        }
+    }
+
+    /// Gives each worker a key, by which the least is chosen first.
+    pub(super) fn ranking(&self, order: Order) -> impl Fn(&Worker) -> (u64, u64) {
+        let now = self.clock.monotonic();
+        let circle = self.ring.len().clamp(1, LEAST_REACH) as u64;
+        let shift = self.clock.wall().0 / SHIFT_EVERY.as_micros() as u64 % circle;
+        let size = self.ring.len().max(1) as u64;
+        move |worker| {
+            let (place, booked) = (worker.place as u64, worker.booked.until());
+            match order {
+                Order::Packed if booked - now > PACKED_UP_TO => (booked.0, 0),
+                Order::Packed if place < circle => (0, (place + circle - shift) % circle),
+                Order::Packed => (0, place),
+                Order::Spread if worker.place < self.share => (booked.0, 0),
+                Order::Spread => (booked.max(now + SPILL_AFTER).0, booked.0),
+                Order::Scattered => {
+                    let spoke = self.turn % self.reach.min(size as usize) as u64;
+                    (worker.load as u64, (place % size + size - spoke) % size)
+                }
+            }
+        }
+    }
+
+    pub fn count_steps(&self, steps: usize) {
+        self.bookings.count_steps(self.clock.monotonic(), steps);
+    }
+}
+
+impl Cost {
+    pub fn on(self, worker: &Worker) -> Duration {
+        PER_BATCH + self.carrying + self.computing / u32::from(worker.cores.max(1))
+    }
+}
+
+impl std::ops::AddAssign for Cost {
+    fn add_assign(&mut self, other: Self) {
+        self.carrying += other.carrying;
+        self.computing += other.computing;
+    }
+}

@@ -1,0 +1,67 @@
+//! How many workers a load is given to.
+
+use std::time::Duration;
+
+use super::ms;
+use super::rig::Rig;
+
+/// How many workers are sent anything in `span`, with so many invocations each millisecond.
+fn workers_used(rig: &mut Rig, per_ms: usize, span: Duration) -> usize {
+    rig.hosts.iter_mut().for_each(|host| (host.dispatches, host.pings) = (0, 0));
+    rig.load(&vec!["add"; per_ms], span);
+    rig.hosts.iter().filter(|host| host.dispatches > 0).count()
+}
+
+fn p99(rig: &Rig) -> Duration {
+    let mut waits: Vec<_> = rig.leader.invocations.iter().map(|it| it.latency).collect();
+    waits.sort_unstable();
+    waits[waits.len() * 99 / 100]
+}
+
+#[test]
+fn a_busy_keeper_keeps_to_one_crew_and_in_time_tries_every_worker() {
+    let mut rig = Rig::new(3, 15);
+    assert_eq!(workers_used(&mut rig, 1, ms(50)), 15, "a quiet one uses them all");
+    workers_used(&mut rig, 30, ms(50));
+    assert_eq!(workers_used(&mut rig, 30, ms(80)), 3);
+    assert_eq!(workers_used(&mut rig, 30, ms(1500)), 15);
+    assert!((6..=12).contains(&workers_used(&mut rig, 300, ms(50))), "one crew is not enough");
+    rig.assert_all_committed();
+}
+
+#[test]
+fn a_paused_worker_of_a_busy_keeper_is_replaced_in_milliseconds() {
+    let mut rig = Rig::new(3, 15);
+    workers_used(&mut rig, 30, ms(50));
+    let busiest = (0..15).max_by_key(|at| rig.hosts[*at].dispatches).unwrap();
+    rig.hosts[busiest].paused_until = rig.moment + ms(300);
+    workers_used(&mut rig, 30, ms(400));
+    rig.assert_all_committed();
+    assert!(rig.longest_wait() < ms(5), "{:?}", rig.longest_wait());
+}
+
+#[test]
+fn a_slow_network_draws_no_pings_and_no_spares() {
+    let mut rig = Rig::new(3, 15);
+    (rig.latency, rig.jitter) = (ms(2), ms(1));
+    workers_used(&mut rig, 1, ms(200));
+    let executions = rig.scheduler.executions();
+    workers_used(&mut rig, 1, ms(2000));
+    assert_eq!(rig.hosts.iter().map(|host| host.pings).sum::<usize>(), 0);
+    assert_eq!(rig.scheduler.executions() - executions, 3 * 2000);
+}
+
+#[test]
+fn costly_handlers_are_spread_over_the_keepers_share_and_then_beyond() {
+    let mut rig = Rig::new(3, 120);
+    rig.hosts.iter_mut().for_each(|host| host.step_time = ms(1));
+    // The keeper's 40 workers are 52% busy with 7 invocations a millisecond, and cannot carry 20.
+    for (per_ms, workers) in [(7, 40..=40), (20, 60..=120)] {
+        workers_used(&mut rig, per_ms, ms(1000));
+        rig.assert_all_committed();
+        rig.leader.invocations.clear();
+        let used = workers_used(&mut rig, per_ms, ms(300));
+        rig.assert_all_committed();
+        assert!(workers.contains(&used) && p99(&rig) < ms(6), "{used} workers, {:?}", p99(&rig));
+    }
+}
