@@ -45,7 +45,7 @@ impl Backup {
         let storage = Storage::open(path, Default::default())?;
 
         let view = self.first_view(config);
-        let is_held = |shard: &ShardId| view.replicas(*shard).contains(&identity.id());
+        let is_held = |shard: &ShardId| view.placement[shard].is_held_by(identity.id());
         let held: Vec<ShardId> = view.shards().filter(is_held).collect();
         held.into_par_iter().try_for_each(|shard| {
             let mut disk = storage.lane(|| {});

@@ -146,15 +146,15 @@ impl<'a> Part<'a> {
     /// A leader that was deposed without knowing it would lack acknowledged commits. It was not, if
     /// after the cut a majority has still seen no later term.
     async fn is_current(&self) -> bool {
-        let confirms = async |keeper: &NodeId| {
-            let lanes = self.client.admin().lanes_of(*keeper).await;
+        let confirms = async |keeper: NodeId| {
+            let lanes = self.client.admin().lanes_of(keeper).await;
             lanes.iter().flat_map(|lane| &lane.shards).any(|replica| {
                 (replica.shard, replica.term) == (self.shard, self.head.mark().term)
                     && !matches!(replica.role, ReplicaRole::Recovering(_))
             })
         };
         let view = self.client.view();
-        let answers: FuturesUnordered<_> = view.replicas(self.shard).iter().map(confirms).collect();
+        let answers: FuturesUnordered<_> = view.replicas(self.shard).map(confirms).collect();
         let majority = REPLICAS / 2 + 1;
         answers.filter(|confirms| std::future::ready(*confirms)).take(majority).count().await
             == majority

@@ -118,7 +118,7 @@ pub async fn announce(own: &twinrun_net::Node, node: Node) -> Result<(), Connect
     seeds.shuffle(&mut rand::rng());
     let (view, seed) = find_view(dialer, &seeds, STAGGER).await?;
     own.bind(view.history);
-    let mut replicas = view.replicas(ShardId::DIRECTORY).to_vec();
+    let mut replicas: Vec<_> = view.replicas(ShardId::DIRECTORY).collect();
     let preferred = view.placement.get(&ShardId::DIRECTORY).map(|it| usize::from(it.preferred));
     replicas.rotate_left(preferred.map_or(0, |seat| seat % REPLICAS));
     let address = |keeper: &NodeId| match &seed {

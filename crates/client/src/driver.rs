@@ -163,7 +163,7 @@ impl Driver {
         loop {
             let wanted: Vec<NodeId> = self.inspect(|calls| {
                 let view = calls.view();
-                let serves = |link: &NodeId, shard| view.replicas(shard).contains(link);
+                let serves = |link: &NodeId, shard| view.replicas(shard).any(|it| it == *link);
                 calls
                     .links()
                     .filter(|link| self.only.is_none_or(|shard| serves(link, shard)))

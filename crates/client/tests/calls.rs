@@ -10,7 +10,7 @@ use twinrun_proto::client::{Ask, Call, Leadership, Reply, Sends, ToClient};
 use twinrun_proto::fault::{Fault, FaultKind};
 use twinrun_proto::positions::Positions;
 use twinrun_proto::proof::{
-    Concluded, Conclusion, End, Place, Proof, Proven, Reading, Statement, Unused, Verdict,
+    Concluded, Conclusion, End, Place, Proof, Proven, Reading, Statement, Unused,
 };
 use twinrun_proto::request::Record;
 use twinrun_proto::stream::{Epoch, Receipt, StreamId};
@@ -44,8 +44,8 @@ fn deposit(amount: u64) -> Invocation {
 
 fn prove_at<S: Statement>(shard: ShardId, by: [usize; 2], statement: S) -> Proven<S> {
     let place = Place { shard, term: 1, index: 7 };
-    let verdicts = by.map(|keeper| Verdict::new(link(keeper), place, statement.seal()));
-    Proven { statement, proof: Proof { place, verdicts } }
+    let proof = Proof::of(place, by.map(link), statement.seal());
+    Proven { statement, proof }
 }
 
 fn prove<S: Statement>(statement: S) -> Proven<S> {

@@ -8,7 +8,7 @@ use rand_chacha::ChaCha8Rng;
 use twinrun_handler::claims::{Claimed, Claims, OPEN_MAX, Permit};
 use twinrun_proto::effect::{Claim, ClaimReport, EffectKey, Fate, Token, Unsent};
 use twinrun_proto::fault::{Fault, FaultKind, Faults};
-use twinrun_proto::proof::{Place, Proof, Proven, Statement, Verdict};
+use twinrun_proto::proof::{Place, Proof, Proven, Statement};
 use twinrun_proto::{Incarnation, InvocationId, Moment, NodeId, Now, ShardId, Timestamp, limits};
 
 const SHARD: ShardId = ShardId(3);
@@ -39,8 +39,8 @@ fn proven(token: Token) -> Proven<Claim> {
         trace: None,
     };
     let place = Place { shard: SHARD, term: token.term, index: 1 };
-    let verdicts = [1, 2].map(|keeper| Verdict::new(NodeId(keeper), place, statement.seal()));
-    Proven { statement, proof: Proof { place, verdicts } }
+    let proof = Proof::of(place, [1, 2].map(NodeId), statement.seal());
+    Proven { statement, proof }
 }
 
 fn permit(claimed: Claimed) -> Permit {

@@ -4,10 +4,9 @@ use bytes::Bytes;
 use twinrun_proto::ShardId;
 use twinrun_proto::disk::{Damaged, LogEntry, Row, Store};
 use twinrun_proto::fault::Faults;
-use twinrun_proto::proof::Place;
 use twinrun_proto::view::Shape;
+use twinrun_replication::Checkpoint;
 
-use crate::machine::entry::seal_at;
 use crate::machine::{Head, Machine};
 
 /// Takes `rows` for a snapshot of shard 0, and applies `log` to it as if each entry's seal held.
@@ -22,14 +21,11 @@ pub fn restore_and_apply(
     for row in rows {
         store.put(row.table, &row.key, Some(&row.value));
     }
-    let head = Head::decode(shard, head).unwrap_or_default();
+    let head = Checkpoint::unwrap(head).and_then(|(_, head)| Head::decode(shard, head));
+    let head = head.unwrap_or_default();
     let mut machine = Machine::new(shard, shape, store, head, Faults::new(0));
     log.iter().try_fold(0, |voided, data| {
-        let (term, index) = (1, machine.applied() + 1);
-        let mut data = data.to_vec();
-        if let Some((content, seal)) = data.split_last_chunk_mut() {
-            *seal = seal_at(Place { shard, term, index }, content).0.to_le_bytes();
-        }
-        Ok(voided + machine.apply(&LogEntry { index, term, data: data.into() }, true)?.voided)
+        let logged = LogEntry { index: machine.applied() + 1, term: 1, data: data.clone() };
+        Ok(voided + crate::replica::apply(&mut machine, &logged, true)?.voided)
     })
 }

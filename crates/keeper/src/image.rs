@@ -1,7 +1,7 @@
 //! What a copy of a store means, for those who read one outside a keeper, and how a keeper is made
 //! to carry on from one.
 
-use twinrun_proto::disk::{Ballot, Damaged, LogEntry, LogWrite, Row, Table};
+use twinrun_proto::disk::{Ballot, Damaged, LogId, LogWrite, Row, Table};
 use twinrun_proto::effect::EffectKey;
 use twinrun_proto::positions::Positions;
 use twinrun_proto::proof::Place;
@@ -18,7 +18,6 @@ use crate::machine::rows::{
 pub use crate::machine::rows::{EffectRow, Inbound, Queued, Stage, Timer, Unacknowledged};
 pub use crate::machine::sends::first_position;
 pub use crate::machine::{Head, Sum};
-use crate::peer::Mark;
 
 /// Keeps each entry far below a batch's size.
 const ITEMS_PER_ENTRY: usize = 4096;
@@ -122,15 +121,21 @@ pub fn restored_log(
 /// Entries in a term of their own, which the first leader commits along with its first.
 fn log_after(
     shard: ShardId,
-    last: Mark,
+    last: LogId,
     entries: impl Iterator<Item = Vec<Item>>,
     at: Timestamp,
 ) -> Vec<LogWrite> {
     let term = last.term + 1;
     let append = |(index, items)| {
-        let data = Entry { at, agreement: None, items }.encode(Place { shard, term, index }, 0);
-        LogWrite::Append(vec![LogEntry { index, term, data: data.into() }])
+        let write = |data: &mut _| Entry { at, items }.encode_into(data);
+        let place = Place { shard, term, index };
+        LogWrite::Append(vec![twinrun_replication::entry::build(
+            place,
+            &Default::default(),
+            0,
+            write,
+        )])
     };
-    let ballot = LogWrite::Ballot(Ballot { term, vote: 0 });
+    let ballot = LogWrite::Ballot(Ballot { term, disk: 0 });
     [ballot].into_iter().chain((last.index + 1..).zip(entries).map(append)).collect()
 }

@@ -83,7 +83,7 @@ impl Router {
     /// The lanes that get a keeper's message.
     pub fn route_peer(&self, PeerMessage(message): &PeerMessage) -> Range<u16> {
         self.route(match message {
-            Peer::Replica(envelope, _) => Some(envelope.shard),
+            Peer::Replica(shard, _) => Some(*shard),
             Peer::Stream { to, .. } => Some(*to),
             Peer::Effects(shard, _) => Some(*shard),
             Peer::AvoidSender(_) => None,
@@ -107,9 +107,7 @@ impl Router {
 /// The shards that the view gives or promises a keeper, each with whether it is to lead it.
 pub(crate) fn shards_of(view: &View, keeper: NodeId) -> impl Iterator<Item = (ShardId, bool)> {
     view.placement.iter().filter_map(move |(shard, placement)| {
-        let seat = placement.seat_of(keeper);
-        let leads = seat == Some(placement.preferred.into());
-        (seat.is_some() || placement.successor == Some(keeper)).then_some((*shard, leads))
+        placement.is_held_by(keeper).then_some((*shard, placement.preferred_node() == keeper))
     })
 }
 

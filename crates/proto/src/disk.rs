@@ -18,8 +18,8 @@ use crate::ShardId;
 #[error("stored data is damaged: {0}")]
 pub struct Damaged(pub String);
 
-/// One entry of a shard's Raft log.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// One entry of a shard's log.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LogEntry {
     pub index: u64,
     pub term: u64,
@@ -27,21 +27,24 @@ pub struct LogEntry {
 }
 
 /// Names a log entry. Of two logs, the one whose last entry has the greater ID is more up to date.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct LogId {
     pub term: u64,
     pub index: u64,
 }
 
-/// The highest term that a replica has seen, and whom it voted for in that term (0 for nobody).
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// The highest term that a replica has seen, and so may have voted in.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Ballot {
     pub term: u64,
-    pub vote: u64,
+    /// Tells this copy of the shard from any that replaces it. Below 4, it has yet to be drawn.
+    pub disk: u64,
 }
 
 /// A change to one shard's log.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum LogWrite {
     /// Consecutive entries. They replace everything at or after the first one's index.
     Append(Vec<LogEntry>),

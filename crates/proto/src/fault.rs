@@ -46,6 +46,8 @@ pub enum FaultKind {
     ClockSkew,
     /// Drops traffic to and from other nodes.
     Cut,
+    /// In elections, any candidate's log passes for the better one, this keeper's own included.
+    MisjudgeLog,
 }
 
 impl FaultKind {
@@ -54,8 +56,8 @@ impl FaultKind {
         match self {
             FlipRead | FlipWrite | FlipCall | WrongResult | FlipEffect | FlipOutcome | FlipLate
             | Stall => role == Role::Worker,
-            FlipState | StaleState | ForgetId | FlipEntry | FalseMatch | FlipReply | SlowDisk
-            | FailedSync => role == Role::Keeper,
+            FlipState | StaleState | ForgetId | FlipEntry | FalseMatch | FlipReply
+            | MisjudgeLog | SlowDisk | FailedSync => role == Role::Keeper,
             ClockSkew | Cut => true,
         }
     }

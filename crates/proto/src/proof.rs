@@ -1,9 +1,12 @@
 //! What two replicas vouch for. The machine under suspicion is never its own judge.
 //!
 //! Every replica applies each log entry to its own data, and so derives the [`Statement`]s that the
-//! entry gives rise to. Once the entry is on its disk, and only in the entry's own term, a replica
-//! issues a [`Verdict`] for each. Two verdicts from three replicas therefore show both that the
-//! entry is committed and that two machines computed the same thing from it.
+//! entry gives rise to. Once the entry is on its disk, and only in the entry's own term, each voter
+//! issues a [`Verdict`] on the sum of their seals. Two verdicts therefore show both that the entry
+//! is committed and that two machines computed the same things from it.
+//!
+//! The recipient of one statement is also told the sum of the others. A statement that differs from
+//! the one that the voters computed changes the total, and so fails both verdicts.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -13,7 +16,7 @@ use crate::client::Sends;
 use crate::effect::{Claim, EffectKey};
 use crate::request::Record;
 use crate::stream::{Batch, Receipt, Report};
-use crate::{Entity, InvocationId, NodeId, Seal, ShardId};
+use crate::{Entity, HistoryId, InvocationId, NodeId, Seal, ShardId};
 
 /// A position in a shard's log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,7 +26,15 @@ pub struct Place {
     pub index: u64,
 }
 
-/// One replica's word that an entry gave rise to a statement.
+/// Whose word a verdict is: that of a voter of this membership, in this history of the cluster.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quorum {
+    pub history: HistoryId,
+    /// The seal of the membership that was in force at the entry.
+    pub membership: Seal,
+}
+
+/// One voter's word that an entry gave rise to statements whose seals add up to a total.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Verdict {
     pub keeper: NodeId,
@@ -31,25 +42,55 @@ pub struct Verdict {
 }
 
 impl Verdict {
-    pub fn new(keeper: NodeId, place: Place, statement: Seal) -> Self {
+    pub fn new(keeper: NodeId, place: Place, quorum: Quorum, total: Seal) -> Self {
         let names = u64::from(keeper.0) << 32 | u64::from(place.shard.0);
-        Self { keeper, seal: Seal::of_words([statement.0, names, place.term, place.index]) }
+        let (Place { term, index, .. }, Quorum { history, membership }) = (place, quorum);
+        let seal = Seal::of_words([total.0, names, term, index, history.0, membership.0]);
+        Self { keeper, seal }
     }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Proof {
     pub place: Place,
+    pub quorum: Quorum,
+    /// The sum of the seals of the entry's other statements.
+    pub rest: Seal,
     pub verdicts: [Verdict; 2],
 }
 
 impl Proof {
-    /// Whether two different replicas of `shard` vouch for the statement with this seal.
-    pub fn proves(&self, shard: ShardId, statement: Seal) -> bool {
-        self.place.shard == shard
-            && self.verdicts[0].keeper != self.verdicts[1].keeper
-            && self.verdicts.iter().all(|v| *v == Verdict::new(v.keeper, self.place, statement))
+    /// What two keepers would give for an entry with this one statement. It is for tests.
+    pub fn of(place: Place, keepers: [NodeId; 2], statement: Seal) -> Self {
+        let (quorum, rest) = Default::default();
+        let verdicts = keepers.map(|keeper| Verdict::new(keeper, place, quorum, statement));
+        Self { place, quorum, rest, verdicts }
     }
+
+    /// Whether two different voters of `shard` vouch for the statement with this seal, or for
+    /// several statements of one entry whose seals add up to it.
+    pub fn proves(&self, shard: ShardId, statement: Seal) -> bool {
+        let Self { place, quorum, rest, verdicts } = *self;
+        place.shard == shard
+            && verdicts[0].keeper != verdicts[1].keeper
+            && verdicts
+                .iter()
+                .all(|it| *it == Verdict::new(it.keeper, place, quorum, statement + rest))
+    }
+
+    /// Turns a proof of `whole` into one of a `part` of it. Both must be the seals that were made
+    /// when the entry was applied: one made later would cover any damage done in between.
+    #[must_use]
+    pub fn narrow(self, whole: Seal, part: Seal) -> Self {
+        Self { rest: self.rest + whole - part, ..self }
+    }
+}
+
+/// Two replicas reached this digest by applying the log up to the proof's index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Agreement {
+    pub digest: Seal,
+    pub proof: Proof,
 }
 
 /// Something that may leave a shard only with a [`Proof`].

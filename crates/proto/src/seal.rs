@@ -1,6 +1,7 @@
 //! Hashes that travel with values.
 
 use std::fmt;
+use std::ops::{Add, Sub};
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -36,6 +37,23 @@ impl Seal {
     #[inline]
     pub fn of_words<const N: usize>(words: [u64; N]) -> Self {
         Self(xxh3_64(words.map(u64::to_le_bytes).as_flattened()))
+    }
+}
+
+/// Wraps round. A sum of seals stands for a set of values, whatever their order.
+impl Add for Seal {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self(self.0.wrapping_add(other.0))
+    }
+}
+
+impl Sub for Seal {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        Self(self.0.wrapping_sub(other.0))
     }
 }
 

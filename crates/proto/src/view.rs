@@ -49,50 +49,65 @@ pub struct View {
     pub builds: Builds,
 }
 
-/// Who sits in a shard's three seats.
-///
-/// Raft knows only the seats. A shard moves by giving one seat to another keeper, which then
-/// recovers exactly as the seat's last holder would after losing its disk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Where the directory wants a shard. Who votes is in the shard's own log, and its leader changes
+/// that, one safe step at a time, until it matches.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placement {
-    pub seats: [NodeId; REPLICAS],
-    /// The version of the view in which each seat was given to its holder.
-    pub since: [u64; REPLICAS],
-    /// The seat that should lead while it is well.
+    pub replicas: [NodeId; REPLICAS],
+    /// The position in `replicas` of the one that should lead while it is well.
     pub preferred: u8,
-    /// The seat whose new holder has not yet been seen to recover.
-    pub filling: Option<u8>,
-    /// Who gets that seat, for as long as its old holder is still handing over its log. Before any
-    /// seat is named, it is the [understudy](Self::understudy).
-    pub successor: Option<NodeId>,
-}
-
-/// One seat of one shard, as of one epoch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Seat {
-    pub shard: ShardId,
+    /// Counts the changes to `replicas`.
     pub epoch: u64,
-    pub seat: u8,
+    /// While the shard moves: those of `replicas` that have yet to be seen voting,
+    pub joining: Vec<NodeId>,
+    /// and the keepers that they replace, which keep their copies until then.
+    pub leaving: Vec<NodeId>,
+    /// The shard has been seen to serve, so replicas that are all empty have lost their data.
+    pub has_started: bool,
 }
 
 impl Placement {
-    /// Replicas talk only to those that have the same epoch, which shuts out a seat's last holder.
-    pub fn epoch(&self) -> u64 {
-        self.since.into_iter().max().unwrap_or(0)
+    /// For a shard that has yet to start.
+    pub fn new(replicas: [NodeId; REPLICAS]) -> Self {
+        let (preferred, epoch, joining, leaving, has_started) = Default::default();
+        Self { replicas, preferred, epoch, joining, leaving, has_started }
     }
 
-    pub fn is_vacating(&self, seat: usize) -> bool {
-        self.successor.is_some() && self.filling.map(usize::from) == Some(seat)
+    /// Every keeper that has a replica, or is to get one.
+    pub fn holders(&self) -> impl Iterator<Item = NodeId> + Clone {
+        self.replicas.iter().chain(&self.leaving).copied()
     }
 
-    /// The keeper that copies the shard ahead of a move, while all three seats still work.
-    pub fn understudy(&self) -> Option<NodeId> {
-        self.successor.filter(|_| self.filling.is_none())
+    pub fn is_held_by(&self, keeper: NodeId) -> bool {
+        self.holders().any(|holder| holder == keeper)
     }
 
-    pub fn seat_of(&self, node: NodeId) -> Option<usize> {
-        self.seats.iter().position(|holder| *holder == node)
+    pub fn is_moving(&self) -> bool {
+        !self.leaving.is_empty()
     }
+
+    /// Begins a move, or calls one off if `to` was leaving.
+    pub fn replace(&mut self, from: NodeId, to: NodeId) {
+        self.replicas = self.replicas.map(|node| if node == from { to } else { node });
+        self.joining.retain(|node| *node != from);
+        match self.leaving.iter().position(|node| *node == to) {
+            Some(at) => _ = self.leaving.remove(at),
+            None => self.joining.push(to),
+        }
+        self.leaving.push(from);
+        self.epoch += 1;
+    }
+
+    pub fn preferred_node(&self) -> NodeId {
+        self.replicas[usize::from(self.preferred) % REPLICAS]
+    }
+}
+
+/// A shard's placement as of one epoch. A change that was decided on an earlier one is refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardEpoch {
+    pub shard: ShardId,
+    pub epoch: u64,
 }
 
 /// What is fixed when a cluster is founded.
@@ -240,33 +255,18 @@ pub enum Change {
     },
     /// From that new shard's leader, once it has adopted them.
     FinishSplit(ShardId),
-    /// These four come from the directory's own steward.
-    Vacate {
-        at: Seat,
+    /// From the balancer: `to` is to take the place of `from` among a shard's replicas.
+    Move {
+        at: ShardEpoch,
+        from: NodeId,
         to: NodeId,
     },
-    /// For a dead holder. A live one is told to vacate.
-    Reseat {
-        at: Seat,
-        to: NodeId,
-    },
-    Filled(Seat),
-    Prefer(Seat),
-    /// These two are a holder's answers to `Vacate`: its peers have its log, or one is not well.
-    Resign {
-        at: Seat,
-        to: NodeId,
-    },
-    Stay(Seat),
-    /// From the steward: `to` is to copy the shard, and gets a seat by `Vacate` once it has.
-    Prepare {
-        at: Seat,
-        to: NodeId,
-    },
-    /// From the steward: the understudy `to` will get no seat.
-    Dismiss {
-        shard: ShardId,
-        to: NodeId,
+    /// From a shard's leader: its voters are the replicas that this epoch asks for.
+    Settle(ShardEpoch),
+    /// From the balancer: this replica should lead.
+    Prefer {
+        at: ShardEpoch,
+        keeper: NodeId,
     },
 }
 
@@ -306,8 +306,7 @@ impl View {
             slots.shards().chain(split.map(|split| split.child)).chain([ShardId::DIRECTORY]);
         let place = |shard: ShardId| {
             let first = usize::from(shard.0);
-            let seats = std::array::from_fn(|seat| ids[(first + seat) % ids.len()]);
-            Placement { seats, since: [0; REPLICAS], preferred: 0, filling: None, successor: None }
+            Placement::new(std::array::from_fn(|nth| ids[(first + nth) % ids.len()]))
         };
         Self {
             history: HistoryId::default(),
@@ -347,8 +346,18 @@ impl View {
         self.slots.shard_of(entity)
     }
 
-    pub fn replicas(&self, shard: ShardId) -> &[NodeId] {
-        self.placement.get(&shard).map_or(&[], |placement| &placement.seats)
+    /// The keepers that hold a shard, among them any that it is moving to or from.
+    pub fn replicas(&self, shard: ShardId) -> impl Iterator<Item = NodeId> + Clone {
+        self.placement.get(&shard).into_iter().flat_map(Placement::holders)
+    }
+
+    /// Whether `to` is a keeper that shares no machine with the replicas that would stay.
+    pub fn may_replace(&self, placement: &Placement, from: NodeId, to: NodeId) -> bool {
+        let machine = |node| self.nodes.get(node).map(|node| &node.machine);
+        let mut staying = placement.replicas.iter().filter(|node| **node != from);
+        self.nodes.get(&to).is_some_and(|node| node.role == Role::Keeper)
+            && from != to
+            && staying.all(|node| machine(node) != machine(&to))
     }
 
     pub fn with_role(&self, role: Role) -> impl Iterator<Item = (NodeId, &Node)> {

@@ -10,7 +10,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use twinrun_proto::effect::{ClaimReport, EffectKey, Fate, Token};
 use twinrun_proto::outcome::{AttemptId, Execution, Member};
-use twinrun_proto::proof::{Place, Proof, Proven, Reading, Statement, Verdict};
+use twinrun_proto::proof::{Place, Proof, Proven, Reading, Statement};
 use twinrun_proto::request::{Origin, Record, Request};
 use twinrun_proto::tape::{Event, Observed};
 use twinrun_proto::*;
@@ -87,8 +87,7 @@ proptest! {
         let statement = Reading { entity, nonce: Seal(nonce), record };
         let place = Place { shard: ShardId(2), term, index };
         let by = |keepers: [u32; 2]| {
-            let verdicts = keepers.map(|k| Verdict::new(NodeId(k), place, statement.seal()));
-            Proven { statement: statement.clone(), proof: Proof { place, verdicts } }
+            Proven { statement: statement.clone(), proof: Proof::of(place, keepers.map(NodeId), statement.seal()) }
         };
         shows_any_flip(&by([1, 2]), |proven| proven.is_valid(place.shard));
         prop_assert!(!by([1, 1]).is_valid(place.shard));

@@ -128,7 +128,7 @@ impl Newcomer {
         let Past::Unstarted(view) = &*self.past else { return Ok(None) };
         let holders = self.holders(survey)?;
         let has_every_shard = || {
-            let is_held = |shard| view.replicas(shard).iter().any(|it| holders.contains(it));
+            let is_held = |shard| view.replicas(shard).any(|it| holders.contains(&it));
             view.shards().all(is_held)
         };
         let is_first = self.founders().find(|it| holders.contains(it)) == Some(self.node.id());
@@ -241,7 +241,7 @@ impl Newcomer {
 
 /// Answers for a keeper that has its history.
 pub async fn answer_as_member(link: Connection, node: Node, view: Arc<View>, is_ready: bool) {
-    let holds_shards = view.placement.keys().any(|it| view.replicas(*it).contains(&node.id()));
+    let holds_shards = view.placement.values().any(|it| it.is_held_by(node.id()));
     answer(link, async |ask| match ask {
         StandingAsk::Tell => Ok(Standing::Member { view, is_serving: is_ready && holds_shards }),
         StandingAsk::Found => Err(already_founded(&node, view.history)),

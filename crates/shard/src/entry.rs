@@ -3,16 +3,15 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use twinrun_proto::disk::{Damaged, LogEntry};
+use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::{ClaimReport, EffectKey, Settlement, Token};
 use twinrun_proto::evidence::Disagreement;
 use twinrun_proto::incident::Incident;
 use twinrun_proto::outcome::{AttemptId, Crew};
-use twinrun_proto::proof::{Place, Proof};
 use twinrun_proto::request::{Request, Subject};
 use twinrun_proto::time::WitnessedTime;
 use twinrun_proto::view::{Change, View};
-use twinrun_proto::{BuildId, Entity, InvocationId, Name, Seal, ShardId, Timestamp, codec};
+use twinrun_proto::{BuildId, Entity, InvocationId, Name, Seal, Timestamp, codec};
 
 use super::rows::TimerKey;
 use super::sends::{Receiving, Sending};
@@ -24,16 +23,7 @@ const FORMAT: u8 = 2;
 pub struct Entry {
     /// The leader's clock. It dates rows for operators, and decides nothing.
     pub at: Timestamp,
-    /// The latest that the leader knew of. It is how followers learn what they may store.
-    pub agreement: Option<Agreement>,
     pub items: Vec<Item>,
-}
-
-/// Two replicas reached this digest by applying the log up to the proof's index.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Agreement {
-    pub digest: Seal,
-    pub proof: Proof,
 }
 
 /// What a leader asks of the replicas. Each replica checks each item on its own data.
@@ -167,19 +157,14 @@ pub enum Decoded {
 }
 
 impl Entry {
-    /// The format, the content, and a seal that ties both to this place in this shard's log.
-    pub fn encode(&self, place: Place, size_hint: usize) -> Vec<u8> {
-        let mut data = Vec::with_capacity(size_hint + 128);
+    /// Appends the format and the content. The log adds the seal.
+    pub fn encode_into(&self, data: &mut Vec<u8>) {
         data.push(FORMAT);
-        codec::encode_into(self, &mut data);
-        let seal = seal_at(place, &data);
-        data.extend(seal.0.to_le_bytes());
-        data
+        codec::encode_into(self, data);
     }
 
-    pub fn decode(shard: ShardId, entry: &LogEntry) -> Result<(Decoded, Seal), Damaged> {
-        let (content, seal) = unseal(shard, entry)?;
-        let damaged = |why| Damaged(format!("log entry {}: {why}", entry.index));
+    pub fn decode(index: u64, content: &[u8]) -> Result<Decoded, Damaged> {
+        let damaged = |why| Damaged(format!("log entry {index}: {why}"));
         let decoded = match content {
             // The release began each term with an empty entry.
             [] => Ok(Decoded::Released(Default::default())),
@@ -189,30 +174,6 @@ impl Entry {
                 return Err(damaged(format!("format {format} is newer than this program")));
             }
         };
-        Ok((decoded.map_err(|error| damaged(error.to_string()))?, seal))
+        decoded.map_err(|error| damaged(error.to_string()))
     }
-}
-
-/// Raft begins each term with an empty entry. This makes it a sealed entry of the current format.
-pub fn seal_if_empty(shard: ShardId, entry: &mut LogEntry) {
-    if entry.data.is_empty() {
-        let place = Place { shard, term: entry.term, index: entry.index };
-        entry.data = Entry::default().encode(place, 0).into();
-    }
-}
-
-/// Checks an entry's seal.
-pub fn unseal(shard: ShardId, entry: &LogEntry) -> Result<(&[u8], Seal), Damaged> {
-    let place = Place { shard, term: entry.term, index: entry.index };
-    match entry.data.split_last_chunk() {
-        None if entry.data.is_empty() => Ok((&[], seal_at(place, &[]))),
-        Some((content, seal)) if seal_at(place, content).0.to_le_bytes() == *seal => {
-            Ok((content, Seal(u64::from_le_bytes(*seal))))
-        }
-        _ => Err(Damaged(format!("log entry {} fails its seal", entry.index))),
-    }
-}
-
-pub fn seal_at(place: Place, content: &[u8]) -> Seal {
-    Seal::of(&place).then(Seal::of_bytes(content))
 }

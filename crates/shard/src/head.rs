@@ -3,12 +3,11 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twinrun_proto::disk::{Damaged, LogId};
-use twinrun_proto::proof::Proof;
+use twinrun_proto::proof::{Agreement, Proof};
 use twinrun_proto::{Seal, ShardId, codec};
 use twinrun_released as released;
 
 use crate::Sum;
-use crate::entry::Agreement;
 
 /// The version of the head and of every row beneath it.
 const STORE_FORMAT: u8 = 2;

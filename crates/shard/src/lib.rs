@@ -27,13 +27,14 @@ use std::collections::VecDeque;
 
 use apply::Applying;
 pub use effects::{AttemptResult, check_settlement};
-use entry::{Agreement, Decoded, Entry};
+use entry::{Decoded, Entry};
 use head::Basis;
 pub use head::Head;
 pub use said::{Answer, Note, Said};
 pub use tables::{Sum, Tables, WARM_KEYS, decode_state};
-use twinrun_proto::disk::{Damaged, LogEntry, Store};
+use twinrun_proto::disk::{Damaged, LogId, Store};
 use twinrun_proto::fault::Faults;
+use twinrun_proto::proof::Agreement;
 use twinrun_proto::view::Shape;
 use twinrun_proto::{Seal, ShardId};
 use twinrun_released as released;
@@ -65,8 +66,6 @@ pub struct Machine {
     shape: Shape,
     pub tables: Tables,
     head: Head,
-    /// The index of the last checkpoint begun.
-    checkpointed: u64,
     /// The entries after the head, in order.
     pub pending: VecDeque<Applied>,
 }
@@ -81,21 +80,12 @@ impl Machine {
     ) -> Self {
         let tables =
             Tables::new(store, head.sum, split::Layout::unsplit(shard, shape.shards), faults);
-        Self { shard, shape, tables, head, checkpointed: head.index(), pending: VecDeque::new() }
+        Self { shard, shape, tables, head, pending: VecDeque::new() }
     }
 
     /// Describes the store as it is now.
     pub fn head(&self) -> &Head {
         &self.head
-    }
-
-    pub fn checkpoint(&mut self) {
-        self.tables.store.checkpoint(self.head.encode());
-        self.checkpointed = self.head.index();
-    }
-
-    pub fn checkpointed(&self) -> u64 {
-        self.checkpointed
     }
 
     /// The index of the last entry applied.
@@ -105,21 +95,23 @@ impl Machine {
 
     /// Applies the next entry. Only a leader has a use for what is said; the others keep its seals.
     /// After an error, the machine must be replaced.
-    pub fn apply(&mut self, logged: &LogEntry, is_leader: bool) -> Result<&Applied, Damaged> {
-        let LogEntry { index, term, ref data } = *logged;
+    pub fn apply(
+        &mut self,
+        (id, seal): (LogId, Seal),
+        data: &[u8],
+        is_leader: bool,
+    ) -> Result<&Applied, Damaged> {
+        let LogId { index, term } = id;
         assert_eq!(index, self.applied() + 1, "entries are applied in order");
-        let (decoded, seal) = Entry::decode(self.shard, logged)?;
+        let decoded = Entry::decode(index, data)?;
         let is_converted = self.is_converted();
         let entry = match decoded {
             Decoded::Current(entry) => entry,
-            Decoded::Released(entry) if !is_converted => return self.replay(logged, seal, entry),
+            Decoded::Released(entry) if !is_converted => return self.replay(id, seal, entry),
             Decoded::Released(_) => {
                 return Err(Damaged(format!("log entry {index} is older than the one before it")));
             }
         };
-        if let Some(agreement) = entry.agreement {
-            self.agree(agreement)?;
-        }
         self.tables.overlay.begin_entry(index);
         if !is_converted {
             migration::convert_in_place(self.shard, &mut self.tables)?;
@@ -158,11 +150,10 @@ impl Machine {
     /// Applies an entry of release 0.1. Nobody acts on what it gives rise to: its term is over.
     fn replay(
         &mut self,
-        logged: &LogEntry,
+        LogId { index, term }: LogId,
         seal: Seal,
         entry: released::Entry,
     ) -> Result<&Applied, Damaged> {
-        let LogEntry { index, term, .. } = *logged;
         if let Some(released::Agreement { digest, proof }) = entry.agreement
             && proof.proves(self.shard, digest)
         {

@@ -6,15 +6,15 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use twinrun_proto::disk::{Damaged, LogEntry, Row, Scan, Store, Table};
+use twinrun_proto::disk::{Damaged, LogId, Row, Scan, Store, Table};
 use twinrun_proto::fault::Faults;
 use twinrun_proto::outcome::{AttemptId, Commit, Crew, Ending, Execution, Member, Outcome};
-use twinrun_proto::proof::{Place, Proof, Verdict};
+use twinrun_proto::proof::{Agreement, Place, Proof};
 use twinrun_proto::request::{Origin, Record, Request, Subject};
 use twinrun_proto::view::Shape;
 use twinrun_proto::{BuildId, Entity, MachineId, NodeId, Seal, ShardId, Timestamp, codec};
 
-use crate::entry::{Agreement, Candidate, Entry, Item, Turn, Witnesses};
+use crate::entry::{Candidate, Entry, Item, Turn, Witnesses};
 use crate::{Applied, Head, Machine, Sum};
 
 pub const SHARD: ShardId = ShardId(0);
@@ -44,9 +44,9 @@ impl Rig {
     /// Applies one entry, and leaves it in the overlay.
     pub fn propose(&mut self, items: Vec<Item>) -> &Applied {
         let (term, index) = (1, self.machine.applied() + 1);
-        let entry = Entry { at: self.now, items, ..Entry::default() };
-        let data = entry.encode(Place { shard: self.shard, term, index }, 0).into();
-        self.machine.apply(&LogEntry { index, term, data }, true).unwrap()
+        let mut data = Vec::new();
+        Entry { at: self.now, items }.encode_into(&mut data);
+        self.machine.apply((LogId { term, index }, Seal::of_bytes(&data)), &data, true).unwrap()
     }
 
     /// Applies one entry and stores it. The stored rows must then add up as a scrub expects.
@@ -56,8 +56,7 @@ impl Rig {
             (applied.index, applied.digest())
         };
         let place = Place { shard: self.shard, term: 1, index };
-        let verdicts = [1, 2].map(|keeper| Verdict::new(NodeId(keeper), place, digest));
-        let agreement = Agreement { digest, proof: Proof { place, verdicts } };
+        let agreement = Agreement { digest, proof: Proof::of(place, [1, 2].map(NodeId), digest) };
         let applied = self.machine.agree(agreement).unwrap().expect("the proof is sound");
         let mut sum = Sum::default();
         sum.add_rows(&self.store.rows());

@@ -397,7 +397,7 @@ impl Nemesis<'_> {
     }
 
     fn is_moving(&self) -> bool {
-        self.cluster.newest_view().placement.values().any(|placement| placement.filling.is_some())
+        self.cluster.newest_view().placement.values().any(|placement| placement.is_moving())
     }
 
     fn lasting_suspect(&mut self, keeper: Host) -> Host {

@@ -108,7 +108,7 @@ impl Admin {
         Placement {
             shard,
             leader: self.client.leader(shard).map(|leader| view.name_of(leader)),
-            replicas: view.replicas(shard).iter().map(|id| view.name_of(*id)).collect(),
+            replicas: view.replicas(shard).map(|id| view.name_of(id)).collect(),
         }
     }
 }

@@ -19,9 +19,7 @@ impl Admin {
     pub async fn shards_left_on(&self, keeper: &str) -> Result<usize, Error> {
         let view = self.view().await?;
         let places = view.placement.values();
-        Ok(places
-            .filter(|it| it.filling.is_some() || it.seat_of(NodeId::of(keeper)).is_some())
-            .count())
+        Ok(places.filter(|it| it.is_held_by(NodeId::of(keeper))).count())
     }
 
     pub async fn remove(&self, name: &str) -> Result<(), Error> {
@@ -50,7 +48,7 @@ impl Admin {
         }
         let shares_shard = |other: &&NodeReport| {
             let both = [NodeId::of(name), NodeId::of(&other.name)];
-            view.placement.values().any(|place| both.iter().all(|id| place.seats.contains(id)))
+            view.placement.values().any(|place| both.iter().all(|id| place.is_held_by(*id)))
         };
         let risk = |peer: &NodeReport| {
             let how = if peer.state == Health::Recovering {
@@ -64,9 +62,9 @@ impl Admin {
         // Every keeper can look well between one holder's leaving and the next one's arrival.
         let moving = view.placement.iter().filter(|(_, place)| {
             let id = NodeId::of(name);
-            place.filling.is_some() && (place.seats.contains(&id) || place.successor == Some(id))
+            place.is_moving() && place.is_held_by(id)
         });
-        let moving = moving.map(|(shard, _)| format!("a seat of shard {shard} is being filled"));
+        let moving = moving.map(|(shard, _)| format!("shard {shard} is moving"));
         Ok(unwell.map(risk).chain(moving).collect())
     }
 }

@@ -28,7 +28,7 @@ impl Admin {
             Some(SlotsReport {
                 shard,
                 slots: view.slots.range_of(shard)?.to_string(),
-                keepers: view.replicas(shard).iter().map(|it| view.name_of(*it)).collect(),
+                keepers: view.replicas(shard).map(|it| view.name_of(it)).collect(),
                 splitting_into: view.split().filter(|it| it.parent == shard).map(|it| it.child),
             })
         };

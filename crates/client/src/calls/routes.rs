@@ -82,7 +82,7 @@ impl Routes {
 
     /// The links that are up to the replicas of a shard, the preferred leader first.
     pub fn replicas(&self, shard: ShardId) -> impl Iterator<Item = NodeId> + Clone {
-        self.view.replicas(shard).iter().copied().filter(|link| self.is_up(*link))
+        self.view.replicas(shard).filter(|link| self.is_up(*link))
     }
 
     /// The link for a call's try number `turn`. With no leader in reach, replicas take turns.

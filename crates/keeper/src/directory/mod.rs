@@ -1,5 +1,8 @@
 //! What the directory's leader decides. The directory's state machine is in `twinrun_shard`.
 
-mod steward;
+mod balancer;
+mod leaders;
+mod replicas;
+mod survey;
 
-pub use steward::{Census, Steward};
+pub use balancer::{Balancer, Census};

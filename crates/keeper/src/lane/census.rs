@@ -1,49 +1,50 @@
-//! Tells the directory how this keeper is, and runs the steward where the directory is led.
+//! Tells the directory how this keeper is, and runs the balancer where the directory is led.
 
 use std::time::Duration;
 
+use twinrun_proto::view::Change;
 use twinrun_proto::{Moment, NodeId, ShardId};
 
 use super::survey::Gathering;
 use super::{Asker, Lane};
-use crate::directory::{Census, Steward};
+use crate::directory::{Balancer, Census};
 use crate::peer::Peer;
 use crate::replica::Replica;
 
 const CENSUS_EVERY: Duration = Duration::from_secs(1);
-const ANSWER_EVERY: Duration = Duration::from_millis(100);
+const REPORT_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
-pub struct Stewardship {
+pub struct Balancing {
     pub next_census: Moment,
-    answer_at: Moment,
-    steward: Option<Steward>,
+    report_at: Moment,
+    balancer: Option<Balancer>,
 }
 
 impl Lane {
     pub(super) fn record_census(&mut self, from: NodeId, census: Census) {
-        match &mut self.stewardship.steward {
-            Some(steward) => steward.record(self.cx.now.moment, from, census),
+        match &mut self.balancing.balancer {
+            Some(balancer) => balancer.record(self.cx.now.moment, from, census),
             None => self.ask_leader(Asker::Keeper(from, 0), ShardId::DIRECTORY, |_, _, _| Ok(())),
         }
     }
 
     pub(super) fn poll_census(&mut self) {
         let now = self.cx.now.moment;
-        self.answer_orders_to_vacate();
-        if now < self.stewardship.next_census {
+        self.report_settled_shards();
+        if now < self.balancing.next_census {
             return;
         }
-        self.stewardship.next_census = now.next_multiple_of(CENSUS_EVERY);
+        self.balancing.next_census = now.next_multiple_of(CENSUS_EVERY);
         if self.cx.config.lane == 0 {
             self.survey(Gathering::Census(Census { is_fit: true, ..Census::default() }));
         }
 
         let leads = self.replicas.get(&ShardId::DIRECTORY).is_some_and(|it| it.load().is_some());
-        self.stewardship.steward.take_if(|steward| !leads || steward.has_lapsed(now));
+        self.balancing.balancer.take_if(|balancer| !leads || balancer.has_lapsed(now));
         if leads {
-            let steward = self.stewardship.steward.get_or_insert_with(|| Steward::new(now));
-            for change in steward.plan(now, &self.cx.view, self.cx.config.tuning.keeper_dead_after)
+            let balancer = self.balancing.balancer.get_or_insert_with(|| Balancer::new(now));
+            for change in balancer.plan(now, &self.cx.view, self.cx.config.tuning.keeper_dead_after)
             {
                 self.change_view(Asker::Nobody, change);
             }
@@ -52,24 +53,23 @@ impl Lane {
 
     pub(super) fn add_to_census(&self, census: &mut Census) {
         let Self { cx, replicas, .. } = self;
-        let members = replicas.iter().filter(|(_, replica)| replica.is_member());
-        let prepared = replicas.iter().filter(|(_, replica)| replica.is_prepared(cx.now.moment));
+        let voting = replicas.iter().filter(|(_, replica)| replica.is_voting(cx.now.moment));
         let leads = replicas.iter().filter_map(|(shard, replica)| Some((*shard, replica.load()?)));
-        census.prepared.extend(prepared.map(|(shard, _)| *shard));
         census.is_fit &= cx.may_hold_shards();
-        census.members.extend(members.map(|(shard, _)| (*shard, cx.view.placement[shard].epoch())));
+        census.voting.extend(voting.map(|(shard, _)| *shard));
         census.leads.extend(leads);
     }
 
-    /// A shard has no spare until its holder's resignation is logged, so that goes out at once.
-    fn answer_orders_to_vacate(&mut self) {
-        let Self { cx, replicas, stewardship, .. } = self;
-        if cx.now.moment < stewardship.answer_at {
+    /// The next move waits for the last to be logged as settled, so this does not wait for a census.
+    fn report_settled_shards(&mut self) {
+        let Self { cx, replicas, balancing, .. } = self;
+        if cx.now.moment < balancing.report_at {
             return;
         }
         // These are repeated until the view shows them, so no answer is awaited.
-        for change in replicas.values().filter_map(Replica::answer_to_vacate).map(Box::new) {
-            stewardship.answer_at = cx.now.moment + ANSWER_EVERY;
+        for settled in replicas.values().filter_map(Replica::settlement) {
+            let change = Box::new(Change::Settle(settled));
+            balancing.report_at = cx.now.moment + REPORT_EVERY;
             cx.send_to_leader(ShardId::DIRECTORY, 0, Peer::Change { number: u64::MAX, change });
         }
     }

@@ -96,11 +96,10 @@ impl Lane {
             AdminAsk::Backup(cut, shard, ask) => return self.serve_cut(asker, cut, shard, ask),
             AdminAsk::Directory(change) => return self.change_view(asker, change),
             AdminAsk::Lane(LaneAsk::ForceRecovery(shard)) => match self.replicas.get_mut(&shard) {
-                Some(replica) if !replica.is_member() && !replica.is_understudy() => {
-                    replica.force_recovery();
-                    AdminAnswer::Done
-                }
-                Some(_) => AdminAnswer::Refused(format!("shard {shard} is not recovering here")),
+                Some(replica) => match replica.force_recovery(self.cx.now.moment) {
+                    true => AdminAnswer::Done,
+                    false => AdminAnswer::Refused(format!("shard {shard} is not recovering here")),
+                },
                 None => AdminAnswer::NotFound(format!("this keeper does not hold shard {shard}")),
             },
             AdminAsk::Lane(ask) => {
@@ -126,10 +125,11 @@ impl Lane {
             self.tell_leader(shard, |leader, cx| queues.extend(leader.service_queues(cx)));
         }
         let cx = &mut self.cx;
-        let seated = self.replicas.values().filter(|replica| !replica.is_understudy());
+        let (now, node) = (cx.now.moment, cx.config.node);
+        let counted = self.replicas.values().filter(|replica| !replica.is_in_transit(now, node));
         LaneStatus {
             counters: Counters { executions: cx.scheduler.executions(), ..cx.counters },
-            shards: seated.map(|replica| replica.status(cx)).collect(),
+            shards: counted.map(|replica| replica.status(now, &cx.view)).collect(),
             workers: cx.scheduler.health(),
             queues,
             activity: cx.meter.read(cx.now.moment),

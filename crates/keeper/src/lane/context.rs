@@ -19,7 +19,6 @@ use twinrun_proto::{Moment, NodeId, Now, Seal, Sealed, ShardId, Timestamp};
 use super::Callers;
 use super::fitness::Fitness;
 use crate::peer::{Peer, PeerMessage};
-use crate::replica::SharedDisk;
 use crate::{ClientId, Config, Output};
 use twinrun_scheduler::Scheduler;
 
@@ -29,7 +28,7 @@ pub enum Asker {
     Client(ClientId, u64),
     /// A keeper, which has offered the directory a change.
     Keeper(NodeId, u64),
-    /// The steward, which sees the result in the next view.
+    /// The balancer, which sees the result in the next view.
     Nobody,
 }
 
@@ -43,7 +42,7 @@ pub struct Context {
     pub view_seal: Seal,
     pub rng: ChaCha12Rng,
     pub scheduler: Scheduler,
-    pub disk: SharedDisk,
+    pub disk: Box<dyn Disk>,
     /// The disk's state, read once a flush.
     pub synced: u64,
     pub is_disk_full: bool,
@@ -81,7 +80,7 @@ impl Context {
             view_seal: view.seal(),
             view,
             rng,
-            disk: SharedDisk::new(disk),
+            disk,
             synced: 0,
             is_disk_full: false,
             fitness: Fitness::default(),
@@ -167,7 +166,7 @@ impl Context {
             return self.send(leader, message);
         }
         let view = self.view.clone();
-        for &node in view.replicas(shard).iter().filter(|node| Some(**node) != known) {
+        for node in view.replicas(shard).filter(|node| Some(*node) != known) {
             self.send(node, message.clone());
         }
     }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use twinrun_proto::Moment;
+use twinrun_replication::Health;
 
 /// How long a lane that found its own data wrong stays unfit. It doubles with each repeat.
 const FIRST_PENALTY: Duration = Duration::from_secs(10);
@@ -40,8 +41,15 @@ impl Fitness {
         now < self.distrust.0
     }
 
-    pub fn was_just_caught(&self, now: Moment) -> bool {
-        self.caught_at.is_some_and(|at| now - at < JUST_CAUGHT)
+    /// What a replica tells its leader, and goes by itself.
+    pub fn health(&self, now: Moment, is_fit: bool, is_copying: bool) -> Health {
+        let fitness = match self.caught_at.is_some_and(|at| now - at < JUST_CAUGHT) {
+            true => twinrun_replication::Fitness::Caught,
+            false if is_fit => twinrun_replication::Fitness::Fit,
+            false => twinrun_replication::Fitness::Unfit,
+        };
+        let ms = |span: Duration| span.as_millis().try_into().unwrap_or(u16::MAX);
+        Health { fitness, is_copying, sync_ms: ms(self.sync_time()), stall_ms: 0 }
     }
 
     /// One fault often shows in several places at once, and those count as one offence.
@@ -87,7 +95,7 @@ impl Fitness {
     }
 
     /// How long a sync takes here. Whether that is slow depends on what it takes elsewhere.
-    pub fn sync_time(&self) -> Duration {
+    fn sync_time(&self) -> Duration {
         let quickest = self.quickest_sync.0.min(self.quickest_sync.1);
         if self.longest_wait > SYNC_MEMORY { self.longest_wait } else { quickest }
     }

@@ -22,7 +22,7 @@ use twinrun_proto::view::View;
 use twinrun_proto::worker::FromWorker;
 use twinrun_proto::{Moment, NodeId, Now, ShardId};
 
-use self::census::Stewardship;
+use self::census::Balancing;
 use self::cuts::Cuts;
 use self::views::Views;
 use crate::leader::Leader;
@@ -41,7 +41,7 @@ pub struct Lane {
     cx: Context,
     replicas: BTreeMap<ShardId, Replica>,
     views: Views,
-    stewardship: Stewardship,
+    balancing: Balancing,
     cuts: Cuts,
     ended: Vec<Ended>,
     next_wake: Moment,
@@ -51,10 +51,9 @@ impl Lane {
     /// `view` is the newest that this keeper has saved, or else the founding one.
     pub fn new(config: Config, view: Arc<View>, disk: Box<dyn Disk>, now: Now) -> Self {
         let cx = Context::new(config, view, disk, now);
-        let (replicas, views, stewardship, cuts, ended) = Default::default();
-        let mut lane =
-            Self { cx, replicas, views, stewardship, cuts, ended, next_wake: now.moment };
-        lane.take_seats();
+        let (replicas, views, balancing, cuts, ended) = Default::default();
+        let mut lane = Self { cx, replicas, views, balancing, cuts, ended, next_wake: now.moment };
+        lane.open_replicas();
         lane
     }
 
@@ -76,9 +75,7 @@ impl Lane {
 
     pub fn flush(&mut self, now: Now, outputs: &mut Vec<Output>) {
         self.set_time(now);
-        let disk = self.cx.disk.get();
-        (self.cx.synced, self.cx.is_disk_full) = (disk.synced(), disk.is_full());
-        drop(disk);
+        (self.cx.synced, self.cx.is_disk_full) = (self.cx.disk.synced(), self.cx.disk.is_full());
 
         let mut ended = std::mem::take(&mut self.ended);
         self.cx.scheduler.poll(now, &mut ended);
@@ -99,7 +96,7 @@ impl Lane {
         outputs.append(&mut cx.outputs);
         let replicas = self.replicas.values().map(|replica| replica.next_wake(cx));
         self.next_wake = replicas.fold(
-            cx.scheduler.next_wake().min(self.views.next_wake()).min(self.stewardship.next_census),
+            cx.scheduler.next_wake().min(self.views.next_wake()).min(self.balancing.next_census),
             Moment::min,
         );
     }
@@ -123,9 +120,11 @@ impl Lane {
         self.cx.scheduler.reports().restore(saved);
     }
 
-    /// Whether every replica here has recovered and knows its leader.
+    /// Whether every replica here votes in a shard that serves, unless it is moving.
     pub fn is_ready(&self) -> bool {
-        self.replicas.values().all(|replica| replica.is_ready(self.cx.now.moment))
+        self.replicas
+            .values()
+            .all(|replica| replica.is_ready(self.cx.now.moment, self.cx.config.node))
     }
 
     /// Hands over every leadership, and takes no more while another replica can lead.
@@ -163,15 +162,10 @@ impl Lane {
 
     fn handle_peer(&mut self, from: NodeId, message: Peer) {
         match message {
-            Peer::Replica(envelope, message) => {
-                let epoch =
-                    self.cx.view.placement.get(&envelope.shard).map(|placement| placement.epoch());
-                if epoch != Some(envelope.epoch) {
-                    self.cx.send(from, Peer::ViewVersion(self.cx.view.version));
-                } else if let Some(replica) = self.replicas.get_mut(&envelope.shard) {
-                    replica.handle(&mut self.cx, from, envelope, message);
-                }
-            }
+            Peer::Replica(shard, message) => match self.replicas.get_mut(&shard) {
+                Some(replica) => replica.handle(&mut self.cx, from, message),
+                None => self.cx.send(from, Peer::ViewVersion(self.cx.view.version)),
+            },
             Peer::Stream { from: shard, to, message } => {
                 self.ask_leader(Asker::Keeper(from, 0), to, |leader, cx, tables| {
                     leader.handle_stream(cx, tables, (shard, from), message)
@@ -221,7 +215,7 @@ impl Lane {
     fn handle_link_lost(&mut self, node: NodeId, refused: bool) {
         self.cx.scheduler.handle_link_lost(self.cx.now, node, refused);
         for replica in self.replicas.values_mut() {
-            replica.handle_link_lost(&self.cx, node);
+            replica.handle_link_lost(self.cx.now.moment, node);
         }
     }
 

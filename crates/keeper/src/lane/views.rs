@@ -1,6 +1,7 @@
 //! Keeps a lane's view current, and carries its changes to the directory.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,6 +20,7 @@ use crate::routing::shards_of;
 const SPREAD_EVERY: Duration = Duration::from_millis(40);
 /// How often a lane compares versions with another, in case it missed a view.
 const COMPARE_EVERY: Duration = Duration::from_secs(1);
+const FIRST_COMPARISONS: usize = 3;
 const OFFER_EVERY: Duration = Duration::from_millis(150);
 /// Changes beyond this many are dropped while the directory is down. Each is evidence of a fault
 /// that, if it lasts, gives more.
@@ -82,34 +84,31 @@ impl Lane {
         }
         (cx.view, cx.view_seal) = (view.clone(), seal);
         cx.scheduler.set_view(cx.now, view);
-        self.take_seats();
+        self.open_replicas();
         true
     }
 
-    /// Opens a replica for each seat that the view gives or promises this lane, and deletes every other.
-    pub(super) fn take_seats(&mut self) {
+    /// Opens a replica of each shard that the view gives this lane, and deletes every other.
+    pub(super) fn open_replicas(&mut self) {
         let (view, cx) = (self.cx.view.clone(), &mut self.cx);
         let (node, lane, router) = (cx.config.node, cx.config.lane, cx.config.router.clone());
         router.place(shards_of(&view, node));
-        for (&shard, &placement) in
+        for (&shard, placement) in
             view.placement.iter().filter(|(s, _)| router.lane_of(**s) == lane)
         {
-            if let Some(replica) = self.replicas.get_mut(&shard)
-                && !replica.set_placement(cx, placement)
-                && let Some(replica) = self.replicas.remove(&shard)
-            {
-                match replica.is_understudy() {
-                    true => tracing::info!(%shard, "an understudy is dismissed"),
-                    false => tracing::info!(%shard, "a replica's seat has gone to another keeper"),
+            match (self.replicas.entry(shard), placement.is_held_by(node)) {
+                (Entry::Occupied(mut held), true) => {
+                    held.get_mut().set_placement(placement.clone())
                 }
-                replica.close(cx);
-                cx.disk.get().remove(shard);
-            }
-            let replica = self.replicas.entry(shard);
-            if let Some(seat) = placement.seat_of(node) {
-                replica.or_insert_with(|| Replica::open(cx, shard, placement, seat));
-            } else if placement.successor == Some(node) {
-                replica.or_insert_with(|| Replica::open_as_understudy(cx, shard, placement));
+                (Entry::Vacant(new), true) => {
+                    _ = new.insert(Replica::open(cx, shard, placement.clone()))
+                }
+                (Entry::Occupied(held), false) => {
+                    tracing::info!(%shard, "a replica has moved to another keeper");
+                    held.remove().close(cx);
+                    cx.disk.remove(shard);
+                }
+                (Entry::Vacant(_), false) => {}
             }
         }
     }
@@ -125,11 +124,15 @@ impl Lane {
             (views.has_unspread, views.spread_at) = (false, now + SPREAD_EVERY);
         }
         if now >= views.compare_at {
+            // A keeper that has just started may have missed much, and any one peer may be down.
+            let count = if views.compare_at == Moment::default() { FIRST_COMPARISONS } else { 1 };
             views.compare_at = now.next_multiple_of(COMPARE_EVERY);
-            if cx.speaks_for(ShardId::DIRECTORY)
-                && let Some((node, _)) = cx.view.with_role(Role::Keeper).choose(&mut cx.rng)
-            {
-                cx.send(node, Peer::ViewVersion(cx.view.version));
+            if cx.speaks_for(ShardId::DIRECTORY) {
+                let keepers = cx.view.with_role(Role::Keeper).map(|(node, _)| node);
+                let others = keepers.filter(|node| *node != cx.config.node);
+                for node in others.choose_multiple(&mut cx.rng, count) {
+                    cx.send(node, Peer::ViewVersion(cx.view.version));
+                }
             }
         }
         for change in cx.scheduler.take_changes() {

@@ -1,119 +1,141 @@
-//! One keeper's replica of one shard.
+//! One keeper's replica of one shard: the replicated log, the state machine that it drives, and the
+//! leader's queues while it leads.
 //!
-//! A replica is either a [`Member`] of its Raft group or in [`Recovery`], where it neither votes nor
-//! answers. Whatever goes wrong, the cure is to leave the group, recover, and join again.
+//! The log and the store fail apart. A replica whose store is wrong, or too far behind, copies
+//! another, and meanwhile goes on voting and keeping its log.
 
-mod catch_up;
-mod consensus;
-mod departure;
-mod election;
-mod log;
-mod member;
+mod export;
+mod import;
 mod messages;
-mod raft_adapter;
-mod recovery;
-mod relapse;
-mod seats;
-mod snapshot;
-mod tally;
-mod understudy;
-mod unrest;
+mod status;
+mod timing;
 mod upkeep;
 
-pub use log::SharedDisk;
-use rand::Rng;
-pub use tally::Proofs;
-use twinrun_proto::admin::{ReplicaRole, ShardStatus};
-use twinrun_proto::disk::Damaged;
-use twinrun_proto::view::{Change, Placement, REPLICAS, Seat};
-use twinrun_proto::{Moment, NodeId, ShardId, limits};
+use std::collections::{BTreeMap, VecDeque};
 
-use self::departure::Departure;
-use self::log::Log;
-use self::member::Member;
-use self::recovery::Recovery;
-use self::relapse::Relapses;
-use self::seats::{Seats, UNDERSTUDY};
-pub use self::snapshot::Export;
-use self::snapshot::Feed;
-use self::understudy::Understudy;
+use bytes::Bytes;
+use rand::Rng;
+use twinrun_proto::client::Leadership;
+use twinrun_proto::disk::{Damaged, LogEntry};
+use twinrun_proto::fault::FaultKind;
+use twinrun_proto::proof::{Agreement, Proof};
+use twinrun_proto::view::Placement;
+use twinrun_proto::{Moment, NodeId, Seal, ShardId, limits};
+use twinrun_replication::{Action, Checkpoint, Host, Log, Membership, Replicator, entry};
+use twinrun_shard::entry::Entry;
+use twinrun_shard::{Applied, Head, Machine, Note, Said, Tables};
+
+pub use self::export::Export;
+use self::export::Feed;
+use self::import::{Import, Snapshot};
+pub use self::messages::ReplicaMessage;
+use self::timing::{CURED_AFTER, REBUILD};
+use self::upkeep::Upkeep;
 use crate::lane::Context;
 use crate::leader::Leader;
-use crate::machine::entry::unseal;
-use crate::machine::{Head, Machine, Tables};
-use crate::peer::{Envelope, Life, Peer};
+use crate::peer::Peer;
 
-/// How much log one flush applies, so that a replica that catches up does not starve its lane.
+/// How much log one flush applies, so that a replica that catches up does not starve its thread.
 const APPLY_BYTES: usize = limits::BATCH_BYTES / 4;
 
-enum Phase {
-    Recovering(Recovery),
-    Member(Member),
+/// What a proven entry gave rise to.
+pub struct Proofs {
+    pub said: Vec<(Said, Seal, Proof)>,
+    pub notes: Vec<Note>,
 }
 
 pub struct Replica {
-    seats: Seats,
+    shard: ShardId,
+    replicator: Replicator,
     machine: Machine,
-    phase: Phase,
-    /// For as long as the view tells this replica to vacate its seat.
-    departure: Option<Departure>,
-    relapses: Relapses,
-    /// Until it has a seat.
-    understudy: Option<Understudy>,
-    /// Snapshots that peers are copying, by seat, and then the understudy's.
-    feeds: [Option<Feed>; REPLICAS + 1],
+    /// From when an entry of its term is proven until it hands over.
+    leader: Option<Box<Leader>>,
+    upkeep: Upkeep,
+    /// The store is wrong or missing, and is neither applied to nor served.
+    is_damaged: bool,
+    import: Option<Import>,
+    /// How many rebuilds have followed each other closely, and when the last one ended.
+    rebuilds: (u32, Moment),
+    /// Snapshots that peers are copying.
+    feeds: BTreeMap<NodeId, Feed>,
+    /// The ticket of each write to the log that is not yet durable, and when it was submitted.
+    unsynced: VecDeque<(u64, Moment)>,
 }
 
 impl Replica {
-    pub fn open(cx: &mut Context, shard: ShardId, placement: Placement, seat: usize) -> Self {
-        let opened = cx.disk.get().open(shard);
-        let head =
-            opened.head.as_ref().map_or(Ok(Head::default()), |head| Head::decode(shard, head));
-        let (is_damaged, head) = (head.is_err(), head.unwrap_or_default());
-        let cache = cx.config.tuning.cached_log_bytes;
-        let log = Log::open(shard, cx.disk.clone(), &opened, head.mark(), cache);
-        let machine =
-            Machine::new(shard, cx.view.shape, opened.store, head, cx.config.faults.clone());
-        let seats = Seats::new(shard, placement, seat, Life(cx.rng.random()));
-        let mut recovery = Recovery::after_amnesia(log, &seats);
-        recovery.is_damaged = is_damaged;
-        let departure = placement.is_vacating(seat).then(|| Departure::resume(cx.now.moment));
-        let (phase, (relapses, understudy, feeds)) =
-            (Phase::Recovering(recovery), Default::default());
-        Self { seats, machine, phase, departure, relapses, understudy, feeds }
+    pub fn open(cx: &mut Context, shard: ShardId, placement: Placement) -> Self {
+        let opened = cx.disk.open(shard);
+        let stored = opened.head.map_or(Ok(Default::default()), |stored| {
+            let (membership, head) = Checkpoint::unwrap(&stored)?;
+            Ok::<_, Damaged>((Head::decode(shard, head)?, membership))
+        });
+        let (is_damaged, (head, membership)) = (stored.is_err(), stored.unwrap_or_default());
+        let log = Log::open(
+            shard,
+            (opened.ballot, opened.log),
+            Checkpoint { id: head.mark(), membership },
+            cx.config.tuning.cached_log_bytes,
+            &|range, bytes| cx.disk.read(shard, range, bytes),
+        );
+        let identity = (cx.config.node, cx.view.history);
+        Self {
+            shard,
+            is_damaged: is_damaged || head.index() < log.base().index,
+            replicator: Replicator::new(identity, log, placement, cx.now.moment, cx.rng.random()),
+            machine: new_machine(cx, shard, opened.store, head),
+            leader: None,
+            upkeep: Upkeep::new(cx, head.index()),
+            import: None,
+            rebuilds: Default::default(),
+            feeds: BTreeMap::new(),
+            unsynced: VecDeque::new(),
+        }
     }
 
-    /// Returns false if this keeper's seat has been given away, even if it has since got it back.
-    pub fn set_placement(&mut self, cx: &mut Context, placement: Placement) -> bool {
-        if self.is_understudy() {
-            return self.follow_casting(cx, placement);
-        }
-        let old = std::mem::replace(&mut self.seats.placement, placement);
-        let is_reseated = |seat: usize| old.since[seat] != placement.since[seat];
-        for seat in self.seats.peers().into_iter().filter(|seat| is_reseated(*seat)) {
-            let was_understudy = old.successor == Some(placement.seats[seat]);
-            self.feeds[seat] = self.feeds[UNDERSTUDY].take_if(|_| was_understudy);
-            self.seats.peer[seat] = Default::default();
-            match &mut self.phase {
-                Phase::Member(member) => member.forget_peer(cx, &self.seats, seat),
-                Phase::Recovering(recovery) => recovery.ask_again(&self.seats),
+    pub fn set_placement(&mut self, placement: Placement) {
+        self.replicator.set_placement(placement);
+    }
+
+    pub fn close(self, cx: &mut Context) {
+        self.leader.into_iter().for_each(|leader| leader.resign(cx));
+    }
+
+    pub fn handle(&mut self, cx: &mut Context, from: NodeId, message: ReplicaMessage) {
+        match (message, &mut self.import) {
+            (ReplicaMessage::Log(packet), _) => {
+                if packet.is_of_an_election() {
+                    self.draw_fault(cx);
+                }
+                self.replicator.handle(&self.host(cx), from, packet);
             }
+            (ReplicaMessage::Recheck, _) => self.recheck(cx),
+            (ReplicaMessage::Pull(pull), _) => {
+                let feed = self.feeds.get_mut(&from).filter(|feed| feed.session() == pull.session);
+                if let Some(feed) = feed {
+                    feed.note_pull(cx.now.moment, pull.chunk);
+                } else if pull.chunk == 0
+                    && self.machine.head().index() >= pull.min_index
+                    && let Some(export) = self.export(pull.session, cx.now.moment)
+                {
+                    self.feeds.insert(from, Feed::new(export, cx.now.moment));
+                } else {
+                    let refusal = ReplicaMessage::NoSnapshot { session: pull.session };
+                    send(cx, from, self.shard, refusal);
+                }
+            }
+            (ReplicaMessage::Chunk(chunk), Some(import)) => {
+                import.handle_chunk(cx, self.replicator.log(), *chunk);
+            }
+            (ReplicaMessage::NoSnapshot { session }, Some(import)) => {
+                import.handle_refusal(cx, session);
+            }
+            (ReplicaMessage::Chunk(_) | ReplicaMessage::NoSnapshot { .. }, None) => {}
         }
-        let departure = || self.departure.take().unwrap_or(Departure::begin(cx.now.moment));
-        self.departure = placement.is_vacating(self.seats.mine).then(departure);
-        !is_reseated(self.seats.mine)
+        self.act(cx);
     }
 
-    pub fn close(mut self, cx: &mut Context) {
-        self.leave_raft(cx);
-    }
-
-    pub fn handle_link_lost(&mut self, cx: &Context, node: NodeId) {
-        if let (Phase::Member(member), Some(seat)) =
-            (&mut self.phase, self.seats.placement.seat_of(node))
-        {
-            member.note_link_lost(cx, &self.seats, seat);
-        }
+    pub fn handle_link_lost(&mut self, now: Moment, node: NodeId) {
+        self.replicator.handle_link_lost(now, node);
     }
 
     /// Calls the shard's leader. Returns false if that is not this replica.
@@ -122,9 +144,7 @@ impl Replica {
         cx: &mut Context,
         call: impl FnOnce(&mut Leader, &mut Context, &mut Tables) -> Result<(), Damaged>,
     ) -> bool {
-        let Phase::Member(Member { leader: Some(leader), .. }) = &mut self.phase else {
-            return false;
-        };
+        let Some(leader) = &mut self.leader else { return false };
         if let Err(damage) = call(leader, cx, &mut self.machine.tables) {
             self.rebuild(cx, &damage);
         }
@@ -132,230 +152,318 @@ impl Replica {
     }
 
     pub fn flush(&mut self, cx: &mut Context) {
-        if let Err(damage) = self.advance(cx) {
+        self.time_disk(cx);
+        let (shard, host) = (self.shard, self.host(cx));
+        if !self.replicator.is_leader() && host.now >= self.replicator.next_wake(host.health) {
+            self.draw_fault(cx);
+        }
+        self.replicator.poll(&host, cx.synced, &|range, bytes| cx.disk.read(shard, range, bytes));
+        self.act(cx);
+        self.poll_import(cx);
+        if !self.is_copying()
+            && let Err(damage) = self.advance(cx)
+        {
             self.rebuild(cx, &damage);
         }
-        let now = cx.now.moment;
-        self.log_mut().submit(now);
-        let (serving, quiet) = match &self.phase {
-            Phase::Member(member) => (member.leader.is_some(), member.election.is_quiet(now)),
-            Phase::Recovering(_) => (false, false),
-        };
-        let Seats { shard, life, placement, outgoing, .. } = &mut self.seats;
-        let (shard, life, epoch, fit) = (*shard, *life, placement.epoch(), cx.is_fit());
-        let sync_ms = cx.fitness.sync_time().as_millis().try_into().unwrap_or(u16::MAX);
-        let envelope = Envelope { shard, epoch, life, fit, sync_ms, serving, quiet };
-        for (seat, message) in outgoing.drain(..) {
-            if let Some(node) = placement.seats.get(seat).copied().or(placement.successor) {
-                cx.send(node, Peer::Replica(envelope, message));
-            }
-        }
+        let host = self.host(cx);
+        self.replicator.flush(&host, &|range, bytes| cx.disk.read(shard, range, bytes));
+        self.submit(cx);
+        self.act(cx);
     }
 
     pub fn next_wake(&self, cx: &Context) -> Moment {
-        let departure = self.departure.as_ref().map_or(Moment::NEVER, Departure::next_wake);
-        let feeds = self.feeds.iter().flatten().map(Feed::next_wake);
-        feeds.fold(departure, Moment::min).min(match &self.phase {
-            _ if self.has_entries_to_apply() => cx.now.moment,
-            _ if self.is_kept_out() => Moment::NEVER,
-            Phase::Recovering(recovery) => recovery.next_wake(),
-            Phase::Member(member) => member.next_wake(cx),
-        })
-    }
-
-    /// The change that gives this replica's seat away once that is safe, or else lets it stay.
-    pub fn answer_to_vacate(&self) -> Option<Change> {
-        let Seats { shard, placement, mine, .. } = self.seats;
-        let at = Seat { shard, epoch: placement.epoch(), seat: mine as u8 };
-        let (departure, to) = self.departure.as_ref().zip(placement.successor)?;
-        if departure.is_called_off() {
-            return Some(Change::Stay(at));
-        }
-        departure.is_complete(&self.seats).then_some(Change::Resign { at, to })
-    }
-
-    fn is_kept_out(&self) -> bool {
-        self.departure.as_ref().is_some_and(Departure::keeps_it_out)
-    }
-
-    pub fn is_member(&self) -> bool {
-        matches!(self.phase, Phase::Member(_))
-    }
-
-    /// Whether its group has had a leader lately. One election is not a reason to say no.
-    pub fn is_ready(&self, now: Moment) -> bool {
-        self.is_understudy()
-            || matches!(&self.phase, Phase::Member(member) if member.has_had_leader(now))
-    }
-
-    /// The work that it finishes in a second, if it leads and takes requests.
-    pub fn load(&self) -> Option<u32> {
-        let Phase::Member(member) = &self.phase else { return None };
-        member.leader.as_ref().map(|leader| leader.load())
-    }
-
-    pub fn is_leader(&self) -> bool {
-        matches!(&self.phase, Phase::Member(member) if member.consensus.is_leader())
+        let own = match &self.import {
+            Some(import) => import.next_wake(),
+            None if self.is_damaged || self.has_entries_to_apply() => cx.now.moment,
+            None => {
+                self.feeds.values().map(Feed::next_wake).fold(self.upkeep.next_wake(), Ord::min)
+            }
+        };
+        let leader = self.leader.as_ref().map_or(Moment::NEVER, |leader| leader.next_wake(cx));
+        own.min(leader).min(self.replicator.next_wake(self.host(cx).health))
     }
 
     /// A copy of the store as it is now, if this replica leads and takes requests.
     pub fn export_if_leading(&mut self, now: Moment) -> Option<Export> {
-        let leads = matches!(self.phase, Phase::Member(Member { leader: Some(_), .. }));
-        leads.then(|| Export::start(&mut self.machine, 0, now))
+        self.leader.as_ref()?;
+        self.export(0, now)
     }
 
-    pub fn force_recovery(&mut self) {
-        if let Phase::Recovering(recovery) = &mut self.phase {
-            tracing::warn!(shard = %self.seats.shard, "an operator forces recovery");
-            recovery.excuse_silent_peers();
-        }
+    /// The store is wrong. It is replaced with one that two other replicas agreed on.
+    pub fn rebuild(&mut self, cx: &mut Context, damage: &Damaged) {
+        tracing::error!(shard = %self.shard, %damage, "a replica rebuilds its store");
+        cx.counters.rebuilds += 1;
+        cx.fitness.blame_self(cx.now.moment);
+        self.discard_store();
+        self.replicator.start_over(&self.host(cx), self.machine.head().index());
+        self.act(cx);
     }
 
-    pub fn status(&self, cx: &Context) -> ShardStatus {
-        let (role, leader, open) = match &self.phase {
-            Phase::Recovering(recovery) => {
-                (ReplicaRole::Recovering(recovery.describe(&self.seats, &cx.view)), None, 0)
-            }
-            Phase::Member(Member { leader: Some(leader), .. }) => {
-                (ReplicaRole::Leader, Some(self.seats.mine), leader.open())
-            }
-            Phase::Member(member) => (ReplicaRole::Follower, member.consensus.leader(), 0),
-        };
-        let (term, agreed) = (self.log().ballot().term, self.machine.head().index());
-        let leader = leader.map(|seat| self.seats.node(seat));
-        ShardStatus { shard: self.seats.shard, role, term, leader, agreed, open: open as u64 }
-    }
-
+    /// Proves what it can, logs what the leader has gathered, and applies new entries.
     fn advance(&mut self, cx: &mut Context) -> Result<(), Damaged> {
         let now = cx.now.moment;
-        let waited = self.log_mut().note_synced(cx.synced, now);
-        let took = waited.map(|waited| cx.disk.get().sync_time().unwrap_or(waited));
-        cx.fitness.note_disk(now, took, self.log().oldest_unsynced());
-        for (seat, feed) in self.feeds.iter_mut().enumerate() {
-            feed.take_if(|feed| feed.is_abandoned(now));
-            if let Some(feed) = feed {
-                feed.poll(cx, &mut self.seats, &self.machine, seat)?;
+        self.feeds.retain(|_, feed| !feed.is_abandoned(now));
+        for (to, feed) in &mut self.feeds {
+            if let Some(chunk) = feed.poll(cx, self.machine.head().index())? {
+                send(cx, *to, self.shard, ReplicaMessage::Chunk(Box::new(chunk)));
             }
         }
-        if let Some(departure) = &mut self.departure {
-            departure.poll(now, &mut self.seats);
+        self.prove(cx)?;
+        if let Some(leader) = &mut self.leader {
+            leader.poll(cx, &mut self.machine.tables)?;
+            if leader.is_busy() {
+                self.replicator.note_busy(now);
+            }
+            for (mut entry, size) in leader.take_entries() {
+                entry.at = cx.wall();
+                let agreement = self.machine.head().agreement();
+                self.replicator.propose(agreement, size, |data| entry.encode_into(data));
+            }
         }
-        if self.is_kept_out() {
-            self.leave_raft(cx);
-        } else if self.is_understudy() {
-            self.study(cx);
-        } else if let Phase::Recovering(recovery) = &mut self.phase
-            && recovery.poll(cx, &mut self.seats, &mut self.machine)
+        // The disk works while the entries are applied.
+        self.submit(cx);
+        let voided = self.apply_log(cx)?;
+        if let Some(leader) = &self.leader
+            && (voided > 0 || leader.is_outdated(&mut self.machine.tables)?)
         {
-            tracing::info!(shard = %self.seats.shard, "a replica has recovered");
-            let member = Member::new(cx, &self.seats, recovery.log.take(), &self.machine);
-            self.phase = Phase::Member(member);
-            self.relapses.note_recovered(now);
-        }
-        if let Phase::Member(member) = &mut self.phase {
-            member.advance(cx, &mut self.seats, &mut self.machine)?;
-            if let Some(index) = member.consensus.take_damaged_entry() {
-                self.repair_log(cx, index);
+            if voided > 0 {
+                cx.counters.voided += voided;
+                cx.fitness.blame_self(now);
             }
+            self.replicator.relinquish(&self.host(cx));
+            self.act(cx);
         }
-        let voided = self.apply(cx)?;
-        if let Phase::Member(member) = &mut self.phase {
-            member.finish(cx, &mut self.seats, &mut self.machine, voided)?;
-            let fed = self.feeds.iter().flatten().map(Feed::needs_log_after);
-            let needed_after = fed.fold(member.consensus.compactable(), u64::min);
-            member.upkeep.checkpoint(
-                cx,
-                &mut self.machine,
-                member.consensus.log_mut(),
-                needed_after,
-            );
-            member.upkeep.scrub(cx, &mut self.machine)?;
+        self.prove(cx)?;
+        // A run starts from the state that the run before it left, so that must be applied.
+        if let Some(leader) = &mut self.leader
+            && self.machine.applied() == self.replicator.log().last().index
+        {
+            leader.dispatch(cx, &mut self.machine.tables)?;
         }
-        Ok(())
+        self.upkeep.checkpoint(cx, &mut self.machine, &mut self.replicator);
+        self.upkeep.scrub(cx, &mut self.machine)
     }
 
     /// Returns how many items were void.
-    fn apply(&mut self, cx: &mut Context) -> Result<u64, Damaged> {
+    fn apply_log(&mut self, cx: &mut Context) -> Result<u64, Damaged> {
         if !self.has_entries_to_apply() {
             return Ok(0);
         }
-        let (from, end) = (self.machine.applied() + 1, self.log().last().index + 1);
-        let Ok(entries) = self.log().read(from, end, APPLY_BYTES) else {
-            self.repair_log(cx, from);
-            return Ok(0);
-        };
-        let (is_leader, mut voided) = (self.is_leader(), 0);
-        for entry in &entries {
-            if unseal(self.seats.shard, entry).is_err() {
-                self.repair_log(cx, entry.index);
-                break;
+        let (shard, from) = (self.shard, self.machine.applied() + 1);
+        let read = |range, bytes| cx.disk.read(shard, range, bytes);
+        let (entries, mut voided) = (self.replicator.log().read(from, APPLY_BYTES, &read), 0);
+        let mut damaged = entries.is_err().then_some(from);
+        for logged in &entries.unwrap_or_default() {
+            match self.apply(logged) {
+                Ok(count) => voided += count,
+                // An entry is hashed once, as it arrives, and may have been damaged in memory since.
+                Err(_) if !entry::is_sealed(shard, logged) => {
+                    damaged = Some(logged.index);
+                    break;
+                }
+                Err(damage) => return Err(damage),
             }
-            voided += self.machine.apply(entry, is_leader)?.voided;
+        }
+        if let Some(index) = damaged {
+            self.replicator.repair(&self.host(cx), index);
+            self.is_damaged |= self.machine.head().index() < self.replicator.log().base().index;
+            self.act(cx);
         }
         Ok(voided)
     }
 
+    fn apply(&mut self, logged: &LogEntry) -> Result<u64, Damaged> {
+        let applied = apply(&mut self.machine, logged, self.replicator.is_leader())?;
+        let (total, voided) = (total(applied), applied.voided);
+        self.replicator.note_applied(entry::id(logged), total);
+        self.replicator.note_committed(self.machine.head().index());
+        Ok(voided)
+    }
+
+    /// As the leader, stores each entry that two voters vouch for, and lets out what it gave rise to.
+    fn prove(&mut self, cx: &mut Context) -> Result<(), Damaged> {
+        while let Some(proof) = self.replicator.prove_next()? {
+            let index = proof.place.index;
+            let ours = &self.machine.pending[(index - self.machine.head().index() - 1) as usize];
+            let (whole, digest) = (total(ours), ours.digest());
+            let agreed =
+                self.machine.agree(Agreement { digest, proof: proof.narrow(whole, digest) })?;
+            let Applied { said, seals, notes, .. } =
+                agreed.ok_or_else(|| Damaged(format!("entry {index} has changed in memory")))?;
+            self.replicator.note_committed(index);
+            let tables = &mut self.machine.tables;
+            match &mut self.leader {
+                Some(leader) => {
+                    let prove = |(said, seal)| (said, seal, proof.narrow(whole, seal));
+                    let said = said.into_iter().zip(seals).map(prove).collect();
+                    leader.act_on(cx, tables, Proofs { said, notes })?;
+                }
+                // An entry of this term is proven, so the store holds all that was ever committed.
+                None if self.replicator.may_propose() => {
+                    let leader = Leader::take_office(cx, tables, self.shard, proof.place.term)?;
+                    self.leader = Some(Box::new(leader));
+                }
+                None => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Carries out what the replicator asks for. It must follow every call that can end a term.
+    fn act(&mut self, cx: &mut Context) {
+        if let Some(leader) = self.leader.take_if(|_| !self.replicator.may_propose()) {
+            leader.resign(cx);
+        }
+        let shard = self.shard;
+        for action in self.replicator.take_actions() {
+            match action {
+                Action::Send(to, packet) => send(cx, to, shard, ReplicaMessage::Log(packet)),
+                Action::RollBack(index) => self.machine.roll_back(index),
+                Action::FetchSnapshot { min_index } if !self.is_copying() => {
+                    tracing::info!(%shard, "a replica is behind its leader's log");
+                    let (log, now) = (self.replicator.log(), cx.now.moment);
+                    self.import = Some(Import::new(cx, log, min_index, now));
+                }
+                Action::FetchSnapshot { .. } => {}
+                Action::DiscardStore => {
+                    tracing::error!(%shard, "a replica drops commits that a forced recovery lost");
+                    self.discard_store();
+                }
+                Action::Recheck => {
+                    for peer in self.replicator.peers() {
+                        send(cx, peer, shard, ReplicaMessage::Recheck);
+                    }
+                    self.recheck(cx);
+                    self.act(cx);
+                }
+                Action::LeaderServes(leader, term) => {
+                    cx.learn_leader(Leadership { shard, term, leader });
+                }
+            }
+        }
+    }
+
+    /// Applies the overlay again, which cures a passing fault, and looks for a lasting one.
+    fn recheck(&mut self, cx: &Context) {
+        tracing::warn!(shard = %self.shard, "a replica rechecks itself");
+        self.replicator.start_over(&self.host(cx), self.machine.head().index());
+        self.upkeep.scrub_now();
+    }
+
+    fn discard_store(&mut self) {
+        (self.is_damaged, self.import) = (true, None);
+        self.feeds.clear();
+    }
+
+    fn poll_import(&mut self, cx: &mut Context) {
+        let (now, log) = (cx.now.moment, self.replicator.log());
+        // Another leader's log has reached this one after all.
+        self.import.take_if(|it| !self.is_damaged && it.began_at != log.last() && !it.is_saving());
+        if self.is_damaged && self.import.is_none() {
+            let (count, ended) = &mut self.rebuilds;
+            *count = if now - *ended > CURED_AFTER { 0 } else { *count };
+            let pause = count.checked_sub(1).map(|earlier| REBUILD.pause(earlier));
+            *count += 1;
+            self.import = Some(Import::new(cx, log, 0, now + pause.unwrap_or_default()));
+        }
+        let Some(import) = &mut self.import else { return };
+        // The leader has more to do than the others, and is asked last.
+        let mut sources = self.replicator.peers();
+        sources.sort_by_key(|source| Some(*source) == self.replicator.leader());
+        let Some(Snapshot { head, membership, store }) = import.poll(cx, &sources) else { return };
+        tracing::info!(shard = %self.shard, index = head.index(), "a snapshot is installed");
+        self.machine = new_machine(cx, self.shard, store, head);
+        (self.import, self.rebuilds.1) = (None, now);
+        self.upkeep = Upkeep::new(cx, head.index());
+        self.feeds.clear();
+        self.is_damaged = head.index() < log.base().index;
+        if !self.is_damaged {
+            self.replicator.install(&self.host(cx), Checkpoint { id: head.mark(), membership });
+            self.act(cx);
+        }
+    }
+
+    fn export(&mut self, session: u64, now: Moment) -> Option<Export> {
+        let membership = self.replicator.log().membership_at(self.machine.head().index());
+        let membership = membership.filter(|_| !self.is_copying())?.clone();
+        Some(Export::start(&mut self.machine, membership, session, now))
+    }
+
+    fn submit(&mut self, cx: &mut Context) {
+        self.replicator.submit(|writes| {
+            let ticket = cx.disk.write(writes.into_iter().map(|it| (self.shard, it)).collect());
+            self.unsynced.push_back((ticket, cx.now.moment));
+            ticket
+        });
+    }
+
+    fn time_disk(&mut self, cx: &mut Context) {
+        let (now, mut waited) = (cx.now.moment, None);
+        while let Some((_, since)) = self.unsynced.pop_front_if(|(ticket, _)| *ticket <= cx.synced)
+        {
+            waited = Some(now - since);
+        }
+        let took = waited.map(|waited| cx.disk.sync_time().unwrap_or(waited));
+        cx.fitness.note_disk(now, took, self.unsynced.front().map(|(_, since)| *since));
+    }
+
+    fn draw_fault(&mut self, cx: &Context) {
+        let misjudges = cx.config.faults.chance(FaultKind::MisjudgeLog, None).is_some();
+        self.replicator.set_misjudges_logs(misjudges);
+    }
+
+    fn host(&self, cx: &Context) -> Host {
+        let health = cx.fitness.health(cx.now.moment, cx.is_fit(), self.is_copying());
+        Host { now: cx.now.moment, resumed_at: cx.resumed_at, health }
+    }
+
+    fn is_copying(&self) -> bool {
+        self.is_damaged || self.import.is_some()
+    }
+
     fn has_entries_to_apply(&self) -> bool {
-        let is_usable =
-            !matches!(&self.phase, Phase::Recovering(r) if r.is_damaged || r.import.is_some());
-        let log = self.log();
-        is_usable && (log.base().index..log.last().index).contains(&self.machine.applied())
+        !self.is_copying() && self.machine.applied() < self.replicator.log().last().index
     }
+}
 
-    /// The store is wrong. It is replaced with one that the other two replicas agree on.
-    pub fn rebuild(&mut self, cx: &mut Context, damage: &Damaged) {
-        tracing::error!(shard = %self.seats.shard, %damage, "a replica rebuilds its store");
-        cx.counters.rebuilds += 1;
-        cx.fitness.blame_self(cx.now.moment);
-        self.feeds = Default::default();
-        let start = self.relapses.next_rebuild(cx.now.moment, self.is_member());
-        let source = self.seats.peers()[0];
-        self.leave_raft(cx).replace_store(cx, source, start);
-    }
-
-    /// An entry of the log is damaged. Dropping it is forgetting, so the peers must be asked.
-    fn repair_log(&mut self, cx: &mut Context, index: u64) {
-        tracing::error!(shard = %self.seats.shard, index, "a replica repairs its log");
-        let agreed = self.machine.head().index();
-        let log = &mut self.leave_raft(cx).log;
-        if index > agreed {
-            log.cut_from(index);
-            self.machine.roll_back(index - 1);
-        } else {
-            // The store has it, and a peer that needs it gets a snapshot.
-            log.forget_through(index);
-        }
-        self.begin_new_life(cx);
-    }
-
-    fn begin_new_life(&mut self, cx: &mut Context) {
-        self.leave_raft(cx);
-        self.seats.life = Life(cx.rng.random());
-        if let Phase::Recovering(recovery) = &mut self.phase {
-            recovery.ask_again(&self.seats);
+/// Gives the state machine the agreement in an entry's header, and then its payload.
+pub fn apply<'a>(
+    machine: &'a mut Machine,
+    logged: &LogEntry,
+    is_leader: bool,
+) -> Result<&'a Applied, Damaged> {
+    let malformed = || Damaged(format!("log entry {} is malformed", logged.index));
+    let entry::Parts { header, mut payload, seal } = entry::parse(logged).ok_or_else(malformed)?;
+    let mut blank = Vec::new();
+    if let Some(header) = header {
+        header.agreement.map(|agreement| machine.agree(agreement)).transpose()?;
+        // To the state machine, an empty payload would be an entry of the first release.
+        if payload.is_empty() {
+            Entry::default().encode_into(&mut blank);
+            payload = &blank;
         }
     }
+    machine.apply((entry::id(logged), seal), payload, is_leader)
+}
 
-    fn leave_raft(&mut self, cx: &mut Context) -> &mut Recovery {
-        if let Phase::Member(member) = &mut self.phase {
-            let log = member.retire(cx, &mut self.seats, &mut self.machine);
-            self.phase = Phase::Recovering(Recovery::remembering(log));
-        }
-        let Phase::Recovering(recovery) = &mut self.phase else { unreachable!("it has just left") };
-        recovery
-    }
+/// What a voter's verdict on an entry is about: its digest, and each of its statements.
+fn total(applied: &Applied) -> Seal {
+    applied.seals.iter().fold(applied.digest(), |sum, seal| sum + *seal)
+}
 
-    fn log(&self) -> &Log {
-        match &self.phase {
-            Phase::Recovering(recovery) => &recovery.log,
-            Phase::Member(member) => member.consensus.log(),
-        }
-    }
+fn new_machine(
+    cx: &Context,
+    shard: ShardId,
+    store: Box<dyn twinrun_proto::disk::Store>,
+    head: Head,
+) -> Machine {
+    Machine::new(shard, cx.view.shape, store, head, cx.config.faults.clone())
+}
 
-    fn log_mut(&mut self) -> &mut Log {
-        match &mut self.phase {
-            Phase::Recovering(recovery) => &mut recovery.log,
-            Phase::Member(member) => member.consensus.log_mut(),
-        }
-    }
+fn stored_head(head: &Head, membership: &Membership) -> Bytes {
+    Checkpoint::wrap(membership, &head.encode())
+}
+
+fn send(cx: &mut Context, to: NodeId, shard: ShardId, message: ReplicaMessage) {
+    cx.send(to, Peer::Replica(shard, message));
 }

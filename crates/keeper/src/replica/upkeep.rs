@@ -1,17 +1,15 @@
 //! A replica's background work: checkpoints, log compaction and the scrub.
 
-use std::time::Duration;
-
 use rand::Rng;
 use twinrun_proto::Moment;
 use twinrun_proto::disk::{Damaged, Scan};
+use twinrun_replication::Replicator;
+use twinrun_shard::{Machine, Sum};
 
-use super::log::Log;
+use super::timing::SCRUB_PACE;
 use crate::lane::Context;
-use crate::machine::{Machine, Sum};
 
-/// The scrub reads a piece of a chunk this often, so that no turn of its lane gets much longer.
-const SCRUB_PACE: Duration = Duration::from_millis(2);
+/// The scrub reads a chunk in this many pieces.
 const PIECES: usize = 8;
 
 struct Scrub {
@@ -21,6 +19,8 @@ struct Scrub {
 }
 
 pub struct Upkeep {
+    /// The index of the last checkpoint begun.
+    checkpointed: u64,
     checkpoint_at: Moment,
     /// Scales both triggers, so that shards and replicas do not all checkpoint at once.
     jitter: f64,
@@ -29,35 +29,33 @@ pub struct Upkeep {
 }
 
 impl Upkeep {
-    pub fn new(cx: &mut Context) -> Self {
+    pub fn new(cx: &mut Context, checkpointed: u64) -> Self {
         let (tuning, jitter) = (&cx.config.tuning, cx.rng.random_range(0.25..1.0));
         let checkpoint_at = cx.now.moment + tuning.checkpoint_interval.mul_f64(jitter);
         let scrub_at = cx.now.moment + tuning.scrub_interval.mul_f64(cx.rng.random_range(0.1..1.0));
-        Self { checkpoint_at, jitter, scrub: None, scrub_at }
+        Self { checkpointed, checkpoint_at, jitter, scrub: None, scrub_at }
     }
 
     pub fn scrub_now(&mut self) {
         self.scrub_at = Moment::default();
     }
 
-    /// The log keeps every entry after `needed_after`.
-    pub fn checkpoint(
-        &mut self,
-        cx: &mut Context,
-        machine: &mut Machine,
-        log: &mut Log,
-        needed_after: u64,
-    ) {
+    pub fn checkpoint(&mut self, cx: &mut Context, machine: &mut Machine, log: &mut Replicator) {
         if machine.tables.store.is_saving() {
             return;
         }
         let (tuning, head) = (&cx.config.tuning, *machine.head());
-        log.compact(machine.checkpointed().min(needed_after), tuning.retained_log_bytes);
-        let logged = log.bytes_between(machine.checkpointed(), head.index());
+        log.compact(cx.now.moment, self.checkpointed, tuning.retained_log_bytes, !cx.is_disk_full);
+        let log = log.log();
+        let logged = log.bytes_between(self.checkpointed, head.index());
         let is_due = cx.now.moment >= self.checkpoint_at
             || logged as f64 >= tuning.checkpoint_bytes as f64 * self.jitter;
-        if is_due && head.index() > machine.checkpointed() {
-            machine.checkpoint();
+        if is_due
+            && head.index() > self.checkpointed
+            && let Some(membership) = log.membership_at(head.index())
+        {
+            machine.tables.store.checkpoint(super::stored_head(&head, membership));
+            self.checkpointed = head.index();
             self.jitter = cx.rng.random_range(0.75..1.0);
             self.checkpoint_at = cx.now.moment + tuning.checkpoint_interval.mul_f64(self.jitter);
         }

@@ -31,8 +31,8 @@ fn check_return(view: &View, known: &Node, node: &Node) -> Result<(), String> {
     if known.role != node.role {
         return Err(format!("{name} has joined before in another role: choose another name"));
     }
-    let shards = view.placement.values().filter(|place| place.seats.contains(&node.id()));
-    let mut peers = shards.flat_map(|place| &place.seats).filter_map(|id| view.nodes.get(id));
+    let shards = view.placement.values().filter(|place| place.is_held_by(node.id()));
+    let mut peers = shards.flat_map(|place| place.holders()).filter_map(|id| view.nodes.get(&id));
     match peers.find(|peer| peer.name != *name && peer.machine == node.machine) {
         Some(peer) if known.machine != node.machine => {
             Err(format!("{name} cannot move to the machine of {}: they share a shard", peer.name))
@@ -46,12 +46,11 @@ pub fn remove(view: &mut View, name: &str, at: Timestamp) -> Result<(), String> 
     if view.nodes.get(&id).is_none_or(|node| node.name != name) {
         return Ok(());
     }
-    if view.placement.values().any(|place| place.seats.contains(&id)) {
-        return Err(format!("{name} still holds shards: drain it first"));
-    }
-    // The replica that it succeeds has left its group, and only that move lets it be replaced.
-    if view.placement.values().any(|place| place.successor == Some(id)) {
+    if view.placement.values().any(|place| place.joining.contains(&id)) {
         return Err(format!("a shard is moving to {name}: drain it first"));
+    }
+    if view.placement.values().any(|place| place.is_held_by(id)) {
+        return Err(format!("{name} still holds shards: drain it first"));
     }
     view.draining.remove(&id);
     if view.nodes.remove(&id).is_some_and(|node| node.role == Role::Worker) {

@@ -5,8 +5,8 @@
 
 mod builds;
 mod members;
+mod placement;
 mod quarantine;
-mod seats;
 mod splits;
 #[cfg(test)]
 mod tests;
@@ -39,16 +39,11 @@ pub fn apply(view: &mut View, change: &Change, at: Timestamp) -> Result<(), Stri
         Change::ActivateBuild(build) => builds::activate(view, *build),
         Change::TryBuild(trial) => builds::start_trial(view, *trial),
         Change::RollBack(build) => builds::roll_back(view, *build),
-        Change::Drain { keeper, is_draining } => seats::drain(view, keeper, *is_draining),
+        Change::Drain { keeper, is_draining } => placement::drain(view, keeper, *is_draining),
         Change::Split { shard, offset } => splits::begin(view, *shard, *offset),
         Change::FinishSplit(child) => splits::finish(view, *child),
-        Change::Vacate { at, to } => seats::vacate(view, *at, *to),
-        Change::Reseat { at, to } => seats::reseat(view, *at, *to),
-        Change::Filled(at) => seats::filled(view, *at),
-        Change::Resign { at, to } => seats::resign(view, *at, *to),
-        Change::Stay(at) => seats::stay(view, *at),
-        Change::Prepare { at, to } => seats::prepare(view, *at, *to),
-        Change::Dismiss { shard, to } => seats::dismiss(view, *shard, *to),
-        Change::Prefer(at) => seats::prefer(view, *at),
+        Change::Move { at, from, to } => placement::begin_move(view, *at, *from, *to),
+        Change::Settle(at) => placement::settle(view, *at),
+        Change::Prefer { at, keeper } => placement::prefer(view, *at, *keeper),
     }
 }

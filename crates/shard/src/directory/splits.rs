@@ -20,13 +20,10 @@ pub fn begin(view: &mut View, parent: ShardId, offset: u16) -> Result<(), String
         1 => format!("shard {parent} has only one slot"),
         _ => format!("shard {parent} cannot split at slot {offset}"),
     })?;
-    let mut keepers = view.placement[&parent].seats;
+    let mut keepers = view.placement[&parent].replicas;
     // Another keeper leads it, so the load is shared at once.
     keepers.rotate_left(1 + usize::from(child.0) % 2);
-    view.placement.insert(
-        child,
-        Placement { seats: keepers, since: [0; 3], preferred: 0, filling: None, successor: None },
-    );
+    view.placement.insert(child, Placement::new(keepers));
     view.splitting = Some(Sealed::new(Split { parent, child, offset }));
     Ok(())
 }

@@ -4,7 +4,7 @@ use twinrun_proto::evidence::{Charge, Evidence, Testimony};
 use twinrun_proto::outcome::{AttemptId, Execution, Member};
 use twinrun_proto::request::{Origin, Request};
 use twinrun_proto::version::Versions;
-use twinrun_proto::view::{Change, Node, Role, Seat, Shape, Trial, Trust, View};
+use twinrun_proto::view::{Change, Node, Role, Shape, ShardEpoch, Trial, Trust, View};
 use twinrun_proto::{BuildId, MachineId, NodeId, Seal, ShardId, Timestamp};
 
 use super::apply;
@@ -230,25 +230,24 @@ fn restarting_the_workers_deploys_a_build_unless_one_was_chosen() {
 fn a_keeper_that_a_shard_is_moving_to_cannot_be_removed() {
     let mut directory = Directory::new(0);
     directory.accept(Change::Join(node("k3", Role::Keeper, None)));
-    let shard = ShardId(0);
-    let at = Seat { shard, epoch: directory.view.placement[&shard].epoch(), seat: 1 };
-    directory.accept(Change::Vacate { at, to: NodeId::of("k3") });
+    let at = ShardEpoch { shard: ShardId(0), epoch: 0 };
+    directory.accept(Change::Move { at, from: NodeId::of("k1"), to: NodeId::of("k3") });
     directory.refuse(Change::Remove("k3".into()), "a shard is moving to k3");
 }
 
 #[test]
-fn a_holder_that_has_stayed_is_not_unseated_by_a_late_resignation() {
+fn a_holder_that_has_stayed_is_not_dismissed_by_late_news_of_the_move() {
     let mut directory = Directory::new(0);
     directory.accept(Change::Join(node("k3", Role::Keeper, None)));
-    let (shard, to) = (ShardId(0), NodeId::of("k3"));
-    let before = directory.view.placement[&shard];
-    let at = Seat { shard, epoch: before.epoch(), seat: 1 };
-    directory.accept(Change::Vacate { at, to });
-    directory.accept(Change::Stay(Seat { seat: 2, ..at }));
-    assert!(directory.view.placement[&shard].is_vacating(1));
-    directory.accept(Change::Stay(at));
-    directory.refuse(Change::Resign { at, to }, "not being vacated");
-    directory.accept(Change::Filled(at));
+    let (shard, [old, new]) = (ShardId(0), ["k1", "k3"].map(NodeId::of));
+    let mut before = directory.view.placement[&shard].clone();
+    let at = |epoch| ShardEpoch { shard, epoch };
+    directory.accept(Change::Move { at: at(0), from: old, to: new });
+    directory.accept(Change::Move { at: at(1), from: new, to: old });
+    directory.refuse(Change::Settle(at(1)), "has changed since");
+    assert!([old, new].iter().all(|it| directory.view.placement[&shard].is_held_by(*it)));
+    directory.accept(Change::Settle(at(2)));
+    (before.epoch, before.has_started) = (2, true);
     assert_eq!(directory.view.placement[&shard], before);
 }
 

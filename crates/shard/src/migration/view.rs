@@ -52,9 +52,10 @@ fn node(released::Node { name, role, address, machine, zone, build }: released::
     Node { name, role, address, machine, zone, build, versions }
 }
 
+/// A move that had not reached its new keeper is dropped, and the balancer plans it again.
 fn placement(old: released::Placement) -> Placement {
-    let released::Placement { seats, since, preferred, filling, successor } = old;
-    Placement { seats, since, preferred, filling, successor }
+    let released::Placement { seats, since: _, preferred, filling: _, successor: _ } = old;
+    Placement { preferred, ..Placement::new(seats) }
 }
 
 fn standing(old: released::Standing) -> Standing {

@@ -49,7 +49,7 @@ fn a_damaged_log_is_part_of_a_state_that_it_once_had() {
     let mut next = 1;
     for term in 1..300 {
         let change = match rng.random_range(0..20) {
-            0 => LogWrite::Ballot(Ballot { term, vote: 1 }),
+            0 => LogWrite::Ballot(Ballot { term, disk: 1 }),
             1 if next > 50 => LogWrite::Compact(next - 50),
             choice => {
                 // Some appends replace a tail, which a log with a hole in it would bring back.

@@ -85,7 +85,7 @@ proptest! {
                     let indexes = end.saturating_sub(replacing).max(first)..;
                     LogWrite::Append(indexes.zip(sizes).map(|(i, n)| entry(i, term, n)).collect())
                 }
-                Step::Vote(vote) => LogWrite::Ballot(Ballot { term, vote }),
+                Step::Vote(vote) => LogWrite::Ballot(Ballot { term, disk: vote }),
                 Step::Compact { keeping } => LogWrite::Compact(end - 1 - keeping),
                 Step::Clear => LogWrite::Clear,
                 Step::Remove => {
@@ -146,7 +146,7 @@ fn a_ticket_waits_for_its_sync_and_then_wakes_the_lane() {
 fn a_quiet_shard_does_not_hold_on_to_old_segments() {
     let dir = tempfile::tempdir().unwrap();
     let mut disk = lane(dir.path());
-    let ballot = Ballot { term: 3, vote: 2 };
+    let ballot = Ballot { term: 3, disk: 2 };
     let mut quiet = ModelLog { ballot, entries: Vec::new() };
     write(&mut *disk, SHARD, LogWrite::Ballot(ballot));
     for index in 1..=200 {

@@ -14,7 +14,7 @@ use twinrun_proto::client::{Ask, Call, Reply, ToClient};
 use twinrun_proto::effect::{Claim, ClaimReport, EffectKey, Fate, Token};
 use twinrun_proto::history::{Standing, StandingAsk, StandingReply};
 use twinrun_proto::outcome::AttemptId;
-use twinrun_proto::proof::{Place, Proof, Proven, Statement, Verdict};
+use twinrun_proto::proof::{Place, Proof, Proven, Statement};
 use twinrun_proto::request::{Origin, Request};
 use twinrun_proto::view::{Role, Shape, View};
 use twinrun_proto::worker::{Dispatch, FromWorker, Pong, Run, Stamp, StepSpec, ToWorker};
@@ -192,8 +192,8 @@ impl Link {
             trace: None,
         };
         let place = Place { shard: SHARD, term: 1, index: number };
-        let verdicts = [1, 2].map(|keeper| Verdict::new(NodeId(keeper), place, statement.seal()));
-        let claim = Proven { statement, proof: Proof { place, verdicts } };
+        let proof = Proof::of(place, [1, 2].map(NodeId), statement.seal());
+        let claim = Proven { statement, proof };
         self.sender.send(&ToWorker::Claim(claim.clone()));
         claim
     }

@@ -66,7 +66,8 @@ async fn grow(script: &Script<'_>, newcomers: &[String]) -> anyhow::Result<Durat
 }
 
 fn has_grown(view: &View) -> bool {
-    let holds_a_shard = |keeper| view.slots.shards().any(|it| view.replicas(it).contains(&keeper));
+    let holds_a_shard =
+        |keeper| view.slots.shards().any(|it| view.placement[&it].is_held_by(keeper));
     let at_work = view.with_role(Role::Keeper).filter(|(keeper, _)| holds_a_shard(*keeper));
     at_work.count() >= KEEPERS && usize::from(view.slots.count()) >= KEEPERS
 }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use twinrun_proto::ShardId;
 use twinrun_proto::view::Placement;
+use twinrun_proto::{NodeId, ShardId};
 use twinrun_sim::{Cluster, Failure, Host, Plan};
 
 use crate::{SECOND, SEEDS, count, deposit, slow_disk};
@@ -20,14 +20,23 @@ fn stocked(seed: u64, keepers: usize) -> Cluster {
 }
 
 fn placement(cluster: &Cluster) -> Placement {
-    cluster.views().max_by_key(|view| view.version).unwrap().placement[&ShardId(0)]
+    cluster.views().max_by_key(|view| view.version).unwrap().placement[&ShardId(0)].clone()
 }
 
-/// Drains the keeper in seat 1, and returns the four keepers once the last has begun to copy.
+/// The directory moves too, and is so small that it goes first.
+fn is_changing_hands(cluster: &Cluster) -> bool {
+    count(cluster, "a voter is demoted") >= 2
+}
+
+fn has_left(cluster: &Cluster, keeper: &str) -> bool {
+    !placement(cluster).is_held_by(NodeId::of(keeper))
+}
+
+/// Drains the second keeper, and returns the four keepers once the last has begun to copy.
 fn begin_slow_move(cluster: &mut Cluster) -> [Host; 4] {
     let keepers: [Host; 4] = cluster.keepers().try_into().unwrap();
     cluster.evacuate(keepers[1], true);
-    assert!(cluster.run_until(10 * SECOND, |cluster| placement(cluster).successor.is_some()));
+    assert!(cluster.run_until(10 * SECOND, |cluster| placement(cluster).is_moving()));
     cluster.inject(keepers[3], slow_disk(4000));
     keepers
 }
@@ -42,33 +51,29 @@ fn a_shard_outlives_a_crash_while_it_is_being_copied() -> Result<(), Failure> {
         cluster.kill(crashed);
         assert_eq!(deposit(&mut cluster, 1), Some(201), "seed {seed}");
 
-        let before = placement(&cluster).seats;
+        assert!(placement(&cluster).is_moving());
         cluster.restart(crashed);
         cluster.clear_faults(successor);
-        assert!(cluster.run_until(20 * SECOND, |cluster| placement(cluster).seats != before));
+        assert!(cluster.run_until(20 * SECOND, |cluster| has_left(cluster, "keeper-1")));
         cluster.audit()
     })
 }
 
 #[test]
-fn an_understudy_fills_its_seat_without_another_copy() -> Result<(), Failure> {
+fn a_learner_becomes_a_voter_without_another_copy() -> Result<(), Failure> {
     (0..SEEDS).try_for_each(|seed| {
         let mut cluster = stocked(seed, 4);
         let [first, leaving, _, successor] = cluster.keepers().try_into().unwrap();
         cluster.evacuate(leaving, true);
-        let (holder, mut balance, mut copies) = (placement(&cluster).seats[1], 200, 0);
-        // The seat may be vacated and taken within one deposit.
-        while let now = placement(&cluster)
-            && !now.is_vacating(1)
-            && now.seats[1] == holder
-        {
-            copies = count(&cluster, "a snapshot is installed");
+        let mut balance = 200;
+        while !is_changing_hands(&cluster) {
             balance += 1;
             assert_eq!(deposit(&mut cluster, 1), Some(balance));
             assert!(balance < 5000, "the move never begins");
         }
+        let copies = count(&cluster, "a snapshot is installed");
         cluster.run_for(SECOND / 5);
-        assert!(cluster.is_ready(successor) && placement(&cluster).successor.is_none());
+        assert!(cluster.is_ready(successor) && has_left(&cluster, "keeper-1"));
         assert_eq!(count(&cluster, "a snapshot is installed"), copies);
         cluster.kill(first);
         assert_eq!(deposit(&mut cluster, 1), Some(balance + 1));
@@ -77,30 +82,32 @@ fn an_understudy_fills_its_seat_without_another_copy() -> Result<(), Failure> {
 }
 
 #[test]
-fn a_holder_stays_if_a_peer_dies_just_as_its_understudy_is_prepared() -> Result<(), Failure> {
+fn a_holder_stays_if_a_peer_dies_just_as_its_successor_is_ready() -> Result<(), Failure> {
     (0..SEEDS).try_for_each(|seed| {
         let mut cluster = stocked(seed, 4);
         let [_, leaving, peer, _] = cluster.keepers().try_into().unwrap();
         cluster.evacuate(leaving, true);
-        assert!(cluster.run_until(20 * SECOND, |cluster| placement(cluster).is_vacating(1)));
+        assert!(cluster.run_until(20 * SECOND, is_changing_hands));
         cluster.kill(peer);
         cluster.run_for(3 * SECOND);
-        assert!(count(&cluster, "a replica keeps its seat, as a peer is away or behind") > 0);
+        assert!(count(&cluster, "a demotion is taken back") > 0);
         assert_eq!(deposit(&mut cluster, 1), Some(201));
         cluster.audit()
     })
 }
 
 #[test]
-fn a_drain_that_is_taken_back_dismisses_the_understudy() -> Result<(), Failure> {
+fn a_drain_that_is_taken_back_dismisses_the_learner() -> Result<(), Failure> {
     let mut cluster = stocked(0, 4);
     let before = placement(&cluster);
     let leaving = cluster.keepers()[1];
     cluster.evacuate(leaving, true);
-    assert!(cluster.run_until(10 * SECOND, |cluster| placement(cluster).understudy().is_some()));
+    assert!(cluster.run_until(10 * SECOND, |cluster| placement(cluster).is_moving()));
+    // The copy takes over a second this way, and so outlasts the balancer's next turn.
+    cluster.set_latency(Duration::from_millis(40));
     cluster.evacuate(leaving, false);
     cluster.run_for(5 * SECOND);
-    assert_eq!(placement(&cluster), before);
+    assert_eq!(placement(&cluster), Placement { epoch: 2, ..before });
     cluster.audit()
 }
 
@@ -133,7 +140,11 @@ fn one_snapshot_is_enough_although_the_log_moves_on_during_the_copy() -> Result<
         cluster.set_disk_full(wiped, false);
         cluster.run_for(3 * SECOND);
         assert!(cluster.is_ready(wiped));
-        assert_eq!(count(&cluster, "a replica is behind its leader's log"), 0);
+        assert_eq!(
+            count(&cluster, "a snapshot is installed"),
+            2,
+            "the shard's and the directory's"
+        );
         cluster.audit()
     })
 }
@@ -143,11 +154,11 @@ fn all_three_holders_of_an_idle_shard_can_be_drained_at_once() -> Result<(), Fai
     // Few orders of events leave the leader without an heir.
     (0..60).try_for_each(|seed| {
         let mut cluster = stocked(seed, 6);
-        let before = placement(&cluster).seats;
+        let before = placement(&cluster).replicas;
         let holders = cluster.keepers().into_iter().take(3);
         holders.for_each(|holder| cluster.evacuate(holder, true));
         let has_moved =
-            |cluster: &Cluster| placement(cluster).seats.iter().all(|it| !before.contains(it));
+            |cluster: &Cluster| placement(cluster).holders().all(|it| !before.contains(&it));
         assert!(cluster.run_until(60 * SECOND, has_moved), "seed {seed}");
         assert_eq!(deposit(&mut cluster, 1), Some(201));
         cluster.audit()

@@ -56,23 +56,23 @@ fn an_acknowledgement_claims_more_than_its_follower_holds() -> Result<(), Failur
         assert_eq!(deposit(cluster, 10), Some(110));
         let mut is_armed = true;
         cluster.tamper(move |from, _, message| {
-            if let Some(raft) = message.pointer_mut("/Replica/1/Raft")
+            if let Some(ack) = message.pointer_mut("/Replica/1/Log/message/body/Ack/1/Accepted")
                 && from == misread
-                && raft["kind"] == "AppendResponse"
                 && std::mem::take(&mut is_armed)
             {
-                raft["mark"]["index"] = (raft["mark"]["index"].as_u64().unwrap() + 1).into();
+                for index in ["received", "durable"] {
+                    ack[index] = (ack[index].as_u64().unwrap() + 1).into();
+                }
             }
         });
         cluster.run_for(4 * MOMENT);
         cluster.calm_down();
 
-        // It refuses heartbeats, and with nothing more to append the leader sends it nothing else.
         cluster.run_for(2 * SECOND);
-        let refused = count(cluster, "a Raft message is refused");
+        let refused = count(cluster, "a replica's message fails its seal");
         assert!(refused > 0);
         cluster.run_for(2 * SECOND);
-        assert_eq!(count(cluster, "a Raft message is refused"), refused);
+        assert_eq!(count(cluster, "a replica's message fails its seal"), refused);
     })
 }
 
@@ -98,8 +98,8 @@ fn an_announcement_of_a_leader_comes_with_too_high_a_term() -> Result<(), Failur
     // This move needs the outsider's census to reach the leader that has taken office since.
     cluster.evacuate(leaving, true);
     cluster.run_for(10 * SECOND);
-    let seats = cluster.views().next().unwrap().placement[&ShardId::DIRECTORY].seats;
-    assert!(seats.contains(&NodeId::of("keeper-2")));
+    let replicas = cluster.views().next().unwrap().placement[&ShardId::DIRECTORY].replicas;
+    assert!(replicas.contains(&NodeId::of("keeper-2")));
     cluster.audit()
 }
 
@@ -146,11 +146,11 @@ fn a_candidate_seems_to_hold_more_than_it_does() -> Result<(), Failure> {
             cluster.block(&[leader], &[stale]);
             assert_eq!(deposit(cluster, 10), Some(110));
             cluster.tamper(move |from, _, message| {
-                if let Some(raft) = message.pointer_mut("/Replica/1/Raft")
+                if let Some(last) =
+                    message.pointer_mut("/Replica/1/Log/message/body/RequestVote/last")
                     && from == stale
-                    && (raft["kind"] == "PreVote" || raft["kind"] == "Vote")
                 {
-                    raft["mark"]["index"] = (raft["mark"]["index"].as_u64().unwrap() ^ 4096).into();
+                    last["index"] = (last["index"].as_u64().unwrap() ^ 4096).into();
                 }
             });
             cluster.isolate(&[leader]);
@@ -182,7 +182,7 @@ fn a_lane_believes_in_a_leader_that_never_was() -> Result<(), Failure> {
     cluster.calm_down();
     cluster.evacuate(director, true);
     cluster.run_for(20 * SECOND);
-    let seats = cluster.views().next().unwrap().placement[&ShardId::DIRECTORY].seats;
-    assert!(seats.contains(&NodeId::of("keeper-2")));
+    let replicas = cluster.views().next().unwrap().placement[&ShardId::DIRECTORY].replicas;
+    assert!(replicas.contains(&NodeId::of("keeper-2")));
     cluster.audit()
 }

@@ -1,0 +1,206 @@
+//! Decides where shards and their leaders should be. It runs beside the directory's leader.
+//!
+//! It only says what it wants. Each shard's leader changes its voters when that is safe.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use twinrun_proto::view::{Change, View};
+use twinrun_proto::{Moment, NodeId, ShardId};
+
+use super::survey::{Survey, Weights};
+use super::{leaders, replicas};
+
+/// A keeper that has not reported for this long is not counted on.
+const FRESH: Duration = Duration::from_millis(2500);
+/// A shard is taken to be at least this busy, a second, so that noise moves nothing.
+const IDLE_LOAD: f64 = 1000.0;
+/// Replicas are placed by the median of this many seconds' loads, so that a burst moves no data.
+const REPLICA_HISTORY: usize = 300;
+/// Leaders cost little to move, but a new one takes some seconds to report its true load.
+const LEADER_HISTORY: usize = 20;
+/// When load starts or stops, shards report it a turn apart. So leaders move only after so many.
+const UNEVEN_TURNS: u32 = 3;
+
+/// What a keeper says of itself, every second.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Census {
+    pub is_fit: bool,
+    /// The shards in which it votes.
+    pub voting: BTreeSet<ShardId>,
+    /// The shards that it leads, with the work that each finishes in a second.
+    pub leads: BTreeMap<ShardId, u32>,
+}
+
+pub struct Balancer {
+    since: Moment,
+    planned_at: Moment,
+    censuses: BTreeMap<NodeId, (Census, Moment)>,
+    /// Each shard's load at every turn, oldest first.
+    history: BTreeMap<ShardId, VecDeque<u32>>,
+    /// For how many turns on end some leader has been worth moving.
+    uneven_turns: u32,
+}
+
+impl Balancer {
+    pub fn new(now: Moment) -> Self {
+        let (censuses, history, uneven_turns) = Default::default();
+        Self { since: now, planned_at: now, censuses, history, uneven_turns }
+    }
+
+    /// Whether it has missed its turns, and so cannot tell a silent keeper from its own pause.
+    pub fn has_lapsed(&self, now: Moment) -> bool {
+        now - self.planned_at > FRESH
+    }
+
+    pub fn record(&mut self, now: Moment, from: NodeId, census: Census) {
+        self.censuses.insert(from, (census, now));
+    }
+
+    /// `dead_after` is how long a keeper may be silent before its shards are given to others.
+    pub fn plan(&mut self, now: Moment, view: &View, dead_after: Duration) -> Vec<Change> {
+        self.planned_at = now;
+        self.censuses.retain(|node, _| view.nodes.contains_key(node));
+        self.record_loads(now);
+        let silence = |node: &NodeId| now - self.censuses.get(node).map_or(self.since, |it| it.1);
+        let holders = view.placement.values().flat_map(|placement| placement.holders());
+        // One that an operator drains is given up as soon as it falls silent.
+        let is_dead = |node: &NodeId| {
+            silence(node) > if view.draining.contains(node) { FRESH } else { dead_after }
+        };
+        let fresh = self.censuses.iter().filter(|(node, _)| silence(node) < FRESH);
+        let mut survey = Survey {
+            view,
+            placements: view.placement.clone(),
+            censuses: fresh.map(|(node, (census, _))| (*node, census)).collect(),
+            silent: holders.clone().filter(|node| silence(node) > FRESH).collect(),
+            dead: holders.filter(is_dead).collect(),
+        };
+        let mut changes = replicas::plan(&mut survey, &self.weights(view, REPLICA_HISTORY));
+        let handovers = leaders::plan(&survey, &self.weights(view, LEADER_HISTORY));
+        self.uneven_turns = if handovers.is_empty() { 0 } else { self.uneven_turns + 1 };
+        if self.uneven_turns >= UNEVEN_TURNS {
+            changes.extend(handovers);
+        }
+        changes
+    }
+
+    fn record_loads(&mut self, now: Moment) {
+        let fresh = self.censuses.values().filter(|(_, heard)| now - *heard < FRESH);
+        for (shard, load) in fresh.flat_map(|(census, _)| &census.leads) {
+            let history = self.history.entry(*shard).or_default();
+            if history.len() == REPLICA_HISTORY {
+                history.pop_front();
+            }
+            history.push_back(*load);
+        }
+    }
+
+    fn weights(&self, view: &View, seconds: usize) -> Weights {
+        let weigh = |&shard: &ShardId| {
+            let load = self.history.get(&shard).map_or(0, |it| median(it, seconds));
+            (shard, if shard == ShardId::DIRECTORY { 0.0 } else { f64::from(load) + IDLE_LOAD })
+        };
+        view.placement.keys().map(weigh).collect()
+    }
+}
+
+fn median(history: &VecDeque<u32>, seconds: usize) -> u32 {
+    let mut latest: Vec<_> = history.iter().rev().take(seconds).copied().collect();
+    latest.sort_unstable();
+    latest[latest.len() / 2]
+}
+
+#[cfg(test)]
+mod tests {
+    use twinrun_proto::Timestamp;
+    use twinrun_proto::view::{Node, Role, Shape, ShardEpoch};
+
+    use super::*;
+
+    /// Keepers that do at once whatever the balancer wants.
+    struct Rig {
+        balancer: Balancer,
+        view: View,
+        dead: Vec<NodeId>,
+    }
+
+    fn keeper(number: usize) -> Node {
+        Node::named(&format!("keeper-{number}"), Role::Keeper)
+    }
+
+    impl Rig {
+        fn new(founders: usize, keepers: usize, shards: u16) -> Self {
+            let mut view =
+                View::founding(Shape { copies: 3, shards }, (0..founders).map(keeper).collect());
+            view.nodes.extend((founders..keepers).map(|it| (keeper(it).id(), keeper(it))));
+            Self { balancer: Balancer::new(Moment::default()), view, dead: Vec::new() }
+        }
+
+        /// Reports for some seconds that shard 0 has this load, and counts the replicas moved.
+        fn run(&mut self, seconds: u32, load: u32) -> usize {
+            let Self { balancer, view, dead } = self;
+            let mut moves = 0;
+            for _ in 0..seconds {
+                let now = balancer.planned_at + Duration::from_secs(1);
+                for &node in view.nodes.keys().filter(|node| !dead.contains(node)) {
+                    let held = view.placement.iter().filter(|(_, it)| it.replicas.contains(&node));
+                    let led = held.clone().filter(|(_, it)| it.preferred_node() == node);
+                    let leads = led.map(|(shard, _)| (*shard, load * u32::from(shard.0 == 0)));
+                    let voting = held.map(|(shard, _)| *shard).collect();
+                    balancer.record(
+                        now,
+                        node,
+                        Census { is_fit: true, voting, leads: leads.collect() },
+                    );
+                }
+                let settle = |(&shard, it): (_, &twinrun_proto::view::Placement)| {
+                    Change::Settle(ShardEpoch { shard, epoch: it.epoch })
+                };
+                let mut changes: Vec<_> = view.placement.iter().map(settle).collect();
+                changes.extend(balancer.plan(now, view, Duration::from_secs(120)));
+                for change in changes {
+                    moves += usize::from(matches!(change, Change::Move { .. }));
+                    twinrun_shard::directory::apply(view, &change, Timestamp::default()).unwrap();
+                }
+            }
+            moves
+        }
+
+        fn leaders_of(&self, node: NodeId) -> usize {
+            let shards = self.view.slots.shards();
+            shards.filter(|shard| self.view.placement[shard].preferred_node() == node).count()
+        }
+    }
+
+    #[test]
+    fn a_lasting_load_moves_replicas_and_a_burst_does_not() {
+        let mut rig = Rig::new(6, 6, 12);
+        assert_eq!(rig.run(300, 0), 0);
+        assert_eq!(rig.run(120, 20_000), 0);
+        assert!(rig.run(60, 20_000) > 0);
+    }
+
+    #[test]
+    fn leaders_end_up_evenly_spread_over_any_number_of_keepers() {
+        for (shards, keepers) in [12, 24].into_iter().flat_map(|it| (3..=24).map(move |n| (it, n)))
+        {
+            let mut rig = Rig::new(3, keepers, shards);
+            rig.run(90, 0);
+            let led: Vec<_> = rig.view.nodes.keys().map(|node| rig.leaders_of(*node)).collect();
+            let spread = led.iter().max().unwrap() - led.iter().min().unwrap();
+            assert!(spread <= 1, "{shards} shards on {keepers} keepers: {led:?}");
+            assert_eq!(rig.run(30, 0), 0, "{shards} shards on {keepers} keepers never settle");
+        }
+    }
+
+    #[test]
+    fn a_dead_keeper_is_drained_although_another_is_dead_too() {
+        let mut rig = Rig::new(6, 6, 12);
+        rig.dead = vec![keeper(0).id(), keeper(1).id()];
+        rig.view.draining.insert(rig.dead[0]);
+        rig.run(20, 0);
+        assert!(rig.view.placement.values().all(|it| !it.is_held_by(rig.dead[0])));
+    }
+}

@@ -1,0 +1,164 @@
+//! Which replicas to move. In order of urgency: a shard whose keeper is dead or draining gets
+//! another, replicas spread over zones, and load evens out.
+
+use std::collections::BTreeSet;
+
+use twinrun_proto::view::{Change, Placement};
+use twinrun_proto::{NodeId, ShardId};
+
+use super::leaders;
+use super::survey::{Loads, Survey, WORTHWHILE, Weights};
+
+/// How many shards may be moving in the whole cluster. Each keeper takes in one at a time.
+const MOVING: usize = 4;
+/// No replica moves between two keepers whose loads are both within this share of the mean.
+const TOLERANCE: f64 = 0.25;
+
+#[derive(Clone, Copy)]
+struct Move {
+    shard: ShardId,
+    from: NodeId,
+    to: NodeId,
+}
+
+/// What speaks for a move. The greater is the better.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+struct Merit {
+    is_needed: bool,
+    zones_gained: isize,
+    /// How much it narrows the gap between the two keepers, in units of the shard's weight.
+    evenness: f64,
+}
+
+pub fn plan(survey: &mut Survey, weights: &Weights) -> Vec<Change> {
+    let mut changes = Vec::new();
+    loop {
+        let planner = Planner::new(survey, weights);
+        let Some(Move { shard, from, to }) = planner.reversal().or_else(|| planner.best()) else {
+            return changes;
+        };
+        changes.push(Change::Move { at: survey.epoch(shard), from, to });
+        survey.placements.entry(shard).and_modify(|placement| placement.replace(from, to));
+    }
+}
+
+struct Planner<'a> {
+    survey: &'a Survey<'a>,
+    weights: &'a Weights,
+    /// By the replicas that each keeper holds, and by those that it leads.
+    loads: Loads,
+    led: Loads,
+}
+
+impl<'a> Planner<'a> {
+    fn new(survey: &'a Survey, weights: &'a Weights) -> Self {
+        let loads = survey.loads(weights, |it| it.replicas.to_vec());
+        Self { survey, weights, loads, led: survey.loads(weights, |it| vec![it.preferred_node()]) }
+    }
+
+    /// Calls off a move whose new keeper has failed, or whose reason has passed.
+    fn reversal(&self) -> Option<Move> {
+        let survey = self.survey;
+        self.unplanned().find_map(|(shard, placement)| {
+            let from = *placement.joining.iter().find(|it| !survey.votes(**it, shard))?;
+            let to = *placement.leaving.iter().find(|it| survey.votes(**it, shard))?;
+            let back = Move { shard, from, to };
+            let Merit { is_needed, zones_gained, evenness } = self.merit(back);
+            let is_even =
+                evenness >= 0.0 && !self.could_lead(shard, from) || self.weights[&shard] == 0.0;
+            let is_pointless = survey.is_available(to) && (zones_gained, is_even) > (0, false);
+            ((is_needed || is_pointless) && self.is_apart(back)).then_some(back)
+        })
+    }
+
+    fn best(&self) -> Option<Move> {
+        let survey = self.survey;
+        // A shard that has no leader copies nothing, and must not hold up the others.
+        let moving = survey.placements.iter().filter(|(shard, placement)| {
+            !placement.joining.is_empty() && survey.has_leader(**shard)
+        });
+        if moving.clone().count() >= MOVING {
+            return None;
+        }
+        let busy: BTreeSet<_> = moving.flat_map(|(_, placement)| &placement.joining).collect();
+        let targets: Vec<_> = survey.available().filter(|it| !busy.contains(it)).collect();
+        let mean = self.loads.total() / survey.available().count() as f64;
+        let excess = |keeper| self.loads.on(keeper) / mean - 1.0;
+
+        // When no chain of hand-overs evens out the leaders, a replica may have to move first.
+        let is_at_rest = survey.placements.iter().all(|(shard, it)| survey.is_whole(*shard, it));
+        let is_stuck = is_at_rest && leaders::plan(survey, self.weights).is_empty();
+
+        let mut best: Option<(Merit, Move)> = None;
+        for (shard, placement) in self.unplanned() {
+            let is_whole = survey.is_whole(shard, placement);
+            for from in placement.replicas.into_iter().filter(|it| self.may_leave(shard, *it)) {
+                for candidate in targets.iter().map(|&to| Move { shard, from, to }) {
+                    let merit = self.merit(candidate);
+                    let evens = merit.zones_gained == 0
+                        && from != placement.preferred_node()
+                        && (merit.evenness > WORTHWHILE
+                            && excess(from).max(-excess(candidate.to)) > TOLERANCE
+                            || merit.evenness >= -1.0
+                                && is_stuck
+                                && self.could_lead(shard, candidate.to));
+                    if (merit.is_needed || is_whole && (merit.zones_gained > 0 || evens))
+                        && best.is_none_or(|(best, _)| merit > best)
+                        && self.is_apart(candidate)
+                    {
+                        best = Some((merit, candidate));
+                    }
+                }
+            }
+        }
+        best.map(|(_, best)| best)
+    }
+
+    fn unplanned(&self) -> impl Iterator<Item = (ShardId, &Placement)> {
+        let placements = self.survey.placements.iter().map(|(shard, it)| (*shard, it));
+        placements.filter(|(shard, it)| self.survey.view.placement[shard] == **it)
+    }
+
+    /// A replica that still votes leaves only while the shard is at rest and the other two vote.
+    fn may_leave(&self, shard: ShardId, keeper: NodeId) -> bool {
+        let (survey, placement) = (self.survey, &self.survey.placements[&shard]);
+        let mut others = placement.replicas.into_iter().filter(|other| *other != keeper);
+        survey.dead.contains(&keeper)
+            || placement.joining.contains(&keeper) && !survey.votes(keeper, shard)
+            || !placement.is_moving() && others.all(|other| survey.votes(other, shard))
+    }
+
+    fn merit(&self, Move { shard, from, to }: Move) -> Merit {
+        let Self { survey, loads, weights, .. } = self;
+        let (replicas, weight) = (survey.placements[&shard].replicas, weights[&shard]);
+        let zones = |holder| {
+            let nodes =
+                replicas.map(|it| survey.view.nodes.get(if it == from { &holder } else { &it }));
+            let zones = nodes.into_iter().filter_map(|node| node?.zone.as_ref());
+            zones.collect::<BTreeSet<_>>().len() as isize
+        };
+        let has_failed =
+            survey.placements[&shard].joining.contains(&from) && survey.silent.contains(&from);
+        Merit {
+            is_needed: survey.view.draining.contains(&from)
+                || survey.dead.contains(&from)
+                || has_failed,
+            zones_gained: zones(to) - zones(from),
+            evenness: match weight > 0.0 {
+                true => (loads.on(from) - loads.on(to) - weight) / weight,
+                false => -loads.on(to),
+            },
+        }
+    }
+
+    /// Whether the leaders would be more even if this keeper led the shard.
+    fn could_lead(&self, shard: ShardId, keeper: NodeId) -> bool {
+        let (leader, weight) =
+            (self.survey.placements[&shard].preferred_node(), self.weights[&shard]);
+        weight > 0.0 && self.led.on(leader) - self.led.on(keeper) > weight * (1.0 + WORTHWHILE)
+    }
+
+    fn is_apart(&self, Move { shard, from, to }: Move) -> bool {
+        self.survey.view.may_replace(&self.survey.placements[&shard], from, to)
+    }
+}

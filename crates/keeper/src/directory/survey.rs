@@ -1,0 +1,78 @@
+//! What the balancer knows in one turn.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use twinrun_proto::view::{Placement, ShardEpoch, View};
+use twinrun_proto::{NodeId, ShardId};
+
+use super::Census;
+
+/// A move must narrow the gap by this share of what it moves, or loads that vary would never settle.
+pub const WORTHWHILE: f64 = 0.3;
+
+/// How much work each shard is.
+pub type Weights = BTreeMap<ShardId, f64>;
+
+pub struct Survey<'a> {
+    pub view: &'a View,
+    /// The view's, with the moves that have been planned in this turn.
+    pub placements: BTreeMap<ShardId, Placement>,
+    /// Of the keepers that have reported lately.
+    pub censuses: BTreeMap<NodeId, &'a Census>,
+    /// Keepers that have had time to report, and have not.
+    pub silent: BTreeSet<NodeId>,
+    /// Those of them that have been given up.
+    pub dead: BTreeSet<NodeId>,
+}
+
+/// The weight that each keeper bears.
+pub struct Loads(BTreeMap<NodeId, f64>);
+
+impl Loads {
+    pub fn on(&self, keeper: NodeId) -> f64 {
+        self.0.get(&keeper).copied().unwrap_or(0.0)
+    }
+
+    pub fn total(&self) -> f64 {
+        self.0.values().sum()
+    }
+}
+
+impl Survey<'_> {
+    pub fn loads(&self, weights: &Weights, bearers: impl Fn(&Placement) -> Vec<NodeId>) -> Loads {
+        let mut loads = BTreeMap::new();
+        for (shard, placement) in &self.placements {
+            for keeper in bearers(placement) {
+                *loads.entry(keeper).or_default() += weights[shard];
+            }
+        }
+        Loads(loads)
+    }
+
+    /// The keepers that may be given more.
+    pub fn available(&self) -> impl Iterator<Item = NodeId> {
+        self.censuses.keys().copied().filter(|keeper| self.is_available(*keeper))
+    }
+
+    pub fn is_available(&self, keeper: NodeId) -> bool {
+        self.censuses.get(&keeper).is_some_and(|census| census.is_fit)
+            && !self.view.draining.contains(&keeper)
+    }
+
+    pub fn votes(&self, keeper: NodeId, shard: ShardId) -> bool {
+        self.censuses.get(&keeper).is_some_and(|census| census.voting.contains(&shard))
+    }
+
+    /// Whether the shard is not moving, and all its replicas vote.
+    pub fn is_whole(&self, shard: ShardId, placement: &Placement) -> bool {
+        !placement.is_moving() && placement.replicas.iter().all(|it| self.votes(*it, shard))
+    }
+
+    pub fn has_leader(&self, shard: ShardId) -> bool {
+        self.censuses.values().any(|census| census.leads.contains_key(&shard))
+    }
+
+    pub fn epoch(&self, shard: ShardId) -> ShardEpoch {
+        ShardEpoch { shard, epoch: self.placements[&shard].epoch }
+    }
+}

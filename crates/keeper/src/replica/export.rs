@@ -1,0 +1,134 @@
+//! Serves a copy of a store, as a stream of chunks, to a peer or to a backup.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use twinrun_proto::Moment;
+use twinrun_proto::disk::{Damaged, Row, Scan};
+use twinrun_replication::Membership;
+use twinrun_shard::{Head, Machine};
+
+use super::messages::Chunk;
+use super::timing::{BREATHER, BUSY_PACE, SESSION_TIMEOUT};
+use crate::lane::Context;
+
+/// How many chunks may be on their way, so that a round trip does not set the pace.
+const WINDOW: usize = 8;
+
+/// A store as it was at one moment, in numbered chunks.
+pub struct Export {
+    scan: Option<Box<dyn Scan>>,
+    /// Kept until the next is asked for, in case it was lost.
+    last: Chunk,
+    used_at: Moment,
+}
+
+impl Export {
+    pub fn start(machine: &mut Machine, membership: Membership, session: u64, now: Moment) -> Self {
+        let last =
+            Chunk { session, number: 0, head: *machine.head(), membership, rows: Some(Vec::new()) };
+        Self { scan: Some(machine.tables.store.scan()), last, used_at: now }
+    }
+
+    /// Moves on if `chunk` is the next one, and returns the latest.
+    pub fn pull(&mut self, cx: &Context, chunk: u64) -> Result<&Chunk, Damaged> {
+        self.used_at = cx.now.moment;
+        if chunk == self.last.number + 1
+            && let Some(scan) = &mut self.scan
+        {
+            (self.last.number, self.last.rows) = (chunk, scan.next(cx.config.tuning.chunk_bytes)?);
+            self.scan.take_if(|_| self.last.rows.is_none());
+        }
+        Ok(&self.last)
+    }
+
+    pub fn head(&self) -> &Head {
+        &self.last.head
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.scan.is_none()
+    }
+
+    pub fn is_abandoned(&self, now: Moment) -> bool {
+        now - self.used_at > SESSION_TIMEOUT
+    }
+}
+
+/// An export to a peer. It sends one chunk a turn at most, which leaves the thread to its requests.
+pub struct Feed {
+    export: Export,
+    /// From the chunk that was last pulled.
+    unacknowledged: VecDeque<Chunk>,
+    pulled: u64,
+    /// How many of those have been sent.
+    sent: usize,
+    send_at: Moment,
+    pulled_at: Moment,
+    /// How far the replica had got when it read the last chunk.
+    index_at_last_chunk: u64,
+}
+
+impl Feed {
+    pub fn new(export: Export, now: Moment) -> Self {
+        Self {
+            unacknowledged: VecDeque::from([export.last.clone()]),
+            pulled: 0,
+            sent: 0,
+            send_at: now,
+            pulled_at: now,
+            index_at_last_chunk: export.head().index(),
+            export,
+        }
+    }
+
+    pub fn session(&self) -> u64 {
+        self.export.last.session
+    }
+
+    /// The chunk to send now, if one is due. `index` is how far the live store has got.
+    pub fn poll(&mut self, cx: &Context, index: u64) -> Result<Option<Chunk>, Damaged> {
+        if cx.now.moment < self.next_wake() {
+            return Ok(None);
+        }
+        if self.sent == self.unacknowledged.len() {
+            let chunk = self.export.pull(cx, self.export.last.number + 1)?;
+            let is_busy = std::mem::replace(&mut self.index_at_last_chunk, index) < index;
+            self.send_at = cx.now.moment
+                + chunk.rows.as_ref().map_or(Duration::ZERO, |rows| pause_after(rows, is_busy));
+            self.unacknowledged.push_back(chunk.clone());
+        }
+        self.sent += 1;
+        Ok(Some(self.unacknowledged[self.sent - 1].clone()))
+    }
+
+    pub fn next_wake(&self) -> Moment {
+        let has_more = self.sent < self.unacknowledged.len() || !self.export.is_finished();
+        if has_more && self.sent < WINDOW { self.send_at } else { Moment::NEVER }
+    }
+
+    pub fn is_abandoned(&self, now: Moment) -> bool {
+        now - self.pulled_at > SESSION_TIMEOUT
+    }
+
+    /// A pull acknowledges all chunks before its own. One that is repeated asks for the rest again.
+    pub fn note_pull(&mut self, now: Moment, chunk: u64) {
+        let held = self.unacknowledged.len() as u64;
+        let Some(count) = chunk.checked_sub(self.pulled).filter(|count| *count <= held) else {
+            return;
+        };
+        self.unacknowledged.drain(..count as usize);
+        self.sent = if count == 0 { 0 } else { self.sent.saturating_sub(count as usize) };
+        (self.pulled, self.pulled_at) = (chunk, now);
+    }
+}
+
+fn pause_after(rows: &[Row], is_busy: bool) -> Duration {
+    match rows {
+        [] => BREATHER,
+        _ if is_busy => {
+            rows.iter().map(|row| BUSY_PACE * (row.key.len() + row.value.len()) as u32).sum()
+        }
+        _ => Duration::ZERO,
+    }
+}

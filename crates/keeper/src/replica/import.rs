@@ -1,0 +1,203 @@
+//! Replaces a replica's store with a copy of a peer's.
+//!
+//! The source is trusted for nothing: the head carries a proof, the proof names the membership, and
+//! the rows must add up to the head's sum. The old store stays until the copy is checked and on disk.
+
+use rand::Rng;
+use twinrun_proto::disk::{LogId, Row, Store};
+use twinrun_proto::{HistoryId, Moment, NodeId, ShardId};
+use twinrun_replication::{Log, Membership};
+use twinrun_shard::{Head, Sum, WARM_KEYS};
+
+use super::messages::{Chunk, Pull, ReplicaMessage};
+use super::send;
+use super::timing::{BREATHER, KEEP_ALIVE, NEXT_SOURCE_AFTER, RESEND_AFTER, SOURCE_TIMEOUT};
+use crate::lane::Context;
+
+pub struct Import {
+    shard: ShardId,
+    min_index: u64,
+    /// The end of the log when the import began.
+    pub began_at: LogId,
+    /// How many sources have been given up. It picks the next.
+    failures: usize,
+    session: Session,
+}
+
+/// One attempt, with one source.
+struct Session {
+    id: u64,
+    /// Chosen at the first pull.
+    source: Option<NodeId>,
+    next_chunk: u64,
+    pull_at: Moment,
+    /// The chunk that was last asked for, and when.
+    pulled: (u64, Moment),
+    heard: Moment,
+    snapshot: Option<(Snapshot, Progress)>,
+}
+
+pub struct Snapshot {
+    pub head: Head,
+    pub membership: Membership,
+    pub store: Box<dyn Store>,
+}
+
+#[derive(PartialEq, Eq)]
+enum Progress {
+    /// With the sum of the rows so far.
+    Filling(Sum),
+    Checked,
+    Saving,
+}
+
+impl Session {
+    fn new(id: u64, start: Moment) -> Self {
+        let (source, next_chunk, snapshot) = Default::default();
+        Self { id, source, next_chunk, pull_at: start, pulled: (0, start), heard: start, snapshot }
+    }
+
+    fn is_filling(&self) -> bool {
+        self.snapshot.as_ref().is_none_or(|(_, progress)| matches!(progress, Progress::Filling(_)))
+    }
+}
+
+impl Import {
+    /// Asks, from `start` on, for a snapshot from which both `min_index` and `log` can carry on.
+    pub fn new(cx: &mut Context, log: &Log, min_index: u64, start: Moment) -> Self {
+        let (shard, min_index) = (log.shard(), min_index.max(log.base().index));
+        let session = Session::new(cx.rng.random(), start);
+        Self { shard, min_index, began_at: log.last(), failures: 0, session }
+    }
+
+    pub fn source(&self) -> Option<NodeId> {
+        self.session.source
+    }
+
+    pub fn handle_chunk(&mut self, cx: &mut Context, log: &Log, chunk: Chunk) {
+        let session = &mut self.session;
+        if (chunk.session, chunk.number) != (session.id, session.next_chunk)
+            || !session.is_filling()
+        {
+            return;
+        }
+        let is_sound = chunk.head.index() >= self.min_index
+            && is_proven(self.shard, cx.view.history, &chunk)
+            && continues(log, chunk.head.mark());
+        let Chunk { number, head, membership, rows, .. } = chunk;
+        if session.snapshot.is_none() && is_sound {
+            let snapshot = Snapshot { head, membership, store: cx.disk.stage(self.shard) };
+            session.snapshot = Some((snapshot, Progress::Filling(Sum::default())));
+        }
+        // A repeated first pull that reaches a source after its restart begins another snapshot.
+        let Some((snapshot, progress)) =
+            session.snapshot.as_mut().filter(|(it, _)| it.head == head)
+        else {
+            return self.try_other_source(cx);
+        };
+        let now = cx.now.moment;
+        (session.next_chunk, session.heard, session.pull_at) = (number + 1, now, now);
+        match (rows, progress) {
+            (Some(rows), Progress::Filling(sum)) => {
+                sum.add_rows(&rows);
+                put_rows(&mut *snapshot.store, &rows);
+            }
+            (None, progress) if *progress == Progress::Filling(head.sum) => {
+                *progress = Progress::Checked;
+            }
+            _ => {
+                tracing::warn!(shard = %self.shard, "a snapshot's rows do not match its head");
+                self.tell_source(cx, ReplicaMessage::Recheck);
+                self.try_other_source(cx);
+            }
+        }
+    }
+
+    pub fn handle_refusal(&mut self, cx: &mut Context, session: u64) {
+        if session == self.session.id && self.session.is_filling() {
+            self.try_other_source(cx);
+        }
+    }
+
+    /// Returns the snapshot once it has replaced the old store on disk. `sources` are tried in turn.
+    pub fn poll(&mut self, cx: &mut Context, sources: &[NodeId]) -> Option<Snapshot> {
+        let now = cx.now.moment;
+        if let Some(Err(damage)) = self.session.snapshot.as_ref().map(|(it, _)| it.store.check()) {
+            tracing::error!(shard = %self.shard, %damage, "a snapshot is damaged on this disk");
+            self.try_other_source(cx);
+        }
+        let session = &mut self.session;
+        if let Some((snapshot, progress)) = &mut session.snapshot {
+            // This must not wait for the old store: if that is damaged, it may be saving for ever.
+            if *progress == Progress::Checked {
+                snapshot.store.checkpoint(super::stored_head(&snapshot.head, &snapshot.membership));
+                *progress = Progress::Saving;
+            }
+            if *progress == Progress::Saving && !snapshot.store.is_saving() {
+                return session.snapshot.take().map(|(snapshot, _)| snapshot);
+            }
+            if *progress == Progress::Saving || snapshot.store.is_congested() {
+                (session.heard, session.pull_at) = (now, now + BREATHER);
+                if now - session.pulled.1 > KEEP_ALIVE {
+                    self.pull(cx, self.session.pulled.0);
+                }
+                return None;
+            }
+        }
+        if now - session.heard.max(cx.resumed_at) > SOURCE_TIMEOUT {
+            self.try_other_source(cx);
+        }
+        if now >= self.session.pull_at {
+            let next = sources.iter().cycle().nth(self.failures % sources.len().max(1));
+            self.session.source = self.session.source.or(next.copied());
+            self.pull(cx, self.session.next_chunk);
+            self.session.pull_at = now + RESEND_AFTER;
+        }
+        None
+    }
+
+    /// Whether its store is replacing the old one on disk, which cannot be called off.
+    pub fn is_saving(&self) -> bool {
+        !self.session.is_filling()
+    }
+
+    pub fn next_wake(&self) -> Moment {
+        self.session.pull_at
+    }
+
+    fn pull(&mut self, cx: &mut Context, chunk: u64) {
+        let pull = Pull { session: self.session.id, chunk, min_index: self.min_index };
+        self.tell_source(cx, ReplicaMessage::Pull(pull));
+        self.session.pulled = (chunk, cx.now.moment);
+    }
+
+    fn tell_source(&self, cx: &mut Context, message: ReplicaMessage) {
+        if let Some(source) = self.session.source {
+            send(cx, source, self.shard, message);
+        }
+    }
+
+    fn try_other_source(&mut self, cx: &mut Context) {
+        self.failures += 1;
+        self.session = Session::new(cx.rng.random(), cx.now.moment + NEXT_SOURCE_AFTER);
+    }
+}
+
+fn is_proven(shard: ShardId, history: HistoryId, Chunk { head, membership, .. }: &Chunk) -> bool {
+    // A store from the first release, or from a backup, comes before this group's first membership.
+    let quorum = head.agreement().map(|it| it.proof.quorum).filter(|it| it.history == history);
+    head.is_valid(shard) && quorum.unwrap_or_default().membership == membership.seal()
+}
+
+/// A later leader's log holds every commit. One that it lacks was lost in a forced recovery.
+fn continues(log: &Log, head: LogId) -> bool {
+    log.holds(head) || head >= log.last()
+}
+
+fn put_rows(store: &mut dyn Store, rows: &[Row]) {
+    let tables = rows.chunk_by(|one, next| one.table == next.table);
+    for rows in tables.flat_map(|rows| rows.chunks(WARM_KEYS)) {
+        store.warm_for_put(rows[0].table, &mut rows.iter().map(|row| &row.key[..]));
+        rows.iter().for_each(|row| store.put(row.table, &row.key, Some(&row.value)));
+    }
+}

@@ -1,0 +1,99 @@
+//! What a replica tells operators and the directory about itself.
+
+use twinrun_proto::admin::{ReplicaRole, ShardStatus};
+use twinrun_proto::view::{REPLICAS, ShardEpoch, View};
+use twinrun_proto::{Moment, NodeId};
+use twinrun_replication::Standing;
+
+use super::Replica;
+
+impl Replica {
+    pub fn is_leader(&self) -> bool {
+        self.replicator.is_leader()
+    }
+
+    /// The work that it finishes in a second, if it leads and takes requests.
+    pub fn load(&self) -> Option<u32> {
+        self.leader.as_ref().map(|leader| leader.load())
+    }
+
+    /// Whether it votes in a group that has a leader, and has a store to give verdicts from.
+    pub fn is_voting(&self, now: Moment) -> bool {
+        self.replicator.standing(now) == Standing::Voter && !self.is_copying()
+    }
+
+    /// Whether the shard is moving to or from this keeper, and does not count on it meanwhile.
+    pub fn is_in_transit(&self, now: Moment, keeper: NodeId) -> bool {
+        let placement = self.replicator.placement();
+        (placement.joining.contains(&keeper) || placement.leaving.contains(&keeper))
+            && !self.replicator.is_voter()
+            && (self.replicator.standing(now) == Standing::Learner
+                || self.replicator.has_just_started(now))
+    }
+
+    pub fn is_ready(&self, now: Moment, keeper: NodeId) -> bool {
+        self.is_in_transit(now, keeper)
+            || self.is_voting(now) && self.replicator.has_served_lately(now)
+    }
+
+    /// From a leader whose committed voters are the very ones that the directory wants, if the
+    /// directory has yet to hear that.
+    pub fn settlement(&self) -> Option<ShardEpoch> {
+        let placement = self.replicator.placement();
+        let is_awaited = self.leader.is_some() && (placement.is_moving() || !placement.has_started);
+        let membership = self.replicator.settled_membership().filter(|_| is_awaited)?;
+        let wanted = membership.voters().filter(|voter| placement.replicas.contains(&voter.node));
+        (wanted.count() == REPLICAS && membership.epoch == placement.epoch)
+            .then_some(ShardEpoch { shard: self.shard, epoch: placement.epoch })
+    }
+
+    /// An operator's override. Returns false if the replica is not waiting for anything.
+    pub fn force_recovery(&mut self, now: Moment) -> bool {
+        if self.is_leaderless(now) {
+            tracing::warn!(shard = %self.shard, "an operator forces recovery");
+            self.replicator.force_election(now);
+        }
+        !self.is_voting(now)
+    }
+
+    pub fn status(&self, now: Moment, view: &View) -> ShardStatus {
+        let role = match self.waits_for(now, view) {
+            Some(cause) => ReplicaRole::Recovering(cause),
+            None if self.leader.is_some() => ReplicaRole::Leader,
+            None => ReplicaRole::Follower,
+        };
+        ShardStatus {
+            shard: self.shard,
+            role,
+            term: self.replicator.term(),
+            leader: self.replicator.leader().filter(|_| !self.is_leaderless(now)),
+            agreed: self.machine.head().index(),
+            open: self.leader.as_ref().map_or(0, |leader| leader.open() as u64),
+        }
+    }
+
+    fn is_leaderless(&self, now: Moment) -> bool {
+        matches!(self.replicator.standing(now), Standing::Leaderless(_))
+    }
+
+    fn waits_for(&self, now: Moment, view: &View) -> Option<String> {
+        let source = self.import.as_ref().and_then(|import| import.source());
+        Some(match (self.replicator.standing(now), source) {
+            _ if self.leader.is_some() => return None,
+            (Standing::Fenced, _) => "another disk has replaced this one: stop this process".into(),
+            // It lacks nothing, and may only be cut off.
+            (Standing::Leaderless(_), None) if self.replicator.is_voter() => return None,
+            (Standing::Leaderless(silent), _) if !silent.is_empty() => {
+                let names: Vec<_> = silent.into_iter().map(|node| view.name_of(node)).collect();
+                format!("waiting for {} to answer", names.join(" and "))
+            }
+            (Standing::Leaderless(_), _) => {
+                "waiting for an election, which cannot be won if two disks are lost".into()
+            }
+            (_, Some(source)) => format!("copying a snapshot from {}", view.name_of(source)),
+            _ if self.is_copying() => "waiting to copy a snapshot".into(),
+            (Standing::Learner, _) => "catching up with the leader".into(),
+            (Standing::Voter, _) => return None,
+        })
+    }
+}

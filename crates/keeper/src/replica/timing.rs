@@ -1,0 +1,33 @@
+//! The timeouts of copying and checking a store. Those of the log are in `twinrun_replication`.
+
+use std::time::Duration;
+
+use twinrun_proto::Backoff;
+
+const fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// Between the rebuilds of a replica that keeps finding its store wrong. Each has a healthy peer
+/// read out a whole store, but the shard has no spare meanwhile, so the pause must stay short.
+pub const REBUILD: Backoff = Backoff::new(ms(10), ms(5000));
+/// A store that has lasted this long was a cure, and the next rebuild starts at once.
+pub const CURED_AFTER: Duration = ms(10_000);
+
+/// A request for a chunk that gets no answer is repeated after this long.
+pub const RESEND_AFTER: Duration = ms(200);
+/// A source that is silent for this long is given up for another.
+pub const SOURCE_TIMEOUT: Duration = ms(1000);
+/// The pause when the source has no rows at hand, or the receiver's disk is behind.
+pub const BREATHER: Duration = ms(2);
+/// The pause before another source is tried, so that peers with no snapshot are not flooded.
+pub const NEXT_SOURCE_AFTER: Duration = ms(20);
+/// How long a source keeps an idle session, which holds old files on its disk.
+pub const SESSION_TIMEOUT: Duration = ms(10_000);
+/// How often a receiver that waits for its disk tells the source that it is still there.
+pub const KEEP_ALIVE: Duration = ms(2000);
+/// While its shard is at work, a source pauses this long for each byte: 25 MB a second at most.
+pub const BUSY_PACE: Duration = Duration::from_nanos(40);
+
+/// The scrub reads a piece of a chunk this often, so that no turn of its thread gets much longer.
+pub const SCRUB_PACE: Duration = ms(2);

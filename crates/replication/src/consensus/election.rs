@@ -1,0 +1,142 @@
+//! Whose votes elect a leader.
+
+use twinrun_proto::NodeId;
+
+use crate::Membership;
+use crate::entry::Vote;
+use crate::membership::{QUORUM, ReplicaId, Role};
+use crate::message::Candidacy;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Victory {
+    /// Two voters, each the very process that the membership lists.
+    Majority,
+    /// Some process of every elector's node. Any one of them may have an old disk, or be a clone.
+    Unanimous,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Campaign {
+    pub candidacy: Candidacy,
+    /// The nodes that a forced campaign does without.
+    pub excused: Vec<NodeId>,
+    /// One for each other node at most, in the order of their IDs.
+    votes: Vec<(ReplicaId, Vote)>,
+}
+
+impl Campaign {
+    pub fn new(candidacy: Candidacy, excused: Vec<NodeId>) -> Self {
+        Self { candidacy, excused, votes: Vec::new() }
+    }
+
+    pub fn record(&mut self, membership: &Membership, voter: ReplicaId, vote: Vote) {
+        match self.votes.binary_search_by_key(&voter.node, |(voter, _)| voter.node) {
+            Ok(at) if membership.is_elector(self.votes[at].0) => {}
+            Ok(at) => self.votes[at] = (voter, vote),
+            Err(at) => self.votes.insert(at, (voter, vote)),
+        }
+    }
+
+    pub fn votes(&self) -> Vec<Vote> {
+        self.votes.iter().map(|(_, vote)| *vote).collect()
+    }
+
+    /// Those who have voted for `me`, itself included.
+    pub fn supporters(&self, me: ReplicaId) -> Vec<ReplicaId> {
+        self.votes.iter().map(|(voter, _)| *voter).chain([me]).collect()
+    }
+
+    /// `holders` are the nodes that the directory has placed the shard on.
+    pub fn victory(
+        &self,
+        me: ReplicaId,
+        membership: &Membership,
+        holders: &[NodeId],
+    ) -> Option<Victory> {
+        let supporters = self.supporters(me);
+        if !self.candidacy.is_forced {
+            return victory(membership, holders, &supporters);
+        }
+        let is_heard = |node| supporters.iter().any(|it| it.node == node);
+        let mut nodes = holders.iter().copied().chain(membership.electors().map(|it| it.node));
+        let has_all = nodes.all(|node| is_heard(node) || self.excused.contains(&node));
+        (has_all && supporters.len() >= QUORUM).then_some(Victory::Unanimous)
+    }
+}
+
+fn victory(
+    membership: &Membership,
+    holders: &[NodeId],
+    supporters: &[ReplicaId],
+) -> Option<Victory> {
+    if membership.voters().filter(|voter| supporters.contains(voter)).count() >= QUORUM {
+        return Some(Victory::Majority);
+    }
+    let of_node = |node| {
+        supporters.iter().find(|it| it.node == node && !membership.is_fenced(it.disk)).copied()
+    };
+    if !membership.is_founded() {
+        let has_all = holders.len() >= QUORUM && holders.iter().all(|it| of_node(*it).is_some());
+        return has_all.then_some(Victory::Unanimous);
+    }
+    let mut replaced_disks = 0;
+    for elector in membership.electors() {
+        replaced_disks += usize::from(of_node(elector.node)?.disk != elector.disk);
+    }
+    // Two disks may have held the only copies of a commit.
+    (replaced_disks < QUORUM).then_some(Victory::Unanimous)
+}
+
+/// The membership with which a unanimous election's term begins. It has no voters, so nothing can
+/// commit, and no majority can elect, until the supporters have it on their disks.
+pub fn succession(before: &Membership, supporters: &[ReplicaId], is_forced: bool) -> Membership {
+    let mut after = before.clone();
+    after.reassign(Role::Voter, Role::Learner);
+    after.reassign(Role::Standby, Role::Learner);
+    let was_elector = |node| before.electors().any(|elector| elector.node == node);
+    for &supporter in supporters.iter().filter(|it| !before.is_fenced(it.disk)) {
+        if is_forced || !before.is_founded() || was_elector(supporter.node) {
+            after.set(supporter, Role::Standby);
+        }
+    }
+    after
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Victory::{Majority, Unanimous};
+    use super::*;
+    use crate::membership::tests::{membership, replica, replicas};
+
+    #[test]
+    fn a_majority_of_processes_or_every_node_elects() {
+        let holders: Vec<_> = replicas("a1 b1 c1").iter().map(|it| it.node).collect();
+        for (members, supporters, expected) in [
+            ("a1 b1 c1", "a1 c1", Some(Majority)),
+            ("a1 b1 c1", "a1 c2", None),
+            ("a1 b1 c1", "a1 b2 c2", Some(Unanimous)),
+            ("a1 b1 c1", "a2 b2 C2", Some(Unanimous)),
+            ("a1 b1 c1", "a1 B2 C2", None),
+            ("a1 b1; c1", "a1 b1", Some(Majority)),
+            ("a1 b1; c1", "a1 c1", None),
+            ("a1 b1; c1", "a1 b2", None),
+            ("a1 b1", "a1 b2", Some(Unanimous)),
+            ("a1 b1", "a2 B2", Some(Unanimous)),
+            ("a1 b1", "a1 c1", None),
+            ("; a1 b1 c1", "a1 b1", None),
+            ("", "a1 b1", None),
+            ("", "a1 b1 c1", Some(Unanimous)),
+        ] {
+            let found = victory(&membership(members), &holders, &replicas(supporters));
+            assert_eq!(found, expected, "{supporters} under {members}");
+        }
+    }
+
+    #[test]
+    fn a_fenced_disk_is_not_heard() {
+        let mut members = membership("a1 b1");
+        members.set(replica("B2"), Role::Voter);
+        assert_eq!(victory(&members, &[], &replicas("a1 b3")), None);
+        assert_eq!(victory(&members, &[], &replicas("a1 B3")), Some(Unanimous));
+    }
+}

@@ -1,0 +1,483 @@
+//! The rules that safety rests on: terms, votes, appends and changes of membership.
+//!
+//! Nothing here has a timer or makes a choice. Whoever drives it may call any method at any time,
+//! as the model checker in `tests/model` does, and no two proofs will contradict each other.
+
+mod change;
+mod election;
+mod follower;
+mod progress;
+
+use std::collections::BTreeMap;
+
+use twinrun_proto::disk::{Ballot, LogEntry, LogId};
+use twinrun_proto::proof::{Agreement, Place};
+use twinrun_proto::{Incarnation, NodeId};
+
+pub use self::change::Change;
+use self::change::Knowledge;
+use self::election::{Campaign, Victory};
+use self::follower::Follower;
+pub use self::progress::Progress;
+use crate::entry::{self, Flaw, Header, Vote};
+use crate::log::Reader;
+use crate::membership::{DiskId, ReplicaId};
+use crate::message::{Ack, Body, Candidacy, Message};
+use crate::{Checkpoint, Log, Membership};
+
+/// A forced election moves on to the next multiple of this, beyond any term of the missing replicas.
+pub const TERMS_PER_RECOVERY: u64 = 1 << 32;
+/// The first release kept a vote from 0 to 3 where a ballot now has its disk's ID.
+const FIRST_DISK_ID: u64 = 4;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Output {
+    Send(NodeId, Message),
+    /// The entries from this index on have been replaced or dropped.
+    Cut(u64),
+    /// The leader's log starts too late. A snapshot is needed, at this index or later.
+    NeedSnapshot(u64),
+    /// A forced recovery has lost entries that this replica's store holds, so the store must go.
+    Diverged,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Leader {
+    /// The index of the term's first entry.
+    first: u64,
+    progress: BTreeMap<NodeId, Progress>,
+    /// These two are explained in [`Knowledge`].
+    incumbents: Vec<ReplicaId>,
+    before_demotion: Option<Membership>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Consensus {
+    me: ReplicaId,
+    /// Changing entries through this is for [`Consensus`] alone.
+    log: Log,
+    /// The nodes that the directory has placed the shard on.
+    holders: Vec<NodeId>,
+    /// In the present term. Only the term is stored, so a restart counts its vote as spent.
+    voted_for: Option<ReplicaId>,
+    /// A vote that waits until its term is on disk.
+    unsent_vote: Option<(NodeId, Body)>,
+    follower: Follower,
+    campaign: Option<Campaign>,
+    leader: Option<Leader>,
+    /// An injected fault: in elections, this replica takes any candidate's log for the better one.
+    pub misjudges_logs: bool,
+    outputs: Vec<Output>,
+}
+
+impl Consensus {
+    /// `new_disk` becomes the disk's ID if it has none yet.
+    pub fn new(node: NodeId, incarnation: Incarnation, new_disk: DiskId, log: Log) -> Self {
+        let (ballot, last) = (log.ballot(), log.last());
+        let me = ReplicaId { node, disk: DiskId(ballot.disk), incarnation };
+        let mut consensus = Self {
+            me,
+            log,
+            holders: Vec::new(),
+            voted_for: Some(me),
+            unsent_vote: None,
+            follower: Follower::default(),
+            campaign: None,
+            leader: None,
+            misjudges_logs: false,
+            outputs: Vec::new(),
+        };
+        if ballot.disk < FIRST_DISK_ID {
+            consensus.reincarnate(incarnation, Some(new_disk));
+        }
+        consensus.store_term(ballot.term.max(last.term));
+        consensus
+    }
+
+    pub fn me(&self) -> ReplicaId {
+        self.me
+    }
+
+    pub fn term(&self) -> u64 {
+        self.log.ballot().term
+    }
+
+    pub fn log(&self) -> &Log {
+        &self.log
+    }
+
+    /// For writing it out, and for noting what is committed and may be compacted.
+    pub fn log_mut(&mut self) -> &mut Log {
+        &mut self.log
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.leader.is_some()
+    }
+
+    /// The leader of the present term, if it is known.
+    pub fn leader(&self) -> Option<NodeId> {
+        if self.is_leader() { Some(self.me.node) } else { self.follower.leader }
+    }
+
+    pub fn progress(&self, node: NodeId) -> Option<&Progress> {
+        self.leader.as_ref()?.progress.get(&node)
+    }
+
+    /// Whether the last change of membership is a demotion that this leader may take back.
+    pub fn could_undo(&self) -> bool {
+        self.leader.as_ref().is_some_and(|leader| leader.before_demotion.is_some())
+    }
+
+    /// See [`Change::Promote`]: after a unanimous election, the group cannot go on without these.
+    pub fn incumbents(&self) -> &[ReplicaId] {
+        self.leader.as_ref().map_or(&[], |leader| &leader.incumbents)
+    }
+
+    /// The other nodes that hold the shard, or that the membership needs.
+    pub fn peers(&self) -> Vec<NodeId> {
+        let electors = self.log.membership().into_iter().flat_map(Membership::electors);
+        let mut peers = self.holders.clone();
+        peers.extend(electors.map(|it| it.node).filter(|node| !self.holders.contains(node)));
+        peers.retain(|node| *node != self.me.node);
+        peers
+    }
+
+    pub fn set_holders(&mut self, holders: Vec<NodeId>) {
+        self.holders = holders;
+        self.track_peers(self.log.last().index);
+    }
+
+    pub fn take_outputs(&mut self) -> Vec<Output> {
+        std::mem::take(&mut self.outputs)
+    }
+
+    pub fn send(&mut self, to: NodeId, body: Body) {
+        let message = Message { term: self.term(), body, entries: Vec::new() };
+        self.outputs.push(Output::Send(to, message));
+    }
+
+    /// Returns whether the message is an append that shows its sender to be the leader.
+    pub fn handle(&mut self, from: NodeId, Message { term, body, entries }: Message) -> bool {
+        if term > self.term() {
+            self.enter_term(term);
+        }
+        let is_current = term == self.term();
+        match body {
+            Body::Append { after, round } if is_current && !self.is_leader() => {
+                return self.handle_append(from, after, round, entries);
+            }
+            // The term of the answer deposes the sender.
+            Body::Append { .. } => {
+                self.send(from, Body::Ack(self.me, self.follower.ack(&self.log)))
+            }
+            Body::Ack(replica, ack) if is_current && replica.node == from => {
+                self.handle_ack(replica, ack);
+            }
+            Body::TakeSnapshot { hint, base } if is_current => self.handle_gap(hint, base),
+            Body::RequestVote(candidacy) => self.handle_candidacy(from, candidacy),
+            Body::Vote { candidacy, voter, vote: Some(vote) } if voter.node == from => {
+                self.handle_vote(candidacy, voter, vote);
+            }
+            Body::TimeoutNow(last) if is_current && last == self.log.last() => {
+                self.stand(false, None);
+            }
+            Body::AskMembership(at) if self.log.holds(at) => {
+                if let Some(membership) = self.log.membership_at(at.index) {
+                    self.send(from, Body::Membership(at, membership.clone()));
+                }
+            }
+            Body::Membership(at, membership) if self.log.holds(at) => {
+                self.log.learn_membership(at.index, membership);
+            }
+            _ => {}
+        }
+        false
+    }
+
+    /// Every write up to this ticket is durable.
+    pub fn note_synced(&mut self, ticket: u64) {
+        self.log.note_synced(ticket);
+        self.send_vote_if_durable();
+        self.count_votes();
+    }
+
+    /// Starts an election, with a pre-vote. With `excused` it is forced, and does without those.
+    pub fn campaign(&mut self, excused: Option<Vec<NodeId>>) {
+        if self.log.membership().is_none() {
+            let ask = Body::AskMembership(self.log.base());
+            return self.peers().into_iter().for_each(|peer| self.send(peer, ask.clone()));
+        }
+        self.stand(true, excused);
+    }
+
+    pub fn step_down(&mut self) {
+        if self.leader.take().is_some() {
+            self.peers().into_iter().for_each(|peer| self.send(peer, Body::Abdicate));
+        }
+    }
+
+    /// As the leader, logs an entry whose payload `write` appends to the buffer that it is given.
+    pub fn propose(
+        &mut self,
+        agreement: Option<Agreement>,
+        size_hint: usize,
+        write: impl FnOnce(&mut Vec<u8>),
+    ) {
+        self.append(&Header { agreement, ..Header::default() }, size_hint, write);
+    }
+
+    /// As the leader, logs a change of membership if that is safe now, and says whether it was.
+    pub fn reconfigure(&mut self, change: &Change) -> bool {
+        let holding = self.holding();
+        let (Some(leader), Some(current)) = (&mut self.leader, self.log.membership()) else {
+            return false;
+        };
+        let (incumbents, before_demotion) = (&leader.incumbents, leader.before_demotion.as_ref());
+        let knowledge = Knowledge { current, holding: &holding, incumbents, before_demotion };
+        let Some(next) = change.apply(&knowledge) else { return false };
+        leader.before_demotion = matches!(change, Change::Demote { .. }).then(|| current.clone());
+        self.append(&Header { membership: Some(next), ..Header::default() }, 0, |_| {});
+        self.track_peers(self.log.last().index);
+        true
+    }
+
+    /// As the leader: who has the last membership, and an entry of this term, on disk.
+    pub fn holding(&self) -> Vec<ReplicaId> {
+        let Some(leader) = &self.leader else { return Vec::new() };
+        let needed = leader.first.max(self.log.membership_index());
+        let others = leader.progress.values().filter_map(|it| Some((it.replica?, it.durable)));
+        let all = others.chain([(self.me, self.log.durable())]);
+        all.filter(|(_, durable)| *durable >= needed).map(|(replica, _)| replica).collect()
+    }
+
+    /// As the leader, sends a follower about `max_bytes` of what it lacks, or else a heartbeat.
+    /// Returns the entries sent, or the index of one that cannot be read.
+    pub fn replicate(
+        &mut self,
+        to: NodeId,
+        max_bytes: usize,
+        read: Reader,
+    ) -> Result<&[LogEntry], u64> {
+        let Some(progress) = self.leader.as_mut().and_then(|it| it.progress.get_mut(&to)) else {
+            return Ok(&[]);
+        };
+        let (after, mut entries) = (progress.next_after(&self.log), Vec::new());
+        if max_bytes > 0 && progress.has_more_to_send(&self.log) {
+            entries = self.log.read(after.index + 1, max_bytes, read).or(Err(after.index + 1))?;
+            progress.sent += entries.len() as u64;
+        }
+        let body = Body::Append { after, round: progress.round };
+        let message = Message { term: self.term(), body, entries };
+        match self.outputs.push_mut(Output::Send(to, message)) {
+            Output::Send(_, message) => Ok(&message.entries),
+            _ => unreachable!("that was just pushed"),
+        }
+    }
+
+    /// The last entry that is both the leader's and on this disk.
+    pub fn durable(&self) -> u64 {
+        if self.is_leader() { self.log.durable() } else { self.follower.durable(&self.log) }
+    }
+
+    /// As a follower: its leader, and a message that says how far it has got.
+    pub fn acknowledgement(&self) -> Option<(NodeId, Message)> {
+        let body = Body::Ack(self.me, self.follower.ack(&self.log));
+        Some((self.follower.leader?, Message { term: self.term(), body, entries: Vec::new() }))
+    }
+
+    /// The membership under which this replica may give its verdict on an entry, if it may. Two
+    /// voters that have synced an entry in its own term have committed it. In a later term they
+    /// have not, for another leader may have been elected without it in between.
+    pub fn may_vouch(&self, id: LogId) -> Option<&Membership> {
+        let is_held = id.term == self.term() && id.index <= self.durable() && self.log.holds(id);
+        self.log.membership_at(id.index).filter(|members| is_held && members.is_voter(self.me))
+    }
+
+    /// The store has been replaced by a proven snapshot.
+    pub fn install(&mut self, snapshot: Checkpoint) {
+        if snapshot.id.term > self.term() {
+            self.enter_term(snapshot.id.term);
+        }
+        if !self.log.holds(snapshot.id) {
+            self.stand_aside();
+        }
+        self.log.rebase(snapshot);
+    }
+
+    /// Drops the entries from `index` on, which are not known to be committed. That is forgetting,
+    /// so the replica goes on as another.
+    pub fn drop_from(&mut self, index: u64, incarnation: Incarnation) {
+        self.reincarnate(incarnation, None);
+        self.log.cut_from(index);
+        self.outputs.push(Output::Cut(index));
+    }
+
+    /// Gives up whatever role the membership has for this replica.
+    pub fn reincarnate(&mut self, incarnation: Incarnation, new_disk: Option<DiskId>) {
+        self.stand_aside();
+        self.me.incarnation = incarnation;
+        self.voted_for = Some(self.me);
+        if let Some(DiskId(disk)) = new_disk {
+            self.me.disk = DiskId(disk.max(FIRST_DISK_ID));
+            self.store_term(self.term());
+        }
+    }
+
+    fn handle_append(
+        &mut self,
+        from: NodeId,
+        after: LogId,
+        round: u8,
+        entries: Vec<LogEntry>,
+    ) -> bool {
+        if let Err(flaw) = entry::check(self.log.shard(), after, &entries, self.term()) {
+            tracing::warn!(shard = %self.log.shard(), ?flaw, "an append is refused");
+            if let Flaw::Unelected(first) = flaw {
+                self.send(from, Body::Unelected(first));
+            }
+            return false;
+        }
+        (self.follower.leader, self.campaign) = (Some(from), None);
+        let last = self.log.last().index;
+        match self.follower.append(&mut self.log, after, entries) {
+            Ok(first) => self.outputs.extend(first.filter(|it| *it <= last).map(Output::Cut)),
+            Err(_) => {
+                self.send(from, Body::Ack(self.me, Follower::conflict(&self.log, after, round)));
+            }
+        }
+        true
+    }
+
+    fn handle_ack(&mut self, from: ReplicaId, ack: Ack) {
+        let progress = self.leader.as_mut().and_then(|it| it.progress.get_mut(&from.node));
+        if let Some(hint) = progress.and_then(|progress| progress.record(&self.log, from, ack)) {
+            self.send(from.node, Body::TakeSnapshot { hint, base: self.log.base().index });
+        }
+    }
+
+    fn handle_gap(&mut self, hint: LogId, base: u64) {
+        let committed = self.log.committed();
+        if !self.log.holds(hint) || committed.index > hint.index {
+            return;
+        }
+        let was_forced = self.term() / TERMS_PER_RECOVERY > committed.term / TERMS_PER_RECOVERY;
+        if hint == committed && base <= hint.index && was_forced {
+            self.stand_aside();
+            self.log.discard();
+            self.outputs.push(Output::Diverged);
+        } else if base >= committed.index {
+            self.outputs.push(Output::NeedSnapshot(base));
+        }
+    }
+
+    fn handle_candidacy(&mut self, from: NodeId, candidacy: Candidacy) {
+        let Candidacy { candidate, term, last, is_pre_vote, .. } = candidacy;
+        let is_free = match is_pre_vote {
+            true => term > self.term(),
+            false => term == self.term() && self.voted_for.is_none_or(|it| it == candidate),
+        };
+        let is_granted = is_free && self.is_up_to_date(last, self.log.last());
+        let vote =
+            is_granted.then(|| Vote::new(self.log.shard(), term, self.me.node, self.log.last()));
+        let answer = Body::Vote { candidacy, voter: self.me, vote };
+        if is_granted && !is_pre_vote {
+            (self.voted_for, self.unsent_vote) = (Some(candidate), Some((from, answer)));
+            self.send_vote_if_durable();
+        } else {
+            self.send(from, answer);
+        }
+    }
+
+    /// The candidate repeats the voter's comparison of their logs.
+    fn handle_vote(&mut self, candidacy: Candidacy, voter: ReplicaId, vote: Vote) {
+        let is_sound = self.is_up_to_date(self.log.last(), vote.last);
+        if let (Some(campaign), Some(membership)) = (&mut self.campaign, self.log.membership())
+            && campaign.candidacy == candidacy
+            && is_sound
+        {
+            campaign.record(membership, voter, vote);
+            self.count_votes();
+        }
+    }
+
+    fn is_up_to_date(&self, candidate: LogId, voter: LogId) -> bool {
+        candidate >= voter || self.misjudges_logs
+    }
+
+    fn stand(&mut self, is_pre_vote: bool, excused: Option<Vec<NodeId>>) {
+        self.step_down();
+        let (candidate, is_forced) = (self.me, excused.is_some());
+        let term =
+            (self.term() + 1).next_multiple_of(if is_forced { TERMS_PER_RECOVERY } else { 1 });
+        if !is_pre_vote {
+            self.enter_term(term);
+            self.voted_for = Some(candidate);
+        }
+        let last = if self.misjudges_logs { LogId { term, index: 0 } } else { self.log.last() };
+        let candidacy = Candidacy { candidate, term, last, is_pre_vote, is_forced };
+        self.campaign = Some(Campaign::new(candidacy, excused.unwrap_or_default()));
+        self.peers().into_iter().for_each(|peer| self.send(peer, Body::RequestVote(candidacy)));
+    }
+
+    fn count_votes(&mut self) {
+        let (Some(campaign), Some(membership)) = (&self.campaign, self.log.membership()) else {
+            return;
+        };
+        let Some(victory) = campaign.victory(self.me, membership, &self.holders) else { return };
+        let Candidacy { is_pre_vote, is_forced, .. } = campaign.candidacy;
+        if is_pre_vote {
+            return self.stand(false, is_forced.then(|| campaign.excused.clone()));
+        }
+        if !self.log.is_term_durable() {
+            return;
+        }
+        let mut incumbents = campaign.supporters(self.me);
+        let next = (victory == Victory::Unanimous)
+            .then(|| election::succession(membership, &incumbents, is_forced));
+        incumbents.retain(|supporter| next.is_some() && membership.is_elector(*supporter));
+        let header = Header { agreement: None, membership: next, votes: Some(campaign.votes()) };
+        let (last, progress) = (self.log.last().index, BTreeMap::new());
+        self.campaign = None;
+        self.leader = Some(Leader { first: last + 1, progress, incumbents, before_demotion: None });
+        self.append(&header, 0, |_| {});
+        self.track_peers(last);
+    }
+
+    fn append(&mut self, header: &Header, size_hint: usize, write: impl FnOnce(&mut Vec<u8>)) {
+        assert!(self.is_leader(), "only a leader makes entries");
+        let (shard, term, index) = (self.log.shard(), self.term(), self.log.last().index + 1);
+        self.log.append(vec![entry::build(Place { shard, term, index }, header, size_hint, write)]);
+    }
+
+    /// A peer that is new to the leader is first taken to hold the log up to `sent`.
+    fn track_peers(&mut self, sent: u64) {
+        let peers = self.peers();
+        let Some(Leader { progress, .. }) = &mut self.leader else { return };
+        progress.retain(|node, _| peers.contains(node));
+        for peer in peers {
+            progress.entry(peer).or_insert_with(|| Progress::new(sent));
+        }
+    }
+
+    fn send_vote_if_durable(&mut self) {
+        if let Some((to, vote)) = self.unsent_vote.take_if(|_| self.log.is_term_durable()) {
+            self.send(to, vote);
+        }
+    }
+
+    fn enter_term(&mut self, term: u64) {
+        self.store_term(term);
+        (self.voted_for, self.unsent_vote, self.campaign, self.leader) = (None, None, None, None);
+        self.follower = Follower::default();
+    }
+
+    fn stand_aside(&mut self) {
+        self.step_down();
+        (self.unsent_vote, self.campaign, self.follower) = (None, None, Follower::default());
+    }
+
+    fn store_term(&mut self, term: u64) {
+        self.log.set_ballot(Ballot { term, disk: self.me.disk.0 });
+    }
+}

@@ -1,0 +1,29 @@
+//! A replicated log of opaque entries, with no sockets, disks, clocks or threads.
+//!
+//! It is Raft, changed in three ways for machines that cannot be trusted. A vote belongs to one
+//! process on one disk, so a restart or a clone never inherits it. Every follower checks the votes
+//! that elected its leader. And an entry counts as committed only with a
+//! [`Proof`](twinrun_proto::proof::Proof) that two voters have synced it and computed the same
+//! result from it. `docs/replication.md` gives the rules, and the argument that they are safe.
+//!
+//! | Module | Job |
+//! | --- | --- |
+//! | [`membership`] | Who votes, and whose votes elect a leader. |
+//! | [`entry`], [`log`] | The format of an entry, and one replica's log. |
+//! | [`message`] | What replicas say to each other. |
+//! | [`consensus`] | Every rule that safety rests on. It has no timers, and is model-checked. |
+//! | [`replicator`] | Drives the consensus: timers, verdicts, pacing, and which change to make next. |
+//! | [`timing`] | Every timeout, with its reason. |
+
+pub mod consensus;
+pub mod entry;
+pub mod log;
+pub mod membership;
+pub mod message;
+pub mod replicator;
+pub mod timing;
+
+pub use log::{Checkpoint, Log};
+pub use membership::Membership;
+pub use message::{Fitness, Health, Packet};
+pub use replicator::{Action, Host, Replicator, Standing};

@@ -1,0 +1,176 @@
+//! What the replicas of a group say to each other. Any message may be lost, delayed or repeated.
+
+use serde::{Deserialize, Serialize};
+use twinrun_proto::disk::{LogEntry, LogId};
+use twinrun_proto::{NodeId, Seal, ShardId};
+
+use crate::Membership;
+use crate::entry::Vote;
+use crate::membership::{DiskId, ReplicaId};
+
+/// No honest replica gets here, and counting on from it cannot overflow.
+const LAST_TERM: u64 = u64::MAX / 2;
+
+/// A message as it travels.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Packet {
+    message: Message,
+    rider: Rider,
+    /// Over all but the entries, which have their own.
+    seal: Seal,
+}
+
+impl Packet {
+    pub fn new(shard: ShardId, from: NodeId, message: Message, rider: Rider) -> Self {
+        let seal = seal(shard, from, &message, &rider);
+        Self { message, rider, seal }
+    }
+
+    pub fn is_of_an_election(&self) -> bool {
+        matches!(self.message.body, Body::RequestVote(_) | Body::Vote { .. } | Body::TimeoutNow(_))
+    }
+
+    /// `None` if it was damaged on its way.
+    pub fn open(self, shard: ShardId, from: NodeId) -> Option<(Message, Rider)> {
+        let Self { message, rider, seal: claimed } = self;
+        let is_sound = claimed == seal(shard, from, &message, &rider) && message.term <= LAST_TERM;
+        is_sound.then_some((message, rider))
+    }
+}
+
+fn seal(shard: ShardId, from: NodeId, message: &Message, rider: &Rider) -> Seal {
+    Seal::of(&(shard, from, message.term, &message.body, rider))
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Message {
+    /// The sender's term.
+    pub term: u64,
+    pub body: Body,
+    /// Only with [`Body::Append`], which without any is a heartbeat.
+    pub entries: Vec<LogEntry>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Body {
+    /// `round` counts the times that the leader has gone back in its log for this follower.
+    Append {
+        after: LogId,
+        round: u8,
+    },
+    Ack(ReplicaId, Ack),
+    /// The leader cannot continue a log from `hint`, and its own starts after `base`.
+    TakeSnapshot {
+        hint: LogId,
+        base: u64,
+    },
+    /// A follower has found that this entry begins the term of a leader that was not elected.
+    Unelected(LogId),
+
+    RequestVote(Candidacy),
+    /// `vote` is `None` for a refusal.
+    Vote {
+        candidacy: Candidacy,
+        voter: ReplicaId,
+        vote: Option<Vote>,
+    },
+    /// The leader, whose log ends here, asks the receiver to take over.
+    TimeoutNow(LogId),
+    /// The leader has stepped down, which spares the group an election timeout.
+    Abdicate,
+
+    /// This disk has been replaced. `is_vacant` if its replacement has long been silent.
+    Fenced {
+        disk: DiskId,
+        is_vacant: bool,
+    },
+    /// From a replica that has lost its store, and with it the membership at the start of its log.
+    AskMembership(LogId),
+    Membership(LogId, Membership),
+}
+
+impl Body {
+    /// The sender, if the message says which process that is.
+    pub fn sender(&self) -> Option<ReplicaId> {
+        match self {
+            Self::Ack(sender, _)
+            | Self::Vote { voter: sender, .. }
+            | Self::RequestVote(Candidacy { candidate: sender, .. }) => Some(*sender),
+            _ => None,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Ack {
+    /// The follower has the leader's log up to `received`, and on disk up to `durable`. While it
+    /// `is_staging`, it writes nothing until it is sent more.
+    Accepted { received: u64, durable: u64, is_staging: bool },
+    /// The follower lacks the entry before those that it was sent, and may share `hint`.
+    Conflict { round: u8, hint: LogId, is_committed: bool },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Candidacy {
+    pub candidate: ReplicaId,
+    /// The term that it would lead.
+    pub term: u64,
+    pub last: LogId,
+    /// A pre-vote only asks whether the vote would be given, and changes nothing.
+    pub is_pre_vote: bool,
+    /// An operator has accepted the loss of whatever the silent replicas alone hold.
+    pub is_forced: bool,
+}
+
+/// What rides on a message, instead of costing a packet of its own.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Rider {
+    None,
+    /// With each append.
+    Leader {
+        /// It has proven an entry of its own term, and takes requests.
+        is_serving: bool,
+        /// It has no work, and sends heartbeats rarely.
+        is_quiet: bool,
+        /// It has waited long for the verdicts after this index.
+        repeat_after: Option<u64>,
+    },
+    /// With each acknowledgement.
+    Follower {
+        verdicts: Vec<EntryVerdict>,
+        applied: u64,
+        health: Health,
+    },
+}
+
+/// One voter's word on one entry, however many statements the entry gave rise to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EntryVerdict {
+    pub index: u64,
+    /// The sum of the seals of those statements. It shows which replicas agree with each other.
+    pub total: Seal,
+    /// The seal of its [`Verdict`](twinrun_proto::proof::Verdict) on that sum.
+    pub seal: Seal,
+}
+
+/// How good a leader a replica would make.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Health {
+    pub fitness: Fitness,
+    /// It has no usable store, and is copying a snapshot.
+    pub is_copying: bool,
+    /// How long a sync takes on its disk.
+    pub sync_ms: u16,
+    /// For how long its process has stood still of late, if it has done so repeatedly.
+    pub stall_ms: u16,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fitness {
+    #[default]
+    Fit,
+    /// It should lead only if no other can.
+    Unfit,
+    /// It has only just computed something wrongly, and is taken to be corrupt still.
+    Caught,
+}

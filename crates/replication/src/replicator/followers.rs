@@ -1,0 +1,161 @@
+//! How each follower is doing, as its leader sees it.
+
+use std::time::Duration;
+
+use twinrun_proto::{Moment, NodeId};
+
+use crate::Log;
+use crate::consensus::Progress;
+use crate::membership::ReplicaId;
+use crate::message::{Fitness, Health};
+use crate::timing::{DEMOTE_AFTER, LAGGARD_PATIENCE, LEVEL_WITHIN, SUPERSEDE_AFTER};
+
+/// A follower that has more than this left to write or to apply is behind.
+const LAG_BYTES: u64 = 1 << 20;
+
+/// A replica at one moment, for the choice of a successor or of the next change of membership.
+#[derive(Clone, Copy, Debug)]
+pub struct Sighting {
+    pub node: NodeId,
+    /// The process that answers for the node, once one has.
+    pub replica: Option<ReplicaId>,
+    pub silence: Duration,
+    /// It answers the heartbeats.
+    pub is_responsive: bool,
+    /// It is responsive, has a store, and has written and applied nearly all of the log.
+    pub is_level: bool,
+    pub has_whole_log: bool,
+    pub health: Health,
+    /// For how long it has been fit without a break.
+    pub fit_for: Duration,
+}
+
+impl Sighting {
+    /// Whether another process has been heard in place of this one.
+    pub fn has_replaced(&self, replica: ReplicaId) -> bool {
+        self.replica.is_some_and(|other| other.node == replica.node && other != replica)
+    }
+}
+
+pub struct FollowerWatch {
+    /// When it last answered, or else when the leader began to wait for that.
+    heard: Moment,
+    /// Since when another process has answered for its node, while it has not.
+    rival_since: Option<Moment>,
+    health: Health,
+    fit_since: Moment,
+    applied: u64,
+    /// An index that it has yet to sync, and since when the leader has had that entry.
+    awaited: Option<(u64, Moment)>,
+    /// Its durable index, and when that last rose or it said that it was copying a snapshot.
+    advanced: (u64, Moment),
+    /// It has been sent entries since the last heartbeat was due, and so needs none.
+    pub was_sent_entries: bool,
+}
+
+impl FollowerWatch {
+    pub fn new(now: Moment) -> Self {
+        Self {
+            heard: now,
+            rival_since: None,
+            health: Health::default(),
+            fit_since: now,
+            applied: 0,
+            awaited: None,
+            advanced: (0, now),
+            was_sent_entries: false,
+        }
+    }
+
+    /// Whether to go over to another process that answers for this node. Of two that are both
+    /// alive, the one that was there first stays.
+    pub fn yields_to_rival(&mut self, now: Moment) -> bool {
+        let yields = now - *self.rival_since.get_or_insert(now) >= SUPERSEDE_AFTER;
+        if yields {
+            *self = Self::new(now);
+        }
+        yields
+    }
+
+    pub fn note_ack(&mut self, now: Moment, durable: u64, applied: u64, health: Health) {
+        (self.heard, self.rival_since) = (now, None);
+        if [health, self.health].iter().any(|it| it.fitness != Fitness::Fit || it.is_stalling()) {
+            self.fit_since = now;
+        }
+        (self.applied, self.health) = (applied, health);
+        self.awaited.take_if(|(index, _)| *index <= durable);
+        if durable != self.advanced.0 || health.is_copying {
+            self.advanced = (durable, now);
+        }
+    }
+
+    /// The index after which the leader should keep its log for this follower, if there is one.
+    pub fn needs_log_after(&self, now: Moment) -> Option<u64> {
+        let (durable, advanced_at) = self.advanced;
+        let is_catching_up =
+            now - advanced_at < LAGGARD_PATIENCE && now - self.heard < DEMOTE_AFTER;
+        is_catching_up.then_some(durable)
+    }
+
+    /// `silence` counts from `resumed_at` at the earliest, and `patience` of it is normal.
+    pub fn sight(
+        &mut self,
+        (node, progress): (NodeId, &Progress),
+        log: &Log,
+        (now, resumed_at): (Moment, Moment),
+        patience: Duration,
+    ) -> Sighting {
+        let (last, silence) = (log.last().index, now - self.heard.max(resumed_at));
+        if progress.durable < last {
+            self.awaited.get_or_insert((last, now));
+        }
+        let is_responsive = progress.replica.is_some() && now - self.heard < patience;
+        let done = progress.durable.min(self.applied);
+        let is_level = is_responsive
+            && !self.health.is_copying
+            && done >= log.base().index.max(1)
+            && log.bytes_between(done, log.committed().index) <= LAG_BYTES
+            && self.awaited.is_none_or(|(_, since)| now - since < LEVEL_WITHIN);
+        if !is_responsive {
+            self.fit_since = now;
+        }
+        Sighting {
+            node,
+            replica: progress.replica,
+            silence,
+            is_responsive,
+            is_level,
+            has_whole_log: progress.durable == last,
+            health: self.health,
+            fit_for: now - self.fit_since,
+        }
+    }
+}
+
+#[cfg(test)]
+pub(super) mod tests {
+    use super::*;
+    use crate::membership::tests::replica;
+
+    /// `"b1"` is well, `"b1-"` is behind, `"b1?"` has just fallen silent and `"b1!"` long ago.
+    pub fn sightings(names: &str) -> Vec<Sighting> {
+        let sight = |name: &str| {
+            let (id, state) = (replica(&name[..2]), &name[2..]);
+            Sighting {
+                node: id.node,
+                replica: Some(id),
+                silence: Duration::from_millis(match state {
+                    "?" => 400,
+                    "!" => 5000,
+                    _ => 0,
+                }),
+                is_responsive: matches!(state, "" | "-"),
+                is_level: state.is_empty(),
+                has_whole_log: state.is_empty(),
+                health: Health::default(),
+                fit_for: Duration::from_secs(60),
+            }
+        };
+        names.split_whitespace().map(sight).collect()
+    }
+}

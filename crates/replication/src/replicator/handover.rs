@@ -1,0 +1,137 @@
+//! Whether a leader should hand over, and to whom.
+
+use std::time::Duration;
+
+use twinrun_proto::NodeId;
+use twinrun_proto::view::Placement;
+
+use super::followers::Sighting;
+use crate::Membership;
+use crate::message::{Fitness, Health};
+use crate::timing::{BUSY_TIMEOUT, CHANGE_PATIENCE, PREFERRED_WELL_FOR, SHORTEST_TENURE};
+
+/// A disk is slow if a sync takes this long, and a process stalls if it has stood still this long.
+const SLOW_SYNC_MS: u16 = 10;
+const STALL_MS: u16 = 40;
+/// Either counts against a leader only if it is so many times worse there than elsewhere.
+const FACTOR: u16 = 4;
+
+impl Health {
+    pub(super) fn is_stalling(self) -> bool {
+        self.stall_ms >= STALL_MS
+    }
+
+    /// Whether its disk is so much slower than another's that a change of membership would time out.
+    pub(super) fn holds_up(self, other: Self) -> bool {
+        u128::from(self.sync_ms) > CHANGE_PATIENCE.as_millis() / 3 && self.is_outpaced_by(other)
+    }
+
+    fn is_outpaced_by(self, other: Self) -> bool {
+        self.sync_ms > SLOW_SYNC_MS.max(other.sync_ms.saturating_mul(FACTOR))
+            || self.is_stalling() && self.stall_ms > other.stall_ms.saturating_mul(FACTOR)
+    }
+}
+
+pub struct Incumbent<'a> {
+    pub node: NodeId,
+    pub health: Health,
+    pub tenure: Duration,
+    /// See `ElectionTimer::stretch`.
+    pub stretch: u32,
+    /// A group's first leader won only by starting first.
+    pub is_first: bool,
+    /// It has logged something that its own replica refused.
+    pub must_go: bool,
+    pub membership: &'a Membership,
+    pub placement: &'a Placement,
+}
+
+impl Incumbent<'_> {
+    pub fn successor(&self, followers: &[Sighting]) -> Option<NodeId> {
+        let Self { health, tenure, membership, placement, .. } = *self;
+        let has_voters = membership.voters().next().is_some();
+        let could_win = |it: &&Sighting| {
+            it.replica.is_some_and(|replica| membership.is_voter(replica) || !has_voters)
+        };
+        let mut able = followers.iter().filter(could_win).filter(|it| it.is_responsive);
+        if health.is_copying {
+            // It was elected for its log alone, and has now passed that on.
+            return able.find(|it| it.has_whole_log && !it.health.is_copying).map(|it| it.node);
+        }
+        let is_wanted = |node| placement.replicas.contains(&node);
+        let level = able.clone().filter(|it| has_voters && it.is_level);
+        let level = level.filter(|it| is_wanted(it.node) || self.must_go);
+        let is_fit = |it: &Sighting| it.health.fitness == Fitness::Fit;
+        let rank = |it: &&Sighting| (is_fit(it), it.node == placement.preferred_node());
+        let mut fit = level.clone().filter(|it| is_fit(it));
+
+        let successor = if !is_wanted(self.node) {
+            level.max_by_key(rank)
+        } else if self.must_go || health.fitness != Fitness::Fit {
+            fit.max_by_key(rank)
+        } else if able.all(|it| health.is_outpaced_by(it.health)) {
+            let quickest = fit.min_by_key(|it| (it.health.is_stalling(), it.health.sync_ms));
+            quickest.filter(|it| {
+                tenure > SHORTEST_TENURE * self.stretch && !it.health.is_outpaced_by(health)
+            })
+        } else {
+            let probation = if self.is_first { BUSY_TIMEOUT } else { PREFERRED_WELL_FOR };
+            let preferred = fit.find(|it| it.node == placement.preferred_node());
+            preferred.filter(|it| {
+                let is_quick =
+                    it.health.sync_ms < SLOW_SYNC_MS.max(health.sync_ms.saturating_mul(2));
+                tenure.min(it.fit_for) > probation && is_quick
+            })
+        };
+        successor.map(|it| it.node)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::membership::tests::{membership, replica};
+    use crate::replicator::followers::tests::sightings;
+
+    #[test]
+    fn a_leader_hands_over_only_to_a_voter_that_would_do_better() {
+        let well = Health::default();
+        let unfit = Health { fitness: Fitness::Unfit, ..well };
+        let slow = Health { sync_ms: 30, ..well };
+        let stalling = Health { stall_ms: 90, ..well };
+        let storeless = Health { is_copying: true, ..well };
+        // The leader is a1. Nodes are wanted in this order, and the first is preferred.
+        for (wanted, seen, [own, b, c], expected) in [
+            ("abc", "b1 c1", [well, well, well], None),
+            ("cab", "b1 c1", [well, well, well], Some("c1")),
+            ("cab", "b1 c1-", [well, well, well], None),
+            ("cab", "b1 c2", [well, well, well], None),
+            ("cab", "b1 c1", [well, well, slow], None),
+            ("cab", "b1 c1", [slow, slow, slow], Some("c1")),
+            ("abc", "b1 c1", [unfit, well, unfit], Some("b1")),
+            ("abc", "b1 c1", [unfit, unfit, unfit], None),
+            ("abc", "b1 c1", [slow, slow, well], None),
+            ("abc", "b1 c1!", [slow, well, slow], Some("b1")),
+            ("abc", "b1 c1", [stalling, slow, well], Some("c1")),
+            ("abc", "b1 c1", [stalling, stalling, stalling], None),
+            ("bcd", "b1 c1", [unfit, unfit, unfit], Some("b1")),
+            ("abc", "b1- c1", [storeless, well, unfit], Some("c1")),
+        ] {
+            let nodes: [u8; 3] = wanted.as_bytes().try_into().unwrap();
+            let mut followers = sightings(seen);
+            (followers[0].health, followers[1].health) = (b, c);
+            let incumbent = Incumbent {
+                node: replica("a1").node,
+                health: own,
+                tenure: Duration::from_secs(60),
+                stretch: 1,
+                is_first: false,
+                must_go: false,
+                membership: &membership("a1 b1 c1"),
+                placement: &Placement::new(nodes.map(|letter| NodeId(letter.into()))),
+            };
+            let expected = expected.map(|name| replica(name).node);
+            assert_eq!(incumbent.successor(&followers), expected, "{wanted} {seen} {own:?}");
+        }
+    }
+}

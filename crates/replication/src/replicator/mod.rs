@@ -1,0 +1,591 @@
+//! One replica's part in its group: the [`Consensus`], and the timers and choices that drive it.
+
+mod allowance;
+mod election_timer;
+mod followers;
+mod handover;
+mod leading;
+mod reconcile;
+mod results;
+mod tally;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use twinrun_proto::disk::{Damaged, LogId, LogWrite};
+use twinrun_proto::proof::{Agreement, Proof};
+use twinrun_proto::view::Placement;
+use twinrun_proto::{HistoryId, Incarnation, Moment, NodeId, Seal};
+
+use self::election_timer::ElectionTimer;
+use self::leading::{Exit, Leading};
+use self::results::Results;
+use crate::consensus::{Consensus, Output};
+use crate::log::Reader;
+use crate::membership::DiskId;
+use crate::message::{Body, Fitness, Health, Message, Packet, Rider};
+use crate::timing::*;
+use crate::{Checkpoint, Log, Membership, entry};
+
+/// The machine that a replica runs on, at one moment.
+#[derive(Clone, Copy, Debug)]
+pub struct Host {
+    pub now: Moment,
+    /// When this thread last woke much later than it meant to. Nobody is blamed for silence before.
+    pub resumed_at: Moment,
+    pub health: Health,
+}
+
+#[derive(Debug)]
+pub enum Action {
+    Send(NodeId, Packet),
+    /// Undo the entries after this index, and apply the log again from there.
+    RollBack(u64),
+    /// Replace the store with a peer's, from this index or later.
+    FetchSnapshot {
+        min_index: u64,
+    },
+    /// The same, but the present store must not be used meanwhile.
+    DiscardStore,
+    /// The voters disagree and there is no majority. Every replica should look for damage.
+    Recheck,
+    /// This node leads in this term, and takes requests.
+    LeaderServes(NodeId, u64),
+}
+
+/// What a replica counts for at the moment.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Standing {
+    Voter,
+    /// It follows a leader, and will be made a voter once it is level, if it is wanted.
+    Learner,
+    /// Another disk has taken this one's place.
+    Fenced,
+    /// There is no leader, and these nodes do not answer. If all do, disks have been lost.
+    Leaderless(Vec<NodeId>),
+}
+
+/// For each turn of the thread: [`handle`](Self::handle) every packet, [`poll`](Self::poll), prove,
+/// propose and apply entries, [`flush`](Self::flush), [`submit`](Self::submit), and then carry out the actions.
+pub struct Replicator {
+    consensus: Consensus,
+    placement: Placement,
+    history: HistoryId,
+    results: Results,
+    timer: ElectionTimer,
+    /// While the consensus says that this replica leads.
+    leading: Option<Leading>,
+    /// The term that all of the above belong to.
+    term: u64,
+    /// When each peer was last heard, in any role.
+    heard: BTreeMap<NodeId, Moment>,
+    opened_at: Moment,
+    /// When it last led, or heard from a leader.
+    led_at: Option<Moment>,
+    /// The same, for a leader that takes requests.
+    served_at: Option<Moment>,
+    fenced_at: Option<Moment>,
+    /// When the leader must be answered, and what it was last told.
+    ack_at: Moment,
+    acked: u64,
+    is_forced: bool,
+    /// An entry that a follower says was logged without an election.
+    disputed: Option<LogId>,
+    rng: ChaCha8Rng,
+    actions: Vec<Action>,
+}
+
+impl Replicator {
+    /// `seed` must be new at each start, for the incarnation is drawn from it.
+    pub fn new(
+        (node, history): (NodeId, HistoryId),
+        log: Log,
+        placement: Placement,
+        now: Moment,
+        seed: [u8; 32],
+    ) -> Self {
+        let mut rng = ChaCha8Rng::from_seed(seed);
+        let results = Results::new(history, log.committed().index);
+        let mut consensus =
+            Consensus::new(node, Incarnation(rng.random()), DiskId(rng.random()), log);
+        consensus.set_holders(placement.holders().collect());
+        // A leader that is already there makes itself heard within one heartbeat.
+        let mut timer = ElectionTimer::default();
+        timer.restart(if placement.preferred_node() == node { now } else { now + BUSY_TIMEOUT });
+        Self {
+            term: consensus.term(),
+            consensus,
+            placement,
+            history,
+            results,
+            timer,
+            leading: None,
+            heard: BTreeMap::new(),
+            opened_at: now,
+            led_at: None,
+            served_at: None,
+            fenced_at: None,
+            ack_at: Moment::NEVER,
+            acked: 0,
+            is_forced: false,
+            disputed: None,
+            rng,
+            actions: Vec::new(),
+        }
+    }
+
+    pub fn log(&self) -> &Log {
+        self.consensus.log()
+    }
+
+    pub fn term(&self) -> u64 {
+        self.term
+    }
+
+    pub fn leader(&self) -> Option<NodeId> {
+        self.consensus.leader()
+    }
+
+    /// The other nodes that hold the shard, or that the membership needs.
+    pub fn peers(&self) -> Vec<NodeId> {
+        self.consensus.peers()
+    }
+
+    pub fn placement(&self) -> &Placement {
+        &self.placement
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.leading.is_some()
+    }
+
+    /// Whether it leads, is not handing over, and so may propose.
+    pub fn may_propose(&self) -> bool {
+        self.leading.as_ref().is_some_and(|it| !it.is_handing_over() && !it.must_go)
+    }
+
+    /// The last membership, if it is known to be committed.
+    pub fn settled_membership(&self) -> Option<&Membership> {
+        let log = self.log();
+        log.membership().filter(|_| log.membership_index() <= log.committed().index)
+    }
+
+    pub fn standing(&self, now: Moment) -> Standing {
+        let is_recent = |at: Option<Moment>| at.is_some_and(|at| now - at < LEADERLESS_GRACE);
+        if self.is_voter() && is_recent(self.led_at) {
+            Standing::Voter
+        } else if is_recent(self.fenced_at) {
+            Standing::Fenced
+        } else if is_recent(self.led_at) {
+            Standing::Learner
+        } else {
+            Standing::Leaderless(self.silent_peers(now, LEADERLESS_GRACE))
+        }
+    }
+
+    /// Whether it has had too little time to hear from a leader.
+    pub fn has_just_started(&self, now: Moment) -> bool {
+        now - self.opened_at < LEADERLESS_GRACE
+    }
+
+    /// Whether the group has taken requests lately. One election is no reason to say no.
+    pub fn has_served_lately(&self, now: Moment) -> bool {
+        self.served_at.is_some_and(|at| now - at < LEADERLESS_GRACE)
+    }
+
+    pub fn set_placement(&mut self, placement: Placement) {
+        self.consensus.set_holders(placement.holders().collect());
+        self.placement = placement;
+    }
+
+    /// An injected fault. See [`Consensus::misjudges_logs`].
+    pub fn set_misjudges_logs(&mut self, misjudges: bool) {
+        self.consensus.misjudges_logs = misjudges;
+    }
+
+    pub fn handle(&mut self, host: &Host, from: NodeId, packet: Packet) {
+        let (now, shard) = (host.now, self.log().shard());
+        let Some((message, rider)) = packet.open(shard, from) else {
+            return tracing::warn!(%shard, "a replica's message fails its seal");
+        };
+        if !self.admits(now, from, &message) {
+            return;
+        }
+        self.heard.insert(from, now);
+        let (term, sender, is_heartbeat) =
+            (message.term, message.body.sender(), message.entries.is_empty());
+        match message.body {
+            Body::Abdicate if term == self.term => self.handle_link_lost(now, from),
+            Body::Unelected(first) => self.disputed = Some(first),
+            Body::RequestVote(candidacy) if candidacy.last < self.log().last() => {
+                self.is_forced |= candidacy.is_forced && candidacy.is_pre_vote;
+                self.timer.note_stale_candidate(now);
+            }
+            _ => {}
+        }
+        let is_from_leader = self.consensus.handle(from, message);
+        self.follow_consensus(host);
+        match (rider, &mut self.leading, sender) {
+            (Rider::Leader { is_serving, is_quiet, repeat_after }, ..) if is_from_leader => {
+                self.timer.note_leader(now, is_quiet);
+                (self.led_at, self.is_forced) = (Some(now), false);
+                self.results.repeat_after(repeat_after.unwrap_or(u64::MAX));
+                let ack_at = if is_heartbeat { now } else { now + ACK_EVERY };
+                self.ack_at = self.ack_at.min(ack_at);
+                if is_serving && self.served_at.replace(now) != Some(now) {
+                    self.actions.push(Action::LeaderServes(from, term));
+                }
+            }
+            (rider, Some(leading), Some(sender)) if term == self.term => {
+                leading.note_ack(now, &self.consensus, sender, rider);
+            }
+            _ => {}
+        }
+    }
+
+    /// The link to this node has broken or fallen silent.
+    pub fn handle_link_lost(&mut self, now: Moment, node: NodeId) {
+        if self.consensus.leader() == Some(node) {
+            self.timer.note_leader_lost(now);
+        }
+    }
+
+    /// Acts on timers, and on the writes up to the ticket `synced` being durable.
+    pub fn poll(&mut self, host: &Host, synced: u64, read: Reader) {
+        self.consensus.note_synced(synced);
+        self.follow_consensus(host);
+        if let Some(first) = self.disputed.take() {
+            self.check_election(host, first, read);
+        }
+        if self.leading.is_some() {
+            self.poll_leader(host);
+        } else {
+            // A thread that was itself paused has not given the leader a chance to be heard.
+            self.timer.postpone(host.resumed_at + BUSY_BEAT * 2);
+            if host.now >= self.campaign_at(host.health) {
+                self.campaign(host);
+            }
+        }
+        self.follow_consensus(host);
+    }
+
+    /// As the leader, logs an entry whose payload `write` appends to the buffer that it is given.
+    pub fn propose(
+        &mut self,
+        agreement: Option<Agreement>,
+        size_hint: usize,
+        write: impl FnOnce(&mut Vec<u8>),
+    ) {
+        let leading = self.leading.as_mut().expect("only a leader proposes");
+        let is_news = |it: &Agreement| {
+            std::mem::replace(&mut leading.logged_agreement, it.proof.place.index)
+                < it.proof.place.index
+        };
+        self.consensus.propose(agreement.filter(is_news), size_hint, write);
+    }
+
+    /// The leader has requests in hand, so its followers should notice quickly if it fails.
+    pub fn note_busy(&mut self, now: Moment) {
+        self.leading.iter_mut().for_each(|leading| leading.note_busy(now));
+    }
+
+    /// The next entry has been applied, and the seals of its statements add up to `total`.
+    pub fn note_applied(&mut self, id: LogId, total: Seal) {
+        self.results.push(id, total);
+    }
+
+    /// The store holds the entries up to this index, under a proof.
+    pub fn note_committed(&mut self, index: u64) {
+        self.consensus.log_mut().note_committed(index);
+        self.results.note_committed(index);
+    }
+
+    /// As the leader, proves the next entry of its term, and so commits all before it. The proof is
+    /// of the total that [`Replicator::note_applied`] was given. Fails if this replica is outvoted.
+    pub fn prove_next(&mut self) -> Result<Option<Proof>, Damaged> {
+        let Self { leading: Some(Leading { tally, .. }), consensus, results, .. } = self else {
+            return Ok(None);
+        };
+        for verdict in results.take_verdicts(consensus) {
+            tally.record(consensus.me().node, verdict);
+        }
+        // Nothing waits for a term's first entries, and some have no voters to prove them.
+        let candidates = if tally.has_proven() { 1 } else { usize::MAX };
+        for (id, total) in results.of_term(consensus.term()).take(candidates) {
+            if let Some(members) = consensus.log().membership_at(id.index)
+                && let Some(proof) = tally.prove(results.scope(consensus, id, members), total)?
+            {
+                return Ok(Some(proof));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Hands the log's writes, if there are any, to `write`, which returns their ticket.
+    pub fn submit(&mut self, write: impl FnOnce(Vec<LogWrite>) -> u64) {
+        self.consensus.log_mut().submit(write);
+    }
+
+    /// Sends what is due.
+    pub fn flush(&mut self, host: &Host, read: Reader) {
+        if let Some(leading) = &mut self.leading
+            && let Err(index) = leading.send(host.now, &mut self.consensus, read)
+        {
+            self.repair(host, index);
+        }
+        self.follow_consensus(host);
+        match &mut self.leading {
+            Some(leading) => leading.repeat_after = None,
+            None => self.acknowledge(host),
+        }
+    }
+
+    pub fn take_actions(&mut self) -> Vec<Action> {
+        std::mem::take(&mut self.actions)
+    }
+
+    pub fn next_wake(&self, health: Health) -> Moment {
+        match &self.leading {
+            Some(leading) => leading.next_wake(),
+            None => self.campaign_at(health).min(self.ack_at),
+        }
+    }
+
+    /// Drops the log up to `index`, which a checkpoint holds, but for `retained` bytes and, if it
+    /// `has_room`, whatever a follower that is catching up still needs.
+    pub fn compact(&mut self, now: Moment, index: u64, retained: u64, has_room: bool) {
+        let leading = self.leading.as_ref().filter(|_| has_room);
+        let needed = leading.and_then(|it| it.needs_log_after(now)).unwrap_or(index);
+        self.consensus.log_mut().compact(index.min(needed), retained);
+    }
+
+    /// The store has been replaced by a proven snapshot.
+    pub fn install(&mut self, host: &Host, snapshot: Checkpoint) {
+        self.results = Results::new(self.history, snapshot.id.index);
+        self.consensus.install(snapshot);
+        self.follow_consensus(host);
+    }
+
+    /// The entry at this index is damaged.
+    pub fn repair(&mut self, host: &Host, index: u64) {
+        tracing::error!(shard = %self.log().shard(), index, "a replica repairs its log");
+        if index <= self.log().committed().index {
+            // A store has it, and whoever needs it gets a snapshot.
+            self.consensus.log_mut().forget_through(index);
+        } else {
+            self.consensus.drop_from(index, Incarnation(self.rng.random()));
+        }
+        self.follow_consensus(host);
+    }
+
+    /// What this replica has computed is in doubt. It gives up the lead, and applies again all that
+    /// its store, which ends at `stored`, does not hold.
+    pub fn start_over(&mut self, host: &Host, stored: u64) {
+        self.consensus.step_down();
+        self.follow_consensus(host);
+        self.results = Results::new(self.history, stored);
+        self.actions.push(Action::RollBack(stored));
+    }
+
+    /// Hands over if some voter is fit to lead, and otherwise steps down.
+    pub fn relinquish(&mut self, host: &Host) {
+        self.leading.iter_mut().for_each(|leading| leading.must_go = true);
+        self.poll_leader(host);
+        self.follow_consensus(host);
+    }
+
+    /// An operator's override: elect a leader among those that answer. Commits that only the silent
+    /// replicas hold are lost.
+    pub fn force_election(&mut self, now: Moment) {
+        self.is_forced = true;
+        self.timer.restart(now);
+    }
+
+    pub fn is_voter(&self) -> bool {
+        self.log().membership().is_some_and(|members| members.is_voter(self.consensus.me()))
+    }
+
+    fn silent_peers(&self, now: Moment, span: Duration) -> Vec<NodeId> {
+        let mut peers = self.consensus.peers();
+        peers.retain(|peer| self.heard.get(peer).is_none_or(|heard| now - *heard > span));
+        peers
+    }
+
+    /// Whether the consensus should see a message. It must be safe whatever this says.
+    fn admits(&mut self, now: Moment, from: NodeId, message: &Message) -> bool {
+        let has_leader = self.is_leader() || self.timer.trusts_leader(now);
+        if let Some(sender) = message.body.sender()
+            && self.log().membership().is_some_and(|members| members.is_fenced(sender.disk))
+        {
+            // Followers do not hear each other, so they cannot tell whether its successor is there.
+            let heard = self.heard.get(&from).copied().unwrap_or(self.opened_at);
+            let watched =
+                self.leading.as_ref().map_or(self.led_at.unwrap_or(heard), Leading::since);
+            let is_vacant = now - heard.max(watched) > VACANT_AFTER;
+            self.consensus.send(from, Body::Fenced { disk: sender.disk, is_vacant });
+            return false;
+        }
+        match (&message.body, &mut self.leading) {
+            (Body::Fenced { disk, is_vacant }, _) => {
+                self.handle_fenced(now, *disk, *is_vacant);
+                false
+            }
+            (Body::RequestVote(candidacy), _) => !(candidacy.is_pre_vote && has_leader),
+            (Body::Ack(sender, _), Some(leading)) if message.term == self.term => {
+                leading.admits(now, &self.consensus, *sender)
+            }
+            _ => true,
+        }
+    }
+
+    fn handle_fenced(&mut self, now: Moment, disk: DiskId, is_vacant: bool) {
+        let shard = self.log().shard();
+        if disk != self.consensus.me().disk {
+            return;
+        }
+        if is_vacant {
+            tracing::warn!(%shard, "a replaced disk joins as a new one, as its successor is gone");
+            let (incarnation, disk) = (Incarnation(self.rng.random()), DiskId(self.rng.random()));
+            self.consensus.reincarnate(incarnation, Some(disk));
+            self.fenced_at = None;
+        } else if self.fenced_at.replace(now).is_none() {
+            tracing::error!(%shard, "another disk has replaced this one, which counts for nothing");
+        }
+    }
+
+    fn poll_leader(&mut self, host: &Host) {
+        let (now, Some(leading)) = (host.now, &mut self.leading) else { return };
+        self.led_at = Some(now);
+        if leading.tally.has_proven() {
+            self.served_at = Some(now);
+        }
+        let stretch = self.timer.stretch(now);
+        let mut review = leading.review(host, &mut self.consensus, &self.placement, stretch);
+        if leading.is_beat_due(now)
+            && let Some((next, _)) = self.results.of_term(self.term).next()
+        {
+            let waited = leading.tally.waited(now);
+            leading.repeat_after = (waited > REPEAT_AFTER).then_some(next.index - 1);
+            if waited > RECHECK_AFTER {
+                let mut awaited = self.results.of_term(self.term);
+                if awaited.any(|(id, total)| leading.tally.is_disputed(id.index, total)) {
+                    self.actions.push(Action::Recheck);
+                } else if leading.tally.is_overtaken(next.index) {
+                    review = Err(Exit::Campaign);
+                }
+            }
+        }
+        if let Err(exit) = review {
+            tracing::info!(shard = %self.log().shard(), "a leader steps down");
+            self.consensus.step_down();
+            self.follow_consensus(host);
+            if exit == Exit::Campaign {
+                self.campaign(host);
+            }
+        }
+    }
+
+    fn campaign(&mut self, host: &Host) {
+        let now = host.now;
+        // Empty disks that found the shard again would deny all that it has committed.
+        let would_found_again = self.placement.has_started && self.log().last().index == 0;
+        if self.is_forced && now - self.opened_at > EXCUSE_AFTER {
+            self.consensus.campaign(Some(self.silent_peers(now, EXCUSE_AFTER)));
+        } else if would_found_again {
+            let ask = Body::AskMembership(LogId::default());
+            self.consensus.peers().into_iter().for_each(|it| self.consensus.send(it, ask.clone()));
+        } else {
+            self.consensus.campaign(None);
+        }
+        self.timer.restart(now + self.rng.random_range(CAMPAIGN_AGAIN));
+    }
+
+    /// The voters go first, in an order that differs between shards to share out the load.
+    fn campaign_at(&self, health: Health) -> Moment {
+        let (me, preferred) = (self.consensus.me().node, self.placement.preferred_node());
+        let parity = u32::from(self.log().shard().0 % 2);
+        let order = |node: NodeId| (node != preferred, node.0 ^ parity.wrapping_neg());
+        let rivals = self.placement.replicas.into_iter().filter(|it| Some(*it) != self.leader());
+        let ahead = rivals.filter(|rival| order(*rival) < order(me)).count() as u32;
+        let turn = STAGGER * (ahead + if self.is_voter() { 0 } else { 2 });
+        let delay = match health.fitness {
+            Fitness::Fit if !health.is_copying && !health.is_stalling() => Duration::ZERO,
+            Fitness::Fit | Fitness::Unfit => UNFIT_DELAY,
+            Fitness::Caught => CAUGHT_DELAY,
+        };
+        self.timer.campaign_at(turn) + delay
+    }
+
+    /// One message for all that has been synced and applied, with the verdicts on it.
+    fn acknowledge(&mut self, host: &Host) {
+        let durable = self.consensus.durable();
+        let verdicts = self.results.take_verdicts(&self.consensus);
+        if verdicts.is_empty() && durable <= self.acked && host.now < self.ack_at {
+            return;
+        }
+        (self.ack_at, self.acked) = (Moment::NEVER, durable);
+        if let Some((leader, message)) = self.consensus.acknowledgement() {
+            let (applied, health) = (self.results.applied, host.health);
+            self.send(leader, message, Rider::Follower { verdicts, applied, health });
+        }
+    }
+
+    /// Drops a term's first entry if the votes in it do not bear it out. No follower has taken it.
+    fn check_election(&mut self, host: &Host, first: LogId, read: Reader) {
+        let log = self.log();
+        let before = first.index.checked_sub(1).and_then(|index| log.id(index));
+        if let Some(before) = before.filter(|_| log.holds(first))
+            && let Ok(entries) = log.read(first.index, 0, read)
+            && entry::check(log.shard(), before, &entries, first.term).is_err()
+        {
+            self.repair(host, first.index);
+        }
+    }
+
+    /// Keeps the timers in step with the term and the role, and turns outputs into actions.
+    fn follow_consensus(&mut self, host: &Host) {
+        let (now, leads) = (host.now, self.consensus.is_leader());
+        if self.term != self.consensus.term() || self.leading.is_some() && !leads {
+            (self.term, self.leading, self.acked) = (self.consensus.term(), None, 0);
+            self.results.repeat_after(0);
+            self.timer.note_new_term(now);
+        }
+        if leads && self.leading.is_none() {
+            self.leading = Some(Leading::new(now, self.log().last().index));
+            self.is_forced = false;
+        }
+        for output in self.consensus.take_outputs() {
+            match output {
+                Output::Send(to, message) => {
+                    let rider = match (&message.body, &self.leading) {
+                        (Body::Append { .. }, Some(leading)) => leading.rider(now),
+                        (Body::Ack(..), _) => {
+                            let (applied, health) = (self.results.applied, host.health);
+                            Rider::Follower { verdicts: Vec::new(), applied, health }
+                        }
+                        _ => Rider::None,
+                    };
+                    self.send(to, message, rider);
+                }
+                Output::Cut(index) => {
+                    self.results.roll_back(index - 1);
+                    self.actions.push(Action::RollBack(index - 1));
+                }
+                Output::NeedSnapshot(min_index) => {
+                    self.actions.push(Action::FetchSnapshot { min_index });
+                }
+                Output::Diverged => {
+                    self.results = Results::new(self.history, 0);
+                    self.actions.push(Action::DiscardStore);
+                }
+            }
+        }
+    }
+
+    fn send(&mut self, to: NodeId, message: Message, rider: Rider) {
+        let packet = Packet::new(self.log().shard(), self.consensus.me().node, message, rider);
+        self.actions.push(Action::Send(to, packet));
+    }
+}

@@ -1,0 +1,175 @@
+//! Which change brings the membership nearer to the placement, given who is there.
+
+use std::time::Duration;
+
+use twinrun_proto::view::{Placement, REPLICAS};
+
+use super::followers::Sighting;
+use crate::Membership;
+use crate::consensus::Change;
+use crate::membership::{QUORUM, ReplicaId, Role};
+use crate::timing::{CHANGE_PATIENCE, DEMOTE_AFTER, ISOLATION};
+
+pub struct Survey<'a> {
+    pub me: ReplicaId,
+    pub current: &'a Membership,
+    pub placement: &'a Placement,
+    /// Of every peer, and of the leader itself.
+    pub sightings: &'a [Sighting],
+    /// Who has the current membership on disk.
+    pub holding: &'a [ReplicaId],
+    /// For how long this leader has had that membership.
+    pub age: Duration,
+}
+
+impl Survey<'_> {
+    /// The consensus refuses it for as long as it is not safe.
+    pub fn next_change(&self) -> Option<Change> {
+        let change = match self.current.voters().count() {
+            0 => Some(self.first_voters()),
+            REPLICAS => self.demotion(),
+            _ => self.third_voter(),
+        };
+        let Placement { epoch, .. } = *self.placement;
+        let adopt = || Change::Adopt { epoch, holders: self.placement.holders().collect() };
+        change.or_else(|| (epoch > self.current.epoch).then(adopt))
+    }
+
+    /// Whether a voter that a demotion has left indispensable has gone, or has a stuck disk.
+    pub fn regrets_demotion(&self) -> bool {
+        let is_stuck = |voter| {
+            let does_better = |it| self.holding.contains(&it) && self.is(it, |it| it.is_level);
+            self.age > CHANGE_PATIENCE
+                && !self.holding.contains(&voter)
+                && self.standbys().count() > 1
+                && self.standbys().all(does_better)
+        };
+        let is_there = |voter| self.is(voter, |it| it.silence < CHANGE_PATIENCE);
+        self.current.voters().any(|voter| !is_there(voter) || is_stuck(voter))
+    }
+
+    /// Whether so many of the listed processes have gone that only an election can help.
+    pub fn has_lost_quorum(&self, incumbents: &[ReplicaId]) -> bool {
+        let is_there = |replica: &ReplicaId| self.is(*replica, |it| it.silence < ISOLATION);
+        match self.current.voters().count() {
+            0 => {
+                !incumbents.iter().all(is_there)
+                    || self.current.electors().filter(is_there).count() < QUORUM
+            }
+            _ => self.current.voters().filter(is_there).count() < QUORUM,
+        }
+    }
+
+    fn first_voters(&self) -> Change {
+        let mut ready: Vec<_> = self.standbys().filter(|it| self.holding.contains(it)).collect();
+        ready.sort_by_key(|standby| !self.is_wanted(*standby));
+        ready.truncate(REPLICAS);
+        Change::Promote(ready)
+    }
+
+    fn third_voter(&self) -> Option<Change> {
+        let level = self.standbys().filter(|standby| self.is(*standby, |it| it.is_level));
+        // One that is not wanted gets its vote back only if its successor has failed.
+        if let Some(standby) = level.max_by_key(|standby| self.is_wanted(*standby)) {
+            return Some(Change::Promote(vec![standby]));
+        }
+        // After an election, the third may simply not have answered yet.
+        let is_expected = |it: &Sighting| it.silence < CHANGE_PATIENCE && !it.health.is_copying;
+        if self.age < CHANGE_PATIENCE && self.standbys().any(|it| self.is(it, is_expected)) {
+            return None;
+        }
+        let nominee = self.successor(None);
+        (nominee.is_some() || self.standbys().next().is_some()).then_some(Change::Nominate(nominee))
+    }
+
+    fn demotion(&self) -> Option<Change> {
+        let is_gone = |voter| !self.is(voter, |it| it.silence < DEMOTE_AFTER);
+        let is_leaving = |voter| {
+            voter != self.me && !self.is_wanted(voter) && self.successor(Some(voter)).is_some()
+        };
+        let mut voters = self.current.voters();
+        let voter = voters.clone().find(|it| is_gone(*it)).or(voters.find(|it| is_leaving(*it)))?;
+        // A planned move can wait until the two that it relies on are as quick as the one that goes.
+        let leaver = self.sightings.iter().find(|it| it.node == voter.node && !is_gone(voter));
+        let can_work = |it: &Sighting| {
+            let keeps_up = |leaver: &Sighting| it.is_level && !it.health.holds_up(leaver.health);
+            it.is_responsive && !it.health.is_copying && leaver.is_none_or(keeps_up)
+        };
+        let mut rest = self.current.voters().filter(|other| *other != voter);
+        rest.all(|other| self.is(other, can_work))
+            .then(|| Change::Demote { voter, successor: self.successor(Some(voter)) })
+    }
+
+    /// A replica that is wanted and level, on a node with no voter but the one that is `outgoing`.
+    fn successor(&self, outgoing: Option<ReplicaId>) -> Option<ReplicaId> {
+        // A leader with an old view could bring back a node that is about to delete its replica.
+        let is_informed = self.placement.epoch >= self.current.epoch;
+        let is_free = |replica: &ReplicaId| {
+            let has_vote = |voter: ReplicaId| voter.node == replica.node && Some(voter) != outgoing;
+            !self.current.voters().any(has_vote) && !self.current.is_fenced(replica.disk)
+        };
+        let level = self.sightings.iter().filter(|it| it.is_level).filter_map(|it| it.replica);
+        level.filter(is_free).find(|replica| is_informed && self.is_wanted(*replica))
+    }
+
+    fn standbys(&self) -> impl Iterator<Item = ReplicaId> {
+        self.current.with_role(Role::Standby)
+    }
+
+    fn is_wanted(&self, replica: ReplicaId) -> bool {
+        self.placement.replicas.contains(&replica.node)
+    }
+
+    /// Whether no other process has replaced this one, and it is seen to be like this.
+    fn is(&self, replica: ReplicaId, like: impl Fn(&Sighting) -> bool) -> bool {
+        let of_node = self.sightings.iter().find(|it| it.node == replica.node);
+        of_node.is_some_and(|it| !it.has_replaced(replica) && like(it))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Change::*;
+    use super::*;
+    use crate::membership::tests::{membership, replica, replicas};
+    use crate::replicator::followers::tests::sightings;
+
+    #[test]
+    fn the_membership_follows_the_placement_and_who_is_there() {
+        let demote = |voter, successor: Option<&str>| {
+            Some(Demote { voter: replica(voter), successor: successor.map(replica) })
+        };
+        let promote = |names| Some(Promote(replicas(names)));
+        for (current, wanted, seen, expected) in [
+            ("a1 b1 c1", "a1 b1 c1", "a1 b1 c1?", None),
+            ("a1 b1 c1", "a1 b1 c1", "a1 b1 c1!", demote("c1", None)),
+            ("a1 b1 c1", "a1 b1 c1", "a1 b1? c1!", None),
+            ("a1 b1 c1", "a1 b1 c1", "a1 b1 c2-", demote("c1", None)),
+            ("a1 b1 c1", "a1 b1 c1", "a1 b1 c2", demote("c1", Some("c2"))),
+            ("a1 b1 c1", "a1 b1 d1", "a1 b1 c1 d1-", None),
+            ("a1 b1 c1", "a1 b1 d1", "a1 b1 c1 d1", demote("c1", Some("d1"))),
+            ("a1 b1 c1", "a1 b1 d1", "a1 b1! c1 d1", demote("b1", Some("d1"))),
+            ("a1 b1 c1", "b1 c1 d1", "a1 b1 c1 d1", None),
+            ("a1 b1; c1", "a1 b1 c1", "a1 b1 c1!", Some(Nominate(None))),
+            ("a1 b1; c1", "a1 b1 c1", "a1 b1 c1", promote("c1")),
+            ("a1 b1; c1 d1", "a1 b1 d1", "a1 b1 c1 d1", promote("d1")),
+            ("a1 b1; c1 d1", "a1 b1 d1", "a1 b1 c1 d1?", promote("c1")),
+            ("a1 b1", "a1 b1 c1", "a1 b1 C2-", None),
+            ("a1 b1", "a1 b1 c1", "a1 b1 C2", Some(Nominate(Some(replica("C2"))))),
+            ("a1 b1", "a1 b1 d1", "a1 b1 c1", None),
+            ("; a1 b1 c1 d1", "a1 b1 d1", "a1 b1 c1 d1", promote("a1 b1 d1")),
+        ] {
+            let wanted: Vec<_> = replicas(wanted).iter().map(|it| it.node).collect();
+            let (members, sightings) = (membership(current), sightings(seen));
+            let survey = Survey {
+                me: replica("a1"),
+                current: &members,
+                placement: &Placement::new(wanted.try_into().unwrap()),
+                sightings: &sightings,
+                age: Duration::from_secs(1),
+                holding: &members.electors().collect::<Vec<_>>(),
+            };
+            assert_eq!(survey.next_change(), expected, "{current}, seeing {seen}");
+        }
+    }
+}

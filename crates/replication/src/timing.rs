@@ -1,0 +1,68 @@
+//! Every timeout of the replication layer. Safety rests on none of them.
+
+use std::time::Duration;
+
+const fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// A leader with work sends a heartbeat to a follower that it has sent nothing for this long.
+pub const BUSY_BEAT: Duration = ms(25);
+/// Six heartbeats. A follower that hears nothing for this long campaigns.
+pub const BUSY_TIMEOUT: Duration = ms(150);
+/// A leader with no work for this long turns quiet, so that an idle cluster costs next to nothing.
+pub const QUIET_AFTER: Duration = ms(2000);
+pub const QUIET_BEAT: Duration = ms(200);
+pub const QUIET_TIMEOUT: Duration = ms(600);
+/// A follower whose disk keeps it from acknowledging still answers this often, to show that it lives.
+pub const ACK_EVERY: Duration = ms(20);
+
+/// Between one follower's campaign and the next one's, so that they seldom split the vote.
+pub const STAGGER: Duration = ms(20);
+/// Lets the other follower notice the same broken link, or it would refuse the pre-vote.
+pub const AFTER_LEADER_LOST: Duration = ms(2);
+/// A campaign that gets nowhere is repeated after a random time in this range.
+pub const CAMPAIGN_AGAIN: std::ops::Range<Duration> = ms(60)..ms(180);
+/// How much later an unfit replica campaigns. It still does, as it may have the only complete log.
+pub const UNFIT_DELAY: Duration = ms(300);
+/// The same for one that was just caught. Even unfit peers of a quiet leader go before it.
+pub const CAUGHT_DELAY: Duration = ms(1200);
+/// One change of leader is forgotten for each such span without another.
+pub const CALM: Duration = ms(5000);
+/// A leader that hears from no follower for this long steps down.
+pub const ISOLATION: Duration = ms(1000);
+/// A group that has had no leader for this long is reported as waiting. One election is shorter.
+pub const LEADERLESS_GRACE: Duration = ms(1000);
+/// A forced election does without the replicas that have been silent for this long.
+pub const EXCUSE_AFTER: Duration = ms(2000);
+
+/// A leader whose successor has not taken over by then steps down.
+pub const HANDOVER_TIMEOUT: Duration = ms(150);
+/// How long the preferred replica must have been well before it is given the lead back.
+pub const PREFERRED_WELL_FOR: Duration = ms(3000);
+/// Machines that are all slow, or take turns at it, must not pass the lead round faster than this.
+pub const SHORTEST_TENURE: Duration = ms(1000);
+
+/// A voter that is silent for this long is logged out of the quorum. Sooner, and a passing pause
+/// would leave the group with no spare. Later, and a restart of another would stop it for longer.
+pub const DEMOTE_AFTER: Duration = ms(1500);
+/// A change of membership is taken back if a voter that it relies on falls silent for this long.
+pub const CHANGE_PATIENCE: Duration = ms(300);
+/// A follower is level with its leader only if it syncs each entry within this long.
+pub const LEVEL_WITHIN: Duration = ms(1000);
+/// A second process under a node's name is heard once the first has missed two heartbeats.
+pub const SUPERSEDE_AFTER: Duration = ms(60);
+/// A fenced disk may start again as a new replica once its replacement has been silent this long.
+pub const VACANT_AFTER: Duration = ms(5000);
+
+/// Verdicts that are this late may have been lost with a link, and are asked for again.
+pub const REPEAT_AFTER: Duration = ms(40);
+/// Replicas that disagree for this long, with no majority, all look for damage.
+pub const RECHECK_AFTER: Duration = ms(500);
+
+/// The allowance of old entries for followers that are behind is topped up this often.
+pub const CATCH_UP_STEP: Duration = ms(1);
+/// A leader sends old entries slowly for this long after it last logged anything.
+pub const CATCH_UP_YIELDS_FOR: Duration = ms(20);
+/// A leader keeps its log for a follower that is behind until that has not advanced for this long.
+pub const LAGGARD_PATIENCE: Duration = ms(10_000);
