@@ -2,12 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use twinrun_proto::ShardId;
 use twinrun_proto::client::Reply;
 use twinrun_proto::positions::Positions;
 use twinrun_proto::proof::Proven;
 use twinrun_proto::stream::{Batch, Receipt, Report, StreamId, TrackedSend};
 use twinrun_proto::view::Change;
+use twinrun_proto::{Sealed, ShardId};
 
 use crate::lane::{Asker, Caller};
 
@@ -40,6 +40,8 @@ pub enum Action {
 /// Between the leaders of two shards.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum StreamMessage {
+    /// A batch that is logged and not yet proven.
+    Announcement(Sealed<Batch>),
     /// With the call that waits for each send, by the send's distance from the start of the batch.
     Offer(Proven<Batch>, Waiters),
     /// With the positions whose callers have been given it.

@@ -9,10 +9,13 @@ use twinrun_proto::fault::FaultKind;
 use twinrun_proto::incident::Incident;
 use twinrun_proto::outcome::Ending;
 use twinrun_proto::time::WitnessedTime;
-use twinrun_proto::{InvocationId, limits};
+use twinrun_proto::{InvocationId, Moment, limits};
 
 use super::Leader;
 use super::invocation::Invocation;
+use super::queue::Ids;
+use super::queues::Running;
+use super::timing::AWAIT_PROOF_FOR;
 use crate::lane::Context;
 use crate::machine::entry::{Item, Turn, Witnesses};
 use crate::machine::sends::Receiving;
@@ -25,7 +28,9 @@ const CANNOT_RESUME: &str = "this build cannot resume the invocation";
 impl Leader {
     pub fn handle_ended(&mut self, cx: &mut Context, ended: Ended) -> Result<(), Damaged> {
         match ended {
-            Ended::Run(run) if run.ticket.term == self.proposal.term => self.run_ended(cx, run)?,
+            Ended::Run(run) if run.ticket.term == self.proposal.term => {
+                self.run_returned(cx, run, cx.now.moment + AWAIT_PROOF_FOR)?
+            }
             Ended::Prelude(ticket, end) if ticket.term == self.proposal.term => {
                 if let Some(id) = self.queues.open.take_prelude(ticket) {
                     self.prelude_ended(cx, id, end);
@@ -59,9 +64,56 @@ impl Leader {
         }
     }
 
+    /// Looks again at the runs that wait for the proofs of their guesses.
+    pub(super) fn poll_held_runs(&mut self, cx: &mut Context) -> Result<(), Damaged> {
+        let held = std::mem::take(&mut self.held_runs);
+        held.into_iter().try_for_each(|(deadline, run)| self.run_returned(cx, run, deadline))
+    }
+
+    /// Ends a run or, while one of its steps is still a guess, logs the commits before that step and
+    /// holds the rest until the deadline.
+    fn run_returned(
+        &mut self,
+        cx: &mut Context,
+        mut run: RunEnded,
+        deadline: Moment,
+    ) -> Result<(), Damaged> {
+        loop {
+            let Some(running) = self.queues.run(run.ticket) else { return Ok(()) };
+            let Some((guess, send)) = running.first_guess(|send| self.inbox.is_proven(send)) else {
+                return self.run_ended(cx, run);
+            };
+            if cx.now.moment >= deadline {
+                self.inbox.withdraw_guesses(cx.now.moment, send.stream.from, &mut self.queues);
+                continue;
+            }
+            let steps = running.ids[running.logged..guess].iter().zip(&run.agreed);
+            let ids: Ids = steps
+                .take_while(|(_, step)| step.uncommitted.is_none())
+                .map(|(id, _)| *id)
+                .collect();
+            running.logged += ids.len();
+            let witnesses =
+                Witnesses { attempt: run.attempt, build: run.build, crew: run.crew.clone() };
+            for (agreed, id) in run.agreed.drain(..ids.len()).zip(ids) {
+                self.step_agreed(cx, id, &witnesses, agreed)?;
+            }
+            self.held_runs.push((deadline, run));
+            return Ok(());
+        }
+    }
+
     fn run_ended(&mut self, cx: &mut Context, run: RunEnded) -> Result<(), Damaged> {
         let RunEnded { ticket, attempt, build, crew, mut agreed, mut stop } = run;
-        let Some((entity, ids)) = self.queues.take_run(ticket) else { return Ok(()) };
+        let Some(Running { entity, ids, logged, void_from, .. }) = self.queues.take_run(ticket)
+        else {
+            return Ok(());
+        };
+        let ids = &ids[logged..];
+        if let Some(step) = void_from {
+            agreed.truncate(step - logged);
+            stop = Stop::Together;
+        }
         // The steps after a send that turns out to need a prelude may have passed it, so they run again.
         let is_passed = |(id, step): (&InvocationId, &Agreed)| {
             matches!(step.uncommitted.as_deref(), Some(Ending::NeedsPrelude))
@@ -77,7 +129,8 @@ impl Leader {
             self.step_agreed(cx, *id, &witnesses, agreed)?;
         }
         let mut stopped_after =
-            (stop == Stop::Together && !untried.is_empty()).then_some(done.len());
+            (stop == Stop::Together && !untried.is_empty() && void_from.is_none())
+                .then_some(logged + done.len());
         match (stop, untried.split_first()) {
             (Stop::Diverged { evidence, recorder }, Some((id, rest))) => {
                 // The prelude's recorder may be the machine at fault.

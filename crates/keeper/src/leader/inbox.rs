@@ -20,6 +20,7 @@ use twinrun_shard::sends::{Intake, Receiving, intake, taken_of};
 
 use super::action::{Action, StreamMessage, Waiters};
 use super::awaited::Awaited;
+use super::guesses::Guesses;
 use super::proposal::Proposal;
 use super::queues::Queues;
 use super::timing::{ACCEPT_WITHIN, FORGET_REPLY_AFTER, RETRY_PARKED};
@@ -38,6 +39,7 @@ pub struct Inbox {
     reacknowledged: Vec<StreamId>,
     /// By sender: the calls that wait for the sends of its latest stream, and since when.
     awaited: Map<ShardId, (Epoch, Awaited<(Caller, Moment)>)>,
+    guesses: Guesses,
     parked: Map<SendId, Retrying>,
     retries: BTreeSet<(Moment, SendId)>,
 }
@@ -50,8 +52,32 @@ struct Retrying {
 
 impl Inbox {
     pub fn new() -> Self {
-        let (taken, reacknowledged, awaited, parked, retries) = Default::default();
-        Self { taken, loading: Some(Bytes::new()), reacknowledged, awaited, parked, retries }
+        let (taken, reacknowledged, awaited, guesses, parked, retries) = Default::default();
+        Self {
+            taken,
+            loading: Some(Bytes::new()),
+            reacknowledged,
+            awaited,
+            guesses,
+            parked,
+            retries,
+        }
+    }
+
+    pub fn handle_announcement(&mut self, now: Moment, batch: Batch, queues: &mut Queues) {
+        // Only a stream that this leader has taken a batch of is guessed, and that is checked to be its own.
+        if let Some(&taken) = self.taken.get(&batch.stream) {
+            self.guesses.announce(now, batch, taken, queues);
+        }
+    }
+
+    /// Whether this send has come with a proof.
+    pub fn is_proven(&self, send: SendId) -> bool {
+        self.taken.get(&send.stream).is_some_and(|taken| send.position < *taken)
+    }
+
+    pub fn withdraw_guesses(&mut self, now: Moment, from: ShardId, queues: &mut Queues) {
+        self.guesses.give_up(now, from, queues);
     }
 
     /// An offer that is dropped is made again by its sender.
@@ -96,12 +122,14 @@ impl Inbox {
                     awaited.insert(batch.first.saturating_add(offset), (caller, now));
                 }
                 let mut needs_rows = matches!(batch.content, Content::Control(_));
-                let layout = tables.layout()?;
-                for send in batch.sends() {
-                    let (id, send) = send.map_err(|it| Damaged(format!("a proven batch: {it}")))?;
-                    // A new shard queues sends before it has the entities that they are for.
-                    needs_rows |= !layout.owns(&send.to) || !queues.add_fresh_send(now, id, send);
+                if !self.guesses.confirm(batch, queues) {
+                    for send in batch.sends() {
+                        let (id, send) =
+                            send.map_err(|it| Damaged(format!("a proven batch: {it}")))?;
+                        needs_rows |= !queues.add_fresh_send(now, id, send);
+                    }
                 }
+                self.guesses.go_on_after(now, batch, queues);
                 proposal.accept_by(now + ACCEPT_WITHIN, offer);
                 if needs_rows {
                     proposal.accept_all_from(stream.from);

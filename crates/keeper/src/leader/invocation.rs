@@ -5,7 +5,7 @@ use twinrun_proto::outcome::Member;
 use twinrun_proto::request::{Purpose, Request};
 use twinrun_proto::stream::PendingSend;
 use twinrun_proto::tape::{Event, Tape};
-use twinrun_proto::{Moment, Seal, Timestamp};
+use twinrun_proto::{Entity, Moment, Name, Seal, Timestamp};
 use twinrun_scheduler::Past;
 use twinrun_shard::entry::Candidate;
 
@@ -30,6 +30,8 @@ pub struct Invocation {
     /// It is a send that is in its prelude or waits to be retried. It keeps its place meanwhile, and
     /// its sender's later sends wait.
     pub is_away: bool,
+    /// It is a send that was queued before it had a proof.
+    pub is_guess: bool,
 }
 
 /// What a queue needs to know of where a send comes from.
@@ -55,6 +57,11 @@ impl Sender {
     }
 }
 
+/// Names a handler, together with its entity's type.
+pub fn kind(entity: &Entity, handler: &Name) -> Seal {
+    Seal::of(&(entity.kind(), handler))
+}
+
 impl Invocation {
     pub fn new(request: Request, sender: Option<Sender>, arrived: Moment) -> Self {
         Self {
@@ -68,6 +75,7 @@ impl Invocation {
             is_suspended: false,
             resumable_since: None,
             is_away: false,
+            is_guess: false,
         }
     }
 
@@ -83,9 +91,8 @@ impl Invocation {
             || matches!(self.request.subject.purpose(), Some(Purpose::Repair(_)))
     }
 
-    /// The seal of its entity's type and its handler.
     pub fn kind(&self) -> Seal {
-        Seal::of(&(self.request.subject.entity.kind(), &self.request.handler))
+        kind(&self.request.subject.entity, &self.request.handler)
     }
 
     /// What it adds to a dispatch.

@@ -8,6 +8,7 @@ mod admission;
 mod awaited;
 mod effects;
 mod endings;
+mod guesses;
 mod hot_slots;
 mod inbox;
 mod inquiries;
@@ -38,6 +39,8 @@ use twinrun_proto::time::WitnessedTime;
 use twinrun_proto::worker::ToWorker;
 use twinrun_proto::{Entity, InvocationId, Moment, NodeId, Seal, ShardId};
 
+use twinrun_scheduler::RunEnded;
+
 use self::action::Action;
 pub use self::action::StreamMessage;
 pub use self::effects::Message as EffectMessage;
@@ -56,7 +59,7 @@ use crate::lane::{Asker, Context};
 use crate::machine::entry::{Entry, Item};
 use crate::machine::rows::OutstandingKey;
 use crate::machine::sends::{SendNote, is_pending};
-use crate::machine::{Answer, Note, Said, Tables};
+use crate::machine::{Answer, Applied, Note, Said, Tables};
 use crate::peer::Peer;
 use crate::replica::Proofs;
 
@@ -82,6 +85,10 @@ pub struct Leader {
     senders: Map<ShardId, NodeId>,
     /// Entities whose suspended invocation is to be tried again, and when.
     resumptions: VecDeque<(Moment, Entity)>,
+    /// Runs that wait for the proofs of their guesses, in the order of their deadlines.
+    held_runs: Vec<(Moment, RunEnded)>,
+    /// The last entry whose batches are announced.
+    announced: u64,
 }
 
 impl Leader {
@@ -113,6 +120,8 @@ impl Leader {
             splitter: Splitter::load(cx.now.moment, shard, tables)?,
             senders: Map::default(),
             resumptions: VecDeque::new(),
+            held_runs: Vec::new(),
+            announced: 0,
             proposal,
         };
         tracing::info!(%shard, term, "a leader takes office");
@@ -149,7 +158,14 @@ impl Leader {
         let now = cx.now.moment;
         self.senders.insert(from, keeper);
         match message {
-            StreamMessage::Offer(..) | StreamMessage::Inquiry(_) if cx.is_disk_full => {}
+            StreamMessage::Announcement(_)
+            | StreamMessage::Offer(..)
+            | StreamMessage::Inquiry(_)
+                if cx.is_disk_full => {}
+            StreamMessage::Announcement(batch) => batch
+                .open()
+                .into_iter()
+                .for_each(|batch| inbox.handle_announcement(now, batch, queues)),
             StreamMessage::Offer(batch, waiters) => {
                 inbox.handle_offer(now, (batch, waiters), (tables, queues), proposal, actions)?
             }
@@ -192,6 +208,7 @@ impl Leader {
         }
         self.load.poll(cx.now.moment, self.open());
         self.admit_arrivals(cx, tables)?;
+        self.poll_held_runs(cx)?;
         let now = cx.now.moment;
         self.replies.poll(now);
         self.outbox.poll(now, &mut self.proposal);
@@ -225,6 +242,19 @@ impl Leader {
         self.splitter.is_outdated(tables)
     }
 
+    /// Announces the batches of the entries that have been applied since the last call.
+    pub fn announce(&mut self, cx: &mut Context, unproven: &VecDeque<Applied>) {
+        for applied in unproven.range(unproven.partition_point(|it| it.index <= self.announced)..) {
+            self.announced = applied.index;
+            for said in &applied.said {
+                if let Said::Batch(batch) = said {
+                    self.outbox.announce(batch, &mut self.actions);
+                }
+            }
+        }
+        self.perform(cx);
+    }
+
     /// Every turn that was taken for the log must have been applied to `tables`.
     pub fn dispatch(&mut self, cx: &mut Context, tables: &mut Tables) -> Result<(), Damaged> {
         self.queues.dispatch(&mut cx.scheduler, cx.now.moment, tables)
@@ -241,7 +271,8 @@ impl Leader {
         let now = cx.now.moment;
         let receiving = self.inbox.next_wake(now).min(self.proposal.next_wake(now));
         let sending = self.outbox.next_wake().min(self.inquiries.next_wake(now));
-        timers.min(claims).min(receiving).min(sending).min(self.splitter.next_wake())
+        let held = self.held_runs.first().map_or(Moment::NEVER, |(deadline, _)| *deadline);
+        timers.min(claims).min(held).min(receiving).min(sending).min(self.splitter.next_wake())
     }
 
     /// Lets out what a proven entry gave rise to.

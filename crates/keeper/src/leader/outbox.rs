@@ -9,14 +9,15 @@ use std::ops::Range;
 
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::proof::Proven;
-use twinrun_proto::stream::{Batch, Epoch, Receipt, Report, StreamId};
-use twinrun_proto::{Moment, ShardId, codec, limits};
+use twinrun_proto::stream::{Batch, Content, Epoch, Receipt, Report, StreamId};
+use twinrun_proto::{Moment, Sealed, ShardId, codec, limits};
 use twinrun_shard::Tables;
 use twinrun_shard::entry::Item;
 use twinrun_shard::rows::OutboundKey;
 use twinrun_shard::sends::Sending;
 
-use super::action::Action;
+use super::action::{Action, StreamMessage};
+use super::guesses::LARGEST_GUESS_BYTES;
 use super::proposal::Proposal;
 use super::timing::{ACKNOWLEDGE_EVERY, ACKNOWLEDGE_UNFINISHED_AFTER, OFFER_AGAIN};
 
@@ -92,6 +93,19 @@ impl Outbox {
         if stream.offer_again_at == Moment::NEVER {
             stream.offer_again_at = now + OFFER_AGAIN.pause(stream.silences);
             self.due = self.due.min(stream.offer_again_at);
+        }
+    }
+
+    /// Tells a receiver of a batch that is logged and not yet proven, so that it may start on it.
+    pub fn announce(&self, batch: &Batch, actions: &mut Vec<Action>) {
+        let to = batch.stream.to;
+        let is_flowing =
+            |it: &Stream| it.silences == 0 && it.offered == it.next && it.next <= batch.first;
+        if matches!(&batch.content, Content::Sends(sends) if sends.len() <= LARGEST_GUESS_BYTES)
+            && self.streams.get(&to).is_some_and(is_flowing)
+        {
+            let message = StreamMessage::Announcement(Sealed::new(batch.clone()));
+            actions.push(Action::Ask { to, silences: 0, message });
         }
     }
 

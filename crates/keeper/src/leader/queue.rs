@@ -21,7 +21,8 @@ pub struct Queue {
     pub calls: VecDeque<InvocationId>,
     /// In the order in which they arrived.
     pub sends: VecDeque<(Sender, WaitingSend)>,
-    pub is_running: bool,
+    /// The number of its run's ticket.
+    pub running: Option<u64>,
     /// It waits in line for the shard to have room for its next send.
     pub is_starved: bool,
     /// The most steps in its next run. It shrinks when copies stop runs early.
@@ -66,7 +67,7 @@ impl Default for Queue {
         Self {
             calls: VecDeque::new(),
             sends: VecDeque::new(),
-            is_running: false,
+            running: None,
             is_starved: false,
             stride: LONGEST_RUN,
             sends_go_first: false,

@@ -15,9 +15,11 @@ use twinrun_proto::worker::{Run, StepSpec};
 use twinrun_proto::{Entity, InvocationId, Moment, Seal, ShardId};
 use twinrun_scheduler::{Job, Past, Prelude, Scheduler, Ticket};
 use twinrun_shard::rows::{HoldKey, Parked, Queued, QueuedKey, Retry, StrikesKey};
+use twinrun_shard::split::Layout;
 use twinrun_shard::{Tables, WARM_KEYS};
 
-use super::invocation::{Class, Invocation, Sender};
+use super::guesses::Guesser;
+use super::invocation::{Class, Invocation, Sender, kind};
 use super::queue::{Ids, LONGEST_RUN, Opener, Queue, Steps, WaitingSend};
 use crate::{Map, Set, tighten};
 
@@ -27,15 +29,37 @@ const FRESH_BODY_BYTES: usize = 4096;
 
 pub struct Queues {
     pub open: Open,
+    /// As it was when this leader took office. A change of the shard's slots ends its term.
+    layout: Layout,
     queues: Map<Entity, Queue>,
     /// Entities that may be able to start a run.
     ready: Vec<Entity>,
     /// By class: entities whose next send waits for room, longest first.
     starved: [VecDeque<Entity>; 2],
-    /// Each with how many sends of each class it has.
-    runs: Map<u64, (Entity, Ids, [usize; 2])>,
+    runs: Map<u64, Running>,
     /// The sends of the run that is ending which will run again before any others.
     keeping_place: Vec<InvocationId>,
+}
+
+/// A run that is at its crew, or waits for the proofs of its guesses.
+pub struct Running {
+    pub entity: Entity,
+    pub ids: Ids,
+    /// So many first steps are logged already.
+    pub logged: usize,
+    /// The step at which a guess was withdrawn. What the crew did from there on is void.
+    pub void_from: Option<usize>,
+    /// The steps that were guesses when the run began, in order.
+    guesses: SmallVec<[(usize, SendId); 1]>,
+    /// How many sends of each class it has.
+    sends: [usize; 2],
+}
+
+impl Running {
+    /// Its first step that is still a guess.
+    pub fn first_guess(&self, is_proven: impl Fn(SendId) -> bool) -> Option<(usize, SendId)> {
+        self.guesses.iter().copied().find(|(_, send)| !is_proven(*send))
+    }
 }
 
 /// From admission until the proof of their end.
@@ -73,7 +97,8 @@ impl Queues {
             strikes: tables.all::<StrikesKey>()?.map(|row| (row.id, row.crews)).collect(),
         };
         let (queues, ready, starved, runs, keeping_place) = Default::default();
-        let mut this = Self { open, queues, ready, starved, runs, keeping_place };
+        let layout = Layout::clone(&*tables.layout()?);
+        let mut this = Self { open, layout, queues, ready, starved, runs, keeping_place };
         for hold in tables.all::<HoldKey>()? {
             let Some(suspended) = hold.suspended else { continue };
             let id = suspended.request.subject.id();
@@ -108,6 +133,10 @@ impl Queues {
     /// Queues a send whose batch has just come. Returns false if it will be read from its row, for
     /// which the batch must be logged at once.
     pub fn add_fresh_send(&mut self, now: Moment, id: SendId, send: PendingSend) -> bool {
+        // A new shard queues sends before it has the entities that they are for.
+        if !self.layout.owns(&send.to) {
+            return false;
+        }
         let sender = Sender::of(&send);
         let is_kept = send.body.len() <= FRESH_BODY_BYTES
             && self.starved[sender.class as usize].is_empty()
@@ -186,10 +215,14 @@ impl Queues {
         self.come_back(id);
     }
 
-    pub fn take_run(&mut self, ticket: Ticket) -> Option<(Entity, Ids)> {
-        let (entity, ids, sends) = self.runs.remove(&ticket.number)?;
-        self.open.room.iter_mut().zip(sends).for_each(|(room, sends)| *room += sends as isize);
-        Some((entity, ids))
+    pub fn run(&mut self, ticket: Ticket) -> Option<&mut Running> {
+        self.runs.get_mut(&ticket.number)
+    }
+
+    pub fn take_run(&mut self, ticket: Ticket) -> Option<Running> {
+        let run = self.runs.remove(&ticket.number)?;
+        self.open.room.iter_mut().zip(run.sends).for_each(|(room, sends)| *room += sends as isize);
+        Some(run)
     }
 
     /// Ends an entity's run. The `untried` steps keep their place at the front of its queue.
@@ -202,7 +235,7 @@ impl Queues {
     ) {
         let keeping_place = std::mem::take(&mut self.keeping_place);
         let Some(queue) = self.queues.get_mut(&entity) else { return };
-        queue.is_running = false;
+        queue.running = None;
         queue.stride = (stopped_after.unwrap_or(queue.stride) * 2).clamp(1, LONGEST_RUN);
         for id in keeping_place.iter().chain(untried).rev() {
             match self.open.invocations.get(id).filter(|it| !it.is_suspended).map(|it| it.sender) {
@@ -267,7 +300,8 @@ impl Queues {
         tables: &mut Tables,
         entity: &Entity,
     ) -> Result<(), Damaged> {
-        let Some(queue) = self.queues.get_mut(entity).filter(|queue| !queue.is_running) else {
+        let Some(queue) = self.queues.get_mut(entity).filter(|queue| queue.running.is_none())
+        else {
             return Ok(());
         };
         let (mut resumed, mut build) = (None, None);
@@ -298,11 +332,11 @@ impl Queues {
             }
             return Ok(());
         };
-        queue.is_running = true;
 
-        let mut recorders = SmallVec::new();
+        let (mut recorders, mut guesses) = (SmallVec::new(), SmallVec::new());
         let step = |(at, id): (usize, &InvocationId)| {
-            let Invocation { request, prelude, .. } = &*self.open.invocations[id];
+            let Invocation { request, prelude, is_guess, .. } = &*self.open.invocations[id];
+            guesses.extend(request.subject.send_id().filter(|_| *is_guess).map(|send| (at, send)));
             let is_resumed = resumed.is_some();
             let tape = resumed.take().or_else(|| {
                 let (tape, recorder) = prelude.as_ref()?;
@@ -317,7 +351,12 @@ impl Queues {
         let ticket = self.open.take_ticket();
         scheduler.run(Job { ticket, run, past, recorders });
         self.open.room.iter_mut().zip(sends).for_each(|(room, sends)| *room -= sends as isize);
-        self.runs.insert(ticket.number, (entity.clone(), ids, sends));
+        queue.running = Some(ticket.number);
+        let entity = entity.clone();
+        self.runs.insert(
+            ticket.number,
+            Running { entity, ids, logged: 0, void_from: None, guesses, sends },
+        );
         Ok(())
     }
 
@@ -335,10 +374,52 @@ impl Queues {
     /// The queue of an entity that is about to have something more to run.
     fn queue_of(&mut self, entity: &Entity) -> &mut Queue {
         let queue = self.queues.entry(entity.clone()).or_default();
-        if !queue.is_running {
+        if queue.running.is_none() {
             self.ready.push(entity.clone());
         }
         queue
+    }
+}
+
+impl Guesser for Queues {
+    /// A prelude would ask an outside service on behalf of a send that may never exist.
+    fn may_guess(&self, send: &PendingSend) -> bool {
+        let with_prelude = &self.open.with_prelude;
+        self.layout.owns(&send.to)
+            && !matches!(send.purpose, Purpose::Repair(_))
+            && self.starved[Sender::of(send).class as usize].is_empty()
+            && (with_prelude.is_empty() || !with_prelude.contains(&kind(&send.to, &send.handler)))
+            && self.queues.get(&send.to).is_none_or(|queue| queue.sends.len() < FRESH_SENDS)
+    }
+
+    fn add_guess(&mut self, now: Moment, id: SendId, send: PendingSend) {
+        let (sender, queue) = (Sender::of(&send), self.queue_of(&send.to));
+        let guess = Invocation {
+            is_guess: true,
+            ..Invocation::new(send.into_request(id), Some(sender), now)
+        };
+        queue.sends.push_back((sender, WaitingSend::Fresh(Box::new(guess))));
+    }
+
+    fn withdraw_guess(&mut self, send: SendId, to: &Entity) {
+        let id = send.invocation();
+        self.close(id);
+        let Some(queue) = self.queues.get_mut(to) else { return };
+        let waiting = queue.sends.iter().rposition(|(_, waiting)| match waiting {
+            WaitingSend::Fresh(fresh) => fresh.request.subject.send_id() == Some(send),
+            WaitingSend::Open(open) => *open == id,
+            WaitingSend::Stored(_) => false,
+        });
+        if let Some(at) = waiting {
+            queue.sends.remove(at);
+            self.wake(to.clone());
+        } else if let Some(run) = queue.running.and_then(|number| self.runs.get_mut(&number))
+            && let Some(at) = run.ids.iter().position(|it| *it == id)
+        {
+            run.ids.remove(at);
+            run.guesses.retain(|(step, _)| *step < at);
+            run.void_from = Some(run.void_from.map_or(at, |earlier| earlier.min(at)));
+        }
     }
 }
 
@@ -449,8 +530,10 @@ impl Opener for Opening<'_> {
                 }
             },
         };
-        let (id, has_prelude) =
-            (invocation.request.subject.id(), self.open.has_prelude(&invocation));
+        let (id, has_prelude) = (
+            invocation.request.subject.id(),
+            !invocation.is_guess && self.open.has_prelude(&invocation),
+        );
         self.open.insert(id, invocation);
         if has_prelude {
             self.open.start_prelude(self.scheduler, id);

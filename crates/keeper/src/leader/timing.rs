@@ -11,6 +11,11 @@ const fn ms(millis: u64) -> Duration {
 /// A batch is logged along with its first turn, which costs no extra entry. If no turn comes in this
 /// time, as when its entities are busy, it is logged alone so that its sender may go on.
 pub const ACCEPT_WITHIN: Duration = ms(20);
+/// How long a run that is back from its crew waits for the proof of a guessed send. The proof is
+/// normally one sync behind. Running again without the guess costs a round trip.
+pub const AWAIT_PROOF_FOR: Duration = ms(4);
+/// How long a sender's announcements are ignored after too many of its proofs were late.
+pub const GUESSING_PAUSE: Duration = ms(500);
 /// Batches are offered again after this long with no sign that they were taken. It must be well over
 /// [`ACCEPT_WITHIN`] plus a round trip. A new leader or a gap in the stream does not wait for it.
 pub const OFFER_AGAIN: Backoff = Backoff::new(ms(200), ms(1000));

@@ -238,6 +238,7 @@ impl Replica {
         if let Some(leader) = &mut self.leader
             && self.machine.applied() == self.replicator.log().last().index
         {
+            leader.announce(cx, &self.machine.pending);
             leader.dispatch(cx, &mut self.machine.tables)?;
         }
         self.upkeep.checkpoint(cx, &mut self.machine, &mut self.replicator);

@@ -4,6 +4,7 @@ mod clocks;
 mod effects;
 mod failed_syncs;
 mod moves;
+mod sends;
 mod storms;
 mod stragglers;
 

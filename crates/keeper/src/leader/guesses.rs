@@ -1,0 +1,121 @@
+//! Runs sends while their sender is still committing them.
+//!
+//! A sender's leader announces each batch as soon as it has logged it, a round trip and a sync before
+//! it can prove it. The receiver queues those sends as *guesses*, and so has its crew's answer at about
+//! the time when the proof comes. Nothing that was computed on a guess is logged or answered until
+//! the same batch has come with a proof, and the replicas never learn that there was a guess.
+//!
+//! If the proof is late, the guesses are withdrawn and the steps behind them run again. So an entity
+//! waits a few milliseconds at most for another shard, and never for its failover.
+
+use std::collections::VecDeque;
+
+use twinrun_proto::stream::{Batch, PendingSend, SendId};
+use twinrun_proto::{Entity, Moment, ShardId};
+
+use super::timing::GUESSING_PAUSE;
+use crate::Map;
+
+/// A larger batch is part of a burst, which gains nothing from starting a little sooner.
+pub const LARGEST_GUESS_BYTES: usize = 16 << 10;
+const BATCHES_PER_SENDER: usize = 64;
+/// A sender earns one credit for each guess that is proven, up to a limit, and pays this many for
+/// each withdrawal. In debt, as when its disk is slow, its announcements are ignored for a while.
+const WITHDRAWAL_COST: i32 = 16;
+const MOST_CREDIT: i32 = 4 * WITHDRAWAL_COST;
+
+/// Where guesses go.
+pub trait Guesser {
+    fn may_guess(&self, send: &PendingSend) -> bool;
+    fn add_guess(&mut self, now: Moment, id: SendId, send: PendingSend);
+    fn withdraw_guess(&mut self, id: SendId, to: &Entity);
+}
+
+#[derive(Default)]
+pub struct Guesses(Map<ShardId, Announced>);
+
+/// What one sender has announced and not yet proven.
+#[derive(Default)]
+struct Announced {
+    /// In order, and all of one stream.
+    batches: VecDeque<Batch>,
+    /// The sends of so many first batches are queued. The others wait for a batch before them.
+    queued: usize,
+    debt: i32,
+    paused_until: Moment,
+}
+
+impl Guesses {
+    /// `taken` is how far the batch's stream has been proven.
+    pub fn announce(&mut self, now: Moment, batch: Batch, taken: u64, queues: &mut impl Guesser) {
+        let announced = self.0.entry(batch.stream.from).or_default();
+        let follows = |last: &Batch| last.stream == batch.stream && last.end() <= batch.first;
+        if batch.first >= taken
+            && now >= announced.paused_until
+            && announced.batches.len() < BATCHES_PER_SENDER
+            && announced.batches.back().is_none_or(follows)
+        {
+            announced.batches.push_back(batch);
+            announced.queue(now, taken, queues);
+        }
+    }
+
+    /// Takes the next proven batch of a sender, and returns whether its sends are queued already.
+    pub fn confirm(&mut self, proven: &Batch, queues: &mut impl Guesser) -> bool {
+        let Some(announced) = self.0.get_mut(&proven.stream.from) else { return false };
+        let is_same = |guess: &mut Batch| {
+            (guess.stream, guess.positions(), &guess.content)
+                == (proven.stream, proven.positions(), &proven.content)
+        };
+        if announced.queued > 0 && announced.batches.pop_front_if(is_same).is_some() {
+            announced.queued -= 1;
+            announced.debt = (announced.debt - 1).max(-MOST_CREDIT);
+            return true;
+        }
+        announced.withdraw(queues);
+        announced.batches.retain(|it| it.stream == proven.stream && it.first >= proven.end());
+        false
+    }
+
+    /// The sends of a proven batch are queued, so those that were announced after it may follow.
+    pub fn go_on_after(&mut self, now: Moment, proven: &Batch, queues: &mut impl Guesser) {
+        if let Some(announced) = self.0.get_mut(&proven.stream.from) {
+            announced.queue(now, proven.end(), queues);
+        }
+    }
+
+    /// A run has waited too long for a proof from this sender.
+    pub fn give_up(&mut self, now: Moment, from: ShardId, queues: &mut impl Guesser) {
+        let Some(announced) = self.0.get_mut(&from) else { return };
+        tracing::debug!(%from, "guesses are withdrawn");
+        announced.withdraw(queues);
+        announced.debt += WITHDRAWAL_COST;
+        if announced.debt > WITHDRAWAL_COST {
+            (announced.debt, announced.paused_until) = (0, now + GUESSING_PAUSE);
+            announced.batches.clear();
+        }
+    }
+}
+
+impl Announced {
+    /// Queues the sends of each batch that has no gap before it.
+    fn queue(&mut self, now: Moment, taken: u64, queues: &mut impl Guesser) {
+        let mut end = self.queued.checked_sub(1).map_or(taken, |last| self.batches[last].end());
+        while let Some(batch) = self.batches.get(self.queued).filter(|it| it.first == end) {
+            let sends =
+                batch.sends().map(|send| send.ok().filter(|(_, send)| queues.may_guess(send)));
+            let Some(sends) = sends.collect::<Option<Vec<_>>>() else {
+                self.batches.remove(self.queued);
+                return;
+            };
+            sends.into_iter().for_each(|(id, send)| queues.add_guess(now, id, send));
+            (end, self.queued) = (batch.end(), self.queued + 1);
+        }
+    }
+
+    fn withdraw(&mut self, queues: &mut impl Guesser) {
+        for batch in self.batches.drain(..std::mem::take(&mut self.queued)) {
+            batch.sends().flatten().for_each(|(id, send)| queues.withdraw_guess(id, &send.to));
+        }
+    }
+}
