@@ -181,9 +181,20 @@ impl Execution {
         Self(Seal::of_words([shard.0.into(), term, number, build.0, subject.0, input.0, outcome.0]))
     }
 
+    /// What [`sum_of`] gives if every member of the crew attests this.
+    pub fn attested_by(self, crew: &[Member]) -> Seal {
+        sum_of(crew.iter().map(|member| self.attestation(*member)))
+    }
+
     pub fn attestation(self, by: Member) -> Seal {
         self.0.then(Seal(u64::from(by.node.0) << 32 | u64::from(by.machine.0)))
     }
+}
+
+/// A crew's attestations of one execution, as the log holds them: their sum. If any one of them is
+/// wrong then so is the sum, so a replica still checks every copy.
+pub fn sum_of(attestations: impl Iterator<Item = Seal>) -> Seal {
+    Seal(attestations.fold(0, |sum, attestation| sum.wrapping_add(attestation.0)))
 }
 
 /// What a turn started from: the seal of the state, and for an invocation that resumes after an

@@ -26,6 +26,12 @@ pub enum ToWorker {
     /// The lead's events, passed on to the other copies. If their place on the tape were damaged
     /// on the way, those would diverge from the lead through no fault of the request.
     Events(Sealed<Events>),
+    /// Report this run again, with its outcomes. Answered with [`FromWorker::Holding`] if they are
+    /// no longer kept.
+    Disclose {
+        attempt: AttemptId,
+        run: u32,
+    },
     /// Run each handler alone until it asks for its state, and return what it read on the way.
     Preludes(Preludes),
     /// Drop whatever is left of a dispatch or a batch of preludes.
@@ -115,6 +121,8 @@ pub struct Dispatch {
     pub stamp: Stamp,
     /// The one copy that performs reads that are not on the tape.
     pub lead: NodeId,
+    /// The copies that report only their attestations. One copy's outcomes are enough to check those.
+    pub brief: SmallVec<[NodeId; 2]>,
     pub runs: Vec<Run>,
     /// Covers the build that is to run it, and whatever has no seal of its own. A worker that was
     /// handed another tape than the rest of its crew would otherwise be blamed for the difference.
@@ -129,7 +137,8 @@ impl Dispatch {
         lead: NodeId,
         runs: Vec<Run>,
     ) -> Self {
-        let unsealed = Self { attempt, stamp, lead, runs, seal: Seal::default() };
+        let (brief, seal) = Default::default();
+        let unsealed = Self { attempt, stamp, lead, brief, runs, seal };
         Self { seal: unsealed.seal_for(build), ..unsealed }
     }
 
@@ -243,9 +252,17 @@ pub struct RunReport {
     pub busy_us: u32,
 }
 
+impl RunReport {
+    /// The same without its outcomes.
+    pub fn brief(&self) -> Self {
+        let brief = |step: &Report| Report { outcome: Bytes::new(), attestation: step.attestation };
+        Self { steps: self.steps.iter().map(brief).collect(), ..*self }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
-    /// An encoded [`Outcome`](crate::outcome::Outcome).
+    /// An encoded [`Outcome`](crate::outcome::Outcome), or nothing in a brief report.
     pub outcome: Bytes,
     pub attestation: Seal,
 }

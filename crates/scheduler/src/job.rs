@@ -89,8 +89,8 @@ pub struct Agreed {
     pub outcome: Bytes,
     /// `None` for a commit, which only the replicas need to decode.
     pub uncommitted: Option<Box<Ending>>,
-    /// In the order of the crew.
-    pub attestations: SmallVec<[Seal; 3]>,
+    /// The sum of those that the copies sent.
+    pub attestations: Seal,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

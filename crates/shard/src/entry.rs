@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::{ClaimReport, EffectKey, Settlement, Token};
 use twinrun_proto::evidence::Disagreement;
@@ -146,7 +145,8 @@ pub struct Turn {
     pub candidate: Candidate,
     /// The encoded outcome, as attested.
     pub outcome: Bytes,
-    pub attestations: SmallVec<[Seal; 3]>,
+    /// The [sum](twinrun_proto::outcome::sum_of) of the crew's attestations.
+    pub attestations: Seal,
     /// Only if the turn suspends, so that any later leader can resume it.
     pub request: Option<Box<Request>>,
 }

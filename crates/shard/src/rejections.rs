@@ -58,7 +58,7 @@ impl Applying<'_> {
     ) -> Result<(), Halt> {
         let admitted = self.admit(turn.candidate.subject.id(), turn.candidate)?;
         let state = self.tables.record(&admitted.subject.entity)?;
-        self.check_crew(witnesses, &admitted, &state, &turn.outcome, &turn.attestations)?;
+        self.check_crew(witnesses, &admitted, &state, &turn.outcome, turn.attestations)?;
         let ending = codec::decode::<Outcome>(&turn.outcome).map(|outcome| outcome.ending);
         let is_unfinished = matches!(
             ending,

@@ -124,7 +124,7 @@ pub fn turn(subject: &Subject, input: Seal, ending: Ending) -> Turn {
 pub fn turn_by(by: &Witnesses, subject: &Subject, input: Seal, ending: Ending) -> Turn {
     let outcome = codec::encode(&Outcome { ending, calls: Seal(0) });
     let execution = Execution::new(by.attempt, by.build, subject, input, &outcome);
-    let attestations = by.crew.iter().map(|member| execution.attestation(*member)).collect();
+    let attestations = execution.attested_by(&by.crew);
     Turn { candidate: candidate(subject), outcome, attestations, request: None }
 }
 

@@ -53,7 +53,7 @@ impl Applying<'_> {
         let admitted = &self.admit(id, turn.candidate)?;
         ensure(!admitted.is_blocked(), "the entity is held by another invocation")?;
         let state = self.tables.record(&admitted.subject.entity)?;
-        self.check_crew(witnesses, admitted, &state, &turn.outcome, &turn.attestations)?;
+        self.check_crew(witnesses, admitted, &state, &turn.outcome, turn.attestations)?;
 
         let outcome: Outcome =
             codec::decode(&turn.outcome).map_err(|_| Halt::Void("a malformed outcome"))?;
@@ -83,7 +83,7 @@ impl Applying<'_> {
         admitted: &Admitted,
         state: &State,
         outcome: &[u8],
-        attestations: &[Seal],
+        attestations: Seal,
     ) -> Result<(), Halt> {
         let is_apart = |at: usize| crew[..at].iter().all(|other| other.machine != crew[at].machine);
         ensure(crew.len() >= self.shape.copies.into(), "too few copies")?;
@@ -91,8 +91,7 @@ impl Applying<'_> {
 
         let input = admitted.input(state);
         let execution = Execution::new(*attempt, *build, &admitted.subject, input, outcome);
-        let expected = crew.iter().map(|member| execution.attestation(*member));
-        let is_attested = expected.eq(attestations.iter().copied());
+        let is_attested = execution.attested_by(crew) == attestations;
         ensure(is_attested, "not every copy attests this outcome on this state")
     }
 

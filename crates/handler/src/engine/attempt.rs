@@ -12,6 +12,8 @@ use crate::invocation::Role;
 
 pub(super) struct Attempt {
     pub role: Role,
+    /// Its reports leave out their outcomes.
+    pub is_brief: bool,
     pub arrived: Moment,
     runs: Vec<RunState>,
     /// How many runs are queued, and how many have not ended.
@@ -37,9 +39,17 @@ struct Unsent {
 }
 
 impl Attempt {
-    pub fn new(role: Role, arrived: Moment, count: usize) -> Self {
+    pub fn new(role: Role, is_brief: bool, arrived: Moment, count: usize) -> Self {
         let runs = std::iter::repeat_with(|| RunState::Queued(Vec::new())).take(count).collect();
-        Self { role, arrived, runs, queued: count, open: count, unsent: Unsent::default() }
+        Self {
+            role,
+            is_brief,
+            arrived,
+            runs,
+            queued: count,
+            open: count,
+            unsent: Unsent::default(),
+        }
     }
 
     pub fn run_mut(&mut self, index: u32) -> Option<&mut RunState> {

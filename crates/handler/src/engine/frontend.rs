@@ -9,10 +9,13 @@ use twinrun_proto::incident::{Harm, Incident};
 use twinrun_proto::limits::BATCH_BYTES;
 use twinrun_proto::outcome::AttemptId;
 use twinrun_proto::time::ClockReading;
-use twinrun_proto::worker::{Dispatch, Events, FromWorker, Pong, Preludes, Replay, ToWorker};
+use twinrun_proto::worker::{
+    Dispatch, Events, FromWorker, Pong, Preludes, Replay, RunReport, ToWorker,
+};
 use twinrun_proto::{Entity, Moment, Now, Seal};
 
 use super::attempt::{Attempt, RunState};
+use super::recent::{Finished, Recent};
 use super::{Batch, Command, ExecutorId, Identity, LinkId, Notice, Output, RunId, Update};
 use crate::invocation::Role;
 
@@ -35,6 +38,7 @@ pub struct Frontend {
     updated: BTreeSet<Key>,
     /// The latest attempts in which this copy performed reads.
     led: VecDeque<Key>,
+    recent: Recent,
     backlog_us: u32,
     commands: VecDeque<Command>,
     outputs: VecDeque<Output>,
@@ -42,7 +46,7 @@ pub struct Frontend {
 
 impl Frontend {
     pub fn new(identity: Identity, cores: u16, faults: Faults) -> Self {
-        let (draining, incident, attempts, updated, led, backlog_us, commands, outputs) =
+        let (draining, incident, attempts, updated, led, recent, backlog_us, commands, outputs) =
             Default::default();
         Self {
             identity,
@@ -53,6 +57,7 @@ impl Frontend {
             attempts,
             updated,
             led,
+            recent,
             backlog_us,
             commands,
             outputs,
@@ -71,24 +76,17 @@ impl Frontend {
                 }
                 self.maybe_stall(steps.iter().map(|step| &step.request.subject.entity));
                 let first = RunId { link, attempt, index: 0 };
-                self.queue(now, Role::Prelude, Batch::single(first, Role::Prelude, None, steps));
+                self.queue(now, Batch::single(first, Role::Prelude, None, steps), false);
             }
             ToWorker::Replay(replay) => {
                 let Replay { attempt, record, step } = *replay;
                 self.maybe_stall([&step.request.subject.entity].into_iter());
                 let first = RunId { link, attempt, index: 0 };
-                self.queue(
-                    now,
-                    Role::Replay,
-                    Batch::single(first, Role::Replay, record, vec![step]),
-                );
+                self.queue(now, Batch::single(first, Role::Replay, record, vec![step]), false);
             }
-            ToWorker::RollCall(attempt) => {
-                self.send_news((link, attempt));
-                let open =
-                    self.attempts.get(&(link, attempt)).into_iter().flat_map(Attempt::open_runs);
-                let runs = open.map(|(index, _)| index).collect();
-                self.send(link, FromWorker::Holding { attempt, runs });
+            ToWorker::RollCall(attempt) => self.answer_roll_call((link, attempt)),
+            ToWorker::Disclose { attempt, run } => {
+                self.disclose(RunId { link, attempt, index: run })
             }
             ToWorker::Cancel(attempt) => self.cancel((link, attempt)),
             ToWorker::Claim(_) | ToWorker::Inquire { .. } | ToWorker::Forget(_) => {}
@@ -105,7 +103,7 @@ impl Frontend {
         match update {
             Update::Output(output) => self.outputs.push_back(output),
             Update::Waiting(run) => self.note_waiting(from, run),
-            Update::Ran(run, report) => _ = self.amend(run, |it| it.note_report(report)),
+            Update::Ran(run, report) => self.note_report(run, report),
             Update::Recorded(run, events) => {
                 self.amend(run, |it| it.note_recording(run.index, events));
             }
@@ -180,7 +178,7 @@ impl Frontend {
 
     fn handle_dispatch(&mut self, now: Now, link: LinkId, dispatch: Dispatch) {
         let is_intact = dispatch.is_intact_for(self.identity.build);
-        let Dispatch { attempt, stamp, lead, runs, .. } = dispatch;
+        let Dispatch { attempt, stamp, lead, brief, runs, .. } = dispatch;
         if !is_intact {
             return self.send(link, FromWorker::Holding { attempt, runs: Vec::new() });
         }
@@ -191,7 +189,8 @@ impl Frontend {
         self.maybe_stall(steps.map(|step| &step.request.subject.entity));
         let role = if lead == self.identity.member.node { Role::Lead } else { Role::Follower };
         let first = RunId { link, attempt, index: 0 };
-        self.queue(now, role, Batch::dispatched(first, role, stamp, runs));
+        let is_brief = brief.contains(&self.identity.member.node);
+        self.queue(now, Batch::dispatched(first, role, stamp, runs), is_brief);
     }
 
     fn handle_events(&mut self, now: Now, link: LinkId, events: Events) {
@@ -211,11 +210,38 @@ impl Frontend {
         }
     }
 
-    fn queue(&mut self, now: Now, role: Role, batch: Batch) {
-        let key = batch.attempt();
+    fn answer_roll_call(&mut self, key @ (link, attempt): Key) {
+        self.send_news(key);
+        let open = self.attempts.get(&key).into_iter().flat_map(Attempt::open_runs);
+        let runs = open.map(|(index, _)| index).collect();
+        self.send(link, FromWorker::Holding { attempt, runs });
+    }
+
+    fn disclose(&mut self, run @ RunId { link, attempt, .. }: RunId) {
+        let Some(Finished { report, .. }) = self.recent.get(run) else {
+            return self.answer_roll_call((link, attempt));
+        };
+        let (runs, backlog_us) = (vec![report.clone()], self.backlog_us);
+        self.send(link, FromWorker::Reports { attempt, runs, backlog_us });
+    }
+
+    fn note_report(&mut self, run: RunId, report: RunReport) {
+        let kept = self.amend(run, |attempt| {
+            if !attempt.is_brief {
+                attempt.note_report(report);
+                return None;
+            }
+            attempt.note_report(report.brief());
+            Some(Finished { report })
+        });
+        kept.flatten().into_iter().for_each(|finished| self.recent.insert(run, finished));
+    }
+
+    fn queue(&mut self, now: Now, batch: Batch, is_brief: bool) {
+        let (key, role) = (batch.attempt(), batch.role());
         // A repeated message must not perform its lookups again.
         if batch.len() > 0 && !self.attempts.contains_key(&key) && !self.led.contains(&key) {
-            self.attempts.insert(key, Attempt::new(role, now.moment, batch.len()));
+            self.attempts.insert(key, Attempt::new(role, is_brief, now.moment, batch.len()));
             self.commands.push_back(Command::Queue(batch));
         }
     }

@@ -13,6 +13,7 @@ mod attempt;
 mod executor;
 mod frontend;
 mod io;
+mod recent;
 mod run;
 mod waits;
 mod work;

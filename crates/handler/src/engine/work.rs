@@ -94,6 +94,10 @@ impl Batch {
         (self.next.link, self.next.attempt)
     }
 
+    pub(super) fn role(&self) -> Role {
+        self.role
+    }
+
     pub fn is_preludes(&self) -> bool {
         self.role == Role::Prelude
     }

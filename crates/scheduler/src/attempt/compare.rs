@@ -1,7 +1,7 @@
 //! Compares what the copies of one run did. There is no vote: two against one is a divergence.
 
 use twinrun_proto::fault::{FaultKind, Faults};
-use twinrun_proto::outcome::{AttemptId, Ending, Execution, Member, Outcome, input_seal};
+use twinrun_proto::outcome::{AttemptId, Ending, Execution, Member, Outcome, input_seal, sum_of};
 use twinrun_proto::request::Record;
 use twinrun_proto::worker::{Reports, Run};
 use twinrun_proto::{BuildId, codec};
@@ -15,6 +15,14 @@ pub struct Reported {
     pub steps: Reports,
 }
 
+impl Reported {
+    /// Whether it has only attestations.
+    pub fn is_brief(&self) -> bool {
+        self.steps[0].outcome.is_empty()
+    }
+}
+
+#[derive(Default)]
 pub struct Comparison {
     pub agreed: Vec<Agreed>,
     /// Every copy reported the step after those, and they do not agree on it.
@@ -29,12 +37,15 @@ impl Comparison {
         copies: &[Reported],
         faults: &Faults,
     ) -> Self {
+        let Some(full) = copies.iter().find(|copy| !copy.is_brief()) else {
+            return Self { agreed: Vec::new(), diverged: true };
+        };
         let reported = copies.iter().map(|copy| copy.steps.len()).min().unwrap_or(0);
         let mut agreed = Vec::with_capacity(reported.min(run.steps.len()));
         let mut record = Record::seal_of(run.record.as_ref());
         for (at, step) in run.steps.iter().enumerate().take(reported) {
             let subject = &step.request.subject;
-            let outcome = &copies[0].steps[at].outcome;
+            let outcome = &full.steps[at].outcome;
             let input = input_seal(record, step.resumed_on());
             let execution = Execution::new(attempt, build, subject, input, outcome);
             let concurs = |copy: &Reported| {
@@ -55,7 +66,7 @@ impl Comparison {
                 return Self { agreed, diverged: true };
             }
             record = written.unwrap_or(record);
-            let attestations = copies.iter().map(|copy| copy.steps[at].attestation).collect();
+            let attestations = sum_of(copies.iter().map(|copy| copy.steps[at].attestation));
             agreed.push(Agreed { outcome: outcome.clone(), uncommitted, attestations });
         }
         Self { agreed, diverged: false }

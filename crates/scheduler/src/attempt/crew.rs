@@ -8,18 +8,17 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use twinrun_proto::limits::TAPE_BYTES;
-use twinrun_proto::outcome::{AttemptId, Member, input_seal};
-use twinrun_proto::request::Record;
+use twinrun_proto::outcome::{AttemptId, Member};
 use twinrun_proto::tape::Event;
-use twinrun_proto::worker::{Dispatch, Events, FromWorker, Report, RunReport, ToWorker};
-use twinrun_proto::{BuildId, Moment, NodeId, Seal, Sealed, ShardId};
+use twinrun_proto::worker::{Dispatch, Events, FromWorker, RunReport, ToWorker};
+use twinrun_proto::{BuildId, NodeId, Seal, Sealed, ShardId};
 
-use super::compare::{Comparison, Reported};
+use super::compare::Reported;
+use super::open_run::{FirstReport, OpenRun};
 use super::{Age, Assignment, Setback};
-use crate::blame::Dispute;
 use crate::pool::{Cost, Demand};
 use crate::queue::Batch;
-use crate::{Agreed, Context, Crew, Ended, Job, RunEnded, Stop, Ticket};
+use crate::{Context, Job};
 
 /// The lead's place among the copies.
 pub(super) const LEAD: usize = 0;
@@ -40,56 +39,7 @@ pub struct CrewAttempt {
     cost: Cost,
     open: usize,
     /// How many runs each copy has reported.
-    reported: SmallVec<[usize; 4]>,
-}
-
-pub(super) struct OpenRun {
-    ticket: Ticket,
-    recorders: SmallVec<[(u32, Member); 1]>,
-    pub reports: SmallVec<[Reported; 3]>,
-    /// The copies that have said that they wait, as bits.
-    waiting: u16,
-    /// As relayed, for spares and replays.
-    pub events: Vec<Events>,
-    event_bytes: usize,
-    /// When the copies were last given something to work on.
-    fed: Moment,
-    pub first_report: Option<FirstReport>,
-    /// The other copies may have been interrupted, so the quickest says most about the handlers.
-    least_busy: Duration,
-}
-
-/// What the other copies of a run are measured against.
-#[derive(Clone, Copy)]
-pub(super) struct FirstReport {
-    pub at: Moment,
-    /// Since that copy was last given something to work on.
-    pub took: Duration,
-    /// How much of that it computed. Another copy may share its core, and take twice as long.
-    pub busy: Duration,
-}
-
-impl OpenRun {
-    pub fn is_waiting(&self, copy: usize) -> bool {
-        self.waiting & 1 << copy != 0 && self.report_of(copy).is_none()
-    }
-
-    pub fn report_of(&self, copy: usize) -> Option<&[Report]> {
-        self.reports.iter().find(|reported| reported.copy == copy).map(|r| r.steps.as_slice())
-    }
-
-    /// No copy has finished it, or has said that it waits.
-    pub fn is_unheard(&self) -> bool {
-        self.reports.is_empty() && self.waiting == 0
-    }
-
-    pub fn is_tape_closed(&self) -> bool {
-        self.events.last().is_some_and(|last| last.events.is_empty())
-    }
-
-    pub fn events_of(&self, step: usize) -> impl Iterator<Item = &Event> {
-        self.events.iter().filter(move |e| e.step as usize == step).flat_map(|e| &e.events)
-    }
+    pub(super) reported: SmallVec<[usize; 4]>,
 }
 
 impl CrewAttempt {
@@ -97,24 +47,14 @@ impl CrewAttempt {
     pub fn start(cx: &mut Context, attempt: AttemptId, batch: Batch<Job>) -> Self {
         let Batch { demand, build, crew, cost, work: jobs } = batch;
         let (open, fed) = (jobs.len(), cx.pool.now());
-        let split = jobs.into_iter().map(|Job { ticket, run, recorders, .. }| {
-            let (reports, waiting, events, event_bytes, first_report) = Default::default();
-            let open = OpenRun {
-                ticket,
-                recorders,
-                reports,
-                waiting,
-                events,
-                event_bytes,
-                fed,
-                first_report,
-                least_busy: Duration::MAX,
-            };
-            (run, Some(open))
-        });
-        let (work, runs) = split.unzip();
-        let (stamp, lead) = (cx.stamp(), crew[LEAD].node);
-        let dispatch = Arc::new(Dispatch::new(attempt, build, stamp, lead, work));
+        let open_run = |job: Job| (job.run, Some(OpenRun::new(job.ticket, job.recorders, fed)));
+        let (work, runs) = jobs.into_iter().map(open_run).unzip();
+        let mut dispatch = Dispatch::new(attempt, build, cx.stamp(), crew[LEAD].node, work);
+        // A retry is likely to diverge again, and then every outcome is needed.
+        if demand.last_crew.is_empty() {
+            dispatch.brief = crew[LEAD + 1..].iter().map(|member| member.node).collect();
+        }
+        let (lead, dispatch) = (dispatch.lead, Arc::new(dispatch));
         let (probe, age) = (crew.len() == 1, Age::new(&mut cx.pool, cost));
         let (copies, reported) = Default::default();
         let mut this =
@@ -218,7 +158,12 @@ impl CrewAttempt {
             }
             if copy == LEAD && run.events_of(steps.len() - 1).count() < added as usize {
                 // Some of its events were lost, so no follower can finish.
-                self.end(cx, index, Some(Setback::Abandoned));
+                self.give_up(cx, index, Setback::Abandoned);
+                continue;
+            }
+            if run.needs_outcomes && steps[0].outcome.is_empty() {
+                let attempt = self.dispatch.attempt;
+                cx.pool.send(member.node, ToWorker::Disclose { attempt, run: index as u32 });
                 continue;
             }
             let took = now - run.fed.max(since);
@@ -228,11 +173,7 @@ impl CrewAttempt {
             run.least_busy = run.least_busy.min(busy);
             run.reports.push(Reported { copy, member, steps });
             self.reported[copy] += 1;
-            if run.reports.len() == cx.pool.copies() {
-                let ran = run.reports[0].steps.len().min(work.steps.len());
-                cx.costs.learn(&work.steps[..ran], run.least_busy);
-                self.end(cx, index, None);
-            }
+            self.conclude(cx, index);
         }
         self.copies[copy].unload(&mut cx.pool, finished);
         cx.pool.update(member.node, |worker| worker.record_lag(now, lag));
@@ -250,7 +191,7 @@ impl CrewAttempt {
         let Some(work) = self.dispatch.runs[index].steps.get(step) else { return };
         let expected = work.events().len() + run.events_of(step).count();
         let Some(repeated) = expected.checked_sub(new.first as usize) else {
-            return self.end(cx, index, Some(Setback::Abandoned));
+            return self.give_up(cx, index, Setback::Abandoned);
         };
         if repeated >= new.events.len() || run.report_of(LEAD).is_some() {
             return;
@@ -261,7 +202,7 @@ impl CrewAttempt {
         run.fed = cx.pool.now();
         let lead = self.copies[LEAD].node();
         if run.event_bytes > RELAYED_BYTES || !self.age.accepts(&mut cx.pool, lead, &new.events) {
-            return self.end(cx, index, Some(Setback::Abandoned));
+            return self.give_up(cx, index, Setback::Abandoned);
         }
         self.relay(cx, new);
     }
@@ -275,72 +216,7 @@ impl CrewAttempt {
         }
     }
 
-    /// Hands a run back to its leader. With no setback, a full crew has reported it.
-    pub(super) fn end(&mut self, cx: &mut Context, index: usize, setback: Option<Setback>) {
-        let Some(mut run) = self.close(cx, index) else { return };
-        let (attempt, build, work) = (self.id(), self.build, &self.dispatch.runs[index]);
-        run.reports.sort_unstable_by_key(|reported| reported.copy);
-        let Comparison { mut agreed, diverged } =
-            Comparison::new(attempt, build, work, &run.reports, &cx.faults);
-        let silent = self.copies.iter().enumerate().filter(|(at, _)| run.report_of(*at).is_none());
-        let members = run.reports.iter().map(|r| r.member).chain(silent.map(|(_, c)| c.member));
-        let crew: Crew = members.take(cx.pool.copies()).collect();
-        let is_full = setback.is_none();
-        let mut stop = setback.map_or(Stop::Together, Stop::from);
-        if diverged && run.reports.len() > 1 {
-            let dispute = self.dispute(index, &run, &agreed);
-            // Without a full crew the steps before it are not agreed, so only a first is charged.
-            if is_full || agreed.is_empty() {
-                stop = self.charge(cx, &dispute, &crew);
-            }
-            cx.court.accuse(&mut cx.pool, dispute);
-        }
-        if !is_full {
-            agreed.clear();
-        }
-        cx.ended.push(Ended::Run(RunEnded {
-            ticket: run.ticket,
-            attempt,
-            build,
-            crew,
-            agreed,
-            stop,
-        }));
-    }
-
-    /// The step after `agreed`, as its copies saw it.
-    fn dispute(&self, index: usize, run: &OpenRun, agreed: &[Agreed]) -> Dispute {
-        let (work, at) = (&self.dispatch.runs[index], agreed.len());
-        let mut step =
-            self.dispatch.stamp.complete(index as u32, at as u32, work.steps[at].clone());
-        step.tape.events.extend(run.events_of(at).cloned());
-        let record = Comparison::record_after(work, agreed);
-        Dispute {
-            attempt: self.id(),
-            build: self.build,
-            input: input_seal(Record::seal_of(record.as_ref()), work.steps[at].resumed_on()),
-            record,
-            step,
-            copies: run.reports.iter().map(|r| (r.member, r.steps[at].clone())).collect(),
-            relayed_from: (!run.events.is_empty()).then_some(self.dispatch.lead),
-            recorder: run.recorders.iter().find(|(i, _)| *i as usize == at).map(|(_, by)| *by),
-        }
-    }
-
-    /// A divergence costs a retry only if no machine that had a part in the last one can explain it.
-    fn charge(&self, cx: &Context, dispute: &Dispute, crew: &Crew) -> Stop {
-        let recorder = dispute.recorder.map(|recorder| recorder.machine);
-        let mut machines = crew.iter().map(|member| member.machine).chain(recorder);
-        if !machines.any(|machine| self.demand.last_crew.contains(&machine)) {
-            Stop::Diverged { evidence: dispute.evidence().map(Box::new), recorder }
-        } else if cx.pool.can_field_fresh_crew(self.build, &self.demand) {
-            Stop::Diverged { evidence: None, recorder }
-        } else {
-            Stop::Withheld("its copies diverged, and too few workers are up for a fresh crew")
-        }
-    }
-
-    fn close(&mut self, cx: &mut Context, index: usize) -> Option<OpenRun> {
+    pub(super) fn close(&mut self, cx: &mut Context, index: usize) -> Option<OpenRun> {
         let run = self.runs[index].take()?;
         self.open -= 1;
         if self.open == 0 {

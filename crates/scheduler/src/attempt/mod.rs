@@ -1,7 +1,9 @@
 //! Work that has been sent to workers and has not ended.
 
 mod compare;
+mod conclude;
 mod crew;
+mod open_run;
 mod prelude;
 mod stall;
 

@@ -7,7 +7,8 @@
 use smallvec::SmallVec;
 use twinrun_proto::worker::{Events, ToWorker};
 
-use super::crew::{CrewAttempt, FirstReport, LEAD, OpenRun};
+use super::crew::{CrewAttempt, LEAD};
+use super::open_run::{FirstReport, OpenRun};
 use super::{Assignment, Presence, Setback};
 use crate::Context;
 use crate::pool::{Demand, MOST_FOR_CREWS, Shortage};
@@ -44,7 +45,7 @@ impl CrewAttempt {
         let is_silent = self.is_silent(cx, &standings);
         for index in 0..self.runs.len() {
             if let Some(setback) = self.setback(cx, index, &standings, is_silent) {
-                self.end(cx, index, Some(setback));
+                self.give_up(cx, index, setback);
             }
         }
         self.make_up_numbers(cx, &standings);
@@ -154,7 +155,7 @@ impl CrewAttempt {
             let wait = if is_full { cx.pool.patience.for_lookups() } else { MOST_FOR_CREWS };
             let has_waited = cx.pool.clock.reached(self.copies[self.copies.len() - 1].since + wait);
             for short in short.iter().filter(|short| has_waited || !short.could_end) {
-                self.end(cx, short.run, Some(Setback::Abandoned));
+                self.give_up(cx, short.run, Setback::Abandoned);
             }
         }
     }

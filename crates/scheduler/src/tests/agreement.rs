@@ -46,6 +46,20 @@ fn healthy_crews_commit_with_no_waste_and_an_even_load() {
 }
 
 #[test]
+fn one_copy_sends_the_outcomes_until_the_copies_differ() {
+    let outcomes = |rig: &Rig| rig.hosts.iter().map(|host| host.outcomes).sum::<usize>();
+    for odd in 0..3 {
+        let mut rig = Rig::new(3, 3);
+        assert_eq!((run_of(&mut rig, &["1", "2"]).agreed.len(), outcomes(&rig)), (2, 2));
+        rig.inject(odd, FaultKind::FlipWrite, Some(1));
+        let Stop::Diverged { evidence: Some(evidence), .. } = run_of(&mut rig, &["1"]).stop else {
+            panic!("no divergence");
+        };
+        assert_eq!((evidence.copies.len(), outcomes(&rig)), (3, 2 + 3));
+    }
+}
+
+#[test]
 fn each_step_of_a_run_starts_from_the_one_before() {
     let ended = run_of(&mut Rig::new(3, 6), &["1", "\"refused\"", "2"]);
     assert_eq!((ended.agreed.len(), ended.stop), (3, Stop::Together));

@@ -42,6 +42,8 @@ pub struct Host {
     pub last_dispatch: Moment,
     pub lookups: usize,
     pub pings: usize,
+    /// How many outcomes it has sent.
+    pub outcomes: usize,
     pub engine: Engine,
     index: usize,
     answers: VecDeque<(Moment, TaskId, bool)>,
@@ -70,6 +72,7 @@ impl Host {
             last_dispatch: Moment(0),
             lookups: 0,
             pings: 0,
+            outcomes: 0,
             index,
             answers: VecDeque::new(),
             outbox: Vec::new(),
@@ -151,6 +154,8 @@ impl Host {
                 Output::Send(_, mut message) => {
                     if let FromWorker::Reports { runs, .. } = &mut message {
                         for run in runs {
+                            self.outcomes +=
+                                run.steps.iter().filter(|it| !it.outcome.is_empty()).count();
                             run.busy_us =
                                 (self.step_time * run.steps.len() as u32).as_micros() as u32;
                         }

@@ -169,6 +169,6 @@ impl Invocation {
         let (agreed, subject) = (&run.agreed[0], &self.step.request.subject);
         let execution =
             Execution::new(run.attempt, run.build, subject, Seal::default(), &agreed.outcome);
-        run.crew.iter().map(|by| execution.attestation(*by)).eq(agreed.attestations.iter().copied())
+        execution.attested_by(&run.crew) == agreed.attestations
     }
 }
