@@ -204,6 +204,7 @@ paths:
       operationId: listDivergences
       summary: The newest divergence reports
       parameters:
+        - {name: blamed, in: query, description: Only those that blame this node, schema: *text}
         - $ref: '#/components/parameters/limit'
       responses:
         '200':
@@ -483,6 +484,7 @@ components:
       required: [copies, nodes, counters, latency, hot, shards, recovering, warnings]
       additionalProperties: false
       properties:
+        served_by: {type: string, description: The keeper that answered}
         copies: {type: integer, enum: [2, 3]}
         nodes:
           type: array
@@ -496,6 +498,11 @@ components:
               machine: *text
               zone: *text
               build: *text
+              counters: {type: object, description: "A keeper's own, since its process started", additionalProperties: *count}
+        last_error:
+          description: The latest invocation that failed, was put off or was refused
+          type: [object, 'null']
+          properties: {at: {type: string, format: date-time}, handler: *text, message: *text}
         counters:
           type: object
           required: [committed, divergences, retries, abandoned, rejected]
@@ -520,7 +527,7 @@ components:
         shards:
           description: Shard 65535 is the directory
           type: array
-          items: {type: object, properties: {shard: *count, leader: *maybeText, term: *count, open: *count}}
+          items: {type: object, properties: {shard: *count, leader: *maybeText, replicas: *names, term: *count, open: *count}}
         recovering: {type: array, items: {type: object, properties: {keeper: *text, shard: *count, waits_for: *text}}}
         warnings: *names
     Effect:
@@ -538,6 +545,7 @@ components:
         claimed_by: *maybeText
         detail: *text
         memo: {}
+        request: {type: string, description: What is sent to the service. Lists leave it out}
         settlement:
           type: [object, 'null']
           properties: {performed: *flag, by: *text, note: *text, at: *time}
@@ -581,6 +589,7 @@ components:
             values: {type: array, items: {type: object, properties: {worker: *text, value: *text}}}
         call: *difference
         cause: {type: string, enum: [pending, machine, nondeterministic, keeper, deployment, undecided]}
+        blamed: *maybeText
         finding: *text
         advice: *text
         similar: *count

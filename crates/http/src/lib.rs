@@ -3,6 +3,7 @@
 //! It has no way into a keeper but a [`Client`], so its answers pass the same proof checks as any
 //! Rust caller's, and any keeper can answer for any shard.
 
+mod binding;
 mod budget;
 mod connection;
 mod dashboard;
@@ -64,6 +65,7 @@ impl Api {
     async fn respond(&self, caller: &Caller, request: hyper::Request<Incoming>) -> Response {
         let (head, mut body) = request.into_parts();
         let mut is_body_read = body.is_end_stream();
+        let mut is_damaged = false;
         let answered = async {
             let route = self.route(caller, &head)?;
             let (body, _lease) = match route.scope() {
@@ -72,7 +74,7 @@ impl Api {
                 None => Default::default(),
             };
             is_body_read |= route.scope().is_some();
-            self.answer(route, Request::new(&head, body)?).await
+            self.answer(route, Request::new(&head, body).inspect_err(|_| is_damaged = true)?).await
         };
         let mut response = answered.await.unwrap_or_else(Response::from);
         if head.method == Method::HEAD {
@@ -82,6 +84,10 @@ impl Api {
         }
         if !is_body_read {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+        // The refusal of a damaged request does not answer the one that the caller sent.
+        if !is_damaged {
+            binding::bind_answer(&head, &mut response);
         }
         metrics::count_response(response.status());
         response

@@ -1,10 +1,12 @@
 //! An operator's requests. The client's `admin` module does the work.
 
 use hyper::StatusCode;
-use serde::{Deserialize, Deserializer};
-use serde_json::json;
+use serde::{Deserialize, Deserializer, Serialize};
+use serde_json::{Value, json};
 use twinrun_client::admin::{Cursor, Decision, Deployment, PAGE_ITEMS, PolicyReport, policies};
 use twinrun_client::{Client, Patience};
+use twinrun_handler::author::Wire;
+use twinrun_handler::http::HttpRequest;
 use twinrun_proto::admin::EffectState;
 
 use crate::request::Request;
@@ -53,12 +55,17 @@ pub(crate) async fn run(
             return Err(Problem::new(Code::Forbidden, why));
         }
         Command::Placement(entity) => json!(admin.placement(&entity).await),
-        Command::Cluster => json!(admin.cluster().await?),
+        Command::Cluster => {
+            with(admin.cluster().await?, "served_by", client.view().name_of(host.keeper))
+        }
         Command::Effects => {
             let (cursor, limit) = page(&request)?;
             admin.effects(effect_state(&request)?, cursor, limit).await?.to_json("effects")
         }
-        Command::Effect(key) => json!(admin.effect(key).await?),
+        Command::Effect(key) => {
+            let effect = admin.effect(key).await?;
+            with(&effect, "request", HttpRequest::describe(&effect.request))
+        }
         Command::Settle(key) => {
             let mut decision: Decision = request.json()?;
             if decision.by.is_empty() {
@@ -87,7 +94,13 @@ pub(crate) async fn run(
             });
             json!(PolicyReport::from(edited.await?))
         }
-        Command::Divergences => json!(admin.divergences(page(&request)?.1 as usize).await?),
+        Command::Divergences => {
+            let (limit, blamed) = (page(&request)?.1, request.query::<String>("blamed")?);
+            let mut list = admin.divergences(usize::MAX).await?;
+            list.divergences.retain(|report| blamed.is_none() || report.blamed == blamed);
+            list.divergences.truncate(limit as usize);
+            json!(list)
+        }
         Command::Divergence(id) => json!(admin.divergence(id).await?.0),
         Command::SavedDivergence(id) => {
             let file = admin.divergence(id).await?.1.save();
@@ -111,6 +124,13 @@ pub(crate) async fn run(
         Command::ClearFaults => json!(admin.clear_faults().await?),
     };
     Ok(response::json(StatusCode::OK, &answer))
+}
+
+/// Adds a field to a report.
+fn with(report: impl Serialize, name: &str, text: String) -> Value {
+    let mut report = json!(report);
+    report[name] = text.into();
+    report
 }
 
 fn page(request: &Request) -> Result<(Cursor, u32), Problem> {

@@ -78,6 +78,7 @@ impl<'a> Request<'a> {
             let field = String::from_utf8_lossy(field.as_bytes());
             check_content_digest(&field, &body).map_err(Problem::bad_request)?;
         }
+        crate::binding::check_request(head)?;
         Ok(Self { head, body })
     }
 

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Entity, Moment};
+use crate::request::Request;
+use crate::{Entity, Moment, Timestamp, limits};
 
 /// The upper bound of each latency bucket. One more bucket holds all that is slower.
 pub const LATENCY_BOUNDS_US: [u64; 15] = [
@@ -20,6 +21,16 @@ pub struct Activity {
     pub latency: Latency,
     /// The busiest entities of the last whole window, each with a lower bound on its invocations.
     pub hot: Vec<(Entity, u64)>,
+    pub last_error: Option<LastError>,
+}
+
+/// The latest invocation that failed, was put off or was refused. It tells an operator why.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LastError {
+    pub at: Timestamp,
+    /// The entity type and the handler, as in `account.deposit`.
+    pub handler: String,
+    pub message: String,
 }
 
 /// From an invocation's arrival at its leader to its reply, since the process started.
@@ -65,6 +76,12 @@ impl Meter {
                 *count > 0
             });
         }
+    }
+
+    pub fn record_error(&mut self, at: Timestamp, request: &Request, message: &str) {
+        let handler = format!("{}.{}", request.subject.entity.kind(), request.handler);
+        let message = message[..message.floor_char_boundary(limits::MESSAGE_BYTES)].into();
+        self.activity.last_error = Some(LastError { at, handler, message });
     }
 
     pub fn read(&mut self, now: Moment) -> Activity {

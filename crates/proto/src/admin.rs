@@ -145,6 +145,8 @@ pub struct EffectInfo {
     pub detail: String,
     /// Canonical JSON.
     pub memo: Bytes,
+    /// In the service's own encoding. Lists leave it empty.
+    pub request: Bytes,
     pub settlement: Option<Settlement>,
 }
 
@@ -230,6 +232,10 @@ pub struct Counters {
     /// Copies of handlers dispatched, preludes and replays aside.
     pub executions: u64,
     pub overloaded: u64,
+    /// Invocations that were put off without an outcome, as when a handler asks to be tried again.
+    pub unavailable: u64,
+    /// Invocations with an unknown handler, or with input that the handler does not accept.
+    pub refused: u64,
     pub reads: u64,
     /// Log items that failed the replicas' checks.
     pub voided: u64,

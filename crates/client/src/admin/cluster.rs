@@ -5,12 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::future::join_all;
 use serde::Serialize;
-use twinrun_proto::activity::{HOT_WINDOW, LATENCY_BOUNDS_US, Latency};
+use twinrun_proto::activity::{HOT_WINDOW, LATENCY_BOUNDS_US, LastError, Latency};
 use twinrun_proto::admin::{Counters, Health, LaneStatus, ReplicaRole};
 use twinrun_proto::view::{Node, Role, View};
 use twinrun_proto::{Entity, Name, NodeId, ShardId};
 
-use super::{Admin, QueueReport, natural, sum_queues};
+use super::{Admin, QueueReport, natural, rfc3339, sum_queues};
 use crate::calls::Destination;
 use crate::{Error, Question};
 
@@ -24,6 +24,7 @@ pub struct Cluster {
     pub counters: BTreeMap<String, u64>,
     pub latency: LatencyReport,
     pub hot: Vec<HotEntity>,
+    pub last_error: Option<ErrorReport>,
     /// Effects that are in flight or wait to be sent, by service.
     pub effects: BTreeMap<Name, QueueReport>,
     pub shards: Vec<ShardReport>,
@@ -42,6 +43,17 @@ pub struct NodeReport {
     pub zone: Option<Name>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub build: Option<String>,
+    /// A keeper's own, since its process started. Absent if it did not answer.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub counters: Option<BTreeMap<String, u64>>,
+}
+
+/// The latest invocation that failed, was put off or was refused.
+#[derive(Clone, Debug, Serialize)]
+pub struct ErrorReport {
+    pub at: String,
+    pub handler: String,
+    pub message: String,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -63,6 +75,7 @@ pub struct ShardReport {
     pub shard: ShardId,
     /// `None` if no keeper that answered says that it leads.
     pub leader: Option<String>,
+    pub replicas: Vec<String>,
     pub term: u64,
     pub open: u64,
 }
@@ -124,6 +137,7 @@ impl Cluster {
             counters: sum_counters(lanes()),
             latency: LatencyReport { bounds_us: &LATENCY_BOUNDS_US, latency },
             hot: hottest(lanes()),
+            last_error: last_error(lanes()),
             effects: sum_queues(lanes()),
             shards: shards(view, statuses),
             recovering: recovering(view, statuses),
@@ -189,6 +203,7 @@ fn nodes(view: &View, statuses: &Statuses) -> Vec<NodeReport> {
         machine: node.machine.clone(),
         zone: node.zone.clone(),
         build: node.build.map(|build| build.to_string()),
+        counters: statuses.get(id).filter(|it| !it.is_empty()).map(|it| sum_counters(it.iter())),
     };
     let mut nodes: Vec<_> = view.nodes.iter().map(report).collect();
     nodes.sort_by_key(|node| (node.role == Role::Worker, natural(&node.name)));
@@ -225,8 +240,17 @@ fn hottest<'a>(lanes: impl Iterator<Item = &'a LaneStatus>) -> Vec<HotEntity> {
     counts.into_iter().take(HOT_ENTITIES).map(rate).collect()
 }
 
+fn last_error<'a>(lanes: impl Iterator<Item = &'a LaneStatus>) -> Option<ErrorReport> {
+    let errors = lanes.filter_map(|lane| lane.activity.last_error.clone());
+    let LastError { at, handler, message } = errors.max_by_key(|error| error.at)?;
+    Some(ErrorReport { at: rfc3339(at), handler, message })
+}
+
 fn shards(view: &View, statuses: &Statuses) -> Vec<ShardReport> {
-    let blank = |shard| (shard, ShardReport { shard, leader: None, term: 0, open: 0 });
+    let blank = |shard| {
+        let replicas = view.replicas(shard).iter().map(|id| view.name_of(*id)).collect();
+        (shard, ShardReport { shard, leader: None, replicas, term: 0, open: 0 })
+    };
     let mut reports: BTreeMap<_, _> = view.placement.keys().copied().map(blank).collect();
     for (keeper, lanes) in statuses {
         for status in lanes.iter().flat_map(|lane| &lane.shards) {

@@ -6,7 +6,7 @@ use futures_util::future::join_all;
 use serde::Serialize;
 use twinrun_proto::admin::{AdminAnswer, LaneAsk};
 use twinrun_proto::difference::Difference;
-use twinrun_proto::divergence::{Divergence, DivergenceId};
+use twinrun_proto::divergence::{Cause, Divergence, DivergenceId};
 use twinrun_proto::view::{Role, View};
 use twinrun_proto::{Entity, Name};
 
@@ -35,6 +35,8 @@ pub struct DivergenceReport {
     /// The first runtime call in which replays differ.
     pub call: Option<Diff>,
     pub cause: &'static str,
+    /// The worker or keeper that was found to be at fault.
+    pub blamed: Option<String>,
     pub finding: String,
     pub advice: &'static str,
     /// Later divergences of this handler that were not examined one by one.
@@ -124,6 +126,10 @@ impl DivergenceReport {
             field: divergence.field.as_ref().map(diff),
             call: divergence.call.as_ref().map(diff),
             cause: divergence.cause.label(),
+            blamed: match divergence.cause {
+                Cause::Machine { worker: node, .. } | Cause::Keeper(node) => Some(view.name_of(node)),
+                _ => None,
+            },
             finding: divergence.cause.finding(|node| view.name_of(node)),
             advice: divergence.cause.advice(),
             similar: divergence.similar,

@@ -27,6 +27,9 @@ pub struct EffectReport {
     /// Why it is in this state.
     pub detail: String,
     pub memo: Value,
+    /// In the service's own encoding. Lists leave it empty.
+    #[serde(skip)]
+    pub request: Bytes,
     pub settlement: Option<SettlementReport>,
 }
 
@@ -181,6 +184,7 @@ impl EffectReport {
             claimed_by: info.claimed_by.map(|worker| view.name_of(worker)),
             detail: info.detail,
             memo: shown(&info.memo),
+            request: info.request,
             settlement: info.settlement.map(|Settlement { performed, by, note, at }| {
                 SettlementReport { performed, by, note, at: rfc3339(at) }
             }),

@@ -178,7 +178,10 @@ impl Leader {
         match uncommitted.map(|ending| *ending) {
             None => cx.counters.committed += 1,
             Some(Ending::Decline { .. }) => cx.counters.declined += 1,
-            Some(Ending::Fail { .. }) => cx.counters.failed += 1,
+            Some(Ending::Fail { message }) => {
+                cx.counters.failed += 1;
+                cx.meter.record_error(cx.now.wall, &invocation.request, &message);
+            }
             Some(Ending::Rule(_)) => {}
             Some(Ending::Suspend { .. }) => {
                 (invocation.is_suspended, invocation.prelude) = (true, None);
@@ -258,6 +261,9 @@ impl Leader {
             return self.proposal.push_sized(park, limits::MESSAGE_BYTES);
         }
         let Some(invocation) = self.queues.dismiss(id) else { return };
+        cx.counters.unavailable += u64::from(matches!(reply, Reply::Unavailable { .. }));
+        cx.counters.refused += u64::from(matches!(reply, Reply::Refused(_)));
+        cx.meter.record_error(cx.now.wall, &invocation.request, &reason);
         for (asker, seal) in &invocation.askers {
             // Another request under the same ID has not been tried yet, and should come again.
             let is_same = *seal == invocation.request.subject.seal;

@@ -35,8 +35,10 @@ impl Leader {
         }
         let answer = match ask {
             ShardAsk::Effects { state, after, limit } => {
-                let pick =
-                    |row| Some(self.describe_effect(cx, row)).filter(|info| info.state == state);
+                let pick = |row| {
+                    let info = self.describe_effect(cx, row);
+                    (info.state == state).then(|| EffectInfo { request: Default::default(), ..info })
+                };
                 AdminAnswer::Effects(page::<EffectKey, _, _>(tables, &after, limit, pick)?)
             }
             ShardAsk::ParkedSends { after, limit } => {

@@ -204,7 +204,7 @@ impl EffectRow {
             Stage::Settled(settlement) | Stage::Conflict(settlement) => Some(settlement),
             _ => None,
         };
-        let Effect { service, memo, .. } = effect;
+        let Effect { service, memo, request, .. } = effect;
         let claimed_by = self.last_sender;
         EffectInfo {
             key,
@@ -217,6 +217,7 @@ impl EffectRow {
             claimed_by,
             detail,
             memo,
+            request,
             settlement,
         }
     }
