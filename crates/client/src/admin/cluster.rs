@@ -248,7 +248,7 @@ fn last_error<'a>(lanes: impl Iterator<Item = &'a LaneStatus>) -> Option<ErrorRe
 
 fn shards(view: &View, statuses: &Statuses) -> Vec<ShardReport> {
     let blank = |shard| {
-        let replicas = view.replicas(shard).iter().map(|id| view.name_of(*id)).collect();
+        let replicas = view.replicas(shard).map(|id| view.name_of(id)).collect();
         (shard, ShardReport { shard, leader: None, replicas, term: 0, open: 0 })
     };
     let mut reports: BTreeMap<_, _> = view.placement.keys().copied().map(blank).collect();

@@ -127,7 +127,9 @@ impl DivergenceReport {
             call: divergence.call.as_ref().map(diff),
             cause: divergence.cause.label(),
             blamed: match divergence.cause {
-                Cause::Machine { worker: node, .. } | Cause::Keeper(node) => Some(view.name_of(node)),
+                Cause::Machine { worker: node, .. } | Cause::Keeper(node) => {
+                    Some(view.name_of(node))
+                }
                 _ => None,
             },
             finding: divergence.cause.finding(|node| view.name_of(node)),

@@ -37,7 +37,8 @@ impl Leader {
             ShardAsk::Effects { state, after, limit } => {
                 let pick = |row| {
                     let info = self.describe_effect(cx, row);
-                    (info.state == state).then(|| EffectInfo { request: Default::default(), ..info })
+                    (info.state == state)
+                        .then(|| EffectInfo { request: Default::default(), ..info })
                 };
                 AdminAnswer::Effects(page::<EffectKey, _, _>(tables, &after, limit, pick)?)
             }

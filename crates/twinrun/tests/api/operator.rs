@@ -11,7 +11,7 @@ fn an_unknown_payout_stays_debited_until_it_is_settled_once() {
     let (rig, _bank) = Rig::with_a_senseless_bank();
     rig.fund("alice", 100);
     rig.invoke("account/alice/payout", "p", json!({"amount": 30, "destination": "iban"})).ok();
-    let effect = rig.await_list("/v1/effects?state=unknown", "effects", 1).remove(0);
+    let mut effect = rig.await_list("/v1/effects?state=unknown", "effects", 1).remove(0);
     assert_eq!(
         (&effect["entity"], &effect["idempotency_key"]),
         (&json!("account/alice"), &json!("p"))
@@ -21,6 +21,8 @@ fn an_unknown_payout_stays_debited_until_it_is_settled_once() {
     let path = format!("/v1/effects/{}", effect["key"].as_str().unwrap());
     let settle = |body| rig.post(&format!("{path}/settle"), body);
     settle(json!({"performed": false, "dry_run": true})).ok();
+    let payout = json!({"account": "alice", "amount": 30, "destination": "iban", "reference": "p"});
+    effect["request"] = format!("POST /payouts {payout}").into();
     assert_eq!((rig.get(&path).ok(), rig.balance("alice")), (effect, 70));
 
     settle(json!({"performed": false, "note": "not on the statement", "by": "ops"})).ok();

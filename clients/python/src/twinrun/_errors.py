@@ -1,0 +1,61 @@
+"""The ways in which a call ends without a plain result."""
+
+from dataclasses import dataclass
+
+from ._results import BouncedSend, Committed
+
+
+@dataclass(eq=False)
+class TwinrunError(Exception):
+    detail: str
+
+    def __str__(self) -> str:
+        return self.detail
+
+
+@dataclass(eq=False)
+class Declined(TwinrunError):
+    """The handler said no, and nothing was written. This is final for the key."""
+
+    reason: str
+    effects: list[str]
+    """Inline effects that may have happened all the same."""
+
+
+@dataclass(eq=False)
+class Bounced(TwinrunError):
+    """The invocation committed, but a send of it did not. This is final for the key."""
+
+    committed: Committed
+    sends: list[BouncedSend]
+
+
+@dataclass(eq=False)
+class Rejected(TwinrunError):
+    """The copies disagreed in every attempt, and nothing was written. This is final for the key."""
+
+    attempts: int
+    effects: list[str]
+
+
+@dataclass(eq=False)
+class HandlerFailed(TwinrunError):
+    """The handler panicked or passed a limit, and nothing was written. Final for the key."""
+
+    effects: list[str]
+
+
+class KeyReused(TwinrunError):
+    """The idempotency key was used for a different request, so this one did not run."""
+
+
+@dataclass(eq=False)
+class Refused(TwinrunError):
+    """The request did not run, and will not until it is corrected. The key is not used up."""
+
+    code: str
+    """The problem's code, such as `bad_request` or `unauthorized`."""
+
+
+class Unavailable(TwinrunError):
+    """The outcome is unknown. Make the same call again, with the same idempotency key."""

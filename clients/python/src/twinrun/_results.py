@@ -1,0 +1,30 @@
+"""What calls return. Results and states are decoded JSON, in which integers are exact."""
+
+from dataclasses import dataclass
+from typing import Any
+
+
+@dataclass(frozen=True)
+class Committed:
+    result: Any
+    version: int
+    copies: list[str]
+    """The workers that agreed."""
+    attempts: int
+    sends_pending: bool
+    """Whether a send was still on its way at the timeout. The commit itself is final."""
+
+
+@dataclass(frozen=True)
+class BouncedSend:
+    index: int
+    """Its place among the handler's undelayed sends, from 0."""
+    to: str | None
+    handler: str | None
+    reason: str
+
+
+@dataclass(frozen=True)
+class State:
+    version: int
+    state: Any

@@ -1,0 +1,94 @@
+"""Each kind of answer, from a healthy cluster."""
+
+import asyncio
+import pickle
+
+import pytest
+from cluster import TOKEN, URLS, admin
+
+import twinrun
+from twinrun import Client, State
+
+
+def test_a_repeat_gives_the_same_commit_and_large_integers_stay_exact(
+    client: Client, account: str
+) -> None:
+    amount = 2**53 + 1
+    assert (client.get(account), client.recall(account, "k")) == (None, None)
+    paid = client.invoke(account, "deposit", {"amount": amount}, key="k")
+    assert (paid.result, paid.version) == ({"balance": amount}, 1)
+    assert client.invoke(account, "deposit", {"amount": amount}, key="k") == paid
+    assert client.recall(account, "k") == paid
+    assert client.get(account) == State(1, {"balance": amount})
+
+
+@pytest.mark.parametrize("name", ["a/b?c#d", "100% é+😀", "../x", " %2e%2e "])
+def test_any_key_reaches_the_cluster_as_it_is(client: Client, name: str) -> None:
+    client.invoke(f"account/payer {name}", "deposit", {"amount": 2}, key="funds")
+    paid = client.invoke(f"account/payer {name}", "transfer", {"to": name, "amount": 2}, key=name)
+    assert client.recall(f"account/payer {name}", name) == paid
+    assert client.get(f"account/{name}") == State(1, {"balance": 2})
+
+
+@pytest.mark.parametrize(
+    ("entity", "key"), [("account/..", "k"), ("alice", "k"), ("account/a", "k\r\nx: y")]
+)
+def test_a_name_that_http_would_change_is_not_sent(client: Client, entity: str, key: str) -> None:
+    with pytest.raises(ValueError, match="not"):
+        client.invoke(entity, "deposit", {"amount": 1}, key=key)
+
+
+def test_a_decline_gives_its_reason(client: Client, account: str) -> None:
+    with pytest.raises(twinrun.Declined) as declined:
+        client.invoke(account, "withdraw", {"amount": 1}, key="k")
+    assert declined.value.reason == "insufficient_funds"
+    assert pickle.loads(pickle.dumps(declined.value)).reason == "insufficient_funds"
+    with pytest.raises(twinrun.KeyReused):
+        client.invoke(account, "withdraw", {"amount": 2}, key="k")
+
+
+def test_a_bounce_names_the_send_and_keeps_the_commit(client: Client, account: str) -> None:
+    client.invoke("account/closed", "close", {}, key="close")
+    client.invoke(account, "deposit", {"amount": 5}, key="funds")
+    with pytest.raises(twinrun.Bounced) as bounced:
+        client.invoke(account, "transfer", {"to": "closed", "amount": 5}, key="k")
+    assert bounced.value.committed.result == {"balance": 0}
+    assert [(it.to, it.reason) for it in bounced.value.sends] == [
+        ("account/closed", "account_closed")
+    ]
+
+
+def test_a_send_that_cannot_commit_is_pending_at_the_timeout(client: Client, account: str) -> None:
+    client.invoke(account, "deposit", {"amount": 5}, key="funds")
+    admin("POST", "faults", {"node": "workers", "kind": "flip_write", "entity": "account/stuck"})
+    with Client(URLS, TOKEN, timeout=4) as hasty:
+        paid = hasty.invoke(account, "transfer", {"to": "stuck", "amount": 5}, key="k")
+    assert paid.sends_pending
+
+
+def test_copies_that_never_agree_are_a_rejection(client: Client, account: str) -> None:
+    admin("POST", "faults", {"node": "workers", "kind": "flip_write", "entity": account})
+    with pytest.raises(twinrun.Rejected) as rejected:
+        client.invoke(account, "deposit", {"amount": 1}, key="k")
+    assert rejected.value.attempts == 4
+
+
+def test_a_request_that_cannot_run_is_refused(client: Client, account: str) -> None:
+    with pytest.raises(twinrun.Refused, match="amuont") as refused:
+        client.invoke(account, "deposit", {"amuont": 1}, key="k")
+    assert refused.value.code == "bad_request"
+    with Client(URLS, "wrong") as stranger, pytest.raises(twinrun.Refused) as refused:
+        stranger.get(account)
+    assert refused.value.code == "unauthorized"
+
+
+def test_the_asyncio_client_fails_over_and_gives_the_same_answers(account: str) -> None:
+    async def pay() -> None:
+        # No keeper serves anything under the second URL, and no answer from it passes the checks.
+        for attempt in range(8):
+            async with twinrun.AsyncClient([URLS[0], URLS[0] + "/nowhere"], TOKEN) as client:
+                paid = await client.invoke(account, "deposit", {"amount": 1}, key=str(attempt))
+                assert await client.recall(account, str(attempt)) == paid
+                assert await client.get(account) == State(attempt + 1, paid.result)
+
+    asyncio.run(pay())

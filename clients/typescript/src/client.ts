@@ -1,0 +1,44 @@
+import { Refused } from './errors.js';
+import { Keepers } from './keepers.js';
+import * as operations from './operations.js';
+import type { Committed, State } from './results.js';
+
+export interface Options {
+  /** How long a call goes on trying. It is 30 seconds by default. */
+  timeoutMs?: number;
+  /** Takes the place of the global `fetch`. */
+  fetch?: typeof fetch;
+}
+
+/** A connection to a cluster. A call is sent to one keeper after another until it has an answer. */
+export class Client {
+  readonly #keepers: Keepers;
+
+  constructor(urls: string | readonly string[], token: string, options: Options = {}) {
+    this.#keepers = new Keepers([urls].flat(), token, options.timeoutMs ?? 30_000, options.fetch ?? fetch);
+  }
+
+  /** Runs a handler, or gives the outcome that the idempotency `key` already has. */
+  async invoke<Result = unknown>(entity: string, handler: string, body: unknown, { key }: { key: string }): Promise<Committed<Result>> {
+    return this.#outcome(operations.invoke(entity, handler, body, key));
+  }
+
+  /** Gives the outcome of an idempotency key, or `null` if it is unused. It starts nothing. */
+  async recall<Result = unknown>(entity: string, key: string): Promise<Committed<Result> | null> {
+    return this.#outcome<Result>(operations.recall(entity, key)).catch(nullIfAbsent);
+  }
+
+  /** Reads an entity's latest state, or `null` if it was never written. */
+  async get<Value = unknown>(entity: string): Promise<State<Value> | null> {
+    return this.#keepers.call<State<Value>>(operations.get(entity)).catch(nullIfAbsent);
+  }
+
+  async #outcome<Result>(operation: operations.Operation): Promise<Committed<Result>> {
+    return operations.committed(await this.#keepers.call<operations.Outcome<Result>>(operation));
+  }
+}
+
+function nullIfAbsent(error: unknown): null {
+  if (error instanceof Refused && error.code === 'not_found') return null;
+  throw error;
+}

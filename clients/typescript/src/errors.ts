@@ -1,0 +1,51 @@
+// The ways in which a call ends without a plain result.
+
+import type { BouncedSend, Committed } from './results.js';
+
+export class TwinrunError extends Error {
+  override name = this.constructor.name;
+}
+
+/** The handler said no, and nothing was written. This is final for the key. */
+export class Declined extends TwinrunError {
+  /** @param effects Inline effects that may have happened all the same. */
+  constructor(detail: string, readonly reason: string, readonly effects: string[]) {
+    super(detail);
+  }
+}
+
+/** The invocation committed, but a send of it did not. This is final for the key. */
+export class Bounced extends TwinrunError {
+  constructor(readonly committed: Committed, readonly sends: BouncedSend[]) {
+    const reasons = new Set(sends.map((send) => send.reason));
+    super(`the invocation committed, but a send bounced: ${[...reasons].join(', ')}`);
+  }
+}
+
+/** The copies disagreed in every attempt, and nothing was written. This is final for the key. */
+export class Rejected extends TwinrunError {
+  constructor(detail: string, readonly attempts: number, readonly effects: string[]) {
+    super(detail);
+  }
+}
+
+/** The handler panicked or passed a limit, and nothing was written. This is final for the key. */
+export class HandlerFailed extends TwinrunError {
+  constructor(detail: string, readonly effects: string[]) {
+    super(detail);
+  }
+}
+
+/** The idempotency key was used for a different request, so this one did not run. */
+export class KeyReused extends TwinrunError {}
+
+/** The request did not run, and will not until it is corrected. The key is not used up. */
+export class Refused extends TwinrunError {
+  /** @param code The problem's code, such as `bad_request` or `unauthorized`. */
+  constructor(detail: string, readonly code: string) {
+    super(detail);
+  }
+}
+
+/** The outcome is unknown. Make the same call again, with the same idempotency key. */
+export class Unavailable extends TwinrunError {}

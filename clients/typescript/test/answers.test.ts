@@ -1,0 +1,80 @@
+// Each kind of answer, from a healthy cluster.
+
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+
+import { Bounced, Client, Declined, KeyReused, Refused, Rejected } from 'twinrun';
+
+import { admin, client, newAccount, token, urls } from './cluster.js';
+
+const key = 'k';
+
+test('a repeat gives the same commit, and large integers stay exact', async () => {
+  const [account, amount] = [newAccount(), 9007199254740993n];
+  assert.deepEqual([await client.get(account), await client.recall(account, key)], [null, null]);
+  const paid = await client.invoke(account, 'deposit', { amount }, { key });
+  assert.deepEqual([paid.result, paid.version], [{ balance: amount }, 1]);
+  assert.deepEqual(await client.invoke(account, 'deposit', { amount }, { key }), paid);
+  assert.deepEqual(await client.recall(account, key), paid);
+  assert.deepEqual(await client.get(account), { version: 1, state: { balance: amount } });
+});
+
+test('a number that has lost digits is not sent', async () => {
+  for (const amount of [2 ** 53, NaN]) {
+    await assert.rejects(client.invoke(newAccount(), 'deposit', { amount }, { key }), RangeError);
+  }
+});
+
+test('any key reaches the cluster as it is', async () => {
+  for (const name of ['a/b?c#d', '100% é+😀', '../x', ' %2e%2e ']) {
+    await client.invoke(`account/payer ${name}`, 'deposit', { amount: 2 }, { key: 'funds' });
+    const paid = await client.invoke(`account/payer ${name}`, 'transfer', { to: name, amount: 2 }, { key: name });
+    assert.deepEqual(await client.recall(`account/payer ${name}`, name), paid);
+    assert.deepEqual(await client.get(`account/${name}`), { version: 1, state: { balance: 2 } });
+  }
+});
+
+test('a name that HTTP would change is not sent', async () => {
+  for (const [entity, key] of [['account/..', 'k'], ['alice', 'k'], ['account/a', 'k\r\nx: y'], ['account/a', '\ud800']] as const) {
+    await assert.rejects(client.invoke(entity, 'deposit', { amount: 1 }, { key }), RangeError);
+  }
+});
+
+test('a decline gives its reason', async () => {
+  const account = newAccount();
+  const isDecline = (error: unknown) => error instanceof Declined && error.reason === 'insufficient_funds';
+  await assert.rejects(client.invoke(account, 'withdraw', { amount: 1 }, { key }), isDecline);
+  await assert.rejects(client.invoke(account, 'withdraw', { amount: 2 }, { key }), KeyReused);
+});
+
+test('a bounce names the send, and keeps the commit', async () => {
+  const account = newAccount();
+  await client.invoke('account/closed', 'close', {}, { key });
+  await client.invoke(account, 'deposit', { amount: 5 }, { key: 'funds' });
+  const error: unknown = await client.invoke(account, 'transfer', { to: 'closed', amount: 5 }, { key }).catch((it: unknown) => it);
+  assert.ok(error instanceof Bounced);
+  assert.deepEqual(error.committed.result, { balance: 0 });
+  assert.deepEqual(error.sends, [{ index: 0, to: 'account/closed', handler: 'credit', reason: 'account_closed' }]);
+});
+
+test('a send that cannot commit is pending at the timeout', async (t) => {
+  const account = newAccount();
+  await client.invoke(account, 'deposit', { amount: 5 }, { key: 'funds' });
+  await admin('POST', 'faults', { node: 'workers', kind: 'flip_write', entity: 'account/stuck' });
+  t.after(() => admin('DELETE', 'faults'));
+  const hasty = new Client(urls, token, { timeoutMs: 4000 });
+  assert.ok((await hasty.invoke(account, 'transfer', { to: 'stuck', amount: 5 }, { key })).sendsPending);
+});
+
+test('copies that never agree are a rejection', async (t) => {
+  const account = newAccount();
+  await admin('POST', 'faults', { node: 'workers', kind: 'flip_write', entity: account });
+  t.after(() => admin('DELETE', 'faults'));
+  await assert.rejects(client.invoke(account, 'deposit', { amount: 1 }, { key }), (error) => error instanceof Rejected && error.attempts === 4);
+});
+
+test('a request that cannot run is refused', async () => {
+  const refusedAs = (code: string) => (error: unknown) => error instanceof Refused && error.code === code;
+  await assert.rejects(client.invoke(newAccount(), 'deposit', { amuont: 1 }, { key }), refusedAs('bad_request'));
+  await assert.rejects(new Client(urls, 'wrong').get(newAccount()), refusedAs('unauthorized'));
+});

@@ -1,0 +1,91 @@
+// What the client does when the way to the cluster, or a keeper, fails.
+
+import assert from 'node:assert/strict';
+import { createHash } from 'node:crypto';
+import { test } from 'node:test';
+
+import { Client, type Integer } from 'twinrun';
+
+import { client, keepers, newAccount, token, urls } from './cluster.js';
+
+type Fault = (request: Request) => Promise<Response>;
+
+/** Each attempt meets the next fault. Once they are used up, attempts get through. */
+function faultyClient(faults: Fault[], timeoutMs?: number): Client {
+  return new Client(urls, token, { timeoutMs, fetch: (url, init) => (faults.shift() ?? fetch)(new Request(url, init)) });
+}
+
+const changeHeader = (name: string, value: string): Fault => (request) => {
+  request.headers.set(name, value);
+  return fetch(request);
+};
+
+const changeAnswer = (withDigest: boolean): Fault => async (request) => {
+  const answer = await fetch(request);
+  const body = (await answer.text()).replace('"balance":7', '"balance":8');
+  const headers = new Headers(answer.headers);
+  if (withDigest) headers.set('content-digest', `sha-256=:${createHash('sha256').update(body).digest('base64')}:`);
+  return new Response(body, { headers });
+};
+
+const loseAnswer: Fault = (request) => fetch(request).then(() => Promise.reject(new Error('the connection broke')));
+
+const answerAnotherRequest: Fault = () =>
+  new Promise((answer) => {
+    const keep: Fault = (request) => fetch(request).then((response) => (answer(response.clone()), response));
+    void faultyClient([keep]).invoke('account/another', 'deposit', { amount: 1 }, { key: 'k' });
+  });
+
+const faults: Record<string, Fault> = {
+  'a lost answer': loseAnswer,
+  'a changed answer': changeAnswer(false),
+  'a changed answer with a new digest': changeAnswer(true),
+  'the answer to another request': answerAnotherRequest,
+  'a changed key': changeHeader('idempotency-key', 'another'),
+  'a changed handler': (request) => fetch(request.url.replace('deposit', 'withdraw'), request),
+  'a changed body': (request) => fetch(request, { body: '{"amount":8}' }),
+  "a gateway's error page": () => Promise.resolve(new Response('<h1>Bad Gateway</h1>', { status: 502 })),
+};
+
+for (const [name, fault] of Object.entries(faults)) {
+  test(`${name} changes nothing`, async () => {
+    const account = newAccount();
+    const paid = await faultyClient([fault]).invoke(account, 'deposit', { amount: 7 }, { key: 'k' });
+    assert.deepEqual(paid.result, { balance: 7 });
+    assert.deepEqual(await client.get(account), { version: 1, state: { balance: 7 } });
+  });
+}
+
+test('a refusal after a lost answer leaves the outcome unknown', async () => {
+  const unlucky = faultyClient([loseAnswer, changeHeader('authorization', 'Bearer revoked')]);
+  await assert.rejects(unlucky.invoke(newAccount(), 'deposit', { amount: 7 }, { key: 'k' }), { name: 'Unavailable', message: /token/ });
+});
+
+test('attempts back off, and go round the keepers until the timeout', async () => {
+  const tried: string[] = [];
+  const refuse: Fault = (request) => (tried.push(request.url), Promise.reject(new Error('nobody listens')));
+  await assert.rejects(faultyClient(Array<Fault>(100).fill(refuse), 2000).get(newAccount()), { name: 'Unavailable', message: /nobody listens/ });
+  assert.equal(new Set(tried.slice(0, 3)).size, 3);
+  assert.ok(tried.length < 20);
+});
+
+test('ten thousand payments add up while a keeper is killed', async () => {
+  const [payments, payers, funds] = [10_000, 32, 2n ** 60n];
+  let lastUrl = '';
+  const shared = new Client(urls, token, { timeoutMs: 120_000, fetch: (url, init) => fetch((lastUrl = url as string), init) });
+  const killKeeperInUse = () => process.kill(keepers.find(({ http }) => lastUrl.startsWith(`${http}/`))!.pid, 'SIGKILL');
+
+  const pay = async (payer: number) => {
+    const account = `account/payer-${payer}`;
+    let { version, result: { balance } } = await shared.invoke<{ balance: Integer }>(account, 'deposit', { amount: funds }, { key: 'funds' });
+    for (let number = payer; number < payments; number += payers) {
+      if (number === Math.floor(payments / 3)) killKeeperInUse();
+      const paid = await shared.invoke(account, 'transfer', { to: 'shop', amount: number + 1 }, { key: `${number}` });
+      assert.ok(!paid.sendsPending);
+      [version, balance] = [version + 1, BigInt(balance) - BigInt(number + 1)];
+    }
+    assert.deepEqual(await shared.get(account), { version, state: { balance } });
+  };
+  await Promise.all(Array.from({ length: payers }, (_, payer) => pay(payer)));
+  assert.deepEqual(await shared.get('account/shop'), { version: payments, state: { balance: (payments * (payments + 1)) / 2 } });
+});
