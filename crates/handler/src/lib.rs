@@ -32,7 +32,7 @@ mod wire;
 pub mod author {
     pub use bytes::Bytes;
     pub use futures_util::future::{join, join_all};
-    pub use twinrun_proto::effect::{EffectKey, Setback};
+    pub use twinrun_proto::effect::{EffectId, EffectKey, Setback};
     pub use twinrun_proto::{Entity, Timestamp, limits};
 
     pub use crate::app::App;

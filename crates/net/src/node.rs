@@ -318,3 +318,9 @@ fn this_machine() -> anyhow::Result<Name> {
     let hidden = TokenDigest::of(&format!("twinrun machine {}", id.trim())).to_string();
     Ok(hidden[..16].into())
 }
+
+#[test]
+fn a_node_listens_on_the_family_of_its_advertised_address() {
+    let listen = |advertise| default_listen(Role::Worker, Some(advertise)).to_string();
+    assert_eq!([listen("[::1]:7"), listen("10.0.0.1:7")], ["[::]:7", "0.0.0.0:7"]);
+}

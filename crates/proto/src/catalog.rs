@@ -40,6 +40,16 @@ impl JsonSchema for Timestamp {
     }
 }
 
+impl JsonSchema for crate::effect::EffectId {
+    fn schema_name() -> Cow<'static, str> {
+        "EffectId".into()
+    }
+
+    fn json_schema(_: &mut SchemaGenerator) -> Schema {
+        json_schema!({"description": "An effect's ID, or its whole key", "type": "string"})
+    }
+}
+
 impl JsonSchema for Entity {
     fn schema_name() -> Cow<'static, str> {
         "Entity".into()

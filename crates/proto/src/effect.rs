@@ -4,7 +4,7 @@ use std::fmt;
 use std::time::Duration;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{Entity, Incarnation, InvocationId, Name, NodeId, Seal, ShardId, Timestamp};
 
@@ -47,18 +47,59 @@ pub struct Effect {
 pub struct EffectKey {
     /// The root of its entity's slot. The effect is in that shard or in one that descends from it.
     pub shard: ShardId,
-    hash: [u8; 16],
+    pub id: EffectId,
+}
+
+/// Names one of an entity's effects to that entity's handlers. It is the end of the effect's key,
+/// and it parses from either.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct EffectId([u8; 16]);
+
+impl EffectId {
+    pub fn new(invocation: InvocationId, ordinal: u16) -> Self {
+        Self(crate::seal::unique(&(1u8, invocation, ordinal)))
+    }
+}
+
+impl fmt::Display for EffectId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:032x}", u128::from_be_bytes(self.0))
+    }
+}
+
+impl std::str::FromStr for EffectId {
+    type Err = BadEffectKey;
+
+    fn from_str(text: &str) -> Result<Self, BadEffectKey> {
+        Ok(text.parse::<EffectKey>().or_else(|_| format!("0000{text}").parse())?.id)
+    }
+}
+
+/// Text in JSON, as in a state or a webhook's body, and 16 bytes in rows and messages.
+impl Serialize for EffectId {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() { to.collect_str(self) } else { self.0.serialize(to) }
+    }
+}
+
+impl<'de> Deserialize<'de> for EffectId {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        match from.is_human_readable() {
+            true => String::deserialize(from)?.parse().map_err(serde::de::Error::custom),
+            false => Deserialize::deserialize(from).map(Self),
+        }
+    }
 }
 
 impl EffectKey {
     pub fn new(shard: ShardId, invocation: InvocationId, ordinal: u16) -> Self {
-        Self { shard, hash: crate::seal::unique(&(1u8, invocation, ordinal)) }
+        Self { shard, id: EffectId::new(invocation, ordinal) }
     }
 }
 
 impl fmt::Display for EffectKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:04x}{:032x}", self.shard.0, u128::from_be_bytes(self.hash))
+        write!(f, "{:04x}{}", self.shard.0, self.id)
     }
 }
 
@@ -75,7 +116,7 @@ impl std::str::FromStr for EffectKey {
         }
         let shard = u16::from_str_radix(&text[..4], 16).map_err(|_| BadEffectKey)?;
         let hash = u128::from_str_radix(&text[4..], 16).map_err(|_| BadEffectKey)?;
-        Ok(Self { shard: ShardId(shard), hash: hash.to_be_bytes() })
+        Ok(Self { shard: ShardId(shard), id: EffectId(hash.to_be_bytes()) })
     }
 }
 
@@ -236,7 +277,7 @@ pub struct Findings {
     /// Effects that it was told were refused.
     pub refused: Vec<u16>,
     /// Effects of its entity that the handler settles, each with whether it was performed.
-    pub settled: Vec<(EffectKey, bool)>,
+    pub settled: Vec<(EffectId, bool)>,
 }
 
 impl Findings {

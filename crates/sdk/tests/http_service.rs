@@ -264,3 +264,54 @@ async fn https_checks_the_server() {
     assert!(matches!(pay_trusting(theirs.cert.pem()).await, Err(Failure::Unsent(_))));
     assert_eq!(pay_trusting(ours.cert.pem()).await.unwrap().status, 200);
 }
+
+#[tokio::test]
+#[allow(deprecated, reason = "ring is the provider that the service uses")]
+async fn a_missing_or_wrong_client_certificate_leaves_an_effect_unsent() {
+    let [server, known, unknown] =
+        [(); 3].map(|()| rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap());
+    let file = |pem: String| {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, pem).unwrap();
+        file
+    };
+    let ca = file(server.cert.pem());
+    let [known_file, unknown_file] =
+        [&known, &unknown].map(|it| file(it.cert.pem() + &it.signing_key.serialize_pem()));
+    let mut clients = rustls::RootCertStore::empty();
+    clients.add(known.cert.der().clone()).unwrap();
+    let verifier = rustls::server::WebPkiClientVerifier::builder(clients.into()).build().unwrap();
+
+    for version in [&rustls::version::TLS12, &rustls::version::TLS13] {
+        let key = rustls::pki_types::PrivatePkcs8KeyDer::from(server.signing_key.serialize_der());
+        let config = rustls::ServerConfig::builder_with_protocol_versions(&[version])
+            .with_client_cert_verifier(verifier.clone())
+            .with_single_cert(vec![server.cert.der().clone()], key.into())
+            .unwrap();
+        let acceptor = tokio_rustls::TlsAcceptor::from(Arc::new(config));
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("https://{}", listener.local_addr().unwrap());
+        tokio::spawn(async move {
+            loop {
+                if let Ok(stream) = acceptor.accept(listener.accept().await.unwrap().0).await {
+                    let _ = converse(stream, &[Act::SayAndClose], &Seen::default()).await;
+                }
+            }
+        });
+        let http = || Http::trusting(&url, ca.path()).unwrap();
+        let with = |it: &std::path::Path| http().client_certificate(it, it).unwrap();
+        for rejected in [http(), with(unknown_file.path())] {
+            let failure = rejected.call(payout(), &effect()).await;
+            assert!(matches!(failure, Err(Failure::Unsent(_))), "{version:?}: {failure:?}");
+        }
+        assert_eq!(with(known_file.path()).call(payout(), &effect()).await.unwrap().status, 200);
+    }
+}
+
+#[tokio::test]
+async fn an_answer_is_asked_for_uncompressed_and_a_garbled_one_is_unreadable() {
+    let server = server(&[Act::Say("220 this is not HTTP\r\n\r\n".into())]).await;
+    let failure = Http::new(&server.url).unwrap().call(payout(), &effect()).await.unwrap_err();
+    assert!(failure.to_string().starts_with("the answer cannot be read"), "{failure}");
+    assert!(server.seen.requests.lock()[0].contains("accept-encoding: identity\r\n"));
+}

@@ -63,3 +63,10 @@ fn a_failed_sync_stops_its_keeper_and_loses_nothing() {
     let (passed, report) = finish(start(dir.path(), "--seconds 8 --faults failed-sync"));
     assert!(passed && total(&report["process_faults"]) >= 3, "{report:#}");
 }
+
+#[test]
+fn a_misbehaving_bank_and_a_busy_operator_break_no_promise() {
+    let dir = tempfile::tempdir().unwrap();
+    let (passed, report) = finish(start(dir.path(), "--seconds 12 --faults bank,pause"));
+    assert!(passed && report["other_faults"].to_string().contains("bank"), "{report:#}");
+}

@@ -3,7 +3,7 @@
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use http_body_util::Full;
-use hyper::header::{CONTENT_TYPE, HeaderName, HeaderValue};
+use hyper::header::{CONTENT_TYPE, HeaderName, HeaderValue, RETRY_AFTER};
 use hyper::{Response, StatusCode};
 use serde::Serialize;
 use sha2::{Digest, Sha256};
@@ -21,13 +21,15 @@ pub struct Answer {
     status: StatusCode,
     body: Bytes,
     digest: HeaderValue,
+    retry_after_s: Option<u64>,
+    is_lost: bool,
 }
 
 impl Answer {
     pub fn new(status: StatusCode, value: &impl Serialize) -> Self {
         let body = Bytes::from(serde_json::to_vec(value).expect("answers have only string keys"));
         let digest = content_digest(&body).try_into().expect("base64 is fit for a header");
-        Self { status, body, digest }
+        Self { status, body, digest, retry_after_s: None, is_lost: false }
     }
 
     pub fn ok(value: &impl Serialize) -> Self {
@@ -38,12 +40,25 @@ impl Answer {
         Self::new(status, &serde_json::json!({ "error": message.to_string() }))
     }
 
-    pub fn into_response(self) -> Response<Full<Bytes>> {
+    pub fn retry_after(self, retry_after_s: Option<u64>) -> Self {
+        Self { retry_after_s, ..self }
+    }
+
+    /// The connection is closed instead.
+    pub fn lost(self, is_lost: bool) -> Self {
+        Self { is_lost, ..self }
+    }
+
+    pub fn into_response(self) -> Result<Response<Full<Bytes>>, &'static str> {
+        if self.is_lost {
+            return Err("the answer is lost on purpose");
+        }
         let mut response = Response::new(Full::new(self.body));
         *response.status_mut() = self.status;
         let headers = response.headers_mut();
         headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
         headers.insert(CONTENT_DIGEST, self.digest);
-        response
+        headers.extend(self.retry_after_s.map(|seconds| (RETRY_AFTER, seconds.into())));
+        Ok(response)
     }
 }

@@ -1,6 +1,7 @@
 //! Pays or refuses a payout, answers 100 ms later, and logs everything that it was asked.
 //!
-//! It does not deduplicate, so a payout that is sent twice is paid twice, and the log shows it.
+//! By default it does not deduplicate, so a payout that is sent twice is paid twice, and the
+//! log shows it. A [`Behaviour`] makes it throttle, deduplicate, stall or lose answers.
 
 use std::io;
 use std::net::SocketAddr;
@@ -17,6 +18,8 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::answer::{Answer, CONTENT_DIGEST, content_digest};
+pub use crate::gateway::Behaviour;
+use crate::gateway::{Gateway, Passage, refusal};
 use crate::server::{Server, Service};
 
 pub const DELAY: Duration = Duration::from_millis(100);
@@ -39,6 +42,9 @@ pub struct Payout {
 pub struct Entry {
     /// The `Idempotency-Key` header.
     pub key: String,
+    /// Whether it was made to stall, or to lose its answer.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub troubled: bool,
     #[serde(flatten)]
     pub action: Action,
 }
@@ -71,6 +77,12 @@ pub struct Stats {
     /// The most at once since the delay was last set.
     pub peak_in_flight: usize,
     pub delay_ms: u64,
+    /// Requests that were answered in front of the bank, and are not in its log.
+    #[serde(default)]
+    pub turned_away: usize,
+    /// Payouts that are held, and not yet logged.
+    #[serde(default)]
+    pub stalled: usize,
 }
 
 /// The body of `PUT /delay`. It applies to payouts that arrive later.
@@ -81,7 +93,7 @@ pub struct Delay {
 
 pub fn start(address: SocketAddr, delay: Duration) -> io::Result<Server> {
     let stats = Stats { delay_ms: delay.as_millis() as u64, ..Stats::default() };
-    let books = Arc::new(Mutex::new(Books { log: Vec::new(), stats }));
+    let books = Arc::new(Mutex::new(Books { log: Vec::new(), stats, gateway: Gateway::default() }));
     Server::start("bank", address, NonZeroUsize::MIN, || Ok(Bank(books.clone())))
 }
 
@@ -90,6 +102,7 @@ struct Bank(Arc<Mutex<Books>>);
 struct Books {
     log: Vec<Entry>,
     stats: Stats,
+    gateway: Gateway,
 }
 
 impl Service for Bank {
@@ -104,9 +117,10 @@ impl Service for Bank {
             (&Method::GET, "/log") => self.log(head.uri.query().unwrap_or_default()),
             (&Method::GET, "/stats") => Answer::ok(&self.0.lock().stats),
             (&Method::PUT, "/delay") => self.set_delay(&body),
+            (&Method::PUT, "/behaviour") => self.set_behaviour(&body),
             _ => Answer::error(
                 StatusCode::NOT_FOUND,
-                "bank serves POST /payouts, GET /log, GET /stats and PUT /delay",
+                "bank serves POST /payouts, GET /log, GET /stats, PUT /delay and PUT /behaviour",
             ),
         }
     }
@@ -125,15 +139,42 @@ impl Bank {
         };
         let answer = match &action {
             Action::Paid(_) => Answer::ok(&json!({ "status": "paid" })),
-            Action::Refused(_) => {
-                Answer::new(StatusCode::PAYMENT_REQUIRED, &json!({ "status": "refused" }))
-            }
+            Action::Refused(_) => refusal(),
             Action::Invalid { why } => Answer::error(StatusCode::BAD_REQUEST, why),
         };
-        let delay = self.0.lock().enter(Entry { key: key.unwrap_or_default().into(), action });
+        let key = key.unwrap_or_default().to_owned();
+        // A damaged request never reaches the gateway's memory, so a sound repeat is not a duplicate.
+        let passage = match action {
+            Action::Invalid { .. } => Passage::Through { stall: Duration::ZERO, loses_answer: false },
+            _ => self.0.lock().gateway.admit(&key),
+        };
+        let (stall, loses_answer) = match passage {
+            Passage::Through { stall, loses_answer } => (stall, loses_answer),
+            Passage::TurnedAway(answer) => {
+                self.0.lock().stats.turned_away += 1;
+                return answer;
+            }
+        };
+        if !stall.is_zero() {
+            self.0.lock().stats.stalled += 1;
+            tokio::time::sleep(stall).await;
+            self.0.lock().stats.stalled -= 1;
+        }
+        let troubled = loses_answer || !stall.is_zero();
+        let delay = self.0.lock().enter(Entry { key, troubled, action }, &answer);
         tokio::time::sleep(delay).await;
         self.0.lock().stats.in_flight -= 1;
-        answer
+        answer.lost(loses_answer)
+    }
+
+    fn set_behaviour(&self, body: &[u8]) -> Answer {
+        match serde_json::from_slice(body) {
+            Ok(behaviour) => {
+                self.0.lock().gateway.behaviour = behaviour;
+                Answer::ok(&behaviour)
+            }
+            Err(error) => Answer::error(StatusCode::BAD_REQUEST, error),
+        }
     }
 
     fn log(&self, query: &str) -> Answer {
@@ -166,7 +207,10 @@ impl Bank {
 
 impl Books {
     /// Returns how long its answer must wait.
-    fn enter(&mut self, entry: Entry) -> Duration {
+    fn enter(&mut self, entry: Entry, answer: &Answer) -> Duration {
+        if !matches!(entry.action, Action::Invalid { .. }) {
+            self.gateway.remember(entry.key.clone(), answer.clone());
+        }
         self.log.push(entry);
         self.stats.received = self.log.len();
         self.stats.in_flight += 1;

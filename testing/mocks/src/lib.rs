@@ -7,6 +7,7 @@ mod alarm;
 mod answer;
 pub mod bank;
 mod delay;
+mod gateway;
 pub mod risk;
 mod server;
 

@@ -2,7 +2,6 @@
 //!
 //! A connection stays on one thread for life, as waking another costs more than a whole request.
 
-use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
@@ -107,7 +106,7 @@ async fn deal<S: Service>(listener: TcpListener, lanes: Vec<(Handle, Arc<S>)>) {
 async fn converse<S: Service>(stream: std::net::TcpStream, service: Arc<S>) -> io::Result<()> {
     let stream = TokioIo::new(TcpStream::from_std(stream)?);
     let answer = service_fn(|request| async {
-        Ok::<_, Infallible>(service.answer(request).await.into_response())
+        service.answer(request).await.into_response()
     });
     // A request that has arrived is served even if its caller is gone, as a real bank's would be.
     let mut http = http1::Builder::new();

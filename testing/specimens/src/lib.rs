@@ -50,6 +50,7 @@ pub fn add_to(app: App) -> App {
         .public("note_later", sound::note_later)
         .public("wire_later", sound::wire_later)
         .internal("wire", sound::wire)
+        .public("wire_reported", sound::wire_reported)
         .outcome("wired", sound::wired)
         .public("offer", sound::offer)
         .internal("refuse", sound::refuse)

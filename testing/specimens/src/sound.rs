@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use twinrun_ledger::{Amount, BankPayout};
 use twinrun_sdk::http::{HttpRequest, HttpResponse};
 use twinrun_sdk::{
-    Bounced, Context, Error, Key, Lookup, Outcome, Result, Timestamp, Unavailable, race,
+    Bounced, Context, EffectId, Error, Key, Lookup, Outcome, Result, Timestamp, Unavailable, race,
 };
 
 use crate::Specimen;
@@ -110,6 +110,12 @@ pub async fn wire(cx: Context<Specimen>, amount: Amount) -> Result<()> {
 
 pub async fn wired(cx: Context<Specimen>, _: Outcome<BankPayout>) -> Result<()> {
     cx.state().await.count("wired");
+    Ok(())
+}
+
+/// A webhook which says that a wire was paid.
+pub async fn wire_reported(cx: Context<Specimen>, effect: EffectId) -> Result<()> {
+    cx.settle(effect, true);
     Ok(())
 }
 

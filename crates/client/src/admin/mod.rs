@@ -25,7 +25,7 @@ use twinrun_proto::{Name, NodeId, ShardId, Timestamp};
 pub use self::builds::{BuildList, BuildReport, Deployment};
 pub use self::cluster::{Cluster, NodeReport, Placement, Recovering, ShardReport, sum_counters};
 pub use self::divergences::{Diff, DivergenceList, DivergenceReport};
-pub use self::effects::{Backlog, Decision, EffectReport, SendReport};
+pub use self::effects::{Backlog, Decision, EffectReport, SendReport, SettlementReport};
 pub use self::faults::{FaultList, FaultOrder, FaultReport, Reach};
 pub use self::machines::{MachineList, MachineReport};
 pub use self::paging::{Cursor, Listing, PAGE_ITEMS};

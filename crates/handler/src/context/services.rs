@@ -1,6 +1,7 @@
 //! Calls that reach outside services: lookups and effects.
 
 use bytes::Bytes;
+use twinrun_proto::effect::EffectId;
 use twinrun_proto::fault::FaultKind;
 use twinrun_proto::limits::BODY_BYTES;
 use twinrun_proto::names::check_identifier;
@@ -53,6 +54,27 @@ impl<S: State> Context<S> {
         // The trace is set after the seal is taken, because the seal must not cover it.
         held.trace = invocation.step.request.trace.clone();
         invocation.writes.borrow_mut().effects.push(held);
+    }
+
+    /// The ID that this invocation's next effect will have. Keep it in the state, or put it in the
+    /// effect's request, in order to [settle](Self::settle) the effect later.
+    pub fn next_effect_id(&self) -> EffectId {
+        let ordinal = self.invocation.writes.borrow().ordinals;
+        EffectId::new(self.invocation.step.request.subject.id(), ordinal)
+    }
+
+    /// Settles one of this entity's effects, whose outcome the handler has learned some other way,
+    /// as from a webhook. It commits with the handler's writes. The effect is not sent again, and its
+    /// outcome handler runs once, so leave any refund to that.
+    ///
+    /// It does nothing if the effect has had its outcome, or is another entity's. "Not performed"
+    /// takes hold only once no request for the effect can still be on its way.
+    pub fn settle(&self, effect: EffectId, performed: bool) {
+        let invocation = &*self.invocation;
+        invocation.hold(size_of::<EffectId>());
+        let describe = || format!("{effect} performed {performed}");
+        invocation.call(Call::Settle, Seal::of(&(effect, performed)), describe);
+        invocation.writes.borrow_mut().findings.settled.push((effect, performed));
     }
 
     /// Performs an effect now, once every copy has asked for it, and holds the entity meanwhile.

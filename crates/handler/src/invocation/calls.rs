@@ -20,6 +20,7 @@ pub(crate) enum Call {
     Sleep,
     Thread,
     Spawn,
+    Settle,
 }
 
 impl Call {
@@ -35,6 +36,7 @@ impl Call {
             Self::Sleep => "sleep",
             Self::Thread => "thread",
             Self::Spawn => "spawn",
+            Self::Settle => "settle",
         }
     }
 }

@@ -22,7 +22,7 @@ pub(crate) struct Writes {
     pub after_effect: bool,
     /// A JSON array that lacks its closing bracket, or nothing.
     events: Vec<u8>,
-    ordinals: u16,
+    pub ordinals: u16,
     held: usize,
     held_bytes: usize,
 }

@@ -166,8 +166,8 @@ impl TestKit {
         {
             self.resolve(key);
         }
-        for (key, performed) in findings.settled {
-            self.settle_from_handler(entity, key, performed);
+        for (id, performed) in findings.settled {
+            self.settle_from_handler(entity, EffectKey { shard: SHARD, id }, performed);
         }
         Done::Committed(result)
     }

@@ -148,8 +148,10 @@ impl Applying<'_> {
             })?,
             _ => {}
         }
-        for &(key, performed) in &findings.settled {
-            self.settle_from_handler(&admitted.subject.entity, key, performed)?;
+        for &(id, performed) in &findings.settled {
+            let entity = &admitted.subject.entity;
+            let key = EffectKey { shard: entity.shard(self.shape.shards), id };
+            self.settle_from_handler(entity, key, performed)?;
         }
         Ok(())
     }

@@ -5,10 +5,11 @@ mod rig;
 use std::time::Duration;
 
 use rig::{Rig, WORKER, eventually, pay};
+use tokio::io::AsyncWriteExt;
 use twinrun_local::Signal;
 use twinrun_proto::admin::AdminAnswer;
 use twinrun_proto::client::{Ask, Call, Reply, ToClient};
-use twinrun_proto::effect::{Fate, Unsent};
+use twinrun_proto::effect::{Fate, Setback, Unsent};
 use twinrun_proto::worker::{FromWorker, Pong, ToWorker};
 
 const LONG: Duration = Duration::from_secs(60);
@@ -171,4 +172,22 @@ async fn a_worker_joins_over_one_link_once_it_has_a_view() {
     assert!(eventually(receiver.recv()).await.is_err(), "the worker hangs up");
     let another = tokio::time::timeout(Duration::from_millis(500), rig.joins.recv());
     assert!(another.await.is_err());
+}
+
+#[tokio::test]
+async fn a_claim_that_expired_on_its_way_is_not_sent() {
+    let rig = Rig::start(&[]).await;
+    let mut link = rig.link().await;
+    link.claim_granted_ago(0, "bank", LONG, LONG);
+    assert_eq!(link.fate().await, Fate::Unsent(Unsent::Expired));
+}
+
+#[tokio::test]
+async fn an_answer_that_can_never_be_read_is_not_worth_a_resend() {
+    let rig = Rig::start(&[]).await;
+    let mut link = rig.link().await;
+    link.claim(0, "bank", LONG);
+    let mut payout = rig.payout().await;
+    payout.write_all(b"220 this is not HTTP\r\n\r\n").await.unwrap();
+    assert!(matches!(link.fate().await, Fate::Unanswered { setback: Setback::Unreadable, .. }));
 }

@@ -180,6 +180,10 @@ pub async fn pay(mut payout: TcpStream) {
 
 impl Link {
     pub fn claim(&self, number: u64, service: &str, timeout: Duration) -> Proven<Claim> {
+        self.claim_granted_ago(number, service, timeout, Duration::ZERO)
+    }
+
+    pub fn claim_granted_ago(&self, number: u64, service: &str, timeout: Duration, ago: Duration) -> Proven<Claim> {
         let Pong { member, incarnation, .. } = self.hello;
         let statement = Claim {
             token: Token { worker: member.node, incarnation, shard: SHARD, term: 1, number },
@@ -187,7 +191,7 @@ impl Link {
             service: service.into(),
             request: HttpRequest::post("/payouts").json(&5).to_bytes().unwrap(),
             timeout,
-            granted: Timestamp(UNIX_EPOCH.elapsed().unwrap().as_micros() as u64),
+            granted: Timestamp((UNIX_EPOCH.elapsed().unwrap() - ago).as_micros() as u64),
             entity: "account/alice".parse().unwrap(),
             trace: None,
         };

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use serde::de::DeserializeOwned;
-use twinrun_mocks::bank::{Delay, Entry, LogPage, Stats};
+use twinrun_mocks::bank::{Behaviour, Delay, Entry, LogPage, Stats};
 
 use crate::web::{Request, Web};
 
@@ -56,13 +56,30 @@ impl Banks {
         Ok(())
     }
 
+    pub async fn set_behaviour(&self, behaviour: Behaviour) -> anyhow::Result<()> {
+        let body = serde_json::to_vec(&behaviour)?;
+        for (url, _) in &self.logs {
+            self.ask::<Behaviour>("PUT", url, "/behaviour", &body).await?;
+        }
+        Ok(())
+    }
+
+    /// How many payouts the banks are holding, and have yet to decide.
+    pub async fn stalled(&self) -> anyhow::Result<usize> {
+        self.sum(|stats| stats.stalled).await
+    }
+
     /// The most payouts that were waiting for an answer at once, since the delay was set.
     pub async fn peak_in_flight(&self) -> anyhow::Result<usize> {
-        let mut peak = 0;
+        self.sum(|stats| stats.peak_in_flight).await
+    }
+
+    async fn sum(&self, figure: fn(Stats) -> usize) -> anyhow::Result<usize> {
+        let mut sum = 0;
         for (url, _) in &self.logs {
-            peak += self.ask::<Stats>("GET", url, "/stats", &[]).await?.peak_in_flight;
+            sum += figure(self.ask("GET", url, "/stats", &[]).await?);
         }
-        Ok(peak)
+        Ok(sum)
     }
 
     async fn ask<T: DeserializeOwned>(

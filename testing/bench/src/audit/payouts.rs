@@ -61,7 +61,7 @@ pub fn reconcile(
 ) -> Reconciliation {
     let mut result = Reconciliation::default();
     let mut received: HashMap<&str, Vec<(&bank::Payout, PayoutOutcome)>> = HashMap::new();
-    for Entry { key, action } in log {
+    for Entry { key, action, .. } in log {
         let (payout, outcome) = match action {
             Action::Paid(payout) => (payout, PayoutOutcome::Paid),
             Action::Refused(payout) => (payout, PayoutOutcome::Refused),
@@ -150,7 +150,7 @@ mod tests {
         let listed = listed.map(|state| (reference.clone(), state)).into_iter().collect();
         let sent = bank::Payout { account: "a1".into(), reference, amount: 7, destination };
         let log: Vec<_> =
-            bank(sent).into_iter().map(|action| Entry { key: "k".into(), action }).collect();
+            bank(sent).into_iter().map(|action| Entry { key: "k".into(), troubled: false, action }).collect();
         let accounts = Accounts::new("a", 2).unwrap();
         let result = reconcile(&accounts, &[Payout { operation, told }], &log, &listed);
         if result.findings.is_empty() {

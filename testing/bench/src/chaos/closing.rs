@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use tokio::time::sleep;
 use twinrun_check::{BankRequest, History, ListedEffect, PayoutOutcome, Settled, State};
-use twinrun_client::admin::{Admin, Decision, EffectReport, Listing, PAGE_ITEMS};
+use twinrun_client::admin::{Admin, Decision, EffectReport, Listing, PAGE_ITEMS, SettlementReport};
 use twinrun_client::proto::Name;
 use twinrun_client::proto::admin::EffectState;
 use twinrun_mocks::bank::{Action, Entry, Payout};
@@ -19,44 +19,70 @@ use crate::audit::Banks;
 use crate::load::{Lanes, insist};
 
 const POLL: Duration = Duration::from_millis(500);
+/// Time for the last stalled payout's answer to reach its leader, by the slowest way.
+const LATE_ANSWER: Duration = Duration::from_secs(3);
 
 pub async fn complete(
     history: &mut History,
     lanes: &Lanes,
     banks: &Banks,
+    killed_workers: &[String],
     findings: &Findings,
 ) -> anyhow::Result<()> {
     let admin = lanes.0[0].client.admin();
     let deadline = Instant::now() + TIME_TO_FINISH;
+    while banks.stalled().await? > 0 {
+        sleep(POLL).await;
+    }
     while let Some(unfinished) = unfinished(&admin).await? {
         if Instant::now() > deadline {
             findings.note(format!("long after the faults stopped, this is open: {unfinished}"));
             break;
         }
-        history.settlements.extend(settle_unknown(&admin, banks).await?);
+        settle_unknown(&admin, banks).await?;
         sleep(POLL).await;
     }
-    for state in [EffectState::Pending, EffectState::Unknown, EffectState::Conflict] {
-        for effect in effects(&admin, state).await? {
-            // Each settlement agreed with the bank, so not even a conflict may be left.
-            findings.note(format!("an effect is still listed: {effect:?}"));
-            let (account, key) = payout_id(&effect)?;
-            history.effects.push(ListedEffect { account, key, state });
-        }
-    }
-    history.closing = read_accounts(history, lanes).await?;
+    // The payouts that the bank itself put in doubt, by stalling or by losing the answer.
+    let mut troubled = HashSet::new();
     for entry in banks.entries().await? {
+        let is_troubled = entry.troubled;
         match bank_request(entry) {
-            Ok(request) => history.bank.push(request),
+            Ok(request) => {
+                troubled.extend(is_troubled.then(|| request.reference.clone()));
+                history.bank.push(request);
+            }
             Err(why) => findings.note(format!("a damaged request reached the bank: {why}")),
         }
     }
+    if !troubled.is_empty() {
+        sleep(LATE_ANSWER).await;
+    }
     let paid = paid(&history.bank);
-    for Settled { account, key, performed } in &history.settlements {
-        if paid.contains(&(account, key)) != *performed {
-            findings.note(format!("{key} of {account} was paid after its sender was fenced"));
+    for state in [EffectState::Pending, EffectState::Unknown, EffectState::Conflict, EffectState::Settled] {
+        for effect in effects(&admin, state).await? {
+            let (account, key) = payout_id(&effect)?;
+            let is_troubled = troubled.contains(&key);
+            if let Some(SettlementReport { performed, .. }) = effect.settlement {
+                let sender_died = effect.claimed_by.as_ref().is_some_and(|it| killed_workers.contains(it));
+                if !is_troubled && killed_workers.is_empty() {
+                    findings.note(format!("no worker died, yet a payout was unknown: {effect:?}"));
+                }
+                if !is_troubled && paid.contains(&(&account, &key)) != performed {
+                    findings.note(format!("{key} of {account} was paid after its sender was fenced"));
+                }
+                history.unheard.extend((is_troubled && sender_died).then(|| key.clone()));
+                history.settlements.push(Settled { account: account.clone(), key: key.clone(), performed });
+            }
+            // Each settlement agreed with the bank's log, so only a stalled payout can contradict one.
+            if state != EffectState::Settled {
+                if state != EffectState::Conflict || !is_troubled {
+                    findings.note(format!("an effect is still listed: {effect:?}"));
+                }
+                history.effects.push(ListedEffect { account, key, state });
+            }
         }
     }
+    history.closing = read_accounts(history, lanes).await?;
     Ok(())
 }
 
@@ -72,37 +98,37 @@ async fn unfinished(admin: &Admin) -> anyhow::Result<Option<String>> {
     Ok(parked.await?.pop().map(|send| format!("{send:?}")))
 }
 
-/// The bank's log is read only once the cluster has said that the sender is fenced.
-async fn settle_unknown(admin: &Admin, banks: &Banks) -> anyhow::Result<Vec<Settled>> {
+/// A payout is settled as not performed only by a reading of the bank's log that began after the
+/// cluster had said that its sender is fenced.
+pub async fn settle_unknown(admin: &Admin, banks: &Banks) -> anyhow::Result<()> {
     let settle = async |effect: &EffectReport, performed, dry_run| {
         let (key, by, note) = (effect.key.parse()?, "chaos".to_owned(), String::new());
         let decision = Decision { performed, note, by, dry_run };
         anyhow::Ok(insist(|| admin.settle(key, decision.clone())).await)
     };
-    let mut fenced = Vec::new();
+    let mut unknown = Vec::new();
     for effect in effects(admin, EffectState::Unknown).await? {
-        if settle(&effect, false, true).await?.is_ok() {
-            fenced.push(effect);
-        }
+        unknown.push((settle(&effect, false, true).await?.is_ok(), effect));
     }
-    if fenced.is_empty() {
-        return Ok(Vec::new());
+    if unknown.is_empty() {
+        return Ok(());
     }
     // What a dead sender wrote may still lie in the bank's socket.
     sleep(POLL).await;
     let requests: Vec<_> = banks.entries().await?.into_iter().flat_map(bank_request).collect();
-    let (paid, mut settled) = (paid(&requests), Vec::new());
-    for effect in fenced {
+    let paid = paid(&requests);
+    for (is_fenced, effect) in unknown {
         let (account, key) = payout_id(&effect)?;
         let performed = paid.contains(&(&account, &key));
-        match settle(&effect, performed, false).await? {
-            Ok(()) => settled.push(Settled { account, key, performed }),
-            // A late answer got there first.
-            Err(twinrun_client::Error::Conflict(_) | twinrun_client::Error::NotFound(_)) => {}
-            Err(error) => return Err(error).context("cannot settle an effect"),
+        if performed || is_fenced {
+            match settle(&effect, performed, false).await? {
+                // A late answer may have got there first.
+                Ok(()) | Err(twinrun_client::Error::Conflict(_) | twinrun_client::Error::NotFound(_)) => {}
+                Err(error) => return Err(error).context("cannot settle an effect"),
+            }
         }
     }
-    Ok(settled)
+    Ok(())
 }
 
 async fn effects(admin: &Admin, state: EffectState) -> anyhow::Result<Vec<EffectReport>> {

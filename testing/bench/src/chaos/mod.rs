@@ -74,7 +74,7 @@ pub async fn run(site: &Site, options: Options) -> anyhow::Result<Report> {
         )
     };
     let troubled = async {
-        let harm = nemesis.run(&options, start).await?;
+        let harm = nemesis.run(&options, &banks, start).await?;
         try_join_all(offering).await?;
         anyhow::Ok(harm)
     };
@@ -86,11 +86,8 @@ pub async fn run(site: &Site, options: Options) -> anyhow::Result<Report> {
     for caller in &callers {
         caller.finish_into(&mut history, &findings).await;
     }
-    closing::complete(&mut history, &lanes, &banks, &findings).await?;
+    closing::complete(&mut history, &lanes, &banks, &nemesis.killed_workers(), &findings).await?;
     nemesis.look_around().await?;
-    if let Some(payout) = history.settlements.first().filter(|_| !nemesis.has_killed_a_worker()) {
-        findings.note(format!("no worker died, yet a payout was unknown: {payout:?}"));
-    }
     eprintln!("checking {} calls", history.calls.len());
     Ok(Report::new(&options, &history, harm, &findings))
 }

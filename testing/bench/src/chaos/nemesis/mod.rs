@@ -4,6 +4,7 @@
 //! Together they stay within what the promises cover: one corrupt machine at a time, and one lost
 //! disk at a time, which has been rebuilt before the next keeper is touched.
 
+mod bank;
 mod corruption;
 mod disks;
 mod hands;
@@ -30,6 +31,7 @@ use super::Options;
 use super::caller::Caller;
 use super::findings::Findings;
 use crate::Site;
+use crate::audit::Banks;
 
 /// How many requests one burst of overload sends at once.
 const FLOOD: usize = 40_000;
@@ -57,6 +59,8 @@ pub enum FaultSet {
     Epidemic,
     /// Bursts of 40,000 requests at once
     Overload,
+    /// The bank throttles, stalls, loses answers or refuses resends, and an operator settles meanwhile
+    Bank,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -188,13 +192,13 @@ impl<'a> Nemesis<'a> {
         (harm.process_faults.values().sum(), harm.corruptions.values().sum())
     }
 
-    /// Nothing else that the nemesis does may leave a payout in doubt.
-    pub fn has_killed_a_worker(&self) -> bool {
-        self.hands.names(Role::Worker).iter().any(|worker| self.hands.has_killed(worker))
+    /// A kill is the only thing that the nemesis does to the cluster that may leave a payout in doubt.
+    pub fn killed_workers(&self) -> Vec<String> {
+        self.hands.names(Role::Worker).into_iter().filter(|it| self.hands.has_killed(it)).collect()
     }
 
     /// Returns with every node running and no fault left.
-    pub async fn run(&self, options: &Options, start: Instant) -> anyhow::Result<Harm> {
+    pub async fn run(&self, options: &Options, banks: &Banks, start: Instant) -> anyhow::Result<Harm> {
         let end = start + options.duration;
         let tracks = TRACKS.into_iter().enumerate().map(|(number, (track, rest))| {
             let mut rng = ChaCha8Rng::seed_from_u64(!options.seed);
@@ -202,7 +206,13 @@ impl<'a> Nemesis<'a> {
             self.follow(track, &options.faults, rest, Dice(rng), end)
         });
         let until_the_end = async {
-            try_join_all(tracks).await?;
+            let bank = async {
+                match options.faults.contains(&FaultSet::Bank) {
+                    true => self.trouble_bank(banks, Dice(ChaCha8Rng::seed_from_u64(options.seed)), end).await,
+                    false => Ok(()),
+                }
+            };
+            tokio::try_join!(try_join_all(tracks), bank)?;
             tokio::time::sleep_until(end.into()).await;
             anyhow::Ok(())
         };

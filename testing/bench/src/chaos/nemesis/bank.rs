@@ -1,0 +1,82 @@
+//! The bank misbehaves, and an operator settles what is in doubt, while the other faults go on.
+
+use std::time::{Duration, Instant};
+
+use tokio::time::{sleep, timeout_at};
+use twinrun_mocks::bank::Behaviour;
+
+use super::{Dice, Nemesis};
+use crate::audit::Banks;
+use crate::chaos::closing::settle_unknown;
+use crate::load::insist;
+
+/// Longer than an effect's timeout and the wait for a late answer, so that an operator can refund a
+/// payout that the bank then pays.
+const STALL: Duration = Duration::from_secs(68);
+/// Time for every keeper to learn of a changed policy, and for the claims under the old one to arrive.
+const POLICY_LAG: Duration = Duration::from_secs(2);
+
+impl Nemesis<'_> {
+    pub(super) async fn trouble_bank(&self, banks: &Banks, mut dice: Dice, end: Instant) -> anyhow::Result<()> {
+        let episodes = async {
+            while timeout_at(end.into(), dice.wait(500..3000)).await.is_ok() {
+                match dice.pick(&[0, 0, 1, 1, 2, 2, 3]) {
+                    0 => {
+                        let (max_per_s, retry_after_s) = (Some(dice.pick(&[0, 5])), dice.pick(&[None, Some(1)]));
+                        let throttled = Behaviour { max_per_s, retry_after_s, ..Behaviour::default() };
+                        self.misbehave(banks, "throttle the bank", throttled, &mut dice).await?;
+                    }
+                    1 => {
+                        let lossy = Behaviour { loses_answers: 3, ..Behaviour::default() };
+                        self.misbehave(banks, "lose the bank's answers", lossy, &mut dice).await?;
+                    }
+                    2 if Instant::now() + STALL < end => {
+                        let stall_ms = STALL.as_millis() as u64;
+                        let stalling = Behaviour { stalls: 3, stall_ms, ..Behaviour::default() };
+                        self.misbehave(banks, "stall the bank", stalling, &mut dice).await?;
+                    }
+                    2 => {}
+                    _ => self.refuse_resends(banks, &mut dice).await?,
+                }
+            }
+            anyhow::Ok(())
+        };
+        let operator = async {
+            loop {
+                // It may fail while the cluster is down. The closing reads every settlement back.
+                _ = settle_unknown(&self.hands.admin, banks).await;
+                sleep(Duration::from_secs(1)).await;
+            }
+        };
+        tokio::select! {
+            ended = episodes => ended,
+            never = operator => never,
+        }
+    }
+
+    async fn misbehave(&self, banks: &Banks, what: &str, behaviour: Behaviour, dice: &mut Dice) -> anyhow::Result<()> {
+        self.count_other(what.into());
+        self.hands.note(format_args!("bank: {behaviour:?}"));
+        banks.set_behaviour(behaviour).await?;
+        dice.wait(300..2000).await;
+        banks.set_behaviour(Behaviour { deduplicates: behaviour.deduplicates, ..Behaviour::default() }).await
+    }
+
+    /// The bank deduplicates only for this episode, so that a repeat at any other time is still a
+    /// violation. No keeper may be cut off meanwhile, as it would miss the end of the declaration.
+    async fn refuse_resends(&self, banks: &Banks, dice: &mut Dice) -> anyhow::Result<()> {
+        let _stage = self.stage.write().await;
+        self.await_keepers().await?;
+        let declare = |window| {
+            insist(move || self.hands.admin.set_service("bank", move |it| it.deduplicates_for_s = window))
+        };
+        let deduplicating = Behaviour { deduplicates: true, ..Behaviour::default() };
+        banks.set_behaviour(deduplicating).await?;
+        declare(Some(3600)).await?;
+        let refusing = Behaviour { loses_answers: 3, refuses_repeats: true, ..deduplicating };
+        self.misbehave(banks, "refuse resends in front of the bank", refusing, dice).await?;
+        declare(None).await?;
+        sleep(POLICY_LAG).await;
+        banks.set_behaviour(Behaviour::default()).await
+    }
+}
