@@ -51,6 +51,7 @@ pub enum ShardAsk {
     Settle {
         key: EffectKey,
         settlement: Settlement,
+        seal: crate::Seal,
         dry_run: bool,
     },
     ParkedSends {

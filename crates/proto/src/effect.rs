@@ -298,3 +298,10 @@ pub struct Settlement {
     pub note: String,
     pub at: Timestamp,
 }
+
+impl Settlement {
+    /// Made where the operator decides, and checked by every replica.
+    pub fn seal_for(&self, key: EffectKey) -> Seal {
+        Seal::of(&(key, self))
+    }
+}

@@ -173,8 +173,8 @@ impl<'a> Applying<'a> {
                 let answer = self.withhold(key)?;
                 self.answer(Answer::Admin(Box::new(answer)));
             }
-            Item::Settle { key, settlement, time } => {
-                let answer = self.settle(key, settlement, time)?;
+            Item::Settle { key, settlement, seal, time } => {
+                let answer = self.settle(key, (settlement, seal), time)?;
                 self.answer(Answer::Admin(Box::new(answer)));
             }
             Item::Publish(view) => self.publish(*view)?,

@@ -78,6 +78,7 @@ pub enum Item {
     Settle {
         key: EffectKey,
         settlement: Settlement,
+        seal: Seal,
         time: Option<WitnessedTime>,
     },
 

@@ -170,6 +170,18 @@ fn a_payout_is_sent_once_unaltered_and_only_on_commit() {
 }
 
 #[test]
+fn a_payout_that_is_paid_and_refunded_is_listed_if_anyone_can_know() {
+    let mut history = sound();
+    history.bank[1].outcome = PayoutOutcome::Paid;
+    history.settlements.push(Settled { account: "ann".into(), key: "e".into(), performed: false });
+    fails(Check::Payouts, |h| *h = history.clone());
+
+    let conflict = ListedEffect { account: "ann".into(), key: "e".into(), state: EffectState::Conflict };
+    assert!(check(&History { effects: vec![conflict], ..history.clone() }).violations.is_empty());
+    assert!(check(&History { unheard: vec!["e".into()], ..history }).violations.is_empty());
+}
+
+#[test]
 fn a_payout_is_sent_or_listed() {
     fails(Check::Payouts, |h| drop(h.bank.remove(0)));
     fails(Check::Payouts, |h| h.bank[0].outcome = PayoutOutcome::Unknown);

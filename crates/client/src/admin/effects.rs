@@ -138,7 +138,8 @@ impl Admin {
             return Err(Error::bad_request(format!("`note` and `by` may each have {most} bytes")));
         }
         let settlement = Settlement { performed, by, note, at: wall_clock() };
-        self.ask_about(key, ShardAsk::Settle { key, settlement, dry_run }).await.map(drop)
+        let seal = settlement.seal_for(key);
+        self.ask_about(key, ShardAsk::Settle { key, settlement, seal, dry_run }).await.map(drop)
     }
 
     /// Makes an effect that waits to be sent unknown instead. It is then never sent.

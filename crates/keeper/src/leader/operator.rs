@@ -65,14 +65,14 @@ impl Leader {
             {
                 AdminAnswer::Refused(format!("a note may have {} bytes", limits::MESSAGE_BYTES))
             }
-            ShardAsk::Settle { key, settlement, dry_run } => {
+            ShardAsk::Settle { key, settlement, seal, dry_run } => {
                 let time = cx.scheduler.witnessed_time(cx.now);
                 if dry_run {
                     check_settlement(tables.get(&key)?.as_ref(), settlement.performed, time)
                         .unwrap_or(AdminAnswer::Done)
                 } else {
                     if self.has_room_for_question(cx, asker) {
-                        self.proposal.ask(asker, Item::Settle { key, settlement, time });
+                        self.proposal.ask(asker, Item::Settle { key, settlement, seal, time });
                     }
                     return Ok(());
                 }

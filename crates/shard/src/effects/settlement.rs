@@ -4,7 +4,7 @@
 //! left may still be performed after that, so a settled effect keeps its open claims, and every
 //! answer that turns up later is compared with the settlement.
 
-use twinrun_proto::Entity;
+use twinrun_proto::{Entity, Seal};
 use twinrun_proto::admin::{AdminAnswer, EffectState};
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::{EffectKey, News, Settlement};
@@ -57,9 +57,12 @@ impl Applying<'_> {
     pub fn settle(
         &mut self,
         key: EffectKey,
-        settlement: Settlement,
+        (settlement, seal): (Settlement, Seal),
         time: Option<WitnessedTime>,
     ) -> Result<AdminAnswer, Damaged> {
+        if seal != settlement.seal_for(key) {
+            return Ok(AdminAnswer::Refused("the settlement was damaged on its way; try again".into()));
+        }
         let row = self.tables.get(&key)?;
         if let Some(answer) = check_settlement(row.as_ref(), settlement.performed, time) {
             // Settling an orphan again, with a new note, frees its entity from a repair that cannot run.

@@ -1,1 +1,308 @@
+//! Each case is a list of things that happen to one effect, and what must then be true of it.
 
+use std::time::Duration;
+
+use twinrun_proto::admin::AdminAnswer;
+use twinrun_proto::admin::EffectState::{self, Conflict, Orphaned, Pending, Settled, Unknown};
+use twinrun_proto::effect::Settlement;
+use twinrun_proto::request::{Origin, Subject};
+use twinrun_proto::tape::Tape;
+use twinrun_proto::{BuildId, Incarnation, Seal, Timestamp};
+
+use self::Event::*;
+use super::*;
+use crate::rig::{Rig, SHAPE, SHARD, account, request};
+
+const TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Debug)]
+enum Event {
+    /// The claims of one case are numbered from 0.
+    Claimed(u64),
+    /// A claim under a declaration that the bank deduplicates for an hour.
+    Resent(u64),
+    Reported(u64, Fate),
+    /// The copies judge the answer that they were given, and the handler does not run.
+    Ruled(Ruling),
+    /// The handler that was given the answer commits. `None` is an unknown outcome.
+    Heard(Option<bool>),
+    GaveUp,
+    TimedOut,
+    Waited(u64),
+    Operator(bool),
+    Webhook(bool),
+    Withheld,
+    Restored,
+    /// The invocation of an inline effect ends without a commit.
+    Rejected,
+}
+
+fn answered(claim: u64) -> Event {
+    Reported(claim, Fate::Answered("an answer".into()))
+}
+
+fn broke(claim: u64) -> Event {
+    Reported(claim, Fate::Unanswered { why: "reset".into(), setback: Setback::Transient })
+}
+
+fn overdue(claim: u64) -> Event {
+    Reported(claim, Fate::Overdue)
+}
+
+fn unsent(claim: u64) -> Event {
+    Reported(claim, Fate::Unsent(Unsent::Expired))
+}
+
+struct Case {
+    rig: Rig,
+    key: EffectKey,
+    is_inline: bool,
+    index: u64,
+    /// The claims that replicas have vouched for, and so the requests that may have been sent.
+    claims: usize,
+    refusals: usize,
+}
+
+impl Case {
+    fn play(is_inline: bool, events: &[Event]) -> Self {
+        let request = request(&account("ann"), "k");
+        let key = EffectKey::new(SHARD, request.subject.id(), 0);
+        let mut case = Self { rig: Rig::new(), key, is_inline, index: 0, claims: 0, refusals: 0 };
+        let effect = Effect {
+            ordinal: 0,
+            service: "bank".into(),
+            request: "pay".into(),
+            timeout: TIMEOUT,
+            on_outcome: "told".into(),
+            on_orphan: Some("repair".into()),
+            memo: "{}".into(),
+            trace: None,
+        };
+        let (admitted, now) = (case.admit(request.subject.clone()), case.rig.now);
+        let tape = Tape { began: now, turn: now, seed: [0; 16], prelude: None, events: Vec::new() };
+        case.with(|it| match is_inline {
+            true => assert!(it.suspend(&admitted, request, BuildId(1), tape, effect, (0, Seal(0))).is_ok()),
+            false => _ = it.issue(&admitted, effect, Stage::Open).unwrap(),
+        });
+        events.iter().for_each(|event| case.apply(event.clone()));
+        case
+    }
+
+    fn apply(&mut self, event: Event) {
+        let (key, time) = (self.key, WitnessedTime::agreed(self.rig.now));
+        let token = |number| Token { worker: NodeId(9), incarnation: Incarnation(1), shard: SHARD, term: 1, number };
+        let declared = Some(Deduplication { service: "bank".into(), window_s: 3600 });
+        let (issuer, teller) = (self.admit(request(&account("ann"), "k").subject), self.teller());
+        let is_suspended = issuer.suspended().is_some();
+        let step = match event {
+            Claimed(number) => EffectStep::Claim { key, token: token(number), deduplication: None },
+            Resent(number) => EffectStep::Claim { key, token: token(number), deduplication: declared },
+            Reported(number, fate) => EffectStep::Report(ClaimReport::new(token(number), key, fate)),
+            GaveUp => EffectStep::GiveUp(key),
+            TimedOut => EffectStep::TimeOut(key),
+            Waited(seconds) => return self.rig.now = self.rig.now + Duration::from_secs(seconds),
+            Ruled(ruling) if is_suspended => {
+                return assert!(self.with(|it| it.keep_waiting(&issuer, (0, Seal(0)), ruling)).is_ok());
+            }
+            Ruled(ruling) => return self.with(|it| it.ruled(key, ruling)).unwrap(),
+            Heard(performed) => {
+                let (by, ordinal) = if is_suspended { (issuer, 0) } else { (teller, Findings::NOTIFIED) };
+                let named_if = |holds: bool| Vec::from_iter(holds.then_some(ordinal));
+                let (unknown, refused) = (named_if(performed.is_none()), named_if(performed == Some(false)));
+                let findings = Findings { unknown, refused, settled: Vec::new() };
+                return self.with(|it| it.apply_findings(&by, &findings)).unwrap();
+            }
+            Webhook(performed) => {
+                let findings = Findings { settled: vec![(key.id, performed)], ..Findings::default() };
+                return self.with(|it| it.apply_findings(&issuer, &findings)).unwrap();
+            }
+            Operator(performed) => {
+                let settlement = settlement(performed);
+                let seal = settlement.seal_for(key);
+                return self.ask(|it| it.settle(key, (settlement, seal), Some(time)));
+            }
+            Withheld => return self.ask(|it| it.withhold(key)),
+            Restored => return self.with(|it| it.restored(key)).unwrap(),
+            Rejected => return drop(self.with(|it| it.orphan_inline_effects(&issuer)).unwrap()),
+        };
+        assert!(self.with(|it| it.effect_steps(time, vec![step])).is_ok());
+    }
+
+    fn with<T>(&mut self, act: impl FnOnce(&mut Applying) -> T) -> T {
+        let tables = &mut self.rig.machine.tables;
+        self.index += 1;
+        tables.overlay.begin_entry(self.index);
+        let mut applying = Applying::new(SHARD, SHAPE, (self.index, self.rig.now), tables).unwrap();
+        applying.said = Some(Vec::new());
+        let result = act(&mut applying);
+        self.claims += applying.said.iter().flatten().filter(|it| matches!(it, Said::Claim(_))).count();
+        result
+    }
+
+    fn ask(&mut self, ask: impl FnOnce(&mut Applying) -> Result<AdminAnswer, Damaged>) {
+        self.refusals += usize::from(!matches!(self.with(ask), Ok(AdminAnswer::Done)));
+    }
+
+    fn admit(&mut self, subject: Subject) -> Admitted {
+        let hold = self.rig.machine.tables.hold(&subject.entity).unwrap();
+        Admitted { id: subject.id(), subject, hold, retried: false, send: None }
+    }
+
+    /// The outcome handler or the repair handler, whichever is to hear next.
+    fn teller(&mut self) -> Admitted {
+        let is_orphan = self.state() == Some(Orphaned);
+        let purpose = if is_orphan { Purpose::Repair(self.key) } else { Purpose::Outcome(self.key) };
+        let origin = Origin::Send { from: SHARD, to: SHARD, epoch: twinrun_proto::stream::Epoch(1), position: 0, purpose };
+        self.admit(Subject { entity: account("ann"), origin, seal: Seal(0) })
+    }
+
+    fn row(&mut self) -> Option<EffectRow> {
+        self.rig.machine.tables.get(&self.key).unwrap()
+    }
+
+    /// `None` once it is closed.
+    fn state(&mut self) -> Option<EffectState> {
+        self.row().map(|row| row.state())
+    }
+
+    /// Whether its suspended invocation could run now, or `None` if there is none.
+    fn is_resumable(&mut self) -> Option<bool> {
+        assert!(self.is_inline);
+        Some(self.rig.machine.tables.hold(&account("ann")).unwrap()?.suspended?.awaits.is_none())
+    }
+}
+
+fn settlement(performed: bool) -> Settlement {
+    Settlement { performed, by: "op".into(), note: String::new(), at: Timestamp(0) }
+}
+
+#[test]
+fn a_second_claim_needs_proof_against_the_first_or_a_declaration() {
+    let later = || Ruled(Ruling::TryLater(Duration::ZERO));
+    let inconclusive = |setback| Ruled(Ruling::Inconclusive(setback));
+    let cases: [(&[Event], usize); 12] = [
+        (&[Claimed(0), Claimed(1), Resent(2)], 1),
+        (&[Claimed(0), unsent(0), Claimed(1)], 2),
+        (&[Claimed(0), unsent(7), Claimed(1)], 1),
+        (&[Claimed(0), answered(0), Resent(1)], 1),
+        (&[Claimed(0), answered(0), later(), Claimed(1)], 2),
+        (&[Claimed(0), broke(0), Claimed(1)], 1),
+        (&[Claimed(0), broke(0), Resent(1), answered(1), later(), Claimed(2)], 2),
+        (&[Claimed(0), overdue(0), Resent(1)], 2),
+        (&[Claimed(0), overdue(0), Waited(3570), Resent(1)], 1),
+        (&[Claimed(0), answered(0), inconclusive(Setback::Accepted), Resent(1)], 1),
+        (&[Restored, Claimed(0), Resent(1)], 0),
+        (&[Withheld, Claimed(0), Resent(1)], 0),
+    ];
+    for ((events, claims), is_inline) in cases.iter().flat_map(|it| [(it, false), (it, true)]) {
+        assert_eq!(Case::play(is_inline, events).claims, *claims, "{events:?}");
+    }
+}
+
+#[test]
+fn a_refusal_decides_only_when_no_other_attempt_can_have_been_performed() {
+    let refused = || Ruled(Ruling::Refused);
+    // Whether the answer that is being judged at the end is the sole one, if any is being judged.
+    let cases: [(&[Event], Option<bool>); 6] = [
+        (&[Claimed(0), answered(0)], Some(true)),
+        (&[Claimed(0), broke(0), Resent(1), answered(1)], Some(false)),
+        (&[Claimed(0), overdue(0), Resent(1), answered(0)], Some(false)),
+        (&[Claimed(0), overdue(0), Resent(1), answered(1), refused()], None),
+        (&[Claimed(0), overdue(0), Resent(1), answered(1), refused(), answered(0)], Some(true)),
+        (&[Claimed(0), overdue(0), Resent(1), answered(1), refused(), unsent(0)], Some(true)),
+    ];
+    for (events, is_sole) in cases {
+        let mut row = Case::play(false, events).row().unwrap();
+        let judged = row.is_judging.then(|| start_judging(&mut row).unwrap().1);
+        assert_eq!(judged, is_sole, "{events:?}");
+    }
+}
+
+#[test]
+fn an_effect_ends_closed_or_listed() {
+    let doubted = |then: &[Event]| [&[Claimed(0), overdue(0), GaveUp, Waited(60)], then].concat();
+    let persistent = |n| [Resent(n), answered(n), Ruled(Ruling::Inconclusive(Setback::Persistent))];
+    let cases = [
+        (vec![Claimed(0), answered(0), Heard(Some(true))], None),
+        (vec![GaveUp], Some(Pending)),
+        (vec![Claimed(0), GaveUp], Some(Pending)),
+        (vec![Claimed(0), broke(0), Resent(1), answered(1), Ruled(Ruling::Refused)], Some(Unknown)),
+        ([persistent(0), persistent(1)].concat(), Some(Pending)),
+        ([persistent(0), persistent(1), persistent(2)].concat(), Some(Unknown)),
+        (doubted(&[]), Some(Unknown)),
+        (doubted(&[unsent(0)]), Some(Pending)),
+        (doubted(&[answered(0), Heard(Some(true))]), None),
+        (doubted(&[Operator(false), unsent(0)]), Some(Settled)),
+        (doubted(&[Operator(false), answered(0), Ruled(Ruling::Refused)]), Some(Settled)),
+        (doubted(&[Operator(false), answered(0), Ruled(Ruling::Performed)]), Some(Conflict)),
+        (doubted(&[Operator(true), answered(0), Ruled(Ruling::Performed)]), Some(Settled)),
+        (doubted(&[Operator(true), answered(0), Ruled(Ruling::Refused)]), Some(Conflict)),
+        (doubted(&[Operator(true), unsent(0)]), Some(Conflict)),
+        (doubted(&[Operator(true), unsent(0), Operator(true)]), Some(Settled)),
+        (doubted(&[Operator(false), Webhook(true)]), Some(Conflict)),
+        (doubted(&[Webhook(false)]), Some(Unknown)),
+        (doubted(&[Webhook(false), TimedOut]), Some(Settled)),
+        (vec![Claimed(0), Webhook(false), TimedOut], Some(Pending)),
+        (vec![Claimed(0), Webhook(false), broke(0)], Some(Settled)),
+        (vec![Claimed(0), Webhook(true), answered(0), Ruled(Ruling::Performed)], None),
+        (vec![Claimed(0), answered(0), Webhook(true), Heard(Some(false))], Some(Conflict)),
+        (vec![Claimed(0), answered(0), Restored, Ruled(Ruling::TryLater(TIMEOUT))], Some(Unknown)),
+    ];
+    for (events, state) in cases {
+        assert_eq!(Case::play(false, &events).state(), state, "{events:?}");
+    }
+}
+
+#[test]
+fn settling_as_not_performed_waits_until_no_claim_can_be_used() {
+    let lost = || Reported(0, Fate::SenderLost);
+    let cases: [(&[Event], usize); 8] = [
+        (&[Operator(false)], 1),
+        (&[Claimed(0), Operator(true), Withheld], 2),
+        (&[Claimed(0), broke(0), GaveUp, Operator(false), Operator(false), Operator(true)], 1),
+        (&[Claimed(0), lost(), GaveUp, Operator(true)], 0),
+        (&[Claimed(0), lost(), GaveUp, Waited(29), Operator(false)], 1),
+        (&[Claimed(0), lost(), GaveUp, Waited(30), Operator(false)], 0),
+        (&[Claimed(0), overdue(0), GaveUp, Waited(59), Operator(false)], 1),
+        (&[Claimed(0), overdue(0), GaveUp, Waited(60), Operator(false)], 0),
+    ];
+    for (events, refusals) in cases {
+        assert_eq!(Case::play(false, events).refusals, refusals, "{events:?}");
+    }
+}
+
+#[test]
+fn an_inline_effect_resumes_its_invocation_or_withdraws_it() {
+    let later = || Ruled(Ruling::TryLater(Duration::ZERO));
+    let paid_after_all = [Operator(false), Ruled(Ruling::Performed)];
+    let cases = [
+        (vec![Claimed(0), TimedOut], Some(false), Some(Pending)),
+        (vec![Claimed(0), answered(0)], Some(true), Some(Pending)),
+        (vec![Claimed(0), answered(0), later()], Some(false), Some(Pending)),
+        (vec![Claimed(0), answered(0), Heard(Some(true))], None, None),
+        (vec![TimedOut], None, None),
+        (vec![Claimed(0), answered(0), later(), TimedOut], None, None),
+        (vec![Claimed(0), broke(0), GaveUp], Some(true), Some(Pending)),
+        (vec![Claimed(0), broke(0), GaveUp, Heard(None)], None, Some(Unknown)),
+        (vec![Claimed(0), broke(0), TimedOut, Heard(None)], None, Some(Pending)),
+        (vec![Withheld, Heard(None)], None, Some(Unknown)),
+        (vec![Claimed(0), answered(0), Rejected], None, Some(Orphaned)),
+        (vec![Claimed(0), answered(0), Rejected, Heard(Some(true))], None, None),
+        (vec![Claimed(0), answered(0), Rejected, Heard(None)], None, Some(Unknown)),
+        ([&[Claimed(0), answered(0), Rejected], &paid_after_all[..]].concat(), None, Some(Conflict)),
+    ];
+    for (events, is_resumable, state) in cases {
+        let mut case = Case::play(true, &events);
+        assert_eq!((case.is_resumable(), case.state()), (is_resumable, state), "{events:?}");
+    }
+}
+
+#[test]
+fn what_one_machine_has_damaged_changes_nothing() {
+    let mut case = Case::play(false, &[Claimed(0), broke(0), GaveUp]);
+    let (key, before, mut time) = (case.key, case.row(), WitnessedTime::agreed(case.rig.now));
+    case.ask(|it| it.settle(key, (settlement(false), settlement(true).seal_for(key)), Some(time)));
+    time.at = time.at + TIMEOUT;
+    assert!(case.with(|it| it.effect_steps(time, vec![EffectStep::TimeOut(key)])).is_err());
+    assert_eq!((case.refusals, case.row()), (1, before));
+}

@@ -1,1 +1,191 @@
+//! The parts that decide when effects are sent, each on a clock of its own.
 
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use twinrun_proto::admin::WaitReason;
+use twinrun_proto::effect::{Effect, EffectKey, Fate, Token};
+use twinrun_proto::view::{Node, Role, ServicePolicy, Shape, View};
+use twinrun_proto::{Incarnation, InvocationId, Moment, NodeId, Now, ShardId, Timestamp};
+use twinrun_shard::AttemptResult;
+use twinrun_shard::entry::EffectStep;
+use twinrun_shard::rows::{EffectRow, OpenClaim, Progress, Stage};
+
+use super::claims::{Action, Claims, Workers};
+use super::coordinator::{Coordinator, Demand};
+use super::pacer::Pacer;
+use super::senders::Senders;
+
+const SHARD: ShardId = ShardId(0);
+
+fn at(ms: u64) -> Now {
+    Now { moment: Moment(ms * 1000), wall: Timestamp(ms * 1000) }
+}
+
+struct OneWorker {
+    is_gone: bool,
+}
+
+impl Workers for OneWorker {
+    fn pick_sender(&mut self, _: Option<NodeId>) -> Option<(NodeId, Incarnation)> {
+        (!self.is_gone).then_some((NodeId(9), Incarnation(1)))
+    }
+
+    fn is_gone(&mut self, _: NodeId, _: Incarnation) -> bool {
+        self.is_gone
+    }
+}
+
+fn row(stage: Stage) -> EffectRow {
+    let (request, on_outcome, on_orphan, memo, trace) = Default::default();
+    let (service, timeout) = ("bank".into(), Duration::from_secs(30));
+    let effect = Effect { ordinal: 0, service, request, timeout, on_outcome, on_orphan, memo, trace };
+    let key = EffectKey::new(SHARD, InvocationId([0; 16]), 0);
+    EffectRow::new(key, ("account/ann".parse().unwrap(), None), effect, stage, Timestamp(0))
+}
+
+#[test]
+fn a_leader_logs_what_each_row_needs_and_says_why_it_waits() {
+    use WaitReason::{Backoff, Limit, NoWorker, Paused};
+
+    let (plain, open, inline) = (ServicePolicy::default(), row(Stage::Open), row(Stage::Inline));
+    let paused = ServicePolicy { paused: true, ..plain };
+    let restored = ServicePolicy { paused_by_restore: true, ..paused };
+    let deduplicates = |seconds| ServicePolicy { deduplicates_for_s: Some(seconds), ..plain };
+    let in_doubt = EffectRow { maybe_performed: true, first_sent: Some(Timestamp(0)), ..open.clone() };
+    let pausing = EffectRow { not_before: at(5000).wall, ..open.clone() };
+    let token = Token { worker: NodeId(9), incarnation: Incarnation(1), shard: SHARD, term: 1, number: 0 };
+    let claims = vec![OpenClaim { token, granted: Timestamp(0), progress: Progress::Sending }];
+    let claimed = EffectRow { claims, ..open.clone() };
+
+    for (row, policy, is_gone, ms, logged, reason) in [
+        (&open, plain, false, 0, "claim", None),
+        (&open, plain, true, 0, "", Some(NoWorker)),
+        (&open, paused, false, 99_000, "", Some(Paused)),
+        (&open, ServicePolicy { max_per_s: Some(9), ..plain }, false, 0, "", Some(Limit)),
+        (&pausing, plain, false, 4999, "", Some(Backoff)),
+        (&pausing, plain, false, 5000, "claim", None),
+        (&in_doubt, deduplicates(3600), false, 0, "resend", None),
+        (&claimed, plain, false, 35_000, "", None),
+        (&claimed, plain, false, 35_001, "overdue", None),
+        (&claimed, plain, true, 0, "lost", None),
+        (&inline, paused, false, 30_000, "", Some(Paused)),
+        (&inline, paused, false, 30_001, "time out", Some(Paused)),
+        (&inline, restored, false, 99_000, "", Some(Paused)),
+        (&in_doubt, plain, false, 0, "give up", None),
+        (&in_doubt, deduplicates(60), false, 30_000, "give up", None),
+    ] {
+        let (name, address, machine, zone, build) = Default::default();
+        let keeper = Node { name, role: Role::Keeper, address, machine, zone, build };
+        let mut view = View::founding(Shape { copies: 2, shards: 1 }, vec![keeper]);
+        view.services.insert("bank".into(), policy);
+        let mut claims = Claims::new(at(0), SHARD, 2, [row.clone()].into_iter());
+        let name = |action| match action {
+            Action::Log(EffectStep::Claim { deduplication: None, .. }) => "claim",
+            Action::Log(EffectStep::Claim { .. }) => "resend",
+            Action::Log(EffectStep::Report(report)) if report.fate == Fate::Overdue => "overdue",
+            Action::Log(EffectStep::Report(_)) => "lost",
+            Action::Log(EffectStep::GiveUp(_)) => "give up",
+            Action::Log(EffectStep::TimeOut(_)) => "time out",
+            Action::Worker(..) | Action::Coordinator(..) => "",
+        };
+        let actions = claims.poll(at(ms), &view, &mut OneWorker { is_gone });
+        let steps: String = actions.into_iter().map(name).collect();
+        let waits = claims.wait_reason(at(ms).moment, &view, row.key).filter(|_| steps != "give up");
+        assert_eq!((&*steps, waits), (logged, reason), "{row:?} under {policy:?} at {ms} ms");
+        assert!(claims.next_wake(&view) > at(ms).moment, "it would spin: {row:?}");
+    }
+}
+
+/// Sends a backlog through a pacer, to a service that answers at once. Gives the milliseconds that
+/// it took, and the number of requests.
+fn drain(mut backlog: u32, mut service: impl FnMut(u64) -> AttemptResult) -> (u64, u32) {
+    let (mut pacer, mut requests) = (Pacer::new(Moment(0)), 0);
+    pacer.ramp_up(Moment(0));
+    for ms in 0.. {
+        let now = at(ms).moment;
+        pacer.poll(now, 1, true);
+        for _ in 0..pacer.allowance(now).min(backlog as usize) {
+            let result = service(ms);
+            pacer.note_claimed(now);
+            pacer.note_result(now, result);
+            (requests, backlog) = (requests + 1, backlog - u32::from(result == AttemptResult::Succeeded));
+        }
+        if backlog == 0 {
+            return (ms, requests);
+        }
+    }
+    unreachable!()
+}
+
+#[test]
+fn a_backlog_goes_out_about_as_fast_as_its_service_takes_it() {
+    let (ms, _) = drain(10_000, |_| AttemptResult::Succeeded);
+    assert!((5000..8000).contains(&ms), "a sound service: {ms} ms");
+
+    let mut admitted = VecDeque::new();
+    let (ms, requests) = drain(10_000, |ms| {
+        admitted.retain(|at| ms - at < 1000);
+        if admitted.len() == 100 {
+            return AttemptResult::Busy(Duration::ZERO);
+        }
+        admitted.push_back(ms);
+        AttemptResult::Succeeded
+    });
+    assert!(ms < 130_000 && requests < 12_000, "100 a second: {ms} ms, {requests} requests");
+
+    let down = |failure| move |ms| if ms < 20_000 { failure } else { AttemptResult::Succeeded };
+    for failure in [AttemptResult::Failed { is_repeat: false }, AttemptResult::Busy(Duration::ZERO)] {
+        let (ms, requests) = drain(1000, down(failure));
+        assert!(ms < 26_000 && requests < 1100, "{failure:?}: {ms} ms, {requests} requests");
+    }
+    let (_, requests) = drain(1, down(AttemptResult::Busy(Duration::from_secs(10))));
+    assert_eq!(requests, 3);
+}
+
+#[test]
+fn shards_share_a_limit_evenly_and_never_pass_it() {
+    for (max_per_s, max_in_flight, shards) in [(Some(100), None, 1), (Some(100), None, 7), (None, Some(2), 5)] {
+        let policy = ServicePolicy { max_per_s, max_in_flight, ..ServicePolicy::default() };
+        let (mut coordinator, mut sent) = (Coordinator::new(Moment(0)), Vec::<(u64, u16)>::new());
+        for (ms, shard) in (1..=2200).flat_map(|tick| (0..shards).map(move |shard| (tick * 10, shard))) {
+            let within = |span| sent.iter().rev().take_while(move |(at, _)| ms - at < span);
+            // The service answers after 100 ms.
+            let in_flight = within(100).filter(|(_, by)| *by == shard).count() as u32;
+            assert!(within(1000).count() as u32 <= max_per_s.unwrap_or(u32::MAX));
+            assert!(within(100).count() as u32 <= max_in_flight.unwrap_or(u32::MAX));
+            let (service, number) = ("bank".into(), (1, ms));
+            let demand = Demand { service, shard: ShardId(shard), number, wanted: 50, in_flight };
+            let permits = coordinator.grant(at(ms).moment, policy, demand.clone()).unwrap().permits;
+            assert_eq!(coordinator.grant(at(ms).moment, policy, demand), None, "a duplicate");
+            sent.extend((0..permits).map(|_| (ms, shard)));
+        }
+        let fair = 20 * max_per_s.unwrap_or(20) as usize / usize::from(shards);
+        for shard in 0..shards {
+            let count = sent.iter().filter(|(_, by)| *by == shard).count();
+            assert!(count > fair * 8 / 10, "{policy:?}: shard {shard} got {count}");
+        }
+    }
+}
+
+#[test]
+fn only_a_sender_that_is_far_worse_than_its_peers_is_avoided() {
+    type Succeeds = fn(u32, u32) -> bool;
+    // Whether each of six senders succeeds in each round, and the first round in which one is avoided.
+    let cases: [(Succeeds, Option<u32>); 6] = [
+        (|sender, _| sender != 0, Some(2)),
+        (|sender, round| sender != 0 || round < 50, Some(52)),
+        (|sender, round| sender != 0 || round % 2 == 0, Some(5)),
+        (|sender, round| (sender + round) % 5 != 0, None),
+        (|sender, round| sender != 0 || round % 20 != 0, None),
+        (|_, round| round < 50, None),
+    ];
+    for (nth, (succeeds, expected)) in cases.into_iter().enumerate() {
+        let mut senders = Senders::default();
+        let mut attempts = (0..100).flat_map(|round| (0..6).map(move |sender| (sender, round)));
+        let avoided = attempts.find(|&(sender, round)| {
+            senders.note(Moment(0), NodeId(sender), succeeds(sender, round)).is_some()
+        });
+        assert_eq!(avoided, expected.map(|round| (0, round)), "case {nth}");
+    }
+}
