@@ -176,7 +176,8 @@ fn a_payout_that_is_paid_and_refunded_is_listed_if_anyone_can_know() {
     history.settlements.push(Settled { account: "ann".into(), key: "e".into(), performed: false });
     fails(Check::Payouts, |h| *h = history.clone());
 
-    let conflict = ListedEffect { account: "ann".into(), key: "e".into(), state: EffectState::Conflict };
+    let conflict =
+        ListedEffect { account: "ann".into(), key: "e".into(), state: EffectState::Conflict };
     assert!(check(&History { effects: vec![conflict], ..history.clone() }).violations.is_empty());
     assert!(check(&History { unheard: vec!["e".into()], ..history }).violations.is_empty());
 }

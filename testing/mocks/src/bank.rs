@@ -145,7 +145,9 @@ impl Bank {
         let key = key.unwrap_or_default().to_owned();
         // A damaged request never reaches the gateway's memory, so a sound repeat is not a duplicate.
         let passage = match action {
-            Action::Invalid { .. } => Passage::Through { stall: Duration::ZERO, loses_answer: false },
+            Action::Invalid { .. } => {
+                Passage::Through { stall: Duration::ZERO, loses_answer: false }
+            }
             _ => self.0.lock().gateway.admit(&key),
         };
         let (stall, loses_answer) = match passage {

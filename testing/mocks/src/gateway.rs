@@ -44,7 +44,10 @@ pub(crate) struct Gateway {
 pub(crate) enum Passage {
     /// The bank does not see it.
     TurnedAway(Answer),
-    Through { stall: Duration, loses_answer: bool },
+    Through {
+        stall: Duration,
+        loses_answer: bool,
+    },
 }
 
 impl Gateway {

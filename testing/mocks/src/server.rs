@@ -105,9 +105,7 @@ async fn deal<S: Service>(listener: TcpListener, lanes: Vec<(Handle, Arc<S>)>) {
 
 async fn converse<S: Service>(stream: std::net::TcpStream, service: Arc<S>) -> io::Result<()> {
     let stream = TokioIo::new(TcpStream::from_std(stream)?);
-    let answer = service_fn(|request| async {
-        service.answer(request).await.into_response()
-    });
+    let answer = service_fn(|request| async { service.answer(request).await.into_response() });
     // A request that has arrived is served even if its caller is gone, as a real bank's would be.
     let mut http = http1::Builder::new();
     http.half_close(true).writev(false).auto_date_header(false);

@@ -4,11 +4,11 @@
 //! left may still be performed after that, so a settled effect keeps its open claims, and every
 //! answer that turns up later is compared with the settlement.
 
-use twinrun_proto::{Entity, Seal};
 use twinrun_proto::admin::{AdminAnswer, EffectState};
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::{EffectKey, News, Settlement};
 use twinrun_proto::time::WitnessedTime;
+use twinrun_proto::{Entity, Seal};
 
 use super::{EffectRow, Row, Stage, start_judging};
 use crate::Note;
@@ -61,7 +61,9 @@ impl Applying<'_> {
         time: Option<WitnessedTime>,
     ) -> Result<AdminAnswer, Damaged> {
         if seal != settlement.seal_for(key) {
-            return Ok(AdminAnswer::Refused("the settlement was damaged on its way; try again".into()));
+            return Ok(AdminAnswer::Refused(
+                "the settlement was damaged on its way; try again".into(),
+            ));
         }
         let row = self.tables.get(&key)?;
         if let Some(answer) = check_settlement(row.as_ref(), settlement.performed, time) {

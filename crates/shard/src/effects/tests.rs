@@ -81,7 +81,9 @@ impl Case {
         let (admitted, now) = (case.admit(request.subject.clone()), case.rig.now);
         let tape = Tape { began: now, turn: now, seed: [0; 16], prelude: None, events: Vec::new() };
         case.with(|it| match is_inline {
-            true => assert!(it.suspend(&admitted, request, BuildId(1), tape, effect, (0, Seal(0))).is_ok()),
+            true => assert!(
+                it.suspend(&admitted, request, BuildId(1), tape, effect, (0, Seal(0))).is_ok()
+            ),
             false => _ = it.issue(&admitted, effect, Stage::Open).unwrap(),
         });
         events.iter().for_each(|event| case.apply(event.clone()));
@@ -90,30 +92,45 @@ impl Case {
 
     fn apply(&mut self, event: Event) {
         let (key, time) = (self.key, WitnessedTime::agreed(self.rig.now));
-        let token = |number| Token { worker: NodeId(9), incarnation: Incarnation(1), shard: SHARD, term: 1, number };
+        let token = |number| Token {
+            worker: NodeId(9),
+            incarnation: Incarnation(1),
+            shard: SHARD,
+            term: 1,
+            number,
+        };
         let declared = Some(Deduplication { service: "bank".into(), window_s: 3600 });
         let (issuer, teller) = (self.admit(request(&account("ann"), "k").subject), self.teller());
         let is_suspended = issuer.suspended().is_some();
         let step = match event {
             Claimed(number) => EffectStep::Claim { key, token: token(number), deduplication: None },
-            Resent(number) => EffectStep::Claim { key, token: token(number), deduplication: declared },
-            Reported(number, fate) => EffectStep::Report(ClaimReport::new(token(number), key, fate)),
+            Resent(number) => {
+                EffectStep::Claim { key, token: token(number), deduplication: declared }
+            }
+            Reported(number, fate) => {
+                EffectStep::Report(ClaimReport::new(token(number), key, fate))
+            }
             GaveUp => EffectStep::GiveUp(key),
             TimedOut => EffectStep::TimeOut(key),
             Waited(seconds) => return self.rig.now = self.rig.now + Duration::from_secs(seconds),
             Ruled(ruling) if is_suspended => {
-                return assert!(self.with(|it| it.keep_waiting(&issuer, (0, Seal(0)), ruling)).is_ok());
+                return assert!(
+                    self.with(|it| it.keep_waiting(&issuer, (0, Seal(0)), ruling)).is_ok()
+                );
             }
             Ruled(ruling) => return self.with(|it| it.ruled(key, ruling)).unwrap(),
             Heard(performed) => {
-                let (by, ordinal) = if is_suspended { (issuer, 0) } else { (teller, Findings::NOTIFIED) };
+                let (by, ordinal) =
+                    if is_suspended { (issuer, 0) } else { (teller, Findings::NOTIFIED) };
                 let named_if = |holds: bool| Vec::from_iter(holds.then_some(ordinal));
-                let (unknown, refused) = (named_if(performed.is_none()), named_if(performed == Some(false)));
+                let (unknown, refused) =
+                    (named_if(performed.is_none()), named_if(performed == Some(false)));
                 let findings = Findings { unknown, refused, settled: Vec::new() };
                 return self.with(|it| it.apply_findings(&by, &findings)).unwrap();
             }
             Webhook(performed) => {
-                let findings = Findings { settled: vec![(key.id, performed)], ..Findings::default() };
+                let findings =
+                    Findings { settled: vec![(key.id, performed)], ..Findings::default() };
                 return self.with(|it| it.apply_findings(&issuer, &findings)).unwrap();
             }
             Operator(performed) => {
@@ -135,7 +152,8 @@ impl Case {
         let mut applying = Applying::new(SHARD, SHAPE, (self.index, self.rig.now), tables).unwrap();
         applying.said = Some(Vec::new());
         let result = act(&mut applying);
-        self.claims += applying.said.iter().flatten().filter(|it| matches!(it, Said::Claim(_))).count();
+        self.claims +=
+            applying.said.iter().flatten().filter(|it| matches!(it, Said::Claim(_))).count();
         result
     }
 
@@ -151,8 +169,15 @@ impl Case {
     /// The outcome handler or the repair handler, whichever is to hear next.
     fn teller(&mut self) -> Admitted {
         let is_orphan = self.state() == Some(Orphaned);
-        let purpose = if is_orphan { Purpose::Repair(self.key) } else { Purpose::Outcome(self.key) };
-        let origin = Origin::Send { from: SHARD, to: SHARD, epoch: twinrun_proto::stream::Epoch(1), position: 0, purpose };
+        let purpose =
+            if is_orphan { Purpose::Repair(self.key) } else { Purpose::Outcome(self.key) };
+        let origin = Origin::Send {
+            from: SHARD,
+            to: SHARD,
+            epoch: twinrun_proto::stream::Epoch(1),
+            position: 0,
+            purpose,
+        };
         self.admit(Subject { entity: account("ann"), origin, seal: Seal(0) })
     }
 
@@ -289,7 +314,11 @@ fn an_inline_effect_resumes_its_invocation_or_withdraws_it() {
         (vec![Claimed(0), answered(0), Rejected], None, Some(Orphaned)),
         (vec![Claimed(0), answered(0), Rejected, Heard(Some(true))], None, None),
         (vec![Claimed(0), answered(0), Rejected, Heard(None)], None, Some(Unknown)),
-        ([&[Claimed(0), answered(0), Rejected], &paid_after_all[..]].concat(), None, Some(Conflict)),
+        (
+            [&[Claimed(0), answered(0), Rejected], &paid_after_all[..]].concat(),
+            None,
+            Some(Conflict),
+        ),
     ];
     for (events, is_resumable, state) in cases {
         let mut case = Case::play(true, &events);

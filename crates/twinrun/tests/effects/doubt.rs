@@ -47,7 +47,8 @@ fn a_removed_worker_that_wakes_to_a_payment_lists_a_conflict() {
     site.run(&format!("node remove {sender}"));
 
     eventually("it is unknown", || site.listed(Unknown).len() == 1);
-    let settle = || site.try_run(&[&"effects", &"settle", &effect.key, &"--performed=false", &"--by=test"]);
+    let settle =
+        || site.try_run(&[&"effects", &"settle", &effect.key, &"--performed=false", &"--by=test"]);
     assert!(settle().unwrap_err().contains("may still send it"));
     eventually("its claim expires", || settle().is_ok());
     eventually("it is refunded", || site.balance("a0") == FUNDS);

@@ -78,7 +78,8 @@ fn damaging_proxy(bank: String) -> String {
                 let mut buffer = [0; 4096];
                 while let Ok(length @ 1..) = worker.read(&mut buffer) {
                     let request = String::from_utf8_lossy(&buffer[..length]);
-                    bank.write_all(request.replace(r#""amount":1"#, r#""amount":9"#).as_bytes()).unwrap();
+                    bank.write_all(request.replace(r#""amount":1"#, r#""amount":9"#).as_bytes())
+                        .unwrap();
                 }
             });
         }
@@ -97,7 +98,10 @@ fn a_worker_that_damages_every_payout_soon_sends_no_more() {
     }
 
     let mut site = Banked::start(8);
-    let (bank, argv) = (site.bank_url().to_owned(), site.cluster.manifest().node("worker-0").unwrap().argv.clone());
+    let (bank, argv) = (
+        site.bank_url().to_owned(),
+        site.cluster.manifest().node("worker-0").unwrap().argv.clone(),
+    );
     let proxy = damaging_proxy(bank.clone());
     site.cluster.kill("worker-0").unwrap();
     let mut command = Command::new(&argv[0]);

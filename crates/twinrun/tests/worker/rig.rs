@@ -183,7 +183,13 @@ impl Link {
         self.claim_granted_ago(number, service, timeout, Duration::ZERO)
     }
 
-    pub fn claim_granted_ago(&self, number: u64, service: &str, timeout: Duration, ago: Duration) -> Proven<Claim> {
+    pub fn claim_granted_ago(
+        &self,
+        number: u64,
+        service: &str,
+        timeout: Duration,
+        ago: Duration,
+    ) -> Proven<Claim> {
         let Pong { member, incarnation, .. } = self.hello;
         let statement = Claim {
             token: Token { worker: member.node, incarnation, shard: SHARD, term: 1, number },

@@ -149,8 +149,10 @@ mod tests {
         let (reference, destination) = (operation.key.to_string(), operation.destination().into());
         let listed = listed.map(|state| (reference.clone(), state)).into_iter().collect();
         let sent = bank::Payout { account: "a1".into(), reference, amount: 7, destination };
-        let log: Vec<_> =
-            bank(sent).into_iter().map(|action| Entry { key: "k".into(), troubled: false, action }).collect();
+        let log: Vec<_> = bank(sent)
+            .into_iter()
+            .map(|action| Entry { key: "k".into(), troubled: false, action })
+            .collect();
         let accounts = Accounts::new("a", 2).unwrap();
         let result = reconcile(&accounts, &[Payout { operation, told }], &log, &listed);
         if result.findings.is_empty() {

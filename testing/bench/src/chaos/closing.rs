@@ -58,20 +58,28 @@ pub async fn complete(
         sleep(LATE_ANSWER).await;
     }
     let paid = paid(&history.bank);
-    for state in [EffectState::Pending, EffectState::Unknown, EffectState::Conflict, EffectState::Settled] {
+    for state in
+        [EffectState::Pending, EffectState::Unknown, EffectState::Conflict, EffectState::Settled]
+    {
         for effect in effects(&admin, state).await? {
             let (account, key) = payout_id(&effect)?;
             let is_troubled = troubled.contains(&key);
             if let Some(SettlementReport { performed, .. }) = effect.settlement {
-                let sender_died = effect.claimed_by.as_ref().is_some_and(|it| killed_workers.contains(it));
+                let sender_died =
+                    effect.claimed_by.as_ref().is_some_and(|it| killed_workers.contains(it));
                 if !is_troubled && killed_workers.is_empty() {
                     findings.note(format!("no worker died, yet a payout was unknown: {effect:?}"));
                 }
                 if !is_troubled && paid.contains(&(&account, &key)) != performed {
-                    findings.note(format!("{key} of {account} was paid after its sender was fenced"));
+                    findings
+                        .note(format!("{key} of {account} was paid after its sender was fenced"));
                 }
                 history.unheard.extend((is_troubled && sender_died).then(|| key.clone()));
-                history.settlements.push(Settled { account: account.clone(), key: key.clone(), performed });
+                history.settlements.push(Settled {
+                    account: account.clone(),
+                    key: key.clone(),
+                    performed,
+                });
             }
             // Each settlement agreed with the bank's log, so only a stalled payout can contradict one.
             if state != EffectState::Settled {
@@ -123,7 +131,8 @@ pub async fn settle_unknown(admin: &Admin, banks: &Banks) -> anyhow::Result<()> 
         if performed || is_fenced {
             match settle(&effect, performed, false).await? {
                 // A late answer may have got there first.
-                Ok(()) | Err(twinrun_client::Error::Conflict(_) | twinrun_client::Error::NotFound(_)) => {}
+                Ok(())
+                | Err(twinrun_client::Error::Conflict(_) | twinrun_client::Error::NotFound(_)) => {}
                 Err(error) => return Err(error).context("cannot settle an effect"),
             }
         }

@@ -39,7 +39,8 @@ impl Workers for OneWorker {
 fn row(stage: Stage) -> EffectRow {
     let (request, on_outcome, on_orphan, memo, trace) = Default::default();
     let (service, timeout) = ("bank".into(), Duration::from_secs(30));
-    let effect = Effect { ordinal: 0, service, request, timeout, on_outcome, on_orphan, memo, trace };
+    let effect =
+        Effect { ordinal: 0, service, request, timeout, on_outcome, on_orphan, memo, trace };
     let key = EffectKey::new(SHARD, InvocationId([0; 16]), 0);
     EffectRow::new(key, ("account/ann".parse().unwrap(), None), effect, stage, Timestamp(0))
 }
@@ -52,9 +53,11 @@ fn a_leader_logs_what_each_row_needs_and_says_why_it_waits() {
     let paused = ServicePolicy { paused: true, ..plain };
     let restored = ServicePolicy { paused_by_restore: true, ..paused };
     let deduplicates = |seconds| ServicePolicy { deduplicates_for_s: Some(seconds), ..plain };
-    let in_doubt = EffectRow { maybe_performed: true, first_sent: Some(Timestamp(0)), ..open.clone() };
+    let in_doubt =
+        EffectRow { maybe_performed: true, first_sent: Some(Timestamp(0)), ..open.clone() };
     let pausing = EffectRow { not_before: at(5000).wall, ..open.clone() };
-    let token = Token { worker: NodeId(9), incarnation: Incarnation(1), shard: SHARD, term: 1, number: 0 };
+    let token =
+        Token { worker: NodeId(9), incarnation: Incarnation(1), shard: SHARD, term: 1, number: 0 };
     let claims = vec![OpenClaim { token, granted: Timestamp(0), progress: Progress::Sending }];
     let claimed = EffectRow { claims, ..open.clone() };
 
@@ -75,8 +78,8 @@ fn a_leader_logs_what_each_row_needs_and_says_why_it_waits() {
         (&in_doubt, plain, false, 0, "give up", None),
         (&in_doubt, deduplicates(60), false, 30_000, "give up", None),
     ] {
-        let (name, address, machine, zone, build) = Default::default();
-        let keeper = Node { name, role: Role::Keeper, address, machine, zone, build };
+        let (name, address, machine, zone, build, versions) = Default::default();
+        let keeper = Node { name, role: Role::Keeper, address, machine, zone, build, versions };
         let mut view = View::founding(Shape { copies: 2, shards: 1 }, vec![keeper]);
         view.services.insert("bank".into(), policy);
         let mut claims = Claims::new(at(0), SHARD, 2, [row.clone()].into_iter());
@@ -91,7 +94,8 @@ fn a_leader_logs_what_each_row_needs_and_says_why_it_waits() {
         };
         let actions = claims.poll(at(ms), &view, &mut OneWorker { is_gone });
         let steps: String = actions.into_iter().map(name).collect();
-        let waits = claims.wait_reason(at(ms).moment, &view, row.key).filter(|_| steps != "give up");
+        let waits =
+            claims.wait_reason(at(ms).moment, &view, row.key).filter(|_| steps != "give up");
         assert_eq!((&*steps, waits), (logged, reason), "{row:?} under {policy:?} at {ms} ms");
         assert!(claims.next_wake(&view) > at(ms).moment, "it would spin: {row:?}");
     }
@@ -109,7 +113,8 @@ fn drain(mut backlog: u32, mut service: impl FnMut(u64) -> AttemptResult) -> (u6
             let result = service(ms);
             pacer.note_claimed(now);
             pacer.note_result(now, result);
-            (requests, backlog) = (requests + 1, backlog - u32::from(result == AttemptResult::Succeeded));
+            (requests, backlog) =
+                (requests + 1, backlog - u32::from(result == AttemptResult::Succeeded));
         }
         if backlog == 0 {
             return (ms, requests);
@@ -135,7 +140,8 @@ fn a_backlog_goes_out_about_as_fast_as_its_service_takes_it() {
     assert!(ms < 130_000 && requests < 12_000, "100 a second: {ms} ms, {requests} requests");
 
     let down = |failure| move |ms| if ms < 20_000 { failure } else { AttemptResult::Succeeded };
-    for failure in [AttemptResult::Failed { is_repeat: false }, AttemptResult::Busy(Duration::ZERO)] {
+    for failure in [AttemptResult::Failed { is_repeat: false }, AttemptResult::Busy(Duration::ZERO)]
+    {
         let (ms, requests) = drain(1000, down(failure));
         assert!(ms < 26_000 && requests < 1100, "{failure:?}: {ms} ms, {requests} requests");
     }
@@ -145,10 +151,14 @@ fn a_backlog_goes_out_about_as_fast_as_its_service_takes_it() {
 
 #[test]
 fn shards_share_a_limit_evenly_and_never_pass_it() {
-    for (max_per_s, max_in_flight, shards) in [(Some(100), None, 1), (Some(100), None, 7), (None, Some(2), 5)] {
+    for (max_per_s, max_in_flight, shards) in
+        [(Some(100), None, 1), (Some(100), None, 7), (None, Some(2), 5)]
+    {
         let policy = ServicePolicy { max_per_s, max_in_flight, ..ServicePolicy::default() };
         let (mut coordinator, mut sent) = (Coordinator::new(Moment(0)), Vec::<(u64, u16)>::new());
-        for (ms, shard) in (1..=2200).flat_map(|tick| (0..shards).map(move |shard| (tick * 10, shard))) {
+        for (ms, shard) in
+            (1..=2200).flat_map(|tick| (0..shards).map(move |shard| (tick * 10, shard)))
+        {
             let within = |span| sent.iter().rev().take_while(move |(at, _)| ms - at < span);
             // The service answers after 100 ms.
             let in_flight = within(100).filter(|(_, by)| *by == shard).count() as u32;

@@ -17,13 +17,20 @@ const STALL: Duration = Duration::from_secs(68);
 const POLICY_LAG: Duration = Duration::from_secs(2);
 
 impl Nemesis<'_> {
-    pub(super) async fn trouble_bank(&self, banks: &Banks, mut dice: Dice, end: Instant) -> anyhow::Result<()> {
+    pub(super) async fn trouble_bank(
+        &self,
+        banks: &Banks,
+        mut dice: Dice,
+        end: Instant,
+    ) -> anyhow::Result<()> {
         let episodes = async {
             while timeout_at(end.into(), dice.wait(500..3000)).await.is_ok() {
                 match dice.pick(&[0, 0, 1, 1, 2, 2, 3]) {
                     0 => {
-                        let (max_per_s, retry_after_s) = (Some(dice.pick(&[0, 5])), dice.pick(&[None, Some(1)]));
-                        let throttled = Behaviour { max_per_s, retry_after_s, ..Behaviour::default() };
+                        let (max_per_s, retry_after_s) =
+                            (Some(dice.pick(&[0, 5])), dice.pick(&[None, Some(1)]));
+                        let throttled =
+                            Behaviour { max_per_s, retry_after_s, ..Behaviour::default() };
                         self.misbehave(banks, "throttle the bank", throttled, &mut dice).await?;
                     }
                     1 => {
@@ -54,12 +61,23 @@ impl Nemesis<'_> {
         }
     }
 
-    async fn misbehave(&self, banks: &Banks, what: &str, behaviour: Behaviour, dice: &mut Dice) -> anyhow::Result<()> {
+    async fn misbehave(
+        &self,
+        banks: &Banks,
+        what: &str,
+        behaviour: Behaviour,
+        dice: &mut Dice,
+    ) -> anyhow::Result<()> {
         self.count_other(what.into());
         self.hands.note(format_args!("bank: {behaviour:?}"));
         banks.set_behaviour(behaviour).await?;
         dice.wait(300..2000).await;
-        banks.set_behaviour(Behaviour { deduplicates: behaviour.deduplicates, ..Behaviour::default() }).await
+        banks
+            .set_behaviour(Behaviour {
+                deduplicates: behaviour.deduplicates,
+                ..Behaviour::default()
+            })
+            .await
     }
 
     /// The bank deduplicates only for this episode, so that a repeat at any other time is still a
@@ -68,7 +86,9 @@ impl Nemesis<'_> {
         let _stage = self.stage.write().await;
         self.await_keepers().await?;
         let declare = |window| {
-            insist(move || self.hands.admin.set_service("bank", move |it| it.deduplicates_for_s = window))
+            insist(move || {
+                self.hands.admin.set_service("bank", move |it| it.deduplicates_for_s = window)
+            })
         };
         let deduplicating = Behaviour { deduplicates: true, ..Behaviour::default() };
         banks.set_behaviour(deduplicating).await?;

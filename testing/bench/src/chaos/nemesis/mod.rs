@@ -198,7 +198,12 @@ impl<'a> Nemesis<'a> {
     }
 
     /// Returns with every node running and no fault left.
-    pub async fn run(&self, options: &Options, banks: &Banks, start: Instant) -> anyhow::Result<Harm> {
+    pub async fn run(
+        &self,
+        options: &Options,
+        banks: &Banks,
+        start: Instant,
+    ) -> anyhow::Result<Harm> {
         let end = start + options.duration;
         let tracks = TRACKS.into_iter().enumerate().map(|(number, (track, rest))| {
             let mut rng = ChaCha8Rng::seed_from_u64(!options.seed);
@@ -208,7 +213,10 @@ impl<'a> Nemesis<'a> {
         let until_the_end = async {
             let bank = async {
                 match options.faults.contains(&FaultSet::Bank) {
-                    true => self.trouble_bank(banks, Dice(ChaCha8Rng::seed_from_u64(options.seed)), end).await,
+                    true => {
+                        self.trouble_bank(banks, Dice(ChaCha8Rng::seed_from_u64(options.seed)), end)
+                            .await
+                    }
                     false => Ok(()),
                 }
             };
