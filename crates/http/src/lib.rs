@@ -96,12 +96,13 @@ impl Api {
     /// Checks the token before it says anything about the path.
     fn route(&self, caller: &Caller, head: &Parts) -> Result<Route, Problem> {
         let route = Route::parse(&head.method, head.uri.path());
+        let scope = request::bearer_token(head)
+            .and_then(|token| (self.host.scope_of)(token).ok_or_else(Problem::invalid_token))
+            .inspect(|_| caller.note_valid_token());
         let Some(needed) = route.as_ref().map_or(Some(Scope::Read), Route::scope) else {
             return route;
         };
-        let token = request::bearer_token(head)?;
-        let scope = (self.host.scope_of)(token).ok_or_else(Problem::invalid_token)?;
-        caller.note_valid_token();
+        let scope = scope?;
         if scope < needed {
             let why = format!("this needs a token with the {needed} scope, and yours has {scope}");
             return Err(Problem::new(Code::Forbidden, why));

@@ -24,9 +24,11 @@ pub const SMALL_RUN_BYTES: u64 = if cfg!(test) { 256 } else { 1 << 20 };
 /// fewer bundles to search, and more rebuilding.
 const REBUILD_SHARE: u64 = 8;
 /// However small the cache, a full bundle mistakes only one absent key in eight. A shard has few.
-const SPILLED_PRECISION_MIN: u32 = if cfg!(test) { 8 } else { 26 };
+pub const SPILLED_PRECISION_MIN: u32 = if cfg!(test) { 8 } else { 26 };
 /// Blocks are fetched ahead for a bundle that mistakes one absent key in 2 to this power, or more.
 const PREFETCH_MARGIN_BITS: u32 = 8;
+/// Bounds what one lookup reads. The block index then takes a byte for every 50 IDs.
+const STRIDE_MAX: u64 = 8;
 /// About what a block takes in its file.
 const STORED_BLOCK_BYTES: u64 = if cfg!(test) { 128 } else { 4 << 10 };
 
@@ -55,7 +57,7 @@ pub struct Footprint {
     rows: u64,
     runs: usize,
     blocks: u64,
-    is_spilled: bool,
+    pub is_spilled: bool,
 }
 
 impl Footprint {
@@ -68,13 +70,13 @@ impl Footprint {
     /// The length of its locator's prefixes, if it keeps one, and the stride of its block index.
     ///
     /// With fewer prefixes than rows, a locator rules out little. Past that point it is dropped, and
-    /// the block index is halved for each further bit.
+    /// the block index is halved for each of the next few bits.
     fn plan(self, precision: u32) -> (Option<u32>, u64) {
         let row_bits = self.rows.next_power_of_two().ilog2();
         match row_bits.saturating_sub(precision) {
             _ if self.is_spilled => (Some(precision.max(SPILLED_PRECISION_MIN)), 1),
             0 => (Some(precision), 1),
-            lacking => (None, 1 << (lacking - 1)),
+            lacking => (None, STRIDE_MAX.min(1 << (lacking - 1))),
         }
     }
 

@@ -15,7 +15,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::{Mutex, MutexGuard};
 use twinrun_proto::disk::Table;
 
-use super::bundle::{Bundle, Footprint};
+use super::bundle::{Bundle, Footprint, SPILLED_PRECISION_MIN};
 use super::layers::{Layers, is_resident};
 use super::locator::PREFIX_BITS_MAX;
 
@@ -98,6 +98,14 @@ impl IndexCache {
 }
 
 fn precision_within(bytes: u64, footprints: &[Footprint]) -> u32 {
-    let fits = |bits: &u32| footprints.iter().map(|it| it.bytes_at(*bits)).sum::<u64>() <= bytes;
+    let fits = |&bits: &u32| {
+        let of = |is_spilled| {
+            let alike = footprints.iter().filter(|it| it.is_spilled == is_spilled);
+            alike.map(|it| it.bytes_at(bits)).sum::<u64>()
+        };
+        // Spilled runs have a floor. If that fills the cache, the rest must not be left with nothing.
+        let is_at_floor = bits <= SPILLED_PRECISION_MIN;
+        of(false) + of(true).min(if is_at_floor { bytes / 2 } else { u64::MAX }) <= bytes
+    };
     (1..=PREFIX_BITS_MAX).rev().find(fits).unwrap_or(1)
 }

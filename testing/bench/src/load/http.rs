@@ -80,11 +80,10 @@ impl Http {
         let key = operation.key.hyphenated().encode_lower(&mut key);
         let post = Post { handler: operation.kind.name(), key, body: &body };
         let post = (operation.kind != Kind::Read).then_some(post);
-        let (first, mut now) = (rand::random_range(0..self.keepers.len()), Instant::now());
-        let deadline = now + WAIT;
+        let (first, deadline) = (rand::random_range(0..self.keepers.len()), Instant::now() + WAIT);
         for tried in 0.. {
-            let sending = self.send(first + tried, &name, post);
-            if let Ok(Ok(answer)) = timeout_at(deadline.min(now + TRY), sending).await {
+            let sending = self.send_within(TRY, first + tried, &name, post);
+            if let Ok(Ok(answer)) = timeout_at(deadline, sending).await {
                 match read(operation.kind, &answer) {
                     Reply::InDoubt(_) => {}
                     // An earlier try may have started it, whatever this one did not.
@@ -93,8 +92,7 @@ impl Http {
                 }
             }
             sleep(PAUSE).await;
-            now = Instant::now();
-            if now >= deadline {
+            if Instant::now() >= deadline {
                 break;
             }
         }
@@ -108,6 +106,18 @@ impl Http {
         account: &str,
         post: Option<Post<'_>>,
     ) -> anyhow::Result<Answer> {
+        self.send_within(Duration::MAX, keeper, account, post).await
+    }
+
+    /// The wait for a connection is not part of `time`. Otherwise, behind a backlog, every request
+    /// would run out just after it was sent, and close its connection.
+    async fn send_within(
+        &self,
+        time: Duration,
+        keeper: usize,
+        account: &str,
+        post: Option<Post<'_>>,
+    ) -> anyhow::Result<Answer> {
         let (web, connections) = &self.keepers[keeper % self.keepers.len()];
         let path = ["/v1/entities/account/", account, "/", post.map_or("", |post| post.handler)];
         let request = match post {
@@ -117,7 +127,7 @@ impl Http {
             }
         };
         let _connection = connections.acquire().await;
-        web.send(&request).await
+        timeout(time, web.send(&request)).await?
     }
 }
 
