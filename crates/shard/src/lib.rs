@@ -6,6 +6,8 @@
 //! uncommitted, or that only its own machine computed.
 
 mod apply;
+#[cfg(test)]
+mod cost;
 pub mod directory;
 mod effects;
 pub mod entry;
