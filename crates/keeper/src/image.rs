@@ -63,7 +63,7 @@ impl Content {
             Table::State => {
                 let entity = str::from_utf8(key).ok().and_then(|name| name.parse().ok());
                 let entity = entity.ok_or_else(|| damaged("names no entity"))?;
-                let (record, _) = twinrun_shard::decode_state(&entity, value)?;
+                let record = twinrun_shard::decode_state(&entity, value)?;
                 Ok(Self::Entity(entity, record))
             }
             Table::Ids => {

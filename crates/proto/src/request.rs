@@ -122,22 +122,51 @@ pub struct Record {
 
 impl Record {
     pub fn new(entity: &Entity, version: u64, schema: u32, at: Timestamp, value: Bytes) -> Self {
-        let seal = Self::seal(entity, version, schema, at, &value);
-        Self { version, schema, at, value, seal }
+        let mut record = Self { version, schema, at, value, seal: Seal::default() };
+        record.seal = record.borrow().due_seal(Seal::of_bytes(entity.as_str().as_bytes()));
+        record
     }
 
     pub fn is_intact(&self, entity: &Entity) -> bool {
-        self.seal == Self::seal(entity, self.version, self.schema, self.at, &self.value)
+        self.borrow().is_intact(Seal::of_bytes(entity.as_str().as_bytes()))
     }
 
-    /// The value is hashed where it lies, as it may be large.
-    fn seal(entity: &Entity, version: u64, schema: u32, at: Timestamp, value: &[u8]) -> Seal {
-        let (entity, value) = (Seal::of_bytes(entity.as_str().as_bytes()), Seal::of_bytes(value));
-        Seal::of_words([entity.0, version, schema.into(), at.0, value.0])
+    fn borrow(&self) -> RecordRef<'_> {
+        let Self { version, schema, at, ref value, seal } = *self;
+        RecordRef { version, schema, at, value, seal }
     }
 
     /// The seal of a turn's input. An entity that was never written has the default seal.
     pub fn seal_of(record: Option<&Self>) -> Seal {
         record.map(|record| record.seal).unwrap_or_default()
+    }
+}
+
+/// A [`Record`] that borrows from its encoding.
+#[derive(Clone, Copy, Deserialize)]
+pub struct RecordRef<'a> {
+    pub version: u64,
+    pub schema: u32,
+    pub at: Timestamp,
+    pub value: &'a [u8],
+    pub seal: Seal,
+}
+
+impl RecordRef<'_> {
+    /// `entity` is the seal of the bytes of the entity's name.
+    #[inline]
+    pub fn is_intact(&self, entity: Seal) -> bool {
+        self.seal == self.due_seal(entity)
+    }
+
+    pub fn to_record(self) -> Record {
+        let Self { version, schema, at, value, seal } = self;
+        Record { version, schema, at, value: Bytes::copy_from_slice(value), seal }
+    }
+
+    #[inline]
+    fn due_seal(&self, entity: Seal) -> Seal {
+        let value = Seal::of_bytes(self.value);
+        Seal::of_words([entity.0, self.version, self.schema.into(), self.at.0, value.0])
     }
 }

@@ -146,7 +146,7 @@ impl<'a> Applying<'a> {
                 return Err(Halt::Void("a question about another shard's entity"));
             }
             Item::Read { entity, nonce } => {
-                let record = self.tables.record(&entity)?.row;
+                let record = self.tables.record(&entity)?;
                 self.answer(Answer::Reading(Reading { entity, nonce, record }));
             }
             Item::Recall { entity, id, nonce } => match self.tables.conclusion(&entity, id)? {

@@ -7,18 +7,18 @@
 
 use std::collections::HashMap;
 
-use twinrun_proto::disk::{Disk, LogEntry};
+use twinrun_proto::disk::{Disk, LogId};
 use twinrun_proto::fault::Faults;
 use twinrun_proto::outcome::{Commit, Ending, Outgoing};
-use twinrun_proto::proof::{Place, Proof, Proven, Statement, Verdict};
+use twinrun_proto::proof::{Agreement, Place, Proof, Proven, Statement};
 use twinrun_proto::request::{Record, Subject};
 use twinrun_proto::{Entity, NodeId, Seal, Timestamp};
 use twinrun_storage::Storage;
 
-use crate::entry::{Agreement, Entry, Item, Turn};
+use crate::entry::{Entry, Item, Turn};
 use crate::rig::{self, SHAPE, SHARD};
 use crate::sends::{Receiving, Sending};
-use crate::{Head, Machine, Said};
+use crate::{Applied, Head, Machine, Said};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -41,35 +41,43 @@ fn transfers() {
     let log = lead(&mut machine());
     follow(&mut machine(), &log);
     let commits = (2 * ENTRIES - 1) * TRANSFERS;
-    let bytes = log.iter().map(|entry| entry.data.len() as u64).sum::<u64>();
+    let bytes = log.iter().map(|(data, _)| data.len() as u64).sum::<u64>();
     println!("{commits} commits, with {} bytes of log each", bytes / commits);
 }
 
 #[inline(never)]
-fn follow(machine: &mut Machine, log: &[LogEntry]) {
-    for entry in log {
-        assert_eq!(machine.apply(entry, false).unwrap().voided, 0);
+fn follow(machine: &mut Machine, log: &[(Vec<u8>, Agreement)]) {
+    for (data, agreement) in log {
+        assert_eq!(apply(machine, data, false).voided, 0);
+        machine.agree(*agreement).unwrap().unwrap();
     }
 }
 
-fn lead(machine: &mut Machine) -> Vec<LogEntry> {
+fn apply<'a>(machine: &'a mut Machine, data: &[u8], is_leader: bool) -> &'a Applied {
+    let id = LogId { term: 1, index: machine.applied() + 1 };
+    machine.apply((id, Seal::of_bytes(data)), data, is_leader).unwrap()
+}
+
+fn lead(machine: &mut Machine) -> Vec<(Vec<u8>, Agreement)> {
     let (mut ledger, mut log, mut items) = (Ledger::default(), Vec::new(), Vec::new());
     let mut credits = Vec::new();
     for index in 1..=ENTRIES {
         let mut turns: Vec<_> = credits.drain(..).map(|it| ledger.turn(&it, None)).collect();
         for n in index * TRANSFERS..(index + 1) * TRANSFERS {
-            let account = |salt| rig::account(&format!("acct-{}", Seal::of(&(n, salt)).0 % ACCOUNTS));
+            let account =
+                |salt| rig::account(&format!("acct-{}", Seal::of(&(n, salt)).0 % ACCOUNTS));
             let subject = rig::request(&account(0), &format!("{:?}", Seal::of(&n))).subject;
             turns.push(ledger.turn(&subject, Some(account(1))));
         }
         items.push(Item::Turns { witnesses: rig::witnesses(), turns });
-        let (agreement, place) = (machine.head().agreement(), Place { shard: SHARD, term: 1, index });
-        let entry = Entry { at: Timestamp(index), agreement, items: std::mem::take(&mut items) };
-        log.push(LogEntry { index, term: 1, data: entry.encode(place, 0).into() });
-
-        let prove = |seal| Proof { place, verdicts: [1, 2].map(|it| Verdict::new(NodeId(it), place, seal)) };
-        let digest = machine.apply(&log[log.len() - 1], true).unwrap().digest();
-        for said in machine.agree(Agreement { digest, proof: prove(digest) }).unwrap().unwrap().said {
+        let mut data = Vec::new();
+        Entry { items: std::mem::take(&mut items), ..Entry::default() }.encode_into(&mut data);
+        let prove =
+            |seal| Proof::of(Place { shard: SHARD, term: 1, index }, [1, 2].map(NodeId), seal);
+        let digest = apply(machine, &data, true).digest();
+        let agreement = Agreement { digest, proof: prove(digest) };
+        log.push((data, agreement));
+        for said in machine.agree(agreement).unwrap().unwrap().said {
             match said {
                 Said::Batch(statement) => {
                     let sends = statement.sends().map(Result::unwrap);

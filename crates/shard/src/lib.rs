@@ -13,6 +13,7 @@ mod effects;
 pub mod entry;
 mod head;
 pub mod history;
+mod in_place;
 pub mod migration;
 mod overlay;
 mod rejections;

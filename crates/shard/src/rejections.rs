@@ -23,7 +23,7 @@ impl Applying<'_> {
         evidence: &Disagreement,
     ) -> Result<(), Halt> {
         let mut admitted = self.admit(candidate.subject.id(), candidate)?;
-        let input = admitted.input(&self.tables.record(&admitted.subject.entity)?);
+        let input = admitted.input(&self.tables.state(&admitted.subject.entity)?);
         ensure(evidence.holds(&admitted.subject, input), "no two copies attest a divergence")?;
         ensure(evidence.copies.iter().all(|copy| crew.contains(&copy.by)), "another crew's word")?;
 
@@ -57,7 +57,7 @@ impl Applying<'_> {
         time: WitnessedTime,
     ) -> Result<(), Halt> {
         let admitted = self.admit(turn.candidate.subject.id(), turn.candidate)?;
-        let state = self.tables.record(&admitted.subject.entity)?;
+        let state = self.tables.state(&admitted.subject.entity)?;
         self.check_crew(witnesses, &admitted, &state, &turn.outcome, turn.attestations)?;
         let ending = codec::decode::<Outcome>(&turn.outcome).map(|outcome| outcome.ending);
         let is_unfinished = matches!(

@@ -65,7 +65,7 @@ impl Rig {
     }
 
     pub fn record(&mut self, entity: &Entity) -> Option<Record> {
-        self.machine.tables.record(entity).unwrap().row
+        self.machine.tables.record(entity).unwrap()
     }
 
     /// A commit of the entity's next version, which does nothing else.

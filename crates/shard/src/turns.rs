@@ -2,17 +2,19 @@
 //!
 //! Every check comes before the first write, so that a void item changes nothing.
 
+use bytes::Bytes;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::{EffectKey, Ruling};
-use twinrun_proto::outcome::{Commit, Crew, Ending, Execution, Outcome, input_seal};
+use twinrun_proto::outcome::{Crew, Ending, Execution, Outcome, input_seal};
 
 use twinrun_proto::proof::{Concluded, Conclusion, End};
-use twinrun_proto::request::{Purpose, Record, Subject};
+use twinrun_proto::request::{Purpose, Subject};
 use twinrun_proto::{InvocationId, Name, Seal, codec};
 
 use super::apply::{Applying, Halt, ensure};
 use super::entry::{Candidate, Turn, Witnesses};
 use super::history;
+use super::in_place::{CommitRef, Rest};
 use super::rows::{Hold, Stage, StrikesKey};
 use super::sends::Received;
 use super::tables::State;
@@ -38,7 +40,7 @@ impl Admitted {
     /// The input seal that its copies attest.
     pub fn input(&self, state: &State) -> Seal {
         let resumed_on = self.suspended().map(|suspended| &suspended.tape);
-        input_seal(Record::seal_of(state.row.as_ref()), resumed_on)
+        input_seal(state.seal, resumed_on)
     }
 }
 
@@ -52,16 +54,18 @@ impl Applying<'_> {
         let Witnesses { build, crew, .. } = witnesses;
         let admitted = &self.admit(id, turn.candidate)?;
         ensure(!admitted.is_blocked(), "the entity is held by another invocation")?;
-        let state = self.tables.record(&admitted.subject.entity)?;
-        self.check_crew(witnesses, admitted, &state, &turn.outcome, turn.attestations)?;
+        let state = &mut self.tables.state(&admitted.subject.entity)?;
+        self.check_crew(witnesses, admitted, state, &turn.outcome, turn.attestations)?;
 
-        let outcome: Outcome =
-            codec::decode(&turn.outcome).map_err(|_| Halt::Void("a malformed outcome"))?;
         if self.is_called_off(&admitted.subject)? {
             return Ok(self.conclude(admitted, None)?);
         }
+        if let Some(commit) = CommitRef::of(&turn.outcome) {
+            return self.commit(admitted, state, commit, crew);
+        }
+        let outcome: Outcome =
+            codec::decode(&turn.outcome).map_err(|_| Halt::Void("a malformed outcome"))?;
         match outcome.ending {
-            Ending::Commit(commit) => self.commit(admitted, &state, commit, crew),
             Ending::Decline { reason } => Ok(self.reject(admitted, End::Declined { reason })?),
             Ending::Fail { message } => Ok(self.reject(admitted, End::Failed { message })?),
             Ending::Rule(ruling) => self.rule(admitted, ruling),
@@ -110,35 +114,37 @@ impl Applying<'_> {
     fn commit(
         &mut self,
         admitted: &Admitted,
-        state: &State,
-        commit: Commit,
+        state: &mut State,
+        CommitRef { record, encoded_record, rest }: CommitRef,
         crew: &Crew,
     ) -> Result<(), Halt> {
-        let Commit { record, handler, events, result, sends, effects, findings } = commit;
-        let (version, at) = (record.version, record.at);
-        let entity = &admitted.subject.entity;
-        ensure(record.is_intact(entity), "the new record fails its seal")?;
-        ensure(
-            version == state.row.as_ref().map_or(1, |old| old.version + 1),
-            "a version out of turn",
-        )?;
+        let Rest { handler, events, result, sends, effects, findings, .. } = rest;
+        let (entity, version, at) = (&admitted.subject.entity, record.version, record.at);
+        ensure(record.is_intact(state.name), "the new record fails its seal")?;
+        ensure(version == state.version + 1, "a version out of turn")?;
+        let cause = admitted.cause().map(Name::as_str);
         let past = history::Commit {
             entity: entity.as_str(),
             version,
             at,
-            handler: &handler,
-            cause: admitted.cause().map(Name::as_str),
-            events: &events,
-            links: state.links.clone(),
+            handler,
+            cause,
+            events,
+            links: (),
         };
-        let links = self.history.append(self.tables, past)?;
-        self.tables.replace_state(entity, state, &record, &links);
+        self.history.append(self.tables, past, &mut state.links)?;
+        self.tables.replace_state(entity, state, encoded_record);
 
         let undelayed = self.commit_sends(admitted, sends, at)?;
         for effect in effects {
             self.issue(admitted, effect, Stage::Open)?;
         }
         self.apply_findings(admitted, &findings)?;
+        // A send that commits leaves no conclusion.
+        if admitted.send.is_some() {
+            return Ok(self.conclude(admitted, None)?);
+        }
+        let result = Bytes::copy_from_slice(result);
         let copies = crew.iter().map(|member| member.node).collect();
         let end = End::Committed { result, version, copies, sends: undelayed };
         Ok(self.conclude(admitted, Some((end, Vec::new())))?)

@@ -346,7 +346,7 @@ impl Queues {
             StepSpec { request: request.clone(), tape: tape.map(Box::new), resumed: is_resumed }
         };
         let steps = ids.iter().enumerate().map(step).collect();
-        let run = Run { record: tables.record(entity)?.row, steps };
+        let run = Run { record: tables.record(entity)?, steps };
         let past = Past { build, ..first.past.clone() };
         let ticket = self.open.take_ticket();
         scheduler.run(Job { ticket, run, past, recorders });

@@ -50,7 +50,7 @@ pub type Links = SmallVec<[PageId; 4]>;
 
 /// One commit, as it lies in a page.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Commit<'a> {
+pub struct Commit<'a, L = Links> {
     pub entity: &'a str,
     pub version: u64,
     pub at: Timestamp,
@@ -61,7 +61,7 @@ pub struct Commit<'a> {
     #[serde(with = "bytes_in_place")]
     pub events: &'a [u8],
     /// As they were before this commit, for as many levels as it is on.
-    pub links: Links,
+    pub links: L,
 }
 
 /// The page that is being filled. It is a row of the book until it is full.
@@ -84,18 +84,26 @@ impl Writer {
         Self { shard, open: None }
     }
 
-    /// `commit.links` are those of the entity's state row. Returns the ones that replace them.
-    pub fn append(&mut self, tables: &mut Tables, mut commit: Commit) -> Result<Links, Damaged> {
+    /// `links` are those of the entity's state row, and are moved on to this commit.
+    pub fn append(
+        &mut self,
+        tables: &mut Tables,
+        commit: Commit<()>,
+        links: &mut Links,
+    ) -> Result<(), Damaged> {
         let page = self.open_page(tables)?;
         let levels = 1 + (commit.version.trailing_zeros() / LEVEL_BITS) as usize;
-        let mut links = Links::from_elem(page.id, levels);
-        links.extend_from_slice(commit.links.get(levels..).unwrap_or_default());
-        commit.links.truncate(levels);
-        codec::encode_into(&commit, &mut page.commits);
+        codec::encode_into(&(commit, &links[..levels.min(links.len())]), &mut page.commits);
+        for level in 0..levels {
+            match links.get_mut(level) {
+                Some(link) => *link = page.id,
+                None => links.push(page.id),
+            }
+        }
         if page.commits.len() >= PAGE_BYTES {
             self.close_page(tables)?;
         }
-        Ok(links)
+        Ok(())
     }
 
     /// Moves the open page to the history's table, unless it is empty.

@@ -19,8 +19,8 @@ pub struct Position {
 
 /// The entity's latest commit, unless that is older than the history.
 pub fn newest(tables: &mut Tables, entity: &Entity) -> Result<Option<Position>, Damaged> {
-    let state = tables.record(entity)?;
-    Ok(state.row.and_then(|record| follow(record.version, &state.links, 0)))
+    let state = tables.state(entity)?;
+    Ok(follow(state.version, &state.links, 0))
 }
 
 /// The entity's latest commit that was made before `time`. Its commits' times never go back.
@@ -29,9 +29,9 @@ pub fn before(
     entity: &Entity,
     time: Timestamp,
 ) -> Result<Option<Position>, Damaged> {
-    let state = tables.record(entity)?;
+    let state = tables.state(entity)?;
     // Every commit after `version` is too late, and `links` lead to the rest.
-    let (mut version, mut links) = (state.row.map_or(0, |record| record.version), state.links);
+    let (mut version, mut links) = (state.version, state.links);
     let mut level = links.len().saturating_sub(1);
     while let Some(position) = follow(version, &links, level) {
         let mut found = None;
