@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use twinrun_proto::fault::Faults;
+use twinrun_proto::version::Versions;
 use twinrun_proto::{Incarnation, NodeId};
 
 #[derive(Clone)]
@@ -11,6 +12,7 @@ pub struct Config {
     pub lane: u16,
     pub router: crate::Router,
     pub bookings: crate::Bookings,
+    pub versions: Versions,
     pub incarnation: Incarnation,
     /// Seeds nonces and the random draws of handlers. It must be secret, and new at each start.
     pub seed: [u8; 32],

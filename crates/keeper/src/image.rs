@@ -127,7 +127,7 @@ fn log_after(
 ) -> Vec<LogWrite> {
     let term = last.term + 1;
     let append = |(index, items)| {
-        let write = |data: &mut _| Entry { at, items }.encode_into(data);
+        let write = |data: &mut _| Entry { at, items, ..Entry::default() }.encode_into(data);
         let place = Place { shard, term, index };
         LogWrite::Append(vec![twinrun_replication::entry::build(
             place,

@@ -9,17 +9,18 @@ use twinrun_proto::incident::Incident;
 use twinrun_proto::outcome::{AttemptId, Crew};
 use twinrun_proto::request::{Request, Subject};
 use twinrun_proto::time::WitnessedTime;
+use twinrun_proto::version::Version;
 use twinrun_proto::view::{Change, View};
 use twinrun_proto::{BuildId, Entity, InvocationId, Name, Seal, Timestamp, codec};
 
 use super::rows::TimerKey;
 use super::sends::{Receiving, Sending};
 
-/// The first byte of every entry.
-const FORMAT: u8 = 2;
-
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Entry {
+    /// The cluster's version, as the leader knew it. It comes first in every format, and says which
+    /// items may follow and how they are applied.
+    pub version: Version,
     /// The leader's clock. It dates rows for operators, and decides nothing.
     pub at: Timestamp,
     pub items: Vec<Item>,
@@ -158,10 +159,14 @@ pub enum Decoded {
 }
 
 impl Entry {
-    /// Appends the format and the content. The log adds the seal.
+    /// The log adds the seal.
     pub fn encode_into(&self, data: &mut Vec<u8>) {
-        data.push(FORMAT);
         codec::encode_into(self, data);
+    }
+
+    /// Reads nothing else, so it works on an entry of a newer build too.
+    pub fn version_of(content: &[u8]) -> Option<Version> {
+        postcard::from_bytes(content).ok()
     }
 
     pub fn decode(index: u64, content: &[u8]) -> Result<Decoded, Damaged> {
@@ -170,10 +175,7 @@ impl Entry {
             // The release began each term with an empty entry.
             [] => Ok(Decoded::Released(Default::default())),
             [twinrun_released::FORMAT, rest @ ..] => codec::decode(rest).map(Decoded::Released),
-            [FORMAT, rest @ ..] => codec::decode(rest).map(Decoded::Current),
-            [format, ..] => {
-                return Err(damaged(format!("format {format} is newer than this program")));
-            }
+            _ => codec::decode(content).map(Decoded::Current),
         };
         decoded.map_err(|error| damaged(error.to_string()))
     }

@@ -45,7 +45,7 @@ impl Rig {
     pub fn propose(&mut self, items: Vec<Item>) -> &Applied {
         let (term, index) = (1, self.machine.applied() + 1);
         let mut data = Vec::new();
-        Entry { at: self.now, items }.encode_into(&mut data);
+        Entry { at: self.now, items, ..Entry::default() }.encode_into(&mut data);
         self.machine.apply((LogId { term, index }, Seal::of_bytes(&data)), &data, true).unwrap()
     }
 

@@ -33,6 +33,7 @@ mod scale;
 mod splits;
 mod timing;
 mod trouble;
+mod upgrades;
 mod verbs;
 mod workload;
 mod world;

@@ -36,6 +36,8 @@ struct Nemesis<'a> {
     suspect: Host,
     /// Its harm may lie unnoticed, so no other keeper can take its place.
     suspect_is_fixed: bool,
+    /// From then on, an old build runs only by mistake and for a while.
+    is_finishing_upgrade: bool,
     bad_worker: Host,
     bad_clock: Host,
     /// Each keeper's disk at some earlier time.
@@ -55,6 +57,7 @@ pub(crate) fn torment(cluster: &mut Cluster) {
         undos,
         suspect,
         suspect_is_fixed: false,
+        is_finishing_upgrade: false,
         bad_worker,
         bad_clock,
         backups,
@@ -164,6 +167,7 @@ impl Nemesis<'_> {
             }
             Trouble::WorkerCrash => self.crash(worker),
             Trouble::WorkerPause => self.pause(worker),
+            Trouble::Upgrade => self.upgrade(node),
             Trouble::Deployment => self.deploy(),
             Trouble::Scribbling => {
                 let host =
@@ -296,6 +300,28 @@ impl Nemesis<'_> {
             if self.cluster.world.happens(0.6) {
                 self.cluster.drain(worker);
                 self.later(move |it| it.deploy(worker, build));
+            }
+        }
+    }
+
+    fn upgrade(&mut self, node: Host) {
+        if self.is_finishing_upgrade {
+            self.cluster.install(node, false);
+            self.later(move |it| it.install(node, true));
+        } else if self.cluster.world.happens(0.7) {
+            let is_next = self.pick(&[true, true, false]);
+            self.cluster.install(node, is_next);
+        } else {
+            for node in self.cluster.nodes() {
+                self.cluster.install(node, true);
+                let rest = self.span() / 4;
+                self.cluster.load(1, Duration::ZERO, rest);
+                self.pass(rest);
+            }
+            self.is_finishing_upgrade = self.cluster.world.happens(0.6);
+            if self.is_finishing_upgrade {
+                self.pass(SECOND);
+                self.cluster.finish_upgrade();
             }
         }
     }

@@ -29,6 +29,8 @@ troubles! {
     WorkerPause,
     /// Some workers drain, and restart with a new build.
     Deployment,
+    /// Nodes restart with the next version or the old one again, and the upgrade may be finished.
+    Upgrade,
     Isolation,
     /// Between two random sets of hosts, one way or both.
     Partition,

@@ -68,12 +68,9 @@ impl Cluster {
         match self.keepers.get_mut(host.index()) {
             Some(keeper) => {
                 keeper.start(&mut self.world, &self.plan, &self.founding);
-                let name = self.name(host).clone();
-                self.change(Change::Join(node(
-                    name.clone(),
-                    Role::Keeper,
-                    self.plan.machine_of_keeper(&name),
-                )));
+                let (versions, name) = (keeper.versions, self.name(host).clone());
+                let node = node(name.clone(), Role::Keeper, self.plan.machine_of_keeper(&name));
+                self.change(Change::Join(twinrun_proto::view::Node { versions, ..node }));
             }
             None => self.start_worker(host),
         }
@@ -280,7 +277,7 @@ impl Cluster {
         }
     }
 
-    fn name(&self, host: Host) -> &Name {
+    pub(crate) fn name(&self, host: Host) -> &Name {
         &self.world.process(host).name
     }
 

@@ -16,9 +16,10 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use rand::Rng;
 use twinrun_proto::client::Leadership;
-use twinrun_proto::disk::{Damaged, LogEntry};
+use twinrun_proto::disk::{Damaged, LogEntry, LogId};
 use twinrun_proto::fault::FaultKind;
 use twinrun_proto::proof::{Agreement, Proof};
+use twinrun_proto::version::Versions;
 use twinrun_proto::view::Placement;
 use twinrun_proto::{Moment, NodeId, Seal, ShardId, limits};
 use twinrun_replication::{Action, Checkpoint, Host, Log, Membership, Replicator, entry};
@@ -53,6 +54,8 @@ pub struct Replica {
     upkeep: Upkeep,
     /// The store is wrong or missing, and is neither applied to nor served.
     is_damaged: bool,
+    /// An entry of a newer version. It is sound, so the replica keeps all that it has.
+    stopped_at: Option<LogId>,
     import: Option<Import>,
     /// How many rebuilds have followed each other closely, and when the last one ended.
     rebuilds: (u32, Moment),
@@ -85,6 +88,7 @@ impl Replica {
             machine: new_machine(cx, shard, opened.store, head),
             leader: None,
             upkeep: Upkeep::new(cx, head.index()),
+            stopped_at: None,
             import: None,
             rebuilds: Default::default(),
             feeds: BTreeMap::new(),
@@ -216,6 +220,7 @@ impl Replica {
             }
             for (mut entry, size) in leader.take_entries() {
                 entry.at = cx.wall();
+                entry.version = cx.view.protocol.min(cx.config.versions.newest);
                 let agreement = self.machine.head().agreement();
                 self.replicator.propose(agreement, size, |data| entry.encode_into(data));
             }
@@ -255,6 +260,13 @@ impl Replica {
         let (entries, mut voided) = (self.replicator.log().read(from, APPLY_BYTES, &read), 0);
         let mut damaged = entries.is_err().then_some(from);
         for logged in &entries.unwrap_or_default() {
+            if is_of_a_newer_version(shard, logged, cx.config.versions) {
+                tracing::error!(%shard, "a replica stops at an entry of a newer version");
+                self.stopped_at = Some(entry::id(logged));
+                self.replicator.relinquish(&self.host(cx));
+                self.act(cx);
+                break;
+            }
             match self.apply(logged) {
                 Ok(count) => voided += count,
                 // An entry is hashed once, as it arrives, and may have been damaged in memory since.
@@ -414,7 +426,7 @@ impl Replica {
     }
 
     fn host(&self, cx: &Context) -> Host {
-        let health = cx.fitness.health(cx.now.moment, cx.is_fit(), self.is_copying());
+        let health = cx.fitness.health(cx.now.moment, cx.is_fit(), !self.can_apply());
         Host { now: cx.now.moment, resumed_at: cx.resumed_at, health }
     }
 
@@ -423,8 +435,23 @@ impl Replica {
     }
 
     fn has_entries_to_apply(&self) -> bool {
-        !self.is_copying() && self.machine.applied() < self.replicator.log().last().index
+        self.can_apply() && self.machine.applied() < self.replicator.log().last().index
     }
+
+    fn can_apply(&self) -> bool {
+        !self.is_copying() && !self.needs_newer_build()
+    }
+
+    /// Unless that entry has since been replaced.
+    fn needs_newer_build(&self) -> bool {
+        let is_next = |id: LogId| id.index == self.machine.applied() + 1;
+        self.stopped_at.is_some_and(|id| is_next(id) && self.replicator.log().holds(id))
+    }
+}
+
+fn is_of_a_newer_version(shard: ShardId, logged: &LogEntry, ours: Versions) -> bool {
+    let version = entry::parse(logged).and_then(|parts| Entry::version_of(parts.payload));
+    version.is_some_and(|it| it > ours.newest) && entry::is_sealed(shard, logged)
 }
 
 /// Gives the state machine the agreement in an entry's header, and then its payload.

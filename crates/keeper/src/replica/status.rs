@@ -19,7 +19,7 @@ impl Replica {
 
     /// Whether it votes in a group that has a leader, and has a store to give verdicts from.
     pub fn is_voting(&self, now: Moment) -> bool {
-        self.replicator.standing(now) == Standing::Voter && !self.is_copying()
+        self.replicator.standing(now) == Standing::Voter && self.can_apply()
     }
 
     /// Whether the shard is moving to or from this keeper, and does not count on it meanwhile.
@@ -80,6 +80,9 @@ impl Replica {
         let source = self.import.as_ref().and_then(|import| import.source());
         Some(match (self.replicator.standing(now), source) {
             _ if self.leader.is_some() => return None,
+            _ if self.needs_newer_build() => {
+                "its log is of a newer version: run a newer build".into()
+            }
             (Standing::Fenced, _) => "another disk has replaced this one: stop this process".into(),
             // It lacks nothing, and may only be cut off.
             (Standing::Leaderless(_), None) if self.replicator.is_voter() => return None,

@@ -50,6 +50,7 @@ impl<'a> Driver<'a> {
             lane: number,
             router: shared.inboxes.router.clone(),
             bookings: shared.bookings.clone(),
+            versions: node.versions(),
             incarnation: node.incarnation(),
             seed: rand::random(),
             faults: node.faults().clone(),

@@ -8,6 +8,7 @@ use std::time::Duration;
 use rand::Rng;
 use twinrun_keeper::{ClientId, Config, Input, Lane, Output, Router};
 use twinrun_proto::fault::{FaultKind, Faults};
+use twinrun_proto::version::Versions;
 use twinrun_proto::view::View;
 use twinrun_proto::{Incarnation, Moment};
 
@@ -21,6 +22,8 @@ pub struct Keeper {
     pub host: Host,
     pub drive: SharedDrive,
     pub faults: Faults,
+    /// Of the build that it starts with.
+    pub versions: Versions,
     /// Whether its rows or its messages were ever made wrong.
     pub was_corrupt: bool,
     /// Empty while the process is down.
@@ -42,6 +45,7 @@ impl Keeper {
             host,
             drive,
             faults,
+            versions: Versions::OF_THIS_BUILD,
             was_corrupt,
             threads,
             router: Router::new(1),
@@ -61,7 +65,17 @@ impl Keeper {
             let (seed, faults, tuning) =
                 (world.dice.random(), self.faults.clone(), plan.tuning.clone());
             let router = self.router.clone();
-            let config = Config { node, lane, router, bookings, incarnation, seed, faults, tuning };
+            let config = Config {
+                node,
+                lane,
+                router,
+                bookings,
+                versions: self.versions,
+                incarnation,
+                seed,
+                faults,
+                tuning,
+            };
             let disk = Box::new(LaneDisk { drive: self.drive.clone(), lane });
             world.wake_at(self.host.port(lane), Moment(0));
             let lane = Lane::new(config, view.clone(), disk, world.clocks(self.host));

@@ -7,6 +7,7 @@ mod moves;
 mod sends;
 mod storms;
 mod stragglers;
+mod upgrades;
 
 use std::time::Duration;
 
