@@ -11,7 +11,7 @@ use prometheus::proto::{
 use serde::Serialize;
 use twinrun_client::Client;
 use twinrun_client::admin::{Backlog, sum_counters, sum_queues, word};
-use twinrun_proto::activity::{LATENCY_BOUNDS_US, Latency};
+use twinrun_proto::activity::{Activity, LATENCY_BOUNDS_US, Latency, STAGES};
 use twinrun_proto::admin::{Health, LaneStatus, ReplicaRole, ShardStatus};
 use twinrun_proto::view::View;
 use twinrun_proto::{Name, NodeId, ShardId};
@@ -171,24 +171,23 @@ impl Page {
     }
 
     fn latency(&mut self, lanes: &[LaneStatus]) {
-        let mut latency = Latency::default();
-        lanes.iter().for_each(|lane| latency.merge(&lane.activity.latency));
-        let mut so_far = 0;
-        let buckets = LATENCY_BOUNDS_US.iter().zip(latency.buckets).map(|(bound, count)| {
-            so_far += count;
-            let mut bucket = Bucket::default();
-            bucket.set_upper_bound(*bound as f64 / 1e6);
-            bucket.set_cumulative_count(so_far);
-            bucket
-        });
-        let mut histogram = Histogram::default();
-        histogram.set_bucket(buckets.collect());
-        histogram.set_sample_count(latency.buckets.iter().sum());
-        histogram.set_sample_sum(latency.sum_us as f64 / 1e6);
-        let mut metric = Metric::default();
-        metric.set_histogram(histogram);
+        let total = histogram(lanes, |activity| &activity.latency);
         let help = "From an invocation's arrival at its leader to its reply";
-        self.add("invocation_seconds", help, MetricType::HISTOGRAM, vec![metric]);
+        self.add("invocation_seconds", help, MetricType::HISTOGRAM, vec![total]);
+
+        let mut stages = Vec::new();
+        for (nth, stage) in STAGES.into_iter().enumerate() {
+            let calls = ("call", histogram(lanes, |activity| &activity.call_stages[nth]));
+            let sends = ("send", histogram(lanes, |activity| &activity.send_stages[nth]));
+            for (origin, mut metric) in [calls, sends] {
+                metric.set_label(
+                    [("origin", origin.into()), ("stage", stage.into())].map(label).into(),
+                );
+                stages.push(metric);
+            }
+        }
+        let help = "What invocations wait for at their leader: prelude, queue, crew and log";
+        self.add("stage_seconds", help, MetricType::HISTOGRAM, stages);
     }
 
     fn counter(&mut self, name: &str, help: &str, samples: impl IntoIterator<Item = Sample>) {
@@ -227,12 +226,6 @@ fn metrics<Labels: IntoIterator<Item = (&'static str, String)>>(
     samples: impl IntoIterator<Item = (Labels, u64)>,
     set: fn(&mut Metric, f64),
 ) -> Vec<Metric> {
-    let label = |(name, text): (&str, String)| {
-        let mut pair = LabelPair::default();
-        pair.set_name(name.into());
-        pair.set_value(text);
-        pair
-    };
     let metric = |(labels, value): (Labels, u64)| {
         let mut metric = Metric::default();
         metric.set_label(labels.into_iter().map(label).collect());
@@ -244,4 +237,31 @@ fn metrics<Labels: IntoIterator<Item = (&'static str, String)>>(
 
 fn state_label(state: impl Serialize) -> Option<(&'static str, String)> {
     Some(("state", word(&state)))
+}
+
+fn histogram(lanes: &[LaneStatus], pick: impl Fn(&Activity) -> &Latency) -> Metric {
+    let mut latency = Latency::default();
+    lanes.iter().for_each(|lane| latency.merge(pick(&lane.activity)));
+    let mut so_far = 0;
+    let buckets = LATENCY_BOUNDS_US.iter().zip(latency.buckets).map(|(bound, count)| {
+        so_far += count;
+        let mut bucket = Bucket::default();
+        bucket.set_upper_bound(*bound as f64 / 1e6);
+        bucket.set_cumulative_count(so_far);
+        bucket
+    });
+    let mut histogram = Histogram::default();
+    histogram.set_bucket(buckets.collect());
+    histogram.set_sample_count(latency.buckets.iter().sum());
+    histogram.set_sample_sum(latency.sum_us as f64 / 1e6);
+    let mut metric = Metric::default();
+    metric.set_histogram(histogram);
+    metric
+}
+
+fn label((name, text): (&str, String)) -> LabelPair {
+    let mut pair = LabelPair::default();
+    pair.set_name(name.into());
+    pair.set_value(text);
+    pair
 }

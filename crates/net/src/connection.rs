@@ -149,6 +149,9 @@ pub(crate) fn prepare(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
         .set_tcp_keepalive(&TcpKeepalive::new().with_time(SILENCE).with_interval(SILENCE / 5))?;
     #[cfg(target_os = "linux")]
     options.set_tcp_user_timeout(Some(SILENCE))?;
+    if let Ok(name) = std::env::var("TWINRUN_KNOB_CC") {
+        options.set_tcp_congestion(name.as_bytes())?;
+    }
     Ok(BufReader::with_capacity(SOCKET_BUFFER_BYTES, socket))
 }
 

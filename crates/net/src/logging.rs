@@ -14,6 +14,8 @@ pub fn init() {
         .with_env_var("TWINRUN_LOG")
         .from_env_lossy();
     let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
+    // A failed write would be reported with `eprintln!`, which panics when the logs' disk is full.
+    let logs = logs.log_internal_errors(false);
     let _ = if std::env::var("TWINRUN_LOG_FORMAT").is_ok_and(|format| format == "json") {
         logs.json().flatten_event(true).try_init()
     } else {

@@ -19,6 +19,10 @@ const HOT_SLOTS: usize = 32;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Activity {
     pub latency: Latency,
+    /// Where the time of clients' calls goes, by [`STAGES`],
+    pub call_stages: Stages,
+    /// and that of the sends which arrive here.
+    pub send_stages: Stages,
     /// The busiest entities of the last whole window, each with a lower bound on its invocations.
     pub hot: Vec<(Entity, u64)>,
     pub last_error: Option<LastError>,
@@ -40,7 +44,19 @@ pub struct Latency {
     pub sum_us: u64,
 }
 
+/// What an invocation waits for at its leader, in order: its prelude, its entity's turn, its crew, and
+/// the proof of its log entry.
+pub const STAGES: [&str; 4] = ["prelude", "queue", "crew", "log"];
+
+pub type Stages = [Latency; STAGES.len()];
+
 impl Latency {
+    fn record(&mut self, latency: Duration) {
+        let micros = u64::try_from(latency.as_micros()).unwrap_or(u64::MAX);
+        self.buckets[LATENCY_BOUNDS_US.partition_point(|bound| *bound < micros)] += 1;
+        self.sum_us = self.sum_us.saturating_add(micros);
+    }
+
     pub fn merge(&mut self, other: &Self) {
         self.sum_us = self.sum_us.saturating_add(other.sum_us);
         for (mine, theirs) in self.buckets.iter_mut().zip(other.buckets) {
@@ -59,10 +75,7 @@ pub struct Meter {
 
 impl Meter {
     pub fn record(&mut self, now: Moment, entity: &Entity, latency: Duration) {
-        let micros = u64::try_from(latency.as_micros()).unwrap_or(u64::MAX);
-        let Latency { buckets, sum_us } = &mut self.activity.latency;
-        buckets[LATENCY_BOUNDS_US.partition_point(|bound| *bound < micros)] += 1;
-        *sum_us = sum_us.saturating_add(micros);
+        self.activity.latency.record(latency);
 
         // Misra and Gries: an entity with more than one part in `HOT_SLOTS` always keeps a slot.
         self.turn_window(now);
@@ -82,6 +95,16 @@ impl Meter {
         let handler = format!("{}.{}", request.subject.entity.kind(), request.handler);
         let message = message[..message.floor_char_boundary(limits::MESSAGE_BYTES)].into();
         self.activity.last_error = Some(LastError { at, handler, message });
+    }
+
+    /// `began` has the start of each stage, and the last one ends `now`.
+    pub fn record_stages(&mut self, is_send: bool, began: [Moment; STAGES.len()], now: Moment) {
+        let Activity { call_stages, send_stages, .. } = &mut self.activity;
+        let stages = if is_send { send_stages } else { call_stages };
+        let ends = began.into_iter().skip(1).chain([now]);
+        for ((stage, start), end) in stages.iter_mut().zip(began).zip(ends) {
+            stage.record(end - start);
+        }
     }
 
     pub fn read(&mut self, now: Moment) -> Activity {

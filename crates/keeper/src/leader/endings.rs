@@ -173,6 +173,7 @@ impl Leader {
         Agreed { mut outcome, uncommitted, attestations }: Agreed,
     ) -> Result<(), Damaged> {
         let invocation = self.invocation(id);
+        invocation.agreed = cx.now.moment;
         cx.scheduler.note_agreed(&invocation.request);
         let mut request = None;
         match uncommitted.map(|ending| *ending) {

@@ -1,6 +1,7 @@
 //! An invocation that a leader has open.
 
 use smallvec::SmallVec;
+use twinrun_proto::activity::Meter;
 use twinrun_proto::outcome::Member;
 use twinrun_proto::request::{Purpose, Request};
 use twinrun_proto::stream::PendingSend;
@@ -20,6 +21,9 @@ pub struct Invocation {
     pub arrived: Moment,
     /// When it joined its entity's queue, which is after any prelude.
     pub queued: Moment,
+    /// When its last run was handed to the scheduler, and when the copies agreed on it.
+    pub started: Moment,
+    pub agreed: Moment,
     pub past: Past,
     /// The tape of its prelude, and who recorded that.
     pub prelude: Option<(Tape, Member)>,
@@ -70,6 +74,8 @@ impl Invocation {
             sender,
             arrived,
             queued: arrived,
+            started: arrived,
+            agreed: arrived,
             past: Past::default(),
             prelude: None,
             is_suspended: false,
@@ -77,6 +83,12 @@ impl Invocation {
             is_away: false,
             is_guess: false,
         }
+    }
+
+    /// Notes where its time went, once its end is proven.
+    pub fn record_stages(&self, meter: &mut Meter, now: Moment) {
+        let began = [self.arrived, self.queued, self.started, self.agreed];
+        meter.record_stages(self.sender.is_some(), began, now);
     }
 
     pub fn candidate(&self) -> Candidate {

@@ -29,6 +29,7 @@ mod timing;
 use std::collections::VecDeque;
 
 use rand::Rng;
+use twinrun_proto::activity::Meter;
 use twinrun_proto::client::{Leadership, Reply};
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::EffectKey;
@@ -306,6 +307,7 @@ impl Leader {
                 }
                 let caller =
                     invocation.askers.first().and_then(|(asker, _)| cx.callers.name(*asker));
+                invocation.record_stages(&mut cx.meter, cx.now.moment);
                 let askers = invocation.askers.iter().map(|(asker, _)| *asker).collect();
                 let entity = invocation.request.subject.entity;
                 self.splitter.note_invocation(&entity);
@@ -355,7 +357,7 @@ impl Leader {
 
     fn note(&mut self, cx: &mut Context, tables: &mut Tables, note: Note) -> Result<(), Damaged> {
         match note {
-            Note::Send(note) => self.note_send(cx.now.moment, tables, note)?,
+            Note::Send(note) => self.note_send(cx.now.moment, &mut cx.meter, tables, note)?,
             Note::TimerSet(due) => self.timers.note_set(due),
             Note::TimerFired => self.timers.note_fired(),
             Note::Wake(entity) => self.queues.wake(entity),
@@ -377,6 +379,7 @@ impl Leader {
     fn note_send(
         &mut self,
         now: Moment,
+        meter: &mut Meter,
         tables: &mut Tables,
         note: SendNote,
     ) -> Result<(), Damaged> {
@@ -392,6 +395,7 @@ impl Leader {
             SendNote::Ended(send) => {
                 if let Some(ended) = self.queues.close(send.invocation()) {
                     self.splitter.note_invocation(&ended.request.subject.entity);
+                    ended.record_stages(meter, now);
                 }
                 self.inbox.note_ended(send);
             }

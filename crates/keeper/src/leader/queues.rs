@@ -323,6 +323,9 @@ impl Queues {
                 Steps::only(id)
             }
         };
+        for id in &ids {
+            self.open.get_mut(*id).into_iter().for_each(|invocation| invocation.started = now);
+        }
         let Some(first) = ids.first().map(|id| &self.open.invocations[id]) else {
             if queue.is_empty() {
                 self.queues.remove(entity);

@@ -112,6 +112,7 @@ fn a_quarantined_machine_gets_no_work_until_it_is_released() {
     rig.get("/v1/machines/nobody").problem(404, "not_found", "nobody");
     assert_eq!(metric(&rig, "twinrun_committed_total"), 40.0);
     assert_eq!(metric(&rig, "twinrun_invocation_seconds_count"), 40.0);
+    assert_eq!(metric(&rig, r#"twinrun_stage_seconds_count{origin="call",stage="crew"}"#), 40.0);
 }
 
 #[test]
