@@ -1,6 +1,6 @@
 use std::fs;
 
-use crate::support::{Http, Traffic, small_cluster};
+use crate::support::{Http, Traffic, eventually, small_cluster};
 
 #[test]
 fn every_node_restarts_in_turn_with_no_client_error() {
@@ -17,4 +17,20 @@ fn every_node_restarts_in_turn_with_no_client_error() {
         cluster.wait_until_ready().unwrap();
         traffic.assert_undisturbed();
     }
+}
+
+#[test]
+fn a_keeper_serves_while_its_log_cannot_be_written() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut cluster = small_cluster(dir.path());
+    let manifest = cluster.manifest().clone();
+    let log = &manifest.node("keeper-0").unwrap().log;
+    fs::remove_file(log).unwrap();
+    std::os::unix::fs::symlink("/dev/full", log).unwrap();
+    cluster.restart("keeper-0").unwrap();
+    let entrance = Http::of(&manifest, "keeper-0");
+    eventually("keeper-0 serves", || {
+        assert_eq!(cluster.reap(), []);
+        entrance.get("/healthz").0 == 200
+    });
 }
