@@ -27,11 +27,11 @@ use serde::Serialize;
 use twinrun_client::admin::rfc3339;
 use twinrun_proto::{Name, ShardId};
 
-use self::cut::Cut;
+pub use self::cut::{Cut, Inconsistent};
 use self::manifest::Manifest;
 pub use self::restore::Keeper;
 use self::shard_file::Reader;
-use self::survey::Survey;
+pub use self::survey::Survey;
 pub use self::take::{Source, take};
 
 /// A backup that has been verified.

@@ -142,7 +142,9 @@ impl Cluster {
         }
         let parked = self.parked_sends().ok_or_else(unanswered)?;
         self.forget_excuses();
-        let parked = parked.into_iter().find(|send| !self.excuse_parked(send));
+        let has_lost_commits = self.record.has_lost_commits;
+        let mut parked = parked.into_iter().filter(|it| it.send.is_some() || !has_lost_commits);
+        let parked = parked.find(|send| !self.excuse_parked(send));
         parked.map_or(Ok(()), |send| Err(unfinished(send, "a send stays parked")))
     }
 

@@ -29,6 +29,7 @@ mod operator;
 mod outside;
 mod plan;
 mod record;
+mod restores;
 mod scale;
 mod splits;
 mod timing;
@@ -55,6 +56,9 @@ type Dice = rand_chacha::ChaCha8Rng;
 /// Runs a plan's traffic and troubles, and then its audit.
 pub fn run(plan: Plan) -> (Tally, Result<(), Failure>) {
     let mut cluster = Cluster::start(plan);
+    if cluster.plan.loses_commits {
+        cluster.lose_commits();
+    }
     nemesis::torment(&mut cluster);
     let verdict = if cluster.plan.troubles.contains(&Trouble::Garbling) {
         cluster.calm_down();

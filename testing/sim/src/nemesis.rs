@@ -144,6 +144,13 @@ impl Nemesis<'_> {
                 let at = self.cluster.world.now + SECOND * self.pick(&[0, 2, 5]);
                 self.undos.push((at, Box::new(move |it| it.evacuate(keeper, false))));
             }
+            Trouble::Restore => {
+                if self.cluster.back_up_and_restore() {
+                    // A real keeper on one of the earlier disks would be refused by every link.
+                    let keepers = self.cluster.keepers().into_iter();
+                    self.backups = keepers.map(|keeper| self.cluster.image(keeper)).collect();
+                }
+            }
             Trouble::Split => {
                 self.cluster.split_somewhere();
                 let span = self.pick(&[10, 40, 100])

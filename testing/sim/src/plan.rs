@@ -31,6 +31,8 @@ pub struct Plan {
     pub clients: usize,
     pub accounts: usize,
     pub bank_deduplicates: bool,
+    /// Before its troubles, a shard loses commits and an operator recovers it.
+    pub loses_commits: bool,
     pub tuning: Tuning,
     /// A message's way from one machine to another.
     pub latency: Duration,
@@ -67,6 +69,7 @@ impl Plan {
             clients: 1,
             accounts: 4,
             bank_deduplicates: false,
+            loses_commits: false,
             tuning: Tuning::default(),
             latency: Duration::from_micros(500),
             is_steady: false,
@@ -112,6 +115,7 @@ impl Plan {
             rounds: dice.random_range(4..24),
             troubles,
             kinds: [some_of(dice, Kind::LEDGER, 0.6), some_of(dice, Kind::ERRANDS, 0.3)].concat(),
+            loses_commits: seed % 16 == 15,
             ..Self::calm(seed)
         }
     }

@@ -27,6 +27,8 @@ pub(crate) struct Record {
     pub settling: BTreeMap<EffectKey, Name>,
     /// Effects settled as not performed, each with how many requests had left workers by then.
     pub fenced: Vec<(EffectKey, usize)>,
+    /// Sends may then be listed as lost.
+    pub has_lost_commits: bool,
     /// The first thing that was wrong on its face.
     pub failure: Option<Failure>,
 }

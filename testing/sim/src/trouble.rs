@@ -23,6 +23,8 @@ troubles! {
     Evacuation,
     /// A shard starts to split, and the next trouble strikes at some step of that.
     Split,
+    /// A backup is taken, and every keeper starts again from it, in a new history.
+    Restore,
     /// Every keeper loses power at once.
     Blackout,
     WorkerCrash,

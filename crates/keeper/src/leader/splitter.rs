@@ -139,6 +139,7 @@ impl Splitter {
             Some(Split { parent, child, .. })
                 if (parent, child.0) == (self.shard, routes)
                     && self.begun != Some(child)
+                    && it.view.placement.get(&child).is_some_and(|it| it.has_started)
                     && agreed.as_ref().is_none_or(|last| last.phase == Phase::Pruning) =>
             {
                 self.begin(it.view, child, proposal)

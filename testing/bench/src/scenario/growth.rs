@@ -1,11 +1,12 @@
 //! The cluster grows to 12 keepers, splitting its shards by itself, and shrinks back, under load.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::ensure;
 use tokio::time::{Instant, sleep};
+use twinrun_client::Client;
 use twinrun_client::proto::view::{Role, View};
-use twinrun_local::Signal;
 
 use super::script::ONSET;
 use super::{Load, Played, Requirement, Script};
@@ -35,11 +36,7 @@ pub async fn play(bench: &Bench, load: Load) -> anyhow::Result<Played> {
 
     let shards = bench.client.view().slots.count();
     let requirements = vec![
-        Requirement::within(
-            "each keeper holds a shard, and has one to lead,",
-            grown,
-            Millis::from(LIMIT),
-        ),
+        Requirement::within("each keeper leads a shard", grown, Millis::from(LIMIT)),
         Requirement::shown("shards", format!("{first_shards}, and then {shards}")),
         Requirement::within("the newcomers are gone", shrunk, Millis::from(LIMIT)),
         Requirement::new("the load (--seconds) outlasts both", was_loaded, was_loaded),
@@ -58,18 +55,16 @@ async fn grow(script: &Script<'_>, newcomers: &[String]) -> anyhow::Result<Durat
         if std::mem::replace(&mut shards, view.slots.count()) != shards {
             script.note(format!("{shards} shards"));
         }
-        if has_grown(&view) || started.elapsed() > LIMIT {
+        if has_grown(&script.bench.client, &view) || started.elapsed() > LIMIT {
             return Ok(started.elapsed());
         }
         sleep(POLL).await;
     }
 }
 
-fn has_grown(view: &View) -> bool {
-    let holds_a_shard =
-        |keeper| view.slots.shards().any(|it| view.placement[&it].is_held_by(keeper));
-    let at_work = view.with_role(Role::Keeper).filter(|(keeper, _)| holds_a_shard(*keeper));
-    at_work.count() >= KEEPERS && usize::from(view.slots.count()) >= KEEPERS
+fn has_grown(client: &Client, view: &View) -> bool {
+    let leaders: BTreeSet<_> = view.slots.shards().filter_map(|it| client.leader(it)).collect();
+    leaders.len() >= KEEPERS
 }
 
 async fn shrink(script: &Script<'_>, newcomers: &[String]) -> anyhow::Result<Duration> {
@@ -83,7 +78,7 @@ async fn shrink(script: &Script<'_>, newcomers: &[String]) -> anyhow::Result<Dur
             ensure!(started.elapsed() < LIMIT, "{keeper} still holds shards after {LIMIT:?}");
             sleep(POLL).await;
         }
-        script.bench.site.processes()?.signal(keeper, Signal::TERM)?;
+        script.bench.site.processes()?.kill(keeper)?;
         script.admin.remove(keeper).await?;
     }
     script.note("they are removed".into());

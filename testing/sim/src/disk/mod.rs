@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use twinrun_proto::ShardId;
-use twinrun_proto::disk::{Ballot, Damaged, Disk, LogEntry, LogWrite, Opened, Store};
+use twinrun_proto::disk::{Ballot, Damaged, Disk, LogEntry, LogWrite, Opened, Row, Store};
 use twinrun_proto::view::View;
 
 use self::store::{Checkpoint, Rows, VirtualStore};
@@ -78,6 +78,17 @@ impl Image {
                 shard.rows.damage(damage, dice);
             }
         }
+    }
+
+    pub(crate) fn term(&self, shard: ShardId) -> u64 {
+        self.shards.get(&shard).map_or(0, |shard| shard.ballot.term)
+    }
+
+    /// Adds a shard as a restore does.
+    pub(crate) fn fill(&mut self, shard: ShardId, head: Bytes, rows: &[Row], log: Vec<LogWrite>) {
+        self.shards
+            .insert(shard, Shard { rows: Rows::of(rows), head: Some(head), ..Shard::default() });
+        log.into_iter().for_each(|write| self.write(shard, write));
     }
 
     fn write(&mut self, shard: ShardId, write: LogWrite) {

@@ -19,6 +19,14 @@ use crate::Dice;
 pub struct Rows([BTreeMap<Bytes, Result<Bytes, Damaged>>; Table::ALL.len()]);
 
 impl Rows {
+    pub fn of(rows: &[Row]) -> Self {
+        let mut tables = Self::default();
+        for Row { table, key, value } in rows.iter().cloned() {
+            tables.0[table as usize].insert(key, Ok(value));
+        }
+        tables
+    }
+
     pub fn damage(&mut self, damage: Damage, dice: &mut Dice) {
         let table = &mut self.0[dice.random_range(0..Table::ALL.len())];
         let Some((key, Ok(value))) = table.iter().choose(dice) else { return };

@@ -50,14 +50,24 @@ pub struct Client {
     pub calls: Calls<(Purpose, Moment)>,
     known: BTreeSet<NodeId>,
     down: BTreeSet<NodeId>,
+    is_held: bool,
 }
 
 impl Client {
     pub fn new(world: &mut World, host: Host, view: Arc<View>, seed: u64) -> Self {
         let (known, down) = Default::default();
-        let mut client = Self { host, calls: Calls::new(view, seed), known, down };
+        let mut client = Self { host, calls: Calls::new(view, seed), known, down, is_held: false };
         client.dial_new_links(world);
         client
+    }
+
+    /// Gives up every open call, and puts off new ones for as long as it is held. The simulator's own
+    /// questions still pass.
+    pub fn hold(&mut self, is_held: bool) {
+        self.is_held = is_held;
+        if is_held {
+            self.calls.handle_timeout(Moment::NEVER);
+        }
     }
 
     fn dial_new_links(&mut self, world: &mut World) {
@@ -96,6 +106,11 @@ impl Client {
                 } else {
                     world.remind(REDIAL, port, Chore::Redial(link));
                 }
+            }
+            Mail::Chore(Chore::Submit(job))
+                if self.is_held && !matches!(job.purpose, Purpose::Awaited(_)) =>
+            {
+                world.remind(REDIAL, port, Chore::Submit(job));
             }
             Mail::Chore(Chore::Submit(job)) => {
                 self.calls.submit(now, job.question, job.patience, (job.purpose, world.now));

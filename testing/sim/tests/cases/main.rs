@@ -5,6 +5,7 @@ mod effects;
 mod failed_syncs;
 mod moves;
 mod sends;
+mod splits;
 mod storms;
 mod stragglers;
 mod upgrades;

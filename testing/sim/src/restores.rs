@@ -1,0 +1,204 @@
+//! Troubles that start a cluster's history anew, or cut it short: a restore, and a recovery that
+//! loses commits.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+use tracing::info;
+use twinrun_backup::{Cut, Survey};
+use twinrun_check::{History, Operation};
+use twinrun_client::calls::{Destination, Patience};
+use twinrun_client::{Answer, Question};
+use twinrun_keeper::image::{Head, restored_log};
+use twinrun_proto::admin::{AdminAnswer, AdminAsk, BackupAsk, CutId, LaneAsk, ShardAsk};
+use twinrun_proto::disk::Row;
+use twinrun_proto::view::{REPLICAS, Role, View};
+use twinrun_proto::{HistoryId, ShardId, codec};
+
+use crate::cluster::node;
+use crate::hosts::Client;
+use crate::plan::pick;
+use crate::workload::Kind;
+use crate::world::EPOCH;
+use crate::{Cluster, Host, Image};
+
+/// A backup under faults may fail, and the nemesis has better things to do than to wait.
+const PATIENCE: Patience = Patience::insisting(Duration::from_secs(1));
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Each shard's head and rows, in the order of the shards.
+struct Backup {
+    view: Arc<View>,
+    parts: Vec<(Head, Vec<Row>)>,
+    cut: Cut,
+}
+
+impl Cluster {
+    /// Takes a backup under whatever faults are going on, and replaces every keeper's disk with a
+    /// restored one. Returns false if no backup could be made.
+    ///
+    /// The record stays whole, because nobody hears from the old cluster after the cut: workers are
+    /// killed first, and clients give up their calls.
+    pub fn back_up_and_restore(&mut self) -> bool {
+        self.workers().into_iter().for_each(|worker| self.kill(worker));
+        self.hold_clients(true);
+        let backup = self.back_up();
+        if let Some(backup) = &backup {
+            self.restore(backup);
+        }
+        self.hold_clients(false);
+        self.workers().into_iter().for_each(|worker| self.restart(worker));
+        backup.is_some()
+    }
+
+    /// Two keepers lose their disks while the third is behind, and an operator recovers. The record
+    /// then starts again from what is left, so the audit holds every later 200 to its credit.
+    pub fn lose_commits(&mut self) {
+        let kinds = std::mem::replace(&mut self.plan.kinds, vec![Kind::Transfer]);
+        self.fund();
+        self.load(20, Duration::ZERO, SECOND / 10);
+        self.await_calls();
+        let view = self.newest_view();
+        let shard = ShardId(self.world.dice.random_range(0..view.slots.count()));
+        let mut holders = view.placement[&shard].replicas.map(|it| self.world.network.hosts[&it]);
+        holders.rotate_left(self.world.dice.random_range(0..REPLICAS));
+        let [behind, lost @ ..] = holders;
+
+        self.cut_power(behind);
+        self.load(40, Duration::ZERO, SECOND / 5);
+        let lag = SECOND.mul_f32(pick(&mut self.world.dice, &[0.1, 0.3, 1.0]));
+        self.run_for(lag);
+        info!("fault: a shard loses commits");
+        lost.into_iter().for_each(|keeper| self.swap_disk(keeper, Image::default()));
+        holders.into_iter().for_each(|keeper| self.restart(keeper));
+        self.load(20, Duration::ZERO, 3 * SECOND);
+        self.run_for(SECOND);
+        while !self
+            .run_until(SECOND, |it| it.keepers().into_iter().all(|keeper| it.is_ready(keeper)))
+        {
+            assert!(self.world.now.0 < 120_000_000, "a forced recovery does not end");
+            self.force_recovery();
+        }
+        self.plan.kinds = kinds;
+        self.start_a_new_record();
+    }
+
+    fn force_recovery(&mut self) {
+        let view = self.newest_view();
+        let asks = view.placement.iter().flat_map(|(shard, placement)| {
+            let ask = || Box::new(AdminAsk::Lane(LaneAsk::ForceRecovery(*shard)));
+            placement.replicas.map(|keeper| Question::Admin(Destination::Keeper(keeper), ask()))
+        });
+        self.ask(PATIENCE, asks.collect::<Vec<_>>());
+    }
+
+    fn start_a_new_record(&mut self) {
+        self.await_calls();
+        // For the sends that were on their way.
+        self.run_for(5 * SECOND);
+        let accounts: Vec<_> = (0..self.plan.accounts).map(|nth| format!("a{nth}")).collect();
+        accounts.iter().for_each(|it| _ = self.invoke(it, Operation::Deposit { amount: 1 }));
+        self.await_calls();
+        self.record.history.reads.clear();
+        accounts.iter().for_each(|account| self.read(account));
+        self.await_calls();
+        let History { copies, machines, reads, .. } = std::mem::take(&mut self.record.history);
+        let opening = reads.into_iter().map(|read| (read.account, read.state)).collect();
+        self.record.history = History { copies, machines, opening, ..History::default() };
+        self.record.has_lost_commits = true;
+    }
+
+    fn hold_clients(&mut self, is_held: bool) {
+        for client in &mut self.clients {
+            client.hold(is_held);
+            while let Some(finished) = client.poll_finished() {
+                self.record.note(self.world.now, finished);
+            }
+        }
+    }
+
+    fn back_up(&mut self) -> Option<Backup> {
+        let (view, cut) = (self.newest_view(), CutId(self.world.dice.random()));
+        let of_leaders = |ask: &dyn Fn(ShardId) -> AdminAsk| -> Vec<_> {
+            view.shards().map(|shard| (Destination::Leader(shard), ask(shard))).collect()
+        };
+        let terms = self.ask_all(of_leaders(&|shard| AdminAsk::Shard(shard, ShardAsk::CatchUp)))?;
+        let heads =
+            self.ask_all(of_leaders(&|shard| AdminAsk::Backup(cut, shard, BackupAsk::Cut)))?;
+        let (mut parts, mut surveys) = (Vec::new(), Vec::new());
+        for (shard, answers) in view.shards().zip(terms.into_iter().zip(heads)) {
+            let (AdminAnswer::CaughtUp { term }, AdminAnswer::Cut { keeper, head }) = answers
+            else {
+                return None;
+            };
+            let head = Head::decode(shard, &head).ok()?;
+            // The real command asks the replicas whether the leader had been deposed.
+            let is_later = |it: &Host| self.image(*it).term(shard) > term;
+            if head.mark().term != term || self.keepers().iter().any(is_later) {
+                return None;
+            }
+            let rows = self.pull_rows(Destination::Keeper(keeper), cut, shard)?;
+            let mut survey = Survey::new(shard, &view.slots, view.split(), head);
+            survey.add(&rows).ok()?;
+            surveys.push(survey.finish().ok()?);
+            parts.push((head, rows));
+        }
+        let cut =
+            Cut::check(surveys).inspect_err(|_| info!("a backup's cut is inconsistent")).ok()?;
+        Some(Backup { view, parts, cut })
+    }
+
+    fn pull_rows(&mut self, from: Destination, cut: CutId, shard: ShardId) -> Option<Vec<Row>> {
+        let mut rows = Vec::new();
+        for chunk in 1.. {
+            let ask = AdminAsk::Backup(cut, shard, BackupAsk::Rows { chunk });
+            match self.ask_all(vec![(from, ask)])?.pop()? {
+                AdminAnswer::Rows(Some(more)) => {
+                    rows.extend(codec::decode::<Vec<Row>>(&more).ok()?)
+                }
+                AdminAnswer::Rows(None) => break,
+                _ => return None,
+            }
+        }
+        Some(rows)
+    }
+
+    fn ask_all(&mut self, asks: Vec<(Destination, AdminAsk)>) -> Option<Vec<AdminAnswer>> {
+        let questions = asks.into_iter().map(|(to, ask)| Question::Admin(to, Box::new(ask)));
+        let admin =
+            |answer| if let Ok(Answer::Admin(answer)) = answer { Some(*answer) } else { None };
+        self.ask(PATIENCE, questions).into_iter().map(admin).collect()
+    }
+
+    fn restore(&mut self, Backup { view: old, parts, cut }: &Backup) {
+        info!(is_splitting = old.splitting.is_some(), "fault: restore");
+        let keepers = self.keepers();
+        let names = keepers.iter().map(|keeper| self.world.process(*keeper).name.clone());
+        let founders = names.map(|name| node(name.clone(), Role::Keeper, name)).collect();
+        let view = Arc::new(View {
+            history: HistoryId(self.world.dice.random()),
+            services: old.services.clone(),
+            ..View::dealt(old.shape.copies, old.slots.clone(), old.split(), founders)
+        });
+        let taken = EPOCH + Duration::from_micros(self.world.now.0);
+        for &keeper in &keepers {
+            self.kill(keeper);
+            self.world.break_links(keeper);
+            let (mut image, id) = (Image::default(), self.world.process(keeper).id);
+            for ((head, rows), survey) in parts.iter().zip(cut.surveys()) {
+                if view.placement[&survey.shard].is_held_by(id) {
+                    let log = restored_log(survey.shard, head, &survey.held().effects, taken);
+                    image.fill(survey.shard, head.encode(), rows, log);
+                }
+            }
+            self.swap_disk(keeper, image);
+        }
+        for client in &mut self.clients {
+            let seed = self.world.dice.random();
+            *client = Client::new(&mut self.world, client.host, view.clone(), seed);
+        }
+        self.founding = view;
+        keepers.into_iter().for_each(|keeper| self.restart(keeper));
+    }
+}

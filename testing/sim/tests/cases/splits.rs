@@ -1,0 +1,88 @@
+//! Splits that meet a dead keeper, a restore or a shard that has lost commits.
+
+use twinrun_check::Operation;
+use twinrun_proto::{NodeId, ShardId};
+use twinrun_sim::{Cluster, Failure, Plan, Trouble};
+
+use crate::{SECOND, SEEDS, count};
+
+fn busy(seed: u64, keepers: usize) -> Cluster {
+    let mut plan = Plan::calm(seed);
+    (plan.keepers, plan.accounts, plan.shape.shards) = (keepers, 20, 2);
+    plan.tuning.chunk_bytes = 2000;
+    plan.tuning.split.rate_with_idle_keepers = f64::INFINITY;
+    let mut cluster = Cluster::start(plan);
+    cluster.fund();
+    cluster.await_calls();
+    cluster
+}
+
+#[test]
+fn no_call_waits_long_for_a_split() -> Result<(), Failure> {
+    (0..SEEDS).try_for_each(|seed| {
+        let mut cluster = busy(seed, 3);
+        cluster.split(ShardId(0), 1 << 15);
+        for nth in 0.. {
+            let (from, to) = (format!("a{}", nth % 20), format!("a{}", nth * 7 % 20).into());
+            cluster.invoke(&from, Operation::Transfer { to, amount: 1 });
+            cluster.run_for(SECOND / 500);
+            if cluster.shard_count() == 3 {
+                break;
+            }
+        }
+        cluster.await_calls();
+        let waits = cluster.history().calls.iter().map(|call| call.answered - call.sent);
+        let longest = waits.max().unwrap();
+        assert!(longest < 150_000, "seed {seed}: a call took {longest} microseconds");
+        cluster.audit()
+    })
+}
+
+#[test]
+fn a_new_shard_that_was_placed_on_a_dead_keeper_starts_without_it() -> Result<(), Failure> {
+    (0..SEEDS).try_for_each(|seed| {
+        let mut cluster = busy(seed, 4);
+        let dead = cluster.keepers()[1];
+        cluster.kill(dead);
+        cluster.split(ShardId(0), 1 << 15);
+        cluster.load(200, SECOND, 5 * SECOND);
+        cluster.run_for(2 * SECOND);
+        cluster.evacuate(dead, true);
+        let has_left = |it: &Cluster| {
+            let mut placements = it.views().flat_map(|view| view.placement.values());
+            placements.all(|placement| !placement.is_held_by(NodeId::of("keeper-1")))
+        };
+        assert!(
+            cluster.run_until(30 * SECOND, |it| it.shard_count() == 3 && has_left(it)),
+            "{seed}"
+        );
+        cluster.audit()
+    })
+}
+
+#[test]
+fn a_cluster_that_is_restored_in_the_middle_of_a_split_finishes_it() -> Result<(), Failure> {
+    let mut interrupted = 0;
+    for seed in 0..4 * SEEDS {
+        let mut cluster = busy(seed, 3);
+        cluster.split(ShardId(0), 1 << 15);
+        cluster.load(300, SECOND / 100, 2 * SECOND);
+        assert!(cluster.run_until(9 * SECOND, |it| count(it, "a shard begins to split") > 0));
+        cluster.run_for(SECOND / 1000 * seed as u32);
+        while !cluster.back_up_and_restore() {}
+        interrupted += u64::from(cluster.shard_count() == 2);
+        cluster.audit()?;
+        assert_eq!(cluster.shard_count(), 3);
+    }
+    assert!(interrupted > 0);
+    Ok(())
+}
+
+#[test]
+fn after_a_recovery_that_lost_commits_every_200_is_credited() -> Result<(), Failure> {
+    (0..2 * SEEDS).try_for_each(|seed| {
+        let mut plan = Plan::random(seed);
+        (plan.loses_commits, plan.troubles) = (true, vec![Trouble::KeeperCrash, Trouble::Split]);
+        twinrun_sim::run(plan).1
+    })
+}
