@@ -6,7 +6,7 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 use twinrun_proto::admin::AdminAnswer;
 use twinrun_proto::disk::{Damaged, Table};
-use twinrun_proto::proof::{Concluded, Reading, Unused};
+use twinrun_proto::proof::{Concluded, Reading, Statement, Unused};
 use twinrun_proto::request::Subject;
 use twinrun_proto::view::{Change, Shape, View};
 use twinrun_proto::{Entity, Seal, ShardId, Timestamp};
@@ -177,7 +177,7 @@ impl<'a> Applying<'a> {
                 let answer = self.settle(key, (settlement, seal), time)?;
                 self.answer(Answer::Admin(Box::new(answer)));
             }
-            Item::Publish(view) => self.publish(*view)?,
+            Item::Publish(view, seal) => self.publish(*view, seal)?,
             Item::Change(change) => {
                 let answer = self.change(&change)?;
                 self.answer(Answer::Admin(Box::new(answer)));
@@ -186,9 +186,13 @@ impl<'a> Applying<'a> {
         Ok(())
     }
 
-    fn publish(&mut self, leaders: View) -> Result<(), Damaged> {
+    fn publish(&mut self, leaders: View, seal: Seal) -> Result<(), Halt> {
+        ensure(Statement::seal(&leaders) == seal, "a damaged view")?;
         let (history, beginning) = (leaders.history, leaders.beginning);
-        let view = self.view()?.get_or_insert(leaders);
+        // Shards have acted on the newer view. Going back could forget a split, and a shard with it.
+        let stored = self.view()?;
+        stored.take_if(|stored| stored.version < leaders.version);
+        let view = stored.get_or_insert(leaders);
         // A view that the release stored names no history.
         if view.history == Default::default() {
             (view.history, view.beginning) = (history, beginning);

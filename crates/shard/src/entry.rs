@@ -83,8 +83,9 @@ pub enum Item {
         time: Option<WitnessedTime>,
     },
 
-    /// States the directory's view, which is this one if it has none yet.
-    Publish(Box<View>),
+    /// States the directory's view. That is the leader's, which has this seal, if the directory has
+    /// none yet or has lost commits that the leader had heard of.
+    Publish(Box<View>, Seal),
     Change(Box<Change>),
 
     /// This effect was open in the backup that the shard is restored from.

@@ -67,6 +67,8 @@ use crate::replica::Proofs;
 pub struct Leader {
     proposal: Proposal,
     took_office: Moment,
+    /// For the directory: the version of the newest view that its log is known to hold.
+    published: u64,
     /// Clients' requests that are yet to be admitted or refused.
     arrivals: Vec<(Asker, InvocationId, Request)>,
     load: Load,
@@ -101,7 +103,7 @@ impl Leader {
     ) -> Result<Self, Damaged> {
         let mut proposal = Proposal::new(shard, term);
         if shard == ShardId::DIRECTORY {
-            proposal.push(Item::Publish(Box::new((*cx.view).clone())));
+            proposal.push(Item::Publish(Box::new((*cx.view).clone()), cx.view_seal));
         }
         let (epoch, limit) =
             (Epoch(cx.rng.random_range(1..=u64::MAX)), cx.config.tuning.open_invocations);
@@ -114,6 +116,7 @@ impl Leader {
             claims: Claims::new(effects::now(cx), shard, term, tables.all::<EffectKey>()?),
             coordinator: Coordinator::new(cx.now.moment),
             took_office: cx.now.moment,
+            published: cx.view.version,
             arrivals: Vec::new(),
             load: Load::new(limit),
             replies: Replies::new(cx.config.faults.clone()),
@@ -206,6 +209,11 @@ impl Leader {
         while let Some((_, entity)) = self.resumptions.pop_front_if(|(at, _)| *at <= cx.now.moment)
         {
             self.queues.wake(entity);
+        }
+        // Only after lost commits can another keeper have a newer view than the directory.
+        if self.proposal.shard == ShardId::DIRECTORY && cx.view.version > self.published {
+            self.published = cx.view.version;
+            self.proposal.push(Item::Publish(Box::new((*cx.view).clone()), cx.view_seal));
         }
         self.load.poll(cx.now.moment, self.open());
         self.admit_arrivals(cx, tables)?;
@@ -333,7 +341,10 @@ impl Leader {
                     ToWorker::Claim(Proven { statement, proof }),
                 );
             }
-            Said::View(view) => cx.publish_view((*view).into(), seal),
+            Said::View(view) => {
+                self.published = self.published.max(view.version);
+                cx.publish_view((*view).into(), seal)
+            }
             Said::Answer(answer) => {
                 let Some(asker) = self.proposal.questions.pop() else { return Ok(()) };
                 match answer {

@@ -85,3 +85,30 @@ fn a_service_that_nobody_named_is_paused_too_even_with_a_keeper_left_empty() {
     site.run("service resume *");
     eventually("they are paid", || site.payouts() == 8);
 }
+
+/// The steps are those of the manual.
+#[test]
+fn an_inline_payout_that_was_made_after_the_cut_is_withheld_and_not_paid_again() {
+    let dir = TempDir::new().unwrap();
+    let (old, backup) = (Site::start(&dir.path().join("old"), |_| {}), dir.path().join("backup"));
+    old.fund("a", 100);
+    old.backup(&backup);
+    assert_eq!(old.invoke("account/a payout_now", "rent", payout(30))["outcome"], "paid");
+    let paid = old.payout_keys().remove(0);
+    drop(old);
+
+    let new = Site::restore(&backup, &dir.path().join("new"), |_| {});
+    new.submit("account/a payout_now", "rent", payout(30));
+    eventually("the retry's effect is pending", || {
+        new.run("effects list --state pending").contains(&paid)
+    });
+    new.run(&format!("effects withhold {paid}"));
+    let answer = new.invoke("account/a payout_now", "rent", payout(30));
+    assert_eq!(answer, json!({"balance": 70, "outcome": "unknown"}));
+    new.run(&format!("effects settle {paid} --performed true --by test"));
+    new.run("service resume *");
+
+    assert_eq!(new.invoke("account/a payout_now", "next", payout(5))["outcome"], "paid");
+    assert!(!new.payout_keys().contains(&paid));
+    assert_eq!((new.payouts(), new.balance("a")), (1, 65));
+}

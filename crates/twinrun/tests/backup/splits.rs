@@ -83,54 +83,6 @@ fn a_split_keeps_ids_timers_and_effects_with_their_keys() {
         eventually("the split ends", || shards(&site) > count);
         site.cluster.wait_until_ready().unwrap();
     }
-    assert_eq!((shards(&old), old.export().money()), (10, MONEY));
-    assert_eq!(load.errors(), 0);
-    drop((load, old));
-
-    let is_mid_split = |backup: &&std::path::PathBuf| {
-        std::fs::read_to_string(backup.join("manifest.json")).unwrap().contains("\"child\"")
-    };
-    let backup = backups.iter().rfind(is_mid_split).or(backups.last()).unwrap();
-    let new = Site::restore(backup, &dir.path().join("new"), |_| {});
-    eventually("it can split again", || new.try_run(&[&"shard", &"split", &"3"]).is_ok());
-    eventually("the sends arrive", || new.export().all("send").is_empty());
-    assert_eq!(new.export().money(), MONEY);
-}
-
-#[test]
-fn a_split_keeps_ids_timers_and_effects_with_their_keys() {
-    let dir = TempDir::new().unwrap();
-    let mut site = Site::start(dir.path(), |options| options.shards = Some(1));
-    let names: Vec<String> = (0..12).map(|number| number.to_string()).collect();
-    let payout = json!({"amount": 7, "destination": "elsewhere"});
-    site.run("service pause bank");
-    eventually("the shard's leader has heard of the pause", || {
-        let ask = site.client.ask(Question::View(Destination::Leader(ShardId(0))));
-        matches!(site.runtime.block_on(ask), Ok(Answer::View(view)) if view.policy("bank").paused)
-    });
-    for name in &names {
-        site.fund(name, 100);
-        site.invoke(&format!("account/{name} payout"), "payout", payout.clone());
-        site.invoke(&format!("specimen/{name} note_later"), "timer", json!(6000));
-    }
-    let keys = |site: &Site| {
-        let export = site.export();
-        let mut keys: Vec<_> =
-            export.all("effect").iter().map(|it| it["key"].as_str().unwrap().to_owned()).collect();
-        keys.sort();
-        keys
-    };
-    let before = keys(&site);
-
-    for (shard, keeper) in [(0, "keeper-0"), (1, "keeper-1"), (0, "keeper-2")] {
-        site.runtime.block_on(site.client.admin().split(ShardId(shard))).unwrap();
-        let count = shards(&site);
-        site.cluster.restart(keeper).unwrap();
-        eventually("the split ends", || {
-            site.client.view().splitting.is_none() && shards(&site) >= count
-        });
-        site.cluster.wait_until_ready().unwrap();
-    }
     assert_eq!((shards(&site), keys(&site)), (4, before.clone()));
     before.iter().for_each(|key| _ = site.run(&format!("effects show {key}")));
 

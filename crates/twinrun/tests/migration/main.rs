@@ -68,6 +68,17 @@ fn a_keeper_may_have_lost_its_disk_before_the_migration() {
     fixture.assert_whole(&fixture.start());
 }
 
+/// An ID row of the release does not say which half it belongs in.
+#[test]
+fn its_shards_can_split_before_what_was_in_flight_has_ended() {
+    let fixture = Fixture::unpack();
+    let site = fixture.start();
+    for shard in site.client.view().slots.shards() {
+        site.run(&format!("shard split {shard}"));
+    }
+    fixture.assert_whole(&site);
+}
+
 #[test]
 fn a_backup_exports_as_it_did() {
     let fixture = Fixture::unpack();

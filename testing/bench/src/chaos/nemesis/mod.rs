@@ -9,6 +9,7 @@ mod corruption;
 mod disks;
 mod hands;
 mod processes;
+mod splits;
 mod syncs;
 mod watch;
 
@@ -59,12 +60,15 @@ pub enum FaultSet {
     Epidemic,
     /// Bursts of 40,000 requests at once
     Overload,
+    /// Shards split, one after the other, beside the other faults
+    Split,
     /// The bank throttles, stalls, loses answers or refuses resends, and an operator settles meanwhile
     Bank,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Episode {
+    Split,
     Kill(Role),
     KillTwoKeepers,
     KillAll,
@@ -117,14 +121,16 @@ const CORRUPT_WORKERS: Track = &[
     (FaultSet::Epidemic, Episode::Epidemic, 1),
 ];
 const FLOODS: Track = &[(FaultSet::Overload, Episode::Overload, 1)];
+const SPLITS: Track = &[(FaultSet::Split, Episode::Split, 1)];
 
 /// Each track, and how many milliseconds it rests between episodes.
-const TRACKS: [(Track, Range<u64>); 5] = [
+const TRACKS: [(Track, Range<u64>); 6] = [
     (KEEPERS, 500..3000),
     (WORKERS, 200..2500),
     (CORRUPT_WORKERS, 10..300),
     (FLOODS, 15_000..60_000),
     (WORKERS, 2000..8000),
+    (SPLITS, 1000..10_000),
 ];
 
 /// All that the nemesis did.
@@ -276,6 +282,7 @@ impl<'a> Nemesis<'a> {
             Episode::FailedSyncs => self.fail_syncs(dice).await,
             Episode::Corrupt(Role::Worker) => self.corrupt_worker(dice).await,
             Episode::Corrupt(Role::Keeper) => self.corrupt_keeper(dice).await,
+            Episode::Split => self.split(dice).await,
             Episode::Epidemic => self.epidemic(dice).await,
             Episode::Overload => {
                 self.count_other("overload".into());

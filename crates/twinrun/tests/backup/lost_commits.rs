@@ -1,0 +1,74 @@
+//! Two keepers of a shard lose their disks while the third is behind. Commits are then gone, but no
+//! later send or effect may be taken for one of them.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use twinrun_client::{Ended, Patience};
+use twinrun_local::Signal;
+use twinrun_proto::ShardId;
+
+use crate::site::{Site, eventually, invocation};
+
+const TRANSFERS: u64 = 40;
+
+/// The key of an entity in this shard.
+fn key_in(site: &Site, kind: &str, shard: u16) -> String {
+    let view = site.client.view();
+    let is_there =
+        |key: &String| view.shard_of(&format!("{kind}/{key}").parse().unwrap()) == ShardId(shard);
+    (0..).map(|number: u32| number.to_string()).find(is_there).unwrap()
+}
+
+/// How many of these transfers were answered with a 200.
+fn transfer(site: &Site, (from, to): (&str, &str), round: &str, wait: Duration) -> u64 {
+    let client = site.client.with_patience(Patience::insisting(wait));
+    let transfers = (0..TRANSFERS).map(|number| {
+        let (target, input) = (format!("account/{from} transfer"), json!({"to": to, "amount": 1}));
+        client.invoke::<Value>(invocation(&target, &format!("{round}-{number}"), input))
+    });
+    let ends = site.runtime.block_on(futures_util::future::join_all(transfers));
+    let is_delivered = |end: &&_| matches!(end, Ok(Ended::Committed(it)) if it.sends.is_none());
+    ends.iter().filter(is_delivered).count() as u64
+}
+
+#[test]
+fn a_shard_that_lost_commits_reuses_no_send_position_and_no_effect_key() {
+    let dir = TempDir::new().unwrap();
+    let mut site =
+        Site::start(dir.path(), |options| (options.keepers, options.shards) = (5, Some(5)));
+    // Shard 0 is on the first three keepers, and shard 2 on the last three.
+    let (payer, payee) = (key_in(&site, "account", 0), key_in(&site, "account", 2));
+    let wire = format!("specimen/{} wire_later", key_in(&site, "specimen", 0));
+    let patiently = Duration::from_secs(60);
+    site.fund(&payer, 1000);
+    assert_eq!(transfer(&site, (&payer, &payee), "kept", patiently), TRANSFERS);
+
+    site.cluster.signal("keeper-2", Signal::STOP).unwrap();
+    assert_eq!(transfer(&site, (&payer, &payee), "lost", patiently), TRANSFERS);
+    site.invoke(&wire, "lost", json!(1));
+    eventually("the first wire is paid", || site.payouts() == 1);
+    let keepers = ["keeper-0", "keeper-1", "keeper-2"];
+    keepers.iter().for_each(|keeper| site.cluster.kill(keeper).unwrap());
+    keepers[..2].iter().for_each(|keeper| fs::remove_dir_all(dir.path().join(keeper)).unwrap());
+    keepers.iter().for_each(|keeper| site.cluster.restart(keeper).unwrap());
+
+    // Until an operator accepts the loss, the shard answers nothing.
+    assert_eq!(transfer(&site, (&payer, &payee), "new", Duration::from_secs(3)), 0);
+    eventually("every shard serves", || {
+        let _ = site.try_run(&[&"recover", &"--accept-data-loss"]);
+        site.cluster.waiting_for().unwrap().is_empty()
+    });
+    assert_eq!(transfer(&site, (&payer, &payee), "new", patiently), TRANSFERS);
+    assert_eq!(site.balance(&payee), 3 * TRANSFERS, "a transfer got 200, and was not credited");
+    assert_eq!(site.balance(&payer), 1000 - 2 * TRANSFERS);
+    let listed = site.run("sends");
+    assert!(listed.contains("lost the commits"), "{listed}");
+
+    site.invoke(&wire, "new", json!(2));
+    eventually("the second wire is paid", || site.payouts() == 2);
+    assert_eq!(site.payout_keys().into_iter().collect::<BTreeSet<_>>().len(), 2);
+}
