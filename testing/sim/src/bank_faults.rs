@@ -5,11 +5,12 @@ use std::time::Duration;
 use crate::Host;
 use tracing::info;
 use twinrun_check::PayoutOutcome;
-use twinrun_client::Question;
 use twinrun_client::calls::{Destination, Patience};
+use twinrun_client::{Invocation, Question};
 use twinrun_proto::Name;
 use twinrun_proto::ShardId;
 use twinrun_proto::admin::{AdminAsk, ShardAsk};
+use twinrun_proto::effect::Claim;
 use twinrun_proto::effect::ClaimReport;
 use twinrun_proto::view::ServicePolicy;
 
@@ -38,6 +39,9 @@ impl Cluster {
             gateway_refuses: share(),
             gateway_throttles: share(),
             bank_hangs_up: share(),
+            bank_garbles: share() / 3.0,
+            bank_fails: share() / 3.0,
+            webhooks: share(),
             ..Services::SOUND
         };
         info!(?services, "fault: a gateway in front of the bank");
@@ -67,8 +71,15 @@ impl Cluster {
         self.set_bank_policy(ServicePolicy { max_per_s, max_in_flight, ..self.outside.policy });
     }
 
-    /// A real worker is a client for this. Here one of the clients stands in for it.
-    pub(crate) fn push_reports(&mut self) {
+    /// Real workers and banks are clients for these calls. Here one of the clients stands in for them.
+    pub(crate) fn relay_outside_calls(&mut self) {
+        for (Claim { entity, key, .. }, performed) in std::mem::take(&mut self.outside.webhooks) {
+            info!("bank: calls a webhook");
+            let call = Invocation::new(entity, "Webhook", &format!("{key}"), &(key.id, performed));
+            let question = call.expect("the simulator's requests are valid").into();
+            let patience = Patience::yielding(Duration::from_secs(1));
+            self.submit(Duration::ZERO, Job { question, patience, purpose: Purpose::Unheeded });
+        }
         for (worker, report) in std::mem::take(&mut self.outside.pushed) {
             self.push_report(worker, report.key.shard, report);
         }

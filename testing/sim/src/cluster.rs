@@ -222,7 +222,7 @@ impl Cluster {
             keeper.handle(world, &self.plan, to, mail);
         } else if let Some(worker) = self.workers.get_mut(index - self.plan.keepers) {
             worker.handle(world, &mut self.outside, mail);
-            self.push_reports();
+            self.relay_outside_calls();
         } else {
             let client = &mut self.clients[index - self.plan.keepers - self.plan.workers];
             client.handle(world, mail);

@@ -270,6 +270,12 @@ impl Nemesis<'_> {
                 self.pass(settle_after);
                 self.settle_in_haste();
             }
+            Trouble::DamagingSender => {
+                tracing::info!("fault: a damaging sender");
+                let damaging_sender = Some(self.bad_worker);
+                self.cluster.set_services(Services { damaging_sender, ..Services::SOUND });
+                self.later(|it| it.set_services(Services::SOUND));
+            }
             Trouble::BankLimits => self.cluster.change_bank_limits(),
             Trouble::HastyOperator => self.settle_in_haste(),
         }

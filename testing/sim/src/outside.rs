@@ -5,13 +5,14 @@ use std::time::Duration;
 use rand::Rng;
 use serde::Deserialize;
 use twinrun_check::{BankRequest, PayoutOutcome};
-use twinrun_handler::Wire;
 use twinrun_handler::http::{CONTENT_DIGEST, HttpRequest, HttpResponse, content_digest};
+use twinrun_handler::{State, Wire};
 use twinrun_proto::Name;
 use twinrun_proto::effect::{Claim, ClaimReport, EffectKey, Fate, Setback, Unsent};
 use twinrun_proto::tape::Observed;
 use twinrun_proto::view::ServicePolicy;
 
+use crate::errands::Desk;
 use crate::hosts::Chore;
 use crate::world::{Event, Host, Mail, Port, World};
 
@@ -37,6 +38,12 @@ pub struct Services {
     pub gateway_refuses: f64,
     /// A layer in front answers 429.
     pub gateway_throttles: f64,
+    /// It decides, and gives an answer that no worker can read.
+    pub bank_garbles: f64,
+    /// It also tells a desk's handler what became of a wire.
+    pub webhooks: f64,
+    /// Every request of this worker fails its digest at the bank.
+    pub damaging_sender: Option<Host>,
 }
 
 impl Services {
@@ -53,6 +60,9 @@ impl Services {
         stall: Duration::from_secs(80),
         gateway_refuses: 0.0,
         gateway_throttles: 0.0,
+        bank_garbles: 0.0,
+        webhooks: 0.0,
+        damaging_sender: None,
     };
 }
 
@@ -76,6 +86,8 @@ pub(crate) struct Outside {
     stalled: Vec<EffectKey>,
     /// Reports that workers are taking to the leaders themselves.
     pub pushed: Vec<(Host, ClaimReport)>,
+    /// Webhooks that are due, each with whether its effect was performed.
+    pub webhooks: Vec<(Claim, bool)>,
     /// The key of every request that has left a worker.
     pub sent: Vec<EffectKey>,
     /// Requests that failed their `Content-Digest`, or did not parse.
@@ -95,7 +107,7 @@ struct Payout {
 impl Outside {
     pub fn new() -> Self {
         let (deduplicates, policy, payouts, told_paid, stalled) = Default::default();
-        let (pushed, sent, mangled, gave_cause_for_doubt) = Default::default();
+        let (pushed, webhooks, sent, mangled, gave_cause_for_doubt) = Default::default();
         Self {
             services: Services::SOUND,
             deduplicates,
@@ -104,6 +116,7 @@ impl Outside {
             told_paid,
             stalled,
             pushed,
+            webhooks,
             sent,
             mangled,
             gave_cause_for_doubt,
@@ -155,6 +168,10 @@ impl Outside {
             self.stalled.retain(|key| *key != claim.key);
         }
         let (outcome, answer) = match () {
+            () if !has_stalled && self.services.damaging_sender == Some(from.host) => {
+                self.gave_cause_for_doubt = true;
+                (None, respond(400, "{}"))
+            }
             () if !has_stalled && world.happens(self.services.gateway_throttles) => {
                 (None, respond(429, "{}"))
             }
@@ -174,7 +191,14 @@ impl Outside {
             () if destination.starts_with("refuse") => refusal(),
             () => (Some(PayoutOutcome::Paid), respond(200, r#"{"status":"paid"}"#)),
         };
-        let hangs_up = world.happens(self.services.bank_hangs_up);
+        let garbles = world.happens(self.services.bank_garbles);
+        let hangs_up = garbles || world.happens(self.services.bank_hangs_up);
+        // A deduplicating bank may yet pay what it has failed to.
+        let is_final =
+            outcome == Some(PayoutOutcome::Paid) || (outcome.is_some() && !self.deduplicates);
+        if is_final && account == Desk::TYPE && world.happens(self.services.webhooks) {
+            self.webhooks.push((claim.clone(), outcome == Some(PayoutOutcome::Paid)));
+        }
         if outcome == Some(PayoutOutcome::Paid) && !hangs_up {
             self.told_paid.push((reference.clone(), from.host, life));
         }
@@ -186,7 +210,7 @@ impl Outside {
         let fate = match hangs_up {
             true => Fate::Unanswered {
                 why: "the connection was reset".into(),
-                setback: Setback::Transient,
+                setback: if garbles { Setback::Unreadable } else { Setback::Transient },
             },
             false => Fate::Answered(answer),
         };

@@ -57,12 +57,15 @@ troubles! {
     MachineClock,
     BadServices,
     PausedBank,
-    /// A layer in front of the bank refuses or throttles requests, while the bank loses answers.
+    /// A layer in front of the bank refuses or throttles requests, while the bank loses answers
+    /// and reports by webhook.
     BankGateway,
     /// The bank holds requests past their timeout, an operator settles them, and it then decides.
     StallingBank,
     /// An operator sets or lifts limits on the bank's rate and concurrency.
     BankLimits,
+    /// One worker damages its effects after their last check, and the bank rejects them.
+    DamagingSender,
     /// An operator settles effects while they may still be under way.
     HastyOperator,
 }

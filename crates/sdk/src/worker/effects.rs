@@ -21,6 +21,8 @@ use crate::service::{Call, ClaimCheck, Failure, Services};
 const LISTEN_STEP: Duration = Duration::from_secs(30);
 /// How often a worker looks for reports that no leader has acknowledged.
 const PUSH_EVERY: Duration = Duration::from_millis(200);
+/// The pause when no keeper answers. Many workers may be trying.
+const PUSH_RETRY: Duration = Duration::from_secs(1);
 /// Keeps a deadline within what an `Instant` can hold.
 const YEAR: Duration = Duration::from_secs(365 * 86_400);
 
@@ -138,6 +140,7 @@ impl EffectSender {
             }
             let Ok(client) = Client::discover(self.node.dialer(), &self.node.contacts()).await
             else {
+                sleep(PUSH_RETRY).await;
                 continue;
             };
             let push = async |report: ClaimReport| {

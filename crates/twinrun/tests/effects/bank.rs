@@ -61,6 +61,17 @@ impl Banked {
         serde_json::from_slice(&stats.body_mut().read_to_vec().unwrap()).unwrap()
     }
 
+    /// Every keeper's page, one after another.
+    pub fn metrics(&self) -> String {
+        let manifest = self.cluster.manifest();
+        let bearer = format!("Bearer {}", manifest.token.expose());
+        let page = |url| {
+            let request = agent().get(format!("{url}/metrics")).header("authorization", &bearer);
+            request.call().unwrap().body_mut().read_to_string().unwrap()
+        };
+        manifest.nodes.iter().filter_map(|node| node.http.as_ref()).map(page).collect()
+    }
+
     /// Commits payouts with these numbers, spread over the first eight accounts.
     pub fn pay_out(&self, numbers: std::ops::Range<usize>) {
         for number in numbers {

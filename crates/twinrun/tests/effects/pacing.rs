@@ -22,6 +22,7 @@ fn a_backlog_gets_through_a_rate_limit_without_deduplication() {
     site.run("service pause bank");
     site.pay_out(0..400);
     eventually("all wait", || effects_in_status(&site)["waiting"] == json!({"paused": 400}));
+    assert!(site.metrics().contains(r#"twinrun_effects_waiting{service="bank",reason="paused"}"#));
     site.behave(json!({"max_per_s": 100}));
     site.run("service resume bank");
     site.await_outcomes();

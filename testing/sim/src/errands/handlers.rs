@@ -5,7 +5,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use twinrun_handler::http::{HttpRequest, HttpResponse};
 use twinrun_handler::{
-    App, Bounced, Context, Error, Finding, Lookup, Outcome, Result, State, Unavailable, join, race,
+    App, Bounced, Context, EffectId, Error, Finding, Lookup, Outcome, Result, State, Unavailable,
+    join, race,
 };
 use twinrun_ledger::{Amount, BankPayout};
 use twinrun_proto::limits::CLOCK_SKEW;
@@ -70,6 +71,7 @@ pub fn app(worker: Host) -> App {
         .public("Panic", panic)
         .public("Wire", wire)
         .public("Relay", relay)
+        .public("Webhook", webhook)
         .outcome("told", told)
         .repair("orphaned", orphaned)
         .internal("ring", ring)
@@ -174,6 +176,11 @@ async fn wire(cx: Context<Desk>, slip: Slip) -> Result<()> {
 async fn relay(cx: Context<Desk>, slip: Slip) -> Result<()> {
     cx.send(&slip.to, wire, slip.clone());
     stamp(&cx, "Relay", &slip).await
+}
+
+async fn webhook(cx: Context<Desk>, (effect, performed): (EffectId, bool)) -> Result<()> {
+    cx.settle(effect, performed);
+    Ok(())
 }
 
 async fn told(cx: Context<Desk>, outcome: Outcome<BankPayout>) -> Result<()> {

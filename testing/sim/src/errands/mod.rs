@@ -10,8 +10,9 @@ mod order;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+pub(crate) use handlers::Desk;
+use handlers::Slip;
 pub(crate) use handlers::app;
-use handlers::{Desk, Slip};
 use rand::Rng;
 use twinrun_check::{BankRequest, PayoutOutcome};
 use twinrun_client::calls::Patience;

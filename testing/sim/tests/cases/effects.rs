@@ -4,7 +4,7 @@ use twinrun_check::{Answer, Operation, PayoutOutcome};
 use twinrun_client::calls::Patience;
 use twinrun_proto::admin::EffectState::{self, Conflict, Pending, Unknown};
 use twinrun_proto::view::ServicePolicy;
-use twinrun_sim::{Cluster, Failure, Host, Services};
+use twinrun_sim::{Cluster, Failure, Host, Plan, Services};
 
 use super::{SECOND, balance, deposit, script};
 
@@ -221,5 +221,73 @@ fn a_throttled_payout_is_sent_again_to_a_bank_that_does_not_deduplicate() -> Res
         cluster.set_services(Services::SOUND);
         cluster.run_for(10 * SECOND);
         assert_eq!((listed(cluster, Pending), cluster.payouts().len()), (0, 1));
+    })
+}
+
+#[test]
+fn an_answer_that_cannot_be_read_is_not_asked_for_again() -> Result<(), Failure> {
+    both_kinds(|cluster, payout| {
+        deduplicate(cluster);
+        let garbles = Services { bank_garbles: 1.0, ..Services::SOUND };
+        first_then(cluster, payout, garbles, garbles);
+        cluster.run_for(60 * SECOND);
+        assert_eq!((cluster.bank_requests(), listed(cluster, Unknown)), (1, 1));
+    })
+}
+
+/// Six shards on three keepers, and twenty accounts that each hold 10,000.
+fn many_shards(seed: u64) -> (Cluster, impl FnMut(&mut Cluster)) {
+    let mut plan = Plan::calm(seed);
+    plan.shape.shards = 6;
+    let mut cluster = Cluster::start(plan);
+    for account in 0..20 {
+        cluster.invoke(&account.to_string(), Operation::Deposit { amount: 10_000 });
+    }
+    cluster.await_calls();
+    let mut accounts = (0..20).cycle();
+    let pay = move |cluster: &mut Cluster| {
+        cluster.invoke(&accounts.next().unwrap().to_string(), payout("iban"));
+    };
+    (cluster, pay)
+}
+
+#[test]
+fn a_damaging_sender_is_out_within_five_seconds_at_ten_payouts_a_second() -> Result<(), Failure> {
+    (0..5).try_for_each(|seed| {
+        let (mut cluster, mut pay) = many_shards(seed);
+        let damaging_sender = Some(cluster.workers()[seed as usize]);
+        cluster.set_services(Services { damaging_sender, ..Services::SOUND });
+        let mut spoiled_after = |seconds: u32| {
+            for _ in 0..10 * seconds {
+                pay(&mut cluster);
+                cluster.run_for(SECOND / 10);
+            }
+            listed(&mut cluster, Unknown)
+        };
+        let (early, late) = (spoiled_after(5), spoiled_after(30));
+        assert!(early > 0 && late == early, "seed {seed}: {early}, and then {late}");
+        cluster.audit()
+    })
+}
+
+#[test]
+fn a_rate_limit_holds_for_the_whole_cluster_through_the_loss_of_each_keeper() -> Result<(), Failure>
+{
+    (0..3).try_for_each(|seed| {
+        let (mut cluster, mut pay) = many_shards(seed);
+        declare(&mut cluster, ServicePolicy { max_per_s: Some(50), ..Default::default() });
+        (0..400).for_each(|_| pay(&mut cluster));
+        let mut sent = vec![0];
+        for tenth in 0..130 {
+            if tenth == 30 {
+                cluster.kill(cluster.keepers()[seed as usize]);
+            }
+            cluster.run_for(SECOND / 10);
+            sent.push(cluster.bank_requests());
+        }
+        // A request leaves a little after its permit, so a second can hold a few more.
+        assert!(sent.windows(11).all(|second| second[10] - second[0] <= 53), "{sent:?}");
+        assert_eq!(sent.last(), Some(&400), "{sent:?}");
+        cluster.audit()
     })
 }

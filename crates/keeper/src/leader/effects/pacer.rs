@@ -11,7 +11,8 @@ use twinrun_proto::admin::WaitReason;
 use twinrun_shard::AttemptResult;
 
 use super::timing::{
-    CAUTION, DRAIN_RATE, LONGEST_HOLD, PACE_BURST, PACE_MEMORY, PACE_PERIOD, PROBE_RATE, RAMP_START,
+    CAUTION, DRAIN_RATE, LEAST_DRAIN_RATE, LONGEST_HOLD, PACE_BURST, PACE_MEMORY, PACE_PERIOD,
+    PROBE_RATE, RAMP_START,
 };
 
 /// The circuit breaker opens after so many failures with no success between them.
@@ -77,9 +78,9 @@ impl Pacer {
         let Some(rate) = self.rate.filter(|_| !ended.was_cut && !self.is_open()) else { return };
         if is_behind {
             let growth = if self.was_busy_within(now, CAUTION) { CAUTIOUS_GROWTH } else { GROWTH };
+            let drain = (DRAIN_RATE / self.shards).max(LEAST_DRAIN_RATE);
             let new_effects = f64::from(ended.issued) / elapsed.as_secs_f64();
-            self.rate =
-                Some((rate * growth).min(HEADROOM * new_effects + DRAIN_RATE / self.shards));
+            self.rate = Some((rate * growth).min(HEADROOM * new_effects + drain));
         } else if !self.was_busy_within(now, PACE_MEMORY) && self.next <= now {
             self.rate = None;
         }

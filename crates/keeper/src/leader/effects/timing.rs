@@ -34,6 +34,8 @@ pub const RAMP_START: f64 = 50.0;
 /// Effects a second, for the whole cluster, at which a backlog is released on top of new effects.
 /// Each costs three log items and a handler, so this takes a small share from other work.
 pub const DRAIN_RATE: f64 = 2000.0;
+/// A shard's least share of that. A whole backlog may be in one shard of very many.
+pub const LEAST_DRAIN_RATE: f64 = 100.0;
 
 /// The pause between a shard's requests for permits, while it wants more.
 pub const PERMIT_PAUSE: Duration = ms(10);
