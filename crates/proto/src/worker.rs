@@ -124,6 +124,10 @@ pub struct Dispatch {
     /// The copies that report only their attestations. One copy's outcomes are enough to check those.
     pub brief: SmallVec<[NodeId; 2]>,
     pub runs: Vec<Run>,
+    /// Empty, or for each run the earlier one of this crew whose state it starts from, in place of a
+    /// record. A copy that did not finish that one drops it. Each copy attests the state that it
+    /// read, so a wrong name can void a run and do no more.
+    pub predecessors: Vec<Predecessor>,
     /// Covers the build that is to run it, and whatever has no seal of its own. A worker that was
     /// handed another tape than the rest of its crew would otherwise be blamed for the difference.
     seal: Seal,
@@ -137,8 +141,8 @@ impl Dispatch {
         lead: NodeId,
         runs: Vec<Run>,
     ) -> Self {
-        let (brief, seal) = Default::default();
-        let unsealed = Self { attempt, stamp, lead, brief, runs, seal };
+        let (brief, predecessors, seal) = Default::default();
+        let unsealed = Self { attempt, stamp, lead, brief, runs, predecessors, seal };
         Self { seal: unsealed.seal_for(build), ..unsealed }
     }
 
@@ -158,6 +162,13 @@ impl Dispatch {
             Seal::of_words([seal.0, at, began.0, turn.0, low, high, prelude, counts])
         })
     }
+}
+
+/// A run that is at its crew.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Predecessor {
+    pub attempt: AttemptId,
+    pub run: u32,
 }
 
 /// The clock reading and the random seed of a whole dispatch.

@@ -5,11 +5,11 @@ use smallvec::SmallVec;
 use twinrun_proto::evidence::Disagreement;
 use twinrun_proto::incident::Incident;
 pub use twinrun_proto::outcome::Crew;
-use twinrun_proto::outcome::{AttemptId, Ending, Member};
-use twinrun_proto::request::Request;
+use twinrun_proto::outcome::{AttemptId, Ending, Member, Outcome};
+use twinrun_proto::request::{Record, Request};
 use twinrun_proto::tape::Tape;
-use twinrun_proto::worker::Run;
-use twinrun_proto::{BuildId, InvocationId, MachineId, Moment, Seal, ShardId};
+use twinrun_proto::worker::{Predecessor, Run};
+use twinrun_proto::{BuildId, InvocationId, MachineId, Moment, Seal, ShardId, codec};
 
 /// Names a job or a prelude. The leader of `shard` in `term` chooses `number`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -22,6 +22,9 @@ pub struct Ticket {
 pub struct Job {
     pub ticket: Ticket,
     pub run: Run,
+    /// From [`Scheduler::predecessor`](crate::Scheduler::predecessor). The run then has no record,
+    /// and starts from whatever state that one leaves. It is abandoned if that one stops early.
+    pub after: Option<Predecessor>,
     /// Of the first step. Steps share a run only if they have no past, or one casualty each.
     pub past: Past,
     /// Who recorded the prelude of each step that has one, by the step's index.
@@ -77,10 +80,34 @@ pub struct RunEnded {
     pub attempt: AttemptId,
     pub build: BuildId,
     pub crew: Crew,
+    /// The state that the run started from.
+    pub input: Option<Record>,
     /// The first steps of the run, on which every copy agreed.
     pub agreed: Vec<Agreed>,
     /// What stopped the run after those.
     pub stop: Stop,
+}
+
+impl RunEnded {
+    /// The state after the agreed steps.
+    pub fn output(&self) -> Option<Record> {
+        state_after(self.input.as_ref(), &self.agreed)
+    }
+}
+
+pub(crate) fn state_after(input: Option<&Record>, agreed: &[Agreed]) -> Option<Record> {
+    let commits = agreed.iter().rev().filter(|step| step.uncommitted.is_none());
+    let mut written = commits.filter_map(|step| match codec::decode(&step.outcome).ok()? {
+        Outcome { ending: Ending::Commit(commit), .. } => Some(commit.record),
+        _ => None,
+    });
+    written.next().or_else(|| input.cloned())
+}
+
+impl Agreed {
+    pub fn is_suspension(&self) -> bool {
+        matches!(self.uncommitted.as_deref(), Some(Ending::Suspend { .. }))
+    }
 }
 
 /// A step whose outcomes are equal and whose attestations are valid. Never [`Ending::OffTape`].

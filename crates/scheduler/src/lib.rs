@@ -31,7 +31,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use attempt::{CrewAttempt, PreludeAttempt};
+use attempt::{CrewAttempt, Handover, PreludeAttempt};
 use blame::Court;
 pub use config::Config;
 use costs::Costs;
@@ -49,7 +49,7 @@ use twinrun_proto::outcome::AttemptId;
 use twinrun_proto::request::Request;
 use twinrun_proto::time::WitnessedTime;
 use twinrun_proto::view::{Change, View};
-use twinrun_proto::worker::{FromWorker, Stamp, StepSpec, ToWorker};
+use twinrun_proto::worker::{FromWorker, Predecessor, Stamp, StepSpec, ToWorker};
 use twinrun_proto::{BuildId, Incarnation, Moment, NodeId, Now, ShardId};
 
 pub struct Scheduler {
@@ -72,6 +72,7 @@ struct Context {
     court: Court,
     faults: Faults,
     ended: Vec<Ended>,
+    handovers: Vec<Handover>,
     executions: u64,
     rng: ChaCha12Rng,
 }
@@ -92,6 +93,7 @@ impl Scheduler {
             court: Court::new(config),
             faults: config.faults.clone(),
             ended: Vec::new(),
+            handovers: Vec::new(),
             executions: 0,
             rng: ChaCha12Rng::from_seed(config.seed),
         };
@@ -105,6 +107,12 @@ impl Scheduler {
             self.cx.hazards.pardon_all();
         }
         self.cx.pool.set_view(view);
+    }
+
+    /// Names a run that is at its crew, if the entity's next run may be sent after it at once.
+    pub fn predecessor(&self, ticket: Ticket) -> Option<Predecessor> {
+        let (crew, run) = self.crews.values().rev().find_map(|it| Some((it, it.find(ticket)?)))?;
+        crew.demand_of_successor(&self.cx.pool).map(|_| Predecessor { attempt: crew.id(), run })
     }
 
     /// Queues a run. It waits here for as long as no crew can be drawn.
@@ -133,7 +141,17 @@ impl Scheduler {
             return ended.push(unrun(&job, setback.into()));
         }
         let recorder = job.recorders.first().map(|(_, recorder)| *recorder);
-        let demand = pool.demand(&first.request.subject.entity, &job.past, recorder);
+        let mut demand = pool.demand(&first.request.subject.entity, &job.past, recorder);
+        if let Some(Predecessor { attempt, .. }) = job.after {
+            let build = demand.build.or(pool.view().builds.active);
+            let chained =
+                self.crews.get(&attempt.number).and_then(|it| it.demand_of_successor(pool));
+            let fits = |it: &Demand| it.crew.as_ref().map(|(build, _)| *build) == build;
+            match chained.filter(|it| fits(it) && !is_probe && job.past.diverged.is_empty()) {
+                Some(chained) => demand = chained,
+                None => return ended.push(unrun(&job, Stop::Abandoned)),
+            }
+        }
         let (carrying, computing) = (PER_STEP * job.steps() as u32, costs.estimate(&job.run.steps));
         match is_probe {
             true => self.jobs.push_probe(pool, hazards, demand, job),
@@ -211,6 +229,7 @@ impl Scheduler {
             if !crew.is_open() {
                 self.crews.remove(&number);
             }
+            self.hand_over();
         } else if let Some(batch) = self.recorders.get_mut(&number).filter(|b| b.id() == attempt) {
             batch.handle(cx, from, message);
             if !batch.is_open() {
@@ -231,6 +250,7 @@ impl Scheduler {
         if self.cx.pool.clock.take_alarm() {
             self.cx.pool.review();
             self.each_attempt(CrewAttempt::review, PreludeAttempt::review);
+            self.hand_over();
             self.cx.court.review(&mut self.cx.pool);
             self.retries.poll(&mut self.cx.pool.clock, &mut self.cx.ended);
         }
@@ -245,6 +265,12 @@ impl Scheduler {
         while let Some(batch) = self.jobs.next(&mut cx.pool, copies) {
             let id = cx.pool.new_attempt(batch.work[0].ticket.shard, batch.work[0].ticket.term);
             cx.pool.patience.count_dispatch();
+            for (index, after) in batch.work.iter().filter_map(|job| job.after).enumerate() {
+                let earlier = self.crews.get_mut(&after.attempt.number);
+                if !earlier.is_some_and(|it| it.set_successor(after.run, (id.number, index))) {
+                    cx.handovers.push(Handover { to: (id.number, index), state: None });
+                }
+            }
             self.crews.insert(id.number, CrewAttempt::start(cx, id, batch));
         }
         while let Some(batch) = self.preludes.next(&mut cx.pool, 1) {
@@ -252,7 +278,8 @@ impl Scheduler {
             self.recorders.insert(id.number, PreludeAttempt::start(cx, id, batch));
         }
         cx.pool.note_backlog(!(self.jobs.is_empty() && self.preludes.is_empty()));
-        cx.pool.drain_output(send);
+        self.hand_over();
+        self.cx.pool.drain_output(send);
         self.has_news = false;
     }
 
@@ -318,6 +345,18 @@ impl Scheduler {
         &mut self.cx.court.reports
     }
 
+    /// Gives runs the states that their predecessors have left, which may end them in turn.
+    fn hand_over(&mut self) {
+        while let Some(Handover { to: (number, index), state }) = self.cx.handovers.pop() {
+            if let Some(crew) = self.crews.get_mut(&number) {
+                crew.start_from(&mut self.cx, index, state);
+                if !crew.is_open() {
+                    self.crews.remove(&number);
+                }
+            }
+        }
+    }
+
     /// Visits every attempt, and drops those that the visit has ended.
     fn each_attempt(
         &mut self,
@@ -340,5 +379,5 @@ fn unrun(job: &Job, stop: Stop) -> Ended {
     let ticket = job.ticket;
     let attempt = AttemptId { shard: ticket.shard, term: ticket.term, number: 0 };
     let (build, crew, agreed) = (BuildId(0), Crew::new(), Vec::new());
-    Ended::Run(RunEnded { ticket, attempt, build, crew, agreed, stop })
+    Ended::Run(RunEnded { ticket, attempt, build, crew, input: None, agreed, stop })
 }

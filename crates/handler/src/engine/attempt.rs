@@ -61,6 +61,10 @@ impl Attempt {
         (0..).zip(&self.runs).filter(|(_, state)| !matches!(state, RunState::Ended))
     }
 
+    pub fn is_open_run(&self, index: u32) -> bool {
+        !matches!(self.runs.get(index as usize), None | Some(RunState::Ended))
+    }
+
     pub fn has_queued(&self) -> bool {
         self.queued > 0
     }

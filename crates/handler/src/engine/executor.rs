@@ -84,7 +84,7 @@ impl Executor {
     /// What has happened since the last call, for which the thread was `busy` so long.
     pub fn take_updates(&mut self, busy: Duration) -> impl Iterator<Item = Update> {
         self.updates.drain(..).map(move |mut update| {
-            if let Update::Ran(_, report) = &mut update {
+            if let Update::Ran(_, report, _) = &mut update {
                 report.busy_us = busy.as_micros().try_into().unwrap_or(u32::MAX);
             }
             update

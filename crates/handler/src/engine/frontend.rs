@@ -10,13 +10,14 @@ use twinrun_proto::limits::BATCH_BYTES;
 use twinrun_proto::outcome::AttemptId;
 use twinrun_proto::time::ClockReading;
 use twinrun_proto::worker::{
-    Dispatch, Events, FromWorker, Pong, Preludes, Replay, RunReport, ToWorker,
+    Dispatch, Events, FromWorker, Pong, Predecessor, Preludes, Replay, RunReport, ToWorker,
 };
 use twinrun_proto::{Entity, Moment, Now, Seal};
 
 use super::attempt::{Attempt, RunState};
 use super::recent::{Finished, Recent};
-use super::{Batch, Command, ExecutorId, Identity, LinkId, Notice, Output, RunId, Update};
+use super::work::Left;
+use super::{Batch, Command, ExecutorId, Identity, LinkId, Notice, Output, RunId, Update, Work};
 use crate::invocation::Role;
 
 /// An attempt's reports wait this long for the rest of it, so that they share a packet.
@@ -39,6 +40,8 @@ pub struct Frontend {
     /// The latest attempts in which this copy performed reads.
     led: VecDeque<Key>,
     recent: Recent,
+    /// Runs that wait for the state of an open one, by that one.
+    successors: BTreeMap<RunId, Work>,
     backlog_us: u32,
     commands: VecDeque<Command>,
     outputs: VecDeque<Output>,
@@ -46,8 +49,18 @@ pub struct Frontend {
 
 impl Frontend {
     pub fn new(identity: Identity, cores: u16, faults: Faults) -> Self {
-        let (draining, incident, attempts, updated, led, recent, backlog_us, commands, outputs) =
-            Default::default();
+        let (
+            draining,
+            incident,
+            attempts,
+            updated,
+            led,
+            recent,
+            successors,
+            backlog_us,
+            commands,
+            outputs,
+        ) = Default::default();
         Self {
             identity,
             cores,
@@ -58,6 +71,7 @@ impl Frontend {
             updated,
             led,
             recent,
+            successors,
             backlog_us,
             commands,
             outputs,
@@ -75,14 +89,20 @@ impl Frontend {
                     return self.send(link, FromWorker::Skewed(attempt));
                 }
                 self.maybe_stall(steps.iter().map(|step| &step.request.subject.entity));
-                let first = RunId { link, attempt, index: 0 };
-                self.queue(now, Batch::single(first, Role::Prelude, None, steps), false);
+                if self.begin(now, (link, attempt), Role::Prelude, false, steps.len()) {
+                    let work = |(index, step)| {
+                        Work::single(RunId { link, attempt, index }, Role::Prelude, None, step)
+                    };
+                    self.queue((0..).zip(steps).map(work).collect());
+                }
             }
             ToWorker::Replay(replay) => {
                 let Replay { attempt, record, step } = *replay;
                 self.maybe_stall([&step.request.subject.entity].into_iter());
-                let first = RunId { link, attempt, index: 0 };
-                self.queue(now, Batch::single(first, Role::Replay, record, vec![step]), false);
+                if self.begin(now, (link, attempt), Role::Replay, false, 1) {
+                    let id = RunId { link, attempt, index: 0 };
+                    self.queue(vec![Work::single(id, Role::Replay, record, step)]);
+                }
             }
             ToWorker::RollCall(attempt) => self.answer_roll_call((link, attempt)),
             ToWorker::Disclose { attempt, run } => {
@@ -103,11 +123,11 @@ impl Frontend {
         match update {
             Update::Output(output) => self.outputs.push_back(output),
             Update::Waiting(run) => self.note_waiting(from, run),
-            Update::Ran(run, report) => self.note_report(run, report),
+            Update::Ran(run, report, left) => self.note_report(run, report, left),
             Update::Recorded(run, events) => {
                 self.amend(run, |it| it.note_recording(run.index, events));
             }
-            Update::Ended(run) => _ = self.amend(run, |it| it.note_ended(run.index)),
+            Update::Ended(run) => self.drop_run(run),
         }
     }
 
@@ -178,7 +198,7 @@ impl Frontend {
 
     fn handle_dispatch(&mut self, now: Now, link: LinkId, dispatch: Dispatch) {
         let is_intact = dispatch.is_intact_for(self.identity.build);
-        let Dispatch { attempt, stamp, lead, brief, runs, .. } = dispatch;
+        let Dispatch { attempt, stamp, lead, brief, runs, predecessors, .. } = dispatch;
         if !is_intact {
             return self.send(link, FromWorker::Holding { attempt, runs: Vec::new() });
         }
@@ -188,9 +208,45 @@ impl Frontend {
         let steps = runs.iter().filter_map(|run| run.steps.first());
         self.maybe_stall(steps.map(|step| &step.request.subject.entity));
         let role = if lead == self.identity.member.node { Role::Lead } else { Role::Follower };
-        let first = RunId { link, attempt, index: 0 };
         let is_brief = brief.contains(&self.identity.member.node);
-        self.queue(now, Batch::dispatched(first, role, stamp, runs), is_brief);
+        if !self.begin(now, (link, attempt), role, is_brief, runs.len()) {
+            return;
+        }
+        let mut ready = Vec::with_capacity(runs.len());
+        for (index, run) in (0..).zip(runs) {
+            let work = Work::dispatched(RunId { link, attempt, index }, role, stamp, run);
+            match predecessors.get(index as usize) {
+                None => ready.push(work),
+                Some(&Predecessor { attempt, run: index }) => {
+                    ready.extend(self.follow(RunId { link, attempt, index }, work));
+                }
+            }
+        }
+        self.queue(ready);
+    }
+
+    /// Gives a run the state that its predecessor left, or keeps it until that has ended.
+    fn follow(&mut self, predecessor: RunId, work: Work) -> Option<Work> {
+        let attempt = self.attempts.get(&(predecessor.link, predecessor.attempt));
+        if attempt.is_some_and(|attempt| attempt.is_open_run(predecessor.index)) {
+            let displaced = self.successors.insert(predecessor, work)?;
+            self.drop_run(displaced.id);
+            return None;
+        }
+        match self.recent.get(predecessor).and_then(|finished| finished.left.clone()) {
+            Some(record) => return Some(Work { record, ..work }),
+            None => self.drop_run(work.id),
+        }
+        None
+    }
+
+    /// Ends a run that has nothing to report, and those that were to follow it.
+    fn drop_run(&mut self, run: RunId) {
+        let mut next = Some(run);
+        while let Some(run) = next {
+            self.amend(run, |attempt| attempt.note_ended(run.index));
+            next = self.successors.remove(&run).map(|successor| successor.id);
+        }
     }
 
     fn handle_events(&mut self, now: Now, link: LinkId, events: Events) {
@@ -218,32 +274,39 @@ impl Frontend {
     }
 
     fn disclose(&mut self, run @ RunId { link, attempt, .. }: RunId) {
-        let Some(Finished { report, .. }) = self.recent.get(run) else {
+        let Some(report) = self.recent.get(run).and_then(|it| it.undisclosed.as_ref()) else {
             return self.answer_roll_call((link, attempt));
         };
         let (runs, backlog_us) = (vec![report.clone()], self.backlog_us);
         self.send(link, FromWorker::Reports { attempt, runs, backlog_us });
     }
 
-    fn note_report(&mut self, run: RunId, report: RunReport) {
-        let kept = self.amend(run, |attempt| {
-            if !attempt.is_brief {
-                attempt.note_report(report);
-                return None;
-            }
-            attempt.note_report(report.brief());
-            Some(Finished { report })
+    fn note_report(&mut self, run: RunId, report: RunReport, left: Left) {
+        let noted = self.amend(run, |attempt| {
+            let (sent, undisclosed) =
+                if attempt.is_brief { (report.brief(), Some(report)) } else { (report, None) };
+            attempt.note_report(sent);
+            undisclosed
         });
-        kept.flatten().into_iter().for_each(|finished| self.recent.insert(run, finished));
+        let Some(undisclosed) = noted else { return };
+        self.recent.insert(run, Finished { index: run.index, left, undisclosed });
+        if let Some(successor) = self.successors.remove(&run) {
+            let ready = self.follow(run, successor);
+            self.queue(ready.into_iter().collect());
+        }
     }
 
-    fn queue(&mut self, now: Now, batch: Batch, is_brief: bool) {
-        let (key, role) = (batch.attempt(), batch.role());
-        // A repeated message must not perform its lookups again.
-        if batch.len() > 0 && !self.attempts.contains_key(&key) && !self.led.contains(&key) {
-            self.attempts.insert(key, Attempt::new(role, is_brief, now.moment, batch.len()));
-            self.commands.push_back(Command::Queue(batch));
+    /// Returns false for a repeated message, which must not perform its lookups again.
+    fn begin(&mut self, now: Now, key: Key, role: Role, is_brief: bool, runs: usize) -> bool {
+        let is_new = runs > 0 && !self.attempts.contains_key(&key) && !self.led.contains(&key);
+        if is_new {
+            self.attempts.insert(key, Attempt::new(role, is_brief, now.moment, runs));
         }
+        is_new
+    }
+
+    fn queue(&mut self, runs: Vec<Work>) {
+        self.commands.extend(Batch::new(runs).map(Command::Queue));
     }
 
     fn note_waiting(&mut self, on: ExecutorId, run: RunId) {
@@ -284,9 +347,11 @@ impl Frontend {
     fn cancel(&mut self, key @ (link, attempt): Key) {
         let Some(cancelled) = self.attempts.remove(&key) else { return };
         self.commands.extend(cancelled.has_queued().then_some(Command::Withdraw(link, attempt)));
+        self.successors.retain(|_, work| (work.id.link, work.id.attempt) != key);
         for (index, state) in cancelled.open_runs() {
+            let run = RunId { link, attempt, index };
+            self.drop_run(run);
             if let RunState::Waiting(on) = state {
-                let run = RunId { link, attempt, index };
                 self.commands.push_back(Command::Notify(*on, Notice::Cancel(run)));
             }
         }

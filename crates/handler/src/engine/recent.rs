@@ -6,6 +6,7 @@ use foldhash::HashMap;
 use twinrun_proto::outcome::AttemptId;
 use twinrun_proto::worker::RunReport;
 
+use super::work::Left;
 use super::{LinkId, RunId};
 
 /// At a busy worker's pace this is a few hundred milliseconds of runs, and many round trips.
@@ -22,8 +23,11 @@ pub(super) struct Recent {
 }
 
 pub(super) struct Finished {
-    /// With its outcomes, if they were not sent.
-    pub report: RunReport,
+    pub index: u32,
+    /// For the entity's next run.
+    pub left: Left,
+    /// Its report with the outcomes, if they were not sent.
+    pub undisclosed: Option<RunReport>,
 }
 
 impl Recent {
@@ -46,14 +50,16 @@ impl Recent {
     pub fn get(&self, RunId { link, attempt, index }: RunId) -> Option<&Finished> {
         let runs = self.attempts.get(&(link, attempt))?;
         // Runs nearly always end in order.
-        let is_it = |it: &&Finished| it.report.run == index;
+        let is_it = |it: &&Finished| it.index == index;
         runs.get(index as usize).filter(is_it).or_else(|| runs.iter().find(is_it))
     }
 }
 
 impl Finished {
     fn bytes(&self) -> usize {
-        let steps = self.report.steps.iter().map(|step| size_of_val(step) + step.outcome.len());
-        size_of::<Self>() + steps.sum::<usize>()
+        let steps = self.undisclosed.iter().flat_map(|report| &report.steps);
+        let outcomes: usize = steps.map(|step| size_of_val(step) + step.outcome.len()).sum();
+        let state = self.left.iter().flatten().map(|record| record.value.len()).sum::<usize>();
+        size_of::<Self>() + outcomes + state
     }
 }

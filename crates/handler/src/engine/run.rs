@@ -94,18 +94,19 @@ impl RunCopy {
             self.reported_bytes += report.outcome.len();
             self.reports.push(report);
 
-            let goes_on = added.is_empty()
-                && !matches!(outcome.ending, Ending::Suspend { .. })
-                && self.reported_bytes <= BATCH_BYTES;
-            let Some(step) = self.later_steps.next().filter(|_| goes_on) else {
-                let steps = std::mem::take(&mut self.reports);
-                let report = RunReport { run: index, steps, added: added.len() as u32, busy_us: 0 };
-                window.updates.push(Update::Ran(window.run, report));
-                return true;
-            };
+            let is_suspended = matches!(outcome.ending, Ending::Suspend { .. });
             let record = match outcome.ending {
                 Ending::Commit(commit) => Some(commit.record),
                 _ => self.player.record().cloned(),
+            };
+            let goes_on = added.is_empty() && !is_suspended && self.reported_bytes <= BATCH_BYTES;
+            let next = self.later_steps.next();
+            let is_whole = next.is_none() && !is_suspended;
+            let Some(step) = next.filter(|_| goes_on) else {
+                let steps = std::mem::take(&mut self.reports);
+                let report = RunReport { run: index, steps, added: added.len() as u32, busy_us: 0 };
+                window.updates.push(Update::Ran(window.run, report, is_whole.then_some(record)));
+                return true;
             };
             self.player = Player::new(host.clone(), self.role, step, record);
             std::mem::take(&mut self.early_events).into_iter().for_each(|early| self.follow(early));

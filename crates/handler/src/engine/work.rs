@@ -41,24 +41,22 @@ pub enum Notice {
 pub enum Update {
     /// The run stays with this executor until it ends.
     Waiting(RunId),
-    Ran(RunId, RunReport),
+    Ran(RunId, RunReport, Left),
     Recorded(RunId, Vec<Event>),
     /// It has ended with nothing more to report.
     Ended(RunId),
     Output(Output),
 }
 
-/// Runs of one attempt that have not started.
-pub struct Batch {
-    next: RunId,
-    role: Role,
-    runs: Runs,
-}
+/// The state that a run left, or `None` if it stopped early. These are the encoded bytes of its last
+/// commit, and never an object that a handler which then declined may have changed.
+pub type Left = Option<Option<Record>>;
 
-enum Runs {
-    Dispatched(Stamp, vec::IntoIter<Run>),
-    /// Preludes, which have no state, or a replay.
-    Single(Option<Record>, vec::IntoIter<Step>),
+/// Runs of one attempt that have not started. It is never empty when it is queued.
+pub struct Batch {
+    attempt: (LinkId, AttemptId),
+    role: Role,
+    runs: vec::IntoIter<Work>,
 }
 
 /// One run, ready to start.
@@ -73,29 +71,28 @@ pub struct Work {
 pub(super) enum Steps {
     /// With what completes them: the dispatch's stamp and the run's index.
     Dispatched(Stamp, u32, Enumerate<vec::IntoIter<StepSpec>>),
-    Single(Option<Step>),
+    Single(Option<Box<Step>>),
+}
+
+impl Work {
+    pub(super) fn dispatched(id: RunId, role: Role, stamp: Stamp, run: Run) -> Self {
+        let steps = Steps::Dispatched(stamp, id.index, run.steps.into_iter().enumerate());
+        Self { id, role, record: run.record, steps }
+    }
+
+    pub(super) fn single(id: RunId, role: Role, record: Option<Record>, step: Step) -> Self {
+        Self { id, role, record, steps: Steps::Single(Some(Box::new(step))) }
+    }
 }
 
 impl Batch {
-    pub(super) fn dispatched(first: RunId, role: Role, stamp: Stamp, runs: Vec<Run>) -> Self {
-        Self { next: first, role, runs: Runs::Dispatched(stamp, runs.into_iter()) }
-    }
-
-    pub(super) fn single(
-        first: RunId,
-        role: Role,
-        record: Option<Record>,
-        steps: Vec<Step>,
-    ) -> Self {
-        Self { next: first, role, runs: Runs::Single(record, steps.into_iter()) }
+    pub(super) fn new(runs: Vec<Work>) -> Option<Self> {
+        let Work { id, role, .. } = *runs.first()?;
+        Some(Self { attempt: (id.link, id.attempt), role, runs: runs.into_iter() })
     }
 
     pub fn attempt(&self) -> (LinkId, AttemptId) {
-        (self.next.link, self.next.attempt)
-    }
-
-    pub(super) fn role(&self) -> Role {
-        self.role
+        self.attempt
     }
 
     pub fn is_preludes(&self) -> bool {
@@ -107,23 +104,11 @@ impl Iterator for Batch {
     type Item = Work;
 
     fn next(&mut self) -> Option<Work> {
-        let id = self.next;
-        let (record, steps) = match &mut self.runs {
-            Runs::Dispatched(stamp, runs) => {
-                let Run { record, steps } = runs.next()?;
-                (record, Steps::Dispatched(*stamp, id.index, steps.into_iter().enumerate()))
-            }
-            Runs::Single(record, steps) => (record.take(), Steps::Single(Some(steps.next()?))),
-        };
-        self.next.index += 1;
-        Some(Work { id, role: self.role, record, steps })
+        self.runs.next()
     }
 
     fn size_hint(&self) -> (usize, Option<usize>) {
-        match &self.runs {
-            Runs::Dispatched(_, runs) => runs.size_hint(),
-            Runs::Single(_, steps) => steps.size_hint(),
-        }
+        self.runs.size_hint()
     }
 }
 
@@ -137,7 +122,7 @@ impl Iterator for Steps {
             Self::Dispatched(stamp, run, specs) => {
                 specs.next().map(|(at, spec)| stamp.complete(*run, at as u32, spec))
             }
-            Self::Single(step) => step.take(),
+            Self::Single(step) => step.take().map(|step| *step),
         }
     }
 

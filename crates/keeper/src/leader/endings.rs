@@ -14,7 +14,7 @@ use twinrun_proto::{InvocationId, Moment, limits};
 use super::Leader;
 use super::invocation::Invocation;
 use super::queue::Ids;
-use super::queues::Running;
+use super::runs::Running;
 use super::timing::AWAIT_PROOF_FOR;
 use crate::lane::Context;
 use crate::machine::entry::{Item, Turn, Witnesses};
@@ -64,7 +64,7 @@ impl Leader {
         }
     }
 
-    /// Looks again at the runs that wait for the proofs of their guesses.
+    /// Looks again at the runs that wait for the proofs of their guesses, or for earlier runs.
     pub(super) fn poll_held_runs(&mut self, cx: &mut Context) -> Result<(), Damaged> {
         let held = std::mem::take(&mut self.held_runs);
         held.into_iter().try_for_each(|(deadline, run)| self.run_returned(cx, run, deadline))
@@ -79,7 +79,13 @@ impl Leader {
         deadline: Moment,
     ) -> Result<(), Damaged> {
         loop {
+            let is_next = self.queues.is_next(run.ticket);
             let Some(running) = self.queues.run(run.ticket) else { return Ok(()) };
+            if !is_next {
+                self.queues.note_back(&run);
+                self.held_runs.push((cx.now.moment + AWAIT_PROOF_FOR, run));
+                return Ok(());
+            }
             let Some((guess, send)) = running.first_guess(|send| self.inbox.is_proven(send)) else {
                 return self.run_ended(cx, run);
             };
@@ -87,6 +93,8 @@ impl Leader {
                 self.inbox.withdraw_guesses(cx.now.moment, send.stream.from, &mut self.queues);
                 continue;
             }
+            self.queues.note_back(&run);
+            let Some(running) = self.queues.run(run.ticket) else { return Ok(()) };
             let steps = running.ids[running.logged..guess].iter().zip(&run.agreed);
             let ids: Ids = steps
                 .take_while(|(_, step)| step.uncommitted.is_none())
@@ -104,8 +112,9 @@ impl Leader {
     }
 
     fn run_ended(&mut self, cx: &mut Context, run: RunEnded) -> Result<(), Damaged> {
-        let RunEnded { ticket, attempt, build, crew, mut agreed, mut stop } = run;
-        let Some(Running { entity, ids, logged, void_from, .. }) = self.queues.take_run(ticket)
+        let RunEnded { ticket, attempt, build, crew, mut agreed, mut stop, .. } = run;
+        let Some(Running { entity, ids, logged, void_from, .. }) =
+            self.queues.take_run(ticket.number)
         else {
             return Ok(());
         };
@@ -119,7 +128,11 @@ impl Leader {
             matches!(step.uncommitted.as_deref(), Some(Ending::NeedsPrelude))
                 && self.invocation(*id).sender.is_some()
         };
-        if let Some(at) = ids.iter().zip(&agreed).position(is_passed) {
+        let passed = ids.iter().zip(&agreed).position(is_passed);
+        let is_whole = agreed.len() == ids.len()
+            && void_from.or(passed).is_none()
+            && !agreed.last().is_some_and(Agreed::is_suspension);
+        if let Some(at) = passed {
             agreed.truncate(at + 1);
             stop = Stop::Together;
         }
@@ -161,7 +174,7 @@ impl Leader {
             }
             _ => {}
         }
-        self.queues.end_run(entity, untried, stopped_after);
+        self.queues.end_run(entity, untried, stopped_after, is_whole);
         Ok(())
     }
 

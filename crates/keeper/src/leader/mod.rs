@@ -22,6 +22,7 @@ mod questions;
 mod queue;
 mod queues;
 mod replies;
+mod runs;
 mod splitter;
 mod timers;
 mod timing;
@@ -280,7 +281,8 @@ impl Leader {
         let now = cx.now.moment;
         let receiving = self.inbox.next_wake(now).min(self.proposal.next_wake(now));
         let sending = self.outbox.next_wake().min(self.inquiries.next_wake(now));
-        let held = self.held_runs.first().map_or(Moment::NEVER, |(deadline, _)| *deadline);
+        let held =
+            self.held_runs.iter().fold(Moment::NEVER, |wake, (deadline, _)| wake.min(*deadline));
         timers.min(claims).min(held).min(receiving).min(sending).min(self.splitter.next_wake())
     }
 

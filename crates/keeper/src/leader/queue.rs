@@ -21,8 +21,10 @@ pub struct Queue {
     pub calls: VecDeque<InvocationId>,
     /// In the order in which they arrived.
     pub sends: VecDeque<(Sender, WaitingSend)>,
-    /// The number of its run's ticket.
-    pub running: Option<u64>,
+    /// The numbers of its runs' tickets, in order.
+    pub running: SmallVec<[u64; 2]>,
+    /// It is listed as perhaps able to start a run.
+    pub is_ready: bool,
     /// It waits in line for the shard to have room for its next send.
     pub is_starved: bool,
     /// The most steps in its next run. It shrinks when copies stop runs early.
@@ -59,7 +61,8 @@ pub struct Steps {
     pub starved: Option<Class>,
     bytes: usize,
     casualties: u8,
-    is_closed: bool,
+    /// Nothing may be added, as its last step runs alone or it is as large as a run may be.
+    pub is_closed: bool,
 }
 
 impl Default for Queue {
@@ -67,7 +70,8 @@ impl Default for Queue {
         Self {
             calls: VecDeque::new(),
             sends: VecDeque::new(),
-            running: None,
+            running: SmallVec::new(),
+            is_ready: false,
             is_starved: false,
             stride: LONGEST_RUN,
             sends_go_first: false,
@@ -146,7 +150,7 @@ impl Queue {
 impl Steps {
     /// A run of one step that its entity's hold has chosen.
     pub fn only(id: Option<InvocationId>) -> Self {
-        Self { ids: id.into_iter().collect(), ..Self::default() }
+        Self { ids: id.into_iter().collect(), is_closed: true, ..Self::default() }
     }
 
     /// Returns false if the invocation cannot share this run.

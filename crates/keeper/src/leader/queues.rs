@@ -13,14 +13,15 @@ use twinrun_proto::stream::{Epoch, PendingSend, SendId};
 use twinrun_proto::tape::Tape;
 use twinrun_proto::worker::{Run, StepSpec};
 use twinrun_proto::{Entity, InvocationId, Moment, Seal, ShardId};
-use twinrun_scheduler::{Job, Past, Prelude, Scheduler, Ticket};
+use twinrun_scheduler::{Job, Past, Prelude, RunEnded, Scheduler, Ticket};
 use twinrun_shard::rows::{HoldKey, Parked, Queued, QueuedKey, Retry, StrikesKey};
 use twinrun_shard::split::Layout;
 use twinrun_shard::{Tables, WARM_KEYS};
 
 use super::guesses::Guesser;
 use super::invocation::{Class, Invocation, Sender, kind};
-use super::queue::{Ids, LONGEST_RUN, Opener, Queue, Steps, WaitingSend};
+use super::queue::{LONGEST_RUN, Opener, Queue, Steps, WaitingSend};
+use super::runs::{Input, Output, Running};
 use crate::{Map, Set, tighten};
 
 /// A send is kept in memory only if it is small and will run soon. Any other is read from its row.
@@ -39,27 +40,6 @@ pub struct Queues {
     runs: Map<u64, Running>,
     /// The sends of the run that is ending which will run again before any others.
     keeping_place: Vec<InvocationId>,
-}
-
-/// A run that is at its crew, or waits for the proofs of its guesses.
-pub struct Running {
-    pub entity: Entity,
-    pub ids: Ids,
-    /// So many first steps are logged already.
-    pub logged: usize,
-    /// The step at which a guess was withdrawn. What the crew did from there on is void.
-    pub void_from: Option<usize>,
-    /// The steps that were guesses when the run began, in order.
-    guesses: SmallVec<[(usize, SendId); 1]>,
-    /// How many sends of each class it has.
-    sends: [usize; 2],
-}
-
-impl Running {
-    /// Its first step that is still a guess.
-    pub fn first_guess(&self, is_proven: impl Fn(SendId) -> bool) -> Option<(usize, SendId)> {
-        self.guesses.iter().copied().find(|(_, send)| !is_proven(*send))
-    }
 }
 
 /// From admission until the proof of their end.
@@ -219,41 +199,66 @@ impl Queues {
         self.runs.get_mut(&ticket.number)
     }
 
-    pub fn take_run(&mut self, ticket: Ticket) -> Option<Running> {
-        let run = self.runs.remove(&ticket.number)?;
+    /// Whether no earlier run of its entity is still open.
+    pub fn is_next(&self, ticket: Ticket) -> bool {
+        let queue = self.runs.get(&ticket.number).and_then(|run| self.queues.get(&run.entity));
+        queue.is_some_and(|queue| queue.running.first() == Some(&ticket.number))
+    }
+
+    /// A run is back and must wait, but the entity's next one can start from it.
+    pub fn note_back(&mut self, run: &RunEnded) {
+        if let Some(running) = self.runs.get_mut(&run.ticket.number)
+            && running.note_back(run)
+        {
+            let entity = running.entity.clone();
+            self.queue_of(&entity);
+        }
+    }
+
+    pub fn take_run(&mut self, number: u64) -> Option<Running> {
+        let run = self.runs.remove(&number)?;
         self.open.room.iter_mut().zip(run.sends).for_each(|(room, sends)| *room += sends as isize);
         Some(run)
     }
 
-    /// Ends an entity's run. The `untried` steps keep their place at the front of its queue.
-    /// `stopped_after` is how many steps ran, if the copies chose to stop early.
+    /// Ends an entity's first run. The `untried` steps keep their place at the front of its queue, and
+    /// so do those of later runs unless this one `is_whole`. `stopped_after` is how many steps ran, if
+    /// the copies chose to stop early.
     pub fn end_run(
         &mut self,
         entity: Entity,
         untried: &[InvocationId],
         stopped_after: Option<usize>,
+        is_whole: bool,
     ) {
         let keeping_place = std::mem::take(&mut self.keeping_place);
         let Some(queue) = self.queues.get_mut(&entity) else { return };
-        queue.running = None;
+        queue.running.remove(0);
         queue.stride = (stopped_after.unwrap_or(queue.stride) * 2).clamp(1, LONGEST_RUN);
-        for id in keeping_place.iter().chain(untried).rev() {
+        let mut void = Vec::new();
+        if !is_whole {
+            for number in std::mem::take(&mut queue.running) {
+                tracing::debug!("a run is void, as the one before did not end whole");
+                void.extend(self.take_run(number).into_iter().flat_map(|run| run.ids));
+            }
+        }
+        let Some(queue) = self.queues.get_mut(&entity) else { return };
+        for id in keeping_place.iter().chain(untried).chain(&void).rev() {
             match self.open.invocations.get(id).filter(|it| !it.is_suspended).map(|it| it.sender) {
                 Some(Some(sender)) => queue.sends.push_front((sender, WaitingSend::Open(*id))),
                 Some(None) => queue.calls.push_front(*id),
                 None => {}
             }
         }
-        if queue.is_empty() && untried.is_empty() {
+        if !(queue.is_empty() && untried.is_empty()) {
+            self.queue_of(&entity);
+        } else if queue.running.is_empty() {
             self.queues.remove(&entity);
-        } else {
-            self.ready.push(entity);
         }
     }
 
     pub fn wake(&mut self, entity: Entity) {
-        self.queues.entry(entity.clone()).or_default();
-        self.ready.push(entity);
+        self.queue_of(&entity);
     }
 
     pub fn has_ready(&self) -> bool {
@@ -300,14 +305,18 @@ impl Queues {
         tables: &mut Tables,
         entity: &Entity,
     ) -> Result<(), Damaged> {
-        let Some(queue) = self.queues.get_mut(entity).filter(|queue| queue.running.is_none())
-        else {
+        let Some(queue) = self.queues.get_mut(entity) else { return Ok(()) };
+        queue.is_ready = false;
+        let Some(input) = Input::of_next(queue, &self.runs, self.open.room, scheduler) else {
             return Ok(());
         };
         let (mut resumed, mut build) = (None, None);
         let hold = tables.hold(entity)?;
+        if hold.is_some() && !queue.running.is_empty() {
+            return Ok(());
+        }
         let mut opener = Opening { open: &mut self.open, scheduler, now, tables };
-        let Steps { ids, sends, starved, .. } = match hold.map(|hold| hold.suspended) {
+        let Steps { ids, sends, starved, is_closed, .. } = match hold.map(|hold| hold.suspended) {
             None => queue.take_run(&mut opener)?,
             Some(None) => Steps::only(opener.take_repair(queue)?),
             Some(Some(suspended)) => {
@@ -327,7 +336,7 @@ impl Queues {
             self.open.get_mut(*id).into_iter().for_each(|invocation| invocation.started = now);
         }
         let Some(first) = ids.first().map(|id| &self.open.invocations[id]) else {
-            if queue.is_empty() {
+            if queue.is_empty() && queue.running.is_empty() {
                 self.queues.remove(entity);
             } else if let Some(class) = starved.filter(|_| !queue.is_starved) {
                 queue.is_starved = true;
@@ -349,17 +358,21 @@ impl Queues {
             StepSpec { request: request.clone(), tape: tape.map(Box::new), resumed: is_resumed }
         };
         let steps = ids.iter().enumerate().map(step).collect();
-        let run = Run { record: tables.record(entity)?, steps };
+        let (record, after) = match input {
+            Input::Stored => (tables.record(entity)?, None),
+            Input::Given(record) => (record, None),
+            Input::After(predecessor) => (None, Some(predecessor)),
+        };
         let past = Past { build, ..first.past.clone() };
         let ticket = self.open.take_ticket();
-        scheduler.run(Job { ticket, run, past, recorders });
+        scheduler.run(Job { ticket, run: Run { record, steps }, after, past, recorders });
         self.open.room.iter_mut().zip(sends).for_each(|(room, sends)| *room -= sends as isize);
-        queue.running = Some(ticket.number);
-        let entity = entity.clone();
-        self.runs.insert(
-            ticket.number,
-            Running { entity, ids, logged: 0, void_from: None, guesses, sends },
-        );
+        queue.running.push(ticket.number);
+        let (entity, output) =
+            (entity.clone(), if is_closed { Output::Uncertain } else { Output::AtCrew });
+        let running =
+            Running { ticket, entity, ids, logged: 0, void_from: None, guesses, sends, output };
+        self.runs.insert(ticket.number, running);
         Ok(())
     }
 
@@ -377,7 +390,7 @@ impl Queues {
     /// The queue of an entity that is about to have something more to run.
     fn queue_of(&mut self, entity: &Entity) -> &mut Queue {
         let queue = self.queues.entry(entity.clone()).or_default();
-        if queue.running.is_none() {
+        if !std::mem::replace(&mut queue.is_ready, true) {
             self.ready.push(entity.clone());
         }
         queue
@@ -416,7 +429,9 @@ impl Guesser for Queues {
         if let Some(at) = waiting {
             queue.sends.remove(at);
             self.wake(to.clone());
-        } else if let Some(run) = queue.running.and_then(|number| self.runs.get_mut(&number))
+        } else if let Some(number) =
+            queue.running.iter().find(|it| self.runs[*it].ids.contains(&id))
+            && let Some(run) = self.runs.get_mut(number)
             && let Some(at) = run.ids.iter().position(|it| *it == id)
         {
             run.ids.remove(at);

@@ -3,7 +3,7 @@
 use twinrun_proto::fault::{FaultKind, Faults};
 use twinrun_proto::outcome::{AttemptId, Ending, Execution, Member, Outcome, input_seal, sum_of};
 use twinrun_proto::request::Record;
-use twinrun_proto::worker::{Reports, Run};
+use twinrun_proto::worker::{Reports, StepSpec};
 use twinrun_proto::{BuildId, codec};
 
 use crate::Agreed;
@@ -33,7 +33,7 @@ impl Comparison {
     pub fn new(
         attempt: AttemptId,
         build: BuildId,
-        run: &Run,
+        (input, steps): (Option<&Record>, &[StepSpec]),
         copies: &[Reported],
         faults: &Faults,
     ) -> Self {
@@ -41,9 +41,9 @@ impl Comparison {
             return Self { agreed: Vec::new(), diverged: true };
         };
         let reported = copies.iter().map(|copy| copy.steps.len()).min().unwrap_or(0);
-        let mut agreed = Vec::with_capacity(reported.min(run.steps.len()));
-        let mut record = Record::seal_of(run.record.as_ref());
-        for (at, step) in run.steps.iter().enumerate().take(reported) {
+        let mut agreed = Vec::with_capacity(reported.min(steps.len()));
+        let mut record = Record::seal_of(input);
+        for (at, step) in steps.iter().enumerate().take(reported) {
             let subject = &step.request.subject;
             let outcome = &full.steps[at].outcome;
             let input = input_seal(record, step.resumed_on());
@@ -70,15 +70,6 @@ impl Comparison {
             agreed.push(Agreed { outcome: outcome.clone(), uncommitted, attestations });
         }
         Self { agreed, diverged: false }
-    }
-
-    /// The state that the step after `agreed` started from.
-    pub fn record_after(run: &Run, agreed: &[Agreed]) -> Option<Record> {
-        let written = agreed.iter().rev().find_map(|step| match decode(&step.outcome)? {
-            Ending::Commit(commit) => Some(commit.record),
-            _ => None,
-        });
-        written.or_else(|| run.record.clone())
     }
 }
 

@@ -8,18 +8,34 @@ use super::compare::{Comparison, Reported};
 use super::open_run::OpenRun;
 use super::{CrewAttempt, Setback};
 use crate::blame::Dispute;
+use crate::job::state_after;
 use crate::{Agreed, Context, Crew, Ended, RunEnded, Stop};
+
+/// What a run that has ended left to the one that follows it.
+pub struct Handover {
+    /// The number of that one's attempt, and its index.
+    pub to: (u64, usize),
+    /// `None` if it stopped early.
+    pub state: Option<Option<Record>>,
+}
 
 impl CrewAttempt {
     /// Ends a run if a full crew has reported it, or asks for the outcomes that it takes to tell how
     /// the copies differ.
     pub(super) fn conclude(&mut self, cx: &mut Context, index: usize) {
         let Some(run) = self.runs[index].as_mut() else { return };
-        if run.reports.len() < cx.pool.copies() {
+        let Some(input) = run.input.as_ref().filter(|_| run.reports.len() >= cx.pool.copies())
+        else {
             return;
-        }
+        };
         let (attempt, work) = (self.dispatch.attempt, &self.dispatch.runs[index]);
-        let comparison = Comparison::new(attempt, self.build, work, &run.reports, &cx.faults);
+        let comparison = Comparison::new(
+            attempt,
+            self.build,
+            (input.as_ref(), &work.steps),
+            &run.reports,
+            &cx.faults,
+        );
         if !(comparison.diverged && run.reports.iter().any(Reported::is_brief)) {
             cx.costs.learn(&work.steps[..comparison.agreed.len()], run.least_busy);
             return self.hand_back(cx, index, comparison, None);
@@ -35,15 +51,31 @@ impl CrewAttempt {
         run.first_report.iter_mut().for_each(|first| first.at = due);
     }
 
+    /// A run's predecessor has ended, and has left this state unless it stopped early.
+    pub fn start_from(&mut self, cx: &mut Context, index: usize, state: Option<Option<Record>>) {
+        let Some(run) = self.runs[index].as_mut() else { return };
+        run.input = state;
+        match run.input {
+            Some(_) => self.conclude(cx, index),
+            None => self.give_up(cx, index, Setback::Abandoned),
+        }
+    }
+
     /// Ends a run that no full crew will report.
     pub(super) fn give_up(&mut self, cx: &mut Context, index: usize, setback: Setback) {
         let Some(run) = self.runs[index].as_mut() else { return };
         let (attempt, work) = (self.dispatch.attempt, &self.dispatch.runs[index]);
-        let comparison = match run.reports.len() < 2 || run.reports.iter().any(Reported::is_brief) {
-            true => Comparison::default(),
-            false => Comparison::new(attempt, self.build, work, &run.reports, &cx.faults),
-        };
-        self.hand_back(cx, index, comparison, Some(setback));
+        let can_differ = run.reports.len() >= 2 && !run.reports.iter().any(Reported::is_brief);
+        let comparison = run.input.as_ref().filter(|_| can_differ).map(|input| {
+            Comparison::new(
+                attempt,
+                self.build,
+                (input.as_ref(), &work.steps),
+                &run.reports,
+                &cx.faults,
+            )
+        });
+        self.hand_back(cx, index, comparison.unwrap_or_default(), Some(setback));
     }
 
     fn hand_back(
@@ -72,14 +104,14 @@ impl CrewAttempt {
         if !is_full {
             agreed.clear();
         }
-        cx.ended.push(Ended::Run(RunEnded {
-            ticket: run.ticket,
-            attempt,
-            build,
-            crew,
-            agreed,
-            stop,
-        }));
+        let (ticket, input) = (run.ticket, run.input.flatten());
+        let ended = RunEnded { ticket, attempt, build, crew, input, agreed, stop };
+        if let Some(successor) = run.successor {
+            let is_whole = ended.agreed.len() == self.dispatch.runs[index].steps.len()
+                && !ended.agreed.last().is_some_and(Agreed::is_suspension);
+            cx.handovers.push(Handover { to: successor, state: is_whole.then(|| ended.output()) });
+        }
+        cx.ended.push(Ended::Run(ended));
     }
 
     /// The step after `agreed`, as its copies saw it.
@@ -88,7 +120,7 @@ impl CrewAttempt {
         let mut step =
             self.dispatch.stamp.complete(index as u32, at as u32, work.steps[at].clone());
         step.tape.events.extend(run.events_of(at).cloned());
-        let record = Comparison::record_after(work, agreed);
+        let record = state_after(run.input.as_ref().and_then(Option::as_ref), agreed);
         Dispute {
             attempt: self.id(),
             build: self.build,

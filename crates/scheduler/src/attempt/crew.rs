@@ -15,10 +15,10 @@ use twinrun_proto::{BuildId, NodeId, Seal, Sealed, ShardId};
 
 use super::compare::Reported;
 use super::open_run::{FirstReport, OpenRun};
-use super::{Age, Assignment, Setback};
-use crate::pool::{Cost, Demand};
+use super::{Age, Assignment, Presence, Setback};
+use crate::pool::{Cost, Demand, Pool};
 use crate::queue::Batch;
-use crate::{Context, Job};
+use crate::{Context, Job, Ticket};
 
 /// The lead's place among the copies.
 pub(super) const LEAD: usize = 0;
@@ -47,9 +47,11 @@ impl CrewAttempt {
     pub fn start(cx: &mut Context, attempt: AttemptId, batch: Batch<Job>) -> Self {
         let Batch { demand, build, crew, cost, work: jobs } = batch;
         let (open, fed) = (jobs.len(), cx.pool.now());
-        let open_run = |job: Job| (job.run, Some(OpenRun::new(job.ticket, job.recorders, fed)));
-        let (work, runs) = jobs.into_iter().map(open_run).unzip();
+        let runs = jobs.iter().map(|job| Some(OpenRun::new(job, fed))).collect();
+        let predecessors = jobs.iter().filter_map(|job| job.after).collect();
+        let work = jobs.into_iter().map(|job| job.run).collect();
         let mut dispatch = Dispatch::new(attempt, build, cx.stamp(), crew[LEAD].node, work);
+        dispatch.predecessors = predecessors;
         // A retry is likely to diverge again, and then every outcome is needed.
         if demand.last_crew.is_empty() {
             dispatch.brief = crew[LEAD + 1..].iter().map(|member| member.node).collect();
@@ -75,6 +77,32 @@ impl CrewAttempt {
 
     pub fn is_open(&self) -> bool {
         self.open > 0
+    }
+
+    /// The index of an open run of a leader's.
+    pub fn find(&self, ticket: Ticket) -> Option<u32> {
+        self.open_runs().find(|(_, run)| run.ticket == ticket).map(|(index, _)| index as u32)
+    }
+
+    /// What a run asks that is to follow one of these. `None` if this crew should be given no more.
+    pub fn demand_of_successor(&self, pool: &Pool) -> Option<Demand> {
+        let is_well = |copy: &Assignment| {
+            copy.presence(pool) == Presence::Present && pool.is_favoured(copy.node())
+        };
+        let is_plain =
+            !self.probe && self.copies.len() == pool.copies() && self.demand.last_crew.is_empty();
+        (is_plain
+            && pool.is_same_shift(self.dispatch.stamp.clock)
+            && self.copies.iter().all(is_well))
+        .then(|| {
+            let crew = self.copies.iter().map(|copy| copy.member).collect();
+            Demand { crew: Some((self.build, crew)), ..Demand::default() }
+        })
+    }
+
+    /// Returns false if the run has ended.
+    pub fn set_successor(&mut self, run: u32, successor: (u64, usize)) -> bool {
+        self.runs[run as usize].as_mut().map(|run| run.successor = Some(successor)).is_some()
     }
 
     /// The requests that a probe tries.

@@ -9,6 +9,7 @@ mod stall;
 
 use std::time::Duration;
 
+pub use conclude::Handover;
 pub use crew::CrewAttempt;
 pub use prelude::PreludeAttempt;
 use twinrun_proto::incident::Incident;

@@ -5,15 +5,20 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use twinrun_proto::Moment;
 use twinrun_proto::outcome::Member;
+use twinrun_proto::request::Record;
 use twinrun_proto::tape::Event;
 use twinrun_proto::worker::{Events, Report};
 
 use super::compare::Reported;
-use crate::Ticket;
+use crate::{Job, Ticket};
 
 pub(super) struct OpenRun {
     pub ticket: Ticket,
     pub recorders: SmallVec<[(u32, Member); 1]>,
+    /// The state that it starts from. `None` until its predecessor has ended.
+    pub input: Option<Option<Record>>,
+    /// The run that starts from the state which this one leaves: its attempt's number and its index.
+    pub successor: Option<(u64, usize)>,
     pub reports: SmallVec<[Reported; 3]>,
     /// The copies that have said that they wait, as bits.
     pub waiting: u16,
@@ -40,12 +45,14 @@ pub(super) struct FirstReport {
 }
 
 impl OpenRun {
-    pub fn new(ticket: Ticket, recorders: SmallVec<[(u32, Member); 1]>, fed: Moment) -> Self {
+    pub fn new(job: &Job, fed: Moment) -> Self {
         let (reports, waiting, events, event_bytes, first_report, needs_outcomes) =
             Default::default();
         Self {
-            ticket,
-            recorders,
+            ticket: job.ticket,
+            recorders: job.recorders.clone(),
+            input: job.after.is_none().then(|| job.run.record.clone()),
+            successor: None,
             reports,
             waiting,
             events,

@@ -146,11 +146,15 @@ impl CrewAttempt {
 
         let now = cx.pool.now();
         cx.pool.clock.wake_by(now + cx.pool.patience.for_copies());
+        // Only this crew has the states that these runs start from, so no spare could run them.
+        let is_chained = self.demand.crew.is_some();
         let is_full = self.copies.len() + spares > MOST_COPIES;
         if !is_full && short.iter().all(|it| it.should_end) && !cx.pool.patience.allows_spare(now) {
             return;
         }
-        if is_full || self.enlist_spares(cx, spares) == Err(Shortage::Lasting) {
+        if is_chained {
+            short.iter().for_each(|short| self.give_up(cx, short.run, Setback::Abandoned));
+        } else if is_full || self.enlist_spares(cx, spares) == Err(Shortage::Lasting) {
             // On a pool with nobody better, waiting a while for a laggard beats starting again.
             let wait = if is_full { cx.pool.patience.for_lookups() } else { MOST_FOR_CREWS };
             let has_waited = cx.pool.clock.reached(self.copies[self.copies.len() - 1].since + wait);

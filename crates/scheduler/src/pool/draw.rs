@@ -12,6 +12,8 @@ use crate::{Crew, Past};
 /// What a piece of work asks of its workers. Work with equal demands can share a dispatch.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Demand {
+    /// For runs that start from a state which only this crew has. It overrides all else.
+    pub crew: Option<(BuildId, Crew)>,
     /// Tried before the active build.
     pub build: Option<BuildId>,
     /// The machines of the last crew on which it diverged. They are used only while no others are
@@ -61,6 +63,9 @@ impl Pool {
 
     /// Draws `count` workers of one build, on distinct machines.
     pub fn draw(&mut self, demand: &Demand, count: usize) -> Result<(BuildId, Crew), Shortage> {
+        if let Some((build, crew)) = demand.crew.clone() {
+            return Ok((build, self.mark_drawn(crew)));
+        }
         for build in demand.build.into_iter().chain(self.view.builds.active) {
             // A lone worker is no use if the rest of a crew cannot follow it on the same build.
             let (copies, allowed) = (self.copies(), |machine| self.allows(demand, machine));
@@ -125,6 +130,17 @@ impl Pool {
         }
         helpful.into_iter().for_each(|listed| self.admit(listed));
         if is_worth_waiting { Err(Shortage::Passing) } else { Ok(self.mark_drawn(crew)) }
+    }
+
+    /// Whether a worker is ready, and there is no reason to prefer another.
+    pub fn is_favoured(&self, node: NodeId) -> bool {
+        let (now, patience) = (self.now(), self.patience.for_answers());
+        self.get(node).is_some_and(|worker| {
+            worker.is_ready(now, patience)
+                && !worker.is_suspect(now)
+                && !worker.is_ailing(now)
+                && !self.view.is_quarantined(worker.member.machine)
+        })
     }
 
     /// Whether the cluster has a crew in service that shares no machine with the last one.

@@ -7,13 +7,15 @@
 
 use std::time::Duration;
 
+use twinrun_proto::Timestamp;
+
 use super::{LEAST_REACH, Pool, Worker};
 
 /// A packed worker takes no more while it is booked this far ahead.
 const PACKED_UP_TO: Duration = Duration::from_millis(1);
 /// The packed workers shift by one this often, so that none goes untried for long. Keepers shift
 /// together, by the wall clock, and so stay out of each other's way.
-const SHIFT_EVERY: Duration = Duration::from_millis(100);
+const SHIFT_EVERY: Duration = Duration::from_millis(200);
 /// Costly work goes to another keeper's workers only when this keeper's are booked so far ahead.
 pub const SPILL_AFTER: Duration = Duration::from_millis(2);
 
@@ -52,7 +54,7 @@ impl Pool {
     pub(super) fn ranking(&self, order: Order) -> impl Fn(&Worker) -> (u64, u64) {
         let now = self.clock.monotonic();
         let circle = self.ring.len().clamp(1, LEAST_REACH) as u64;
-        let shift = self.clock.wall().0 / SHIFT_EVERY.as_micros() as u64 % circle;
+        let shift = shift_at(self.clock.wall()) % circle;
         let size = self.ring.len().max(1) as u64;
         move |worker| {
             let (place, booked) = (worker.place as u64, worker.booked.until());
@@ -70,9 +72,19 @@ impl Pool {
         }
     }
 
+    /// A hot entity stays with its crew only within one shift, or each would in time have a crew of
+    /// its own. Moving costs it one wait for the run in flight.
+    pub fn is_same_shift(&self, then: Timestamp) -> bool {
+        shift_at(then) == shift_at(self.clock.wall())
+    }
+
     pub fn count_steps(&self, steps: usize) {
         self.bookings.count_steps(self.clock.monotonic(), steps);
     }
+}
+
+fn shift_at(wall: Timestamp) -> u64 {
+    wall.0 / SHIFT_EVERY.as_micros() as u64
 }
 
 impl Cost {

@@ -24,7 +24,13 @@ fn run_of(rig: &mut Rig, bodies: &[&str]) -> RunEnded {
     let run = Run { record: None, steps: steps.collect() };
     let ticket = Ticket { shard: ShardId(0), term: 1, number: 1 };
     rig.captured = Some(Vec::new());
-    rig.scheduler.run(Job { ticket, run, past: Past::default(), recorders: Default::default() });
+    rig.scheduler.run(Job {
+        ticket,
+        run,
+        after: None,
+        past: Past::default(),
+        recorders: Default::default(),
+    });
     rig.run_for(ms(2));
     match rig.captured.take().unwrap().pop() {
         Some(Ended::Run(ended)) => ended,

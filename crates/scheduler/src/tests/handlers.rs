@@ -45,6 +45,11 @@ async fn add(cx: Context<Counter>, amount: u64) -> Result<u64> {
     Ok(counter.total)
 }
 
+async fn spoil(cx: Context<Counter>, amount: u64) -> Result<()> {
+    add(cx, amount).await?;
+    Err(Error::decline("a change of mind"))
+}
+
 async fn ask_first(cx: Context<Counter>, n: u64) -> Result<u64> {
     let answer = cx.lookup(Ask(n)).await?;
     add(cx, answer).await
@@ -97,6 +102,7 @@ async fn ask_on_odd_hosts(cx: Context<Counter>, n: u64) -> Result<()> {
 pub fn app() -> App {
     App::new()
         .public("add", add)
+        .public("spoil", spoil)
         .public("ask_first", ask_first)
         .public("ask_in_turn", ask_in_turn)
         .public("ask_on_odd_hosts", ask_on_odd_hosts)

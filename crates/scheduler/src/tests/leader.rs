@@ -136,6 +136,7 @@ impl Leader {
         scheduler.run(Job {
             ticket,
             run: Run { record: None, steps: vec![step] },
+            after: None,
             past,
             recorders,
         });

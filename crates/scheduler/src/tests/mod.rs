@@ -3,6 +3,7 @@
 mod agreement;
 mod blame;
 mod builds;
+mod chains;
 mod chaos;
 mod handlers;
 mod hazards;

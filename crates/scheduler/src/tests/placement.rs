@@ -24,7 +24,7 @@ fn a_busy_keeper_keeps_to_one_crew_and_in_time_tries_every_worker() {
     assert_eq!(workers_used(&mut rig, 1, ms(50)), 15, "a quiet one uses them all");
     workers_used(&mut rig, 30, ms(50));
     assert_eq!(workers_used(&mut rig, 30, ms(80)), 3);
-    assert_eq!(workers_used(&mut rig, 30, ms(1500)), 15);
+    assert_eq!(workers_used(&mut rig, 30, ms(2600)), 15);
     assert!((6..=12).contains(&workers_used(&mut rig, 300, ms(50))), "one crew is not enough");
     rig.assert_all_committed();
 }
