@@ -66,6 +66,25 @@ Then the generator sent 17 to 190 ms late. Logging its late turns showed two cau
 | Six threads, four with a core each (`7d3a4f1`) | 14, 16, 15 |
 | **The same with three, and a core for each log writer** (`e699efa`) | 14, 14, 14 |
 
+## How many threads
+
+`--http-threads` is gone, and the first rule was a thread for every four cores. Three keepers then shared 32 cores with their workers and the
+generator, on `halvard` with 100,000 accounts, for 2 s, without LTO and with nothing pinned, three times each at about `718d6fe`:
+
+| Threads in each keeper | Committed of 40,000 a second | Keepers' CPU, µs | Committed of 80,000 |
+| --- | --- | --- | --- |
+| 2 | 33,000, 35,400, 38,500 | 350 to 381 | 40,500 to 44,200 |
+| **4** | 34,500, 39,200, 39,600 | 333 to 383 | 41,500 to 42,700 |
+| 8 | 29,400, 34,300, 34,900 | 413 to 473 | 40,300 to 44,300 |
+| The Rust client | all | 298 to 328 | 66,600 to 70,000 |
+| `0da52c1` over HTTP | all | 374 to 403 | 56,400 to 57,100 |
+
+So it is a thread for every eight cores, and at least two. That build was slower over HTTP than `0da52c1`. The cores were full, and its workers took
+200 to 270 µs an invocation against 100 to 150, so these runs say little about the port itself.
+
+An earlier try collapsed for another reason. The generator's two seconds for a try included its wait for a connection. Behind a backlog, every request ran out
+just after it was sent and closed its connection, and the keepers did little but accept new ones. `718d6fe` starts that clock later.
+
 ## Open
 
 The host has little to spare at 120,000. While its other tenants were busy, the very build that had held 14 ms took 1.4 times

@@ -51,6 +51,15 @@ The clusters gain much less than the trial, and the keepers' figure is within th
 were small, so most of their time went on messages. The price is one file of `unsafe` code, and up to
 2 MiB for each thread. jemalloc has such a cache, but its build needs more than a C compiler.
 
+We measured it again in order to delete it, on a whole cluster at saturation: `halvard` on 32 cores with nothing else running, 200,000 offered for 6 s,
+without LTO, at `5ed116a`. It stays, as plain mimalloc was worse in each of three alternated pairs.
+
+| | With the cache | Plain mimalloc |
+| --- | --- | --- |
+| Committed a second | 112,400, 115,200, 118,000 | 110,800, 108,500, 112,900 |
+| Workers' CPU for an invocation, µs | 84, 82, 81 | 87, 89, 87 |
+| Keepers' | 113, 112, 109 | 113, 117, 113 |
+
 ## System calls
 
 `strace` showed no waste: one `recvfrom` and one `writev` for each batch or lookup, and one

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io;
+use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
@@ -18,7 +19,7 @@ pub(crate) enum Kind {
 
 /// Starts `argv` with its output appended to `log`.
 pub(crate) fn spawn(argv: &[String], log: &Path, kind: Kind) -> anyhow::Result<Child> {
-    let open = File::options().create(true).append(true).open(log);
+    let open = File::options().create(true).append(true).mode(0o600).open(log);
     let output = open.with_context(|| format!("cannot write {}", log.display()))?;
     let mut command = Command::new(&argv[0]);
     command.args(&argv[1..]).stdin(Stdio::null()).stdout(output.try_clone()?).stderr(output);

@@ -23,7 +23,9 @@ pub(crate) const THREAD_NAME: &str = "http";
 /// Any more are closed at once. [`Budgets`] keeps half of these for callers with a token.
 const CONNECTIONS: usize = 32_768;
 /// More threads would each have smaller batches, and a link of their own to every keeper.
-const CORES_PER_THREAD: usize = 4;
+const CORES_PER_THREAD: usize = 8;
+/// One thread cannot serve a keeper's third of 120,000 requests a second.
+const THREADS_MIN: usize = 2;
 const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
 /// The kernel ends a connection whose caller has taken none of its answer for this long.
 const WRITE_TIME: Duration = Duration::from_secs(30);
@@ -83,7 +85,7 @@ impl Server {
             let thread = std::thread::Builder::new().name(format!("{THREAD_NAME}-{number}"));
             thread.spawn(move || runtime.block_on(serve)).map(|_| hand_over)
         };
-        let count = twinrun_net::cores().div_ceil(CORES_PER_THREAD);
+        let count = twinrun_net::cores().div_ceil(CORES_PER_THREAD).max(THREADS_MIN);
         let threads = (0..count).map(start_thread).collect::<io::Result<_>>()?;
         let closing = watch::Sender::new(false);
         let accepting = tokio::spawn(deal(listener, threads, closing.clone())).abort_handle();

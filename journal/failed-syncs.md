@@ -1,0 +1,23 @@
+# What a start may trust after a failed sync
+
+**The problem.** A keeper aborts when a sync fails. But Linux keeps the pages that it could not write, and marks them clean. The next
+process read them back, synced with success, and appended after them. After a remount the log had a hole, and recovery cut off all that
+had been confirmed since.
+
+`a_failed_sync_loses_nothing_that_is_confirmed_before_or_after_it` stages this with ext4 in an image whose free blocks are holes in a
+full tmpfs. Its first version passed on the faulty code: the writer saved checkpoints all the time, so a checkpoint's sync failed first,
+or covered the lost entry. Half of its rounds now write only the log, and the faulty code failed within a second.
+
+| Option | Verdict |
+| --- | --- |
+| Write the last segment's bytes again, and sync | Not tried. It trusts the file system's bookkeeping for blocks whose write has just failed. |
+| Copy the last segment to a new file | Sound, but a keeper must start on a full disk. |
+| Read with `O_DIRECT` | It leaves the false pages in the cache, under a file that is reused later. Some file systems refuse it. |
+| Leave a marker before aborting | The disk has just refused a write. And a killed process never learns that its pages failed. |
+| **Sync, drop the cached pages, and read** (`33b0ca1`) | One call. Every start reads the log from the device. |
+
+Runs, manifests and the small files need nothing: each is named only after its own sync has succeeded. The `format` file is
+overwritten in place, so it is read like the log.
+
+No test without root can make the cache and the device differ. So CI checks, by the kernel's own count, that a start reads a cached log from
+the device. The `failed_sync` fault of the simulator and the chaos test covers the rest: the keeper stops, and part of the write is gone.
