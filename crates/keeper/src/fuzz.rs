@@ -7,7 +7,7 @@ use twinrun_proto::fault::Faults;
 use twinrun_proto::view::Shape;
 use twinrun_replication::Checkpoint;
 
-use crate::machine::{Head, Machine};
+use twinrun_shard::{Head, Machine};
 
 /// Takes `rows` for a snapshot of shard 0, and applies `log` to it as if each entry's seal held.
 /// Returns how many items were void.

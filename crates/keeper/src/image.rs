@@ -10,14 +10,14 @@ use twinrun_proto::slots::SlotRange;
 use twinrun_proto::{Entity, InvocationId, ShardId, Timestamp, codec};
 use twinrun_shard::split::{Layout, LayoutKey, Splitting, SplittingKey};
 
-use crate::machine::entry::{Entry, Item};
-pub use crate::machine::migration::convert;
-use crate::machine::rows::{
+use twinrun_shard::entry::{Entry, Item};
+pub use twinrun_shard::migration::convert;
+use twinrun_shard::rows::{
     BatchKey, BookKey, InboundKey, Outbound, OutboundKey, QueuedKey, ReleasedKey, TimerKey,
 };
-pub use crate::machine::rows::{EffectRow, Inbound, Queued, Stage, Timer, Unacknowledged};
-pub use crate::machine::sends::first_position;
-pub use crate::machine::{Head, Sum};
+pub use twinrun_shard::rows::{EffectRow, Inbound, Queued, Stage, Timer, Unacknowledged};
+pub use twinrun_shard::sends::first_position;
+pub use twinrun_shard::{Head, Sum};
 
 /// Keeps each entry far below a batch's size.
 const ITEMS_PER_ENTRY: usize = 4096;

@@ -3,19 +3,22 @@
 //! | Module | Job |
 //! | --- | --- |
 //! | `lane` | One thread's share of a keeper. Routes every input to one of the parts below. |
-//! | `replica` | One shard's log: Raft, verdicts, recovery, snapshots and the scrub. |
+//! | `replica` | One shard's log and state, with its snapshots and its scrub. |
 //! | `leader` | What only the leader does: queues, replies, sends, timers and claims. |
+//! | `env`, `out` | What those parts read, and where they put what they want sent. |
 //! | `directory` | Where shards and leaders should be. |
 //! | [`image`] | What a copy of a store means, for backups. |
 
 mod config;
 mod directory;
+mod env;
 #[doc(hidden)]
 pub mod fuzz;
 pub mod image;
 mod io;
 mod lane;
 mod leader;
+mod out;
 mod peer;
 mod replica;
 mod routing;
@@ -26,7 +29,6 @@ pub use lane::{Lane, Survey};
 pub use peer::PeerMessage;
 pub use routing::Router;
 pub use twinrun_scheduler::Bookings;
-use twinrun_shard as machine;
 
 // Seeded alike in every process, so that a simulation replays exactly.
 type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

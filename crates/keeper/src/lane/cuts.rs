@@ -17,7 +17,8 @@ use twinrun_proto::admin::{AdminAnswer, BackupAsk, CutId};
 use twinrun_proto::client::Reply;
 use twinrun_proto::{Moment, Sealed, ShardId, codec};
 
-use super::{Asker, Lane};
+use super::Lane;
+use crate::out::Asker;
 use crate::peer::Peer;
 use crate::replica::Export;
 
@@ -44,7 +45,7 @@ impl Cuts {
 
 impl Lane {
     pub(super) fn take_cut(&mut self, cut: CutId) {
-        let Self { cx, cuts, replicas, .. } = self;
+        let Self { env, out, cuts, replicas, .. } = self;
         if cuts.heard.contains(&cut) {
             return;
         }
@@ -54,45 +55,47 @@ impl Lane {
         if cuts.open.len() < OPEN_CUTS {
             let held = replicas.iter_mut().filter(|(shard, _)| **shard != ShardId::DIRECTORY);
             let led = held.filter_map(|(shard, replica)| {
-                Some((*shard, replica.export_if_leading(cx.now.moment)?))
+                Some((*shard, replica.export_if_leading(env.now.moment)?))
             });
             cuts.open.push((cut, led.collect()));
         }
-        cx.broadcast(&Peer::Cut(Sealed::new(cut)));
+        out.broadcast(&Peer::Cut(Sealed::new(cut)));
     }
 
     pub(super) fn serve_cut(&mut self, asker: Asker, cut: CutId, shard: ShardId, ask: BackupAsk) {
         let answer = match ask {
             BackupAsk::Cut => {
-                let leads = self.with_leader(shard, |_, _, _| Ok(()));
+                let leads = self.with_leader(shard, |_, _, _, _, _| Ok(()));
                 if leads {
                     self.take_cut(cut);
                 }
-                let keeper = self.cx.config.node;
+                let keeper = self.env.config.node;
                 match self.cuts.export(cut, shard) {
                     Some(export) => AdminAnswer::Cut { keeper, head: export.head().encode() },
                     None if leads => AdminAnswer::Refused(format!(
                         "its leader is newer than the cut, or {OPEN_CUTS} backups are running"
                     )),
                     None => {
-                        return self.cx.reply(asker, Reply::NotLeader(self.cx.other_leader(shard)));
+                        return self
+                            .out
+                            .reply(asker, Reply::NotLeader(self.out.other_leader(shard)));
                     }
                 }
             }
             BackupAsk::Rows { chunk } => self.pull_rows(cut, shard, chunk),
         };
-        self.cx.reply_admin(asker, answer);
+        self.out.reply_admin(asker, answer);
     }
 
     fn pull_rows(&mut self, cut: CutId, shard: ShardId, chunk: u64) -> AdminAnswer {
-        match self.cuts.export(cut, shard).map(|export| export.pull(&self.cx, chunk)) {
+        match self.cuts.export(cut, shard).map(|export| export.pull(&self.env, chunk)) {
             Some(Ok(latest)) if latest.number == chunk => {
                 AdminAnswer::Rows(latest.rows.as_ref().map(codec::encode))
             }
             Some(Err(damage)) => {
                 self.cuts.open.retain(|(id, _)| *id != cut);
                 if let Some(replica) = self.replicas.get_mut(&shard) {
-                    replica.rebuild(&mut self.cx, &damage);
+                    replica.rebuild(&self.env, &mut self.local, &mut self.out, &damage);
                 }
                 AdminAnswer::Refused(damage.to_string())
             }

@@ -1,11 +1,8 @@
 //! One thread's share of a keeper: some replicas, and the crews that their leaders use.
 
-mod callers;
 mod census;
 mod clients;
-mod context;
 mod cuts;
-mod fitness;
 mod survey;
 mod views;
 
@@ -13,9 +10,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use callers::{Caller, Callers};
-pub use context::{Asker, Context};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha12Rng;
 pub use survey::Survey;
+use twinrun_proto::client::Reply;
 use twinrun_proto::disk::{Damaged, Disk};
 use twinrun_proto::divergence::Divergence;
 use twinrun_proto::view::View;
@@ -25,12 +23,14 @@ use twinrun_proto::{Moment, NodeId, Now, ShardId};
 use self::census::Balancing;
 use self::cuts::Cuts;
 use self::views::Views;
+use crate::env::Env;
 use crate::leader::Leader;
-use crate::machine::Tables;
+use crate::out::{Asker, News, Out};
 use crate::peer::{Peer, PeerMessage};
-use crate::replica::Replica;
+use crate::replica::{Local, Replica};
 use crate::{Config, Input, Output};
-use twinrun_scheduler::Ended;
+use twinrun_scheduler::{Ended, Scheduler};
+use twinrun_shard::Tables;
 
 /// A lane that wakes this much later than it meant to was paused.
 const PAUSE: Duration = Duration::from_millis(20);
@@ -38,7 +38,10 @@ const PAUSE: Duration = Duration::from_millis(20);
 /// Call [`Lane::handle`] for every input at hand, then [`Lane::flush`], and send what it gives.
 /// Call `flush` also when the disk has synced, and at [`Lane::next_wake`].
 pub struct Lane {
-    cx: Context,
+    env: Env,
+    local: Local,
+    scheduler: Scheduler,
+    out: Out,
     replicas: BTreeMap<ShardId, Replica>,
     views: Views,
     balancing: Balancing,
@@ -50,9 +53,28 @@ pub struct Lane {
 impl Lane {
     /// `view` is the newest that this keeper has saved, or else the founding one.
     pub fn new(config: Config, view: Arc<View>, disk: Box<dyn Disk>, now: Now) -> Self {
-        let cx = Context::new(config, view, disk, now);
-        let (replicas, views, balancing, cuts, ended) = Default::default();
-        let mut lane = Self { cx, replicas, views, balancing, cuts, ended, next_wake: now.moment };
+        let mut rng = ChaCha12Rng::from_seed(config.seed);
+        rng.set_stream(config.lane.into());
+        let scheduling = twinrun_scheduler::Config {
+            keeper: config.node,
+            thread: config.lane,
+            incarnation: config.incarnation,
+            seed: rng.random(),
+            bookings: config.bookings.clone(),
+            faults: config.faults.clone(),
+        };
+        let mut lane = Self {
+            local: Local::new(disk, rng),
+            scheduler: Scheduler::new(&scheduling, view.clone(), now),
+            out: Out::new(&config, view.clone()),
+            views: Views::default(),
+            env: Env::new(config, view, now),
+            replicas: BTreeMap::new(),
+            balancing: Balancing::default(),
+            cuts: Cuts::default(),
+            ended: Vec::new(),
+            next_wake: now.moment,
+        };
         lane.open_replicas();
         lane
     }
@@ -61,10 +83,7 @@ impl Lane {
         self.set_time(now);
         match input {
             Input::Client(client, call) => self.handle_call(client, call),
-            Input::ClientGone(client) => {
-                self.cx.subscribers.remove(&client);
-                self.cx.callers.forget(client);
-            }
+            Input::ClientGone(client) => self.out.forget_client(client),
             Input::Keeper(from, PeerMessage(message)) => self.handle_peer(from, message),
             Input::Worker(worker, message) => self.handle_worker(worker, message),
             Input::LinkLost(node) | Input::Silent(node) => self.handle_link_lost(node, false),
@@ -75,30 +94,32 @@ impl Lane {
 
     pub fn flush(&mut self, now: Now, outputs: &mut Vec<Output>) {
         self.set_time(now);
-        (self.cx.synced, self.cx.is_disk_full) = (self.cx.disk.synced(), self.cx.disk.is_full());
+        (self.env.synced, self.env.is_disk_full) =
+            (self.local.disk.synced(), self.local.disk.is_full());
+        self.act_on_news();
 
         let mut ended = std::mem::take(&mut self.ended);
-        self.cx.scheduler.poll(now, &mut ended);
+        self.scheduler.poll(now, &mut ended);
+        self.read_clocks();
         for ended in ended.drain(..) {
-            self.with_leader(ended.ticket().shard, |leader, cx, _| leader.handle_ended(cx, ended));
+            self.with_leader(ended.ticket().shard, |leader, env, scheduler, _, out| {
+                leader.handle_ended(env, ended, scheduler, out)
+            });
         }
         self.ended = ended;
         self.poll_census();
         for replica in self.replicas.values_mut() {
-            replica.flush(&mut self.cx);
+            replica.flush(&self.env, &mut self.local, &mut self.out, &mut self.scheduler);
         }
-        self.tell_of_new_leaders();
+        self.act_on_news();
         self.poll_views();
         self.cuts.drop_abandoned(now.moment);
 
-        let cx = &mut self.cx;
-        cx.scheduler.flush(now, |worker, message| outputs.push(Output::Worker(worker, message)));
-        outputs.append(&mut cx.outputs);
-        let replicas = self.replicas.values().map(|replica| replica.next_wake(cx));
-        self.next_wake = replicas.fold(
-            cx.scheduler.next_wake().min(self.views.next_wake()).min(self.balancing.next_census),
-            Moment::min,
-        );
+        self.scheduler.flush(now, |worker, message| outputs.push(Output::Worker(worker, message)));
+        self.out.drain_into(outputs);
+        let replicas = self.replicas.values().map(|it| it.next_wake(&self.env, &self.local));
+        let own = self.views.next_wake().min(self.balancing.next_census);
+        self.next_wake = replicas.fold(self.scheduler.next_wake().min(own), Moment::min);
     }
 
     /// As of the last flush. In the past if there is more to do at once.
@@ -108,28 +129,28 @@ impl Lane {
 
     /// The shell saves this whenever its version changes.
     pub fn view(&self) -> &Arc<View> {
-        &self.cx.view
+        &self.env.view
     }
 
     /// The divergence reports, if they have changed since the last call. The shell saves them.
     pub fn changed_divergences(&mut self) -> Option<Vec<Arc<Divergence>>> {
-        self.cx.scheduler.reports().take_if_changed()
+        self.scheduler.reports().take_if_changed()
     }
 
     pub fn restore_divergences(&mut self, saved: Vec<Divergence>) {
-        self.cx.scheduler.reports().restore(saved);
+        self.scheduler.reports().restore(saved);
     }
 
     /// Whether every replica here votes in a shard that serves, unless it is moving.
     pub fn is_ready(&self) -> bool {
         self.replicas
             .values()
-            .all(|replica| replica.is_ready(self.cx.now.moment, self.cx.config.node))
+            .all(|replica| replica.is_ready(self.env.now.moment, self.env.config.node))
     }
 
     /// Hands over every leadership, and takes no more while another replica can lead.
     pub fn drain(&mut self) {
-        self.cx.fitness.is_draining = true;
+        self.local.fitness.is_draining = true;
     }
 
     pub fn is_drained(&self) -> bool {
@@ -137,44 +158,54 @@ impl Lane {
     }
 
     fn set_time(&mut self, now: Now) {
-        if now.moment - self.next_wake.max(self.cx.now.moment) > PAUSE {
-            self.cx.resumed_at = now.moment;
+        if now.moment - self.next_wake.max(self.env.now.moment) > PAUSE {
+            self.env.resumed_at = now.moment;
         }
-        self.cx.now = now;
+        if std::mem::replace(&mut self.env.now, now) != now {
+            self.read_clocks();
+        }
+    }
+
+    fn read_clocks(&mut self) {
+        self.env.witnessed = self.scheduler.witnessed_time(self.env.now);
+        self.env.clock_is_wrong = self.scheduler.clock_is_wrong();
     }
 
     /// Returns false if this lane does not lead the shard.
-    fn with_leader(
-        &mut self,
-        shard: ShardId,
-        call: impl FnOnce(&mut Leader, &mut Context, &mut Tables) -> Result<(), Damaged>,
-    ) -> bool {
-        self.replicas.get_mut(&shard).is_some_and(|replica| replica.lead(&mut self.cx, call))
+    fn with_leader(&mut self, shard: ShardId, call: impl LeaderCall) -> bool {
+        let Self { env, local, scheduler, out, .. } = self;
+        let Some(replica) = self.replicas.get_mut(&shard) else { return false };
+        let Some((leader, tables)) = replica.leader() else { return false };
+        if let Err(damage) = call(leader, env, scheduler, tables, out) {
+            replica.rebuild(env, local, out, &damage);
+        }
+        true
     }
 
-    /// Like `with_leader`, for news that only a leader has a use for.
-    fn tell_leader(&mut self, shard: ShardId, tell: impl FnOnce(&mut Leader, &mut Context)) {
-        self.with_leader(shard, |leader, cx, _| {
-            tell(leader, cx);
-            Ok(())
-        });
+    /// Redirects the asker if this lane does not lead the shard.
+    fn ask_leader(&mut self, asker: Asker, shard: ShardId, call: impl LeaderCall) {
+        if !self.with_leader(shard, call) {
+            self.out.reply(asker, Reply::NotLeader(self.out.other_leader(shard)));
+        }
     }
 
     fn handle_peer(&mut self, from: NodeId, message: Peer) {
         match message {
             Peer::Replica(shard, message) => match self.replicas.get_mut(&shard) {
-                Some(replica) => replica.handle(&mut self.cx, from, message),
-                None => self.cx.send(from, Peer::ViewVersion(self.cx.view.version)),
+                Some(replica) => {
+                    replica.handle(&self.env, &mut self.local, &mut self.out, from, message)
+                }
+                None => self.out.send(from, Peer::ViewVersion(self.env.view.version)),
             },
             Peer::Stream { from: shard, to, message } => {
-                self.ask_leader(Asker::Keeper(from, 0), to, |leader, cx, tables| {
-                    leader.handle_stream(cx, tables, (shard, from), message)
+                self.ask_leader(Asker::Keeper(from, 0), to, |leader, env, _, tables, out| {
+                    leader.handle_stream(env, (shard, from), message, tables, out)
                 });
             }
             Peer::Leader(sealed) => {
                 if let Some(leadership) = sealed.open() {
-                    self.cx.note_denial(from, leadership);
-                    self.cx.learn_leader(leadership);
+                    self.out.note_denial(from, leadership);
+                    self.out.learn_leader(leadership);
                 }
             }
             Peer::Change { number, change } => {
@@ -183,13 +214,13 @@ impl Lane {
             Peer::Changed { number } => self.views.note_changed(number),
             Peer::Cut(cut) => cut.open().into_iter().for_each(|cut| self.take_cut(cut)),
             Peer::Effects(shard, message) => {
-                self.tell_leader(shard, |leader, cx| {
-                    leader.handle_effect_message(cx, from, message)
-                });
+                if let Some((leader, _)) = self.replicas.get_mut(&shard).and_then(Replica::leader) {
+                    leader.handle_effect_message(&self.env, from, message, &mut self.out);
+                }
             }
             Peer::AvoidSender(sealed) => {
                 if let Some((worker, pause)) = sealed.open() {
-                    self.cx.scheduler.distrust_sender(self.cx.now, worker, pause);
+                    self.scheduler.distrust_sender(self.env.now, worker, pause);
                 }
             }
             Peer::Census(census) => self.record_census(from, census),
@@ -201,29 +232,44 @@ impl Lane {
     fn handle_worker(&mut self, worker: NodeId, message: FromWorker) {
         if let FromWorker::ClaimReport(report) = &message {
             // A split may have moved the effect since it was claimed.
-            let view = self.cx.view.clone();
+            let view = self.env.view.clone();
             for shard in view.slots.family(report.key.shard).chain(view.split().map(|it| it.child))
             {
-                self.with_leader(shard, |leader, cx, tables| {
-                    leader.handle_claim_report(cx, tables, (worker, report.clone()))
+                self.with_leader(shard, |leader, env, scheduler, tables, _| {
+                    leader.handle_claim_report(env, (worker, report.clone()), scheduler, tables)
                 });
             }
         }
-        self.cx.scheduler.handle(self.cx.now, worker, message);
+        self.scheduler.handle(self.env.now, worker, message);
     }
 
     fn handle_link_lost(&mut self, node: NodeId, refused: bool) {
-        self.cx.scheduler.handle_link_lost(self.cx.now, node, refused);
+        self.scheduler.handle_link_lost(self.env.now, node, refused);
         for replica in self.replicas.values_mut() {
-            replica.handle_link_lost(self.cx.now.moment, node);
+            replica.handle_link_lost(self.env.now.moment, node);
         }
     }
 
-    fn tell_of_new_leaders(&mut self) {
-        while let Some(changed) = self.cx.new_leaders.pop() {
-            for shard in self.replicas.keys().copied().collect::<Vec<_>>() {
-                self.tell_leader(shard, |leader, cx| leader.handle_new_leader(cx, changed));
+    fn act_on_news(&mut self) {
+        let News { new_leaders, resigned, published } = self.out.take_news();
+        resigned.into_iter().for_each(|shard| self.scheduler.cancel(shard));
+        for changed in new_leaders {
+            for (leader, _) in self.replicas.values_mut().filter_map(Replica::leader) {
+                leader.handle_new_leader(changed, &mut self.out);
             }
         }
+        if let Some((view, seal)) = published {
+            self.spread_view(view, seal);
+        }
     }
+}
+
+trait LeaderCall:
+    FnOnce(&mut Leader, &Env, &mut Scheduler, &mut Tables, &mut Out) -> Result<(), Damaged>
+{
+}
+
+impl<F: FnOnce(&mut Leader, &Env, &mut Scheduler, &mut Tables, &mut Out) -> Result<(), Damaged>>
+    LeaderCall for F
+{
 }

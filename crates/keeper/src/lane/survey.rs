@@ -4,9 +4,10 @@
 use twinrun_proto::ShardId;
 use twinrun_proto::admin::{AdminAnswer, LaneAsk};
 
-use super::{Asker, Lane};
+use super::Lane;
 use crate::Output;
 use crate::directory::Census;
+use crate::out::Asker;
 use crate::peer::Peer;
 
 /// Opaque to the shell, which only carries it from one lane to the next.
@@ -25,17 +26,17 @@ impl Lane {
             Gathering::Census(census) => self.add_to_census(census),
             Gathering::Answers { ask, parts, .. } => parts.push(self.answer_for_lane(ask)),
         }
-        let cx = &mut self.cx;
-        let next = cx.config.lane + 1;
-        if cx.config.router.lanes().contains(&next) {
-            return cx.outputs.push(Output::Lane(next, Survey(Box::new(gathering))));
+        let Self { env, out, .. } = self;
+        let next = env.config.lane + 1;
+        if env.config.router.lanes().contains(&next) {
+            return out.push(Output::Lane(next, Survey(Box::new(gathering))));
         }
         match gathering {
             Gathering::Census(census) => {
-                cx.send_to_leader(ShardId::DIRECTORY, 0, Peer::Census(census));
+                out.send_to_leader(ShardId::DIRECTORY, 0, Peer::Census(census));
             }
             Gathering::Answers { asker, parts, .. } => {
-                cx.reply_admin(asker, AdminAnswer::Parts(parts));
+                out.reply_admin(asker, AdminAnswer::Parts(parts));
             }
         }
     }

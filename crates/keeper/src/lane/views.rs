@@ -6,12 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::seq::IteratorRandom;
-use twinrun_proto::client::Reply;
 use twinrun_proto::proof::Statement;
 use twinrun_proto::view::{Change, Role, View};
 use twinrun_proto::{Moment, NodeId, Seal, ShardId};
 
-use super::{Asker, Lane};
+use super::Lane;
+use crate::out::Asker;
 use crate::peer::Peer;
 use crate::replica::Replica;
 use crate::routing::shards_of;
@@ -49,50 +49,45 @@ impl Views {
 
 impl Lane {
     pub(super) fn change_view(&mut self, asker: Asker, change: Change) {
-        self.ask_leader(asker, ShardId::DIRECTORY, |leader, cx, _| {
-            leader.change_view(cx, asker, change);
+        self.ask_leader(asker, ShardId::DIRECTORY, |leader, env, _, _, out| {
+            leader.handle_change(env, asker, change, out);
             Ok(())
         });
     }
 
     pub(super) fn compare_views(&mut self, with: NodeId, version: u64) {
-        let cx = &mut self.cx;
-        match version.cmp(&cx.view.version) {
+        let Self { env, out, .. } = self;
+        match version.cmp(&env.view.version) {
             std::cmp::Ordering::Less => {
-                cx.send(with, Peer::View { view: cx.view.clone(), seal: cx.view_seal })
+                out.send(with, Peer::View { view: env.view.clone(), seal: env.view_seal })
             }
-            std::cmp::Ordering::Greater => cx.send(with, Peer::ViewVersion(cx.view.version)),
+            std::cmp::Ordering::Greater => out.send(with, Peer::ViewVersion(env.view.version)),
             std::cmp::Ordering::Equal => {}
         }
     }
 
     /// Returns whether the view was new and sound.
     pub(super) fn adopt_view(&mut self, view: Arc<View>, seal: Seal) -> bool {
-        let cx = &mut self.cx;
-        if view.version <= cx.view.version
-            || !view.is_of_the_cluster_of(&cx.view)
+        let Self { env, scheduler, out, .. } = self;
+        if view.version <= env.view.version
+            || !view.is_of_the_cluster_of(&env.view)
             || view.seal() != seal
         {
             return false;
         }
-        if (&view.placement, &view.slots) != (&cx.view.placement, &cx.view.slots)
-            && cx.speaks_for(ShardId::DIRECTORY)
-        {
-            for client in cx.subscribers.clone() {
-                cx.reply(Asker::Client(client, 0), Reply::View(view.clone()));
-            }
-        }
-        (cx.view, cx.view_seal) = (view.clone(), seal);
-        cx.scheduler.set_view(cx.now, view);
+        (env.view, env.view_seal) = (view.clone(), seal);
+        out.set_view(view.clone());
+        scheduler.set_view(env.now, view);
         self.open_replicas();
         true
     }
 
     /// Opens a replica of each shard that the view gives this lane, and deletes every other.
     pub(super) fn open_replicas(&mut self) {
-        let (view, cx) = (self.cx.view.clone(), &mut self.cx);
-        let (node, lane, router) = (cx.config.node, cx.config.lane, cx.config.router.clone());
-        router.place(shards_of(&view, node));
+        let Self { env, local, out, .. } = self;
+        let view = &env.view;
+        let (node, lane, router) = (env.config.node, env.config.lane, env.config.router.clone());
+        router.place(shards_of(view, node));
         for (&shard, placement) in
             view.placement.iter().filter(|(s, _)| router.lane_of(**s) == lane)
         {
@@ -101,44 +96,46 @@ impl Lane {
                     held.get_mut().set_placement(placement.clone())
                 }
                 (Entry::Vacant(new), true) => {
-                    _ = new.insert(Replica::open(cx, shard, placement.clone()))
+                    _ = new.insert(Replica::open(env, local, shard, placement.clone()))
                 }
                 (Entry::Occupied(held), false) => {
                     tracing::info!(%shard, "a replica has moved to another keeper");
-                    held.remove().close(cx);
-                    cx.disk.remove(shard);
+                    held.remove().close(out);
+                    local.disk.remove(shard);
                 }
                 (Entry::Vacant(_), false) => {}
             }
         }
     }
 
+    /// Adopts a view that this lane's directory replica has proven, and passes it on.
+    pub(super) fn spread_view(&mut self, view: Arc<View>, seal: Seal) {
+        self.views.has_unspread |= self.adopt_view(view, seal);
+    }
+
     pub(super) fn poll_views(&mut self) {
-        if let Some((view, seal)) = self.cx.published.take() {
-            self.views.has_unspread |= self.adopt_view(view, seal);
-        }
-        let Self { cx, views, .. } = self;
-        let now = cx.now.moment;
+        let Self { env, local, scheduler, out, views, .. } = self;
+        let now = env.now.moment;
         if views.has_unspread && now >= views.spread_at {
-            cx.broadcast(&Peer::View { view: cx.view.clone(), seal: cx.view_seal });
+            out.broadcast(&Peer::View { view: env.view.clone(), seal: env.view_seal });
             (views.has_unspread, views.spread_at) = (false, now + SPREAD_EVERY);
         }
         if now >= views.compare_at {
             // A keeper that has just started may have missed much, and any one peer may be down.
             let count = if views.compare_at == Moment::default() { FIRST_COMPARISONS } else { 1 };
             views.compare_at = now.next_multiple_of(COMPARE_EVERY);
-            if cx.speaks_for(ShardId::DIRECTORY) {
-                let keepers = cx.view.with_role(Role::Keeper).map(|(node, _)| node);
-                let others = keepers.filter(|node| *node != cx.config.node);
-                for node in others.choose_multiple(&mut cx.rng, count) {
-                    cx.send(node, Peer::ViewVersion(cx.view.version));
+            if out.speaks_for(ShardId::DIRECTORY) {
+                let keepers = env.view.with_role(Role::Keeper).map(|(node, _)| node);
+                let others = keepers.filter(|node| *node != env.config.node);
+                for node in others.choose_multiple(&mut local.rng, count) {
+                    out.send(node, Peer::ViewVersion(env.view.version));
                 }
             }
         }
-        for change in cx.scheduler.take_changes() {
+        for change in scheduler.take_changes() {
             if views.changes.len() < PENDING_CHANGES {
                 // Every lane hears the answer, so no two lanes may use one number.
-                let number = views.next_change << u16::BITS | u64::from(cx.config.lane);
+                let number = views.next_change << u16::BITS | u64::from(env.config.lane);
                 views.changes.insert(number, (change, 0, now));
                 views.next_change += 1;
             }
@@ -147,7 +144,7 @@ impl Lane {
             views.changes.iter_mut().filter(|(_, (.., at))| *at <= now)
         {
             let change = Box::new(change.clone());
-            cx.send_to_leader(ShardId::DIRECTORY, *offers, Peer::Change { number, change });
+            out.send_to_leader(ShardId::DIRECTORY, *offers, Peer::Change { number, change });
             (*offers, *at) = (offers.wrapping_add(1), now + OFFER_EVERY);
         }
     }

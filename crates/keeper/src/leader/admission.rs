@@ -8,167 +8,150 @@ use twinrun_proto::client::Reply;
 use twinrun_proto::disk::{Damaged, Table};
 use twinrun_proto::outcome::Refusal;
 use twinrun_proto::request::Request;
-use twinrun_proto::{Entity, InvocationId, Name, Seal, limits, names};
+use twinrun_proto::{Entity, InvocationId, Moment, Name, Seal, limits, names};
+use twinrun_scheduler::Scheduler;
+use twinrun_shard::entry::Item;
+use twinrun_shard::{Tables, WARM_KEYS};
 
-use super::Leader;
 use super::invocation::Invocation;
-use crate::lane::{Asker, Context};
-use crate::machine::entry::Item;
-use crate::machine::{Tables, WARM_KEYS};
+use super::proposal::Proposal;
+use super::questions::disk_is_full;
+use super::queues::Queues;
+use super::timing::EASE_IN_FOR;
+use crate::env::Env;
+use crate::out::{Asker, Out};
 
 /// How many callers may wait on one ID. Any more are told to ask again.
 const ASKERS: usize = 1024;
-/// A new leader is sent at once all that waited for the election. Let in together, it would reach
-/// the workers and the other shards in one lump, and hold up their own work.
-const EASES_IN_FOR: Duration = Duration::from_secs(1);
-/// So meanwhile a flush admits this many, or one in so many of those that wait.
+/// While a new leader eases calls in, a flush admits this many, or one in so many of those that wait.
 const LEAST_PORTION: usize = 64;
 const PORTIONS: usize = 32;
 
-impl Leader {
-    pub fn invoke(&mut self, cx: &mut Context, asker: Asker, request: Request) {
-        match check(&request) {
-            Ok(()) if !self.splitter.owns(&request.subject.entity) => {
-                cx.reply(asker, Reply::Moving)
-            }
-            Ok(()) => self.arrivals.push((asker, request.subject.id(), request)),
-            Err(refusal) => cx.reply(asker, *refusal),
+/// A client's question about one entity.
+pub enum EntityAsk {
+    Invoke(Request),
+    Read { entity: Entity, nonce: Seal },
+    Recall { entity: Entity, key: Name, nonce: Seal },
+}
+
+impl EntityAsk {
+    pub fn entity(&self) -> &Entity {
+        match self {
+            Self::Invoke(request) => &request.subject.entity,
+            Self::Read { entity, .. } | Self::Recall { entity, .. } => entity,
         }
     }
+}
 
-    /// Arrivals are admitted together, so that their IDs can be looked up together.
-    pub(super) fn admit_arrivals(
+pub struct Admission {
+    took_office: Moment,
+    /// Requests that are yet to be admitted or refused.
+    arrivals: Vec<(Asker, InvocationId, Request)>,
+}
+
+impl Admission {
+    pub fn new(took_office: Moment) -> Self {
+        Self { took_office, arrivals: Vec::new() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.arrivals.is_empty()
+    }
+
+    pub fn handle(
         &mut self,
-        cx: &mut Context,
+        env: &Env,
+        (asker, ask): (Asker, EntityAsk),
         tables: &mut Tables,
+        (queues, proposal): (&Queues, &mut Proposal),
+        out: &mut Out,
     ) -> Result<(), Damaged> {
-        let mut arrivals = std::mem::take(&mut self.arrivals);
-        let mut rest = arrivals.drain(..portion(cx.now.moment - self.took_office, arrivals.len()));
+        match ask {
+            EntityAsk::Invoke(request) => match check(&request) {
+                Ok(()) => self.arrivals.push((asker, request.subject.id(), request)),
+                Err(refusal) => out.reply(asker, *refusal),
+            },
+            EntityAsk::Read { entity, nonce } => {
+                if proposal.questions.admit(env, asker, tables.state_size(&entity)?, out) {
+                    out.counters.reads += 1;
+                    proposal.push(Item::Read { entity, nonce });
+                }
+            }
+            EntityAsk::Recall { entity, key, nonce } => {
+                let id = InvocationId::of(&entity, &key);
+                if queues.open.contains(id) || self.arrivals.iter().any(|arrival| arrival.1 == id) {
+                    out.reply(asker, still_running());
+                } else {
+                    proposal.ask(
+                        env,
+                        (asker, tables.size_of(&id)?),
+                        Item::Recall { entity, id, nonce },
+                        out,
+                    );
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Admits arrivals until `limit` calls are open. Their IDs are looked up together.
+    pub fn poll(
+        &mut self,
+        env: &Env,
+        limit: usize,
+        (scheduler, tables): (&mut Scheduler, &mut Tables),
+        (queues, proposal): (&mut Queues, &mut Proposal),
+        out: &mut Out,
+    ) -> Result<(), Damaged> {
+        let count = portion(env.now.moment - self.took_office, self.arrivals.len());
+        let mut rest = self.arrivals.drain(..count);
         while rest.len() > 0 {
             tables.warm(
                 Table::Ids,
                 rest.as_slice().iter().take(WARM_KEYS).map(|(_, id, _)| &id.0[..]),
             );
-            rest.by_ref()
-                .take(WARM_KEYS)
-                .try_for_each(|arrival| self.admit(cx, tables, arrival))?;
-        }
-        drop(rest);
-        self.arrivals = arrivals;
-        Ok(())
-    }
-
-    fn admit(
-        &mut self,
-        cx: &mut Context,
-        tables: &mut Tables,
-        (asker, id, request): (Asker, InvocationId, Request),
-    ) -> Result<(), Damaged> {
-        let seal = request.subject.seal;
-        if let Some(open) = self.queues.open.get_mut(id) {
-            if open.askers.len() >= ASKERS {
-                cx.reply(asker, still_running());
-            } else if !open.askers.contains(&(asker, seal)) {
-                open.askers.push((asker, seal));
+            for (asker, id, request) in rest.by_ref().take(WARM_KEYS) {
+                let seal = request.subject.seal;
+                if let Some(open) = queues.open.get_mut(id) {
+                    if open.askers.len() >= ASKERS {
+                        out.reply(asker, still_running());
+                    } else if !open.askers.contains(&(asker, seal)) {
+                        open.askers.push((asker, seal));
+                    }
+                } else if tables.conclusion(&request.subject.entity, id)?.is_some() {
+                    let recall =
+                        Item::Recall { entity: request.subject.entity, id, nonce: Seal::default() };
+                    proposal.ask(env, (asker, tables.size_of(&id)?), recall, out);
+                } else if let Some(refusal) = refusal(env, limit, queues, &request) {
+                    out.counters.overloaded +=
+                        u64::from(matches!(refusal, Reply::Full | Reply::Overloaded));
+                    out.reply(asker, refusal);
+                } else {
+                    let mut call = Invocation::new(request, None, env.now.moment);
+                    call.askers.push((asker, seal));
+                    queues.admit(scheduler, id, call);
+                }
             }
-            return Ok(());
-        }
-        if self.refuse_if_disk_is_full(cx, asker) {
-            return Ok(());
-        }
-        if tables.conclusion(&request.subject.entity, id)?.is_some() {
-            return self.recall_id(
-                cx,
-                tables,
-                asker,
-                (request.subject.entity, id, Seal::default()),
-            );
-        }
-        let mut invocation = Invocation::new(request, None, cx.now.moment);
-        // No entity, and no slow lookup, gets more than is left over for all the others.
-        let room = self.load.limit().saturating_sub(self.open());
-        let beside = self.queues.calls_waiting_for(&invocation.request.subject.entity);
-        if beside.max(self.queues.preludes_beside(&invocation)) >= room {
-            cx.counters.overloaded += 1;
-            cx.reply(asker, if room == 0 { Reply::Full } else { Reply::Overloaded });
-            return Ok(());
-        }
-        invocation.askers.push((asker, seal));
-        self.queues.admit(&mut cx.scheduler, id, invocation);
-        Ok(())
-    }
-
-    pub fn read(
-        &mut self,
-        cx: &mut Context,
-        tables: &mut Tables,
-        asker: Asker,
-        (entity, nonce): (Entity, Seal),
-    ) -> Result<(), Damaged> {
-        if !self.splitter.owns(&entity) {
-            cx.reply(asker, Reply::Moving);
-        } else if self.has_room_for_question(cx, asker) {
-            cx.counters.reads += 1;
-            let row_bytes = tables.state_size(&entity)?;
-            self.proposal.ask_for_row(asker, Item::Read { entity, nonce }, row_bytes);
         }
         Ok(())
     }
+}
 
-    pub fn recall(
-        &mut self,
-        cx: &mut Context,
-        tables: &mut Tables,
-        asker: Asker,
-        (entity, key, nonce): (Entity, Name, Seal),
-    ) -> Result<(), Damaged> {
-        let id = InvocationId::of(&entity, &key);
-        let is_running = self.queues.open.contains(id);
-        if is_running || self.arrivals.iter().any(|arrival| arrival.1 == id) {
-            cx.reply(asker, still_running());
-            return Ok(());
-        }
-        self.recall_id(cx, tables, asker, (entity, id, nonce))
-    }
-
-    pub(super) fn has_room_for_question(&mut self, cx: &mut Context, asker: Asker) -> bool {
-        if !self.proposal.questions.has_room(&cx.config.tuning) {
-            tracing::debug!("a question is put off");
-            // Not `Overloaded`, which would say of a repeated ID that it never started.
-            cx.reply(asker, Reply::Unavailable { message: "too many reads are waiting".into() });
-            return false;
-        }
-        !self.refuse_if_disk_is_full(cx, asker)
-    }
-
-    fn recall_id(
-        &mut self,
-        cx: &mut Context,
-        tables: &mut Tables,
-        asker: Asker,
-        (entity, id, nonce): (Entity, InvocationId, Seal),
-    ) -> Result<(), Damaged> {
-        if !self.splitter.owns(&entity) {
-            cx.reply(asker, Reply::Moving);
-        } else if self.has_room_for_question(cx, asker) {
-            let row_bytes = tables.size_of(&id)?;
-            self.proposal.ask_for_row(asker, Item::Recall { entity, id, nonce }, row_bytes);
-        }
-        Ok(())
-    }
-
-    fn refuse_if_disk_is_full(&self, cx: &mut Context, asker: Asker) -> bool {
-        if cx.is_disk_full {
-            let message = format!("the disk of {} is full", cx.view.name_of(cx.config.node));
-            cx.reply(asker, Reply::Unavailable { message });
-        }
-        cx.is_disk_full
+/// Why a new call is not started, if it is not.
+fn refusal(env: &Env, limit: usize, queues: &Queues, request: &Request) -> Option<Reply> {
+    // No entity, and no slow lookup, gets more than is left over for all the others.
+    let beside =
+        queues.calls_waiting_for(&request.subject.entity).max(queues.preludes_beside(request));
+    match limit.saturating_sub(queues.open.calls()) {
+        _ if env.is_disk_full => Some(disk_is_full(env)),
+        0 => Some(Reply::Full),
+        room => (beside >= room).then_some(Reply::Overloaded),
     }
 }
 
 /// How many of the waiting arrivals this flush takes.
 fn portion(in_office: Duration, waiting: usize) -> usize {
-    if in_office < EASES_IN_FOR {
+    if in_office < EASE_IN_FOR {
         waiting.min(LEAST_PORTION).max(waiting / PORTIONS)
     } else {
         waiting
@@ -207,5 +190,5 @@ fn only_a_new_leader_spreads_a_backlog_over_many_flushes() {
     };
     assert_eq!(flushes(Duration::ZERO, 50), Some(1));
     assert!(matches!(flushes(Duration::ZERO, 4000), Some(40..80)));
-    assert_eq!(flushes(EASES_IN_FOR, 4000), Some(1));
+    assert_eq!(flushes(EASE_IN_FOR, 4000), Some(1));
 }

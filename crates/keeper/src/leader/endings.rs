@@ -1,6 +1,6 @@
 //! What a leader does when a run or a prelude comes back from the scheduler.
 
-use std::time::Duration;
+use std::collections::VecDeque;
 
 use twinrun_proto::client::Reply;
 use twinrun_proto::disk::Damaged;
@@ -9,88 +9,111 @@ use twinrun_proto::fault::FaultKind;
 use twinrun_proto::incident::Incident;
 use twinrun_proto::outcome::Ending;
 use twinrun_proto::time::WitnessedTime;
-use twinrun_proto::{InvocationId, Moment, limits};
+use twinrun_proto::{Entity, InvocationId, Moment, limits};
+use twinrun_scheduler::{
+    Agreed, Crew, Ended, PreludeEnd, Retry, RunEnded, Scheduler, Stop, Ticket,
+};
+use twinrun_shard::entry::{Item, Turn, Witnesses};
+use twinrun_shard::sends::Receiving;
 
-use super::Leader;
 use super::invocation::Invocation;
+use super::proposal::Proposal;
 use super::queue::Ids;
+use super::queues::Queues;
 use super::runs::Running;
-use super::timing::AWAIT_PROOF_FOR;
-use crate::lane::Context;
-use crate::machine::entry::{Item, Turn, Witnesses};
-use crate::machine::sends::Receiving;
-use twinrun_scheduler::{Agreed, Crew, Ended, PreludeEnd, Retry, RunEnded, Stop, Ticket};
+use super::sends::Inbox;
+use super::timing::{AWAIT_PROOF_FOR, RESUME_AFTER};
+use crate::env::Env;
+use crate::out::Out;
 
-/// The pause before a suspended invocation that asked to be tried again is.
-const RESUME_AFTER: Duration = Duration::from_millis(250);
 const CANNOT_RESUME: &str = "this build cannot resume the invocation";
 
-impl Leader {
-    pub fn handle_ended(&mut self, cx: &mut Context, ended: Ended) -> Result<(), Damaged> {
+/// Work that has come back and cannot go on yet.
+#[derive(Default)]
+pub struct Waits {
+    /// Entities whose suspended invocation is to be tried again.
+    resumptions: VecDeque<(Moment, Entity)>,
+    /// Runs that wait for the proofs of their guesses, or for earlier runs.
+    held_runs: Vec<(Moment, RunEnded)>,
+}
+
+impl Waits {
+    pub fn next_wake(&self) -> Moment {
+        let resumption = self.resumptions.front().map_or(Moment::NEVER, |(at, _)| *at);
+        self.held_runs.iter().fold(resumption, |wake, (deadline, _)| wake.min(*deadline))
+    }
+}
+
+pub struct Endings<'a> {
+    pub env: &'a Env,
+    pub scheduler: &'a mut Scheduler,
+    pub queues: &'a mut Queues,
+    pub inbox: &'a mut Inbox,
+    pub waits: &'a mut Waits,
+    pub proposal: &'a mut Proposal,
+    pub out: &'a mut Out,
+}
+
+impl Endings<'_> {
+    pub fn handle(&mut self, ended: Ended) -> Result<(), Damaged> {
         match ended {
-            Ended::Run(run) if run.ticket.term == self.proposal.term => {
-                self.run_returned(cx, run, cx.now.moment + AWAIT_PROOF_FOR)?
-            }
-            Ended::Prelude(ticket, end) if ticket.term == self.proposal.term => {
+            _ if ended.ticket().term != self.proposal.term => {}
+            Ended::Run(run) => self.run_returned(run, self.env.now.moment + AWAIT_PROOF_FOR)?,
+            Ended::Prelude(ticket, end) => {
                 if let Some(id) = self.queues.open.take_prelude(ticket) {
-                    self.prelude_ended(cx, id, end);
+                    self.prelude_ended(id, end);
                 }
             }
-            Ended::Waited(retry) if retry.ticket.term == self.proposal.term => {
-                self.requeue(cx, retry)
-            }
-            _ => {}
+            Ended::Waited(retry) => self.requeue(retry),
         }
         Ok(())
     }
 
-    fn requeue(&mut self, cx: &mut Context, Retry { id, arrived, .. }: Retry) {
+    pub fn poll(&mut self) -> Result<(), Damaged> {
+        let now = self.env.now.moment;
+        while let Some((_, entity)) = self.waits.resumptions.pop_front_if(|(at, _)| *at <= now) {
+            self.queues.wake(entity);
+        }
+        let held = std::mem::take(&mut self.waits.held_runs);
+        held.into_iter().try_for_each(|(deadline, run)| self.run_returned(run, deadline))
+    }
+
+    fn requeue(&mut self, Retry { id, arrived, .. }: Retry) {
         if self.queues.open.get_mut(id).is_some_and(|open| open.arrived == arrived) {
-            self.queues.requeue(&mut cx.scheduler, cx.now.moment, id);
+            self.queues.requeue(self.scheduler, self.env.now.moment, id);
         }
     }
 
-    fn prelude_ended(&mut self, cx: &mut Context, id: InvocationId, end: PreludeEnd) {
+    fn prelude_ended(&mut self, id: InvocationId, end: PreludeEnd) {
         match end {
             PreludeEnd::Recorded { by, tape } => {
-                self.queues.finish_prelude(cx.now.moment, id, by, tape)
+                self.queues.finish_prelude(self.env.now.moment, id, by, tape)
             }
-            PreludeEnd::Fatal(incidents) => self.fail(cx, id, incidents),
-            PreludeEnd::Withheld(why) => self.put_off(cx, id, &unavailable(why), why.into()),
+            PreludeEnd::Fatal(incidents) => self.fail(id, incidents),
+            PreludeEnd::Withheld(why) => self.put_off(id, &unavailable(why), why.into()),
             PreludeEnd::Abandoned | PreludeEnd::Casualty => {
-                self.count_abandoned(cx, &[id], matches!(end, PreludeEnd::Casualty));
-                self.queues.open.start_prelude(&mut cx.scheduler, id);
+                self.count_abandoned(&[id], matches!(end, PreludeEnd::Casualty));
+                self.queues.open.start_prelude(self.scheduler, id);
             }
         }
-    }
-
-    /// Looks again at the runs that wait for the proofs of their guesses, or for earlier runs.
-    pub(super) fn poll_held_runs(&mut self, cx: &mut Context) -> Result<(), Damaged> {
-        let held = std::mem::take(&mut self.held_runs);
-        held.into_iter().try_for_each(|(deadline, run)| self.run_returned(cx, run, deadline))
     }
 
     /// Ends a run or, while one of its steps is still a guess, logs the commits before that step and
     /// holds the rest until the deadline.
-    fn run_returned(
-        &mut self,
-        cx: &mut Context,
-        mut run: RunEnded,
-        deadline: Moment,
-    ) -> Result<(), Damaged> {
+    fn run_returned(&mut self, mut run: RunEnded, deadline: Moment) -> Result<(), Damaged> {
         loop {
             let is_next = self.queues.is_next(run.ticket);
             let Some(running) = self.queues.run(run.ticket) else { return Ok(()) };
             if !is_next {
                 self.queues.note_back(&run);
-                self.held_runs.push((cx.now.moment + AWAIT_PROOF_FOR, run));
+                self.waits.held_runs.push((self.env.now.moment + AWAIT_PROOF_FOR, run));
                 return Ok(());
             }
             let Some((guess, send)) = running.first_guess(|send| self.inbox.is_proven(send)) else {
-                return self.run_ended(cx, run);
+                return self.run_ended(run);
             };
-            if cx.now.moment >= deadline {
-                self.inbox.withdraw_guesses(cx.now.moment, send.stream.from, &mut self.queues);
+            if self.env.now.moment >= deadline {
+                self.inbox.withdraw_guesses(self.env.now.moment, send.stream.from, self.queues);
                 continue;
             }
             self.queues.note_back(&run);
@@ -104,14 +127,14 @@ impl Leader {
             let witnesses =
                 Witnesses { attempt: run.attempt, build: run.build, crew: run.crew.clone() };
             for (agreed, id) in run.agreed.drain(..ids.len()).zip(ids) {
-                self.step_agreed(cx, id, &witnesses, agreed)?;
+                self.step_agreed(id, &witnesses, agreed)?;
             }
-            self.held_runs.push((deadline, run));
+            self.waits.held_runs.push((deadline, run));
             return Ok(());
         }
     }
 
-    fn run_ended(&mut self, cx: &mut Context, run: RunEnded) -> Result<(), Damaged> {
+    fn run_ended(&mut self, run: RunEnded) -> Result<(), Damaged> {
         let RunEnded { ticket, attempt, build, crew, mut agreed, mut stop, .. } = run;
         let Some(Running { entity, ids, logged, void_from, .. }) =
             self.queues.take_run(ticket.number)
@@ -126,7 +149,7 @@ impl Leader {
         // The steps after a send that turns out to need a prelude may have passed it, so they run again.
         let is_passed = |(id, step): (&InvocationId, &Agreed)| {
             matches!(step.uncommitted.as_deref(), Some(Ending::NeedsPrelude))
-                && self.invocation(*id).sender.is_some()
+                && self.queues.open.running(*id).sender.is_some()
         };
         let passed = ids.iter().zip(&agreed).position(is_passed);
         let is_whole = agreed.len() == ids.len()
@@ -139,7 +162,7 @@ impl Leader {
         let witnesses = Witnesses { attempt, build, crew };
         let (done, mut untried) = ids.split_at(agreed.len());
         for (id, agreed) in done.iter().zip(agreed) {
-            self.step_agreed(cx, *id, &witnesses, agreed)?;
+            self.step_agreed(*id, &witnesses, agreed)?;
         }
         let mut stopped_after =
             (stop == Stop::Together && !untried.is_empty() && void_from.is_none())
@@ -147,30 +170,30 @@ impl Leader {
         match (stop, untried.split_first()) {
             (Stop::Diverged { evidence, recorder }, Some((id, rest))) => {
                 // The prelude's recorder may be the machine at fault.
-                let invocation = self.invocation(*id);
+                let invocation = self.queues.open.running(*id);
                 (invocation.prelude, invocation.past.recorder) = (None, recorder);
                 let has_retry =
-                    evidence.is_none_or(|it| self.charge_retry(cx, *id, witnesses.crew, it));
-                let goes_next = has_retry && self.may_retry(cx, ticket, *id);
+                    evidence.is_none_or(|it| self.charge_retry(*id, witnesses.crew, it));
+                let goes_next = has_retry && self.may_retry(ticket, *id);
                 untried = if goes_next { untried } else { rest };
                 // The steps behind a divergence are run for nothing, so runs shrink where it recurs.
                 stopped_after = (!goes_next).then_some(done.len());
             }
             (Stop::Shed(count), _) => {
                 for id in untried.split_off(..count).unwrap_or_default() {
-                    self.shed(cx, *id);
+                    self.shed(*id);
                 }
             }
             (Stop::Fatal(incidents), Some((id, rest))) => {
-                self.fail(cx, *id, incidents);
+                self.fail(*id, incidents);
                 untried = rest;
             }
             (Stop::Withheld(why), Some((id, rest))) => {
-                self.put_off(cx, *id, &unavailable(why), why.into());
+                self.put_off(*id, &unavailable(why), why.into());
                 untried = rest;
             }
             (stop @ (Stop::Abandoned | Stop::Casualty), _) => {
-                self.count_abandoned(cx, untried, stop == Stop::Casualty);
+                self.count_abandoned(untried, stop == Stop::Casualty);
             }
             _ => {}
         }
@@ -180,21 +203,20 @@ impl Leader {
 
     fn step_agreed(
         &mut self,
-        cx: &mut Context,
         id: InvocationId,
         witnesses: &Witnesses,
         Agreed { mut outcome, uncommitted, attestations }: Agreed,
     ) -> Result<(), Damaged> {
-        let invocation = self.invocation(id);
-        invocation.agreed = cx.now.moment;
-        cx.scheduler.note_agreed(&invocation.request);
+        let invocation = self.queues.open.running(id);
+        invocation.agreed = self.env.now.moment;
+        self.scheduler.note_agreed(&invocation.request);
         let mut request = None;
         match uncommitted.map(|ending| *ending) {
-            None => cx.counters.committed += 1,
-            Some(Ending::Decline { .. }) => cx.counters.declined += 1,
+            None => self.out.counters.committed += 1,
+            Some(Ending::Decline { .. }) => self.out.counters.declined += 1,
             Some(Ending::Fail { message }) => {
-                cx.counters.failed += 1;
-                cx.meter.record_error(cx.now.wall, &invocation.request, &message);
+                self.out.counters.failed += 1;
+                self.out.meter.record_error(self.env.now.wall, &invocation.request, &message);
             }
             Some(Ending::Rule(_)) => {}
             Some(Ending::Suspend { .. }) => {
@@ -207,20 +229,20 @@ impl Leader {
             Some(unlogged) => {
                 let turn =
                     Turn { candidate: invocation.candidate(), outcome, attestations, request };
-                match self.expiry(cx, id) {
+                match self.expiry(id) {
                     Some(time) => {
-                        cx.counters.failed += 1;
+                        self.out.counters.failed += 1;
                         let (witnesses, turn) = (witnesses.clone(), Box::new(turn));
                         self.proposal.push(Item::Expired { witnesses, turn, time });
                     }
-                    None => self.end_without_outcome(cx, id, unlogged),
+                    None => self.end_without_outcome(id, unlogged),
                 }
                 return Ok(());
             }
         }
         let candidate = invocation.candidate();
         if let Some(hit) =
-            cx.config.faults.chance(FaultKind::FlipEntry, Some(&candidate.subject.entity))
+            self.env.config.faults.chance(FaultKind::FlipEntry, Some(&candidate.subject.entity))
         {
             outcome = hit.corrupt(&outcome);
         }
@@ -228,114 +250,107 @@ impl Leader {
         Ok(())
     }
 
-    fn end_without_outcome(&mut self, cx: &mut Context, id: InvocationId, ending: Ending) {
-        let invocation = self.invocation(id);
+    fn end_without_outcome(&mut self, id: InvocationId, ending: Ending) {
+        let invocation = self.queues.open.running(id);
         let (reply, reason) = match ending {
             Ending::NeedsPrelude if !invocation.is_suspended => {
                 self.queues.open.learn_of_prelude(id);
                 self.queues.keep_place(id);
-                return self.queues.open.start_prelude(&mut cx.scheduler, id);
+                return self.queues.open.start_prelude(self.scheduler, id);
             }
             Ending::Refuse { why, message } => (Reply::refused(why, message.clone()), message),
             Ending::Retry { message } => (unavailable(&message), message),
             _ => (unavailable(CANNOT_RESUME), CANNOT_RESUME.into()),
         };
-        self.put_off(cx, id, &reply, reason);
+        self.put_off(id, &reply, reason);
     }
 
     /// Gives an answer that is not final or, if the invocation is suspended, runs it again later.
-    fn put_off(&mut self, cx: &mut Context, id: InvocationId, reply: &Reply, reason: String) {
-        let invocation = self.invocation(id);
+    fn put_off(&mut self, id: InvocationId, reply: &Reply, reason: String) {
+        let invocation = self.queues.open.running(id);
         if invocation.is_suspended {
             let entity = invocation.request.subject.entity.clone();
-            self.resumptions.push_back((cx.now.moment + RESUME_AFTER, entity));
+            self.waits.resumptions.push_back((self.env.now.moment + RESUME_AFTER, entity));
         } else {
-            self.turn_away(cx, id, reply, reason);
+            turn_away(id, (reply, reason), self.queues, self.proposal, self.out);
         }
     }
 
     /// The time, if a suspended invocation has now been unable to go on for too long.
-    fn expiry(&mut self, cx: &Context, id: InvocationId) -> Option<WitnessedTime> {
-        let Invocation { resumable_since, arrived, .. } = *self.invocation(id);
-        let (since, time) = (resumable_since?, cx.scheduler.witnessed_time(cx.now)?);
-        ((time.at - since).min(cx.now.moment - arrived) > limits::RESUME_TIME).then_some(time)
-    }
-
-    /// Ends an invocation with no outcome. A send is parked, and a client is told so.
-    pub(super) fn turn_away(
-        &mut self,
-        cx: &mut Context,
-        id: InvocationId,
-        reply: &Reply,
-        mut reason: String,
-    ) {
-        if let Some(send) = self.invocation(id).request.subject.send_id() {
-            reason.truncate(reason.floor_char_boundary(limits::MESSAGE_BYTES));
-            let park = Item::Receiving(Receiving::Park { send, reason });
-            return self.proposal.push_sized(park, limits::MESSAGE_BYTES);
-        }
-        let Some(invocation) = self.queues.dismiss(id) else { return };
-        cx.counters.unavailable += u64::from(matches!(reply, Reply::Unavailable { .. }));
-        cx.counters.refused += u64::from(matches!(reply, Reply::Refused(_)));
-        cx.meter.record_error(cx.now.wall, &invocation.request, &reason);
-        for (asker, seal) in &invocation.askers {
-            // Another request under the same ID has not been tried yet, and should come again.
-            let is_same = *seal == invocation.request.subject.seal;
-            cx.reply(*asker, if is_same { reply.clone() } else { Reply::Garbled });
-        }
+    fn expiry(&mut self, id: InvocationId) -> Option<WitnessedTime> {
+        let Invocation { resumable_since, arrived, .. } = *self.queues.open.running(id);
+        let (since, time) = (resumable_since?, self.env.witnessed?);
+        ((time.at - since).min(self.env.now.moment - arrived) > limits::RESUME_TIME).then_some(time)
     }
 
     /// Returns whether it has a retry left.
-    fn charge_retry(
-        &mut self,
-        cx: &mut Context,
-        id: InvocationId,
-        crew: Crew,
-        evidence: Box<Disagreement>,
-    ) -> bool {
-        let invocation = self.invocation(id);
+    fn charge_retry(&mut self, id: InvocationId, crew: Crew, evidence: Box<Disagreement>) -> bool {
+        let invocation = self.queues.open.running(id);
         let candidate = invocation.candidate();
         invocation.past.diverged.push(crew.clone());
         let has_retry = invocation.past.diverged.len() <= limits::RETRIES;
-        cx.counters.divergences += 1;
-        cx.counters.retries += u64::from(has_retry);
-        cx.counters.rejected += u64::from(!has_retry);
+        self.out.counters.divergences += 1;
+        self.out.counters.retries += u64::from(has_retry);
+        self.out.counters.rejected += u64::from(!has_retry);
         self.proposal.push(Item::Diverged { candidate, crew, evidence });
         has_retry
     }
 
     /// One that is suspended holds its entity, so making it wait would hold up others.
-    fn may_retry(&mut self, cx: &mut Context, ticket: Ticket, id: InvocationId) -> bool {
-        let Invocation { request, arrived, is_suspended, .. } = self.invocation(id);
+    fn may_retry(&mut self, ticket: Ticket, id: InvocationId) -> bool {
+        let Invocation { request, arrived, is_suspended, .. } = self.queues.open.running(id);
         let retry = Retry { ticket, id, arrived: *arrived };
-        let may_retry = *is_suspended || cx.scheduler.may_retry(request, retry);
+        let may_retry = *is_suspended || self.scheduler.may_retry(request, retry);
         if !may_retry {
             self.queues.keep_place(id);
         }
         may_retry
     }
 
-    fn shed(&mut self, cx: &mut Context, id: InvocationId) {
-        cx.counters.overloaded += 1;
-        self.turn_away(cx, id, &Reply::Overloaded, "its handler's retries are over budget".into());
+    fn shed(&mut self, id: InvocationId) {
+        self.out.counters.overloaded += 1;
+        turn_away(
+            id,
+            (&Reply::Overloaded, "its handler's retries are over budget".into()),
+            self.queues,
+            self.proposal,
+            self.out,
+        );
     }
 
-    fn fail(&mut self, cx: &mut Context, id: InvocationId, incidents: Vec<Incident>) {
-        cx.counters.failed += 1;
-        let candidate = self.invocation(id).candidate();
+    fn fail(&mut self, id: InvocationId, incidents: Vec<Incident>) {
+        self.out.counters.failed += 1;
+        let candidate = self.queues.open.running(id).candidate();
         self.proposal.push(Item::Fatal { candidate, incidents });
     }
 
-    fn count_abandoned(&mut self, cx: &mut Context, ids: &[InvocationId], is_casualty: bool) {
-        cx.counters.abandoned += ids.len() as u64;
+    fn count_abandoned(&mut self, ids: &[InvocationId], is_casualty: bool) {
+        self.out.counters.abandoned += ids.len() as u64;
         for id in ids.iter().filter(|_| is_casualty) {
-            let past = &mut self.invocation(*id).past;
+            let past = &mut self.queues.open.running(*id).past;
             past.casualties = past.casualties.saturating_add(1);
         }
     }
+}
 
-    fn invocation(&mut self, id: InvocationId) -> &mut Invocation {
-        self.queues.open.get_mut(id).expect("an invocation stays open while it runs")
+/// Ends an invocation with no outcome. A send is parked for this reason, and a client gets the reply.
+pub fn turn_away(
+    id: InvocationId,
+    (reply, mut reason): (&Reply, String),
+    queues: &mut Queues,
+    proposal: &mut Proposal,
+    out: &mut Out,
+) {
+    if let Some(send) = queues.open.get_mut(id).and_then(|it| it.request.subject.send_id()) {
+        reason.truncate(reason.floor_char_boundary(limits::MESSAGE_BYTES));
+        let park = Item::Receiving(Receiving::Park { send, reason });
+        return proposal.push_sized(park, limits::MESSAGE_BYTES);
+    }
+    let Some(invocation) = queues.dismiss(id) else { return };
+    for (asker, seal) in &invocation.askers {
+        // Another request under the same ID has not been tried yet, and should come again.
+        let is_same = *seal == invocation.request.subject.seal;
+        out.reply(*asker, if is_same { reply.clone() } else { Reply::Garbled });
     }
 }
 

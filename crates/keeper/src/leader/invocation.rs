@@ -10,7 +10,7 @@ use twinrun_proto::{Entity, Moment, Name, Seal, Timestamp};
 use twinrun_scheduler::Past;
 use twinrun_shard::entry::Candidate;
 
-use crate::lane::Asker;
+use crate::out::Asker;
 
 pub struct Invocation {
     pub request: Request,

@@ -13,17 +13,13 @@ use std::time::Duration;
 
 use twinrun_proto::Moment;
 
-const WINDOW: Duration = Duration::from_millis(50);
-/// Work is late if it waited this long for the cluster, beyond the network's share. Waits for outside
-/// services do not count.
-const LATE: Duration = Duration::from_millis(50);
+use super::timing::{LATE, LOAD_WINDOW, OVERLOAD_AFTER};
+
 /// The network's share is this many times the quickest wait. A send takes more round trips than that
 /// did, and they are slower under load.
 const NETWORK_FACTOR: u32 = 3;
 /// A window is late if more than one in so many of the things finished in it were.
 const LATE_ONE_IN: u32 = 8;
-/// Late windows for this long on end are an overload.
-const OVERLOAD_AFTER: Duration = Duration::from_millis(400);
 /// The limit is never less than its ceiling divided by this.
 const FLOOR_DIVISOR: usize = 16;
 const AVERAGED_WINDOWS: u32 = 32;
@@ -60,7 +56,7 @@ impl Load {
     }
 
     pub fn per_second(&self) -> u32 {
-        (self.per_window / WINDOW.as_secs_f64()) as u32
+        (self.per_window / LOAD_WINDOW.as_secs_f64()) as u32
     }
 
     pub fn note_finished(&mut self, waited: Duration) {
@@ -76,7 +72,7 @@ impl Load {
         if now < self.window.ends {
             return;
         }
-        let next = Window { ends: now + WINDOW, ..Window::default() };
+        let next = Window { ends: now + LOAD_WINDOW, ..Window::default() };
         let Window { finished, late, very_late, .. } = mem::replace(&mut self.window, next);
         self.averaged = AVERAGED_WINDOWS.min(self.averaged + 1);
         self.per_window += (f64::from(finished) - self.per_window) / f64::from(self.averaged);
@@ -105,7 +101,7 @@ mod tests {
 
     fn run(load: &mut Load, now: &mut Moment, windows: u32, waited: Duration) {
         for _ in 0..windows {
-            *now = *now + WINDOW;
+            *now = *now + LOAD_WINDOW;
             load.note_finished(waited);
             load.poll(*now, if waited > LATE { load.limit() } else { 1 });
         }
@@ -128,7 +124,7 @@ mod tests {
         let (mut load, mut now) = (Load::new(16_384), Moment::default());
         run(&mut load, &mut now, 1, network);
         let window = |_| {
-            now = now + WINDOW;
+            now = now + LOAD_WINDOW;
             let open = load.limit();
             load.note_finished(network.max(Duration::from_secs(open as u64) / per_second));
             load.poll(now, open);

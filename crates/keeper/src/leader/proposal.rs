@@ -8,8 +8,9 @@ use twinrun_proto::{Moment, ShardId, limits};
 use twinrun_shard::sends::Receiving;
 
 use super::questions::Questions;
-use crate::lane::Asker;
-use crate::machine::entry::{Entry, Item, Turn, Witnesses};
+use crate::env::Env;
+use crate::out::{Asker, Out};
+use twinrun_shard::entry::{Entry, Item, Turn, Witnesses};
 
 /// What an item is taken to need, besides the bytes that its maker counts.
 const ITEM_BYTES: usize = 128;
@@ -84,15 +85,18 @@ impl Proposal {
         if self.entries.is_empty() { self.accept_at } else { now }
     }
 
-    /// Logs an item that is answered. A repeated question is simply logged again.
-    pub fn ask(&mut self, asker: Asker, item: Item) {
-        self.ask_for_row(asker, item, 0);
-    }
-
-    /// Like `ask`, for an item whose answer holds a row of about this size.
-    pub fn ask_for_row(&mut self, asker: Asker, item: Item, row_bytes: usize) {
-        self.questions.push(asker, row_bytes);
-        self.push(item);
+    /// Logs an item that is answered, if there is room for it and for a row of this size in its answer.
+    /// A repeated question is simply logged again.
+    pub fn ask(
+        &mut self,
+        env: &Env,
+        (asker, row_bytes): (Asker, usize),
+        item: Item,
+        out: &mut Out,
+    ) {
+        if self.questions.admit(env, asker, row_bytes, out) {
+            self.push(item);
+        }
     }
 
     /// Turns of one attempt share their witnesses.

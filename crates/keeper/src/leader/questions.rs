@@ -5,8 +5,11 @@
 
 use std::collections::VecDeque;
 
+use twinrun_proto::client::Reply;
+
 use crate::Tuning;
-use crate::lane::Asker;
+use crate::env::Env;
+use crate::out::{Asker, Out};
 
 #[derive(Default)]
 pub struct Questions {
@@ -16,8 +19,21 @@ pub struct Questions {
 }
 
 impl Questions {
-    pub fn has_room(&self, tuning: &Tuning) -> bool {
-        self.askers.len() < tuning.open_invocations && self.answer_bytes < tuning.answer_bytes
+    /// Takes a question whose item is to be logged next, or tells its asker to come again.
+    pub fn admit(&mut self, env: &Env, asker: Asker, answer_bytes: usize, out: &mut Out) -> bool {
+        let Tuning { open_invocations, answer_bytes: most_bytes, .. } = env.config.tuning;
+        if self.askers.len() >= open_invocations || self.answer_bytes >= most_bytes {
+            tracing::debug!("a question is put off");
+            // Not `Overloaded`, which would say of a repeated ID that it never started.
+            out.reply(asker, Reply::Unavailable { message: "too many reads are waiting".into() });
+            false
+        } else if env.is_disk_full {
+            out.reply(asker, disk_is_full(env));
+            false
+        } else {
+            self.push(asker, answer_bytes);
+            true
+        }
     }
 
     pub fn push(&mut self, asker: Asker, answer_bytes: usize) {
@@ -30,5 +46,11 @@ impl Questions {
         let (asker, answer_bytes) = self.askers.pop_front()?;
         self.answer_bytes -= answer_bytes;
         Some(asker)
+    }
+}
+
+pub fn disk_is_full(env: &Env) -> Reply {
+    Reply::Unavailable {
+        message: format!("the disk of {} is full", env.view.name_of(env.config.node)),
     }
 }

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use smallvec::SmallVec;
 use twinrun_proto::disk::{Damaged, Table};
 use twinrun_proto::outcome::{Crew, Member};
-use twinrun_proto::request::Purpose;
+use twinrun_proto::request::{Purpose, Request};
 use twinrun_proto::stream::{Epoch, PendingSend, SendId};
 use twinrun_proto::tape::Tape;
 use twinrun_proto::worker::{Run, StepSpec};
@@ -18,10 +18,10 @@ use twinrun_shard::rows::{HoldKey, Parked, Queued, QueuedKey, Retry, StrikesKey}
 use twinrun_shard::split::Layout;
 use twinrun_shard::{Tables, WARM_KEYS};
 
-use super::guesses::Guesser;
 use super::invocation::{Class, Invocation, Sender, kind};
 use super::queue::{LONGEST_RUN, Opener, Queue, Steps, WaitingSend};
 use super::runs::{Input, Output, Running};
+use super::sends::Guesser;
 use crate::{Map, Set, tighten};
 
 /// A send is kept in memory only if it is small and will run soon. Any other is read from its row.
@@ -94,14 +94,14 @@ impl Queues {
     }
 
     /// How many invocations this one would wait among, outside any entity's queue.
-    pub fn preludes_beside(&self, invocation: &Invocation) -> usize {
+    pub fn preludes_beside(&self, request: &Request) -> usize {
         let preludes = self.open.preludes.len();
-        if preludes > LONGEST_RUN && self.open.has_prelude(invocation) { preludes } else { 0 }
+        if preludes > LONGEST_RUN && self.open.has_prelude(request) { preludes } else { 0 }
     }
 
     /// Opens a client's call.
     pub fn admit(&mut self, scheduler: &mut Scheduler, id: InvocationId, call: Invocation) {
-        if self.open.has_prelude(&call) {
+        if self.open.has_prelude(&call.request) {
             self.open.insert(id, Box::new(call));
             self.open.start_prelude(scheduler, id);
         } else {
@@ -177,7 +177,7 @@ impl Queues {
         let Some(invocation) = self.open.invocations.get_mut(&id) else { return };
         // Its wait says nothing of how loaded the shard is.
         invocation.queued = now;
-        if self.open.has_prelude(&self.open.invocations[&id]) {
+        if self.open.has_prelude(&self.open.invocations[&id].request) {
             self.open.start_prelude(scheduler, id);
         } else {
             self.come_back(id);
@@ -459,6 +459,11 @@ impl Open {
         self.invocations.get_mut(&id).map(|invocation| &mut **invocation)
     }
 
+    /// An invocation that a run or a prelude has just given back.
+    pub fn running(&mut self, id: InvocationId) -> &mut Invocation {
+        self.get_mut(id).expect("an invocation stays open while it runs")
+    }
+
     pub fn start_prelude(&mut self, scheduler: &mut Scheduler, id: InvocationId) {
         let ticket = self.take_ticket();
         let Some(invocation) = self.invocations.get_mut(&id) else { return };
@@ -488,8 +493,9 @@ impl Open {
         self.invocations.insert(id, invocation);
     }
 
-    fn has_prelude(&self, invocation: &Invocation) -> bool {
-        !self.with_prelude.is_empty() && self.with_prelude.contains(&invocation.kind())
+    fn has_prelude(&self, request: &Request) -> bool {
+        !self.with_prelude.is_empty()
+            && self.with_prelude.contains(&kind(&request.subject.entity, &request.handler))
     }
 
     fn take_ticket(&mut self) -> Ticket {
@@ -550,7 +556,7 @@ impl Opener for Opening<'_> {
         };
         let (id, has_prelude) = (
             invocation.request.subject.id(),
-            !invocation.is_guess && self.open.has_prelude(&invocation),
+            !invocation.is_guess && self.open.has_prelude(&invocation.request),
         );
         self.open.insert(id, invocation);
         if has_prelude {

@@ -11,12 +11,12 @@ use twinrun_shard::sends::Sending;
 use twinrun_shard::split::{Home, Listed, Phase, Splitting, SplittingKey, Step};
 use twinrun_shard::{Sum, Tables};
 
-use super::action::Action;
 use super::hot_slots::{Conditions, HotSlots};
-use super::outbox::Outbox;
 use super::proposal::Proposal;
+use super::sends::Outbox;
 use super::timing::{FINISH_SPLIT_AGAIN, SPLIT_STEP};
 use crate::Tuning;
+use crate::out::Out;
 
 pub struct Splitter {
     shard: ShardId,
@@ -111,10 +111,10 @@ impl Splitter {
         &mut self,
         it: &Surroundings,
         tables: &mut Tables,
-        (proposal, actions): (&mut Proposal, &mut Vec<Action>),
+        (proposal, out): (&mut Proposal, &mut Out),
     ) -> Result<(), Damaged> {
         if it.now >= self.hot.window_ends(&it.tuning.split) {
-            actions.extend(self.consider(it, tables).map(|it| Action::Change(0, Box::new(it))));
+            self.consider(it, tables).into_iter().for_each(|split| out.suggest(split, 0));
         }
         let is_news = self.seen.replace(it.view.version) != Some(it.view.version);
         if it.now < self.step_at && !(is_news && self.step_at == Moment::NEVER) {
@@ -132,7 +132,7 @@ impl Splitter {
                 self.step_at = it.now + SPLIT_STEP;
             }
             Some(Split { child, .. }) if child == self.shard => {
-                actions.push(Action::Change(self.finishes, Box::new(Change::FinishSplit(child))));
+                out.suggest(Change::FinishSplit(child), self.finishes);
                 self.step_at = it.now + FINISH_SPLIT_AGAIN.pause(self.finishes);
                 self.finishes = self.finishes.wrapping_add(1);
             }

@@ -7,9 +7,9 @@ use twinrun_proto::disk::Damaged;
 use twinrun_proto::time::WitnessedTime;
 
 use super::proposal::Proposal;
-use crate::machine::Tables;
-use crate::machine::entry::Item;
-use crate::machine::rows::TimerKey;
+use twinrun_shard::Tables;
+use twinrun_shard::entry::Item;
+use twinrun_shard::rows::TimerKey;
 
 /// How many fire at a time, so that a backlog does not crowd out requests.
 const BATCH: usize = 256;

@@ -8,6 +8,20 @@ const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
 
+/// A new leader is sent at once all that waited for the election. Let in together, it would reach
+/// the workers and the other shards in one lump, so for this long it is admitted in portions.
+pub const EASE_IN_FOR: Duration = ms(1000);
+/// The limit on open calls is judged anew after each window of this length.
+pub const LOAD_WINDOW: Duration = ms(50);
+/// Work is late if it waited this long for the cluster, beyond the network's share. Waits for outside
+/// services do not count.
+pub const LATE: Duration = ms(50);
+/// Late windows for this long on end are an overload. A shorter spell is a burst, and drains.
+pub const OVERLOAD_AFTER: Duration = ms(400);
+/// The pause before a suspended invocation that asked to be tried again is run. It holds its entity
+/// meanwhile, so the pause does not grow.
+pub const RESUME_AFTER: Duration = ms(250);
+
 /// A batch is logged along with its first turn, which costs no extra entry. If no turn comes in this
 /// time, as when its entities are busy, it is logged alone so that its sender may go on.
 pub const ACCEPT_WITHIN: Duration = ms(20);

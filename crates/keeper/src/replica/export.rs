@@ -10,7 +10,7 @@ use twinrun_shard::{Head, Machine};
 
 use super::messages::Chunk;
 use super::timing::{BREATHER, BUSY_PACE, SESSION_TIMEOUT};
-use crate::lane::Context;
+use crate::env::Env;
 
 /// How many chunks may be on their way, so that a round trip does not set the pace.
 const WINDOW: usize = 8;
@@ -31,12 +31,12 @@ impl Export {
     }
 
     /// Moves on if `chunk` is the next one, and returns the latest.
-    pub fn pull(&mut self, cx: &Context, chunk: u64) -> Result<&Chunk, Damaged> {
-        self.used_at = cx.now.moment;
+    pub fn pull(&mut self, env: &Env, chunk: u64) -> Result<&Chunk, Damaged> {
+        self.used_at = env.now.moment;
         if chunk == self.last.number + 1
             && let Some(scan) = &mut self.scan
         {
-            (self.last.number, self.last.rows) = (chunk, scan.next(cx.config.tuning.chunk_bytes)?);
+            (self.last.number, self.last.rows) = (chunk, scan.next(env.config.tuning.chunk_bytes)?);
             self.scan.take_if(|_| self.last.rows.is_none());
         }
         Ok(&self.last)
@@ -87,14 +87,14 @@ impl Feed {
     }
 
     /// The chunk to send now, if one is due. `index` is how far the live store has got.
-    pub fn poll(&mut self, cx: &Context, index: u64) -> Result<Option<Chunk>, Damaged> {
-        if cx.now.moment < self.next_wake() {
+    pub fn poll(&mut self, env: &Env, index: u64) -> Result<Option<Chunk>, Damaged> {
+        if env.now.moment < self.next_wake() {
             return Ok(None);
         }
         if self.sent == self.unacknowledged.len() {
-            let chunk = self.export.pull(cx, self.export.last.number + 1)?;
+            let chunk = self.export.pull(env, self.export.last.number + 1)?;
             let is_busy = std::mem::replace(&mut self.index_at_last_chunk, index) < index;
-            self.send_at = cx.now.moment
+            self.send_at = env.now.moment
                 + chunk.rows.as_ref().map_or(Duration::ZERO, |rows| pause_after(rows, is_busy));
             self.unacknowledged.push_back(chunk.clone());
         }

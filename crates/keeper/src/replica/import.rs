@@ -9,10 +9,12 @@ use twinrun_proto::{HistoryId, Moment, NodeId, ShardId};
 use twinrun_replication::{Log, Membership};
 use twinrun_shard::{Head, Sum, WARM_KEYS};
 
+use super::Local;
 use super::messages::{Chunk, Pull, ReplicaMessage};
 use super::send;
 use super::timing::{BREATHER, KEEP_ALIVE, NEXT_SOURCE_AFTER, RESEND_AFTER, SOURCE_TIMEOUT};
-use crate::lane::Context;
+use crate::env::Env;
+use crate::out::Out;
 
 pub struct Import {
     shard: ShardId,
@@ -64,9 +66,9 @@ impl Session {
 
 impl Import {
     /// Asks, from `start` on, for a snapshot from which both `min_index` and `log` can carry on.
-    pub fn new(cx: &mut Context, log: &Log, min_index: u64, start: Moment) -> Self {
+    pub fn new(local: &mut Local, log: &Log, min_index: u64, start: Moment) -> Self {
         let (shard, min_index) = (log.shard(), min_index.max(log.base().index));
-        let session = Session::new(cx.rng.random(), start);
+        let session = Session::new(local.rng.random(), start);
         Self { shard, min_index, began_at: log.last(), failures: 0, session }
     }
 
@@ -74,7 +76,14 @@ impl Import {
         self.session.source
     }
 
-    pub fn handle_chunk(&mut self, cx: &mut Context, log: &Log, chunk: Chunk) {
+    pub fn handle_chunk(
+        &mut self,
+        env: &Env,
+        local: &mut Local,
+        out: &mut Out,
+        log: &Log,
+        chunk: Chunk,
+    ) {
         let session = &mut self.session;
         if (chunk.session, chunk.number) != (session.id, session.next_chunk)
             || !session.is_filling()
@@ -82,20 +91,20 @@ impl Import {
             return;
         }
         let is_sound = chunk.head.index() >= self.min_index
-            && is_proven(self.shard, cx.view.history, &chunk)
+            && is_proven(self.shard, env.view.history, &chunk)
             && continues(log, chunk.head.mark());
         let Chunk { number, head, membership, rows, .. } = chunk;
         if session.snapshot.is_none() && is_sound {
-            let snapshot = Snapshot { head, membership, store: cx.disk.stage(self.shard) };
+            let snapshot = Snapshot { head, membership, store: local.disk.stage(self.shard) };
             session.snapshot = Some((snapshot, Progress::Filling(Sum::default())));
         }
         // A repeated first pull that reaches a source after its restart begins another snapshot.
         let Some((snapshot, progress)) =
             session.snapshot.as_mut().filter(|(it, _)| it.head == head)
         else {
-            return self.try_other_source(cx);
+            return self.try_other_source(env, local);
         };
-        let now = cx.now.moment;
+        let now = env.now.moment;
         (session.next_chunk, session.heard, session.pull_at) = (number + 1, now, now);
         match (rows, progress) {
             (Some(rows), Progress::Filling(sum)) => {
@@ -107,24 +116,30 @@ impl Import {
             }
             _ => {
                 tracing::warn!(shard = %self.shard, "a snapshot's rows do not match its head");
-                self.tell_source(cx, ReplicaMessage::Recheck);
-                self.try_other_source(cx);
+                self.tell_source(out, ReplicaMessage::Recheck);
+                self.try_other_source(env, local);
             }
         }
     }
 
-    pub fn handle_refusal(&mut self, cx: &mut Context, session: u64) {
+    pub fn handle_refusal(&mut self, env: &Env, local: &mut Local, session: u64) {
         if session == self.session.id && self.session.is_filling() {
-            self.try_other_source(cx);
+            self.try_other_source(env, local);
         }
     }
 
     /// Returns the snapshot once it has replaced the old store on disk. `sources` are tried in turn.
-    pub fn poll(&mut self, cx: &mut Context, sources: &[NodeId]) -> Option<Snapshot> {
-        let now = cx.now.moment;
+    pub fn poll(
+        &mut self,
+        env: &Env,
+        local: &mut Local,
+        out: &mut Out,
+        sources: &[NodeId],
+    ) -> Option<Snapshot> {
+        let now = env.now.moment;
         if let Some(Err(damage)) = self.session.snapshot.as_ref().map(|(it, _)| it.store.check()) {
             tracing::error!(shard = %self.shard, %damage, "a snapshot is damaged on this disk");
-            self.try_other_source(cx);
+            self.try_other_source(env, local);
         }
         let session = &mut self.session;
         if let Some((snapshot, progress)) = &mut session.snapshot {
@@ -139,18 +154,18 @@ impl Import {
             if *progress == Progress::Saving || snapshot.store.is_congested() {
                 (session.heard, session.pull_at) = (now, now + BREATHER);
                 if now - session.pulled.1 > KEEP_ALIVE {
-                    self.pull(cx, self.session.pulled.0);
+                    self.pull(env, out, self.session.pulled.0);
                 }
                 return None;
             }
         }
-        if now - session.heard.max(cx.resumed_at) > SOURCE_TIMEOUT {
-            self.try_other_source(cx);
+        if now - session.heard.max(env.resumed_at) > SOURCE_TIMEOUT {
+            self.try_other_source(env, local);
         }
         if now >= self.session.pull_at {
             let next = sources.iter().cycle().nth(self.failures % sources.len().max(1));
             self.session.source = self.session.source.or(next.copied());
-            self.pull(cx, self.session.next_chunk);
+            self.pull(env, out, self.session.next_chunk);
             self.session.pull_at = now + RESEND_AFTER;
         }
         None
@@ -165,21 +180,21 @@ impl Import {
         self.session.pull_at
     }
 
-    fn pull(&mut self, cx: &mut Context, chunk: u64) {
+    fn pull(&mut self, env: &Env, out: &mut Out, chunk: u64) {
         let pull = Pull { session: self.session.id, chunk, min_index: self.min_index };
-        self.tell_source(cx, ReplicaMessage::Pull(pull));
-        self.session.pulled = (chunk, cx.now.moment);
+        self.tell_source(out, ReplicaMessage::Pull(pull));
+        self.session.pulled = (chunk, env.now.moment);
     }
 
-    fn tell_source(&self, cx: &mut Context, message: ReplicaMessage) {
+    fn tell_source(&self, out: &mut Out, message: ReplicaMessage) {
         if let Some(source) = self.session.source {
-            send(cx, source, self.shard, message);
+            send(out, source, self.shard, message);
         }
     }
 
-    fn try_other_source(&mut self, cx: &mut Context) {
+    fn try_other_source(&mut self, env: &Env, local: &mut Local) {
         self.failures += 1;
-        self.session = Session::new(cx.rng.random(), cx.now.moment + NEXT_SOURCE_AFTER);
+        self.session = Session::new(local.rng.random(), env.now.moment + NEXT_SOURCE_AFTER);
     }
 }
 

@@ -5,7 +5,9 @@
 //! another, and meanwhile goes on voting and keeping its log.
 
 mod export;
+mod fitness;
 mod import;
+mod local;
 mod messages;
 mod status;
 mod timing;
@@ -18,32 +20,30 @@ use rand::Rng;
 use twinrun_proto::client::Leadership;
 use twinrun_proto::disk::{Damaged, LogEntry, LogId};
 use twinrun_proto::fault::FaultKind;
-use twinrun_proto::proof::{Agreement, Proof};
+use twinrun_proto::proof::Agreement;
+use twinrun_proto::stream::Epoch;
 use twinrun_proto::version::Versions;
 use twinrun_proto::view::Placement;
 use twinrun_proto::{Moment, NodeId, Seal, ShardId, limits};
 use twinrun_replication::{Action, Checkpoint, Host, Log, Membership, Replicator, entry};
+use twinrun_scheduler::Scheduler;
 use twinrun_shard::entry::Entry;
-use twinrun_shard::{Applied, Head, Machine, Note, Said, Tables};
+use twinrun_shard::{Applied, Head, Machine, Tables};
 
 pub use self::export::Export;
 use self::export::Feed;
 use self::import::{Import, Snapshot};
+pub use self::local::Local;
 pub use self::messages::ReplicaMessage;
 use self::timing::{CURED_AFTER, REBUILD};
 use self::upkeep::Upkeep;
-use crate::lane::Context;
-use crate::leader::Leader;
+use crate::env::Env;
+use crate::leader::{Leader, Proofs};
+use crate::out::Out;
 use crate::peer::Peer;
 
 /// How much log one flush applies, so that a replica that catches up does not starve its thread.
 const APPLY_BYTES: usize = limits::BATCH_BYTES / 4;
-
-/// What a proven entry gave rise to.
-pub struct Proofs {
-    pub said: Vec<(Said, Seal, Proof)>,
-    pub notes: Vec<Note>,
-}
 
 pub struct Replica {
     shard: ShardId,
@@ -66,8 +66,8 @@ pub struct Replica {
 }
 
 impl Replica {
-    pub fn open(cx: &mut Context, shard: ShardId, placement: Placement) -> Self {
-        let opened = cx.disk.open(shard);
+    pub fn open(env: &Env, local: &mut Local, shard: ShardId, placement: Placement) -> Self {
+        let opened = local.disk.open(shard);
         let stored = opened.head.map_or(Ok(Default::default()), |stored| {
             let (membership, head) = Checkpoint::unwrap(&stored)?;
             Ok::<_, Damaged>((Head::decode(shard, head)?, membership))
@@ -77,17 +77,23 @@ impl Replica {
             shard,
             (opened.ballot, opened.log),
             Checkpoint { id: head.mark(), membership },
-            cx.config.tuning.cached_log_bytes,
-            &|range, bytes| cx.disk.read(shard, range, bytes),
+            env.config.tuning.cached_log_bytes,
+            &|range, bytes| local.disk.read(shard, range, bytes),
         );
-        let identity = (cx.config.node, cx.view.history);
+        let identity = (env.config.node, env.view.history);
         Self {
             shard,
             is_damaged: is_damaged || head.index() < log.base().index,
-            replicator: Replicator::new(identity, log, placement, cx.now.moment, cx.rng.random()),
-            machine: new_machine(cx, shard, opened.store, head),
+            replicator: Replicator::new(
+                identity,
+                log,
+                placement,
+                env.now.moment,
+                local.rng.random(),
+            ),
+            machine: new_machine(env, shard, opened.store, head),
             leader: None,
-            upkeep: Upkeep::new(cx, head.index()),
+            upkeep: Upkeep::new(env, local, head.index()),
             stopped_at: None,
             import: None,
             rebuilds: Default::default(),
@@ -100,91 +106,100 @@ impl Replica {
         self.replicator.set_placement(placement);
     }
 
-    pub fn close(self, cx: &mut Context) {
-        self.leader.into_iter().for_each(|leader| leader.resign(cx));
+    pub fn close(self, out: &mut Out) {
+        if self.leader.is_some() {
+            out.resign(self.shard);
+        }
     }
 
-    pub fn handle(&mut self, cx: &mut Context, from: NodeId, message: ReplicaMessage) {
+    pub fn handle(
+        &mut self,
+        env: &Env,
+        local: &mut Local,
+        out: &mut Out,
+        from: NodeId,
+        message: ReplicaMessage,
+    ) {
         match (message, &mut self.import) {
             (ReplicaMessage::Log(packet), _) => {
                 if packet.is_of_an_election() {
-                    self.draw_fault(cx);
+                    self.draw_fault(env);
                 }
-                self.replicator.handle(&self.host(cx), from, packet);
+                self.replicator.handle(&self.host(env, local), from, packet);
             }
-            (ReplicaMessage::Recheck, _) => self.recheck(cx),
+            (ReplicaMessage::Recheck, _) => self.recheck(env, local),
             (ReplicaMessage::Pull(pull), _) => {
                 let feed = self.feeds.get_mut(&from).filter(|feed| feed.session() == pull.session);
                 if let Some(feed) = feed {
-                    feed.note_pull(cx.now.moment, pull.chunk);
+                    feed.note_pull(env.now.moment, pull.chunk);
                 } else if pull.chunk == 0
                     && self.machine.head().index() >= pull.min_index
-                    && let Some(export) = self.export(pull.session, cx.now.moment)
+                    && let Some(export) = self.export(pull.session, env.now.moment)
                 {
-                    self.feeds.insert(from, Feed::new(export, cx.now.moment));
+                    self.feeds.insert(from, Feed::new(export, env.now.moment));
                 } else {
                     let refusal = ReplicaMessage::NoSnapshot { session: pull.session };
-                    send(cx, from, self.shard, refusal);
+                    send(out, from, self.shard, refusal);
                 }
             }
             (ReplicaMessage::Chunk(chunk), Some(import)) => {
-                import.handle_chunk(cx, self.replicator.log(), *chunk);
+                import.handle_chunk(env, local, out, self.replicator.log(), *chunk);
             }
             (ReplicaMessage::NoSnapshot { session }, Some(import)) => {
-                import.handle_refusal(cx, session);
+                import.handle_refusal(env, local, session);
             }
             (ReplicaMessage::Chunk(_) | ReplicaMessage::NoSnapshot { .. }, None) => {}
         }
-        self.act(cx);
+        self.act(env, local, out);
     }
 
     pub fn handle_link_lost(&mut self, now: Moment, node: NodeId) {
         self.replicator.handle_link_lost(now, node);
     }
 
-    /// Calls the shard's leader. Returns false if that is not this replica.
-    pub fn lead(
+    /// The shard's leader and its rows, if that is this replica. If the leader finds the rows damaged,
+    /// [`Replica::rebuild`] must follow.
+    pub fn leader(&mut self) -> Option<(&mut Leader, &mut Tables)> {
+        Some((self.leader.as_deref_mut()?, &mut self.machine.tables))
+    }
+
+    pub fn flush(
         &mut self,
-        cx: &mut Context,
-        call: impl FnOnce(&mut Leader, &mut Context, &mut Tables) -> Result<(), Damaged>,
-    ) -> bool {
-        let Some(leader) = &mut self.leader else { return false };
-        if let Err(damage) = call(leader, cx, &mut self.machine.tables) {
-            self.rebuild(cx, &damage);
-        }
-        true
-    }
-
-    pub fn flush(&mut self, cx: &mut Context) {
-        self.time_disk(cx);
-        let (shard, host) = (self.shard, self.host(cx));
+        env: &Env,
+        local: &mut Local,
+        out: &mut Out,
+        scheduler: &mut Scheduler,
+    ) {
+        self.time_disk(env, local);
+        let (shard, host) = (self.shard, self.host(env, local));
         if !self.replicator.is_leader() && host.now >= self.replicator.next_wake(host.health) {
-            self.draw_fault(cx);
+            self.draw_fault(env);
         }
-        self.replicator.poll(&host, cx.synced, &|range, bytes| cx.disk.read(shard, range, bytes));
-        self.act(cx);
-        self.poll_import(cx);
+        self.replicator
+            .poll(&host, env.synced, &|range, bytes| local.disk.read(shard, range, bytes));
+        self.act(env, local, out);
+        self.poll_import(env, local, out);
         if !self.is_copying()
-            && let Err(damage) = self.advance(cx)
+            && let Err(damage) = self.advance(env, local, out, scheduler)
         {
-            self.rebuild(cx, &damage);
+            self.rebuild(env, local, out, &damage);
         }
-        let host = self.host(cx);
-        self.replicator.flush(&host, &|range, bytes| cx.disk.read(shard, range, bytes));
-        self.submit(cx);
-        self.act(cx);
+        let host = self.host(env, local);
+        self.replicator.flush(&host, &|range, bytes| local.disk.read(shard, range, bytes));
+        self.submit(env, local);
+        self.act(env, local, out);
     }
 
-    pub fn next_wake(&self, cx: &Context) -> Moment {
+    pub fn next_wake(&self, env: &Env, local: &Local) -> Moment {
         let own = match &self.import {
             Some(import) => import.next_wake(),
-            None if self.is_damaged || self.has_entries_to_apply() => cx.now.moment,
+            None if self.is_damaged || self.has_entries_to_apply() => env.now.moment,
             None => {
                 self.feeds.values().map(Feed::next_wake).fold(self.upkeep.next_wake(), Ord::min)
             }
         };
-        let leader = self.leader.as_ref().map_or(Moment::NEVER, |leader| leader.next_wake(cx));
-        own.min(leader).min(self.replicator.next_wake(self.host(cx).health))
+        let leader = self.leader.as_ref().map_or(Moment::NEVER, |leader| leader.next_wake(env));
+        own.min(leader).min(self.replicator.next_wake(self.host(env, local).health))
     }
 
     /// A copy of the store as it is now, if this replica leads and takes requests.
@@ -194,77 +209,88 @@ impl Replica {
     }
 
     /// The store is wrong. It is replaced with one that two other replicas agreed on.
-    pub fn rebuild(&mut self, cx: &mut Context, damage: &Damaged) {
+    pub fn rebuild(&mut self, env: &Env, local: &mut Local, out: &mut Out, damage: &Damaged) {
         tracing::error!(shard = %self.shard, %damage, "a replica rebuilds its store");
-        cx.counters.rebuilds += 1;
-        cx.fitness.blame_self(cx.now.moment);
+        out.counters.rebuilds += 1;
+        local.fitness.blame_self(env.now.moment);
         self.discard_store();
-        self.replicator.start_over(&self.host(cx), self.machine.head().index());
-        self.act(cx);
+        self.replicator.start_over(&self.host(env, local), self.machine.head().index());
+        self.act(env, local, out);
     }
 
     /// Proves what it can, logs what the leader has gathered, and applies new entries.
-    fn advance(&mut self, cx: &mut Context) -> Result<(), Damaged> {
-        let now = cx.now.moment;
+    fn advance(
+        &mut self,
+        env: &Env,
+        local: &mut Local,
+        out: &mut Out,
+        scheduler: &mut Scheduler,
+    ) -> Result<(), Damaged> {
+        let now = env.now.moment;
         self.feeds.retain(|_, feed| !feed.is_abandoned(now));
         for (to, feed) in &mut self.feeds {
-            if let Some(chunk) = feed.poll(cx, self.machine.head().index())? {
-                send(cx, *to, self.shard, ReplicaMessage::Chunk(Box::new(chunk)));
+            if let Some(chunk) = feed.poll(env, self.machine.head().index())? {
+                send(out, *to, self.shard, ReplicaMessage::Chunk(Box::new(chunk)));
             }
         }
-        self.prove(cx)?;
+        self.prove(env, local, out)?;
         if let Some(leader) = &mut self.leader {
-            leader.poll(cx, &mut self.machine.tables)?;
+            leader.poll(env, scheduler, &mut self.machine.tables, out)?;
             if leader.is_busy() {
                 self.replicator.note_busy(now);
             }
             for (mut entry, size) in leader.take_entries() {
-                entry.at = cx.wall();
-                entry.version = cx.view.protocol.min(cx.config.versions.newest);
+                entry.at = env.wall();
+                entry.version = env.view.protocol.min(env.config.versions.newest);
                 let agreement = self.machine.head().agreement();
                 self.replicator.propose(agreement, size, |data| entry.encode_into(data));
             }
         }
         // The disk works while the entries are applied.
-        self.submit(cx);
-        let voided = self.apply_log(cx)?;
+        self.submit(env, local);
+        let voided = self.apply_log(env, local, out)?;
         if let Some(leader) = &self.leader
             && (voided > 0 || leader.is_outdated(&mut self.machine.tables)?)
         {
             if voided > 0 {
-                cx.counters.voided += voided;
-                cx.fitness.blame_self(now);
+                out.counters.voided += voided;
+                local.fitness.blame_self(now);
             }
-            self.replicator.relinquish(&self.host(cx));
-            self.act(cx);
+            self.replicator.relinquish(&self.host(env, local));
+            self.act(env, local, out);
         }
-        self.prove(cx)?;
+        self.prove(env, local, out)?;
         // A run starts from the state that the run before it left, so that must be applied.
         if let Some(leader) = &mut self.leader
             && self.machine.applied() == self.replicator.log().last().index
         {
-            leader.announce(cx, &self.machine.pending);
-            leader.dispatch(cx, &mut self.machine.tables)?;
+            leader.dispatch(
+                env,
+                &self.machine.pending,
+                scheduler,
+                &mut self.machine.tables,
+                out,
+            )?;
         }
-        self.upkeep.checkpoint(cx, &mut self.machine, &mut self.replicator);
-        self.upkeep.scrub(cx, &mut self.machine)
+        self.upkeep.checkpoint(env, local, &mut self.machine, &mut self.replicator);
+        self.upkeep.scrub(env, &mut self.machine)
     }
 
     /// Returns how many items were void.
-    fn apply_log(&mut self, cx: &mut Context) -> Result<u64, Damaged> {
+    fn apply_log(&mut self, env: &Env, local: &mut Local, out: &mut Out) -> Result<u64, Damaged> {
         if !self.has_entries_to_apply() {
             return Ok(0);
         }
         let (shard, from) = (self.shard, self.machine.applied() + 1);
-        let read = |range, bytes| cx.disk.read(shard, range, bytes);
+        let read = |range, bytes| local.disk.read(shard, range, bytes);
         let (entries, mut voided) = (self.replicator.log().read(from, APPLY_BYTES, &read), 0);
         let mut damaged = entries.is_err().then_some(from);
         for logged in &entries.unwrap_or_default() {
-            if is_of_a_newer_version(shard, logged, cx.config.versions) {
+            if is_of_a_newer_version(shard, logged, env.config.versions) {
                 tracing::error!(%shard, "a replica stops at an entry of a newer version");
                 self.stopped_at = Some(entry::id(logged));
-                self.replicator.relinquish(&self.host(cx));
-                self.act(cx);
+                self.replicator.relinquish(&self.host(env, local));
+                self.act(env, local, out);
                 break;
             }
             match self.apply(logged) {
@@ -278,9 +304,9 @@ impl Replica {
             }
         }
         if let Some(index) = damaged {
-            self.replicator.repair(&self.host(cx), index);
+            self.replicator.repair(&self.host(env, local), index);
             self.is_damaged |= self.machine.head().index() < self.replicator.log().base().index;
-            self.act(cx);
+            self.act(env, local, out);
         }
         Ok(voided)
     }
@@ -294,7 +320,7 @@ impl Replica {
     }
 
     /// As the leader, stores each entry that two voters vouch for, and lets out what it gave rise to.
-    fn prove(&mut self, cx: &mut Context) -> Result<(), Damaged> {
+    fn prove(&mut self, env: &Env, local: &mut Local, out: &mut Out) -> Result<(), Damaged> {
         while let Some(proof) = self.replicator.prove_next()? {
             let index = proof.place.index;
             let ours = &self.machine.pending[(index - self.machine.head().index() - 1) as usize];
@@ -309,11 +335,17 @@ impl Replica {
                 Some(leader) => {
                     let prove = |(said, seal)| (said, seal, proof.narrow(whole, seal));
                     let said = said.into_iter().zip(seals).map(prove).collect();
-                    leader.act_on(cx, tables, Proofs { said, notes })?;
+                    leader.act_on(env, Proofs { said, notes }, tables, out)?;
                 }
                 // An entry of this term is proven, so the store holds all that was ever committed.
                 None if self.replicator.may_propose() => {
-                    let leader = Leader::take_office(cx, tables, self.shard, proof.place.term)?;
+                    let epoch = Epoch(local.rng.random_range(1..=u64::MAX));
+                    let leader = Leader::take_office(
+                        env,
+                        (self.shard, proof.place.term, epoch),
+                        tables,
+                        out,
+                    )?;
                     self.leader = Some(Box::new(leader));
                 }
                 None => {}
@@ -323,19 +355,19 @@ impl Replica {
     }
 
     /// Carries out what the replicator asks for. It must follow every call that can end a term.
-    fn act(&mut self, cx: &mut Context) {
-        if let Some(leader) = self.leader.take_if(|_| !self.replicator.may_propose()) {
-            leader.resign(cx);
+    fn act(&mut self, env: &Env, local: &mut Local, out: &mut Out) {
+        if self.leader.take_if(|_| !self.replicator.may_propose()).is_some() {
+            out.resign(self.shard);
         }
         let shard = self.shard;
         for action in self.replicator.take_actions() {
             match action {
-                Action::Send(to, packet) => send(cx, to, shard, ReplicaMessage::Log(packet)),
+                Action::Send(to, packet) => send(out, to, shard, ReplicaMessage::Log(packet)),
                 Action::RollBack(index) => self.machine.roll_back(index),
                 Action::FetchSnapshot { min_index } if !self.is_copying() => {
                     tracing::info!(%shard, "a replica is behind its leader's log");
-                    let (log, now) = (self.replicator.log(), cx.now.moment);
-                    self.import = Some(Import::new(cx, log, min_index, now));
+                    let (log, now) = (self.replicator.log(), env.now.moment);
+                    self.import = Some(Import::new(local, log, min_index, now));
                 }
                 Action::FetchSnapshot { .. } => {}
                 Action::DiscardStore => {
@@ -344,22 +376,22 @@ impl Replica {
                 }
                 Action::Recheck => {
                     for peer in self.replicator.peers() {
-                        send(cx, peer, shard, ReplicaMessage::Recheck);
+                        send(out, peer, shard, ReplicaMessage::Recheck);
                     }
-                    self.recheck(cx);
-                    self.act(cx);
+                    self.recheck(env, local);
+                    self.act(env, local, out);
                 }
                 Action::LeaderServes(leader, term) => {
-                    cx.learn_leader(Leadership { shard, term, leader });
+                    out.learn_leader(Leadership { shard, term, leader });
                 }
             }
         }
     }
 
     /// Applies the overlay again, which cures a passing fault, and looks for a lasting one.
-    fn recheck(&mut self, cx: &Context) {
+    fn recheck(&mut self, env: &Env, local: &Local) {
         tracing::warn!(shard = %self.shard, "a replica rechecks itself");
-        self.replicator.start_over(&self.host(cx), self.machine.head().index());
+        self.replicator.start_over(&self.host(env, local), self.machine.head().index());
         self.upkeep.scrub_now();
     }
 
@@ -368,8 +400,8 @@ impl Replica {
         self.feeds.clear();
     }
 
-    fn poll_import(&mut self, cx: &mut Context) {
-        let (now, log) = (cx.now.moment, self.replicator.log());
+    fn poll_import(&mut self, env: &Env, local: &mut Local, out: &mut Out) {
+        let (now, log) = (env.now.moment, self.replicator.log());
         // Another leader's log has reached this one after all.
         self.import.take_if(|it| !self.is_damaged && it.began_at != log.last() && !it.is_saving());
         if self.is_damaged && self.import.is_none() {
@@ -377,22 +409,26 @@ impl Replica {
             *count = if now - *ended > CURED_AFTER { 0 } else { *count };
             let pause = count.checked_sub(1).map(|earlier| REBUILD.pause(earlier));
             *count += 1;
-            self.import = Some(Import::new(cx, log, 0, now + pause.unwrap_or_default()));
+            self.import = Some(Import::new(local, log, 0, now + pause.unwrap_or_default()));
         }
         let Some(import) = &mut self.import else { return };
         // The leader has more to do than the others, and is asked last.
         let mut sources = self.replicator.peers();
         sources.sort_by_key(|source| Some(*source) == self.replicator.leader());
-        let Some(Snapshot { head, membership, store }) = import.poll(cx, &sources) else { return };
+        let Some(Snapshot { head, membership, store }) = import.poll(env, local, out, &sources)
+        else {
+            return;
+        };
         tracing::info!(shard = %self.shard, index = head.index(), "a snapshot is installed");
-        self.machine = new_machine(cx, self.shard, store, head);
+        self.machine = new_machine(env, self.shard, store, head);
         (self.import, self.rebuilds.1) = (None, now);
-        self.upkeep = Upkeep::new(cx, head.index());
+        self.upkeep = Upkeep::new(env, local, head.index());
         self.feeds.clear();
         self.is_damaged = head.index() < log.base().index;
         if !self.is_damaged {
-            self.replicator.install(&self.host(cx), Checkpoint { id: head.mark(), membership });
-            self.act(cx);
+            self.replicator
+                .install(&self.host(env, local), Checkpoint { id: head.mark(), membership });
+            self.act(env, local, out);
         }
     }
 
@@ -402,32 +438,32 @@ impl Replica {
         Some(Export::start(&mut self.machine, membership, session, now))
     }
 
-    fn submit(&mut self, cx: &mut Context) {
+    fn submit(&mut self, env: &Env, local: &mut Local) {
         self.replicator.submit(|writes| {
-            let ticket = cx.disk.write(writes.into_iter().map(|it| (self.shard, it)).collect());
-            self.unsynced.push_back((ticket, cx.now.moment));
+            let ticket = local.disk.write(writes.into_iter().map(|it| (self.shard, it)).collect());
+            self.unsynced.push_back((ticket, env.now.moment));
             ticket
         });
     }
 
-    fn time_disk(&mut self, cx: &mut Context) {
-        let (now, mut waited) = (cx.now.moment, None);
-        while let Some((_, since)) = self.unsynced.pop_front_if(|(ticket, _)| *ticket <= cx.synced)
+    fn time_disk(&mut self, env: &Env, local: &mut Local) {
+        let (now, mut waited) = (env.now.moment, None);
+        while let Some((_, since)) = self.unsynced.pop_front_if(|(ticket, _)| *ticket <= env.synced)
         {
             waited = Some(now - since);
         }
-        let took = waited.map(|waited| cx.disk.sync_time().unwrap_or(waited));
-        cx.fitness.note_disk(now, took, self.unsynced.front().map(|(_, since)| *since));
+        let took = waited.map(|waited| local.disk.sync_time().unwrap_or(waited));
+        local.fitness.note_disk(now, took, self.unsynced.front().map(|(_, since)| *since));
     }
 
-    fn draw_fault(&mut self, cx: &Context) {
-        let misjudges = cx.config.faults.chance(FaultKind::MisjudgeLog, None).is_some();
+    fn draw_fault(&mut self, env: &Env) {
+        let misjudges = env.config.faults.chance(FaultKind::MisjudgeLog, None).is_some();
         self.replicator.set_misjudges_logs(misjudges);
     }
 
-    fn host(&self, cx: &Context) -> Host {
-        let health = cx.fitness.health(cx.now.moment, cx.is_fit(), !self.can_apply());
-        Host { now: cx.now.moment, resumed_at: cx.resumed_at, health }
+    fn host(&self, env: &Env, local: &Local) -> Host {
+        let health = local.fitness.health(env.now.moment, local.is_fit(env), !self.can_apply());
+        Host { now: env.now.moment, resumed_at: env.resumed_at, health }
     }
 
     fn is_copying(&self) -> bool {
@@ -480,18 +516,18 @@ fn total(applied: &Applied) -> Seal {
 }
 
 fn new_machine(
-    cx: &Context,
+    env: &Env,
     shard: ShardId,
     store: Box<dyn twinrun_proto::disk::Store>,
     head: Head,
 ) -> Machine {
-    Machine::new(shard, cx.view.shape, store, head, cx.config.faults.clone())
+    Machine::new(shard, env.view.shape, store, head, env.config.faults.clone())
 }
 
 fn stored_head(head: &Head, membership: &Membership) -> Bytes {
     Checkpoint::wrap(membership, &head.encode())
 }
 
-fn send(cx: &mut Context, to: NodeId, shard: ShardId, message: ReplicaMessage) {
-    cx.send(to, Peer::Replica(shard, message));
+fn send(out: &mut Out, to: NodeId, shard: ShardId, message: ReplicaMessage) {
+    out.send(to, Peer::Replica(shard, message));
 }

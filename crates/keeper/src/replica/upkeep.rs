@@ -6,8 +6,9 @@ use twinrun_proto::disk::{Damaged, Scan};
 use twinrun_replication::Replicator;
 use twinrun_shard::{Machine, Sum};
 
+use super::Local;
 use super::timing::SCRUB_PACE;
-use crate::lane::Context;
+use crate::env::Env;
 
 /// The scrub reads a chunk in this many pieces.
 const PIECES: usize = 8;
@@ -29,10 +30,11 @@ pub struct Upkeep {
 }
 
 impl Upkeep {
-    pub fn new(cx: &mut Context, checkpointed: u64) -> Self {
-        let (tuning, jitter) = (&cx.config.tuning, cx.rng.random_range(0.25..1.0));
-        let checkpoint_at = cx.now.moment + tuning.checkpoint_interval.mul_f64(jitter);
-        let scrub_at = cx.now.moment + tuning.scrub_interval.mul_f64(cx.rng.random_range(0.1..1.0));
+    pub fn new(env: &Env, local: &mut Local, checkpointed: u64) -> Self {
+        let (tuning, jitter) = (&env.config.tuning, local.rng.random_range(0.25..1.0));
+        let checkpoint_at = env.now.moment + tuning.checkpoint_interval.mul_f64(jitter);
+        let scrub_at =
+            env.now.moment + tuning.scrub_interval.mul_f64(local.rng.random_range(0.1..1.0));
         Self { checkpointed, checkpoint_at, jitter, scrub: None, scrub_at }
     }
 
@@ -40,15 +42,26 @@ impl Upkeep {
         self.scrub_at = Moment::default();
     }
 
-    pub fn checkpoint(&mut self, cx: &mut Context, machine: &mut Machine, log: &mut Replicator) {
+    pub fn checkpoint(
+        &mut self,
+        env: &Env,
+        local: &mut Local,
+        machine: &mut Machine,
+        log: &mut Replicator,
+    ) {
         if machine.tables.store.is_saving() {
             return;
         }
-        let (tuning, head) = (&cx.config.tuning, *machine.head());
-        log.compact(cx.now.moment, self.checkpointed, tuning.retained_log_bytes, !cx.is_disk_full);
+        let (tuning, head) = (&env.config.tuning, *machine.head());
+        log.compact(
+            env.now.moment,
+            self.checkpointed,
+            tuning.retained_log_bytes,
+            !env.is_disk_full,
+        );
         let log = log.log();
         let logged = log.bytes_between(self.checkpointed, head.index());
-        let is_due = cx.now.moment >= self.checkpoint_at
+        let is_due = env.now.moment >= self.checkpoint_at
             || logged as f64 >= tuning.checkpoint_bytes as f64 * self.jitter;
         if is_due
             && head.index() > self.checkpointed
@@ -56,24 +69,24 @@ impl Upkeep {
         {
             machine.tables.store.checkpoint(super::stored_head(&head, membership));
             self.checkpointed = head.index();
-            self.jitter = cx.rng.random_range(0.75..1.0);
-            self.checkpoint_at = cx.now.moment + tuning.checkpoint_interval.mul_f64(self.jitter);
+            self.jitter = local.rng.random_range(0.75..1.0);
+            self.checkpoint_at = env.now.moment + tuning.checkpoint_interval.mul_f64(self.jitter);
         }
     }
 
     /// Adds up the stored rows. The head's sum is one that two replicas agreed on, so this compares
     /// the replica with its peers without sending them anything.
-    pub fn scrub(&mut self, cx: &Context, machine: &mut Machine) -> Result<(), Damaged> {
+    pub fn scrub(&mut self, env: &Env, machine: &mut Machine) -> Result<(), Damaged> {
         machine.tables.store.check()?;
-        if cx.now.moment < self.scrub_at {
+        if env.now.moment < self.scrub_at {
             return Ok(());
         }
         let scrub = self.scrub.get_or_insert_with(|| {
             let (scan, expected) = (machine.tables.store.scan(), machine.head().sum);
             Scrub { scan, expected, found: Sum::default() }
         });
-        self.scrub_at = cx.now.moment + SCRUB_PACE;
-        match scrub.scan.next(cx.config.tuning.chunk_bytes / PIECES)? {
+        self.scrub_at = env.now.moment + SCRUB_PACE;
+        match scrub.scan.next(env.config.tuning.chunk_bytes / PIECES)? {
             Some(rows) => scrub.found.add_rows(&rows),
             None if scrub.found != scrub.expected => {
                 return Err(Damaged("the scrub found rows that were never agreed on".into()));
@@ -81,7 +94,7 @@ impl Upkeep {
             None => {
                 tracing::debug!("a scrub found nothing wrong");
                 (self.scrub, self.scrub_at) =
-                    (None, cx.now.moment + cx.config.tuning.scrub_interval);
+                    (None, env.now.moment + env.config.tuning.scrub_interval);
             }
         }
         Ok(())

@@ -10,21 +10,21 @@ mod senders;
 mod tests;
 mod timing;
 
-use twinrun_proto::admin::ServiceQueue;
 use twinrun_proto::client::Reply;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::{ClaimReport, EffectKey, Fate, Unsent};
-use twinrun_proto::{Incarnation, NodeId, Now, Sealed, ShardId};
+use twinrun_proto::{Incarnation, Moment, NodeId, Now, Sealed, ShardId};
 use twinrun_scheduler::Scheduler;
 use twinrun_shard::Tables;
 use twinrun_shard::entry::{EffectStep, Item};
 
-pub use self::claims::Claims;
-use self::claims::{Action, Workers};
-pub use self::coordinator::{Coordinator, Message};
+use self::claims::{Action, Claims, Workers};
+use self::coordinator::Coordinator;
+pub use self::coordinator::Message;
 use self::timing::AVOID_SENDER;
-use super::Leader;
-use crate::lane::{Asker, Context};
+use super::proposal::Proposal;
+use crate::env::Env;
+use crate::out::{Asker, Out};
 use crate::peer::Peer;
 
 /// Roughly the encoded size of a step that holds no answer.
@@ -42,113 +42,136 @@ impl Workers for Scheduler {
 }
 
 /// The time that effects go by: one that other machines bear out, if there is one.
-pub fn now(cx: &Context) -> Now {
-    Now { moment: cx.now.moment, wall: cx.wall() }
+fn now(env: &Env) -> Now {
+    Now { moment: env.now.moment, wall: env.wall() }
 }
 
 /// The item that logs a report, and roughly its size. There is none while no time is borne out.
-fn report_item(cx: &Context, report: ClaimReport) -> Option<(Item, usize)> {
-    let time = cx.scheduler.witnessed_time(cx.now)?;
+fn report_item(env: &Env, report: ClaimReport) -> Option<(Item, usize)> {
+    let time = env.witnessed?;
     let bytes = if let Fate::Answered(answer) = &report.fate { answer.len() } else { 0 };
     Some((Item::Effects { time, steps: vec![EffectStep::Report(report)] }, bytes))
 }
 
-impl Leader {
-    pub fn handle_claim_report(
-        &mut self,
-        cx: &mut Context,
-        tables: &mut Tables,
-        (worker, report): (NodeId, ClaimReport),
-    ) -> Result<(), Damaged> {
-        let is_sound = report.is_intact() && report.token.worker == worker;
-        if !is_sound || report.fate == Fate::Unsent(Unsent::Corrupted) {
-            tracing::warn!(is_sound, "a worker damaged an effect or its answer");
-            cx.scheduler.distrust_sender(cx.now, worker, AVOID_SENDER.first);
-        }
-        // A report that is dropped here is asked for again, or brought by its worker.
-        if is_sound
-            && tables.get(&report.key)?.is_some_and(|row| row.is_news(&report))
-            && let Some((item, bytes)) = report_item(cx, report)
-        {
-            self.proposal.push_sized(item, bytes);
-        }
-        Ok(())
+pub fn handle_claim_report(
+    env: &Env,
+    (worker, report): (NodeId, ClaimReport),
+    scheduler: &mut Scheduler,
+    tables: &mut Tables,
+    proposal: &mut Proposal,
+) -> Result<(), Damaged> {
+    let is_sound = report.is_intact() && report.token.worker == worker;
+    if !is_sound || report.fate == Fate::Unsent(Unsent::Corrupted) {
+        tracing::warn!(is_sound, "a worker damaged an effect or its answer");
+        scheduler.distrust_sender(env.now, worker, AVOID_SENDER.first);
     }
+    // A report that is dropped here is asked for again, or brought by its worker.
+    if is_sound
+        && tables.get(&report.key)?.is_some_and(|row| row.is_news(&report))
+        && let Some((item, bytes)) = report_item(env, report)
+    {
+        proposal.push_sized(item, bytes);
+    }
+    Ok(())
+}
 
-    /// A worker brings a report that no leader has acknowledged. It is logged even if it is not news,
-    /// as the entry that made it old may itself not be committed.
-    pub(super) fn handle_brought_report(
-        &mut self,
-        cx: &mut Context,
-        asker: Asker,
-        report: ClaimReport,
-    ) {
-        match Some(report).filter(ClaimReport::is_intact).and_then(|it| report_item(cx, it)) {
-            None => cx.reply(asker, Reply::Garbled),
-            Some((item, bytes)) => {
-                if self.has_room_for_question(cx, asker) {
-                    self.proposal.push_sized(item, bytes);
-                    self.proposal.ask(asker, Item::Barrier);
-                }
+/// A worker brings a report that no leader has acknowledged. It is logged even if it is not news,
+/// as the entry that made it old may itself not be committed.
+pub fn handle_brought_report(
+    env: &Env,
+    asker: Asker,
+    report: ClaimReport,
+    proposal: &mut Proposal,
+    out: &mut Out,
+) {
+    match Some(report).filter(ClaimReport::is_intact).and_then(|it| report_item(env, it)) {
+        None => out.reply(asker, Reply::Garbled),
+        Some((item, bytes)) => {
+            if proposal.questions.admit(env, asker, 0, out) {
+                proposal.push_sized(item, bytes);
+                proposal.push(Item::Barrier);
             }
         }
     }
+}
 
-    pub fn handle_effect_message(&mut self, cx: &mut Context, from: NodeId, message: Message) {
+pub struct Effects {
+    pub claims: Claims,
+    /// Only the directory's leader is sent work for it.
+    coordinator: Coordinator,
+}
+
+impl Effects {
+    pub fn load(
+        env: &Env,
+        (shard, term): (ShardId, u64),
+        tables: &mut Tables,
+    ) -> Result<Self, Damaged> {
+        let claims = Claims::new(now(env), shard, term, tables.all::<EffectKey>()?);
+        Ok(Self { claims, coordinator: Coordinator::new(env.now.moment) })
+    }
+
+    pub fn handle_message(&mut self, env: &Env, from: NodeId, message: Message, out: &mut Out) {
         match message {
             Message::Grant(grant) => {
                 grant.open().iter().for_each(|it| self.claims.handle_grant(it))
             }
             Message::Demand(demand) => {
                 let Some(demand) = demand.open() else { return };
-                let (shard, policy) = (demand.shard, cx.view.policy(&demand.service));
-                if let Some(grant) = self.coordinator.grant(cx.now.moment, policy, demand) {
-                    cx.send(from, Peer::Effects(shard, Message::Grant(Sealed::new(grant))));
+                let (shard, policy) = (demand.shard, env.view.policy(&demand.service));
+                if let Some(grant) = self.coordinator.grant(env.now.moment, policy, demand) {
+                    out.send(from, Peer::Effects(shard, Message::Grant(Sealed::new(grant))));
                 }
             }
             Message::Results(service, results) => {
                 let bad =
-                    self.coordinator.compare_senders(cx.now.moment, service.clone(), &results);
+                    self.coordinator.compare_senders(env.now.moment, service.clone(), &results);
                 for (sender, pause) in bad {
-                    let worker = cx.view.name_of(sender);
+                    let worker = env.view.name_of(sender);
                     tracing::warn!(worker, %service, ?pause, "a sender fares far worse than its peers");
-                    cx.broadcast(&Peer::AvoidSender(Sealed::new((sender, pause))));
+                    out.broadcast(&Peer::AvoidSender(Sealed::new((sender, pause))));
                 }
             }
         }
     }
 
-    pub fn service_queues(&self, cx: &Context) -> Vec<ServiceQueue> {
-        self.claims.status(cx.now.moment, &cx.view)
-    }
-
-    pub(super) fn review_effect(
+    pub fn review(
         &mut self,
-        cx: &Context,
-        tables: &mut Tables,
+        env: &Env,
         key: EffectKey,
+        tables: &mut Tables,
     ) -> Result<(), Damaged> {
-        self.claims.review(now(cx), key, tables.get(&key)?);
+        self.claims.review(now(env), key, tables.get(&key)?);
         Ok(())
     }
 
-    pub(super) fn poll_effects(&mut self, cx: &mut Context) {
-        let Some(time) = cx.scheduler.witnessed_time(cx.now) else { return };
-        let (now, mut steps) = (Now { wall: time.at, ..cx.now }, Vec::new());
-        for action in self.claims.poll(now, &cx.view, &mut cx.scheduler) {
+    pub fn next_wake(&self, env: &Env) -> Moment {
+        env.witnessed.map_or(Moment::NEVER, |_| self.claims.next_wake(&env.view))
+    }
+
+    pub fn poll(
+        &mut self,
+        env: &Env,
+        scheduler: &mut Scheduler,
+        proposal: &mut Proposal,
+        out: &mut Out,
+    ) {
+        let Some(time) = env.witnessed else { return };
+        let (now, mut steps) = (Now { wall: time.at, ..env.now }, Vec::new());
+        for action in self.claims.poll(now, &env.view, scheduler) {
             match action {
                 Action::Log(step) => steps.push(step),
-                Action::Worker(worker, message) => cx.send_to_worker(worker, message),
+                Action::Worker(worker, message) => out.send_to_worker(worker, message),
                 Action::Coordinator(message, unanswered) => {
                     let directory = ShardId::DIRECTORY;
-                    cx.send_to_leader(directory, unanswered, Peer::Effects(directory, message));
+                    out.send_to_leader(directory, unanswered, Peer::Effects(directory, message));
                 }
             }
         }
         while !steps.is_empty() {
             let steps: Vec<_> = steps.drain(..steps.len().min(STEPS_PER_ITEM)).collect();
             let bytes = steps.len() * STEP_BYTES;
-            self.proposal.push_sized(Item::Effects { time, steps }, bytes);
+            proposal.push_sized(Item::Effects { time, steps }, bytes);
         }
     }
 }

@@ -1,23 +1,18 @@
-//! What a leader's parts ask to have sent.
+//! What the leaders of two shards tell each other.
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use twinrun_proto::client::Reply;
 use twinrun_proto::positions::Positions;
 use twinrun_proto::proof::Proven;
 use twinrun_proto::stream::{Batch, Receipt, Report, StreamId, TrackedSend};
-use twinrun_proto::view::Change;
 use twinrun_proto::{Sealed, ShardId};
 
-use crate::lane::{Asker, Caller};
+use crate::out::Caller;
 
 pub type Waiters = SmallVec<[(u64, Caller); 2]>;
 
 #[derive(Debug)]
-pub enum Action {
-    Reply(Asker, Reply),
-    /// For the clients whose sends it shows to be committed.
-    Receipt(SmallVec<[Asker; 8]>, Proven<Receipt>),
+pub enum Outgoing {
     Offer {
         silences: u32,
         batch: Proven<Batch>,
@@ -33,8 +28,6 @@ pub enum Action {
         to: ShardId,
         message: StreamMessage,
     },
-    /// For the directory, after so many silences. Its answer is the next view.
-    Change(u32, Box<Change>),
 }
 
 /// Between the leaders of two shards.

@@ -13,8 +13,8 @@ use std::collections::VecDeque;
 use twinrun_proto::stream::{Batch, PendingSend, SendId};
 use twinrun_proto::{Entity, Moment, ShardId};
 
-use super::timing::GUESSING_PAUSE;
 use crate::Map;
+use crate::leader::timing::GUESSING_PAUSE;
 
 /// A larger batch is part of a burst, which gains nothing from starting a little sooner.
 pub const LARGEST_GUESS_BYTES: usize = 16 << 10;

@@ -18,12 +18,12 @@ use twinrun_shard::entry::Item;
 use twinrun_shard::rows::OutstandingKey;
 use twinrun_shard::sends::sends_of;
 
-use super::action::{Action, Waiters};
 use super::awaited::Awaited;
-use super::load::Load;
-use super::proposal::Proposal;
-use super::timing::{FORGET_REPLY_AFTER, SWEEP_REPLIES_EVERY, WAITING_REPLY_COUNTS_FOR};
-use crate::lane::{Asker, Caller};
+use super::messages::Waiters;
+use crate::leader::load::Load;
+use crate::leader::proposal::Proposal;
+use crate::leader::timing::{FORGET_REPLY_AFTER, SWEEP_REPLIES_EVERY, WAITING_REPLY_COUNTS_FOR};
+use crate::out::{Asker, Caller, Out};
 use crate::{Map, tighten};
 
 pub type Askers = SmallVec<[Asker; 1]>;
@@ -65,39 +65,27 @@ pub struct Replies {
     faults: Faults,
 }
 
-/// Where a finished reply goes.
-pub struct Sinks<'a> {
-    pub proposal: &'a mut Proposal,
-    pub load: &'a mut Load,
-    pub actions: &'a mut Vec<Action>,
-}
-
 impl Replies {
     pub fn new(faults: Faults) -> Self {
         let (waiting, awaited, counted, sweep_at) = Default::default();
         Self { waiting, awaited, counted, sweep_at, faults }
     }
 
-    /// For an invocation that has just ended. `caller` names its first asker.
-    pub fn conclude(
-        &mut self,
-        now: Moment,
-        owed: Owed,
-        caller: Option<Caller>,
-        actions: &mut Vec<Action>,
-    ) {
+    /// For an invocation that has just ended.
+    pub fn conclude(&mut self, now: Moment, owed: Owed, out: &mut Out) {
         let Owed { outcome, entity, askers } = owed;
         let Concluded { id, ref conclusion, ref sends } = outcome.statement;
         if *sends != Sends::Pending {
-            return self.give(outcome, &entity, &askers, actions);
+            return self.give(outcome, &entity, &askers, out);
         }
+        let caller = askers.first().and_then(|asker| out.callers.name(*asker));
         let mut waiting =
             Waiting { is_named: true, is_counted: true, ..Waiting::new(now, entity, askers) };
         for OutstandingKey { to, position } in sends_of(conclusion) {
             self.awaited.entry(to).or_default().insert(position, (id, caller));
             waiting.sends_left += 1;
         }
-        self.give(outcome, &waiting.entity, &waiting.askers, actions);
+        self.give(outcome, &waiting.entity, &waiting.askers, out);
         self.waiting.insert(id, waiting);
         self.counted += 1;
     }
@@ -108,12 +96,13 @@ impl Replies {
         now: Moment,
         Owed { outcome, entity, askers }: Owed,
         mut known: impl FnMut(OutstandingKey) -> Result<Known<'a>, Damaged>,
-        sinks: Sinks,
+        proposal: &mut Proposal,
+        out: &mut Out,
     ) -> Result<(), Damaged> {
         let Concluded { id, ref conclusion, ref sends } = outcome.statement;
         let (is_pending, sends) =
             (*sends == Sends::Pending, sends_of(conclusion).collect::<Vec<_>>());
-        self.give(outcome, &entity, &askers, sinks.actions);
+        self.give(outcome, &entity, &askers, out);
         if !is_pending {
             return Ok(());
         }
@@ -124,7 +113,7 @@ impl Replies {
                 Known::Committed(_) if given.contains(&send.to) => {}
                 Known::Committed(receipt) => {
                     given.push(send.to);
-                    sinks.actions.push(Action::Receipt(waiting.askers[..].into(), receipt.clone()));
+                    out.give_receipt(waiting.askers[..].into(), receipt);
                 }
                 Known::Settled => waiting.needs_recall = true,
                 Known::Pending => pending.push(send),
@@ -138,7 +127,7 @@ impl Replies {
             waiting.askers.retain(|asker| !earlier.askers.contains(asker));
             earlier.askers.extend(waiting.askers);
         } else if pending.is_empty() {
-            waiting.finish(id, sinks.proposal);
+            waiting.finish(id, proposal);
         } else {
             waiting.sends_left = pending.len();
             for OutstandingKey { to, position } in pending {
@@ -165,7 +154,8 @@ impl Replies {
         now: Moment,
         (to, positions): (ShardId, &Positions),
         receipt: Option<(&Proven<Receipt>, &Positions)>,
-        sinks: Sinks,
+        (load, proposal): (&mut Load, &mut Proposal),
+        out: &mut Out,
     ) {
         let Some(awaited) = self.awaited.get_mut(&to) else { return };
         let mut untold = SmallVec::new();
@@ -183,13 +173,13 @@ impl Replies {
             if waiting.sends_left == 0 {
                 if waiting.is_counted {
                     self.counted -= 1;
-                    sinks.load.note_finished(now - waiting.since);
+                    load.note_finished(now - waiting.since);
                 }
-                entry.remove().finish(id, sinks.proposal);
+                entry.remove().finish(id, proposal);
             }
         });
-        if let Some((receipt, _)) = receipt.filter(|_| !untold.is_empty()) {
-            sinks.actions.push(Action::Receipt(untold, receipt.clone()));
+        if let Some((receipt, _)) = receipt {
+            out.give_receipt(untold, receipt);
         }
     }
 
@@ -222,23 +212,17 @@ impl Replies {
         self.waiting.is_empty()
     }
 
-    pub fn answer_read(&self, asker: Asker, mut reading: Proven<Reading>) -> Action {
+    pub fn answer_read(&self, asker: Asker, mut reading: Proven<Reading>, out: &mut Out) {
         if let Some(record) = &mut reading.statement.record
             && let Some(hit) =
                 self.faults.chance(FaultKind::FlipReply, Some(&reading.statement.entity))
         {
             record.value = hit.corrupt(&record.value);
         }
-        Action::Reply(asker, Reply::Read(reading))
+        out.reply(asker, Reply::Read(reading));
     }
 
-    fn give(
-        &self,
-        outcome: Proven<Concluded>,
-        entity: &Entity,
-        askers: &[Asker],
-        actions: &mut Vec<Action>,
-    ) {
+    fn give(&self, outcome: Proven<Concluded>, entity: &Entity, askers: &[Asker], out: &mut Out) {
         for (asker, mut outcome) in askers.iter().zip(std::iter::repeat_n(outcome, askers.len())) {
             if let Some(hit) = self.faults.chance(FaultKind::FlipReply, Some(entity)) {
                 let conclusion = &mut outcome.statement.conclusion;
@@ -247,7 +231,7 @@ impl Replies {
                     _ => conclusion.attempts ^= 1,
                 }
             }
-            actions.push(Action::Reply(*asker, Reply::Concluded(outcome)));
+            out.reply(*asker, Reply::Concluded(outcome));
         }
     }
 }
@@ -267,10 +251,8 @@ impl Waiting {
 
     fn finish(self, id: InvocationId, proposal: &mut Proposal) {
         for asker in self.askers.into_iter().filter(|_| self.needs_recall) {
-            proposal.ask(
-                asker,
-                Item::Recall { entity: self.entity.clone(), id, nonce: Seal::default() },
-            );
+            proposal.questions.push(asker, 0);
+            proposal.push(Item::Recall { entity: self.entity.clone(), id, nonce: Seal::default() });
         }
     }
 }

@@ -14,8 +14,8 @@ use twinrun_proto::{Moment, ShardId};
 use twinrun_shard::Tables;
 use twinrun_shard::rows::OutstandingKey;
 
-use super::action::{Action, StreamMessage};
-use super::timing::INQUIRE_EVERY;
+use super::messages::{Outgoing, StreamMessage};
+use crate::leader::timing::INQUIRE_EVERY;
 
 /// How many sends are asked about in one flush.
 const AT_A_TIME: usize = 1024;
@@ -72,7 +72,7 @@ impl Inquiries {
         now: Moment,
         slots: &SlotMap,
         tables: &mut Tables,
-        actions: &mut Vec<Action>,
+        outgoing: &mut Vec<Outgoing>,
     ) -> Result<(), Damaged> {
         let mut silences = 0;
         if now >= self.sweep_at && self.due.is_empty() {
@@ -86,8 +86,8 @@ impl Inquiries {
             }
         }
         let ask =
-            |(to, sends)| Action::Ask { to, silences, message: StreamMessage::Inquiry(sends) };
-        actions.extend(by_receiver.into_iter().map(ask));
+            |(to, sends)| Outgoing::Ask { to, silences, message: StreamMessage::Inquiry(sends) };
+        outgoing.extend(by_receiver.into_iter().map(ask));
         Ok(())
     }
 

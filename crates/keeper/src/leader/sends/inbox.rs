@@ -18,14 +18,14 @@ use twinrun_shard::entry::Item;
 use twinrun_shard::rows::{Parked, Queued, QueuedKey, Retry};
 use twinrun_shard::sends::{Intake, Receiving, intake, taken_of};
 
-use super::action::{Action, StreamMessage, Waiters};
 use super::awaited::Awaited;
 use super::guesses::Guesses;
-use super::proposal::Proposal;
-use super::queues::Queues;
-use super::timing::{ACCEPT_WITHIN, FORGET_REPLY_AFTER, RETRY_PARKED};
+use super::messages::{Outgoing, StreamMessage, Waiters};
 use crate::Map;
-use crate::lane::{Caller, Callers};
+use crate::leader::proposal::Proposal;
+use crate::leader::queues::Queues;
+use crate::leader::timing::{ACCEPT_WITHIN, FORGET_REPLY_AFTER, RETRY_PARKED};
+use crate::out::{Caller, Out};
 
 /// How many queued sends a new leader reads in one flush, so that a backlog cannot stall its lane.
 const LOADED_AT_A_TIME: usize = 4096;
@@ -87,7 +87,7 @@ impl Inbox {
         (offer, waiters): (Proven<Batch>, Waiters),
         (tables, queues): (&mut Tables, &mut Queues),
         proposal: &mut Proposal,
-        actions: &mut Vec<Action>,
+        outgoing: &mut Vec<Outgoing>,
     ) -> Result<(), Damaged> {
         let (batch, stream) = (&offer.statement, offer.statement.stream);
         if stream.to != proposal.shard || !offer.is_valid(stream.from) {
@@ -100,8 +100,8 @@ impl Inbox {
         }
         let taken = |id| self.taken.get(&id).map_or_else(|| taken_of(tables, id), |it| Ok(*it));
         match intake(batch, taken)? {
-            Intake::Early => actions
-                .push(Action::Answer { to: stream.from, message: StreamMessage::Gap(stream) }),
+            Intake::Early => outgoing
+                .push(Outgoing::Answer { to: stream.from, message: StreamMessage::Gap(stream) }),
             Intake::Duplicate if self.reacknowledged.contains(&stream) => {}
             Intake::Duplicate => {
                 self.reacknowledged.push(stream);
@@ -144,8 +144,8 @@ impl Inbox {
     pub fn give_receipt(
         &mut self,
         receipt: Proven<Receipt>,
-        callers: &Callers,
-        actions: &mut Vec<Action>,
+        outgoing: &mut Vec<Outgoing>,
+        out: &mut Out,
     ) {
         let Receipt { stream, ref committed, .. } = receipt.statement;
         let (mut askers, mut told) = (SmallVec::new(), Positions::default());
@@ -153,16 +153,14 @@ impl Inbox {
             self.awaited.get_mut(&stream.from).filter(|(epoch, _)| *epoch == stream.epoch)
         {
             awaited.take(committed, |position, (caller, _)| {
-                if let Some(asker) = callers.find(caller) {
+                if let Some(asker) = out.callers.find(caller) {
                     askers.push(asker);
                     told.insert(position);
                 }
             });
         }
-        if !askers.is_empty() {
-            actions.push(Action::Receipt(askers, receipt.clone()));
-        }
-        actions.push(Action::Answer {
+        out.give_receipt(askers, &receipt);
+        outgoing.push(Outgoing::Answer {
             to: stream.from,
             message: StreamMessage::Receipt(receipt, told),
         });

@@ -1,26 +1,24 @@
-//! What the replicas and leaders of one lane share, and their ways of sending.
+//! Collects what a lane's replicas and leaders want done, and knows whom each message is for.
+
+mod callers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha12Rng;
 use smallvec::SmallVec;
 use twinrun_proto::activity::Meter;
 use twinrun_proto::admin::{AdminAnswer, Counters};
 use twinrun_proto::client::{Leadership, Reply, ToClient};
-use twinrun_proto::disk::Disk;
-use twinrun_proto::proof::{Proven, Statement};
+use twinrun_proto::proof::Proven;
 use twinrun_proto::stream::Receipt;
-use twinrun_proto::view::{Role, View};
+use twinrun_proto::view::{Change, Role, View};
 use twinrun_proto::worker::ToWorker;
-use twinrun_proto::{Moment, NodeId, Now, Seal, Sealed, ShardId, Timestamp};
+use twinrun_proto::{NodeId, Seal, Sealed, ShardId};
 
-use super::Callers;
-use super::fitness::Fitness;
+pub use self::callers::Caller;
+use self::callers::Callers;
 use crate::peer::{Peer, PeerMessage};
-use crate::{ClientId, Config, Output};
-use twinrun_scheduler::Scheduler;
+use crate::{ClientId, Config, Output, Router};
 
 /// Whoever waits for an answer, with the number that they gave their question.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,90 +30,76 @@ pub enum Asker {
     Nobody,
 }
 
-pub struct Context {
-    pub config: Config,
-    pub now: Now,
-    /// When the lane last woke much later than it meant to. Nobody is blamed for silence before it.
-    pub resumed_at: Moment,
-    pub view: Arc<View>,
-    /// The seal that the directory's replicas gave the view. It is passed on, never made again.
-    pub view_seal: Seal,
-    pub rng: ChaCha12Rng,
-    pub scheduler: Scheduler,
-    pub disk: Box<dyn Disk>,
-    /// The disk's state, read once a flush.
-    pub synced: u64,
-    pub is_disk_full: bool,
-    pub fitness: Fitness,
+pub struct Out {
     pub counters: Counters,
     pub meter: Meter,
-    /// The latest leader heard of, for each shard of the cluster.
-    pub leaders: BTreeMap<ShardId, Leadership>,
-    pub subscribers: BTreeSet<ClientId>,
     pub callers: Callers,
-    pub outputs: Vec<Output>,
-    /// Shards whose leader has changed, for the lane to pass on.
+    outputs: Vec<Output>,
+    news: News,
+    node: NodeId,
+    lane: (Router, u16),
+    view: Arc<View>,
+    /// The latest leader heard of, for each shard of the cluster.
+    leaders: BTreeMap<ShardId, Leadership>,
+    subscribers: BTreeSet<ClientId>,
+}
+
+/// What the lane itself must act on.
+#[derive(Default)]
+pub struct News {
+    /// Shards whose leader has changed.
     pub new_leaders: Vec<ShardId>,
-    /// A view that this lane's directory replica has proven, for the lane to adopt and spread.
+    /// Shards that this lane has stopped leading.
+    pub resigned: Vec<ShardId>,
+    /// A view that this lane's directory replica has proven, with the seal that its replicas gave it.
     pub published: Option<(Arc<View>, Seal)>,
 }
 
-impl Context {
-    pub fn new(config: Config, view: Arc<View>, disk: Box<dyn Disk>, now: Now) -> Self {
-        let mut rng = ChaCha12Rng::from_seed(config.seed);
-        rng.set_stream(config.lane.into());
-        let scheduling = twinrun_scheduler::Config {
-            keeper: config.node,
-            thread: config.lane,
-            incarnation: config.incarnation,
-            seed: rng.random(),
-            bookings: config.bookings.clone(),
-            faults: config.faults.clone(),
-        };
-        Self {
-            scheduler: Scheduler::new(&scheduling, view.clone(), now),
-            config,
-            now,
-            resumed_at: now.moment,
-            view_seal: view.seal(),
-            view,
-            rng,
-            disk,
-            synced: 0,
-            is_disk_full: false,
-            fitness: Fitness::default(),
-            counters: Counters::default(),
-            meter: Meter::default(),
-            leaders: BTreeMap::new(),
-            subscribers: BTreeSet::new(),
-            callers: Callers::default(),
-            outputs: Vec::new(),
-            new_leaders: Vec::new(),
-            published: None,
+impl Out {
+    pub fn new(config: &Config, view: Arc<View>) -> Self {
+        let (counters, meter, callers, outputs, news, leaders, subscribers) = Default::default();
+        let (node, lane) = (config.node, (config.router.clone(), config.lane));
+        Self { counters, meter, callers, outputs, news, node, lane, view, leaders, subscribers }
+    }
+
+    pub fn drain_into(&mut self, outputs: &mut Vec<Output>) {
+        outputs.append(&mut self.outputs);
+    }
+
+    pub fn take_news(&mut self) -> News {
+        std::mem::take(&mut self.news)
+    }
+
+    pub fn set_view(&mut self, view: Arc<View>) {
+        let old = std::mem::replace(&mut self.view, view);
+        if (&old.placement, &old.slots) != (&self.view.placement, &self.view.slots)
+            && self.speaks_for(ShardId::DIRECTORY)
+        {
+            for client in self.subscribers.clone() {
+                self.reply(Asker::Client(client, 0), Reply::View(self.view.clone()));
+            }
         }
     }
 
-    /// The time to log and to decide by. One machine's wrong clock must not reach an entity, whose
-    /// time could then never be put back.
-    pub fn wall(&self) -> Timestamp {
-        self.scheduler.witnessed_time(self.now).map_or(self.now.wall, |time| time.at)
+    /// Tells a client the view and the leaders, now and whenever they change.
+    pub fn subscribe(&mut self, client: ClientId, number: u64) {
+        self.subscribers.insert(client);
+        if self.speaks_for(ShardId::DIRECTORY) {
+            self.reply(Asker::Client(client, number), Reply::View(self.view.clone()));
+        }
+        let here: Vec<_> =
+            self.leaders.values().filter(|it| self.speaks_for(it.shard)).copied().collect();
+        self.outputs
+            .extend(here.into_iter().map(|it| Output::Client(client, ToClient::Leader(it))));
     }
 
-    pub fn is_wall_confirmed(&self) -> bool {
-        self.scheduler.witnessed_time(self.now).is_some()
+    pub fn forget_client(&mut self, client: ClientId) {
+        self.subscribers.remove(&client);
+        self.callers.forget(client);
     }
 
-    /// Whether this lane should lead.
-    pub fn is_fit(&self) -> bool {
-        self.may_hold_shards() && !self.fitness.is_distrusted(self.now.moment)
-    }
-
-    /// A client's word has no part in this, so that no client can hold up a repair.
-    pub fn may_hold_shards(&self) -> bool {
-        self.fitness.is_fit(self.now.moment)
-            && !self.is_disk_full
-            && !self.view.draining.contains(&self.config.node)
-            && !self.scheduler.clock_is_wrong()
+    pub fn push(&mut self, output: Output) {
+        self.outputs.push(output);
     }
 
     pub fn reply(&mut self, asker: Asker, reply: Reply) {
@@ -171,6 +155,12 @@ impl Context {
         }
     }
 
+    /// Offers the directory a change whose only answer is the next view.
+    pub fn suggest(&mut self, change: Change, silences: u32) {
+        let message = Peer::Change { number: u64::MAX, change: Box::new(change) };
+        self.send_to_leader(ShardId::DIRECTORY, silences, message);
+    }
+
     pub fn send_to_worker(&mut self, worker: NodeId, message: ToWorker) {
         self.outputs.push(Output::Worker(worker, message));
     }
@@ -183,7 +173,7 @@ impl Context {
 
     /// Whether this is the lane that the shard's messages are routed to.
     pub fn speaks_for(&self, shard: ShardId) -> bool {
-        self.config.router.lane_of(shard) == self.config.lane
+        self.lane.0.lane_of(shard) == self.lane.1
     }
 
     pub fn announce(&mut self, leadership: Leadership) {
@@ -206,7 +196,7 @@ impl Context {
             return;
         }
         self.leaders.insert(shard, leadership);
-        self.new_leaders.push(shard);
+        self.news.new_leaders.push(shard);
         if self.speaks_for(shard) {
             let tell = |client: &ClientId| Output::Client(*client, ToClient::Leader(leadership));
             self.outputs.extend(self.subscribers.iter().map(tell));
@@ -215,10 +205,14 @@ impl Context {
 
     /// For someone who has wrongly taken this lane for the shard's leader.
     pub fn other_leader(&self, shard: ShardId) -> Option<Leadership> {
-        self.leaders.get(&shard).copied().filter(|known| known.leader != self.config.node)
+        self.leaders.get(&shard).copied().filter(|known| known.leader != self.node)
     }
 
     pub fn publish_view(&mut self, view: Arc<View>, seal: Seal) {
-        self.published = Some((view, seal));
+        self.news.published = Some((view, seal));
+    }
+
+    pub fn resign(&mut self, shard: ShardId) {
+        self.news.resigned.push(shard);
     }
 }

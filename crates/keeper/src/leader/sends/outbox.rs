@@ -16,10 +16,10 @@ use twinrun_shard::entry::Item;
 use twinrun_shard::rows::OutboundKey;
 use twinrun_shard::sends::Sending;
 
-use super::action::{Action, StreamMessage};
 use super::guesses::LARGEST_GUESS_BYTES;
-use super::proposal::Proposal;
-use super::timing::{ACKNOWLEDGE_EVERY, ACKNOWLEDGE_UNFINISHED_AFTER, OFFER_AGAIN};
+use super::messages::{Outgoing, StreamMessage};
+use crate::leader::proposal::Proposal;
+use crate::leader::timing::{ACKNOWLEDGE_EVERY, ACKNOWLEDGE_UNFINISHED_AFTER, OFFER_AGAIN};
 
 /// How much a stream may have on its way. It bounds what a burst adds to one of its receiver's entries.
 const WINDOW_SENDS: u64 = 1024;
@@ -78,7 +78,7 @@ impl Outbox {
         now: Moment,
         batch: Proven<Batch>,
         proposal: &mut Proposal,
-        actions: &mut Vec<Action>,
+        outgoing: &mut Vec<Outgoing>,
     ) {
         let (to, first) = (batch.statement.stream.to, batch.statement.first);
         let stream = self.streams.entry(to).or_insert_with(|| Stream::new(to, first));
@@ -88,7 +88,7 @@ impl Outbox {
         }
         stream.offered = batch.statement.end();
         stream.window_bytes += batch.statement.bytes();
-        actions.push(stream.offer(&batch));
+        outgoing.push(stream.offer(&batch));
         stream.window.push_back(batch);
         if stream.offer_again_at == Moment::NEVER {
             stream.offer_again_at = now + OFFER_AGAIN.pause(stream.silences);
@@ -97,7 +97,7 @@ impl Outbox {
     }
 
     /// Tells a receiver of a batch that is logged and not yet proven, so that it may start on it.
-    pub fn announce(&self, batch: &Batch, actions: &mut Vec<Action>) {
+    pub fn announce(&self, batch: &Batch, outgoing: &mut Vec<Outgoing>) {
         let to = batch.stream.to;
         let is_flowing =
             |it: &Stream| it.silences == 0 && it.offered == it.next && it.next <= batch.first;
@@ -105,7 +105,7 @@ impl Outbox {
             && self.streams.get(&to).is_some_and(is_flowing)
         {
             let message = StreamMessage::Announcement(Sealed::new(batch.clone()));
-            actions.push(Action::Ask { to, silences: 0, message });
+            outgoing.push(Outgoing::Ask { to, silences: 0, message });
         }
     }
 
@@ -174,10 +174,10 @@ impl Outbox {
         proposal.push_sized(Item::Sending(Sending::Settle(report)), bytes);
     }
 
-    pub fn handle_gap(&mut self, id: StreamId, actions: &mut Vec<Action>) {
+    pub fn handle_gap(&mut self, id: StreamId, outgoing: &mut Vec<Outgoing>) {
         if let Some(stream) = self.streams.get_mut(&id.to).filter(|it| !it.has_filled_gap) {
             stream.has_filled_gap = true;
-            actions.extend(stream.window.iter().map(|batch| stream.offer(batch)));
+            outgoing.extend(stream.window.iter().map(|batch| stream.offer(batch)));
         }
     }
 
@@ -186,11 +186,11 @@ impl Outbox {
         &mut self,
         to: ShardId,
         proposal: &mut Proposal,
-        actions: &mut Vec<Action>,
+        outgoing: &mut Vec<Outgoing>,
     ) {
         if let Some(stream) = self.streams.get_mut(&to) {
             (stream.silences, stream.has_filled_gap) = (0, false);
-            actions.extend(stream.window.iter().map(|batch| stream.offer(batch)));
+            outgoing.extend(stream.window.iter().map(|batch| stream.offer(batch)));
             if stream.window.is_empty() {
                 proposal.push(Item::Sending(Sending::Probe(to)));
             }
@@ -259,8 +259,8 @@ impl Stream {
         }
     }
 
-    fn offer(&self, batch: &Proven<Batch>) -> Action {
-        Action::Offer { silences: self.silences, batch: batch.clone() }
+    fn offer(&self, batch: &Proven<Batch>) -> Outgoing {
+        Outgoing::Offer { silences: self.silences, batch: batch.clone() }
     }
 
     fn window_sends(&self) -> u64 {

@@ -1,0 +1,50 @@
+//! What every part of a lane may read, and only the lane changes.
+
+use std::sync::Arc;
+
+use twinrun_proto::proof::Statement;
+use twinrun_proto::time::WitnessedTime;
+use twinrun_proto::view::View;
+use twinrun_proto::{Moment, Now, Seal, Timestamp};
+
+use crate::Config;
+
+pub struct Env {
+    pub config: Config,
+    pub view: Arc<View>,
+    /// The seal that the directory's replicas gave the view. It is passed on, never made again.
+    pub view_seal: Seal,
+    pub now: Now,
+    /// When the lane last woke much later than it meant to. Nobody is blamed for silence before it.
+    pub resumed_at: Moment,
+    /// The time that two workers' clocks bear out, if there is one.
+    pub witnessed: Option<WitnessedTime>,
+    /// The workers' clocks agree with each other and not with this keeper's.
+    pub clock_is_wrong: bool,
+    /// The disk's state, read once a flush.
+    pub synced: u64,
+    pub is_disk_full: bool,
+}
+
+impl Env {
+    pub fn new(config: Config, view: Arc<View>, now: Now) -> Self {
+        let (witnessed, clock_is_wrong, synced, is_disk_full) = Default::default();
+        Self {
+            config,
+            view_seal: view.seal(),
+            view,
+            now,
+            resumed_at: now.moment,
+            witnessed,
+            clock_is_wrong,
+            synced,
+            is_disk_full,
+        }
+    }
+
+    /// The time to log and to decide by. One machine's wrong clock must not reach an entity, whose
+    /// time could then never be put back.
+    pub fn wall(&self) -> Timestamp {
+        self.witnessed.map_or(self.now.wall, |time| time.at)
+    }
+}

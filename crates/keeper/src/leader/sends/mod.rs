@@ -1,0 +1,220 @@
+//! A leader's part in the streams to and from its shard, and in the replies that wait for them.
+//!
+//! | Module | Job |
+//! | --- | --- |
+//! | `outbox` | Offers this shard's batches, and logs their receipts. |
+//! | `inquiries` | Asks about the sends that a receipt left open. |
+//! | `replies` | Gives callers their outcomes, and then the proof of their sends. |
+//! | `inbox` | Takes other shards' batches, and retries parked sends. |
+//! | `guesses` | Starts on a batch before it is proven. |
+
+mod awaited;
+mod guesses;
+mod inbox;
+mod inquiries;
+mod messages;
+mod outbox;
+mod replies;
+
+use std::collections::VecDeque;
+
+use twinrun_proto::disk::Damaged;
+use twinrun_proto::proof::Proven;
+use twinrun_proto::stream::{Batch, Epoch, Report};
+use twinrun_proto::{Moment, NodeId, ShardId};
+use twinrun_shard::rows::OutstandingKey;
+use twinrun_shard::sends::is_pending;
+use twinrun_shard::{Applied, Said, Tables};
+
+pub use self::guesses::Guesser;
+pub use self::inbox::Inbox;
+use self::inquiries::Inquiries;
+use self::messages::Outgoing;
+pub use self::messages::StreamMessage;
+pub use self::outbox::Outbox;
+pub use self::replies::Owed;
+use self::replies::{Known, Replies};
+use super::load::Load;
+use super::proposal::Proposal;
+use super::queues::Queues;
+use crate::Map;
+use crate::env::Env;
+use crate::out::Out;
+use crate::peer::Peer;
+
+pub struct Sends {
+    shard: ShardId,
+    pub outbox: Outbox,
+    pub inquiries: Inquiries,
+    pub replies: Replies,
+    pub inbox: Inbox,
+    /// What the parts have for other shards, until [`Sends::flush`] addresses it.
+    pub outgoing: Vec<Outgoing>,
+    /// The keeper that last spoke for each shard, and so gets the answers.
+    speakers: Map<ShardId, NodeId>,
+    /// The last entry whose batches are announced.
+    announced: u64,
+}
+
+impl Sends {
+    pub fn load(
+        env: &Env,
+        epoch: Epoch,
+        tables: &mut Tables,
+        proposal: &mut Proposal,
+    ) -> Result<Self, Damaged> {
+        Ok(Self {
+            shard: proposal.shard,
+            outbox: Outbox::load(epoch, tables, proposal)?,
+            inquiries: Inquiries::load(tables)?,
+            replies: Replies::new(env.config.faults.clone()),
+            inbox: Inbox::new(),
+            outgoing: Vec::new(),
+            speakers: Map::default(),
+            announced: 0,
+        })
+    }
+
+    pub fn handle(
+        &mut self,
+        env: &Env,
+        (from, keeper, message): (ShardId, NodeId, StreamMessage),
+        tables: &mut Tables,
+        (queues, load, proposal): (&mut Queues, &mut Load, &mut Proposal),
+        out: &mut Out,
+    ) -> Result<(), Damaged> {
+        use StreamMessage::{Announcement, Gap, Inquiry, Offer, Receipt, Report};
+
+        let Self { outbox, inbox, outgoing, .. } = self;
+        let now = env.now.moment;
+        self.speakers.insert(from, keeper);
+        match message {
+            Announcement(_) | Offer(..) | Inquiry(_) if env.is_disk_full => {}
+            Announcement(batch) => {
+                batch.open().into_iter().for_each(|it| inbox.handle_announcement(now, it, queues))
+            }
+            Offer(batch, waiters) => {
+                inbox.handle_offer(now, (batch, waiters), (tables, queues), proposal, outgoing)?
+            }
+            Inquiry(sends) => inbox.handle_inquiry(sends, tables, proposal)?,
+            Receipt(receipt, told)
+                if receipt.statement.stream.from == self.shard
+                    && receipt.is_valid(receipt.statement.stream.to) =>
+            {
+                let committed = (receipt.statement.stream.to, &receipt.statement.committed);
+                outbox.handle_receipt(now, &receipt, proposal);
+                self.inquiries.note_committed(committed.0, committed.1);
+                if outbox.is_current(&receipt.statement) {
+                    self.replies.note_ended(
+                        now,
+                        committed,
+                        Some((&receipt, &told)),
+                        (load, proposal),
+                        out,
+                    );
+                }
+            }
+            Report(report) if report.is_valid(report.proof.place.shard) => {
+                outbox.handle_report(report, proposal)
+            }
+            Gap(stream) => outbox.handle_gap(stream, outgoing),
+            Receipt(..) | Report(_) => {
+                tracing::warn!(shard = %self.shard, "a receipt fails its proof")
+            }
+        }
+        self.flush(out);
+        Ok(())
+    }
+
+    pub fn handle_new_leader(&mut self, shard: ShardId, proposal: &mut Proposal, out: &mut Out) {
+        self.speakers.remove(&shard);
+        self.outbox.handle_new_leader(shard, proposal, &mut self.outgoing);
+        self.flush(out);
+    }
+
+    /// Announces the batches of the entries that have been applied since the last call.
+    pub fn announce(&mut self, unproven: &VecDeque<Applied>, out: &mut Out) {
+        for applied in unproven.range(unproven.partition_point(|it| it.index <= self.announced)..) {
+            self.announced = applied.index;
+            for said in &applied.said {
+                if let Said::Batch(batch) = said {
+                    self.outbox.announce(batch, &mut self.outgoing);
+                }
+            }
+        }
+        self.flush(out);
+    }
+
+    pub fn offer(&mut self, now: Moment, batch: Proven<Batch>, proposal: &mut Proposal) {
+        self.outbox.offer(now, batch, proposal, &mut self.outgoing);
+    }
+
+    pub fn report(&mut self, env: &Env, report: Proven<Report>) {
+        let to = env.view.shard_of(&report.statement.send.from);
+        self.outgoing
+            .push(Outgoing::Answer { to, message: StreamMessage::Report(Box::new(report)) });
+    }
+
+    /// Answers a caller whose invocation had ended before.
+    pub fn repeat(
+        &mut self,
+        now: Moment,
+        owed: Owed,
+        tables: &mut Tables,
+        proposal: &mut Proposal,
+        out: &mut Out,
+    ) -> Result<(), Damaged> {
+        let known = |send: OutstandingKey| {
+            let receipt = self.outbox.latest_receipt(send.to);
+            Ok(match receipt.filter(|it| it.statement.committed.contains(send.position)) {
+                Some(receipt) => Known::Committed(receipt),
+                None if is_pending(tables, send)? => {
+                    self.inquiries.hurry(send);
+                    Known::Pending
+                }
+                None => Known::Settled,
+            })
+        };
+        self.replies.repeat(now, owed, known, proposal, out)
+    }
+
+    pub fn poll(
+        &mut self,
+        env: &Env,
+        tables: &mut Tables,
+        (queues, proposal): (&mut Queues, &mut Proposal),
+        out: &mut Out,
+    ) -> Result<(), Damaged> {
+        let now = env.now.moment;
+        self.replies.poll(now);
+        self.outbox.poll(now, proposal);
+        self.inquiries.poll(now, &env.view.slots, tables, &mut self.outgoing)?;
+        self.inbox.poll(now, tables, queues)?;
+        proposal.accept_overdue(now);
+        self.flush(out);
+        Ok(())
+    }
+
+    pub fn next_wake(&self, now: Moment) -> Moment {
+        self.inbox.next_wake(now).min(self.outbox.next_wake()).min(self.inquiries.next_wake(now))
+    }
+
+    pub fn flush(&mut self, out: &mut Out) {
+        for outgoing in self.outgoing.drain(..) {
+            let (to, keeper, silences, message) = match outgoing {
+                Outgoing::Offer { silences, batch } => {
+                    let (to, waiters) =
+                        (batch.statement.stream.to, self.replies.waiters(&batch.statement));
+                    (to, None, silences, StreamMessage::Offer(batch, waiters))
+                }
+                Outgoing::Ask { to, silences, message } => (to, None, silences, message),
+                Outgoing::Answer { to, message } => (to, self.speakers.get(&to), 0, message),
+            };
+            let message = Peer::Stream { from: self.shard, to, message };
+            match keeper {
+                Some(keeper) => out.send(*keeper, message),
+                None => out.send_to_leader(to, silences, message),
+            }
+        }
+    }
+}

@@ -1,0 +1,32 @@
+//! What the replicas of one lane share of their machine.
+
+use rand_chacha::ChaCha12Rng;
+use twinrun_proto::disk::Disk;
+
+use super::fitness::Fitness;
+use crate::env::Env;
+
+pub struct Local {
+    pub disk: Box<dyn Disk>,
+    pub rng: ChaCha12Rng,
+    pub fitness: Fitness,
+}
+
+impl Local {
+    pub fn new(disk: Box<dyn Disk>, rng: ChaCha12Rng) -> Self {
+        Self { disk, rng, fitness: Fitness::default() }
+    }
+
+    /// Whether this lane should lead.
+    pub fn is_fit(&self, env: &Env) -> bool {
+        self.may_hold_shards(env) && !self.fitness.is_distrusted(env.now.moment)
+    }
+
+    /// A client's word has no part in this, so that no client can hold up a repair.
+    pub fn may_hold_shards(&self, env: &Env) -> bool {
+        self.fitness.is_fit(env.now.moment)
+            && !env.is_disk_full
+            && !env.view.draining.contains(&env.config.node)
+            && !env.clock_is_wrong
+    }
+}
