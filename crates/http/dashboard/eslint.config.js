@@ -4,5 +4,5 @@ import globals from 'globals';
 export default [
   js.configs.recommended,
   { files: ['*.js'], languageOptions: { globals: globals.browser } },
-  { files: ['*.cjs'], languageOptions: { globals: globals.node } },
+  { files: ['test/*.js'], languageOptions: { globals: { ...globals.node, sessionStorage: false } } },
 ];

@@ -25,8 +25,16 @@ impl File {
             "dashboard.css" => {
                 ("text/css; charset=utf-8", include_str!("../dashboard/dashboard.css"))
             }
-            "dashboard.js" => (SCRIPT, include_str!("../dashboard/dashboard.js")),
+            "api.js" => (SCRIPT, include_str!("../dashboard/api.js")),
+            "backlog.js" => (SCRIPT, include_str!("../dashboard/backlog.js")),
             "chart.js" => (SCRIPT, include_str!("../dashboard/chart.js")),
+            "dashboard.js" => (SCRIPT, include_str!("../dashboard/dashboard.js")),
+            "divergences.js" => (SCRIPT, include_str!("../dashboard/divergences.js")),
+            "elements.js" => (SCRIPT, include_str!("../dashboard/elements.js")),
+            "health.js" => (SCRIPT, include_str!("../dashboard/health.js")),
+            "lookup.js" => (SCRIPT, include_str!("../dashboard/lookup.js")),
+            "overview.js" => (SCRIPT, include_str!("../dashboard/overview.js")),
+            "traffic.js" => (SCRIPT, include_str!("../dashboard/traffic.js")),
             _ => return None,
         };
         Some(Self { kind, text })

@@ -1,0 +1,171 @@
+// Says whether payments are going through and, if they are not, why and what to do.
+
+import { counted, joined, plural, whole } from './elements.js';
+import { ERRORS, WINDOW_MS, endingsIn, errorsIn, sum } from './traffic.js';
+
+const DIRECTORY = 65535;
+const RECENT_MS = 10_000;
+/** A smaller share of errors is listed, but does not change the headline. */
+const NOTABLE_ERRORS = 0.01;
+const LEVELS = ['stopped', 'impaired', 'well', 'idle', 'risk'];
+const STOPPED = 'Payments are not going through.';
+
+/** Why effects wait. Those with advice will not move until someone acts, or the service recovers.
+ * @type {Record<string, {why: string, advice?: (service: string) => string}>} */
+export const WAIT_REASONS = {
+  paused: { why: 'it is paused', advice: (service) => `Run \`twinrun service resume ${service}\` when it is safe to.` },
+  no_worker: { why: 'no worker can reach it', advice: () => "Start a worker that has this service, and check the workers' network." },
+  circuit_open: { why: 'it keeps failing', advice: () => 'Check the service. Sending resumes when it answers again.' },
+  backoff: { why: 'the last attempt failed', advice: () => 'Check the service. The next attempt is made by itself.' },
+  service_busy: { why: 'it has asked for fewer requests', advice: () => 'Check the load on the service.' },
+  ramp_up: { why: 'a backlog is being released gradually' },
+  limit: { why: 'it is at its limit' },
+};
+
+/** @typedef {{effects?: Listed<Effect>, sends?: Listed<ParkedSend>}} Backlog */
+/** @typedef {import('./traffic.js').Traffic} Traffic */
+
+/** The first finding is the headline.
+ * @param {Cluster} cluster @param {Traffic} traffic @param {Backlog} backlog
+ * @returns {Finding[]} */
+export function diagnose(cluster, traffic, backlog) {
+  const troubles = [
+    ...leaderlessShards(cluster),
+    ...missingWorkers(cluster),
+    ...errors(cluster, traffic),
+    ...stuckEffects(cluster),
+    ...stall(traffic),
+    ...unfinished(backlog),
+    ...lostRedundancy(cluster),
+    ...quarantines(cluster),
+    ...warnings(cluster),
+  ];
+  const isWell = errors(cluster, traffic).length === 0 && troubles.every(({ level }) => level !== 'stopped');
+  return [...(isWell ? [flow(traffic)] : []), ...troubles].sort((a, b) => LEVELS.indexOf(a.level) - LEVELS.indexOf(b.level));
+}
+
+/** @param {Cluster} cluster @param {(state: string) => boolean} hasState */
+const keepers = ({ nodes }, hasState) => nodes.filter((it) => it.role === 'keeper' && hasState(it.state)).map((it) => it.name);
+
+/** @param {Cluster} cluster */
+export const dataShards = ({ shards }) => shards.filter(({ shard }) => shard !== DIRECTORY);
+
+/** A quiet cluster is judged by its whole last minute, so that rare requests that all fail still show.
+ * @param {Traffic} traffic */
+function lately(traffic) {
+  const ms = endingsIn(traffic.counts(RECENT_MS)) > 0 ? RECENT_MS : WINDOW_MS;
+  const seconds = Math.round(Math.min(ms, sum(traffic.within(ms).map((sample) => sample.ms))) / 1000);
+  return { counts: traffic.counts(ms), period: `in the last ${seconds > 1 ? `${seconds} seconds` : 'second'}` };
+}
+
+/** @param {Traffic} traffic @returns {Finding} */
+function flow(traffic) {
+  const { counts, period } = lately(traffic);
+  if (traffic.samples.length === 0) return { level: 'idle', title: 'Measuring…', text: '' };
+  if (counts.committed) return { level: 'well', title: 'Payments are going through.', text: `${plural(counts.committed, 'commit')} ${period}.` };
+  if (counts.declined) return { level: 'idle', title: 'Every payment is being declined.', text: `Handlers declined ${whole(counts.declined)} ${period}.` };
+  return { level: 'idle', title: 'The cluster is ready.', text: `No payment has finished ${period}.` };
+}
+
+/** @param {Cluster} cluster @returns {Finding[]} */
+function leaderlessShards(cluster) {
+  const shards = dataShards(cluster);
+  const stopped = shards.filter((shard) => !shard.leader).length;
+  if (stopped === 0) return [];
+  const missing = keepers(cluster, (state) => state === 'down');
+  const advice = missing.length > 0 ? `Start ${joined(missing)}, or repair the network.` : 'If this lasts, check the network between the keepers.';
+  const title = stopped === shards.length ? STOPPED : 'Some payments are not going through.';
+  return [{ level: 'stopped', title, text: `There is no leader for ${stopped} of ${shards.length} shards. ${advice}` }];
+}
+
+/** @param {Cluster} cluster @returns {Finding[]} */
+function missingWorkers({ nodes, copies }) {
+  const usable = nodes.filter((it) => it.role === 'worker' && ['up', 'slow'].includes(it.state));
+  const machines = new Set(usable.map((it) => it.machine)).size;
+  const text = `Each handler needs ${copies} worker machines, and the cluster has ${machines} that it can use. Start the workers that are down.`;
+  return machines < copies ? [{ level: 'stopped', title: STOPPED, text }] : [];
+}
+
+/** @param {Cluster} cluster @param {Traffic} traffic @returns {Finding[]} */
+function errors({ last_error: last }, traffic) {
+  const { counts, period } = lately(traffic);
+  const share = errorsIn(counts) / endingsIn(counts);
+  if (!(share >= NOTABLE_ERRORS)) return [];
+  const [[name, { status, kind, advice }]] = Object.entries(ERRORS).sort(([a], [b]) => counts[b] - counts[a]);
+  const example = last && ['unavailable', 'failed', 'refused'].includes(name) ? ` The latest error was in ${last.handler}: “${last.message}”.` : '';
+  const text = `${whole(counts[name])} of ${whole(endingsIn(counts))} got ${status} ${period} (${kind.toLowerCase()}).${example} ${advice}`;
+  // Bad input may be one caller's mistake, and says nothing of anyone else's payments.
+  if (name === 'refused') return [{ level: 'impaired', title: 'Requests are being refused.', text }];
+  return [share === 1 ? { level: 'stopped', title: STOPPED, text } : { level: 'impaired', title: 'Some payments are failing.', text }];
+}
+
+/** @param {Cluster} cluster @returns {Finding[]} */
+function stuckEffects({ effects }) {
+  return Object.entries(effects).flatMap(([service, { waiting }]) => {
+    const reason = Object.keys(WAIT_REASONS).find((it) => waiting[it] > 0 && WAIT_REASONS[it].advice);
+    if (!reason) return [];
+    const { why, advice } = WAIT_REASONS[reason];
+    const text = `${plural(sum(Object.values(waiting)), 'effect')} cannot go to ${service}, because ${why}. ${advice?.(service)}`;
+    return [{ level: 'stopped', title: `Payments through ${service} are stuck.`, text }];
+  });
+}
+
+/** Callers get 503 when their wait ends, and no counter moves. @param {Traffic} traffic @returns {Finding[]} */
+function stall(traffic) {
+  const samples = traffic.within(RECENT_MS / 2);
+  if (samples.length < 3 || samples.some((sample) => sample.open === 0 || endingsIn(sample.counts) > 0)) return [];
+  const text = `The cluster has ${plural(samples[samples.length - 1].open, 'open invocation')}, and none has finished for 5 seconds. Look for slow machines, and for an outside service that does not answer.`;
+  return [{ level: 'stopped', title: STOPPED, text }];
+}
+
+/** @param {Backlog} backlog @returns {Finding[]} */
+function unfinished({ effects, sends }) {
+  /** @type {Finding[]} */
+  const findings = [];
+  if (effects?.items.length) {
+    const text = `${counted(effects, 'effect')} may or may not have been performed. Check the service's records, and settle each one below.`;
+    findings.push({ level: 'impaired', title: 'Some payments are in doubt.', text });
+  }
+  if (sends?.items.length) {
+    const text = `${counted(sends, 'send')} could not be delivered. The parked sends below give the reasons.`;
+    findings.push({ level: 'impaired', title: 'Some payments have not arrived.', text });
+  }
+  return findings;
+}
+
+/** A shard needs two working replicas. @param {Cluster} cluster @returns {Finding[]} */
+function lostRedundancy(cluster) {
+  const absent = keepers(cluster, (state) => state === 'down' || state === 'slow');
+  /** @param {Cluster['shards'][number]} shard */
+  const working = ({ shard, replicas }) =>
+    replicas.filter((keeper) => !absent.includes(keeper) && !cluster.recovering.some((it) => it.keeper === keeper && it.shard === shard));
+  const exposed = dataShards(cluster).filter((shard) => shard.leader && working(shard).length === 2);
+  if (exposed.length === 0) return [];
+  const vital = joined([...new Set(exposed.flatMap(working))].sort(), 'disjunction');
+  const causes = cluster.nodes.filter((it) => it.role === 'keeper' && it.state !== 'up').map((it) => `${it.name} is ${it.state}`);
+  const advice = absent.length > 0 ? `Bring ${joined(absent)} back` : 'Let it catch up';
+  const text = `${joined(causes)}. If ${vital} fails too, up to ${exposed.length} of ${dataShards(cluster).length} shards will stop. ${advice}, and restart no other keeper until then.`;
+  return [{ level: 'risk', text }];
+}
+
+/** @param {Cluster} cluster @returns {Finding[]} */
+function quarantines({ nodes }) {
+  const machines = [...new Set(nodes.filter((it) => it.state === 'quarantined').map((it) => it.machine))];
+  return machines.map((machine) => ({ level: 'risk', text: `${machine} is quarantined, and gets no work. Its tile under Machines opens the evidence.` }));
+}
+
+/** @param {Cluster} cluster @returns {Finding[]} */
+function warnings(cluster) {
+  const isExplained = (/** @type {string} */ text) => text.endsWith('no leader') && leaderlessShards(cluster).length > 0;
+  return cluster.warnings.filter((text) => !isExplained(text)).map((text) => ({ level: 'risk', text: `Warning: ${text}.` }));
+}
+
+/** The finding for when there is no status. `cluster` is the last one.
+ * @param {Error} error @param {Cluster | undefined} cluster @param {string} since
+ * @returns {Finding} */
+export function silence({ message }, cluster, since) {
+  const others = cluster ? keepers(cluster, (state) => state !== 'down').filter((name) => name !== cluster.served_by) : [];
+  const age = cluster ? ` All below is what ${cluster.served_by} said at ${since}.` : '';
+  const text = `There is no status, because ${message}.${age} Open the dashboard on ${joined(others, 'disjunction') || 'another keeper'}.`;
+  return { level: 'stopped', title: 'It is not known whether payments are going through.', text };
+}

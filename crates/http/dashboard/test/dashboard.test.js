@@ -1,0 +1,255 @@
+// Makes trouble in a real cluster, and checks what the dashboard says of it in headless Chromium.
+// The tests share the cluster and run in order. Set SCREENSHOTS to a folder to keep a picture of each.
+
+import assert from 'node:assert/strict';
+import { X509Certificate, createHash } from 'node:crypto';
+import { readFileSync, rmSync } from 'node:fs';
+import { join } from 'node:path';
+import { after, before, test } from 'node:test';
+
+import { chromium } from 'playwright-core';
+
+import { LocalCluster, until } from './cluster.js';
+
+const MARKUP = '<img src=x onerror=alert(1)>';
+const LONGEST_KEY = 'W'.repeat(256);
+const DEPOSIT = { amount: 1 };
+const AUTHORIZATION = { merchant: 'shop', amount: 1, currency: 'EUR' };
+const PAYOUT = { amount: 1, destination: 'iban' };
+
+const cluster = new LocalCluster();
+const credentials = () => join(cluster.folder, 'config/nodes/keeper-0.pem');
+/** @type {import('playwright-core').Browser} */
+let browser;
+/** @type {import('playwright-core').Page} */
+let page;
+
+before(async () => {
+  await cluster.start();
+  // The browser accepts keeper-0's own key, and no other that it cannot verify.
+  const key = new X509Certificate(readFileSync(credentials())).publicKey.export({ type: 'spki', format: 'der' });
+  const pin = `--ignore-certificate-errors-spki-list=${createHash('sha256').update(key).digest('base64')}`;
+  browser = await chromium.launch({ executablePath: process.env.CHROMIUM, args: ['--disable-gpu', '--disable-quic', '--disable-background-networking', pin] });
+});
+after(() => Promise.all([browser?.close(), cluster.stop()]));
+
+/** @param {string} selector @param {string | RegExp} hasText */
+const shows = (selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
+/** @param {string | RegExp} text */
+const headline = (text) => shows('#findings p:first-child', text);
+/** @param {string} token */
+const signIn = (token) => page.fill('#token', token).then(() => page.click('#sign-in button'));
+/** @param {string} name */
+const picture = async (name) => process.env.SCREENSHOTS && page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}.png`), fullPage: true });
+
+/** @param {string} entity @param {string} key */
+async function lookUp(entity, key) {
+  await page.fill('#lookup-entity', entity);
+  await page.fill('#lookup-key', key);
+  await page.click('#lookup button');
+}
+
+/** Runs a test on a new page. No page may load anything from outside, throw, or turn users' text into markup.
+ * @param {string} name @param {() => Promise<unknown>} check */
+function scenario(name, check) {
+  test(name, async () => {
+    /** @type {string[]} */
+    const strays = [];
+    page = await browser.newPage({ viewport: { width: 1360, height: 900 }, timezoneId: 'Asia/Tokyo' });
+    page.setDefaultTimeout(60_000);
+    page.on('request', (request) => new URL(request.url()).port === new URL(cluster.nodes[0].http).port || strays.push(request.url()));
+    page.on('pageerror', (error) => strays.push(error.message));
+    try {
+      await page.goto(`${cluster.nodes[0].http}/dashboard`);
+      await signIn(cluster.token);
+      await shows('#summary', '8 workers');
+      await check();
+      assert.equal(await page.locator('img').count(), 0, "a user's text became markup");
+      assert.deepEqual(strays, []);
+    } catch (error) {
+      console.log(await page.innerText('body'));
+      throw error;
+    } finally {
+      await picture(name);
+      await page.close();
+    }
+  });
+}
+
+scenario('a healthy cluster says that payments go through', async () => {
+  await headline('The cluster is ready');
+  await cluster.underLoad(MARKUP, 'deposit', DEPOSIT, async () => {
+    await headline('Payments are going through');
+    await shows('#hot td', MARKUP);
+    for (const chart of ['rate', 'latency']) await page.locator(`#${chart} path[d*="L"]`).first().waitFor({ state: 'attached' });
+  });
+});
+
+scenario('signing out leaves no data, and a wrong token is named as the cause', async () => {
+  await lookUp(`account/${MARKUP}`, '');
+  await shows('#found', 'balance');
+  await page.click('#sign-out');
+  await page.locator('#sign-in').waitFor();
+  assert.doesNotMatch(await page.content(), /balance|keeper-0|onerror/);
+  assert.equal(await page.evaluate(() => sessionStorage.token), undefined);
+  for (const token of ['wrong', 'pässwörd€']) {
+    await signIn(token);
+    await shows('#sign-in-error', 'does not accept this token');
+  }
+  await signIn(cluster.token);
+  await shows('#summary', '8 workers');
+  await page.evaluate(() => (sessionStorage.token = 'revoked'));
+  await shows('#sign-in-error', 'does not accept this token');
+});
+
+scenario('support can look up an entity and an idempotency key', async () => {
+  await cluster.invoke('a/b', 'deposit', '{"amount": 9007199254740993}', 'order/17');
+  await cluster.invoke('a/b', 'close', {}, 'refused');
+  await lookUp('account/a/b', 'refused');
+  await shows('#found', 'balance_not_zero');
+  await lookUp('account/nobody', 'unused');
+  await shows('#found', /never written.*no invocation with this idempotency key/);
+  await lookUp('account/..', '');
+  await shows('#found', 'use the command line');
+  await lookUp('account/a/b', 'order/17');
+  await shows('#found', /State\{"balance":9007199254740993\}.*committed as version 1/);
+});
+
+scenario('a dead service explains the 503s and the stuck payouts', async () => {
+  await cluster.invoke('payer', 'deposit', { amount: 1_000_000 });
+  await cluster.call('services/bank', { paused: true });
+  await cluster.invoke('payer', 'payout', PAYOUT);
+  await headline(/through bank are stuck.*1 effect .*paused.*twinrun service resume bank/);
+  await shows('#waiting tr', /bank1Not sent, because it is paused/);
+  await picture('a paused bank');
+
+  cluster.service.stop();
+  await cluster.call('services/bank', { paused: false });
+  await headline(/through bank are stuck.*Check the service/);
+  await page.reload();
+  await cluster.underLoad('payer', 'authorize', AUTHORIZATION, async () => {
+    await headline(/Payments are not going through.*got 503.*account\.authorize.*risk/);
+    await shows('#errors tr', /Put off by the handler503[1-9]/);
+    await picture('a dead service');
+  });
+  await cluster.service.start();
+  await shows('#waiting', 'None.');
+});
+
+scenario('requests that hang are noticed before any has failed', async () => {
+  cluster.service.holdAll();
+  await cluster.call('entities/account/payer/payout_now', PAYOUT, { key: 'hangs' });
+  await headline(/Payments are not going through.*none has finished/);
+  cluster.service.answerAll();
+  await cluster.invoke('payer', 'payout_now', PAYOUT, 'hangs');
+});
+
+scenario('an effect in doubt shows its request, and can be settled', async () => {
+  cluster.service.status = 418;
+  await cluster.invoke(LONGEST_KEY, 'deposit', { amount: 5 });
+  await cluster.invoke(LONGEST_KEY, 'payout', { amount: 5, destination: MARKUP }, LONGEST_KEY);
+  await shows('#findings', /in doubt.*1 effect/);
+  cluster.service.status = 200;
+  await shows('#effects tr', /\d\d:\d\d:\d\d UTC.*POST \/payouts.*"amount":5/);
+  const [{ issued }] = (await cluster.call('effects?state=unknown')).effects;
+  await shows('#effects time', issued.slice(11, 19));
+
+  await page.getByTitle(`account/${LONGEST_KEY}`).last().click();
+  await shows('#found', 'committed as version 2');
+  const overflowing = await page.$$eval('html, section', (all) => all.filter((it) => it.scrollWidth > it.clientWidth).length);
+  assert.equal(overflowing, 0, 'the longest key does not fit');
+  await picture('the longest key');
+
+  await page.click('#effects button:text("Settle")');
+  await page.getByLabel('It was not performed').check();
+  await page.getByLabel('Evidence').fill('not on the statement');
+  await page.getByLabel('Your name').fill('ops');
+  await page.getByLabel('Admin token').fill('wrong');
+  await page.click('#dialog form button');
+  await shows('#dialog', /not settled.*token/);
+  await picture('the settlement form');
+  await page.getByLabel('Admin token').fill('');
+  await page.click('#dialog form button');
+  await shows('#dialog', 'Settled as not performed');
+  await shows('#effects', 'None.');
+  await until(async () => (await cluster.call(`entities/account/${LONGEST_KEY}`)).state.balance === 5);
+});
+
+scenario('a quarantine links to evidence that marks only the faulty worker', async () => {
+  await cluster.call('faults', { node: 'worker-3', kind: 'flip_write' });
+  let account = 0;
+  await until(async () => {
+    await Promise.all(Array.from({ length: 8 }, () => cluster.invoke(`${account++}`, 'deposit', DEPOSIT)));
+    return page.locator('.node.quarantined').count();
+  });
+  await cluster.call('faults', { node: 'workers', kind: 'flip_write', entity: 'account/bob' });
+  await page.reload();
+  await cluster.underLoad('bob', 'deposit', DEPOSIT, async () => {
+    await shows('#errors tr', /The copies disagreed500[1-9]/);
+    await headline(/Payments are not going through.*got (500|429)/);
+    await shows('#divergences summary', 'account/bob');
+  });
+  await picture('every request is rejected');
+
+  await page.click('.node.quarantined button');
+  await shows('#dialog tr', /UTCworker-3account\.deposit/);
+  await shows('#dialog caption', 'The replays first differ');
+  assert.doesNotMatch(await page.innerText('#dialog'), /account\/bob/, 'later reports are not evidence');
+  const marked = await page.$$eval('#dialog mark', (marks) =>
+    marks.map((mark) => mark.closest('table')?.rows[0].cells[mark.closest('td')?.cellIndex ?? -1].textContent),
+  );
+  assert.deepEqual([...new Set(marked)], ['worker-3']);
+});
+
+scenario('a parked send is listed', async () => {
+  await cluster.invoke('payer', 'transfer', { to: 'bob', amount: 1 });
+  await shows('#sends td', 'account/bob');
+  await shows('#findings', /have not arrived.*1 send/);
+  await page.waitForTimeout(15000); await picture('parked'); // TEMP
+  await cluster.call('faults', undefined, { method: 'DELETE' });
+  await shows('#sends', 'None.');
+});
+
+scenario('losing keepers is explained at each step', async () => {
+  const errors = page.locator('#figures div', { hasText: 'Errors' }).locator('dd');
+  await headline(/ready|going through/);
+  for (let account = 0; account < 30; account++) await cluster.invoke(`${account}`, 'deposit', { amuont: 1 });
+  await errors.filter({ hasText: /^30$/ }).waitFor();
+
+  cluster.kill('keeper-1');
+  await shows('#findings', /keeper-1 is down\. If keeper-0 or keeper-2 fails too, up to (\d+) of \1 shards will stop/);
+  await picture('one keeper is down');
+  cluster.kill('keeper-2');
+  await headline(/Payments are not going through.*no leader.*Start keeper-1 and keeper-2/);
+
+  rmSync(cluster.node('keeper-1').data_dir, { recursive: true });
+  cluster.restart('keeper-1');
+  await shows('#recovering', /keeper-1 is recovering: waiting for .*keeper-2/);
+  assert.equal(await errors.innerText(), '30', 'the count changed when its keepers restarted');
+  await picture('a keeper waits');
+  cluster.restart('keeper-2');
+  await until(async () => (await page.locator('.node.up', { hasText: 'keeper' }).count()) === 3);
+});
+
+scenario('the death of the keeper that serves the page is named', async () => {
+  cluster.kill('keeper-0');
+  await headline(/not known whether.*what keeper-0 said at .* UTC.*Open the dashboard on keeper-1 or keeper-2/);
+  await shows('.node.down', 'keeper-0');
+  await shows('#sends', 'does not answer');
+  assert.equal(await page.locator('.node.up').count(), 0);
+  assert.doesNotMatch(await page.innerText('body'), /Failed to fetch/);
+
+  cluster.restart('keeper-0', '--https-certificate', credentials());
+  cluster.nodes[0].http = cluster.nodes[0].http.replace('http:', 'https:');
+  const probe = await browser.newPage();
+  await until(() => probe.goto(`${cluster.nodes[0].http}/healthz`).then((answer) => answer?.ok(), () => false));
+  await probe.close();
+});
+
+scenario("the page works over TLS with the keeper's own certificate", async () => {
+  assert.match(page.url(), /^https:/);
+  await lookUp('account/a/b', 'order/17');
+  await shows('#found', 'committed as version 1');
+  for (const worker of [0, 1, 2, 4, 5, 6]) cluster.kill(`worker-${worker}`);
+  await headline(/Payments are not going through.*needs 2 worker machines/);
+});

@@ -1,0 +1,105 @@
+// The parts of the HTTP API's answers that the dashboard reads. docs/openapi.yaml has them all.
+
+type Counts = Record<string, number>;
+type Content = string | Node;
+
+interface Member {
+  name: string;
+  role: 'keeper' | 'worker';
+  state: string;
+  machine: string;
+  counters?: Counts;
+}
+
+interface Cluster {
+  served_by: string;
+  copies: number;
+  nodes: Member[];
+  latency: { bounds_us: number[]; buckets: number[] };
+  hot: { entity: string; per_s: number }[];
+  last_error: { at: string; handler: string; message: string } | null;
+  effects: Record<string, { in_flight: number; waiting: Counts }>;
+  shards: { shard: number; leader: string | null; replicas: string[]; open: number }[];
+  recovering: { keeper: string; shard: number; waits_for: string }[];
+  warnings: string[];
+}
+
+interface Effect {
+  key: string;
+  entity: string;
+  idempotency_key: string | null;
+  state: string;
+  service: string;
+  issued: string;
+  detail: string;
+  request?: string;
+  settlement: { performed: boolean; by: string; note: string; at: string } | null;
+}
+
+interface ParkedSend {
+  from: string | null;
+  to: string | null;
+  handler: string | null;
+  state: string;
+  reason: string;
+  since: string;
+}
+
+interface Difference {
+  place: string;
+  values: { worker: string; value: string }[];
+}
+
+interface Divergence {
+  id: string;
+  at: string;
+  entity: string;
+  handler: string;
+  cause: string;
+  blamed: string | null;
+  call: Difference | null;
+  field: Difference | null;
+  finding: string;
+  advice: string;
+}
+
+interface Divergences {
+  divergences: Divergence[];
+  unreachable: string[];
+}
+
+interface Machine {
+  name: string;
+  workers: string[];
+  since: string | null;
+  note: string | null;
+  strikes: { at: string; worker: string; handler: string }[];
+}
+
+/** The first items of a list, which are all of them unless `hasMore`. */
+interface Listed<Item> {
+  items: Item[];
+  hasMore: boolean;
+}
+
+/** What happened between two polls. */
+interface Sample {
+  at: number;
+  ms: number;
+  counts: Counts;
+  open: number;
+  p50?: number;
+  p99?: number;
+}
+
+/** Something that an operator should know. `title` says what it means for payments. */
+interface Finding {
+  level: 'stopped' | 'impaired' | 'risk' | 'well' | 'idle';
+  title?: string;
+  text: string;
+}
+
+interface JSON {
+  rawJSON(text: string): unknown;
+  parse(text: string, reviver: (key: string, value: unknown, context?: { source?: string }) => unknown): unknown;
+}
