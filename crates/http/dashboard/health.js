@@ -7,15 +7,17 @@ const DIRECTORY = 65535;
 const RECENT_MS = 10_000;
 /** A smaller share of errors is listed, but does not change the headline. */
 const NOTABLE_ERRORS = 0.01;
+/** Fewer errors than this may be the retries of one parked send in an idle cluster. */
+const OUTAGE_ERRORS = 10;
 const LEVELS = ['stopped', 'impaired', 'well', 'idle', 'risk'];
 const STOPPED = 'Payments are not going through.';
 
-/** Why effects wait. Those with advice will not move until someone acts, or the service recovers.
- * @type {Record<string, {why: string, advice?: (service: string) => string}>} */
+/** Why effects wait, the worst first. Reasons without advice are normal, and make no finding.
+ * @type {Record<string, {why: string, isStuck?: boolean, advice?: (service: string) => string}>} */
 export const WAIT_REASONS = {
-  paused: { why: 'it is paused', advice: (service) => `Run \`twinrun service resume ${service}\` when it is safe to.` },
-  no_worker: { why: 'no worker can reach it', advice: () => "Start a worker that has this service, and check the workers' network." },
-  circuit_open: { why: 'it keeps failing', advice: () => 'Check the service. Sending resumes when it answers again.' },
+  paused: { why: 'it is paused', isStuck: true, advice: (service) => `Run \`twinrun service resume ${service}\` when it is safe to.` },
+  no_worker: { why: 'no worker can reach it', isStuck: true, advice: () => "Start a worker that has this service, and check the workers' network." },
+  circuit_open: { why: 'it keeps failing', isStuck: true, advice: () => 'Check the service. Sending resumes when it answers again.' },
   backoff: { why: 'the last attempt failed', advice: () => 'Check the service. The next attempt is made by itself.' },
   service_busy: { why: 'it has asked for fewer requests', advice: () => 'Check the load on the service.' },
   ramp_up: { why: 'a backlog is being released gradually' },
@@ -93,10 +95,11 @@ function errors({ last_error: last }, traffic) {
   if (!(share >= NOTABLE_ERRORS)) return [];
   const [[name, { status, kind, advice }]] = Object.entries(ERRORS).sort(([a], [b]) => counts[b] - counts[a]);
   const example = last && ['unavailable', 'failed', 'refused'].includes(name) ? ` The latest error was in ${last.handler}: “${last.message}”.` : '';
-  const text = `${whole(counts[name])} of ${whole(endingsIn(counts))} got ${status} ${period} (${kind.toLowerCase()}).${example} ${advice}`;
+  const text = `${whole(counts[name])} of ${whole(endingsIn(counts))} invocations failed ${period} (${status}: ${kind.toLowerCase()}).${example} ${advice}`;
   // Bad input may be one caller's mistake, and says nothing of anyone else's payments.
   if (name === 'refused') return [{ level: 'impaired', title: 'Requests are being refused.', text }];
-  return [share === 1 ? { level: 'stopped', title: STOPPED, text } : { level: 'impaired', title: 'Some payments are failing.', text }];
+  const isOutage = share === 1 && errorsIn(counts) >= OUTAGE_ERRORS;
+  return [isOutage ? { level: 'stopped', title: STOPPED, text } : { level: 'impaired', title: 'Some payments are failing.', text }];
 }
 
 /** @param {Cluster} cluster @returns {Finding[]} */
@@ -104,9 +107,9 @@ function stuckEffects({ effects }) {
   return Object.entries(effects).flatMap(([service, { waiting }]) => {
     const reason = Object.keys(WAIT_REASONS).find((it) => waiting[it] > 0 && WAIT_REASONS[it].advice);
     if (!reason) return [];
-    const { why, advice } = WAIT_REASONS[reason];
+    const { why, advice, isStuck } = WAIT_REASONS[reason];
     const text = `${plural(sum(Object.values(waiting)), 'effect')} cannot go to ${service}, because ${why}. ${advice?.(service)}`;
-    return [{ level: 'stopped', title: `Payments through ${service} are stuck.`, text }];
+    return [{ level: isStuck ? 'stopped' : 'impaired', title: `Payments through ${service} are ${isStuck ? 'stuck' : 'delayed'}.`, text }];
   });
 }
 
@@ -114,7 +117,7 @@ function stuckEffects({ effects }) {
 function stall(traffic) {
   const samples = traffic.within(RECENT_MS / 2);
   if (samples.length < 3 || samples.some((sample) => sample.open === 0 || endingsIn(sample.counts) > 0)) return [];
-  const text = `The cluster has ${plural(samples[samples.length - 1].open, 'open invocation')}, and none has finished for 5 seconds. Look for slow machines, and for an outside service that does not answer.`;
+  const text = `The cluster has ${plural(samples[samples.length - 1].open, 'open invocation')}, and none has finished for several seconds. Look for slow machines, and for an outside service that does not answer.`;
   return [{ level: 'stopped', title: STOPPED, text }];
 }
 

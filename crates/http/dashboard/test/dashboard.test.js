@@ -128,7 +128,7 @@ scenario('a dead service explains the 503s and the stuck payouts', async () => {
   await headline(/through bank are stuck.*Check the service/);
   await page.reload();
   await cluster.underLoad('payer', 'authorize', AUTHORIZATION, async () => {
-    await headline(/Payments are not going through.*got 503.*account\.authorize.*risk/);
+    await headline(/Payments are not going through.*503.*account\.authorize.*risk/);
     await shows('#errors tr', /Put off by the handler503[1-9]/);
     await picture('a dead service');
   });
@@ -186,7 +186,7 @@ scenario('a quarantine links to evidence that marks only the faulty worker', asy
   await page.reload();
   await cluster.underLoad('bob', 'deposit', DEPOSIT, async () => {
     await shows('#errors tr', /The copies disagreed500[1-9]/);
-    await headline(/Payments are not going through.*got (500|429)/);
+    await headline(/Payments are not going through.*\((500|429)/);
     await shows('#divergences summary', 'account/bob');
   });
   await picture('every request is rejected');
@@ -205,7 +205,6 @@ scenario('a parked send is listed', async () => {
   await cluster.invoke('payer', 'transfer', { to: 'bob', amount: 1 });
   await shows('#sends td', 'account/bob');
   await shows('#findings', /have not arrived.*1 send/);
-  await page.waitForTimeout(15000); await picture('parked'); // TEMP
   await cluster.call('faults', undefined, { method: 'DELETE' });
   await shows('#sends', 'None.');
 });
