@@ -36,6 +36,7 @@ fn ids_outgrow_the_cache_and_every_answer_stays_right() {
 
     // The files lost no precision.
     let storage = open_with_cache(dir.path(), u64::MAX);
-    assert_rows(&mut *storage.lane(|| {}).open(SHARD).store, &rows);
+    let mut store = storage.lane(|| {}).open(SHARD).store;
+    assert_rows(&mut *store, &rows);
     assert!(used_bytes(&storage) > 3 * CACHE_BYTES, "{}", used_bytes(&storage));
 }
