@@ -31,9 +31,9 @@ impl Progress {
 
     /// Returns the follower's hint if this log cannot continue from it.
     pub fn record(&mut self, log: &Log, from: ReplicaId, ack: Ack) -> Option<LogId> {
-        let is_new = self.replica.replace(from) != Some(from);
+        let is_new = self.replica != Some(from);
         if is_new {
-            self.durable = 0;
+            *self = Self { replica: Some(from), ..Self::new(self.sent) };
         }
         match ack {
             Ack::Accepted { received, durable, is_staging } if received <= log.last().index => {

@@ -1,0 +1,233 @@
+//! A group of real [`Consensus`] instances, and the steps that the checker may take with them.
+//!
+//! A step delivers a request and its answer together. That loses no behaviour: a leader or
+//! candidate that gets an answer late, or never, can only do less than one that has it at once, and
+//! the checker is always free to have it do nothing yet.
+
+use std::collections::BTreeSet;
+
+use twinrun_proto::disk::{Ballot, LogEntry, LogId, LogWrite};
+use twinrun_proto::{Incarnation, NodeId, Seal, ShardId};
+use twinrun_replication::consensus::{Change, Consensus, Output};
+use twinrun_replication::membership::DiskId;
+use twinrun_replication::message::{Body, Message};
+use twinrun_replication::{Checkpoint, Log, entry};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Disk {
+    ballot: Ballot,
+    pub entries: Vec<LogEntry>,
+}
+
+impl Disk {
+    /// As it was when it had only so many entries.
+    pub fn rolled_back(&self, count: usize) -> Self {
+        let entries = self.entries[..count].to_vec();
+        let term = entries.last().map_or(0, |entry| entry.term);
+        Self { ballot: Ballot { term, ..self.ballot }, entries }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Process {
+    pub consensus: Consensus,
+    pub disk: Disk,
+}
+
+impl Process {
+    pub fn node(&self) -> NodeId {
+        self.consensus.me().node
+    }
+
+    pub fn sync(&mut self) {
+        let Self { consensus, disk } = self;
+        consensus.log_mut().submit(|writes| {
+            for write in writes {
+                match write {
+                    LogWrite::Ballot(ballot) => disk.ballot = ballot,
+                    LogWrite::Append(entries) => {
+                        disk.entries.truncate(entries[0].index as usize - 1);
+                        disk.entries.extend(entries);
+                    }
+                    LogWrite::Clear => disk.entries.clear(),
+                    LogWrite::Compact(_) => unreachable!("nothing here compacts"),
+                }
+            }
+            1
+        });
+        consensus.note_synced(1);
+    }
+
+    fn take_messages(&mut self) -> Vec<(NodeId, Message)> {
+        let sent = |output| if let Output::Send(to, it) = output { Some((to, it)) } else { None };
+        self.consensus.take_outputs().into_iter().filter_map(sent).collect()
+    }
+
+    /// Names each entry up to `index` that is on its disk.
+    fn prefix(&self, index: u64) -> Vec<Seal> {
+        self.disk.entries[..index as usize].iter().map(|it| Seal::of_bytes(&it.data)).collect()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Group {
+    /// One for each node, and then any second process under a node's name.
+    pub processes: Vec<Process>,
+    nodes: u32,
+    /// How many processes have started. It numbers incarnations and new disks.
+    starts: u64,
+    /// Each entry outside `proven` on which a verdict could have been given, and by whom.
+    verdicts: BTreeSet<(Seal, NodeId)>,
+    /// The longest log whose last entry has had the verdicts of two nodes, and that entry's ID.
+    proven: (Vec<Seal>, LogId),
+    pub has_contradiction: bool,
+}
+
+impl Group {
+    /// The first three nodes, with the first as their leader, and any others as empty learners.
+    pub fn founded(nodes: u32) -> Self {
+        let (processes, starts, verdicts, proven, has_contradiction) = Default::default();
+        let mut group = Self { processes, nodes: 3, starts, verdicts, proven, has_contradiction };
+        (0..3).for_each(|node| group.start(node as usize, NodeId(node), Disk::default()));
+        assert!(group.elect(0, &[1, 2]));
+        group.settle(&[1, 2]);
+        let all = group.processes.iter().map(|it| it.consensus.me()).collect();
+        assert!(group.change(0, &Change::Promote(all)));
+        group.settle(&[1, 2]);
+        group.nodes = nodes;
+        (3..nodes).for_each(|node| group.start(node as usize, NodeId(node), Disk::default()));
+        for process in &mut group.processes {
+            process.consensus.set_holders((0..nodes).map(NodeId).collect());
+        }
+        group
+    }
+
+    /// Brings these followers level with the first process.
+    pub fn settle(&mut self, followers: &[usize]) {
+        self.processes[0].sync();
+        followers.iter().for_each(|follower| while self.replicate(0, *follower) {});
+        self.count_verdicts();
+    }
+
+    /// Starts a process in place of the one at `slot`, or beside all the others.
+    pub fn start(&mut self, slot: usize, node: NodeId, disk: Disk) {
+        self.starts += 1;
+        let held = (disk.ballot, 1..disk.entries.len() as u64 + 1);
+        let read = |range: std::ops::Range<u64>, _| {
+            Ok(disk.entries[range.start as usize - 1..range.end as usize - 1].to_vec())
+        };
+        let log = Log::open(ShardId(0), held, Checkpoint::default(), usize::MAX, &read);
+        let (incarnation, new_disk) = (Incarnation(self.starts), DiskId(100 + self.starts));
+        let mut process =
+            Process { consensus: Consensus::new(node, incarnation, new_disk, log), disk };
+        process.consensus.set_holders((0..self.nodes).map(NodeId).collect());
+        process.sync();
+        self.processes.splice(slot..self.processes.len().min(slot + 1), [process]);
+    }
+
+    /// Campaigns among these voters, and again if their answers show a higher term. Returns whether
+    /// it won, and needed them all. Lost elections and spare votes only raise terms, and so allow
+    /// nothing new.
+    pub fn elect(&mut self, candidate: usize, voters: &[usize]) -> bool {
+        for _ in 0..3 {
+            let process = &mut self.processes[candidate];
+            let (term, last) = (process.consensus.term(), process.consensus.log().last());
+            let go = Message { term, body: Body::TimeoutNow(last), entries: Vec::new() };
+            process.consensus.handle(process.node(), go);
+            process.sync();
+            let requests = process.take_messages();
+            for voter in voters {
+                self.exchange(candidate, *voter, &requests);
+                if self.processes[candidate].consensus.is_leader() {
+                    let has_voted = |it: &usize| self.processes[*it].consensus.term() > term;
+                    return voters.iter().all(has_voted);
+                }
+            }
+        }
+        false
+    }
+
+    /// Sends a follower one entry that it lacks. Returns whether that changed anything.
+    pub fn replicate(&mut self, leader: usize, follower: usize) -> bool {
+        let outcome = |group: &Self| {
+            let [leader, follower] = [leader, follower].map(|it| &group.processes[it].consensus);
+            (leader.holding(), leader.term(), follower.term(), follower.acknowledgement())
+        };
+        let before = outcome(self);
+        let node = self.processes[follower].node();
+        for _ in 0..4 {
+            let Process { consensus, disk } = &mut self.processes[leader];
+            let read = |range: std::ops::Range<u64>, _| {
+                Ok(vec![disk.entries[range.start as usize - 1].clone()])
+            };
+            let round = consensus.progress(node).map(|it| it.round);
+            consensus.replicate(node, 1, &read).expect("nothing is damaged");
+            let appends = self.processes[leader].take_messages();
+            self.exchange(leader, follower, &appends);
+            if self.processes[leader].consensus.progress(node).map(|it| it.round) == round {
+                break;
+            }
+        }
+        before != outcome(self)
+    }
+
+    pub fn change(&mut self, leader: usize, change: &Change) -> bool {
+        self.processes[leader].consensus.reconfigure(change)
+    }
+
+    /// Takes every verdict that could be given now for given, and checks what two of them prove.
+    pub fn count_verdicts(&mut self) {
+        for process in &self.processes {
+            let ids = process.disk.entries.iter().map(entry::id);
+            for id in ids.filter(|id| process.consensus.may_vouch(*id).is_some()) {
+                let (log, (proven, _)) = (process.prefix(id.index), &self.proven);
+                let (name, node) = (log[log.len() - 1], process.node());
+                if proven.starts_with(&log) {
+                    continue;
+                }
+                if self.verdicts.iter().any(|(other, by)| *other == name && *by != node) {
+                    self.has_contradiction |= !log.starts_with(proven);
+                    self.verdicts.retain(|(other, _)| !log.contains(other));
+                    self.proven = (log, id);
+                } else {
+                    self.verdicts.insert((name, node));
+                }
+            }
+        }
+    }
+
+    /// Whether every leader of a later term than the last proven entry's holds that entry.
+    pub fn leaders_hold_what_is_proven(&self) -> bool {
+        let (_, id) = self.proven;
+        let all = self.processes.iter().map(|process| &process.consensus);
+        all.filter(|it| it.is_leader() && it.term() > id.term && !it.misjudges_logs)
+            .all(|leader| leader.log().holds(id))
+    }
+
+    pub fn has_two_leaders_in_a_term(&self) -> bool {
+        let leaders = self.processes.iter().map(|it| &it.consensus).filter(|it| it.is_leader());
+        leaders.clone().map(Consensus::term).collect::<BTreeSet<_>>().len() < leaders.count()
+    }
+
+    pub fn proven_term(&self) -> u64 {
+        self.proven.1.term
+    }
+
+    /// Hands `to` those of the messages that are for its node, and `from` the answers.
+    fn exchange(&mut self, from: usize, to: usize, messages: &[(NodeId, Message)]) {
+        let (sender, receiver) = (self.processes[from].node(), &mut self.processes[to]);
+        let node = receiver.node();
+        let mut is_following = false;
+        for (_, message) in messages.iter().filter(|(to, _)| *to == node) {
+            is_following |= receiver.consensus.handle(sender, message.clone());
+        }
+        receiver.sync();
+        let mut answers = receiver.take_messages();
+        answers.extend(receiver.consensus.acknowledgement().filter(|_| is_following));
+        let asker = &mut self.processes[from];
+        for (_, answer) in answers.into_iter().filter(|(to, _)| *to == sender) {
+            asker.consensus.handle(node, answer);
+        }
+        asker.take_messages();
+    }
+}

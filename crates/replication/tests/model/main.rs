@@ -1,0 +1,314 @@
+//! Checks the rules for elections, restarts and changes of membership, on the real consensus code.
+//!
+//! Any process may restart at any time. One node is faulty: it may also come back with an old or
+//! empty disk, run twice at once, or misjudge logs. `cargo test` searches every order of a few such
+//! events. `cargo test --release -p twinrun-replication --test model -- --ignored` goes deeper.
+
+mod group;
+
+use rand::SeedableRng;
+use rand::seq::IndexedRandom;
+use rand_chacha::ChaCha8Rng;
+use stateright::{Checker, HasDiscoveries, Model, Property};
+use twinrun_replication::consensus::Change;
+use twinrun_replication::membership::Role;
+
+use self::group::{Disk, Group};
+
+const PROGRESS: &str = "a later term commits";
+
+/// How many more of each event a run may have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Budget {
+    elections: u8,
+    changes: u8,
+    restarts: u8,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Start {
+    ThreeVoters,
+    /// The third has been logged out, and is still running.
+    TwoVoters,
+    /// A fourth node has caught up as a learner.
+    Moving,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Rules {
+    start: Start,
+    budget: Budget,
+    /// Whether the faulty node misjudges logs, in place of its other faults.
+    misjudges: bool,
+    /// Whether a leader may send entries that are not yet on its own disk.
+    has_slow_leaders: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct State {
+    group: Group,
+    faulty: usize,
+    budget: Budget,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+enum Step {
+    Elect {
+        candidate: usize,
+        voters: Vec<usize>,
+    },
+    Replicate {
+        leader: usize,
+        follower: usize,
+    },
+    Change {
+        leader: usize,
+        change: Change,
+    },
+    Sync(usize),
+    /// `kept` is how many entries the disk has, or `None` for a new disk.
+    Start {
+        like: usize,
+        is_twin: bool,
+        kept: Option<usize>,
+    },
+}
+
+impl Model for Rules {
+    type State = State;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<State> {
+        let mut group = Group::founded(if matches!(self.start, Start::Moving) { 4 } else { 3 });
+        match self.start {
+            Start::ThreeVoters => {}
+            Start::TwoVoters => {
+                let voter = group.processes[2].consensus.me();
+                for change in [Change::Demote { voter, successor: None }, Change::Nominate(None)] {
+                    assert!(group.change(0, &change));
+                    group.settle(&[1]);
+                }
+            }
+            Start::Moving => group.settle(&[3]),
+        }
+        let with_faulty = |faulty: usize| {
+            let mut group = group.clone();
+            group.processes[faulty].consensus.misjudges_logs = self.misjudges;
+            State { group, faulty, budget: self.budget }
+        };
+        // With three voters, the two followers are alike.
+        let kinds =
+            if matches!(self.start, Start::ThreeVoters) { 2 } else { group.processes.len() };
+        (0..kinds).map(with_faulty).collect()
+    }
+
+    fn actions(&self, State { group, faulty, budget }: &State, steps: &mut Vec<Step>) {
+        let processes = &group.processes;
+        let has_twin =
+            processes.iter().filter(|it| it.node() == processes[*faulty].node()).count() > 1;
+        for (at, process) in processes.iter().enumerate() {
+            let others: Vec<_> =
+                (0..processes.len()).filter(|it| processes[*it].node() != process.node()).collect();
+            if budget.elections > 0 {
+                steps.extend(subsets(&others).map(|voters| Step::Elect { candidate: at, voters }));
+            }
+            if process.consensus.is_leader() {
+                steps.extend(
+                    others.iter().map(|&follower| Step::Replicate { leader: at, follower }),
+                );
+                steps.extend(self.has_slow_leaders.then_some(Step::Sync(at)));
+                if budget.changes > 0 {
+                    let changes = changes(group, at).into_iter();
+                    steps.extend(changes.map(|change| Step::Change { leader: at, change }));
+                }
+            }
+            let whole = process.disk.entries.len();
+            if budget.restarts > 0 && process.node() == processes[*faulty].node() && !self.misjudges
+            {
+                for kept in (1..=whole).map(Some).chain([None]) {
+                    steps.push(Step::Start { like: at, is_twin: false, kept });
+                    steps.extend((!has_twin).then_some(Step::Start {
+                        like: at,
+                        is_twin: true,
+                        kept,
+                    }));
+                }
+            } else if budget.restarts > 0 {
+                steps.push(Step::Start { like: at, is_twin: false, kept: Some(whole) });
+            }
+        }
+    }
+
+    fn next_state(&self, state: &State, step: Step) -> Option<State> {
+        let mut next = state.clone();
+        let State { group, budget, .. } = &mut next;
+        match step {
+            Step::Elect { candidate, voters } => {
+                group.elect(candidate, &voters).then(|| budget.elections -= 1)?;
+            }
+            Step::Replicate { leader, follower } => {
+                group.replicate(leader, follower).then_some(())?
+            }
+            Step::Change { leader, change } => {
+                group.change(leader, &change).then(|| budget.changes -= 1)?;
+            }
+            Step::Sync(leader) => group.processes[leader].sync(),
+            Step::Start { like, is_twin, kept } => {
+                let process = &group.processes[like];
+                let disk = match kept {
+                    Some(count) if count == process.disk.entries.len() => process.disk.clone(),
+                    Some(count) => process.disk.rolled_back(count),
+                    None => Disk::default(),
+                };
+                let (node, misjudges) = (process.node(), process.consensus.misjudges_logs);
+                let slot = if is_twin { group.processes.len() } else { like };
+                group.start(slot, node, disk);
+                group.processes[slot].consensus.misjudges_logs = misjudges;
+                budget.restarts -= 1;
+            }
+        }
+        if !self.has_slow_leaders {
+            group.processes.iter_mut().for_each(|process| process.sync());
+        }
+        group.count_verdicts();
+        (next != *state).then_some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always("no two proofs contradict", |_, it: &State| {
+                !it.group.has_contradiction
+            }),
+            Property::always("later leaders hold what is proven", |_, it: &State| {
+                it.group.leaders_hold_what_is_proven()
+            }),
+            Property::always("a term has one leader", |_, it: &State| {
+                !it.group.has_two_leaders_in_a_term()
+            }),
+            // Without this, a model in which nothing could happen would pass.
+            Property::sometimes(PROGRESS, |_, it: &State| it.group.proven_term() > 1),
+        ]
+    }
+}
+
+fn subsets<T: Copy>(all: &[T]) -> impl Iterator<Item = Vec<T>> {
+    let pick = move |bits: u32| {
+        (0..all.len()).filter(|at| bits >> at & 1 == 1).map(|at| all[at]).collect()
+    };
+    (1..1 << all.len()).map(pick)
+}
+
+/// Every change that a leader could ask for. The consensus must refuse those that are unsafe.
+fn changes(group: &Group, leader: usize) -> Vec<Change> {
+    let membership =
+        group.processes[leader].consensus.log().membership().expect("no store is lost");
+    let running = group.processes.iter().map(|process| process.consensus.me());
+    let nominees: Vec<_> = running.map(Some).chain([None]).collect();
+    let standbys: Vec<_> = membership.with_role(Role::Standby).collect();
+    let mut changes = vec![Change::Undo];
+    changes.extend(subsets(&standbys).map(Change::Promote));
+    for &successor in &nominees {
+        changes.push(Change::Nominate(successor));
+        let demotes = |voter: &_| Some(*voter) != successor;
+        changes.extend(
+            membership.voters().filter(demotes).map(|voter| Change::Demote { voter, successor }),
+        );
+    }
+    changes
+}
+
+fn rules(start: Start, [elections, changes, restarts]: [u8; 3]) -> Rules {
+    let budget = Budget { elections, changes, restarts };
+    Rules { start, budget, misjudges: false, has_slow_leaders: false }
+}
+
+fn threads() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from).min(4)
+}
+
+fn search(rules: Rules) {
+    let checker = rules.checker().threads(threads()).finish_when(HasDiscoveries::AnyFailures);
+    let checker = checker.spawn_dfs().join();
+    println!("{rules:?}: {} states", checker.unique_state_count());
+    if let Some((name, path)) = checker.discoveries().into_iter().find(|(it, _)| *it != PROGRESS) {
+        panic!("{}", describe(rules, name, &path.last_state().clone(), &path.into_actions()));
+    }
+    checker.assert_any_discovery(PROGRESS);
+}
+
+/// Long random runs, which reach what the budgets of a full search cannot.
+fn wander(start: Start, misjudges: bool, runs: u64) {
+    let rules = Rules { misjudges, has_slow_leaders: true, ..rules(start, [6, 14, 4]) };
+    let invariants = &rules.properties()[..3];
+    for (seed, mut state) in (0..runs).zip(rules.init_states().into_iter().cycle()) {
+        let (dice, mut taken) = (&mut ChaCha8Rng::seed_from_u64(seed), Vec::new());
+        for _ in 0..400 {
+            let mut steps = Vec::new();
+            rules.actions(&state, &mut steps);
+            // Faults and elections are many to choose from, and would all be spent at the start.
+            let weight = |step: &Step| match step {
+                Step::Start { .. } => 1,
+                Step::Elect { .. } => 4,
+                Step::Change { .. } => 12,
+                Step::Replicate { .. } | Step::Sync(_) => 60,
+            };
+            let Ok(step) = steps.choose_weighted(dice, weight) else { break };
+            let Some(next) = rules.next_state(&state, step.clone()) else { continue };
+            state = next;
+            taken.push(step.clone());
+            for Property { name, condition, .. } in invariants {
+                assert!(condition(&rules, &state), "{}", describe(rules, name, &state, &taken));
+            }
+        }
+    }
+}
+
+fn describe(rules: Rules, broken: &str, state: &State, steps: &[Step]) -> String {
+    let steps: String = steps.iter().map(|step| format!("\n  {step:?}")).collect();
+    format!("broken: {broken}\n{rules:?}, where process {} is faulty:{steps}", state.faulty)
+}
+
+#[test]
+fn three_voters() {
+    search(rules(Start::ThreeVoters, [1, 2, 1]));
+}
+
+#[test]
+fn two_elections() {
+    search(rules(Start::ThreeVoters, [2, 1, 1]));
+}
+
+#[test]
+fn two_voters_and_one_that_returns() {
+    search(rules(Start::TwoVoters, [1, 2, 1]));
+}
+
+#[test]
+fn a_move() {
+    search(rules(Start::Moving, [1, 1, 1]));
+}
+
+#[test]
+fn a_node_that_misjudges_logs() {
+    search(Rules { misjudges: true, ..rules(Start::ThreeVoters, [2, 1, 0]) });
+}
+
+#[test]
+fn long_runs() {
+    for start in [Start::ThreeVoters, Start::TwoVoters, Start::Moving] {
+        [false, true].into_iter().for_each(|misjudges| wander(start, misjudges, 300));
+    }
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn deeper() {
+    search(rules(Start::ThreeVoters, [2, 2, 2]));
+    search(Rules { has_slow_leaders: true, ..rules(Start::ThreeVoters, [2, 2, 1]) });
+    search(rules(Start::TwoVoters, [2, 3, 2]));
+    search(rules(Start::Moving, [2, 2, 1]));
+    search(Rules { misjudges: true, ..rules(Start::ThreeVoters, [3, 2, 1]) });
+    for start in [Start::ThreeVoters, Start::TwoVoters, Start::Moving] {
+        [false, true].into_iter().for_each(|misjudges| wander(start, misjudges, 100_000));
+    }
+}
