@@ -26,6 +26,8 @@ pub enum Input {
     /// Nothing has come from this keeper for much longer than its keepalives allow. It is said once
     /// for each silence, and the link stays open.
     Silent(NodeId),
+    /// This whole process has just stood still for so long.
+    Stalled(std::time::Duration),
     Survey(Survey),
 }
 

@@ -130,8 +130,6 @@ pub enum Rider {
     Leader {
         /// It has proven an entry of its own term, and takes requests.
         is_serving: bool,
-        /// It has no work, and sends heartbeats rarely.
-        is_quiet: bool,
         /// It has waited long for the verdicts after this index.
         repeat_after: Option<u64>,
     },

@@ -8,15 +8,20 @@ const fn ms(count: u64) -> Duration {
 
 /// A leader with work sends a heartbeat to a follower that it has sent nothing for this long.
 pub const BUSY_BEAT: Duration = ms(25);
-/// Six heartbeats. A follower that hears nothing for this long campaigns.
-pub const BUSY_TIMEOUT: Duration = ms(150);
+/// A follower that has not answered for six heartbeats is not counted on.
+pub const BUSY_PATIENCE: Duration = ms(150);
 /// A leader with no work for this long turns quiet, so that an idle cluster costs next to nothing.
 pub const QUIET_AFTER: Duration = ms(2000);
 pub const QUIET_BEAT: Duration = ms(200);
-pub const QUIET_TIMEOUT: Duration = ms(600);
 /// A follower whose disk keeps it from acknowledging still answers this often, to show that it lives.
 pub const ACK_EVERY: Duration = ms(20);
 
+/// A follower that hears nothing from its leader for this long campaigns. It is long, so that a
+/// leader that is only busy keeps its place. A dead or paused process is noticed much sooner, by
+/// the links, whose keepalives do not wait for any shard's work.
+pub const LEADER_TIMEOUT: Duration = ms(1000);
+/// How long the winner of an election has to say so.
+pub const ELECTION_TIMEOUT: Duration = ms(150);
 /// Between one follower's campaign and the next one's, so that they seldom split the vote.
 pub const STAGGER: Duration = ms(20);
 /// Lets the other follower notice the same broken link, or it would refuse the pre-vote.
@@ -25,7 +30,7 @@ pub const AFTER_LEADER_LOST: Duration = ms(2);
 pub const CAMPAIGN_AGAIN: std::ops::Range<Duration> = ms(60)..ms(180);
 /// How much later an unfit replica campaigns. It still does, as it may have the only complete log.
 pub const UNFIT_DELAY: Duration = ms(300);
-/// The same for one that was just caught. Even unfit peers of a quiet leader go before it.
+/// The same for one that was just caught. Even unfit peers go before it.
 pub const CAUGHT_DELAY: Duration = ms(1200);
 /// One change of leader is forgotten for each such span without another.
 pub const CALM: Duration = ms(5000);

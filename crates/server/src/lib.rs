@@ -16,6 +16,7 @@ mod lane;
 mod network;
 mod permission;
 mod process;
+mod stalls;
 mod threads;
 
 pub use args::Args;

@@ -29,6 +29,8 @@ pub struct Cluster {
     pub(crate) keepers: Vec<Keeper>,
     pub(crate) workers: Vec<Worker>,
     pub(crate) clients: Vec<Client>,
+    /// A second process under some keeper's name. Its host comes after all of those.
+    pub(crate) twin: Option<Keeper>,
     pub(crate) outside: Outside,
     pub(crate) record: Record,
     /// Whoever was last handed anything.
@@ -104,6 +106,7 @@ impl Cluster {
             keepers,
             workers,
             clients,
+            twin: None,
             outside,
             record,
             last_host: Host(0),
@@ -218,7 +221,11 @@ impl Cluster {
         self.show(to, &mail);
         self.last_host = to.host;
         let (world, index) = (&mut self.world, to.host.index());
-        if let Some(keeper) = self.keepers.get_mut(index) {
+        if let Mail::Packet(packet) = &mail {
+            world.note_speaker(packet.from.port.host, to.host);
+        }
+        let twin = self.twin.as_mut().filter(|twin| twin.host == to.host);
+        if let Some(keeper) = self.keepers.get_mut(index).or(twin) {
             keeper.handle(world, &self.plan, to, mail);
         } else if let Some(worker) = self.workers.get_mut(index - self.plan.keepers) {
             worker.handle(world, &mut self.outside, mail);

@@ -15,9 +15,9 @@ use twinrun_proto::{BuildId, Moment};
 use crate::plan::pick;
 use crate::{Cluster, Damage, Host, Image, Services, Trouble, Weather, marks};
 
-const KEEPER_CORRUPTIONS: [FaultKind; 6] = {
+const KEEPER_CORRUPTIONS: [FaultKind; 7] = {
     use FaultKind::*;
-    [FlipState, StaleState, ForgetId, FlipEntry, FalseMatch, FlipReply]
+    [FlipState, StaleState, ForgetId, FlipEntry, FalseMatch, FlipReply, MisjudgeLog]
 };
 
 const WORKER_CORRUPTIONS: [FaultKind; 7] = {
@@ -166,6 +166,8 @@ impl Nemesis<'_> {
             }
             // A shard has no replica to spare while one of its seats is being filled.
             Trouble::OldDisk | Trouble::EmptyDisk | Trouble::DamagedDisk if self.is_moving() => {}
+            Trouble::Clone | Trouble::OldMachine if self.is_moving() => {}
+            Trouble::Clone | Trouble::OldMachine => self.run_twice(keeper, trouble),
             Trouble::Blackout => {
                 for keeper in self.cluster.keepers() {
                     self.cluster.cut_power(keeper);
@@ -292,6 +294,38 @@ impl Nemesis<'_> {
         self.later(move |it| it.skew_clocks(&hosts, 0));
     }
 
+    /// The other keepers are then cut off in turn, so that each may side with another process.
+    fn run_twice(&mut self, keeper: Host, trouble: Trouble) {
+        let keeper = self.lasting_suspect(keeper);
+        let disk = self.cluster.image(keeper);
+        if trouble == Trouble::OldMachine {
+            self.cluster.swap_disk(keeper, Image::default());
+            self.cluster.restart(keeper);
+            let span = self.span();
+            self.pass(span);
+        }
+        let mut diverted = self.cluster.keepers();
+        diverted.extend(self.cluster.clients.iter().map(|client| client.host));
+        diverted.retain(|host| *host != keeper && self.cluster.world.happens(0.5));
+        let fickleness = self.pick(&[0.0, 0.0, 0.05, 1.0]);
+        self.cluster.start_twin(keeper, disk, &diverted, fickleness);
+        for _ in 0..self.pick(&[0, 2, 4]) {
+            let (others, span) = (self.cluster.keepers(), self.span() + SECOND / 5);
+            let [one, other] = [(); 2].map(|()| self.pick(&others));
+            match self.pick(&[true, false]) {
+                true => self.cluster.pause(one),
+                false => [[one, other], [other, one]]
+                    .iter()
+                    .for_each(|[a, b]| self.cluster.block(&[*a], &[*b])),
+            }
+            self.cluster.load(8, Duration::ZERO, span);
+            self.pass(span);
+            self.cluster.resume(one);
+            self.cluster.heal();
+        }
+        self.later(Cluster::stop_twin);
+    }
+
     fn crash(&mut self, host: Host) {
         self.pick(&[Cluster::kill, Cluster::cut_power])(self.cluster, host);
         self.later(move |it| it.restart(host));
@@ -370,6 +404,18 @@ impl Nemesis<'_> {
     fn corrupt_keeper(&mut self, keeper: Host) {
         let (keeper, fault) =
             (self.lasting_suspect(keeper), self.corruption(&KEEPER_CORRUPTIONS, false));
+        // A misjudged log does harm only in an election, and only if that log is behind.
+        if fault.kind == FaultKind::MisjudgeLog {
+            let (other, span) = (self.pick(&self.cluster.keepers()), self.span());
+            let laggard = self.pick(&[keeper, other]);
+            self.cluster.isolate(&[laggard]);
+            self.cluster.load(5, Duration::ZERO, span);
+            self.pass(span);
+            self.cluster.heal();
+            self.inject(keeper, Fault::always(fault.kind));
+            let leader = self.pick(&self.cluster.keepers());
+            return self.pause(leader);
+        }
         // A comparison can pass wrongly only if there is a mismatch to miss.
         if fault.kind == FaultKind::FalseMatch {
             let kind = self.pick(&WORKER_CORRUPTIONS[..4]);

@@ -72,6 +72,7 @@ pub(crate) struct Network {
     pub weather: Weather,
     /// A machine that flips a bit in this share of the messages that pass through its memory.
     pub scribbler: Option<(Host, f64)>,
+    pub diversion: Option<crate::twins::Diversion>,
     pub tampering: Option<Tampering>,
     pub hosts: HashMap<NodeId, Host, FixedState>,
     /// From the first host, nothing reaches the second.
@@ -115,6 +116,9 @@ fn dialler(link: u64) -> End {
 impl World {
     /// Sends on a link that `from` dials.
     pub fn send(&mut self, from: Port, to: Port, message: Message) {
+        // A worker answers the very process that called it.
+        let is_answer = matches!(message, Message::FromWorker(_));
+        let to = if is_answer { to } else { self.divert(from.host, to.host).port(to.lane) };
         match self.process(to.host).status {
             Status::Running | Status::Paused => self.transmit(from, self.end(to), message),
             Status::PoweredOff => {}

@@ -45,6 +45,10 @@ troubles! {
     FailedSyncs,
     OldDisk,
     EmptyDisk,
+    /// A second process runs under a keeper's name, on a copy of its disk.
+    Clone,
+    /// A keeper is replaced by one with an empty disk, and then its old machine boots as well.
+    OldMachine,
     DamagedDisk,
     KeeperCorruption,
     WorkerCorruption,

@@ -24,6 +24,8 @@ impl Cluster {
         if self.world.process(host).status == Status::Running {
             info!(host = %self.name(host), "fault: pause");
             self.world.process_mut(host).status = Status::Paused;
+            self.world.process_mut(host).paused_at = self.world.now;
+            self.expect_silence(&[host], &self.keepers());
         }
     }
 
@@ -34,6 +36,7 @@ impl Cluster {
             for (port, mail) in std::mem::take(&mut self.world.process_mut(host).backlog) {
                 self.deliver(port, mail);
             }
+            self.note_stall(host);
         }
     }
 
@@ -49,6 +52,7 @@ impl Cluster {
     pub fn cut_power(&mut self, host: Host) {
         if self.stop(host, Status::PoweredOff) {
             info!(host = %self.name(host), "fault: power cut");
+            self.expect_silence(&[host], &self.keepers());
         }
     }
 
@@ -108,6 +112,7 @@ impl Cluster {
     /// Drops what the first hosts send to the second.
     pub fn block(&mut self, from: &[Host], to: &[Host]) {
         info!(?from, ?to, "fault: partition");
+        self.expect_silence(from, to);
         let pairs = from.iter().flat_map(|from| to.iter().map(move |to| (*from, *to)));
         self.world.network.blocked.extend(pairs.filter(|(from, to)| from != to));
     }
@@ -193,6 +198,7 @@ impl Cluster {
 
     /// Ends every fault, and starts every node.
     pub fn calm_down(&mut self) {
+        self.stop_twin();
         self.heal();
         self.world.network.weather = Weather::default();
         self.world.network.scribbler = None;
@@ -257,6 +263,13 @@ impl Cluster {
         let ask = Box::new(AdminAsk::Shard(shard, ShardAsk::CatchUp));
         let question = Question::Admin(Destination::Leader(shard), ask);
         self.ask(Patience::insisting(wait), [question])[0].is_ok()
+    }
+
+    /// What `twinrun recover --accept-data-loss` asks of one replica.
+    pub fn force_replica(&mut self, keeper: Host, shard: ShardId) {
+        let ask = Box::new(AdminAsk::Lane(LaneAsk::ForceRecovery(shard)));
+        let keeper = Destination::Keeper(self.world.process(keeper).id);
+        self.ask(PATIENT, [Question::Admin(keeper, ask)]);
     }
 
     /// How many accounts of effects the workers have not been told are committed.

@@ -45,6 +45,7 @@ pub(crate) struct Process {
     /// Counts the times that all its links broke.
     pub links: u16,
     pub started: Moment,
+    pub paused_at: Moment,
     pub skew_us: i64,
     /// How far its monotonic clock has jumped ahead.
     pub leap: Duration,
@@ -119,9 +120,20 @@ impl World {
         let (host, id) = (Host(self.processes.len() as u16), NodeId::of(&name));
         self.network.hosts.insert(id, host);
         let (status, wakes) = (Status::Killed, vec![Moment::NEVER; threads.into()]);
-        let (life, links, started, skew_us, leap, backlog) = Default::default();
-        let process =
-            Process { name, id, status, life, links, started, skew_us, leap, backlog, wakes };
+        let (life, links, started, paused_at, skew_us, leap, backlog) = Default::default();
+        let process = Process {
+            name,
+            id,
+            status,
+            life,
+            links,
+            started,
+            paused_at,
+            skew_us,
+            leap,
+            backlog,
+            wakes,
+        };
         self.processes.push(process);
         host
     }

@@ -86,7 +86,11 @@ impl Lane {
             Input::ClientGone(client) => self.out.forget_client(client),
             Input::Keeper(from, PeerMessage(message)) => self.handle_peer(from, message),
             Input::Worker(worker, message) => self.handle_worker(worker, message),
-            Input::LinkLost(node) | Input::Silent(node) => self.handle_link_lost(node, false),
+            Input::LinkLost(node) => self.handle_link_lost(node, false),
+            Input::Silent(node) => {
+                self.replicas.values_mut().for_each(|it| it.handle_silence(now.moment, node));
+            }
+            Input::Stalled(span) => self.local.fitness.note_stall(now.moment, span),
             Input::Refused(node) => self.handle_link_lost(node, true),
             Input::Survey(Survey(gathering)) => self.survey(*gathering),
         }

@@ -1,5 +1,6 @@
 //! Whether this lane should lead. An unfit one hands over, and campaigns late.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use twinrun_proto::Moment;
@@ -15,6 +16,8 @@ const JUST_CAUGHT: Duration = Duration::from_secs(1);
 const LONGEST_DISTRUST: Duration = Duration::from_secs(600);
 /// A disk is only as slow as its quickest sync in this long, so that one hiccup moves no leader.
 const SYNC_MEMORY: Duration = Duration::from_millis(400);
+/// Stalls count against a process for this long, once there have been two.
+const STALL_MEMORY: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct Fitness {
@@ -29,6 +32,8 @@ pub struct Fitness {
     window_ends: Moment,
     /// How long a write has waited, if one still does.
     longest_wait: Duration,
+    /// When each recent stall of the process ended, and how long it was.
+    stalls: VecDeque<(Moment, Duration)>,
     pub is_draining: bool,
 }
 
@@ -49,7 +54,12 @@ impl Fitness {
             false => twinrun_replication::Fitness::Unfit,
         };
         let ms = |span: Duration| span.as_millis().try_into().unwrap_or(u16::MAX);
-        Health { fitness, is_copying, sync_ms: ms(self.sync_time()), stall_ms: 0 }
+        Health {
+            fitness,
+            is_copying,
+            sync_ms: ms(self.sync_time()),
+            stall_ms: ms(self.stalled(now)),
+        }
     }
 
     /// One fault often shows in several places at once, and those count as one offence.
@@ -91,6 +101,21 @@ impl Fitness {
         }
         if let Some(since) = oldest_unsynced {
             self.longest_wait = self.longest_wait.max(now - since);
+        }
+    }
+
+    pub fn note_stall(&mut self, now: Moment, span: Duration) {
+        while self.stalls.pop_front_if(|(ended, _)| now - *ended > STALL_MEMORY).is_some() {}
+        self.stalls.push_back((now, span));
+    }
+
+    /// One stall says nothing of the next, and moves no leader.
+    fn stalled(&self, now: Moment) -> Duration {
+        let recent = self.stalls.iter().filter(|(ended, _)| now - *ended <= STALL_MEMORY);
+        if recent.clone().count() < 2 {
+            Duration::ZERO
+        } else {
+            recent.map(|(_, span)| *span).sum()
         }
     }
 

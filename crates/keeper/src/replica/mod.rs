@@ -157,6 +157,10 @@ impl Replica {
         self.replicator.handle_link_lost(now, node);
     }
 
+    pub fn handle_silence(&mut self, now: Moment, node: NodeId) {
+        self.replicator.handle_silence(now, node);
+    }
+
     /// The shard's leader and its rows, if that is this replica. If the leader finds the rows damaged,
     /// [`Replica::rebuild`] must follow.
     pub fn leader(&mut self) -> Option<(&mut Leader, &mut Tables)> {

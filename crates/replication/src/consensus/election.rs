@@ -46,19 +46,19 @@ impl Campaign {
         self.votes.iter().map(|(voter, _)| *voter).chain([me]).collect()
     }
 
-    /// `holders` are the nodes that the directory has placed the shard on.
+    /// `founders` stand in for the electors of a group that has none yet.
     pub fn victory(
         &self,
         me: ReplicaId,
         membership: &Membership,
-        holders: &[NodeId],
+        founders: &[NodeId],
     ) -> Option<Victory> {
         let supporters = self.supporters(me);
         if !self.candidacy.is_forced {
-            return victory(membership, holders, &supporters);
+            return victory(membership, founders, &supporters);
         }
         let is_heard = |node| supporters.iter().any(|it| it.node == node);
-        let mut nodes = holders.iter().copied().chain(membership.electors().map(|it| it.node));
+        let mut nodes = founders.iter().copied().chain(membership.electors().map(|it| it.node));
         let has_all = nodes.all(|node| is_heard(node) || self.excused.contains(&node));
         (has_all && supporters.len() >= QUORUM).then_some(Victory::Unanimous)
     }
@@ -66,7 +66,7 @@ impl Campaign {
 
 fn victory(
     membership: &Membership,
-    holders: &[NodeId],
+    founders: &[NodeId],
     supporters: &[ReplicaId],
 ) -> Option<Victory> {
     if membership.voters().filter(|voter| supporters.contains(voter)).count() >= QUORUM {
@@ -76,7 +76,7 @@ fn victory(
         supporters.iter().find(|it| it.node == node && !membership.is_fenced(it.disk)).copied()
     };
     if !membership.is_founded() {
-        let has_all = holders.len() >= QUORUM && holders.iter().all(|it| of_node(*it).is_some());
+        let has_all = founders.len() >= QUORUM && founders.iter().all(|it| of_node(*it).is_some());
         return has_all.then_some(Victory::Unanimous);
     }
     let mut replaced_disks = 0;
@@ -110,7 +110,7 @@ mod tests {
 
     #[test]
     fn a_majority_of_processes_or_every_node_elects() {
-        let holders: Vec<_> = replicas("a1 b1 c1").iter().map(|it| it.node).collect();
+        let founders: Vec<_> = replicas("a1 b1 c1").iter().map(|it| it.node).collect();
         for (members, supporters, expected) in [
             ("a1 b1 c1", "a1 c1", Some(Majority)),
             ("a1 b1 c1", "a1 c2", None),
@@ -127,7 +127,7 @@ mod tests {
             ("", "a1 b1", None),
             ("", "a1 b1 c1", Some(Unanimous)),
         ] {
-            let found = victory(&membership(members), &holders, &replicas(supporters));
+            let found = victory(&membership(members), &founders, &replicas(supporters));
             assert_eq!(found, expected, "{supporters} under {members}");
         }
     }

@@ -12,6 +12,7 @@ use std::collections::BTreeMap;
 
 use twinrun_proto::disk::{Ballot, LogEntry, LogId};
 use twinrun_proto::proof::{Agreement, Place};
+use twinrun_proto::view::{Placement, REPLICAS};
 use twinrun_proto::{Incarnation, NodeId};
 
 pub use self::change::Change;
@@ -58,6 +59,8 @@ pub struct Consensus {
     log: Log,
     /// The nodes that the directory has placed the shard on.
     holders: Vec<NodeId>,
+    /// Those of them that must all vote in the group's first election.
+    founders: Vec<NodeId>,
     /// In the present term. Only the term is stored, so a restart counts its vote as spent.
     voted_for: Option<ReplicaId>,
     /// A vote that waits until its term is on disk.
@@ -79,6 +82,7 @@ impl Consensus {
             me,
             log,
             holders: Vec::new(),
+            founders: Vec::new(),
             voted_for: Some(me),
             unsent_vote: None,
             follower: Follower::default(),
@@ -143,8 +147,12 @@ impl Consensus {
         peers
     }
 
-    pub fn set_holders(&mut self, holders: Vec<NodeId>) {
-        self.holders = holders;
+    pub fn set_placement(&mut self, placement: &Placement) {
+        self.holders = placement.holders().collect();
+        // A keeper may die before its group is founded. With one replaced, the two that stay would
+        // know of any earlier founding. With more, they might not.
+        let founders = if placement.leaving.len() > 1 { self.holders.len() } else { REPLICAS };
+        self.founders = self.holders[..founders].to_vec();
         self.track_peers(self.log.last().index);
     }
 
@@ -424,7 +432,7 @@ impl Consensus {
         let (Some(campaign), Some(membership)) = (&self.campaign, self.log.membership()) else {
             return;
         };
-        let Some(victory) = campaign.victory(self.me, membership, &self.holders) else { return };
+        let Some(victory) = campaign.victory(self.me, membership, &self.founders) else { return };
         let Candidacy { is_pre_vote, is_forced, .. } = campaign.candidacy;
         if is_pre_vote {
             return self.stand(false, is_forced.then(|| campaign.excused.clone()));

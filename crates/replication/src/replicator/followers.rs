@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use twinrun_proto::{Moment, NodeId};
 
+use super::Host;
 use crate::Log;
 use crate::consensus::Progress;
 use crate::membership::ReplicaId;
@@ -79,7 +80,7 @@ impl FollowerWatch {
 
     pub fn note_ack(&mut self, now: Moment, durable: u64, applied: u64, health: Health) {
         (self.heard, self.rival_since) = (now, None);
-        if [health, self.health].iter().any(|it| it.fitness != Fitness::Fit || it.is_stalling()) {
+        if [health, self.health].iter().any(|it| it.fitness != Fitness::Fit) {
             self.fit_since = now;
         }
         (self.applied, self.health) = (applied, health);
@@ -102,7 +103,7 @@ impl FollowerWatch {
         &mut self,
         (node, progress): (NodeId, &Progress),
         log: &Log,
-        (now, resumed_at): (Moment, Moment),
+        &Host { now, resumed_at, health: own }: &Host,
         patience: Duration,
     ) -> Sighting {
         let (last, silence) = (log.last().index, now - self.heard.max(resumed_at));
@@ -116,7 +117,7 @@ impl FollowerWatch {
             && done >= log.base().index.max(1)
             && log.bytes_between(done, log.committed().index) <= LAG_BYTES
             && self.awaited.is_none_or(|(_, since)| now - since < LEVEL_WITHIN);
-        if !is_responsive {
+        if !is_responsive || self.health.is_outpaced_by(own) {
             self.fit_since = now;
         }
         Sighting {

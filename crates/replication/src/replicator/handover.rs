@@ -8,11 +8,11 @@ use twinrun_proto::view::Placement;
 use super::followers::Sighting;
 use crate::Membership;
 use crate::message::{Fitness, Health};
-use crate::timing::{BUSY_TIMEOUT, CHANGE_PATIENCE, PREFERRED_WELL_FOR, SHORTEST_TENURE};
+use crate::timing::{BUSY_PATIENCE, CHANGE_PATIENCE, PREFERRED_WELL_FOR, SHORTEST_TENURE};
 
 /// A disk is slow if a sync takes this long, and a process stalls if it has stood still this long.
 const SLOW_SYNC_MS: u16 = 10;
-const STALL_MS: u16 = 40;
+const STALL_MS: u16 = 30;
 /// Either counts against a leader only if it is so many times worse there than elsewhere.
 const FACTOR: u16 = 4;
 
@@ -26,7 +26,7 @@ impl Health {
         u128::from(self.sync_ms) > CHANGE_PATIENCE.as_millis() / 3 && self.is_outpaced_by(other)
     }
 
-    fn is_outpaced_by(self, other: Self) -> bool {
+    pub(super) fn is_outpaced_by(self, other: Self) -> bool {
         self.sync_ms > SLOW_SYNC_MS.max(other.sync_ms.saturating_mul(FACTOR))
             || self.is_stalling() && self.stall_ms > other.stall_ms.saturating_mul(FACTOR)
     }
@@ -36,7 +36,7 @@ pub struct Incumbent<'a> {
     pub node: NodeId,
     pub health: Health,
     pub tenure: Duration,
-    /// See `ElectionTimer::stretch`.
+    /// See `Unrest`.
     pub stretch: u32,
     /// A group's first leader won only by starting first.
     pub is_first: bool,
@@ -75,7 +75,7 @@ impl Incumbent<'_> {
                 tenure > SHORTEST_TENURE * self.stretch && !it.health.is_outpaced_by(health)
             })
         } else {
-            let probation = if self.is_first { BUSY_TIMEOUT } else { PREFERRED_WELL_FOR };
+            let probation = if self.is_first { BUSY_PATIENCE } else { PREFERRED_WELL_FOR };
             let preferred = fit.find(|it| it.node == placement.preferred_node());
             preferred.filter(|it| {
                 let is_quick =

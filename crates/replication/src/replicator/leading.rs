@@ -18,7 +18,7 @@ use crate::entry;
 use crate::log::Reader;
 use crate::membership::ReplicaId;
 use crate::message::{Body, Fitness, Rider};
-use crate::timing::{BUSY_BEAT, BUSY_TIMEOUT, HANDOVER_TIMEOUT, QUIET_AFTER, QUIET_BEAT};
+use crate::timing::{BUSY_BEAT, BUSY_PATIENCE, HANDOVER_TIMEOUT, QUIET_AFTER, QUIET_BEAT};
 
 /// Why a leader cannot go on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,9 +86,9 @@ impl Leading {
         self.next_beat = self.next_beat.min(now.next_multiple_of(BUSY_BEAT));
     }
 
-    pub fn rider(&self, now: Moment) -> Rider {
+    pub fn rider(&self) -> Rider {
         let is_serving = self.tally.has_proven() && !self.is_handing_over();
-        Rider::Leader { is_serving, is_quiet: self.is_quiet(now), repeat_after: self.repeat_after }
+        Rider::Leader { is_serving, repeat_after: self.repeat_after }
     }
 
     pub fn next_wake(&self) -> Moment {
@@ -269,13 +269,13 @@ impl Leading {
             health: host.health,
             fit_for: Duration::ZERO,
         }];
-        let patience = if self.is_quiet(now) { QUIET_BEAT * 2 } else { BUSY_TIMEOUT };
+        let patience = if self.is_quiet(now) { QUIET_BEAT * 2 } else { BUSY_PATIENCE };
         let peers = consensus.peers();
         self.followers.retain(|node, _| peers.contains(node));
         for node in peers {
             if let Some(progress) = consensus.progress(node) {
-                let (watch, times) = (self.watch(now, node), (now, host.resumed_at));
-                sightings.push(watch.sight((node, progress), consensus.log(), times, patience));
+                let watch = self.watch(now, node);
+                sightings.push(watch.sight((node, progress), consensus.log(), host, patience));
             }
         }
         sightings

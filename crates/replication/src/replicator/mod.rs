@@ -110,10 +110,14 @@ impl Replicator {
         let results = Results::new(history, log.committed().index);
         let mut consensus =
             Consensus::new(node, Incarnation(rng.random()), DiskId(rng.random()), log);
-        consensus.set_holders(placement.holders().collect());
+        consensus.set_placement(&placement);
         // A leader that is already there makes itself heard within one heartbeat.
         let mut timer = ElectionTimer::default();
-        timer.restart(if placement.preferred_node() == node { now } else { now + BUSY_TIMEOUT });
+        timer.restart(if placement.preferred_node() == node {
+            now
+        } else {
+            now + ELECTION_TIMEOUT
+        });
         Self {
             term: consensus.term(),
             consensus,
@@ -196,7 +200,7 @@ impl Replicator {
     }
 
     pub fn set_placement(&mut self, placement: Placement) {
-        self.consensus.set_holders(placement.holders().collect());
+        self.consensus.set_placement(&placement);
         self.placement = placement;
     }
 
@@ -228,8 +232,8 @@ impl Replicator {
         let is_from_leader = self.consensus.handle(from, message);
         self.follow_consensus(host);
         match (rider, &mut self.leading, sender) {
-            (Rider::Leader { is_serving, is_quiet, repeat_after }, ..) if is_from_leader => {
-                self.timer.note_leader(now, is_quiet);
+            (Rider::Leader { is_serving, repeat_after }, ..) if is_from_leader => {
+                self.timer.note_leader(now);
                 (self.led_at, self.is_forced) = (Some(now), false);
                 self.results.repeat_after(repeat_after.unwrap_or(u64::MAX));
                 let ack_at = if is_heartbeat { now } else { now + ACK_EVERY };
@@ -245,10 +249,17 @@ impl Replicator {
         }
     }
 
-    /// The link to this node has broken or fallen silent.
+    /// The link to this node has broken.
     pub fn handle_link_lost(&mut self, now: Moment, node: NodeId) {
         if self.consensus.leader() == Some(node) {
             self.timer.note_leader_lost(now);
+        }
+    }
+
+    /// Not even keepalives come from this node.
+    pub fn handle_silence(&mut self, now: Moment, node: NodeId) {
+        if self.consensus.leader() == Some(node) {
+            self.timer.note_leader_silent(now);
         }
     }
 
@@ -461,7 +472,7 @@ impl Replicator {
         if leading.tally.has_proven() {
             self.served_at = Some(now);
         }
-        let stretch = self.timer.stretch(now);
+        let stretch = self.timer.changes.stretch(now);
         let mut review = leading.review(host, &mut self.consensus, &self.placement, stretch);
         if leading.is_beat_due(now)
             && let Some((next, _)) = self.results.of_term(self.term).next()
@@ -511,7 +522,7 @@ impl Replicator {
         let ahead = rivals.filter(|rival| order(*rival) < order(me)).count() as u32;
         let turn = STAGGER * (ahead + if self.is_voter() { 0 } else { 2 });
         let delay = match health.fitness {
-            Fitness::Fit if !health.is_copying && !health.is_stalling() => Duration::ZERO,
+            Fitness::Fit if !health.is_copying => STAGGER * 2 * health.is_stalling().into(),
             Fitness::Fit | Fitness::Unfit => UNFIT_DELAY,
             Fitness::Caught => CAUGHT_DELAY,
         };
@@ -560,7 +571,7 @@ impl Replicator {
             match output {
                 Output::Send(to, message) => {
                     let rider = match (&message.body, &self.leading) {
-                        (Body::Append { .. }, Some(leading)) => leading.rider(now),
+                        (Body::Append { .. }, Some(leading)) => leading.rider(),
                         (Body::Ack(..), _) => {
                             let (applied, health) = (self.results.applied, host.health);
                             Rider::Follower { verdicts: Vec::new(), applied, health }

@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 
 use twinrun_proto::disk::{Ballot, LogEntry, LogId, LogWrite};
+use twinrun_proto::view::Placement;
 use twinrun_proto::{Incarnation, NodeId, Seal, ShardId};
 use twinrun_replication::consensus::{Change, Consensus, Output};
 use twinrun_replication::membership::DiskId;
@@ -97,7 +98,7 @@ impl Group {
         group.nodes = nodes;
         (3..nodes).for_each(|node| group.start(node as usize, NodeId(node), Disk::default()));
         for process in &mut group.processes {
-            process.consensus.set_holders((0..nodes).map(NodeId).collect());
+            process.consensus.set_placement(&placement(nodes));
         }
         group
     }
@@ -120,7 +121,7 @@ impl Group {
         let (incarnation, new_disk) = (Incarnation(self.starts), DiskId(100 + self.starts));
         let mut process =
             Process { consensus: Consensus::new(node, incarnation, new_disk, log), disk };
-        process.consensus.set_holders((0..self.nodes).map(NodeId).collect());
+        process.consensus.set_placement(&placement(self.nodes));
         process.sync();
         self.processes.splice(slot..self.processes.len().min(slot + 1), [process]);
     }
@@ -230,4 +231,8 @@ impl Group {
         }
         asker.take_messages();
     }
+}
+
+fn placement(nodes: u32) -> Placement {
+    Placement { leaving: (3..nodes).map(NodeId).collect(), ..Placement::new([0, 1, 2].map(NodeId)) }
 }

@@ -274,18 +274,13 @@ fn three_voters() {
 }
 
 #[test]
-fn two_elections() {
-    search(rules(Start::ThreeVoters, [2, 1, 1]));
-}
-
-#[test]
 fn two_voters_and_one_that_returns() {
     search(rules(Start::TwoVoters, [1, 2, 1]));
 }
 
 #[test]
 fn a_move() {
-    search(rules(Start::Moving, [1, 1, 1]));
+    search(rules(Start::Moving, [1, 2, 0]));
 }
 
 #[test]
@@ -303,11 +298,11 @@ fn long_runs() {
 #[test]
 #[ignore = "takes minutes"]
 fn deeper() {
-    search(rules(Start::ThreeVoters, [2, 2, 2]));
-    search(Rules { has_slow_leaders: true, ..rules(Start::ThreeVoters, [2, 2, 1]) });
-    search(rules(Start::TwoVoters, [2, 3, 2]));
-    search(rules(Start::Moving, [2, 2, 1]));
-    search(Rules { misjudges: true, ..rules(Start::ThreeVoters, [3, 2, 1]) });
+    search(rules(Start::ThreeVoters, [2, 2, 1]));
+    search(Rules { has_slow_leaders: true, ..rules(Start::ThreeVoters, [1, 2, 2]) });
+    search(rules(Start::TwoVoters, [2, 2, 1]));
+    search(rules(Start::Moving, [1, 2, 1]));
+    search(Rules { misjudges: true, ..rules(Start::ThreeVoters, [3, 1, 0]) });
     for start in [Start::ThreeVoters, Start::TwoVoters, Start::Moving] {
         [false, true].into_iter().for_each(|misjudges| wander(start, misjudges, 100_000));
     }

@@ -60,6 +60,8 @@ impl Network {
         let count = twinrun_net::knob("READERS", std::time::Duration::from_micros(count as u64))
             .as_micros();
         let readers = (0..count).map(|nth| threads::spawn_runtime(format!("link-reader-{nth}")));
+        let lanes = inboxes.clone();
+        crate::stalls::watch(move |span| lanes.tell_all(&Input::Stalled(span)))?;
         Ok(Arc::new(Self {
             node: node.clone(),
             inboxes,

@@ -138,6 +138,14 @@ impl Keeper {
                 self.drive.lock().sync(port.lane, ticket);
                 own
             }
+            Mail::Chore(Chore::Listen(speaker)) => {
+                inputs.extend(world.listen(speaker, self.host));
+                all
+            }
+            Mail::Chore(Chore::Stalled(span)) => {
+                inputs.push(Input::Stalled(span));
+                all
+            }
             Mail::Chore(Chore::Saved) => {
                 self.is_saving = false;
                 self.drive.lock().save();

@@ -15,6 +15,9 @@ pub(crate) use worker::Worker;
 
 /// What a process has set in motion, and hears of later.
 pub(crate) enum Chore {
+    /// A keeper checks whether this one has stayed silent.
+    Listen(crate::Host),
+    Stalled(std::time::Duration),
     /// A keeper's log is durable up to this ticket.
     Synced(u64),
     /// A keeper's oldest checkpoint is durable.

@@ -3,6 +3,8 @@
 mod clocks;
 mod effects;
 mod failed_syncs;
+mod failover;
+mod membership;
 mod moves;
 mod sends;
 mod splits;

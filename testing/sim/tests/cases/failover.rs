@@ -1,0 +1,117 @@
+//! How soon a shard leaves a keeper that has failed or is unwell, and that it leaves no other.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use twinrun_check::Operation;
+use twinrun_sim::{Cluster, Failure, Host};
+
+use crate::{SECOND, count, deposit, leader, script, slow_disk};
+
+type Fail = fn(&mut Cluster, Host);
+
+const MS: Duration = Duration::from_millis(1);
+
+fn time_a_deposit(cluster: &mut Cluster) -> Duration {
+    let before = cluster.tally().elapsed;
+    assert!(deposit(cluster, 1).is_some());
+    cluster.tally().elapsed - before
+}
+
+#[test]
+fn a_shard_serves_again_soon_after_its_leader_fails_in_any_way() -> Result<(), Failure> {
+    let isolate = |cluster: &mut Cluster, leader| cluster.isolate(&[leader]);
+    let faults: [(Fail, _); 4] =
+        [(Cluster::kill, 60), (Cluster::pause, 150), (Cluster::cut_power, 150), (isolate, 150)];
+    // After three idle seconds, a leader sends few heartbeats.
+    let cases = faults.into_iter().flat_map(|fault| [0, 3].map(|idle| (fault, idle)));
+    cases.into_iter().try_for_each(|((fail, limit), idle)| {
+        script(|cluster, leader, _| {
+            cluster.run_for(idle * SECOND);
+            fail(cluster, leader);
+            let took = time_a_deposit(cluster);
+            assert!(took < limit * MS, "{took:?}");
+        })
+    })
+}
+
+#[test]
+fn a_leader_that_is_only_busy_keeps_its_place() -> Result<(), Failure> {
+    script(|cluster, leader, _| {
+        let elections = count(cluster, "a leader takes office");
+        for _ in 0..10 {
+            cluster.keep_busy(leader, 600 * MS);
+            assert!(deposit(cluster, 1).is_some());
+        }
+        assert_eq!(count(cluster, "a leader takes office"), elections);
+    })
+}
+
+#[test]
+fn a_keeper_that_keeps_stalling_leads_nothing() -> Result<(), Failure> {
+    script(|cluster, stalling, _| {
+        for stall in 1..=25 {
+            cluster.pause(stalling);
+            cluster.run_for(30 * MS);
+            cluster.resume(stalling);
+            cluster.run_for(370 * MS);
+            assert!(stall < 4 || leader(cluster) != stalling, "after {stall} stalls");
+        }
+        assert!(cluster.run_until(8 * SECOND, |cluster| leader(cluster) == stalling));
+    })
+}
+
+#[test]
+fn a_keeper_with_a_slow_disk_leads_nothing() -> Result<(), Failure> {
+    [20, 100, 3000].into_iter().try_for_each(|ms| {
+        script(|cluster, slow, _| {
+            cluster.inject(slow, slow_disk(ms));
+            for tenths in 1..=100 {
+                cluster.invoke("ann", Operation::Deposit { amount: 1 });
+                cluster.run_for(100 * MS);
+                assert!(tenths < 20 || leader(cluster) != slow, "{ms} ms, at {tenths}");
+            }
+        })
+    })
+}
+
+#[test]
+fn a_keeper_that_returns_causes_no_election_but_the_hand_back() -> Result<(), Failure> {
+    script(|cluster, _, [absent, _]| {
+        cluster.isolate(&[absent]);
+        cluster.run_for(5 * SECOND);
+        let elections = count(cluster, "a leader takes office");
+        cluster.heal();
+        let slowest = (0..200).map(|_| time_a_deposit(cluster)).max();
+        assert!(slowest < Some(30 * MS), "{slowest:?}");
+        assert!(cluster.is_ready(absent));
+        assert_eq!(count(cluster, "a leader takes office"), elections);
+    })
+}
+
+#[test]
+fn under_steady_load_a_follower_sends_one_message_an_entry_and_gets_no_heartbeat()
+-> Result<(), Failure> {
+    script(|cluster, _, [follower, _]| {
+        let seen = Rc::new(RefCell::new(BTreeMap::<&str, u32>::new()));
+        let counts = seen.clone();
+        assert!(deposit(cluster, 1).is_some());
+        cluster.tamper(move |from, to, message| {
+            let Some(replica) = message.get("Replica").filter(|it| it[0] == 0) else { return };
+            let entries = replica[1]["Log"]["message"]["entries"].as_array().map_or(0, Vec::len);
+            let kind = match (from == follower, to == follower, entries) {
+                (true, ..) => "answers",
+                (_, true, 0) => "heartbeats",
+                (_, true, _) => "appends",
+                _ => return,
+            };
+            *counts.borrow_mut().entry(kind).or_default() += 1;
+        });
+        (0..100).for_each(|_| assert!(deposit(cluster, 1).is_some()));
+        let seen = seen.borrow();
+        assert!(seen["appends"] == 100 && seen["answers"] <= 101, "{seen:?}");
+        assert_eq!(seen.get("heartbeats"), None);
+    })
+}

@@ -1,0 +1,173 @@
+//! Keepers that die for good, come back as someone else, or run twice.
+
+use std::time::Duration;
+
+use twinrun_proto::ShardId;
+use twinrun_proto::fault::{Fault, FaultKind};
+use twinrun_sim::{Cluster, Failure, Host, Image, Plan};
+
+use crate::{SECOND, balance, count, deposit, script};
+
+/// Stops a keeper, and gives it the disk that it is to start on. The image is an old one of its own.
+type Stop = fn(&mut Cluster, Host, Image);
+
+const STOPS: [Stop; 3] = [
+    |cluster, keeper, _| cluster.kill(keeper),
+    |cluster, keeper, old| cluster.swap_disk(keeper, old),
+    |cluster, keeper, _| cluster.swap_disk(keeper, Image::default()),
+];
+
+fn start(keepers: usize) -> Cluster {
+    let mut plan = Plan::calm(0);
+    plan.keepers = keepers;
+    Cluster::start(plan)
+}
+
+#[test]
+fn with_one_keeper_dead_for_good_each_other_can_restart_on_any_disk() -> Result<(), Failure> {
+    [3, 5]
+        .into_iter()
+        .flat_map(|keepers| (0..keepers).map(move |dead| (keepers, dead)))
+        .try_for_each(|(keepers, dead)| {
+            let mut cluster = start(keepers);
+            let (mut living, mut expected) = (cluster.keepers(), 1);
+            assert_eq!(deposit(&mut cluster, 1), Some(expected));
+            let old: Vec<_> =
+                living.iter().map(|keeper| (*keeper, cluster.image(*keeper))).collect();
+            cluster.cut_power(living.remove(dead));
+            cluster.run_for(3 * SECOND);
+            for stop in STOPS {
+                for (keeper, image) in old.iter().filter(|(keeper, _)| living.contains(keeper)) {
+                    stop(&mut cluster, *keeper, image.clone());
+                    cluster.restart(*keeper);
+                    expected += 1;
+                    assert_eq!(deposit(&mut cluster, 1), Some(expected), "{keeper:?} of {keepers}");
+                    assert!(cluster.run_until(2 * SECOND, |cluster| cluster.is_ready(*keeper)));
+                }
+            }
+            cluster.audit()
+        })
+}
+
+#[test]
+fn a_keeper_that_was_logged_out_cannot_stand_in_for_a_survivor() -> Result<(), Failure> {
+    script(|cluster, leader, [forgetful, absent]| {
+        let old_disk = cluster.image(forgetful);
+        cluster.pause(absent);
+        cluster.run_for(3 * SECOND);
+        assert_eq!(deposit(cluster, 10), Some(110));
+
+        // Both of these know only the membership in which they would be a majority.
+        cluster.pause(leader);
+        cluster.swap_disk(forgetful, old_disk);
+        cluster.restart(forgetful);
+        cluster.resume(absent);
+        assert_eq!(balance(cluster), None);
+        cluster.resume(leader);
+        assert_eq!(balance(cluster), Some(110));
+    })
+}
+
+/// Each of the other two keepers is paused in turn, while deposits go on.
+fn pause_in_turn(cluster: &mut Cluster, others: [Host; 2]) {
+    for paused in others.into_iter().cycle().take(6) {
+        cluster.pause(paused);
+        cluster.load(10, Duration::ZERO, SECOND / 2);
+        cluster.run_for(SECOND * 7 / 10);
+        cluster.resume(paused);
+    }
+}
+
+#[test]
+fn a_replaced_machine_boots_again_and_is_fenced() -> Result<(), Failure> {
+    script(|cluster, replaced, others| {
+        let old_disk = cluster.image(replaced);
+        cluster.swap_disk(replaced, Image::default());
+        cluster.restart(replaced);
+        assert!(cluster.run_until(2 * SECOND, |cluster| cluster.is_ready(replaced)));
+        cluster.start_twin(replaced, old_disk, &others[..1], 0.05);
+        pause_in_turn(cluster, others);
+        assert!(count(cluster, "another disk has replaced this one, which counts for nothing") > 0);
+        assert!(!cluster.is_twin_ready());
+    })
+}
+
+#[test]
+fn a_clone_and_its_original_are_each_heard_by_one_peer() -> Result<(), Failure> {
+    (0..3).try_for_each(|which| {
+        script(|cluster, leader, [one, other]| {
+            let mut keepers = [leader, one, other];
+            keepers.rotate_left(which);
+            let [cloned, near, far] = keepers;
+            cluster.start_twin(cloned, cluster.image(cloned), &[far], 0.0);
+            pause_in_turn(cluster, [near, far]);
+            cluster.block(&[near], &[far]);
+            cluster.block(&[far], &[near]);
+            cluster.load(20, Duration::ZERO, 3 * SECOND);
+            cluster.run_for(4 * SECOND);
+        })
+    })
+}
+
+#[test]
+fn a_keeper_that_misjudges_logs_elects_no_stale_leader() -> Result<(), Failure> {
+    [(0, 0), (0, 1), (1, 0), (1, 1)].into_iter().try_for_each(|(stale, faulty)| {
+        script(|cluster, leader, followers| {
+            cluster.block(&[leader], &[followers[stale]]);
+            assert_eq!(deposit(cluster, 10), Some(110));
+            cluster.inject(followers[faulty], Fault::always(FaultKind::MisjudgeLog));
+            // The stale follower has been campaigning, and so asks first.
+            cluster.run_for(SECOND / 5);
+            cluster.cut_power(leader);
+            cluster.run_for(SECOND);
+            cluster.calm_down();
+            assert_eq!(balance(cluster), Some(110));
+        })
+    })
+}
+
+#[test]
+fn two_lost_disks_stop_a_shard_until_an_operator_accepts_the_loss() {
+    let mut cluster = Cluster::start(Plan::calm(0));
+    assert_eq!(deposit(&mut cluster, 100), Some(100));
+    let [first, second, laggard] = cluster.keepers().try_into().unwrap();
+    cluster.isolate(&[laggard]);
+    assert_eq!(deposit(&mut cluster, 10), Some(110));
+    assert_eq!(deposit(&mut cluster, 10), Some(120));
+    let lost = cluster.image(first);
+    [first, second].into_iter().for_each(|keeper| cluster.swap_disk(keeper, Image::default()));
+    cluster.calm_down();
+    assert_eq!(balance(&mut cluster), None);
+
+    for shard in [ShardId(0), ShardId::DIRECTORY] {
+        cluster.force_replica(second, shard);
+    }
+    assert_eq!(deposit(&mut cluster, 1), Some(101));
+
+    // A disk that turns up later holds another history, and must give it up.
+    cluster.swap_disk(first, lost);
+    cluster.restart(first);
+    assert!(cluster.run_until(20 * SECOND, |cluster| cluster.is_ready(first)));
+    cluster.kill(laggard);
+    assert_eq!(deposit(&mut cluster, 1), Some(102));
+}
+
+#[test]
+fn draining_a_dead_keeper_ends_although_another_restarts() -> Result<(), Failure> {
+    (0..5).try_for_each(|dead| {
+        let mut cluster = start(5);
+        assert_eq!(deposit(&mut cluster, 1), Some(1));
+        let keepers = cluster.keepers();
+        cluster.kill(keepers[dead]);
+        cluster.run_for(3 * SECOND);
+        cluster.kill(keepers[(dead + 1) % 5]);
+        cluster.restart(keepers[(dead + 1) % 5]);
+        cluster.evacuate(keepers[dead], true);
+        let id = twinrun_proto::NodeId::of(&format!("keeper-{dead}"));
+        let is_drained = |cluster: &Cluster| {
+            cluster.views().flat_map(|view| view.placement.values()).all(|it| !it.is_held_by(id))
+        };
+        assert!(cluster.run_until(15 * SECOND, is_drained), "keeper-{dead}");
+        cluster.audit()
+    })
+}
