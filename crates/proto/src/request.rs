@@ -143,7 +143,7 @@ impl Record {
 }
 
 /// A [`Record`] that borrows from its encoding.
-#[derive(Clone, Copy, Deserialize)]
+#[derive(Clone, Copy)]
 pub struct RecordRef<'a> {
     pub version: u64,
     pub schema: u32,

@@ -25,8 +25,8 @@ impl Slot {
         Self::of_name(entity.as_str(), roots)
     }
 
-    pub fn of_name(entity: &str, roots: u16) -> Self {
-        let hash = xxh3_64(entity.as_bytes());
+    pub fn of_name(entity: impl AsRef<[u8]>, roots: u16) -> Self {
+        let hash = xxh3_64(entity.as_ref());
         Self { root: ShardId((hash % u64::from(roots)) as u16), offset: (hash >> 48) as u16 }
     }
 }
@@ -121,6 +121,10 @@ impl SlotMap {
 
     pub fn shard_of(&self, entity: &Entity) -> ShardId {
         self.owner(self.slot_of(entity))
+    }
+
+    pub fn shard_of_name(&self, entity: &[u8]) -> ShardId {
+        self.owner(Slot::of_name(entity, self.roots))
     }
 
     pub fn owner(&self, slot: Slot) -> ShardId {

@@ -30,6 +30,7 @@ pub use self::receiving::Receiving;
 pub use self::sending::{Sending, first_position};
 use super::Note;
 use super::apply::Applying;
+use super::in_place::OutgoingRef;
 use super::rows::{Timer, TimerKey};
 use super::turns::Admitted;
 
@@ -66,13 +67,15 @@ impl Applying<'_> {
     pub fn commit_sends(
         &mut self,
         by: &Admitted,
-        sends: Vec<Outgoing>,
+        sends: &[OutgoingRef],
         at: Timestamp,
     ) -> Result<SmallVec<[(ShardId, u64); 1]>, Damaged> {
         let mut undelayed = SmallVec::new();
-        for mut send in sends {
-            let (from, cause) = (by.subject.entity.clone(), by.cause().cloned());
-            if let Some(delay) = send.delay.take() {
+        let (from, cause) = (&by.subject.entity, by.cause());
+        for send in sends {
+            if let Some(delay) = send.delay {
+                let send = Outgoing { delay: None, ..crate::tables::decode(send.encoded)? };
+                let (from, cause) = (from.clone(), cause.cloned());
                 // A split brings timers that another shard's entries have set.
                 let entry = first_position(self.shard, self.shape.shards) + self.index;
                 let key = TimerKey { due: (at + delay).0, set: (entry, self.timers_set) };
@@ -80,8 +83,10 @@ impl Applying<'_> {
                 self.tables.insert(&key, &Timer { key, from, send, cause });
                 self.notes.push(Note::TimerSet(at + delay));
             } else {
-                let is_direct = by.send.is_none();
-                let id = self.post(&PendingSend { is_direct, ..pending(from, send, cause) })?;
+                let (cause, is_direct) = (cause.map(Name::as_str), by.send.is_none());
+                let id = self.post_encoded(self.layout.routes.shard_of_name(send.to), |out| {
+                    send.put_pending(from.as_str(), cause, is_direct, out);
+                })?;
                 undelayed.push((id.stream.to, id.position));
             }
         }

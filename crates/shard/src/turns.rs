@@ -13,8 +13,7 @@ use twinrun_proto::{InvocationId, Name, Seal, codec};
 
 use super::apply::{Applying, Halt, ensure};
 use super::entry::{Candidate, Turn, Witnesses};
-use super::history;
-use super::in_place::{CommitRef, Rest};
+use super::in_place::CommitRef;
 use super::rows::{Hold, Stage, StrikesKey};
 use super::sends::Received;
 use super::tables::State;
@@ -115,36 +114,26 @@ impl Applying<'_> {
         &mut self,
         admitted: &Admitted,
         state: &mut State,
-        CommitRef { record, encoded_record, rest }: CommitRef,
+        commit: CommitRef,
         crew: &Crew,
     ) -> Result<(), Halt> {
-        let Rest { handler, events, result, sends, effects, findings, .. } = rest;
-        let (entity, version, at) = (&admitted.subject.entity, record.version, record.at);
-        ensure(record.is_intact(state.name), "the new record fails its seal")?;
+        let (entity, version) = (&admitted.subject.entity, commit.record.version);
+        ensure(commit.record.is_intact(state.name), "the new record fails its seal")?;
         ensure(version == state.version + 1, "a version out of turn")?;
-        let cause = admitted.cause().map(Name::as_str);
-        let past = history::Commit {
-            entity: entity.as_str(),
-            version,
-            at,
-            handler,
-            cause,
-            events,
-            links: (),
-        };
-        self.history.append(self.tables, past, &mut state.links)?;
-        self.tables.replace_state(entity, state, encoded_record);
+        let names = (entity.as_str(), admitted.cause().map(Name::as_str));
+        self.history.append(self.tables, names, &commit, &mut state.links)?;
+        self.tables.replace_state(entity, state, commit.encoded_record);
 
-        let undelayed = self.commit_sends(admitted, sends, at)?;
-        for effect in effects {
+        let undelayed = self.commit_sends(admitted, &commit.sends, commit.record.at)?;
+        for effect in commit.effects {
             self.issue(admitted, effect, Stage::Open)?;
         }
-        self.apply_findings(admitted, &findings)?;
+        self.apply_findings(admitted, &commit.findings)?;
         // A send that commits leaves no conclusion.
         if admitted.send.is_some() {
             return Ok(self.conclude(admitted, None)?);
         }
-        let result = Bytes::copy_from_slice(result);
+        let result = Bytes::copy_from_slice(commit.result);
         let copies = crew.iter().map(|member| member.node).collect();
         let end = End::Committed { result, version, copies, sends: undelayed };
         Ok(self.conclude(admitted, Some((end, Vec::new())))?)

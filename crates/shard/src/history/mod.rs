@@ -11,13 +11,15 @@ mod reader;
 #[cfg(test)]
 mod tests;
 
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 use twinrun_proto::disk::{Damaged, Table};
-use twinrun_proto::{ShardId, Timestamp, codec};
+use twinrun_proto::request::RecordRef;
+use twinrun_proto::{ShardId, Timestamp};
 
 pub use self::reader::{Position, before, newest, page, walk};
 use crate::Tables;
+use crate::in_place::{CommitRef, Put, put_links};
 use crate::rows::OpenPageKey;
 use crate::tables::Slot;
 
@@ -49,8 +51,8 @@ impl PageId {
 pub type Links = SmallVec<[PageId; 4]>;
 
 /// One commit, as it lies in a page.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Commit<'a, L = Links> {
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct Commit<'a> {
     pub entity: &'a str,
     pub version: u64,
     pub at: Timestamp,
@@ -58,17 +60,16 @@ pub struct Commit<'a, L = Links> {
     /// The idempotency key of the client's invocation that led to it.
     pub cause: Option<&'a str>,
     /// A canonical JSON array, or empty.
-    #[serde(with = "bytes_in_place")]
     pub events: &'a [u8],
     /// As they were before this commit, for as many levels as it is on.
-    pub links: L,
+    pub links: Links,
 }
 
 /// The page that is being filled. It is a row of the book until it is full.
 #[derive(Serialize, Deserialize)]
 pub struct OpenPage {
     id: PageId,
-    #[serde(serialize_with = "bytes_in_place::serialize", deserialize_with = "with_room")]
+    #[serde(serialize_with = "as_bytes", deserialize_with = "with_room")]
     commits: Vec<u8>,
 }
 
@@ -84,16 +85,24 @@ impl Writer {
         Self { shard, open: None }
     }
 
-    /// `links` are those of the entity's state row, and are moved on to this commit.
+    /// Adds a [`Commit`]. `links` are those of the entity's state row, and are moved on to it.
     pub fn append(
         &mut self,
         tables: &mut Tables,
-        commit: Commit<()>,
+        (entity, cause): (&str, Option<&str>),
+        commit: &CommitRef,
         links: &mut Links,
     ) -> Result<(), Damaged> {
         let page = self.open_page(tables)?;
-        let levels = 1 + (commit.version.trailing_zeros() / LEVEL_BITS) as usize;
-        codec::encode_into(&(commit, &links[..levels.min(links.len())]), &mut page.commits);
+        let (out, RecordRef { version, at, .. }) = (&mut page.commits, commit.record);
+        let levels = 1 + (version.trailing_zeros() / LEVEL_BITS) as usize;
+        out.put_bytes(entity.as_bytes());
+        out.put_varint(version);
+        out.extend(at.0.to_le_bytes());
+        out.put_bytes(commit.handler);
+        out.put_optional(cause.map(str::as_bytes));
+        out.put_bytes(commit.events);
+        put_links(&links[..levels.min(links.len())], out);
         for level in 0..levels {
             match links.get_mut(level) {
                 Some(link) => *link = page.id,
@@ -134,19 +143,11 @@ impl Writer {
 
 fn with_room<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<u8>, D::Error> {
     let mut commits = Vec::with_capacity(PAGE_BYTES + PAGE_BYTES / 4);
-    commits.extend_from_slice(bytes_in_place::deserialize(from)?);
+    commits.extend_from_slice(Deserialize::deserialize(from)?);
     Ok(commits)
 }
 
-/// Serde would write a slice a byte at a time.
-mod bytes_in_place {
-    use serde::{Deserialize, Deserializer, Serializer};
-
-    pub fn serialize<S: Serializer>(bytes: &[u8], to: S) -> Result<S::Ok, S::Error> {
-        to.serialize_bytes(bytes)
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<&'de [u8], D::Error> {
-        Deserialize::deserialize(from)
-    }
+/// Serde would write it a byte at a time.
+fn as_bytes<S: Serializer>(commits: &[u8], to: S) -> Result<S::Ok, S::Error> {
+    to.serialize_bytes(commits)
 }

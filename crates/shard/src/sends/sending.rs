@@ -4,7 +4,6 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use twinrun_proto::ShardId;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::limits::BATCH_BYTES;
 use twinrun_proto::positions::Positions;
@@ -12,6 +11,7 @@ use twinrun_proto::proof::Proven;
 use twinrun_proto::stream::{
     Batch, Content, Epoch, PendingSend, Predecessor, Receipt, Report, SendId, StreamId, TrackedSend,
 };
+use twinrun_proto::{ShardId, codec};
 
 use super::SendNote;
 use super::rows::{
@@ -20,6 +20,7 @@ use super::rows::{
 };
 use crate::Said;
 use crate::apply::{Applying, Halt, ensure};
+use crate::in_place::Put;
 use crate::tables::Slot;
 
 /// A batch is closed at either size, so that a burst can be paced.
@@ -76,12 +77,21 @@ impl Applying<'_> {
 
     /// Gives a send the next position in the stream to its receiver.
     pub(crate) fn post(&mut self, send: &PendingSend) -> Result<SendId, Damaged> {
-        let to = self.shard_of(&send.to);
+        self.post_encoded(self.shard_of(&send.to), |out| codec::encode_into(send, out))
+    }
+
+    /// `write` appends a [`PendingSend`].
+    pub(super) fn post_encoded(
+        &mut self,
+        to: ShardId,
+        write: impl FnOnce(&mut Vec<u8>),
+    ) -> Result<SendId, Damaged> {
         let at = self.outbound(to)?;
         let stream = self.stream_to(to);
         let open = &mut self.streams.outbound[at];
         let id = stream.at(open.row.next + open.length);
-        Batch::encode_send(open.length, send, &mut open.content);
+        open.content.put_varint(open.length);
+        write(&mut open.content);
         open.length += 1;
         if open.length == BATCH_SENDS || open.content.len() >= BATCH_CONTENT_BYTES {
             self.close_batch(at);

@@ -6,10 +6,11 @@ use bytes::Bytes;
 use twinrun_proto::disk::{Damaged, Table};
 use twinrun_proto::fault::FaultKind;
 use twinrun_proto::request::{Record, RecordRef};
-use twinrun_proto::{Entity, Seal, codec};
+use twinrun_proto::{Entity, Seal};
 
 use super::{Tables, row_digest};
 use crate::history::Links;
+use crate::in_place::{self, Cursor};
 use crate::overlay::Address;
 
 /// How many earlier rows the `stale_state` fault remembers.
@@ -50,7 +51,9 @@ impl Tables {
             let (name, digest) = (address.hash, row_digest(address.hash, value));
             let Some(value) = value else { return Ok(State { name, ..State::default() }) };
             let (RecordRef { version, seal, .. }, links) = parse(address, value)?;
-            let links = if links.is_empty() { Links::new() } else { super::decode(links)? };
+            let links =
+                if links.is_empty() { Some(Links::new()) } else { in_place::links(Cursor(links)) };
+            let links = links.ok_or_else(|| Damaged("a state row's links are malformed".into()))?;
             Ok(State { version, seal, links, name, digest })
         })?
     }
@@ -65,7 +68,7 @@ impl Tables {
         let key = entity.as_str().as_bytes();
         let write = |row: &mut Vec<u8>| {
             row.extend_from_slice(record);
-            codec::encode_into(&state.links.as_slice(), row);
+            in_place::put_links(&state.links, row);
         };
         let row =
             self.overlay.put(Address { table: Table::State, key, hash: state.name }, Some(write));
@@ -115,8 +118,9 @@ impl Tables {
 /// A row's record, with its seal checked, and its encoded links.
 #[inline]
 fn parse<'a>(address: Address, row: &'a [u8]) -> Result<(RecordRef<'a>, &'a [u8]), Damaged> {
-    let parts = postcard::take_from_bytes::<RecordRef>(row).ok();
-    parts.filter(|(record, _)| record.is_intact(address.hash)).ok_or_else(|| {
+    let mut rest = Cursor(row);
+    let record = in_place::record(&mut rest).filter(|record| record.is_intact(address.hash));
+    record.map(|record| (record, rest.0)).ok_or_else(|| {
         Damaged(format!("the record of {:?} fails its seal", String::from_utf8_lossy(address.key)))
     })
 }
