@@ -22,6 +22,7 @@ impl Seal {
         with_encoded(value, Self::of_bytes)
     }
 
+    #[inline]
     pub fn of_bytes(bytes: &[u8]) -> Self {
         Self(xxh3_64(bytes))
     }

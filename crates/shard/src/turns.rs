@@ -24,7 +24,7 @@ pub struct Admitted {
     pub id: InvocationId,
     pub subject: Subject,
     /// As it was before this turn.
-    pub hold: Option<Hold>,
+    pub hold: Option<Box<Hold>>,
     pub retried: bool,
     pub send: Option<Received>,
 }
@@ -59,7 +59,7 @@ impl Applying<'_> {
         if self.is_called_off(&admitted.subject)? {
             return Ok(self.conclude(admitted, None)?);
         }
-        if let Some(commit) = CommitRef::of(&turn.outcome) {
+        if let Some(commit) = &mut CommitRef::of(&turn.outcome) {
             return self.commit(admitted, state, commit, crew);
         }
         let outcome: Outcome =
@@ -106,7 +106,7 @@ impl Applying<'_> {
         if send.is_none() {
             ensure(self.tables.conclusion(&subject.entity, id)?.is_none(), "the ID is used")?;
         }
-        let hold = self.tables.hold(&subject.entity)?;
+        let hold = self.tables.hold(&subject.entity)?.map(Box::new);
         Ok(Admitted { id, subject, hold, retried, send })
     }
 
@@ -114,18 +114,18 @@ impl Applying<'_> {
         &mut self,
         admitted: &Admitted,
         state: &mut State,
-        commit: CommitRef,
+        commit: &mut CommitRef,
         crew: &Crew,
     ) -> Result<(), Halt> {
         let (entity, version) = (&admitted.subject.entity, commit.record.version);
         ensure(commit.record.is_intact(state.name), "the new record fails its seal")?;
         ensure(version == state.version + 1, "a version out of turn")?;
         let names = (entity.as_str(), admitted.cause().map(Name::as_str));
-        self.history.append(self.tables, names, &commit, &mut state.links)?;
+        self.history.append(self.tables, names, commit, &mut state.links)?;
         self.tables.replace_state(entity, state, commit.encoded_record);
 
         let undelayed = self.commit_sends(admitted, &commit.sends, commit.record.at)?;
-        for effect in commit.effects {
+        for effect in std::mem::take(&mut commit.effects) {
             self.issue(admitted, effect, Stage::Open)?;
         }
         self.apply_findings(admitted, &commit.findings)?;

@@ -163,7 +163,7 @@ impl Case {
 
     fn admit(&mut self, subject: Subject) -> Admitted {
         let hold = self.rig.machine.tables.hold(&subject.entity).unwrap();
-        Admitted { id: subject.id(), subject, hold, retried: false, send: None }
+        Admitted { id: subject.id(), subject, hold: hold.map(Box::new), retried: false, send: None }
     }
 
     /// The outcome handler or the repair handler, whichever is to hear next.

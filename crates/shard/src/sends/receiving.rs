@@ -60,7 +60,7 @@ impl Fresh {
         let at = self.0.iter().rposition(|(id, _)| *id == stream);
         let (_, sends) = match at {
             Some(at) => &mut self.0[at],
-            None => self.0.push_mut((stream, Vec::new())),
+            None => self.0.push_mut((stream, Vec::with_capacity(32))),
         };
         sends.push((position, Some(Rc::new(queued))));
     }
@@ -76,7 +76,7 @@ impl Fresh {
 pub(crate) struct Received {
     queued: Rc<Queued>,
     /// `None` if this entry has taken it.
-    slot: Option<Slot<Queued>>,
+    slot: Option<Box<Slot<Queued>>>,
 }
 
 impl Received {
@@ -370,7 +370,10 @@ impl Applying<'_> {
             return Ok(Some(Received { queued: queued.clone(), slot: None }));
         }
         let mut slot = self.tables.open(&QueuedKey(id))?;
-        Ok(slot.row.take().map(|queued| Received { queued: Rc::new(queued), slot: Some(slot) }))
+        Ok(slot
+            .row
+            .take()
+            .map(|queued| Received { queued: Rc::new(queued), slot: Some(slot.into()) }))
     }
 
     fn taken(&mut self, stream: StreamId) -> Result<u64, Damaged> {

@@ -90,6 +90,10 @@ impl Applying<'_> {
         let stream = self.stream_to(to);
         let open = &mut self.streams.outbound[at];
         let id = stream.at(open.row.next + open.length);
+        // Growing from nothing would copy the first few sends several times.
+        if open.length == 0 {
+            open.content.reserve(512);
+        }
         open.content.put_varint(open.length);
         write(&mut open.content);
         open.length += 1;
