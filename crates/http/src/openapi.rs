@@ -11,9 +11,9 @@ use twinrun_proto::catalog::{Catalog, Signature};
 use crate::response::{self, Response};
 use crate::{Code, Problem};
 
-static DOCUMENT: LazyLock<Value> = LazyLock::new(|| {
-    serde_norway::from_str(include_str!("../../../docs/openapi.yaml")).expect("it is YAML")
-});
+/// The file is a link to the manual's, because a packaged crate has nothing from outside its folder.
+static DOCUMENT: LazyLock<Value> =
+    LazyLock::new(|| serde_norway::from_str(include_str!("../openapi.yaml")).expect("it is YAML"));
 
 pub(crate) async fn serve(client: &Client) -> Result<Response, Problem> {
     let mut document = DOCUMENT.clone();
