@@ -21,6 +21,8 @@ pub struct Env {
     pub witnessed: Option<WitnessedTime>,
     /// The workers' clocks agree with each other and not with this keeper's.
     pub clock_is_wrong: bool,
+    /// Too few workers answer this keeper for it to run a handler.
+    pub reaches_no_crew: bool,
     /// The disk's state, read once a flush.
     pub synced: u64,
     pub is_disk_full: bool,
@@ -28,7 +30,7 @@ pub struct Env {
 
 impl Env {
     pub fn new(config: Config, view: Arc<View>, now: Now) -> Self {
-        let (witnessed, clock_is_wrong, synced, is_disk_full) = Default::default();
+        let (witnessed, clock_is_wrong, reaches_no_crew, synced, is_disk_full) = Default::default();
         Self {
             config,
             view_seal: view.seal(),
@@ -37,6 +39,7 @@ impl Env {
             resumed_at: now.moment,
             witnessed,
             clock_is_wrong,
+            reaches_no_crew,
             synced,
             is_disk_full,
         }

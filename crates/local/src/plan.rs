@@ -25,6 +25,8 @@ pub struct Options {
     /// More keepers, which run only once [`Cluster::restart`](crate::Cluster::restart) starts them.
     pub spare_keepers: usize,
     pub workers: usize,
+    /// So many first workers run on the machine of the first keeper. Every other node has its own.
+    pub sharing_workers: usize,
     /// These two count only at the first start. `None` takes what `dir` has, or else the default.
     pub copies: Option<u8>,
     pub shards: Option<u16>,
@@ -52,6 +54,7 @@ impl Options {
             keepers: Self::KEEPERS,
             spare_keepers: 0,
             workers: Self::WORKERS,
+            sharing_workers: 0,
             copies: None,
             shards: None,
             port: None,
@@ -208,11 +211,12 @@ impl Planner<'_> {
         address: &str,
     ) -> anyhow::Result<Member> {
         self.folder.issue(role, &name, &[], CERTIFICATE_DAYS)?;
+        let shares = (0..self.options.sharing_workers).any(|n| name == format!("worker-{n}"));
         for (flag, value) in [
             ("--credentials", text(&self.folder.credentials_file(&name))?),
             ("--config", text(&self.folder.config_file())?),
             ("--listen", address.into()),
-            ("--machine", name.clone()),
+            ("--machine", if shares { keeper_name(0) } else { name.clone() }),
         ] {
             argv.extend([flag.into(), value]);
         }

@@ -118,6 +118,8 @@ impl Pong {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Dispatch {
     pub attempt: AttemptId,
+    /// For a probe: a [ping](ToWorker::Ping), whose answer shows that this dispatch has arrived.
+    pub ping: Option<u64>,
     pub stamp: Stamp,
     /// The one copy that performs reads that are not on the tape.
     pub lead: NodeId,
@@ -141,8 +143,8 @@ impl Dispatch {
         lead: NodeId,
         runs: Vec<Run>,
     ) -> Self {
-        let (brief, predecessors, seal) = Default::default();
-        let unsealed = Self { attempt, stamp, lead, brief, runs, predecessors, seal };
+        let (ping, brief, predecessors, seal) = Default::default();
+        let unsealed = Self { attempt, ping, stamp, lead, brief, runs, predecessors, seal };
         Self { seal: unsealed.seal_for(build), ..unsealed }
     }
 

@@ -322,6 +322,11 @@ impl Scheduler {
         self.cx.pool.clock_is_wrong()
     }
 
+    /// Whether this keeper reaches too few workers for a crew, so that another should lead.
+    pub fn is_cut_off(&self) -> bool {
+        self.cx.pool.is_cut_off()
+    }
+
     /// The time to decide by: this keeper's if workers on two machines bear it out, and else theirs.
     pub fn witnessed_time(&self, now: Now) -> Option<WitnessedTime> {
         self.cx.pool.witnessed_time(now)

@@ -9,7 +9,7 @@ use twinrun_bench::chaos::{self, FaultSet, Options};
 use crate::bench::args::OwnCluster;
 use crate::bench::until_interrupted;
 
-/// Two crews of 3. With fewer, a divergence waits for a machine that never comes.
+/// Two crews of 3. With fewer, nothing can be rejected as diverged.
 const FEWEST_WORKERS: usize = 6;
 
 #[derive(clap::Args)]
@@ -53,7 +53,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let options = Options { rate, duration: Duration::from_secs(seconds), accounts, seed, faults };
     until_interrupted(async {
         eprintln!("seed {seed}");
-        let site = cluster.start(|options| options.allow_faults = true).await?;
+        let prepare = |options: &mut twinrun_local::Options| {
+            twinrun_bench::serve_specimens(options);
+            options.sharing_workers = if options.workers > FEWEST_WORKERS { 2 } else { 1 };
+        };
+        let site = cluster.start(prepare).await?;
         let report = chaos::run(&site, options).await?;
         println!("{report}");
         if json {

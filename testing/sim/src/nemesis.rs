@@ -193,6 +193,11 @@ impl Nemesis<'_> {
                 self.cluster.isolate(&[node]);
                 self.heal_later();
             }
+            Trouble::NoWorkers => {
+                let reached = self.pick(&[0, 1]);
+                self.cluster.cut_from_workers(keeper, reached);
+                self.heal_later();
+            }
             Trouble::Partition => self.partition(),
             Trouble::BrokenLinks => {
                 let host = self.pick(&[node, node, self.cluster.clients[0].host]);

@@ -34,6 +34,8 @@ troubles! {
     /// Nodes restart with the next version or the old one again, and the upgrade may be finished.
     Upgrade,
     Isolation,
+    /// A keeper reaches its peers, and at most one worker.
+    NoWorkers,
     /// Between two random sets of hosts, one way or both.
     Partition,
     BrokenLinks,

@@ -125,6 +125,13 @@ impl Cluster {
         self.block(&others, hosts);
     }
 
+    /// Cuts a keeper off from all but so many workers, both ways. It still reaches its peers.
+    pub fn cut_from_workers(&mut self, keeper: Host, reached: usize) {
+        let workers = self.workers().split_off(reached);
+        self.block(&[keeper], &workers);
+        self.block(&workers, &[keeper]);
+    }
+
     /// Lets a script change messages between keepers, as JSON. It is told the sender and receiver.
     pub fn tamper(&mut self, change: impl FnMut(Host, Host, &mut serde_json::Value) + 'static) {
         self.world.network.tampering = Some(Box::new(change));

@@ -197,6 +197,9 @@ impl Frontend {
     }
 
     fn handle_dispatch(&mut self, now: Now, link: LinkId, dispatch: Dispatch) {
+        if let Some(number) = dispatch.ping {
+            self.send(link, FromWorker::Pong(self.pong(now, number)));
+        }
         let is_intact = dispatch.is_intact_for(self.identity.build);
         let Dispatch { attempt, stamp, lead, brief, runs, predecessors, .. } = dispatch;
         if !is_intact {

@@ -173,6 +173,7 @@ impl Lane {
     fn read_clocks(&mut self) {
         self.env.witnessed = self.scheduler.witnessed_time(self.env.now);
         self.env.clock_is_wrong = self.scheduler.clock_is_wrong();
+        self.env.reaches_no_crew = self.scheduler.is_cut_off();
     }
 
     /// Returns false if this lane does not lead the shard.

@@ -19,7 +19,9 @@ impl Local {
 
     /// Whether this lane should lead.
     pub fn is_fit(&self, env: &Env) -> bool {
-        self.may_hold_shards(env) && !self.fitness.is_distrusted(env.now.moment)
+        self.may_hold_shards(env)
+            && !env.reaches_no_crew
+            && !self.fitness.is_distrusted(env.now.moment)
     }
 
     /// A client's word has no part in this, so that no client can hold up a repair.

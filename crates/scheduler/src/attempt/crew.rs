@@ -56,14 +56,12 @@ impl CrewAttempt {
         if demand.last_crew.is_empty() {
             dispatch.brief = crew[LEAD + 1..].iter().map(|member| member.node).collect();
         }
-        let (lead, dispatch) = (dispatch.lead, Arc::new(dispatch));
         let (probe, age) = (crew.len() == 1, Age::new(&mut cx.pool, cost));
+        dispatch.ping = probe.then(|| cx.pool.number_ping(dispatch.lead)).flatten();
+        let dispatch = Arc::new(dispatch);
         let (copies, reported) = Default::default();
         let mut this =
             Self { dispatch, build, demand, cost, copies, runs, probe, age, open, reported };
-        if probe {
-            cx.pool.ping(lead);
-        }
         crew.into_iter().for_each(|member| this.enlist(cx, member));
         if probe {
             cx.hazards.start(&mut cx.pool, attempt.number, this.suspects(), this.copies[LEAD]);
@@ -116,6 +114,9 @@ impl CrewAttempt {
         cx.executions += steps as u64;
         self.copies.push(Assignment::new(&mut cx.pool, member, steps, self.cost));
         self.reported.push(0);
+        if self.copies.len() > 1 && self.dispatch.ping.is_some() {
+            Arc::make_mut(&mut self.dispatch).ping = None;
+        }
         cx.pool.send(member.node, ToWorker::Dispatch(self.dispatch.clone()));
         for events in self.runs.iter().flatten().flat_map(|run| &run.events) {
             cx.pool.send(member.node, ToWorker::Events(Sealed::new(events.clone())));

@@ -21,6 +21,7 @@ pub use draw::{Demand, Shortage};
 pub use order::{Cost, PER_PRELUDE, PER_STEP};
 pub use patience::MOST_FOR_CREWS;
 use patience::Patience;
+use smallvec::SmallVec;
 use twinrun_proto::admin::Health;
 use twinrun_proto::outcome::{AttemptId, Member};
 use twinrun_proto::view::{Role, Trust, View};
@@ -43,6 +44,8 @@ const HEARTBEAT: Duration = Duration::from_secs(4);
 const LINGER: Duration = Duration::from_secs(30);
 /// Long enough for another lane's hearing to take its second look, and for the strike to arrive.
 const REMAND: Duration = Duration::from_millis(1500);
+/// A keeper that has reached no crew for this long should lead nothing.
+const CUT_OFF_AFTER: Duration = Duration::from_millis(300);
 const BACKLOG_WARNING: Duration = Duration::from_secs(10);
 const PATIENCE_REFRESH: Duration = Duration::from_millis(20);
 
@@ -68,6 +71,8 @@ pub struct Pool {
     attempts: u64,
     /// Since when work has been waiting for workers.
     backlog_since: Option<Moment>,
+    /// Since when it has reached too few workers for a crew, although the view has enough.
+    short_since: Option<Moment>,
     outbox: Vec<(NodeId, ToWorker)>,
 }
 
@@ -99,6 +104,7 @@ impl Pool {
             turn: 0,
             attempts: 0,
             backlog_since: None,
+            short_since: None,
             outbox: Vec::new(),
         };
         pool.set_view(view);
@@ -213,11 +219,17 @@ impl Pool {
 
     /// Returns the ping's number.
     pub fn ping(&mut self, node: NodeId) -> u64 {
-        let Some(worker) = self.workers.get_mut(&node) else { return 0 };
-        let number = worker.next_ping(&self.clock);
-        self.clock.wake_by(worker.reping_at().unwrap_or(Moment::NEVER));
+        let Some(number) = self.number_ping(node) else { return 0 };
         self.send(node, ToWorker::Ping(number));
         number
+    }
+
+    /// Starts a ping that the caller sends.
+    pub fn number_ping(&mut self, node: NodeId) -> Option<u64> {
+        let worker = self.workers.get_mut(&node)?;
+        let number = worker.next_ping(&self.clock);
+        self.clock.wake_by(worker.reping_at().unwrap_or(Moment::NEVER));
+        Some(number)
     }
 
     /// Pings every worker that has been quiet `since`, unless that was done since then.
@@ -296,11 +308,35 @@ impl Pool {
         self.ping_each(|worker| worker.reping_at().is_some_and(|at| at <= now));
         let repings = self.workers.values().filter_map(Worker::reping_at);
         self.clock.wake_by(repings.min().unwrap_or(Moment::NEVER));
+        self.short_since = self.is_short().then(|| self.short_since.unwrap_or(now));
+        if let Some(since) = self.short_since {
+            self.clock.reached(since + CUT_OFF_AFTER);
+        }
         if now - self.patience_set >= PATIENCE_REFRESH {
             let in_service = self.workers.values().filter(|worker| !worker.is_out(now));
             self.patience.observe(in_service.map(|worker| worker.lag_peak(now)).collect());
             self.patience_set = now;
         }
+    }
+
+    pub fn is_cut_off(&self) -> bool {
+        self.short_since.is_some_and(|since| self.now() - since >= CUT_OFF_AFTER) && self.is_short()
+    }
+
+    fn is_short(&self) -> bool {
+        let (now, active) = (self.now(), self.view.builds.active);
+        let reached = self.workers.values().filter(|it| it.build == active && it.is_reached(now));
+        let listed = self.ring.iter().filter(|listed| listed.build == active);
+        !self.are_a_crew(reached.map(|it| it.member)) && self.are_a_crew(listed.map(|it| it.member))
+    }
+
+    /// Whether these workers are on enough machines.
+    fn are_a_crew(&self, mut workers: impl Iterator<Item = Member>) -> bool {
+        let mut machines = SmallVec::<[MachineId; 3]>::new();
+        workers.any(|Member { machine, .. }| {
+            machines.extend(Some(machine).filter(|it| !machines.contains(it)));
+            machines.len() == self.copies()
+        })
     }
 
     pub fn is_gone(&mut self, node: NodeId, process: Incarnation) -> bool {

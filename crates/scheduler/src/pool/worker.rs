@@ -15,6 +15,8 @@ use crate::clock::Clock;
 
 /// A worker that ignores pings for this long is taken for down, and nothing waits for it.
 pub const DOWN_AFTER: Duration = Duration::from_secs(1);
+/// A worker that ignores pings for this long does not count towards a crew that its keeper reaches.
+const UNREACHED_AFTER: Duration = Duration::from_millis(400);
 /// An unanswered ping is repeated after half the silence so far, within these bounds.
 const REPING: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(500));
 const LONGEST_REST: Duration = Duration::from_secs(2);
@@ -291,6 +293,11 @@ impl Worker {
     /// Whether it is not worth waiting for.
     pub fn is_out(&self, now: Moment) -> bool {
         self.is_down(now) || self.draining || self.skewed
+    }
+
+    /// Whether it has answered on the present link, and has not since fallen silent.
+    pub fn is_reached(&self, now: Moment) -> bool {
+        self.process.is_some() && self.silence(now) < UNREACHED_AFTER
     }
 
     pub fn is_down(&self, now: Moment) -> bool {

@@ -1,6 +1,7 @@
 //! One worker process: a real engine, and the ways in which a process can fail.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use twinrun_handler::Engine;
@@ -110,7 +111,13 @@ impl Host {
             {
                 self.dead |= deadly;
                 self.engine.finish(now, task, Observed::Answer("42".into()));
-            } else if let Some(message) = self.inbox.pop_front() {
+            } else if let Some(mut message) = self.inbox.pop_front() {
+                // A worker answers a dispatch's ping before it starts any handler.
+                if let ToWorker::Dispatch(dispatch) = &mut message
+                    && let Some(number) = Arc::make_mut(dispatch).ping.take()
+                {
+                    sent.push(FromWorker::Pong(self.engine.pong(now, number)));
+                }
                 self.receive(now, message);
             }
             self.collect(now);

@@ -11,6 +11,7 @@ mod splits;
 mod storms;
 mod stragglers;
 mod upgrades;
+mod workers;
 
 use std::time::Duration;
 

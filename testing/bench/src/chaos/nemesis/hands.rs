@@ -68,6 +68,13 @@ impl<'a> Hands<'a> {
         nodes.map(|node| node.name.clone()).collect()
     }
 
+    /// The nodes on the machine of this name.
+    pub fn nodes_on(&self, machine: &str) -> Vec<String> {
+        let is_there = |argv: &[String]| argv.windows(2).any(|pair| pair == ["--machine", machine]);
+        let nodes = self.manifest.nodes.iter().filter(|node| is_there(&node.argv));
+        nodes.map(|node| node.name.clone()).collect()
+    }
+
     pub fn data_dir(&self, keeper: &str) -> anyhow::Result<PathBuf> {
         self.manifest.node(keeper)?.data_dir.clone().context("only a keeper has a disk")
     }

@@ -6,6 +6,7 @@
 
 mod bank;
 mod corruption;
+mod crews;
 mod disks;
 mod hands;
 mod processes;
@@ -47,7 +48,7 @@ pub enum FaultSet {
     Disk,
     /// A node is cut off from some or all others, or every worker but one is
     Cut,
-    /// A clock is wrong by up to an hour
+    /// A clock is wrong by up to an hour, or those of a whole machine by 8 days
     Skew,
     SlowDisk,
     /// A sync fails on each keeper in turn
@@ -80,6 +81,9 @@ enum Episode {
     LostDiskBesideLaggard,
     Cut(Role),
     LoneWorker,
+    KeeperWithoutWorkers,
+    ShortPool,
+    MachineClock,
     Skew(Role),
     SlowDisk,
     FailedSyncs,
@@ -104,7 +108,10 @@ const KEEPERS: Track = &[
     (FaultSet::Disk, Episode::LostDiskBesideLaggard, 2),
     (FaultSet::Cut, Episode::Cut(Role::Keeper), 6),
     (FaultSet::Cut, Episode::LoneWorker, 1),
+    (FaultSet::Cut, Episode::KeeperWithoutWorkers, 1),
+    (FaultSet::Cut, Episode::ShortPool, 1),
     (FaultSet::Skew, Episode::Skew(Role::Keeper), 3),
+    (FaultSet::Skew, Episode::MachineClock, 2),
     (FaultSet::SlowDisk, Episode::SlowDisk, 3),
     (FaultSet::FailedSync, Episode::FailedSyncs, 2),
     (FaultSet::KeeperCorruption, Episode::Corrupt(Role::Keeper), 24),
@@ -277,6 +284,9 @@ impl<'a> Nemesis<'a> {
             Episode::LostDiskBesideLaggard => self.lose_disk_beside_laggard(dice).await,
             Episode::Cut(role) => self.cut(role, dice).await,
             Episode::LoneWorker => self.leave_one_worker(dice).await,
+            Episode::KeeperWithoutWorkers => self.cut_keeper_from_workers(dice).await,
+            Episode::ShortPool => self.corrupt_short_pool(dice).await,
+            Episode::MachineClock => self.skew_machine(dice).await,
             Episode::Skew(role) => self.skew(role, dice).await,
             Episode::SlowDisk => self.slow_disk(dice).await,
             Episode::FailedSyncs => self.fail_syncs(dice).await,

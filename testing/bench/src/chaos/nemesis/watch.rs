@@ -35,7 +35,8 @@ impl Nemesis<'_> {
             if self.hands.admin.release(&machine.name).await.is_ok() {
                 self.hands.note(format_args!("{}: released", machine.name));
                 self.harm.lock().quarantines += 1;
-                if !self.ever_corrupt.lock().contains(machine.name.as_str()) {
+                let nodes = self.hands.nodes_on(&machine.name);
+                if !nodes.iter().any(|node| self.ever_corrupt.lock().contains(node)) {
                     self.findings.note(format!("a sound machine was quarantined: {machine:?}"));
                 }
             }

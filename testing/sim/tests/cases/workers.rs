@@ -1,0 +1,51 @@
+//! Keepers that reach no worker, and pools that are a worker short.
+
+use twinrun_proto::fault::{Fault, FaultKind};
+use twinrun_sim::{Cluster, Failure};
+
+use super::{SECOND, deposit, leader, script};
+
+/// Asserts that a deposit of 1 gives this balance within `limit`.
+fn assert_served(cluster: &mut Cluster, balance: i64, limit: std::time::Duration) {
+    let began = cluster.tally().elapsed;
+    assert_eq!(deposit(cluster, 1), Some(balance));
+    let took = cluster.tally().elapsed - began;
+    assert!(took < limit, "{took:?}");
+}
+
+#[test]
+fn a_keeper_that_reaches_no_crew_hands_over_until_it_does() -> Result<(), Failure> {
+    [0, 2].into_iter().try_for_each(|reached| {
+        script(|cluster, old, _| {
+            cluster.cut_from_workers(old, reached);
+            assert_served(cluster, 101, 2 * SECOND);
+            for balance in 102..130 {
+                cluster.run_for(SECOND);
+                assert_served(cluster, balance, SECOND / 10);
+                assert_ne!(leader(cluster), old);
+            }
+        })
+    })
+}
+
+#[test]
+fn a_flipped_bit_with_one_of_six_workers_down_delays_no_call() -> Result<(), Failure> {
+    script(|cluster, _, _| {
+        let workers = cluster.workers();
+        cluster.kill(workers[0]);
+        let flip = Fault { count: Some(1), ..Fault::always(FaultKind::FlipWrite) };
+        cluster.inject(workers[1], flip);
+        (101..130).for_each(|balance| assert_served(cluster, balance, SECOND / 10));
+    })
+}
+
+#[test]
+fn a_stalling_worker_in_a_pool_of_six_delays_no_call() -> Result<(), Failure> {
+    script(|cluster, _, _| {
+        let workers = cluster.workers();
+        cluster.inject(workers[0], Fault { ms: 900, ..Fault::always(FaultKind::Stall) });
+        let flips = Fault { rate: 0.2, count: Some(1), ..Fault::always(FaultKind::FlipWrite) };
+        cluster.inject(workers[1], flips);
+        (101..160).for_each(|balance| assert_served(cluster, balance, SECOND / 10));
+    })
+}
