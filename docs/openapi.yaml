@@ -67,6 +67,34 @@ paths:
         - {name: idempotencyKey, in: path, required: true, schema: {$ref: '#/components/schemas/Key'}}
         - $ref: '#/components/parameters/prefer'
       responses: *outcomes
+  /v1/entities/{type}/{key}/history:
+    get:
+      operationId: history
+      summary: An entity's commits, newest first
+      parameters:
+        - $ref: '#/components/parameters/type'
+        - $ref: '#/components/parameters/key'
+        - {name: before, in: query, description: Start at the last commit before this time, schema: {type: string, format: date-time}}
+        - $ref: '#/components/parameters/cursor'
+        - $ref: '#/components/parameters/limit'
+      responses:
+        '200':
+          description: A page. `next` is null after the oldest commit
+          content: {application/json: {schema: {$ref: '#/components/schemas/Commits'}}}
+        default: *problem
+  /v1/changes:
+    get:
+      operationId: changes
+      summary: The commits of all entities, in order for each
+      parameters:
+        - $ref: '#/components/parameters/cursor'
+        - $ref: '#/components/parameters/limit'
+        - $ref: '#/components/parameters/prefer'
+      responses:
+        '200':
+          description: A page. It always has a `next`, and is empty if there is no news
+          content: {application/json: {schema: {$ref: '#/components/schemas/Commits'}}}
+        default: *problem
   /v1/placement/{type}/{key}:
     get:
       operationId: placement
@@ -438,7 +466,7 @@ components:
           type: string
           enum: [declined, diverged, handler_failed, key_reused, bad_request, unauthorized, forbidden,
                  not_found, unknown_type, unknown_handler, method_not_allowed, conflict, too_large,
-                 overloaded, unavailable]
+                 overloaded, unavailable, cursor_expired]
         reason: {type: string, description: With declined}
         attempts: {type: integer, description: With diverged}
         crews: {type: array, items: *names, description: With diverged}
@@ -469,6 +497,23 @@ components:
               to: &optional_text {type: [string, 'null']}
               handler: *optional_text
               reason: *text
+    Commits:
+      type: object
+      required: [commits, next]
+      properties:
+        next: {type: [string, 'null']}
+        commits:
+          type: array
+          items:
+            type: object
+            required: [entity, version, at, handler, idempotency_key, events]
+            properties:
+              entity: {type: string}
+              version: {type: integer}
+              at: {type: string, format: date-time}
+              handler: {type: string}
+              idempotency_key: {type: [string, 'null'], description: Of the client's invocation that led to it}
+              events: {type: array, items: {}}
     State:
       type: object
       required: [version, state]

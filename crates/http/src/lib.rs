@@ -5,6 +5,7 @@
 
 mod binding;
 mod budget;
+mod commits;
 mod connection;
 mod dashboard;
 mod entities;
@@ -121,6 +122,8 @@ impl Api {
             Route::Health => self.health(),
             Route::Dashboard(file) => Ok(file.serve()),
             // Boxed, so that the rare requests do not enlarge the future of every request.
+            Route::History(entity) => Box::pin(commits::history(client, &entity, request)).await,
+            Route::Changes => Box::pin(commits::changes(client, request)).await,
             Route::Metrics => Box::pin(metrics::scrape(client, &self.host)).await,
             Route::OpenApi => Box::pin(openapi::serve(client)).await,
             Route::Operator(command) => {

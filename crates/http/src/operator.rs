@@ -14,7 +14,7 @@ use crate::response::{self, Response};
 use crate::route::Command;
 use crate::{Code, Host, Problem};
 
-const DEFAULT_PAGE: u32 = 100;
+pub(crate) const DEFAULT_PAGE: u32 = 100;
 
 /// A field that is left out keeps its value.
 #[derive(Deserialize)]

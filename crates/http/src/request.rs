@@ -105,8 +105,12 @@ impl<'a> Request<'a> {
     }
 
     pub fn wait(&self) -> Duration {
+        self.preferred_wait().unwrap_or(DEFAULT_WAIT)
+    }
+
+    pub fn preferred_wait(&self) -> Option<Duration> {
         let fields = self.head.headers.get_all("prefer").iter();
-        fields.filter_map(|field| field.to_str().ok()).find_map(wait).unwrap_or(DEFAULT_WAIT)
+        fields.filter_map(|field| field.to_str().ok()).find_map(wait)
     }
 
     /// W3C Trace Context takes more than one for none.
@@ -126,7 +130,11 @@ impl<'a> Request<'a> {
 /// The `wait` in a `Prefer` field. RFC 7240 has a server ignore what it cannot follow.
 fn wait(field: &str) -> Option<Duration> {
     field.split(',').find_map(|preference| {
-        let (name, value) = preference.split(';').next()?.split_once('=')?;
+        let preference = preference.split(';').next()?;
+        if preference.trim().eq_ignore_ascii_case("wait") {
+            return Some(DEFAULT_WAIT);
+        }
+        let (name, value) = preference.split_once('=')?;
         let seconds: f64 = value.trim().trim_matches('"').parse().ok()?;
         let is_wait = name.trim().eq_ignore_ascii_case("wait") && seconds >= 0.0;
         is_wait.then(|| Duration::from_secs_f64(seconds.min(LONGEST_WAIT.as_secs_f64())))

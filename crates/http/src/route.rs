@@ -20,6 +20,8 @@ pub(crate) enum Route {
     Invoke(Entity, Name),
     Read(Entity),
     Recall(Entity, Name),
+    History(Entity),
+    Changes,
     Operator(Command),
     OpenApi,
     Metrics,
@@ -78,6 +80,8 @@ impl Route {
             ("GET", ["v1", "entities", kind, key, "invocations", id]) => {
                 Self::Recall(entity(kind, key)?, name(id)?)
             }
+            ("GET", ["v1", "entities", kind, key, "history"]) => Self::History(entity(kind, key)?),
+            ("GET", ["v1", "changes"]) => Self::Changes,
             ("GET", ["v1", "openapi.json"]) => Self::OpenApi,
             ("GET", ["metrics"]) => Self::Metrics,
             ("GET", ["healthz"]) => Self::Health,
@@ -92,6 +96,7 @@ impl Route {
         match self {
             Self::Health | Self::Dashboard(_) => None,
             Self::Read(_) | Self::Recall(..) | Self::OpenApi | Self::Metrics => Some(Scope::Read),
+            Self::History(_) | Self::Changes => Some(Scope::Read),
             Self::Invoke(..) => Some(Scope::Invoke),
             Self::Operator(command) => Some(command.scope()),
         }

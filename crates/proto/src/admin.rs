@@ -64,6 +64,7 @@ pub enum ShardAsk {
     Report(ClaimReport),
     /// Answered once the leader's store has every commit that a follower may have told a client of.
     CatchUp,
+    Commits(crate::commits::CommitsAsk),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -95,6 +96,7 @@ pub enum AdminAnswer {
     Effects(Page<EffectInfo>),
     Effect(EffectInfo),
     ParkedSends(Page<ParkedSend>),
+    Commits(crate::Sealed<crate::commits::Commits>),
     Status(LaneStatus),
     /// What each lane of a keeper says to a [`LaneAsk`].
     Parts(Vec<AdminAnswer>),

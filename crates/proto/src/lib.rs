@@ -7,7 +7,7 @@
 //! | [`request`], [`tape`], [`outcome`], [`effect`] | a handler's inputs and outputs |
 //! | [`proof`] | what two replicas vouch for |
 //! | [`stream`] | how sends travel between shards |
-//! | [`client`], [`admin`], [`activity`], [`worker`] | messages to and from keepers |
+//! | [`client`], [`admin`], [`activity`], [`commits`], [`worker`] | messages to and from keepers |
 //! | [`history`], [`slots`] | which cluster this is, and which shard holds an entity |
 //! | [`version`] | which builds can work together |
 //! | [`view`] | the directory's picture of the cluster |
@@ -22,6 +22,7 @@ mod backoff;
 pub mod catalog;
 pub mod client;
 pub mod codec;
+pub mod commits;
 pub mod difference;
 pub mod digest;
 pub mod disk;

@@ -42,7 +42,10 @@ fn scope_needed(ask: &Ask) -> Scope {
             | AdminAsk::Node(_, NodeAsk::Catalog)
             | AdminAsk::Shard(
                 _,
-                ShardAsk::Effects { .. } | ShardAsk::Effect(_) | ShardAsk::ParkedSends { .. },
+                ShardAsk::Effects { .. }
+                | ShardAsk::Effect(_)
+                | ShardAsk::Commits(_)
+                | ShardAsk::ParkedSends { .. },
             ) => Scope::Read,
             _ => Scope::Admin,
         },

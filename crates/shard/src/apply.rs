@@ -168,6 +168,10 @@ impl<'a> Applying<'a> {
             }
             Item::Effects { time, steps } => self.effect_steps(time, steps)?,
             Item::Barrier => self.answer(Answer::Admin(Box::new(AdminAnswer::Done))),
+            Item::Commits(ask) => {
+                let answer = self.past_commits(ask)?;
+                self.answer(Answer::Admin(Box::new(answer)));
+            }
             Item::Restored(key) => self.restored(key)?,
             Item::Withhold(key) => {
                 let answer = self.withhold(key)?;

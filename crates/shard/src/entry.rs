@@ -93,6 +93,7 @@ pub enum Item {
     Withhold(EffectKey),
     /// Changes nothing. Its answer shows that every item before it is committed.
     Barrier,
+    Commits(twinrun_proto::commits::CommitsAsk),
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]

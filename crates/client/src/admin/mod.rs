@@ -4,6 +4,7 @@
 mod builds;
 mod catalog;
 mod cluster;
+mod commits;
 mod divergences;
 mod effects;
 mod faults;
@@ -24,6 +25,7 @@ use twinrun_proto::{Name, NodeId, ShardId, Timestamp};
 
 pub use self::builds::{BuildList, BuildReport, Deployment};
 pub use self::cluster::{Cluster, NodeReport, Placement, Recovering, ShardReport, sum_counters};
+pub use self::commits::{CommitPage, CommitReport, FeedCursor, HistoryCursor};
 pub use self::divergences::{Diff, DivergenceList, DivergenceReport};
 pub use self::effects::{Backlog, Decision, EffectReport, SendReport, SettlementReport};
 pub use self::faults::{FaultList, FaultOrder, FaultReport, Reach};
@@ -163,6 +165,14 @@ fn natural(name: &Name) -> (usize, Name) {
 
 pub fn wall_clock() -> Timestamp {
     Timestamp(jiff::Timestamp::now().as_microsecond().unsigned_abs())
+}
+
+pub fn parse_rfc3339(text: &str) -> Result<Timestamp, Error> {
+    let time = text.parse::<jiff::Timestamp>();
+    let time = time.map_err(|_| Error::bad_request("a time is written as 2027-01-31T09:30:00Z"))?;
+    // Commits have whole microseconds, so rounding up leaves the same ones before this time.
+    let micros = time.as_microsecond() + i64::from(time.subsec_nanosecond() % 1000 > 0);
+    Ok(Timestamp(micros.try_into().unwrap_or(0)))
 }
 
 /// A time as RFC 3339 text.

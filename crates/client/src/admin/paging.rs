@@ -6,10 +6,11 @@ use std::time::Duration;
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use bytes::Bytes;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use twinrun_proto::admin::{AdminAnswer, Page, ShardAsk};
-use twinrun_proto::{Seal, ShardId, codec};
+use twinrun_proto::{Sealed, ShardId, codec};
 
 use super::Admin;
 use crate::Error;
@@ -67,9 +68,7 @@ impl Admin {
         ask: impl Fn(Bytes, u32) -> ShardAsk,
         open: impl Fn(AdminAnswer) -> Result<Page<T>, Box<AdminAnswer>>,
     ) -> Result<Listing<T>, Error> {
-        if !(1..=PAGE_ITEMS).contains(&limit) {
-            return Err(Error::bad_request(format_args!("the limit must be 1 to {PAGE_ITEMS}")));
-        }
+        check_limit(limit)?;
         let (start, mut items) = (Instant::now(), Vec::new());
         // An item that a split moves meanwhile goes to a later shard, and may be listed twice.
         while cursor.shard < self.client.view().slots.count() {
@@ -89,10 +88,9 @@ impl Admin {
     }
 }
 
-// The seal makes a mistyped cursor an error, where it would otherwise skip items in silence.
 impl fmt::Display for Cursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&URL_SAFE_NO_PAD.encode(codec::encode(&(self, Seal::of(self)))))
+        f.write_str(&show_cursor(self))
     }
 }
 
@@ -100,10 +98,24 @@ impl std::str::FromStr for Cursor {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self, Error> {
-        let bytes = URL_SAFE_NO_PAD.decode(text).unwrap_or_default();
-        match codec::decode::<(Self, Seal)>(&bytes) {
-            Ok((cursor, seal)) if seal == Seal::of(&cursor) => Ok(cursor),
-            _ => Err(Error::bad_request("the cursor is not the `next` of an earlier page")),
-        }
+        parse_cursor(text)
     }
+}
+
+pub(super) fn check_limit(limit: u32) -> Result<(), Error> {
+    let is_allowed = (1..=PAGE_ITEMS).contains(&limit);
+    is_allowed
+        .then_some(())
+        .ok_or_else(|| Error::bad_request(format_args!("the limit must be 1 to {PAGE_ITEMS}")))
+}
+
+/// The seal makes a mistyped cursor an error, where it would otherwise skip items in silence.
+pub(super) fn show_cursor(cursor: &impl Serialize) -> String {
+    URL_SAFE_NO_PAD.encode(codec::encode(&Sealed::new(cursor)))
+}
+
+pub(super) fn parse_cursor<C: Serialize + DeserializeOwned>(text: &str) -> Result<C, Error> {
+    let sealed = codec::decode(&URL_SAFE_NO_PAD.decode(text).unwrap_or_default());
+    let cursor = sealed.ok().and_then(Sealed::open);
+    cursor.ok_or_else(|| Error::bad_request("the cursor is not the `next` of an earlier page"))
 }

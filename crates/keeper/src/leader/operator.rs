@@ -36,6 +36,11 @@ pub fn handle(
             proposal.ask(env, (asker, 0), Item::Withhold(key), out);
             return Ok(());
         }
+        ShardAsk::Commits(ask) => {
+            let bytes = (128 * ask.limit as usize).min(twinrun_shard::history::ANSWER_BYTES);
+            proposal.ask(env, (asker, bytes), Item::Commits(ask), out);
+            return Ok(());
+        }
         ShardAsk::Report(report) => {
             handle_brought_report(env, asker, report, proposal, out);
             return Ok(());

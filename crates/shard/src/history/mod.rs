@@ -7,6 +7,7 @@
 //! An entity's commits are chained from its state row, newest first, as a skip list whose levels
 //! follow from the versions: see [`Links`]. There is no index to keep up.
 
+mod answers;
 mod reader;
 #[cfg(test)]
 mod tests;
@@ -17,7 +18,8 @@ use twinrun_proto::disk::{Damaged, Table};
 use twinrun_proto::request::RecordRef;
 use twinrun_proto::{ShardId, Timestamp};
 
-pub use self::reader::{Position, before, newest, page, walk};
+pub use self::answers::ANSWER_BYTES;
+use self::reader::{Position, before, newest, page, walk};
 use crate::Tables;
 use crate::in_place::{CommitRef, Put, put_links};
 use crate::rows::OpenPageKey;

@@ -26,7 +26,7 @@ pub fn report(error: anyhow::Error, output: Output) -> i32 {
     match problem.code {
         Code::Declined => DECLINED,
         Code::Diverged | Code::HandlerFailed => REJECTED,
-        Code::NotFound => NOT_FOUND,
+        Code::NotFound | Code::CursorExpired => NOT_FOUND,
         Code::Unauthorized | Code::Forbidden => DENIED,
         Code::Overloaded | Code::Unavailable => TRY_AGAIN,
         Code::Conflict => FAILED,

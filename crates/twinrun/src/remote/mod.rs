@@ -1,6 +1,7 @@
 //! The subcommands that talk to a running cluster, for callers and for operators.
 
 mod build;
+mod changes;
 mod divergences;
 mod effects;
 mod exit;
@@ -34,6 +35,8 @@ pub enum Command {
     Invoke(Remote<invoke::Args>),
     /// Read an entity's state, or the outcome of an invocation
     Get(Remote<get::Args>),
+    /// Write the change feed as JSON Lines
+    Changes(Remote<changes::Args>),
     /// Show the health of every node, and the cluster's counters
     Status(Remote<status::Args>),
     /// List and settle effects in doubt
@@ -79,6 +82,7 @@ pub fn run(command: Command) -> ! {
         }
         Command::Invoke(remote) => remote.run_about(|args| Some(&args.entity), invoke::run),
         Command::Get(remote) => remote.run_about(|args| Some(&args.entity), get::run),
+        Command::Changes(remote) => remote.run(changes::run),
         Command::Status(remote) => remote.run(status::run),
         Command::Effects(remote) => remote.run(effects::run),
         Command::Sends(remote) => remote.run(sends::run),

@@ -2,6 +2,7 @@
 
 mod bad_requests;
 mod cli;
+mod history;
 mod keys;
 mod ledger;
 mod nodes_down;
