@@ -150,7 +150,8 @@ mod tests {
         assert_eq!(wait("respond-async, WAIT = \"3\"; x=1"), Some(Duration::from_secs(3)));
         assert_eq!(wait("wait=0.25"), Some(Duration::from_millis(250)));
         assert_eq!(wait("wait=1e99"), Some(LONGEST_WAIT));
-        for ignored in ["wait=-1", "wait=NaN", "wait=soon", "wait", "await=3", "x; wait=3"] {
+        assert_eq!(wait("wait"), Some(DEFAULT_WAIT));
+        for ignored in ["wait=-1", "wait=NaN", "wait=soon", "await=3", "x; wait=3"] {
             assert_eq!(wait(ignored), None, "{ignored}");
         }
     }

@@ -51,7 +51,7 @@ pub enum Cause {
 }
 
 /// Starts the file of a saved divergence, and is followed by a seal and the report.
-const MAGIC: &[u8] = b"twinrun divergence 1\n";
+const MAGIC: &[u8] = b"twinrun divergence 2\n";
 
 impl Divergence {
     /// The file that `twinrun replay` reads. It holds the entity's state and the request.
@@ -61,7 +61,7 @@ impl Divergence {
     }
 
     pub fn load(file: &[u8]) -> Result<Self, &'static str> {
-        let rest = file.strip_prefix(MAGIC).ok_or("it is not a saved divergence of format 1")?;
+        let rest = file.strip_prefix(MAGIC).ok_or("it is not a saved divergence of format 2; replay an older one with the program that saved it")?;
         let intact = |(seal, report): &(&[u8; 8], &[u8])| {
             Seal::of_bytes(report) == Seal(u64::from_le_bytes(**seal))
         };

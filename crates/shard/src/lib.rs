@@ -24,6 +24,8 @@ mod said;
 pub mod sends;
 pub mod split;
 mod tables;
+#[cfg(test)]
+mod tests;
 mod turns;
 
 use std::collections::VecDeque;

@@ -70,7 +70,8 @@ impl Applying<'_> {
         let key = EffectKey::new(by.subject.entity.shard(self.shape.shards), by.id, effect.ordinal);
         let issuer = (by.subject.entity.clone(), by.subject.idempotency_key().cloned());
         let mut slot = self.tables.open(&key)?;
-        slot.row.get_or_insert(EffectRow::new(key, issuer, effect, stage, self.at));
+        let row = EffectRow::new(key, issuer, effect, stage, self.at);
+        slot.row.get_or_insert(EffectRow { cause: by.cause().cloned(), ..row });
         self.tables.save(&slot);
         self.notes.push(Note::Effect(key));
         Ok(key)
@@ -358,7 +359,7 @@ impl Applying<'_> {
         news: News,
     ) -> Result<u64, Damaged> {
         let notice = codec::encode(&Notice { memo: row.effect.memo.clone(), news });
-        let cause = row.idempotency_key.clone();
+        let cause = row.cause.clone();
         Ok(self.post_to_self(&row.entity, (handler, notice), purpose, cause)?.position)
     }
 

@@ -18,6 +18,8 @@ pub struct EffectRow {
     pub key: EffectKey,
     pub entity: Entity,
     pub idempotency_key: Option<Name>,
+    /// The key of the client's invocation that led to it, also by way of sends.
+    pub cause: Option<Name>,
     pub effect: Effect,
     pub inline: bool,
     /// By the leader's clock alone.
@@ -120,6 +122,7 @@ impl EffectRow {
         Self {
             key,
             entity,
+            cause: idempotency_key.clone(),
             idempotency_key,
             effect,
             inline: stage == Stage::Inline,

@@ -1,0 +1,256 @@
+//! Each kind of item: what it states if it is sound, and that it changes nothing if it is not.
+
+use std::time::Duration;
+
+use twinrun_proto::evidence::{Disagreement, Testimony};
+use twinrun_proto::incident::{Harm, Incident};
+use twinrun_proto::outcome::{Commit, Ending, Execution, Outgoing};
+use twinrun_proto::proof::{End, Statement};
+use twinrun_proto::request::{Record, Subject};
+use twinrun_proto::time::WitnessedTime;
+use twinrun_proto::view::{Change, Node, Role, Shape, View};
+use twinrun_proto::{MachineId, Seal, ShardId, Timestamp};
+
+use crate::entry::{Item, Turn, Witnesses};
+use crate::rig::{self, Rig, SHAPE, account, request};
+use crate::rows::TimerKey;
+use crate::{Answer, Applied, Said};
+
+const VOID: &str = "void";
+const HOUR: Duration = Duration::from_secs(3600);
+
+/// Ann is at version 1, has used the key `first`, and has a timer that is due in an hour.
+fn rig() -> Rig {
+    let (mut rig, ann) = (Rig::new(), account("ann"));
+    let (handler, body, delay) = ("note".into(), "1".into(), Some(HOUR));
+    let sends = vec![Outgoing { to: ann.clone(), handler, body, delay, bounce: None }];
+    let commit = Ending::Commit(Commit { sends, ..rig.commit(&ann) });
+    let first = rig.turn(&call("first"), commit);
+    rig.apply(vec![first]);
+    rig
+}
+
+fn call(key: &str) -> Subject {
+    request(&account("ann"), key).subject
+}
+
+fn input(rig: &mut Rig) -> Seal {
+    Record::seal_of(rig.record(&account("ann")).as_ref())
+}
+
+/// A sound commit under a new key, which may be altered before the crew attests it and after.
+fn commit(rig: &mut Rig, before: fn(&mut Witnesses, &mut Commit), after: fn(&mut Turn)) -> Item {
+    let (mut witnesses, mut commit) = (rig::witnesses(), rig.commit(&account("ann")));
+    before(&mut witnesses, &mut commit);
+    let mut turn = rig::turn_by(&witnesses, &call("new"), input(rig), Ending::Commit(commit));
+    after(&mut turn);
+    Item::Turns { witnesses, turns: vec![turn] }
+}
+
+fn diverged(rig: &mut Rig, machines: &[u32], outcomes: [u64; 2]) -> Item {
+    let (Witnesses { attempt, build, .. }, crew) = (rig::witnesses(), rig::crew(machines));
+    let (subject, input) = (call("new"), input(rig));
+    let testify = |(&by, outcome)| {
+        let attestation =
+            Execution::sealed(attempt, build, &subject, input, outcome).attestation(by);
+        Testimony { by, attempt, outcome, attestation }
+    };
+    let copies = crew.iter().zip(outcomes.map(Seal)).map(testify).collect();
+    let evidence = Box::new(Disagreement { build, copies, off_tape: None });
+    Item::Diverged { candidate: rig::candidate(&subject), crew, evidence }
+}
+
+fn fatal(machines: [u32; 3]) -> Item {
+    let incident = |machine| Incident::new(call("new").seal, Harm::Crashed, MachineId(machine));
+    Item::Fatal {
+        candidate: rig::candidate(&call("new")),
+        incidents: machines.map(incident).into(),
+    }
+}
+
+fn fire(rig: &mut Rig, after: Duration, shift: Duration) -> Item {
+    let timers = rig.machine.tables.all::<TimerKey>().unwrap().map(|timer| timer.key).collect();
+    let mut time = WitnessedTime::agreed(rig.now + after);
+    time.at = time.at + shift;
+    Item::Fire { timers, time }
+}
+
+fn recall(key: &str) -> Item {
+    Item::Recall { entity: account("ann"), id: call(key).id(), nonce: Seal(1) }
+}
+
+fn summary(applied: &Applied) -> String {
+    let end = |end: &End| match end {
+        End::Committed { version, .. } => format!("committed {version}"),
+        End::Declined { reason } => format!("declined {reason}"),
+        End::Diverged { crews } => format!("diverged on {} crews", crews.len()),
+        End::Failed { message } => format!("failed: {message}"),
+    };
+    let said = applied.said.iter().map(|said| match said {
+        Said::Concluded(it) => format!("{} in {}", end(&it.conclusion.end), it.conclusion.attempts),
+        Said::Answer(Answer::Concluded(_, it)) => format!("recalls {}", end(&it.conclusion.end)),
+        Said::Answer(Answer::Unused(_)) => "unused".into(),
+        Said::Answer(Answer::Reading(it)) => {
+            format!("reads {:?}", it.record.as_ref().map(|it| it.version))
+        }
+        Said::Answer(Answer::Admin(answer)) => format!("{answer:?}"),
+        Said::Batch(batch) => format!("sends {}", batch.length),
+        Said::View(view) => format!("view {}", view.version),
+        other => format!("{other:?}"),
+    });
+    said.chain((0..applied.voided).map(|_| VOID.into())).collect::<Vec<_>>().join(", ")
+}
+
+#[track_caller]
+fn check(mut rig: Rig, what: &str, item: impl FnOnce(&mut Rig) -> Item, expected: &str) {
+    let (item, rows) = (item(&mut rig), rig.store.rows());
+    assert_eq!(summary(&rig.apply(vec![item])), expected, "{what}");
+    assert!(expected != VOID || rig.store.rows() == rows, "{what} has changed a row");
+}
+
+type Case = (&'static str, fn(&mut Rig) -> Item, &'static str);
+
+#[test]
+fn a_turn_counts_only_if_a_full_crew_attests_it_on_the_present_state() {
+    let cases: &[Case] = &[
+        ("a commit", |it| commit(it, |_, _| {}, |_| {}), "committed 2 in 1"),
+        (
+            "a decline",
+            |it| it.turn(&call("new"), Ending::Decline { reason: "no".into() }),
+            "declined no in 1",
+        ),
+        (
+            "a panic",
+            |it| it.turn(&call("new"), Ending::Fail { message: "oh".into() }),
+            "failed: oh in 1",
+        ),
+        ("a retry", |it| it.turn(&call("new"), Ending::Retry { message: "later".into() }), VOID),
+        ("a used key", |it| it.turn(&call("first"), Ending::Decline { reason: "no".into() }), VOID),
+        ("two copies", |it| commit(it, |by, _| by.crew = rig::crew(&[1, 2]), |_| {}), VOID),
+        (
+            "a shared machine",
+            |it| commit(it, |by, _| by.crew = rig::crew(&[1, 2, 1]), |_| {}),
+            VOID,
+        ),
+        ("a wrong attestation", |it| commit(it, |_, _| {}, |turn| turn.attestations.0 ^= 1), VOID),
+        (
+            "another key",
+            |it| commit(it, |_, _| {}, |turn| turn.candidate.subject = call("x")),
+            VOID,
+        ),
+        (
+            "another outcome",
+            |it| {
+                commit(
+                    it,
+                    |_, _| {},
+                    |turn| turn.outcome = [&turn.outcome[..], &[0]].concat().into(),
+                )
+            },
+            VOID,
+        ),
+        (
+            "a broken seal",
+            |it| commit(it, |_, commit| commit.record.value = "9".into(), |_| {}),
+            VOID,
+        ),
+        (
+            "a skipped version",
+            |it| {
+                commit(
+                    it,
+                    |_, commit| *commit = rig::commit(&account("ann"), 3, Timestamp(0)),
+                    |_| {},
+                )
+            },
+            VOID,
+        ),
+        (
+            "an older state",
+            |it| {
+                let commit = Ending::Commit(it.commit(&account("ann")));
+                let turns = vec![rig::turn(&call("new"), Seal::default(), commit)];
+                Item::Turns { witnesses: rig::witnesses(), turns }
+            },
+            VOID,
+        ),
+    ];
+    cases.iter().for_each(|(what, item, expected)| check(rig(), what, item, expected));
+
+    let shape = Shape { shards: 2, ..SHAPE };
+    let other = ShardId(1 - account("ann").shard(shape.shards).0);
+    check(Rig::of(other, shape), "another shard's", |it| commit(it, |_, _| {}, |_| {}), VOID);
+}
+
+#[test]
+fn questions_timers_and_rejections_state_what_the_rows_bear_out() {
+    let crashed = "failed: the handler crashed every worker that ran it in 1";
+    let cases: &[Case] = &[
+        ("a read", |_| Item::Read { entity: account("ann"), nonce: Seal(1) }, "reads Some(1)"),
+        ("no state", |_| Item::Read { entity: account("bob"), nonce: Seal(1) }, "reads None"),
+        ("a used key", |_| recall("first"), "recalls committed 1"),
+        ("a new key", |_| recall("new"), "unused"),
+        ("a barrier", |_| Item::Barrier, "Done"),
+        ("a due timer", |it| fire(it, HOUR, Duration::ZERO), "sends 1"),
+        ("an early timer", |it| fire(it, HOUR / 2, Duration::ZERO), VOID),
+        ("a time on the leader's word", |it| fire(it, Duration::ZERO, HOUR), VOID),
+        ("a divergence", |it| diverged(it, &[1, 2, 3], [1, 2]), ""),
+        ("copies that agree", |it| diverged(it, &[1, 2, 3], [1, 1]), VOID),
+        ("three crashes", |_| fatal([1, 2, 3]), crashed),
+        ("two machines' crashes", |_| fatal([1, 2, 1]), VOID),
+        ("a change with no view", |_| Item::Change(Box::new(Change::ClearAlarm)), VOID),
+        (
+            "an expiry of what is not suspended",
+            |it| {
+                let retry = Ending::Retry { message: String::new() };
+                let turn = Box::new(rig::turn(&call("new"), input(it), retry));
+                let time = WitnessedTime::agreed(it.now + HOUR);
+                Item::Expired { witnesses: rig::witnesses(), turn, time }
+            },
+            VOID,
+        ),
+    ];
+    cases.iter().for_each(|(what, item, expected)| check(rig(), what, item, expected));
+}
+
+#[test]
+fn an_invocation_is_rejected_after_four_divergences_on_fresh_machines() {
+    let mut rig = rig();
+    for (machines, expected) in [
+        ([1, 2, 3], ""),
+        ([3, 4, 5], VOID),
+        ([4, 5, 6], ""),
+        ([1, 2, 3], ""),
+        ([4, 5, 6], "diverged on 4 crews in 4"),
+        ([1, 2, 3], VOID),
+    ] {
+        let item = diverged(&mut rig, &machines, [1, 2]);
+        assert_eq!(summary(&rig.apply(vec![item])), expected);
+    }
+}
+
+#[test]
+fn a_timer_fires_once() {
+    let mut rig = rig();
+    let [first, again] = [(); 2].map(|()| fire(&mut rig, HOUR, Duration::ZERO));
+    assert_eq!([first, again].map(|item| summary(&rig.apply(vec![item]))), ["sends 1", ""]);
+}
+
+#[test]
+fn the_directory_keeps_the_newest_view_and_counts_each_change() {
+    let mut rig = Rig::of(ShardId::DIRECTORY, SHAPE);
+    let keepers = ["a", "b", "c"].map(|name| Node::named(name, Role::Keeper));
+    let view = |version| Box::new(View { version, ..View::founding(SHAPE, keepers.to_vec()) });
+    let publish = |version| Item::Publish(view(version), Statement::seal(&*view(version)));
+    let policy = || Item::Change(Box::new(Change::SetService("bank".into(), Default::default())));
+    for (item, expected) in [
+        (publish(0), "view 0"),
+        (policy(), "Done, view 1"),
+        (policy(), "Done, view 1"),
+        (publish(0), "view 1"),
+        (Item::Publish(view(7), Seal(0)), VOID),
+        (publish(7), "view 7"),
+    ] {
+        assert_eq!(summary(&rig.apply(vec![item])), expected);
+    }
+}
