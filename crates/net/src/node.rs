@@ -38,7 +38,8 @@ pub struct NodeArgs {
     #[arg(long = "seed", value_name = "HOST:PORT", env = "TWINRUN_SEEDS", value_delimiter = ',')]
     #[arg(value_parser = address)]
     pub seeds: Vec<String>,
-    /// Where to accept links [default: 0.0.0.0:7400 for a keeper, 0.0.0.0:7500 for a worker]
+    /// Where to accept links [default: 0.0.0.0:7400 for a keeper, 0.0.0.0:7500 for a worker, or
+    /// the same ports on `::` if the node's address is IPv6]
     #[arg(long, value_name = "IP:PORT", env = "TWINRUN_LISTEN")]
     pub listen: Option<SocketAddr>,
     /// Where others reach this node [default: this machine's address on the route to a seed]
@@ -110,7 +111,7 @@ impl Node {
         ensure!(!seeds.is_empty(), "pass --seed with a keeper's address, or --config");
 
         let advertise = args.advertise.or_else(|| Some(founder?.address.clone()));
-        let listen = args.listen.unwrap_or_else(|| default_listen(role, advertise.as_deref()));
+        let listen = args.listen.unwrap_or_else(|| default_listen(role, advertise.as_deref(), &seeds));
         // Others are told the port before anything listens, so "any port" must be settled now.
         let reserved = (listen.port() == 0).then(|| reserve(listen)).transpose()?;
         let listen = reserved.as_ref().map_or(Ok(listen), TcpSocket::local_addr)?;
@@ -286,13 +287,14 @@ fn check_credentials(identity: &Identity, role: Role, path: &Path) -> anyhow::Re
     Ok(())
 }
 
-fn default_listen(role: Role, advertise: Option<&str>) -> SocketAddr {
+/// It is IPv6 if the advertised address has no other form or, without one, if the seeds have none.
+fn default_listen(role: Role, advertise: Option<&str>, seeds: &[String]) -> SocketAddr {
     let advertised = advertise.and_then(|address| split_address(address).ok());
     let usual = if role == Role::Keeper { KEEPER_PORT } else { WORKER_PORT };
-    let any = match advertised {
-        Some((host, _)) if host.contains(':') => IpAddr::from(Ipv6Addr::UNSPECIFIED),
-        _ => IpAddr::from(Ipv4Addr::UNSPECIFIED),
-    };
+    let known = advertise.map_or_else(|| seeds.iter().map(String::as_str).collect(), |it| vec![it]);
+    let mut resolved = known.iter().flat_map(ToSocketAddrs::to_socket_addrs).flatten().peekable();
+    let is_ipv6 = resolved.peek().is_some() && resolved.all(|address| address.is_ipv6());
+    let any: IpAddr = if is_ipv6 { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
     (any, advertised.map_or(usual, |(_, port)| port)).into()
 }
 
@@ -320,7 +322,13 @@ fn this_machine() -> anyhow::Result<Name> {
 }
 
 #[test]
-fn a_node_listens_on_the_family_of_its_advertised_address() {
-    let listen = |advertise| default_listen(Role::Worker, Some(advertise)).to_string();
-    assert_eq!([listen("[::1]:7"), listen("10.0.0.1:7")], ["[::]:7", "0.0.0.0:7"]);
+fn a_node_listens_on_the_family_of_its_address() {
+    for (advertise, seed, listen) in [
+        (Some("[::1]:7"), "127.0.0.1:9", "[::]:7"),
+        (Some("127.0.0.1:7"), "[::1]:9", "0.0.0.0:7"),
+        (None, "[::1]:9", "[::]:7500"),
+        (None, "127.0.0.1:9", "0.0.0.0:7500"),
+    ] {
+        assert_eq!(default_listen(Role::Worker, advertise, &[seed.into()]).to_string(), listen);
+    }
 }
