@@ -63,6 +63,13 @@ impl Cluster {
         stall.mul_f32(0.85)
     }
 
+    /// Pauses the next worker that holds a claim, if one does soon.
+    pub(crate) fn freeze_a_sender(&mut self) -> Option<Host> {
+        self.load(4, Duration::ZERO, Duration::ZERO);
+        self.run_until(Duration::from_millis(100), |cluster| cluster.sender().is_some());
+        self.sender().inspect(|sender| self.pause(*sender))
+    }
+
     pub(crate) fn change_bank_limits(&mut self) {
         let dice = &mut self.world.dice;
         let max_per_s = pick(dice, &[None, Some(5), Some(100)]);

@@ -283,6 +283,13 @@ impl Nemesis<'_> {
                 self.cluster.set_services(Services { damaging_sender, ..Services::SOUND });
                 self.later(|it| it.set_services(Services::SOUND));
             }
+            Trouble::FrozenSender => {
+                if let Some(sender) = self.cluster.freeze_a_sender() {
+                    self.pass(62 * SECOND);
+                    self.settle_in_haste();
+                    self.later(move |it| it.resume(sender));
+                }
+            }
             Trouble::BankLimits => self.cluster.change_bank_limits(),
             Trouble::HastyOperator => self.settle_in_haste(),
         }

@@ -72,6 +72,8 @@ troubles! {
     BankLimits,
     /// One worker damages its effects after their last check, and the bank rejects them.
     DamagingSender,
+    /// A worker freezes with a claim, and wakes after an operator has settled its effect.
+    FrozenSender,
     /// An operator settles effects while they may still be under way.
     HastyOperator,
 }
