@@ -111,7 +111,8 @@ impl Node {
         ensure!(!seeds.is_empty(), "pass --seed with a keeper's address, or --config");
 
         let advertise = args.advertise.or_else(|| Some(founder?.address.clone()));
-        let listen = args.listen.unwrap_or_else(|| default_listen(role, advertise.as_deref(), &seeds));
+        let listen =
+            args.listen.unwrap_or_else(|| default_listen(role, advertise.as_deref(), &seeds));
         // Others are told the port before anything listens, so "any port" must be settled now.
         let reserved = (listen.port() == 0).then(|| reserve(listen)).transpose()?;
         let listen = reserved.as_ref().map_or(Ok(listen), TcpSocket::local_addr)?;
@@ -294,7 +295,8 @@ fn default_listen(role: Role, advertise: Option<&str>, seeds: &[String]) -> Sock
     let known = advertise.map_or_else(|| seeds.iter().map(String::as_str).collect(), |it| vec![it]);
     let mut resolved = known.iter().flat_map(ToSocketAddrs::to_socket_addrs).flatten().peekable();
     let is_ipv6 = resolved.peek().is_some() && resolved.all(|address| address.is_ipv6());
-    let any: IpAddr = if is_ipv6 { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
+    let any: IpAddr =
+        if is_ipv6 { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
     (any, advertised.map_or(usual, |(_, port)| port)).into()
 }
 
