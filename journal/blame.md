@@ -25,7 +25,7 @@ lets a single divergence quarantine a machine that is always wrong, at any load.
 ## What the simple rule gets wrong
 
 "The replays agree and one copy differs" convicts sound machines in these cases. Each has a test in
-`crates/scheduler/src/tests/blame.rs` or `chaos.rs`.
+`crates/scheduler/src/tests/analysis.rs` or `chaos.rs`.
 
 | Case | What happens | Remedy |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
-//! Messages between a keeper's lane and a worker.
+//! Messages between a keeper's thread and a worker.
 //!
-//! The lane dials the worker, and the worker answers on the link that the question came by.
+//! The keeper dials the worker, and the worker answers on the link that the question came by.
 
 use std::sync::Arc;
 

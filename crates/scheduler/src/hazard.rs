@@ -16,33 +16,24 @@ use std::time::Duration;
 
 use twinrun_proto::incident::Incident;
 use twinrun_proto::limits::BUSY_TIME;
-use twinrun_proto::{Backoff, MachineId, Moment, NodeId, Seal};
+use twinrun_proto::{MachineId, Moment, NodeId, Seal};
 
 use super::attempt::{Assignment, Setback};
-use super::pool::{DOWN_AFTER, Pool};
+use super::pool::Pool;
+use crate::timing::{COOL_OFF, COOL_OFF_SPREAD, DOWN_AFTER, INCIDENT_KEPT, PROBE_PING, WITHHELD};
 
 /// The worker was lost between taking the request and answering the ping behind it.
 const LOST_AT_ONCE: u8 = 2;
 /// It was lost while the request waited on the outside, a window in which machines do just die. A
-/// first probe never counts for more: it runs while other lanes probe the same loss.
+/// first probe never counts for more: it runs while other schedulers probe the same loss.
 const LOST_LATER: u8 = 1;
 /// A request with this score is withheld.
 const SCORE_LIMIT: u8 = 5;
 /// Enough when the pool is down to two crews.
 const SCORE_LIMIT_IF_SHORT: u8 = 3;
-/// The wait after a lost probe, in which it shows if many machines are failing together. Each
-/// request adds a part of the spread, so that two which were lost together do not meet again.
-const COOL_OFF: Duration = Duration::from_millis(250);
-const COOL_OFF_SPREAD_MS: u64 = 1000;
-/// How long a request is withheld after each further lost probe. A sound one that was unlucky is
-/// soon let through, and a deadly send that is offered again and again seldom costs a worker.
-const WITHHELD: Backoff = Backoff::new(Duration::from_secs(5), Duration::from_secs(600));
-/// An incident is forgotten once no worker has repeated it for this long.
-const INCIDENT_LIFE: Duration = Duration::from_secs(600);
 /// So that one lost probe cannot crowd out the scores of all others.
 pub const PROBE_STEPS: usize = 256;
 const RECORDS_KEPT: usize = 4 * PROBE_STEPS;
-const PING_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct Hazards {
@@ -87,7 +78,7 @@ impl Hazards {
     /// Why this request is not to be run now, if it is not.
     pub fn ban(&self, pool: &Pool, request: Seal) -> Option<Setback> {
         let (record, now) = (self.records.get(&request)?, pool.now());
-        let recent = record.incidents.iter().filter(|(_, heard)| now - *heard < INCIDENT_LIFE);
+        let recent = record.incidents.iter().filter(|(_, heard)| now - *heard < INCIDENT_KEPT);
         let incidents: Vec<_> = recent.map(|(incident, _)| *incident).collect();
         if incidents.len() >= pool.copies() {
             return Some(Setback::Fatal(incidents));
@@ -104,7 +95,7 @@ impl Hazards {
     }
 
     /// Another build deserves another chance.
-    pub fn pardon_all(&mut self) {
+    pub fn forget_all(&mut self) {
         self.records.clear();
     }
 
@@ -157,7 +148,7 @@ impl Hazards {
         let Assignment { member, process, epoch, .. } = probe.worker;
         let (node, requests) = (member.node, probe.requests.clone());
         let weight = if probe.acknowledged { LOST_LATER } else { LOST_AT_ONCE };
-        if pool.is_gone(node, process) || pool.is_silent(node, PING_INTERVAL, BUSY_TIME) {
+        if pool.is_gone(node, process) || pool.is_silent(node, PROBE_PING, BUSY_TIME) {
             return Some(self.charge(pool, &requests, weight));
         }
         let worker = pool.get(node)?;
@@ -166,7 +157,7 @@ impl Hazards {
             let restarting = worker.draining.then(|| self.charge(pool, &requests, weight));
             return restarting.or(Some(Setback::Abandoned));
         }
-        // Lanes probe at the same time, and another's request may have hung the worker first. Once
+        // Schedulers probe at the same time, and another's request may have hung the worker first. Once
         // is enough for that, and bounds the workers that a pong which is merely late can cost.
         let since = worker.unanswered_since();
         if worker.epoch == epoch
@@ -209,7 +200,8 @@ impl Hazards {
             let record = self.record(*request);
             record.score =
                 record.score.saturating_add(if record.score == 0 { LOST_LATER } else { weight });
-            let spread = request.then(Seal(record.score.into())).0 % COOL_OFF_SPREAD_MS;
+            let spread =
+                request.then(Seal(record.score.into())).0 % COOL_OFF_SPREAD.as_millis() as u64;
             let mut pause = COOL_OFF + Duration::from_millis(spread);
             if record.score >= limit {
                 pause = WITHHELD.pause(2 * record.times_withheld);

@@ -1,6 +1,6 @@
 //! Runs work on crews of workers and compares what the copies did.
 //!
-//! A lane has one scheduler for all the shards that it leads. Leaders hand in jobs and preludes,
+//! Each shard thread of a keeper has one scheduler for all the shards that it leads. Leaders hand in jobs and preludes,
 //! and get each one back exactly once as an [`Ended`], unless they cancel their shard first.
 //!
 //! | Part | Job |
@@ -11,10 +11,11 @@
 //! | `attempt` | follows one batch: relays events, compares reports, makes up for stalls |
 //! | `hazard` | contains requests that take down their workers |
 //! | `retries` | paces the retries of handlers that keep diverging |
-//! | `blame` | replays divergences to find their cause |
+//! | `analysis` | replays divergences to find their cause |
+//! | `timing` | holds every timeout, with its reason |
 
+mod analysis;
 mod attempt;
-mod blame;
 mod budget;
 mod clock;
 mod config;
@@ -26,23 +27,25 @@ mod queue;
 mod retries;
 #[cfg(test)]
 mod tests;
+mod timing;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use analysis::Analyses;
 use attempt::{CrewAttempt, Handover, PreludeAttempt};
-use blame::Court;
 pub use config::Config;
 use costs::Costs;
 use hazard::{Hazards, PROBE_STEPS};
 pub use job::*;
 pub use pool::Bookings;
-use pool::{Cost, Demand, PER_PRELUDE, PER_STEP, Pool};
+use pool::{Cost, Demand, Pool};
 use queue::{Queue, Work};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use retries::Retries;
+use timing::{PER_PRELUDE, PER_STEP};
 use twinrun_proto::admin::{AdminAnswer, Health, LaneAsk};
 use twinrun_proto::fault::Faults;
 use twinrun_proto::outcome::AttemptId;
@@ -69,7 +72,7 @@ struct Context {
     pool: Pool,
     hazards: Hazards,
     costs: Costs,
-    court: Court,
+    analyses: Analyses,
     faults: Faults,
     ended: Vec<Ended>,
     handovers: Vec<Handover>,
@@ -90,7 +93,7 @@ impl Scheduler {
             pool: Pool::new(config, view, now),
             hazards: Hazards::default(),
             costs: Costs::default(),
-            court: Court::new(config),
+            analyses: Analyses::new(config),
             faults: config.faults.clone(),
             ended: Vec::new(),
             handovers: Vec::new(),
@@ -104,7 +107,7 @@ impl Scheduler {
     pub fn set_view(&mut self, now: Now, view: Arc<View>) {
         self.cx.pool.clock.advance(now);
         if view.builds != self.cx.pool.view().builds {
-            self.cx.hazards.pardon_all();
+            self.cx.hazards.forget_all();
         }
         self.cx.pool.set_view(view);
     }
@@ -213,7 +216,7 @@ impl Scheduler {
                 return cx.hazards.note_incident(cx.pool.now(), incident);
             }
             FromWorker::Replayed(replayed) => {
-                return cx.court.handle(&mut cx.pool, from, *replayed);
+                return cx.analyses.handle(&mut cx.pool, from, *replayed);
             }
             FromWorker::ClaimReport(_) => return,
             FromWorker::Events(ref events) => events.attempt,
@@ -251,7 +254,7 @@ impl Scheduler {
             self.cx.pool.review();
             self.each_attempt(CrewAttempt::review, PreludeAttempt::review);
             self.hand_over();
-            self.cx.court.review(&mut self.cx.pool);
+            self.cx.analyses.review(&mut self.cx.pool);
             self.retries.poll(&mut self.cx.pool.clock, &mut self.cx.ended);
         }
         ended.append(&mut self.cx.ended);
@@ -306,15 +309,15 @@ impl Scheduler {
     }
 
     /// Whether this process is known to have ended: it was replaced, or its port refuses
-    /// connections. Silence proves nothing. For a process that this lane never met, the first call
+    /// connections. Silence proves nothing. For a process that this scheduler never met, the first call
     /// only starts the check.
     pub fn is_gone(&mut self, worker: NodeId, incarnation: Incarnation) -> bool {
         self.cx.pool.is_gone(worker, incarnation)
     }
 
-    /// Changes for the directory. The lane offers each until the directory has committed it.
+    /// Changes for the directory. The keeper offers each until the directory has committed it.
     pub fn take_changes(&mut self) -> Vec<Change> {
-        self.cx.court.take_changes()
+        self.cx.analyses.take_changes()
     }
 
     /// Whether the workers agree that this keeper's clock is wrong, so that it should lead nothing.
@@ -343,11 +346,11 @@ impl Scheduler {
 
     /// Answers the asks about divergences, and no others.
     pub fn answer(&self, ask: &LaneAsk) -> Option<AdminAnswer> {
-        self.cx.court.answer(ask)
+        self.cx.analyses.answer(ask)
     }
 
-    pub fn reports(&mut self) -> &mut blame::Reports {
-        &mut self.cx.court.reports
+    pub fn reports(&mut self) -> &mut analysis::Reports {
+        &mut self.cx.analyses.reports
     }
 
     /// Gives runs the states that their predecessors have left, which may end them in turn.

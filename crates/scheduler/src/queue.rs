@@ -1,7 +1,6 @@
 //! Work that waits for workers, gathered into batches.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 use twinrun_proto::limits::BATCH_BYTES;
 use twinrun_proto::request::Request;
@@ -12,12 +11,10 @@ use twinrun_proto::{BuildId, Moment, Seal};
 use super::hazard::Hazards;
 use super::pool::{Cost, Demand, Pool};
 use super::{Crew, Job, Prelude, Ticket};
+use crate::timing::{BATCH_COMPUTING, COSTLY_STEP};
 
-// A batch is closed at either of these, as a larger flush ends sooner when crews share it.
+/// A batch is closed at this size, as a larger flush ends sooner when crews share it.
 const BATCH_STEPS: usize = 256;
-const BATCH_COMPUTING: Duration = Duration::from_micros(2500);
-/// From this cost for each step, work is worth spreading.
-const COSTLY: Duration = Duration::from_micros(50);
 /// More than the encoding of a step or a record adds to the sizes of its parts.
 const FRAMING_BYTES: usize = 256;
 /// So many probes in a row that find no worker show that the rest will not either.
@@ -52,7 +49,7 @@ impl<W: Work> Queue<W> {
     }
 
     pub fn push(&mut self, mut demand: Demand, cost: Cost, work: W) {
-        demand.is_costly = cost.computing >= COSTLY * work.steps() as u32;
+        demand.is_costly = cost.computing >= COSTLY_STEP * work.steps() as u32;
         self.by_demand.entry(demand).or_default().push_back((cost, work));
     }
 

@@ -5,7 +5,6 @@
 //! new invocations are refused as an overload. No retry is ever dropped.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 use twinrun_proto::request::{Origin, Request};
 use twinrun_proto::worker::StepSpec;
@@ -15,11 +14,11 @@ use super::budget::Budget;
 use super::clock::Clock;
 use super::job::handler_of;
 use super::{Ended, Retry};
+use crate::timing::POLL_RETRIES;
 
 /// Enough for the work that a machine has in hand when it goes wrong.
 const BURST: f64 = 256.0;
 const PER_SECOND: f64 = 200.0;
-const POLL_EVERY: Duration = Duration::from_millis(5);
 /// While this many of a handler's retries wait, clients cannot start more of it.
 const SHED_AT: usize = 32;
 /// Sends cannot be refused, and must not fill the shard. Past this many, the oldest goes unpaid.
@@ -71,7 +70,7 @@ impl Retries {
                 ended.extend(waiting.pop_front().map(Ended::Waited));
             }
             if !waiting.is_empty() {
-                clock.wake_by(now + POLL_EVERY);
+                clock.wake_by(now + POLL_RETRIES);
             }
             !waiting.is_empty() || !budget.is_full(now)
         });

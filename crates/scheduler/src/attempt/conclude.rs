@@ -7,7 +7,7 @@ use twinrun_proto::worker::ToWorker;
 use super::compare::{Comparison, Reported};
 use super::open_run::OpenRun;
 use super::{CrewAttempt, Setback};
-use crate::blame::Dispute;
+use crate::analysis::Dispute;
 use crate::job::state_after;
 use crate::{Agreed, Context, Crew, Ended, RunEnded, Stop};
 
@@ -99,7 +99,7 @@ impl CrewAttempt {
             if is_full || agreed.is_empty() {
                 stop = self.charge(cx, &dispute, &crew);
             }
-            cx.court.accuse(&mut cx.pool, dispute);
+            cx.analyses.add(&mut cx.pool, dispute);
         }
         if !is_full {
             agreed.clear();

@@ -21,15 +21,7 @@ use twinrun_proto::{Incarnation, Moment, NodeId};
 
 use super::pool::{Cost, Pool};
 use super::{PreludeEnd, Stop};
-
-/// The bounds on the pause between roll calls, which is otherwise the attempt's age.
-const ROLL_CALL: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(1));
-/// The longest that a worker which holds work goes without a ping.
-const LONGEST_QUIET: Duration = Duration::from_millis(100);
-/// Lets the workers' word that a handler is overdue arrive before its attempt is given up.
-const OVERDUE_GRACE: Duration = Duration::from_millis(500);
-/// How long a worker that damaged an event is avoided.
-const DAMAGE_SUSPICION: Duration = Duration::from_secs(10);
+use crate::timing::{AVOID_DAMAGER, LONGEST_QUIET, OVERDUE_GRACE, ROLL_CALL};
 
 /// Why work comes back with no result.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -158,7 +150,7 @@ impl Age {
             began,
             expected_by,
             began_monotonic: pool.clock.monotonic(),
-            next_roll_call: began + ROLL_CALL.0,
+            next_roll_call: began + ROLL_CALL.first,
             doublings: pool.patience.doublings(began),
         }
     }
@@ -175,7 +167,7 @@ impl Age {
     fn is_roll_call_due(&mut self, pool: &mut Pool) -> bool {
         let due = pool.clock.reached(self.next_roll_call);
         if due {
-            let pause = (pool.now() - self.began).clamp(ROLL_CALL.0, ROLL_CALL.1);
+            let pause = (pool.now() - self.began).clamp(ROLL_CALL.first, ROLL_CALL.longest);
             self.next_roll_call = pool.now() + pause;
             pool.clock.wake_by(self.next_roll_call);
         }
@@ -187,7 +179,7 @@ impl Age {
     fn accepts(&self, pool: &mut Pool, recorder: NodeId, events: &[Event]) -> bool {
         let age = pool.clock.monotonic() - self.began_monotonic;
         if !events.iter().all(Event::is_intact) {
-            pool.suspect(recorder, DAMAGE_SUSPICION);
+            pool.suspect(recorder, AVOID_DAMAGER);
         } else if events.iter().all(|event| pool.clock.believes(event.at, age)) {
             return true;
         }

@@ -11,7 +11,8 @@ use super::crew::{CrewAttempt, LEAD};
 use super::open_run::{FirstReport, OpenRun};
 use super::{Assignment, Presence, Setback};
 use crate::Context;
-use crate::pool::{Demand, MOST_FOR_CREWS, Shortage};
+use crate::pool::{Demand, Shortage};
+use crate::timing::MOST_FOR_CREWS;
 
 /// Bounds the copies of one attempt, and so the workers that one bad dispatch can reach.
 const MOST_COPIES: usize = 6;

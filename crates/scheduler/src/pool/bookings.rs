@@ -12,10 +12,7 @@ use std::time::Duration;
 
 use twinrun_proto::{Moment, NodeId};
 
-/// A keeper is busy above one step in this time, or 8,000 a second. Below that, packets cost little.
-const BUSY_PACE: Duration = Duration::from_micros(125);
-/// Bounds how long a wrong estimate, or a burst that is over, can mislead.
-const HORIZON: Duration = Duration::from_millis(100);
+use crate::timing::{BOOKING_HORIZON, BUSY_PACE};
 
 /// One for each keeper process. Clones share their figures.
 #[derive(Clone, Default)]
@@ -45,7 +42,7 @@ impl Bookings {
     }
 
     pub(super) fn is_busy(&self, now: Moment) -> bool {
-        self.pace.until() - now > HORIZON / 4
+        self.pace.until() - now > BOOKING_HORIZON / 4
     }
 }
 
@@ -55,12 +52,13 @@ impl Booked {
     }
 
     pub fn add(&self, now: Moment, span: Duration) {
-        self.0
-            .update(Relaxed, Relaxed, |until| (Moment(until).max(now) + span).min(now + HORIZON).0);
+        self.0.update(Relaxed, Relaxed, |until| {
+            (Moment(until).max(now) + span).min(now + BOOKING_HORIZON).0
+        });
     }
 
     /// The worker itself says that its queue is this long.
     pub fn raise(&self, now: Moment, backlog: Duration) {
-        self.0.fetch_max((now + backlog.min(HORIZON)).0, Relaxed);
+        self.0.fetch_max((now + backlog.min(BOOKING_HORIZON)).0, Relaxed);
     }
 }

@@ -5,8 +5,9 @@ use twinrun_proto::outcome::Member;
 use twinrun_proto::view::Trust;
 use twinrun_proto::{BuildId, Entity, Incarnation, MachineId, Moment, NodeId};
 
-use super::order::{Order, SPILL_AFTER};
+use super::order::Order;
 use super::{Listed, Pool, Worker};
+use crate::timing::SPILL_AFTER;
 use crate::{Crew, Past};
 
 /// What a piece of work asks of its workers. Work with equal demands can share a dispatch.
@@ -109,8 +110,10 @@ impl Pool {
         let worst = crew.iter().map(|member| reluctance(member.machine)).max().filter(|_| complete);
         if worst == Some(Reluctance::None) {
             let booked = crew.iter().filter_map(|it| self.get(it.node)).map(|it| it.booked.until());
-            if booked.max().is_some_and(|until| until - self.clock.monotonic() > SPILL_AFTER) {
-                self.widen();
+            if booked.max().is_some_and(|until| until - self.clock.monotonic() > SPILL_AFTER)
+                && self.ring.widen(self.now())
+            {
+                self.restock();
             }
             return Ok(self.mark_drawn(crew));
         }
@@ -197,7 +200,8 @@ impl Pool {
     /// Only a retry may have a quarantined machine, and only one that the ring has kept for that.
     fn allows(&self, demand: &Demand, machine: MachineId) -> bool {
         let may_borrow = || {
-            !demand.last_crew.is_empty() && self.ring.iter().any(|l| l.member.machine == machine)
+            !demand.last_crew.is_empty()
+                && self.ring.listed.iter().any(|l| l.member.machine == machine)
         };
         !self.view.is_quarantined(machine) || may_borrow()
     }
@@ -248,7 +252,7 @@ impl Pool {
         count: usize,
     ) -> SmallVec<[Listed; 6]> {
         let mut found = SmallVec::<[Listed; 6]>::new();
-        for listed in &self.ring {
+        for listed in &self.ring.listed {
             let Member { node, machine } = listed.member;
             let promising = match self.get(node) {
                 Some(worker) => worker.build == Some(build) && !worker.is_out(self.now()),

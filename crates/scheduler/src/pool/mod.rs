@@ -1,15 +1,19 @@
 //! The workers that one scheduler talks to.
 //!
-//! All workers stand in a ring, and each keeper has its own *share* of it, so that the links and
-//! heartbeats of a worker do not grow with the size of the cluster. A scheduler reaches further round
-//! the ring when workers are down or overloaded, or a retry needs fresh machines, and lets go of the
-//! extra ones afterwards.
+//! | Part | Job |
+//! | --- | --- |
+//! | `ring` | which workers are in reach |
+//! | `worker` | what is known of each |
+//! | `patience` | how long they are waited for |
+//! | `draw`, `order`, `bookings` | which of them get a batch |
+//! | `clocks` | whether their clocks bear out the keeper's |
 
 mod bookings;
 mod clocks;
 mod draw;
 mod order;
 mod patience;
+mod ring;
 mod worker;
 
 use std::collections::BTreeMap;
@@ -18,36 +22,22 @@ use std::time::Duration;
 
 pub use bookings::Bookings;
 pub use draw::{Demand, Shortage};
-pub use order::{Cost, PER_PRELUDE, PER_STEP};
-pub use patience::MOST_FOR_CREWS;
+pub use order::Cost;
 use patience::Patience;
+use ring::{LEAST_REACH, Listed, Ring};
 use smallvec::SmallVec;
 use twinrun_proto::admin::Health;
 use twinrun_proto::outcome::{AttemptId, Member};
-use twinrun_proto::view::{Role, Trust, View};
+use twinrun_proto::view::View;
 use twinrun_proto::worker::{FromWorker, ToWorker};
-use twinrun_proto::{BuildId, Incarnation, MachineId, Moment, NodeId, Now, ShardId};
-pub use worker::{DOWN_AFTER, Worker};
+use twinrun_proto::{Incarnation, MachineId, Moment, NodeId, Now, ShardId};
+pub use worker::Worker;
 
 use super::clock::Clock;
 use crate::Config;
-
-/// The fewest workers of each build that a scheduler keeps in reach, however small its share.
-const LEAST_REACH: usize = 16;
-/// The place of a worker that is not in the ring.
-const NOWHERE: usize = usize::MAX;
-/// The pause between two widenings of the reach, in which the new workers answer.
-const WIDEN_EVERY: Duration = Duration::from_millis(100);
-/// Only keeps the picture of an idle cluster fresh. Stalls are found by the work itself.
-const HEARTBEAT: Duration = Duration::from_secs(4);
-/// A worker beyond the reach is let go after so long without work.
-const LINGER: Duration = Duration::from_secs(30);
-/// Long enough for another lane's hearing to take its second look, and for the strike to arrive.
-const REMAND: Duration = Duration::from_millis(1500);
-/// A keeper that has reached no crew for this long should lead nothing.
-const CUT_OFF_AFTER: Duration = Duration::from_millis(300);
-const BACKLOG_WARNING: Duration = Duration::from_secs(10);
-const PATIENCE_REFRESH: Duration = Duration::from_millis(20);
+use crate::timing::{
+    AVOID_ACCUSED, BACKLOG_WARNING, CUT_OFF_AFTER, HEARTBEAT, LINGER, PATIENCE_REFRESH,
+};
 
 pub struct Pool {
     pub clock: Clock,
@@ -55,12 +45,7 @@ pub struct Pool {
     keeper: NodeId,
     thread: u16,
     view: Arc<View>,
-    /// Every worker that may be given work, beginning with this keeper's share.
-    ring: Vec<Listed>,
-    share: usize,
-    /// How many live workers of each build are kept in reach.
-    reach: usize,
-    widened_at: Moment,
+    ring: Ring,
     bookings: Bookings,
     workers: BTreeMap<NodeId, Worker>,
     patience_set: Moment,
@@ -76,14 +61,6 @@ pub struct Pool {
     outbox: Vec<(NodeId, ToWorker)>,
 }
 
-#[derive(Clone, Copy)]
-struct Listed {
-    member: Member,
-    build: Option<BuildId>,
-    /// Its index in the ring.
-    place: usize,
-}
-
 impl Pool {
     pub fn new(config: &Config, view: Arc<View>, now: Now) -> Self {
         let mut pool = Self {
@@ -91,10 +68,7 @@ impl Pool {
             keeper: config.keeper,
             thread: config.thread,
             view: view.clone(),
-            ring: Vec::new(),
-            share: 0,
-            reach: 0,
-            widened_at: Moment::default(),
+            ring: Ring::new(&view, config.keeper),
             bookings: config.bookings.clone(),
             workers: BTreeMap::new(),
             patience: Patience::new(),
@@ -112,38 +86,16 @@ impl Pool {
     }
 
     pub fn set_view(&mut self, view: Arc<View>) {
-        let listed = view.with_role(Role::Worker).map(|(node, about)| Listed {
-            member: Member { node, machine: about.machine_id() },
-            build: about.build,
-            place: NOWHERE,
-        });
-        // With fewer than two crews in service, a retry would hold its entity for ever. So it may
-        // borrow a machine that strikes put in quarantine, whose work is compared like any other's.
-        let is_short = view.machines_in_service(|_| true).len() < 2 * self.copies();
-        let is_usable = |listed: &Listed| match view.trust(listed.member.machine) {
-            Trust::Quarantined { note, .. } => is_short && note.is_none(),
-            _ => true,
-        };
-        self.ring = listed.filter(is_usable).collect();
-
-        let keepers: Vec<_> = view.with_role(Role::Keeper).map(|(node, _)| node).collect();
-        let rank = keepers.iter().position(|node| *node == self.keeper).unwrap_or(0);
-        let start_of = |rank| rank * self.ring.len() / keepers.len().max(1);
-        let (start, end) = (start_of(rank), start_of(rank + 1));
-        self.ring.rotate_left(start);
-        self.ring.iter_mut().enumerate().for_each(|(place, listed)| listed.place = place);
-        self.share = end - start;
-        self.reach = self.least_reach();
-
+        self.ring = Ring::new(&view, self.keeper);
         self.workers.retain(|node, _| view.nodes.contains_key(node));
         for worker in self.workers.values_mut() {
             let Member { node, machine } = worker.member;
-            worker.place =
-                self.ring.iter().position(|it| it.member.node == node).unwrap_or(NOWHERE);
+            worker.place = self.ring.find(&view, node).map_or(worker.place, |it| it.place);
             if view.is_quarantined(machine) {
                 worker.handle_quarantine();
             } else if view.remands.get(&machine) != self.view.remands.get(&machine) {
-                worker.suspected_until = worker.suspected_until.max(self.clock.now() + REMAND);
+                worker.suspected_until =
+                    worker.suspected_until.max(self.clock.now() + AVOID_ACCUSED);
             }
         }
         self.view = view;
@@ -197,7 +149,7 @@ impl Pool {
                 .filter(|w| w.is_ready(now, self.patience.for_answers()))
                 .count();
             tracing::warn!(
-                lane = self.thread,
+                thread = self.thread,
                 ready,
                 needed = self.copies(),
                 "handlers wait for workers of the active build (see `twinrun build`)"
@@ -268,7 +220,7 @@ impl Pool {
 
     pub fn handle_message(&mut self, from: NodeId, message: &FromWorker) {
         let Some(worker) = self.workers.get_mut(&from) else { return };
-        // Effects have a thread of their own, which goes on while a handler hangs.
+        // Effects have a thread of their own, which goes on while the one for links is stalled.
         if !matches!(message, FromWorker::ClaimReport(_)) {
             worker.handle_message(self.clock.now());
         }
@@ -326,7 +278,7 @@ impl Pool {
     fn is_short(&self) -> bool {
         let (now, active) = (self.now(), self.view.builds.active);
         let reached = self.workers.values().filter(|it| it.build == active && it.is_reached(now));
-        let listed = self.ring.iter().filter(|listed| listed.build == active);
+        let listed = self.ring.listed.iter().filter(|listed| listed.build == active);
         !self.are_a_crew(reached.map(|it| it.member)) && self.are_a_crew(listed.map(|it| it.member))
     }
 
@@ -340,10 +292,8 @@ impl Pool {
     }
 
     pub fn is_gone(&mut self, node: NodeId, process: Incarnation) -> bool {
-        let Some(about) = self.view.nodes.get(&node) else { return false };
-        let member = Member { node, machine: about.machine_id() };
-        let listed = self.ring.iter().find(|listed| listed.member.node == node).copied();
-        self.admit(listed.unwrap_or(Listed { member, build: about.build, place: NOWHERE }));
+        let Some(listed) = self.ring.find(&self.view, node) else { return false };
+        self.admit(listed);
         if let Some(ended) = self.workers.get(&node).and_then(|worker| worker.has_ended(process)) {
             return ended;
         }
@@ -358,7 +308,7 @@ impl Pool {
 
     /// How many workers in the whole cluster are not known to be out of service.
     pub fn in_service(&self) -> usize {
-        self.ring.iter().filter(|listed| !self.is_out(listed.member.node)).count()
+        self.ring.listed.iter().filter(|listed| !self.is_out(listed.member.node)).count()
     }
 
     fn is_out(&self, node: NodeId) -> bool {
@@ -381,14 +331,7 @@ impl Pool {
     /// Brings into reach enough live workers of each build, and lets go of idle extras.
     fn restock(&mut self) {
         let now = self.now();
-        let mut live: BTreeMap<Option<BuildId>, usize> = BTreeMap::new();
-        let mut wanted = self.ring.clone();
-        wanted.retain(|listed| {
-            let count = live.entry(listed.build).or_default();
-            let is_wanted = *count < self.reach;
-            *count += usize::from(!self.is_out(listed.member.node));
-            is_wanted
-        });
+        let wanted = self.ring.within_reach(|node| self.is_out(node));
         self.workers.retain(|node, worker| {
             let in_use = worker.load > 0 || now - worker.last_drawn < LINGER;
             in_use || wanted.iter().any(|listed| listed.member.node == *node)
@@ -404,24 +347,10 @@ impl Pool {
         }
     }
 
-    fn least_reach(&self) -> usize {
-        self.share.max(LEAST_REACH)
-    }
-
-    /// Every worker in reach is booked well ahead, so other keepers' workers should help.
-    fn widen(&mut self) {
-        if self.reach < self.ring.len() && self.now() - self.widened_at >= WIDEN_EVERY {
-            (self.reach, self.widened_at) = (2 * self.reach, self.now());
-            self.restock();
-        }
-    }
-
     /// Pings the workers whose turn it is, a few at a time so that a large pool causes no burst.
     /// Busy ones are pinged too, as only a pong shows a worker's clock.
     fn beat(&mut self) {
-        if self.now() - self.widened_at > LINGER {
-            self.reach = self.least_reach();
-        }
+        self.ring.narrow(self.now());
         self.restock();
         let beats = self.workers.len().div_ceil(LEAST_REACH).max(1);
         self.next_heartbeat = self.now() + HEARTBEAT / beats as u32;

@@ -10,20 +10,7 @@ use std::time::Duration;
 use twinrun_proto::Timestamp;
 
 use super::{LEAST_REACH, Pool, Worker};
-
-/// A packed worker takes no more while it is booked this far ahead.
-const PACKED_UP_TO: Duration = Duration::from_millis(1);
-/// The packed workers shift by one this often, so that none goes untried for long. Keepers shift
-/// together, by the wall clock, and so stay out of each other's way.
-const SHIFT_EVERY: Duration = Duration::from_millis(200);
-/// Costly work goes to another keeper's workers only when this keeper's are booked so far ahead.
-pub const SPILL_AFTER: Duration = Duration::from_millis(2);
-
-// What a worker's one thread for sockets is booked for. These are generous guesses, so that a packed
-// worker has time to spare. One that falls behind all the same says so, and is booked for longer.
-const PER_BATCH: Duration = Duration::from_micros(50);
-pub const PER_STEP: Duration = Duration::from_micros(6);
-pub const PER_PRELUDE: Duration = Duration::from_micros(100);
+use crate::timing::{PACKED_UP_TO, PER_BATCH, SHIFT_EVERY, SPILL_AFTER};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Order {
@@ -53,19 +40,19 @@ impl Pool {
     /// Gives each worker a key, by which the least is chosen first.
     pub(super) fn ranking(&self, order: Order) -> impl Fn(&Worker) -> (u64, u64) {
         let now = self.clock.monotonic();
-        let circle = self.ring.len().clamp(1, LEAST_REACH) as u64;
+        let circle = self.ring.listed.len().clamp(1, LEAST_REACH) as u64;
         let shift = shift_at(self.clock.wall()) % circle;
-        let size = self.ring.len().max(1) as u64;
+        let size = self.ring.listed.len().max(1) as u64;
         move |worker| {
             let (place, booked) = (worker.place as u64, worker.booked.until());
             match order {
                 Order::Packed if booked - now > PACKED_UP_TO => (booked.0, 0),
                 Order::Packed if place < circle => (0, (place + circle - shift) % circle),
                 Order::Packed => (0, place),
-                Order::Spread if worker.place < self.share => (booked.0, 0),
+                Order::Spread if worker.place < self.ring.share => (booked.0, 0),
                 Order::Spread => (booked.max(now + SPILL_AFTER).0, booked.0),
                 Order::Scattered => {
-                    let spoke = self.turn % self.reach.min(size as usize) as u64;
+                    let spoke = self.turn % self.ring.reach.min(size as usize) as u64;
                     (worker.load as u64, (place % size + size - spoke) % size)
                 }
             }

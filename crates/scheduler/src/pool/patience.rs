@@ -1,27 +1,20 @@
-//! How long a lane waits for a worker before it acts.
+//! How long a scheduler waits for a worker before it acts.
 //!
 //! A spare costs one more copy and loses nothing, so one is sent early. Giving up on a worker's
 //! lookups repeats them, so that waits for a lag which no healthy worker shows. Giving up on
-//! a whole crew means probing all that it held, so each time makes the lane wait longer for the next.
+//! a whole crew means probing all that it held, so each time makes it wait longer for the next.
 
 use std::time::Duration;
 
 use twinrun_proto::Moment;
 
 use crate::budget::Budget;
+use crate::timing::{
+    DOUBLING_LASTS, LEAST_FOR_LOOKUPS, LEAST_PATIENCE, LONGEST_ROUND_TRIP, MORE_FOR_CREWS,
+    MOST_FOR_CREWS, MOST_PATIENCE,
+};
 
-const LEAST: Duration = Duration::from_millis(3);
-const MOST: Duration = Duration::from_millis(250);
-/// A batch that took longer says more about its worker than about the network.
-const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(10);
-const LEAST_FOR_LOOKUPS: Duration = Duration::from_millis(20);
-/// Added to the wait for lookups. Those that a hung worker held are probed first, in every lane, and
-/// so do not meet the probe of the request that hung it.
-const MORE_FOR_CREWS: Duration = Duration::from_millis(20);
-pub const MOST_FOR_CREWS: Duration = Duration::from_millis(500);
 const DOUBLINGS_FOR_CREWS: u32 = 4;
-/// One doubling is forgotten in this time.
-const DOUBLING_LASTS: Duration = Duration::from_secs(60);
 /// Patience settles where this share of the dispatches gets a spare,
 const SPARE_SHARE: f64 = 0.02;
 /// by steps of this much at each spare.
@@ -44,8 +37,8 @@ impl Patience {
     pub fn new() -> Self {
         let spares = Budget::new(SPARE_LIMIT.1, SPARE_LIMIT.2);
         Self {
-            for_copies: LEAST,
-            unusual: LEAST,
+            for_copies: LEAST_PATIENCE,
+            unusual: LEAST_PATIENCE,
             round_trip: Duration::ZERO,
             spares,
             wary_until: Moment::default(),
@@ -91,13 +84,13 @@ impl Patience {
     pub fn observe(&mut self, mut peaks: Vec<Duration>) {
         peaks.sort_unstable();
         let median = peaks.get(peaks.len() / 2).copied().unwrap_or_default();
-        self.unusual = (median * 3 / 2).clamp(LEAST, MOST);
+        self.unusual = (median * 3 / 2).clamp(LEAST_PATIENCE, MOST_PATIENCE);
         self.scale(1.0);
     }
 
     pub fn count_dispatch(&mut self) {
         self.spares.earn(SPARE_LIMIT.0);
-        if self.for_copies > LEAST {
+        if self.for_copies > LEAST_PATIENCE {
             self.scale(1.0 - STEP * SPARE_SHARE);
         }
     }
@@ -109,6 +102,6 @@ impl Patience {
     }
 
     fn scale(&mut self, factor: f64) {
-        self.for_copies = self.for_copies.mul_f64(factor).clamp(LEAST, self.unusual);
+        self.for_copies = self.for_copies.mul_f64(factor).clamp(LEAST_PATIENCE, self.unusual);
     }
 }

@@ -1,4 +1,4 @@
-//! What one lane knows of one worker: whether it is there, and whether it is prompt.
+//! What one scheduler knows of one worker: whether it is there, and whether it is prompt.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,21 +12,11 @@ use twinrun_proto::{BuildId, Incarnation, Moment};
 
 use super::bookings::Booked;
 use crate::clock::Clock;
+use crate::timing::{
+    AVOID_CORRUPT, DOWN_AFTER, LAG_HALF_LIFE, LONGEST_REST, PING_AGAIN, RELAPSE_WITHIN, SLOW_AFTER,
+    UNREACHED_AFTER,
+};
 
-/// A worker that ignores pings for this long is taken for down, and nothing waits for it.
-pub const DOWN_AFTER: Duration = Duration::from_secs(1);
-/// A worker that ignores pings for this long does not count towards a crew that its keeper reaches.
-const UNREACHED_AFTER: Duration = Duration::from_millis(400);
-/// An unanswered ping is repeated after half the silence so far, within these bounds.
-const REPING: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(500));
-const LONGEST_REST: Duration = Duration::from_secs(2);
-/// A lapse this soon after a rest doubles the next rest.
-const RELAPSE: Duration = Duration::from_secs(1);
-/// Shorter trouble is not worth an operator's attention.
-const NOTABLE: Duration = Duration::from_millis(50);
-const LAG_HALF_LIFE: Duration = Duration::from_millis(500);
-/// How long a lane avoids a corrupt worker by itself, in case the directory is down or at its cap.
-const CONVICTION: Duration = Duration::from_secs(60);
 const ENDINGS_KEPT: usize = 8;
 
 pub struct Worker {
@@ -49,7 +39,7 @@ pub struct Worker {
     /// It is used only as a last resort until then.
     pub suspected_until: Moment,
     pub bad_sender_until: Moment,
-    convicted_until: Moment,
+    corrupt_until: Moment,
     /// The attempt that is trying a dangerous request on it.
     pub probe: Option<u64>,
     pub draining: bool,
@@ -105,7 +95,7 @@ impl Worker {
             last_drawn: now,
             suspected_until: never,
             bad_sender_until: never,
-            convicted_until: never,
+            corrupt_until: never,
             probe: None,
             draining: false,
             skewed: false,
@@ -134,9 +124,11 @@ impl Worker {
     pub fn reping_at(&self) -> Option<Moment> {
         let waiting_since = self.unanswered_since.or(self.lapse.as_ref().map(|lapse| lapse.since));
         let pause = match waiting_since {
-            Some(since) => ((self.last_ping_at - since) / 2).clamp(REPING.0, REPING.1),
-            None if self.process.is_none() => REPING.0,
-            None if self.skewed || self.draining => REPING.1,
+            Some(since) => {
+                ((self.last_ping_at - since) / 2).clamp(PING_AGAIN.first, PING_AGAIN.longest)
+            }
+            None if self.process.is_none() => PING_AGAIN.first,
+            None if self.skewed || self.draining => PING_AGAIN.longest,
             None => return None,
         };
         Some(self.last_ping_at + pause)
@@ -233,27 +225,27 @@ impl Worker {
     fn rest(&mut self, now: Moment, since: Moment) {
         let outage = now - since;
         self.relapses =
-            if since - self.rest_until < RELAPSE { (self.relapses + 1).min(4) } else { 0 };
+            if since - self.rest_until < RELAPSE_WITHIN { (self.relapses + 1).min(4) } else { 0 };
         self.rest_until = now + (outage * (2 << self.relapses)).min(LONGEST_REST);
         self.record_lag(now, outage);
     }
 
     /// It was found to be corrupt again and again.
-    pub fn convict(&mut self, now: Moment) {
-        self.convicted_until = now + CONVICTION;
+    pub fn mark_corrupt(&mut self, now: Moment) {
+        self.corrupt_until = now + AVOID_CORRUPT;
     }
 
-    pub fn is_convicted(&self, now: Moment) -> bool {
-        now < self.convicted_until
+    pub fn is_corrupt(&self, now: Moment) -> bool {
+        now < self.corrupt_until
     }
 
     pub fn is_suspect(&self, now: Moment) -> bool {
-        now < self.suspected_until || self.is_convicted(now)
+        now < self.suspected_until || self.is_corrupt(now)
     }
 
     /// The directory has taken over, and an operator's release must then take effect at once.
     pub fn handle_quarantine(&mut self) {
-        (self.suspected_until, self.convicted_until) = Default::default();
+        (self.suspected_until, self.corrupt_until) = Default::default();
     }
 
     pub fn is_resting(&self, now: Moment) -> bool {
@@ -308,7 +300,7 @@ impl Worker {
         let behind = self.lapse.as_ref().map_or(self.rest_until - now, |lapse| now - lapse.since);
         if self.is_down(now) {
             Health::Down
-        } else if self.is_out(now) || behind.max(self.silence(now)) > NOTABLE {
+        } else if self.is_out(now) || behind.max(self.silence(now)) > SLOW_AFTER {
             Health::Slow
         } else {
             Health::Up

@@ -223,7 +223,7 @@ fn a_large_cluster_is_reached_only_as_far_as_needed() {
 }
 
 #[test]
-fn an_idle_lane_pings_rarely() {
+fn an_idle_scheduler_pings_rarely() {
     let mut rig = Rig::new(3, 15);
     rig.run_for(Duration::from_secs(60));
     assert!(rig.hosts.iter().all(|host| host.pings <= 17));

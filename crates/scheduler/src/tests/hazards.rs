@@ -72,7 +72,7 @@ fn a_small_pool_keeps_a_crew() {
     assert_eq!((&rig.leader.invocations[0].end, lost(&rig)), (&Some(End::Withheld), 5));
 }
 
-/// As happens to a request whose probes keep meeting those of a deadly one from another lane.
+/// As happens to a request whose probes keep meeting those of a deadly one from another scheduler.
 #[test]
 fn losing_a_crew_and_then_two_probes_fails_no_request() {
     let mut rig = Rig::new(3, 15);

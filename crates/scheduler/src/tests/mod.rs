@@ -1,7 +1,7 @@
 //! The scheduler against real worker engines, on virtual time.
 
 mod agreement;
-mod blame;
+mod analysis;
 mod builds;
 mod chains;
 mod chaos;

@@ -1,4 +1,4 @@
-//! One lane, its workers, the links between them and a directory.
+//! One scheduler, its workers, the links between them and a directory.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

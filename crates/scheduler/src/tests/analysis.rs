@@ -11,7 +11,7 @@ use super::leader::End;
 use super::ms;
 use super::rig::Rig;
 
-/// Loads the cluster until a fault that fires once has done so, and its hearing is over.
+/// Loads the cluster until a fault that fires once has done so, and its analysis is over.
 fn strike_once(rig: &mut Rig, worker: usize, kind: FaultKind) {
     rig.inject(worker, kind, Some(1));
     rig.load(&["add"], ms(50));
@@ -60,22 +60,22 @@ fn rare_faults_add_up_over_days() {
 }
 
 #[test]
-fn other_lanes_avoid_a_machine_while_its_first_strike_waits() {
+fn other_schedulers_avoid_a_machine_while_its_first_strike_waits() {
     let mut rig = Rig::new(3, 15);
     rig.inject(4, FlipWrite, Some(1));
     rig.load(&["add"], ms(50));
     assert!(rig.view.machines.is_empty());
 
-    let mut other_lane = Rig::new(3, 15);
-    other_lane.scheduler.set_view(other_lane.now(), rig.view.clone().into());
-    other_lane.load(&["add"], ms(1200));
-    assert_eq!(other_lane.hosts[4].dispatches, 0);
-    other_lane.load(&["add"], ms(1000));
-    assert!(other_lane.hosts[4].dispatches > 0);
+    let mut other_scheduler = Rig::new(3, 15);
+    other_scheduler.scheduler.set_view(other_scheduler.now(), rig.view.clone().into());
+    other_scheduler.load(&["add"], ms(1200));
+    assert_eq!(other_scheduler.hosts[4].dispatches, 0);
+    other_scheduler.load(&["add"], ms(1000));
+    assert!(other_scheduler.hosts[4].dispatches > 0);
 }
 
 #[test]
-fn nobody_is_convicted_on_a_few_replays() {
+fn nobody_is_corrupt_on_a_few_replays() {
     let mut rig = Rig::new(2, 4);
     rig.inject(0, FlipWrite, Some(1));
     while rig.reports().is_empty() {

@@ -1,8 +1,7 @@
-//! A lane's latest divergence reports, bounded in number and size. The shell saves them.
+//! A scheduler's latest divergence reports, bounded in number and size. The shell saves them.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use twinrun_proto::difference::Difference;
 use twinrun_proto::divergence::{Cause, Divergence, DivergenceId};
@@ -11,11 +10,10 @@ use twinrun_proto::{Seal, codec};
 use super::dispute::{Dispute, handler_seal};
 use crate::Config;
 use crate::pool::Pool;
+use crate::timing::SIMILAR_WITHIN;
 
 const MOST_REPORTS: usize = 128;
 const MOST_BYTES: usize = 16 << 20;
-/// A divergence that gets no hearing is only counted, if its handler has a report this recent.
-const SIMILAR_WITHIN: Duration = Duration::from_secs(10);
 
 pub struct Reports {
     /// Newest first.
@@ -47,7 +45,7 @@ impl Reports {
         }
     }
 
-    /// Takes back what an earlier process saved. Its hearings ended with it.
+    /// Takes back what an earlier process saved. Its analyses ended with it.
     pub fn restore(&mut self, saved: Vec<Divergence>) {
         for mut report in saved {
             if report.cause == Cause::Pending {

@@ -11,11 +11,11 @@ use twinrun_proto::worker::Replayed;
 use twinrun_proto::{NodeId, Seal};
 
 use super::Dispute;
-use super::hearing::Speaker;
+use super::replays::Replayer;
 
 pub enum Finding {
     /// `evidence` is not empty. `at_random` says that the accused went wrong in several ways.
-    Guilty {
+    Machine {
         evidence: Vec<Evidence>,
         at_random: bool,
     },
@@ -25,23 +25,28 @@ pub enum Finding {
 
 pub fn weigh(
     dispute: &Dispute,
-    speakers: &[Speaker],
+    replayers: &[Replayer],
     samples: &BTreeMap<Seal, (NodeId, Replayed)>,
 ) -> Finding {
     let witnesses: Vec<_> =
-        speakers.iter().filter(|s| s.is_witness && !s.said.is_empty()).collect();
-    let always_said = |outcome| {
-        witnesses.iter().filter(move |w| w.said.iter().all(|said| said.outcome == outcome))
+        replayers.iter().filter(|s| s.is_witness && !s.statements.is_empty()).collect();
+    let always_gave = |outcome| {
+        witnesses
+            .iter()
+            .filter(move |w| w.statements.iter().all(|statement| statement.outcome == outcome))
     };
-    let truth = samples.keys().copied().max_by_key(|outcome| always_said(*outcome).count());
+    let truth = samples.keys().copied().max_by_key(|outcome| always_gave(*outcome).count());
     let Some(truth) = truth.filter(|_| witnesses.len() >= 2) else {
         return Finding::Undecided("fewer than two other machines replayed the tape");
     };
-    let steady: Vec<Testimony> = always_said(truth).map(|witness| witness.said[0]).collect();
+    let steady: Vec<Testimony> = always_gave(truth).map(|witness| witness.statements[0]).collect();
 
     let copies =
         || dispute.copies.iter().map(|(by, report)| (*by, Outcome::digest(&report.outcome)));
-    let replays = speakers.iter().flat_map(|s| &s.said).map(|said| (said.by, said.outcome));
+    let replays = replayers
+        .iter()
+        .flat_map(|s| &s.statements)
+        .map(|statement| (statement.by, statement.outcome));
     let odd = copies().chain(replays).filter(|(_, outcome)| *outcome != truth);
     let odd: BTreeSet<_> = odd.map(|(by, outcome)| (outcome, by.machine)).collect();
     let odd_outcomes: BTreeSet<_> = odd.iter().map(|(outcome, _)| outcome).collect();
@@ -63,7 +68,7 @@ pub fn weigh(
         charge,
         witnesses: steady
             .iter()
-            .filter(|said| said.by.machine != accused.machine)
+            .filter(|statement| statement.by.machine != accused.machine)
             .copied()
             .collect(),
     };
@@ -73,12 +78,14 @@ pub fn weigh(
         dispute.copies.iter().filter(|(_, report)| Outcome::digest(&report.outcome) != truth);
     for (by, report) in differed.filter(|(by, report)| dispute.is_accountable(*by, report)) {
         let original = dispute.testimony(*by, dispute.attempt, report);
-        let own: Vec<_> = original.into_iter().chain(wrong_replays(speakers, *by, truth)).collect();
+        let own: Vec<_> =
+            original.into_iter().chain(wrong_replays(replayers, *by, truth)).collect();
         // A follower's one wrong outcome may come from how this keeper relayed the events.
         if own.len() < 2 && dispute.relayed_from.is_some_and(|lead| lead != by.node) {
             continue;
         }
-        at_random |= own.iter().map(|said| said.outcome).collect::<BTreeSet<_>>().len() >= 3;
+        at_random |=
+            own.iter().map(|statement| statement.outcome).collect::<BTreeSet<_>>().len() >= 3;
         evidence.push(case(*by, Charge::Differed(own)));
     }
     if evidence.is_empty() && is_off_tape(true_outcome) {
@@ -88,7 +95,7 @@ pub fn weigh(
         let Some(recorder) = dispute.recorder else {
             return Finding::Undecided("no machine can follow the logged tape with this build");
         };
-        let own: Vec<_> = wrong_replays(speakers, recorder, truth).collect();
+        let own: Vec<_> = wrong_replays(replayers, recorder, truth).collect();
         let charge = match own.is_empty() {
             true => Charge::Misrecorded(true_outcome.clone()),
             false => Charge::Differed(own),
@@ -99,10 +106,15 @@ pub fn weigh(
     if evidence.is_empty() {
         return Finding::Undecided("no machine attested a wrong outcome");
     }
-    Finding::Guilty { evidence, at_random }
+    Finding::Machine { evidence, at_random }
 }
 
-fn wrong_replays(speakers: &[Speaker], by: Member, truth: Seal) -> impl Iterator<Item = Testimony> {
-    let said = speakers.iter().filter(move |speaker| speaker.member == by).flat_map(|s| &s.said);
-    said.filter(move |said| said.outcome != truth).copied()
+fn wrong_replays(
+    replayers: &[Replayer],
+    by: Member,
+    truth: Seal,
+) -> impl Iterator<Item = Testimony> {
+    let statement =
+        replayers.iter().filter(move |replayer| replayer.member == by).flat_map(|s| &s.statements);
+    statement.filter(move |statement| statement.outcome != truth).copied()
 }

@@ -16,26 +16,21 @@ use twinrun_proto::{Moment, NodeId, Seal};
 use super::Dispute;
 use super::finding::{self, Finding};
 use crate::pool::Pool;
+use crate::timing::{FIRST_REPLAY, LAST_REPLAY, SECOND_LOOK};
 
 const WITNESSES: usize = 8;
 /// A handler with two equally likely outcomes passes this many replays once in 16 million times.
 const REPLAYS: usize = 24;
 /// A party whose fault has not repeated replays at least so often.
 const FEWEST_ROUNDS: usize = 6;
-/// How long a round waits for its first answer, and for the rest after that.
-const FIRST_ANSWER: Duration = Duration::from_secs(2);
-const LAST_ANSWER: Duration = Duration::from_millis(50);
-/// A handler that reads the system clock in whole seconds diverges just as a second turns, and its
-/// replays agree until the next one does.
-const SECOND_LOOK: Duration = Duration::from_millis(1100);
 const CALLS_SHOWN: usize = 3;
 
-pub struct Hearing {
+pub struct Analysis {
     pub dispute: Dispute,
     /// Those who were set aside for it.
     pub suspects: Vec<NodeId>,
     pub report: DivergenceId,
-    speakers: Vec<Speaker>,
+    replayers: Vec<Replayer>,
     /// The first replay with each distinct outcome.
     samples: BTreeMap<Seal, (NodeId, Replayed)>,
     round: AttemptId,
@@ -45,17 +40,17 @@ pub struct Hearing {
     looked_again: bool,
 }
 
-pub struct Speaker {
+pub struct Replayer {
     pub member: Member,
     /// It had no part in the divergence, or agreed with another copy.
     pub is_witness: bool,
-    pub said: Vec<Testimony>,
+    pub statements: Vec<Testimony>,
     awaited: bool,
     /// It let a round go by or did not attest its replay, and is not asked again.
     absent: bool,
 }
 
-impl Hearing {
+impl Analysis {
     pub fn open(
         pool: &mut Pool,
         dispute: Dispute,
@@ -70,10 +65,10 @@ impl Hearing {
         }
         let roles =
             witnesses.into_iter().map(|w| (w, true)).chain(parties.into_iter().map(|p| (p, false)));
-        let speaker = |(member, is_witness)| Speaker {
+        let replayer = |(member, is_witness)| Replayer {
             member,
             is_witness,
-            said: Vec::new(),
+            statements: Vec::new(),
             awaited: false,
             absent: false,
         };
@@ -82,7 +77,7 @@ impl Hearing {
             dispute,
             suspects,
             report,
-            speakers: roles.map(speaker).collect(),
+            replayers: roles.map(replayer).collect(),
             samples: BTreeMap::new(),
             rounds_left: FEWEST_ROUNDS,
             deadline: pool.now(),
@@ -95,20 +90,22 @@ impl Hearing {
     }
 
     pub fn handle(&mut self, pool: &mut Pool, from: NodeId, replayed: Replayed) {
-        let Some(speaker) = self.speakers.iter_mut().find(|s| s.member.node == from && s.awaited)
+        let Some(replayer) = self.replayers.iter_mut().find(|s| s.member.node == from && s.awaited)
         else {
             return;
         };
-        speaker.awaited = false;
-        if let Some(said) = self.dispute.testimony(speaker.member, self.round, &replayed.report) {
-            speaker.said.push(said);
-            self.samples.entry(said.outcome).or_insert((from, replayed));
+        replayer.awaited = false;
+        if let Some(statement) =
+            self.dispute.testimony(replayer.member, self.round, &replayed.report)
+        {
+            replayer.statements.push(statement);
+            self.samples.entry(statement.outcome).or_insert((from, replayed));
         } else {
-            speaker.absent = true;
+            replayer.absent = true;
         }
-        let others_owe = self.speakers.iter().any(|speaker| speaker.awaited);
+        let others_owe = self.replayers.iter().any(|replayer| replayer.awaited);
         let wait =
-            if others_owe { LAST_ANSWER.max(pool.patience.for_lookups()) } else { Duration::ZERO };
+            if others_owe { LAST_REPLAY.max(pool.patience.for_lookups()) } else { Duration::ZERO };
         self.deadline = self.deadline.min(pool.now() + wait);
         pool.clock.wake_by(self.deadline);
     }
@@ -118,15 +115,17 @@ impl Hearing {
         if !pool.clock.reached(self.deadline) {
             return None;
         }
-        for speaker in &mut self.speakers {
-            speaker.absent |= std::mem::take(&mut speaker.awaited);
+        for replayer in &mut self.replayers {
+            replayer.absent |= std::mem::take(&mut replayer.awaited);
         }
-        let finding = finding::weigh(&self.dispute, &self.speakers, &self.samples);
+        let finding = finding::weigh(&self.dispute, &self.replayers, &self.samples);
         let has_witnesses = self.witnesses().any(|witness| !witness.absent);
-        let is_thorough = self.witnesses().map(|w| w.said.len()).sum::<usize>() >= REPLAYS;
+        let is_thorough = self.witnesses().map(|w| w.statements.len()).sum::<usize>() >= REPLAYS;
         let goes_on = match &finding {
-            Finding::Guilty { .. } if !is_thorough => true,
-            Finding::Guilty { evidence, .. } if evidence.iter().all(Evidence::is_repeated) => false,
+            Finding::Machine { .. } if !is_thorough => true,
+            Finding::Machine { evidence, .. } if evidence.iter().all(Evidence::is_repeated) => {
+                false
+            }
             Finding::Handler => false,
             _ => self.rounds_left > 0,
         };
@@ -135,10 +134,10 @@ impl Hearing {
             return None;
         }
         match finding {
-            Finding::Guilty { .. } if !is_thorough => {
+            Finding::Machine { .. } if !is_thorough => {
                 Some(Finding::Undecided("the other machines stopped replaying the tape"))
             }
-            Finding::Guilty { evidence, .. }
+            Finding::Machine { evidence, .. }
                 if !self.looked_again && is_doubtful(pool, &evidence) =>
             {
                 changes.extend(evidence.into_iter().map(|case| Change::Remand(Box::new(case))));
@@ -164,19 +163,19 @@ impl Hearing {
         Difference::of_calls(&calls)
     }
 
-    fn witnesses(&self) -> impl Iterator<Item = &Speaker> {
-        self.speakers.iter().filter(|speaker| speaker.is_witness)
+    fn witnesses(&self) -> impl Iterator<Item = &Replayer> {
+        self.replayers.iter().filter(|replayer| replayer.is_witness)
     }
 
     fn start_round(&mut self, pool: &mut Pool) {
         self.rounds_left = self.rounds_left.saturating_sub(1);
         self.round = pool.new_attempt(self.round.shard, self.round.term);
-        for speaker in self.speakers.iter_mut().filter(|speaker| !speaker.absent) {
-            speaker.awaited = true;
+        for replayer in self.replayers.iter_mut().filter(|replayer| !replayer.absent) {
+            replayer.awaited = true;
             let replay = Box::new(self.dispute.replay(self.round));
-            pool.send(speaker.member.node, ToWorker::Replay(replay));
+            pool.send(replayer.member.node, ToWorker::Replay(replay));
         }
-        self.deadline = pool.now() + FIRST_ANSWER;
+        self.deadline = pool.now() + FIRST_REPLAY;
         pool.clock.wake_by(self.deadline);
     }
 }
