@@ -76,3 +76,82 @@ impl Applying<'_> {
         Ok(self.reject(&admitted, End::Failed { message })?)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use twinrun_proto::evidence::Testimony;
+    use twinrun_proto::incident::Harm;
+    use twinrun_proto::outcome::Execution;
+    use twinrun_proto::request::Subject;
+    use twinrun_proto::{MachineId, Seal};
+
+    use super::*;
+    use crate::entry::Item;
+    use crate::rig::{Rig, account, candidate, crew, request, turn, witnesses};
+
+    fn subject(key: &str) -> Subject {
+        request(&account("ann"), key).subject
+    }
+
+    /// A crew on these machines attests these outcomes of the call `of`, on an entity with no state.
+    fn diverged(machines: [u32; 3], outcomes: [u64; 3], of: &str) -> Item {
+        let (Witnesses { attempt, build, .. }, crew) = (witnesses(), crew(&machines));
+        let testify = |(by, outcome)| {
+            let execution = Execution::sealed(attempt, build, &subject(of), Seal(0), outcome);
+            Testimony { by, attempt, outcome, attestation: execution.attestation(by) }
+        };
+        let copies = crew.iter().copied().zip(outcomes.map(Seal)).map(testify).collect();
+        let evidence = Box::new(Disagreement { build, copies, off_tape: None });
+        Item::Diverged { candidate: candidate(&subject("k")), crew, evidence }
+    }
+
+    fn is_rejected(rig: &mut Rig) -> bool {
+        let subject = subject("k");
+        rig.machine.tables.conclusion(&subject.entity, subject.id()).unwrap().is_some()
+    }
+
+    #[test]
+    fn a_retry_is_charged_only_for_differing_attestations_of_a_fresh_crew() {
+        let mut rig = Rig::new();
+        for (item, is_void, is_last) in [
+            (diverged([1, 2, 3], [7, 7, 7], "k"), true, false),
+            (diverged([1, 2, 3], [7, 7, 8], "another"), true, false),
+            (diverged([1, 1, 1], [7, 7, 8], "k"), true, false),
+            (diverged([1, 2, 3], [7, 7, 8], "k"), false, false),
+            (diverged([3, 4, 5], [7, 7, 8], "k"), true, false),
+            (diverged([4, 5, 6], [7, 7, 8], "k"), false, false),
+            (diverged([1, 2, 3], [7, 8, 9], "k"), false, false),
+            (diverged([4, 5, 6], [7, 7, 8], "k"), false, true),
+        ] {
+            let described = format!("{item:?}");
+            let voided = rig.apply(vec![item]).voided;
+            assert_eq!((voided == 1, is_rejected(&mut rig)), (is_void, is_last), "{described}");
+        }
+    }
+
+    #[test]
+    fn a_request_fails_only_when_a_crews_worth_of_machines_name_it() {
+        let named = |key, machine| Incident::new(subject(key).seal, Harm::Hung, MachineId(machine));
+        let mut damaged = named("k", 2);
+        damaged.machine.0 += 1;
+        for (third, fails) in [
+            (named("k", 2), false),
+            (named("j", 3), false),
+            (damaged, false),
+            (named("k", 3), true),
+        ] {
+            let (mut rig, incidents) = (Rig::new(), vec![named("k", 1), named("k", 2), third]);
+            rig.apply(vec![Item::Fatal { candidate: candidate(&subject("k")), incidents }]);
+            assert_eq!(is_rejected(&mut rig), fails, "{third:?}");
+        }
+    }
+
+    #[test]
+    fn only_a_suspended_invocation_can_expire() {
+        let mut rig = Rig::new();
+        let turn = Box::new(turn(&subject("k"), Seal(0), Ending::Retry { message: String::new() }));
+        let time = WitnessedTime::agreed(rig.now + 2 * limits::RESUME_TIME);
+        assert_eq!(rig.apply(vec![Item::Expired { witnesses: witnesses(), turn, time }]).voided, 1);
+        assert!(!is_rejected(&mut rig));
+    }
+}

@@ -13,6 +13,9 @@ pub struct Args {
     /// spends while it holds the payer
     #[arg(long, value_name = "N", value_parser = microseconds())]
     handler_us: Option<u32>,
+    /// Only one such invocation in K spends that time
+    #[arg(long, value_name = "K", default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
+    handler_one_in: u64,
     /// Also serve the handlers that test the runtime. Some of them take the worker down.
     #[arg(long, hide = true, requires = "allow_faults")]
     specimens: bool,
@@ -32,8 +35,8 @@ pub fn cost_flag(handler_us: Option<u32>) -> Vec<String> {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let ledger =
-        twinrun_ledger::app_with_cost(Duration::from_micros(args.handler_us.unwrap_or(0).into()));
+    let cost = Duration::from_micros(args.handler_us.unwrap_or(0).into());
+    let ledger = twinrun_ledger::app_with_cost(cost, args.handler_one_in);
     let app = match (args.specimens, args.next_schema) {
         (false, _) => ledger,
         (true, false) => evolving::add_to::<1>(twinrun_specimens::add_to(ledger)),

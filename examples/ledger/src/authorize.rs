@@ -99,7 +99,7 @@ pub(crate) async fn authorize(
     if cx.lookup(Score::of(cx.key(), &payment)).await? >= RISKY {
         return Err(Refusal::Risk.into());
     }
-    let balance = cost.after(post(&cx, Account::debit, payment.amount).await)?.balance;
+    let balance = cost.after(&cx, post(&cx, Account::debit, payment.amount).await)?.balance;
     send_credit(&cx, &payment.merchant, payment.amount);
 
     for _ in 0..RULES {

@@ -16,13 +16,13 @@ use twinrun_sdk::App;
 
 /// The handlers of the entity type `account`. They use the services `risk` and `bank`.
 pub fn app() -> App {
-    app_with_cost(Duration::ZERO)
+    app_with_cost(Duration::ZERO, 1)
 }
 
 /// The same handlers for a benchmark: each copy of `transfer`, `authorize`, `withdraw` and `payout`
-/// spends this much processor time while it holds the payer.
-pub fn app_with_cost(processor_time: Duration) -> App {
-    let cost = cost::Cost(processor_time);
+/// spends this much processor time while it holds the payer, in `one_in` so many invocations.
+pub fn app_with_cost(time: Duration, one_in: u64) -> App {
+    let cost = cost::Cost { time, one_in };
     App::new()
         .public_with_schema("deposit", account::deposit)
         .public_with_schema("withdraw", move |cx, body| account::withdraw(cx, body, cost))

@@ -89,7 +89,7 @@ fn status_in(answer: &HttpResponse) -> Option<PayoutStatus> {
 
 pub(crate) async fn payout(cx: Context<Account>, payout: Payout, cost: Cost) -> Result<Balance> {
     let payout = BankPayout::new(&cx, payout)?;
-    let balance = cost.after(post(&cx, Account::debit, payout.amount).await)?;
+    let balance = cost.after(&cx, post(&cx, Account::debit, payout.amount).await)?;
     cx.effect(payout, payout_settled);
     Ok(balance)
 }

@@ -26,7 +26,7 @@ pub(crate) async fn transfer(
     transfer: Transfer,
     cost: Cost,
 ) -> Result<Balance> {
-    let balance = cost.after(post(&cx, Account::debit, transfer.amount).await)?;
+    let balance = cost.after(&cx, post(&cx, Account::debit, transfer.amount).await)?;
     send_credit(&cx, &transfer.to, transfer.amount);
     Ok(balance)
 }

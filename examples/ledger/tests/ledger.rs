@@ -307,7 +307,7 @@ fn each_copy_of_a_costly_handler_spends_its_time() {
     let cost = Duration::from_millis(10);
     for handler in ["withdraw", "transfer", "authorize", "payout"] {
         let mut kit = funded(3);
-        kit.deploy(app_with_cost(cost));
+        kit.deploy(app_with_cost(cost, 1));
         let began = Instant::now();
         kit.invoke(ALICE, handler, thirty(handler)).unwrap();
         assert!(began.elapsed() >= 3 * cost, "{handler}");

@@ -130,6 +130,9 @@ pub struct OwnCluster {
     /// As for `twinrun dev`
     #[arg(long, value_name = "N", value_parser = crate::worker::microseconds())]
     handler_us: Option<u32>,
+    /// Only one such invocation in K spends that time
+    #[arg(long, value_name = "K", requires = "handler_us", value_parser = clap::value_parser!(u64).range(1..))]
+    handler_one_in: Option<u64>,
 }
 
 #[derive(clap::Args)]
@@ -208,7 +211,10 @@ impl OwnCluster {
             workers,
             shards,
             port,
-            worker_args: crate::worker::cost_flag(self.handler_us),
+            worker_args: crate::worker::cost_flag(self.handler_us)
+                .into_iter()
+                .chain(self.handler_one_in.map(|count| format!("--handler-one-in={count}")))
+                .collect(),
             ..usual
         };
         adjust(&mut options);
