@@ -46,7 +46,7 @@ pub use signal::shutdown_signal;
 pub use throttle::Throttle;
 pub use tls::{cluster_named_in, identity_in};
 pub use token::{Scope, Token, TokenDigest};
-pub use writing::corked;
+pub use writing::{Corked, corked};
 
 /// How many cores this process may use, within its affinity mask and its cgroup's quota.
 pub fn cores() -> usize {

@@ -29,6 +29,7 @@ use twinrun_proto::worker::{FromWorker, ToWorker};
 use crate::budget::{Budget, Evict, Lease};
 use crate::connection::Stream;
 use crate::frame::{self, Deframer};
+use crate::pacer::Pacer;
 use crate::writing::{self, Writer};
 
 /// While more than this waits to be written, further messages are lost, as on a congested network.
@@ -93,7 +94,7 @@ impl Message for ToClient {
         use Reply::{Admin, Forbidden, NotLeader, View};
         matches!(
             self,
-            Self::Reply { reply: Admin(_) | View(_) | NotLeader(_) | Forbidden { .. }, .. }
+            Self::Reply { reply: Admin(_) | View(..) | NotLeader(_) | Forbidden { .. }, .. }
         )
     }
 }
@@ -140,6 +141,7 @@ pub(crate) struct Shared {
     queue: Mutex<Queue>,
     /// Locked before `queue`, if both are.
     pub writer: Mutex<Option<Writer>>,
+    pub pacer: &'static Pacer,
     ended: SetOnce<LinkError>,
     budget: OnceLock<(Budget, Evict)>,
 }

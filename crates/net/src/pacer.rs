@@ -32,13 +32,15 @@ struct Agenda {
     entered: u64,
 }
 
-impl Pacer {
-    /// Links are dealt to the pacers in turn.
-    pub fn next() -> &'static Self {
+/// Links are dealt to the pacers in turn.
+impl Default for &'static Pacer {
+    fn default() -> Self {
         static DEALT: AtomicUsize = AtomicUsize::new(0);
         &PACERS[DEALT.fetch_add(1, Ordering::Relaxed) % PACERS.len()]
     }
+}
 
+impl Pacer {
     pub fn write_at(&'static self, at: Instant, link: Due) {
         self.thread.call_once(|| {
             let thread = std::thread::Builder::new().name("link-writer".into());

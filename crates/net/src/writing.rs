@@ -2,7 +2,7 @@
 //!
 //! A packet costs far more than the bytes in it. So a link that has been quiet is written at once,
 //! and a busy one once in each [`GAP`], with everything that has gathered meanwhile. The writes of
-//! busy links are made by a [`Pacer`] thread, which keeps encryption and system calls off the threads
+//! busy links are made by a [`Pacer`](crate::pacer::Pacer) thread, which keeps encryption and system calls off the threads
 //! that send.
 
 use std::cell::RefCell;
@@ -18,7 +18,6 @@ use tokio::io::{AsyncWrite, WriteHalf};
 use crate::Throttle;
 use crate::connection::Stream;
 use crate::link::{Batch, Shared};
-use crate::pacer::Pacer;
 
 /// The time between two writes of a busy link.
 const GAP: Duration = Duration::from_micros(500);
@@ -29,7 +28,6 @@ pub(crate) struct Writer {
     batch: Batch,
     written: usize,
     throttle: Throttle,
-    pacer: &'static Pacer,
 }
 
 /// A link that has something to write, with the waker of its task.
@@ -37,12 +35,29 @@ pub(crate) struct Due(Arc<Shared>, Waker);
 
 thread_local!(static CORKED: RefCell<Option<Vec<Due>>> = const { RefCell::new(None) });
 
-/// Holds back what `send` queues on this thread until it returns, so that its messages for one quiet
-/// link share a packet. Then this thread writes those links, which is sooner than waking another.
-pub fn corked(send: impl FnOnce()) {
+/// The links that [`corked`] has held back. Dropping this writes them on the calling thread, which is
+/// sooner than waking another.
+pub struct Corked(Vec<Due>);
+
+/// Holds back what `send` queues on this thread, so that its messages for one quiet link share a packet.
+pub fn corked(send: impl FnOnce()) -> Corked {
     CORKED.set(Some(Vec::new()));
     send();
-    CORKED.take().into_iter().flatten().for_each(Due::write);
+    Corked(CORKED.take().unwrap_or_default())
+}
+
+impl Corked {
+    /// Leaves the writing to the pacers, for a thread that is short of time.
+    pub fn hand_over(mut self) {
+        let now = Instant::now();
+        self.0.drain(..).for_each(|due| due.0.pacer.write_at(now, due));
+    }
+}
+
+impl Drop for Corked {
+    fn drop(&mut self) {
+        self.0.drain(..).for_each(Due::write);
+    }
 }
 
 impl Due {
@@ -71,9 +86,8 @@ pub(crate) async fn write_queue(link: Arc<Shared>, stream: WriteHalf<Stream>) {
             self.0.writer.lock().take();
         }
     }
-    let (throttle, pacer) = (Throttle::new(crate::knob("GAP", GAP)), Pacer::next());
-    *link.writer.lock() =
-        Some(Writer { stream, batch: Batch::default(), written: 0, throttle, pacer });
+    let throttle = Throttle::new(crate::knob("GAP", GAP));
+    *link.writer.lock() = Some(Writer { stream, batch: Batch::default(), written: 0, throttle });
     let _release = Release(&link);
     poll_fn(|context| poll_queue(&link, context)).await;
 }
@@ -90,7 +104,7 @@ fn poll_queue(link: &Arc<Shared>, context: &mut Context) -> Poll<()> {
 
 impl Writer {
     fn poll(&mut self, link: &Arc<Shared>, context: &mut Context) -> Poll<io::Result<()>> {
-        let Self { stream, batch, written, throttle, pacer } = self;
+        let Self { stream, batch, written, throttle } = self;
         loop {
             while *written < batch.bytes.len() {
                 match ready!(Pin::new(&mut *stream).poll_write(context, &batch.bytes[*written..]))?
@@ -108,7 +122,7 @@ impl Writer {
             }
             let now = Instant::now();
             if let Some(at) = throttle.blocked_until(now) {
-                pacer.write_at(at, Due(link.clone(), context.waker().clone()));
+                link.pacer.write_at(at, Due(link.clone(), context.waker().clone()));
                 return Poll::Pending;
             }
             if !ready!(link.poll_batch(context, batch)) {

@@ -121,7 +121,7 @@ async fn another_thread_can_write_and_the_link_carries_on_when_the_socket_is_ful
             assert!((0..count).all(|n| near.0.send(&text(n))));
             assert!(near.0.queued() > count << 20, "a corked link was written");
         };
-        std::thread::scope(|threads| drop(threads.spawn(|| corked(send))));
+        std::thread::scope(|threads| drop(threads.spawn(|| drop(corked(send)))));
         assert_eq!(near.0.queued(), 0);
         for n in 0..count {
             assert!(far.1.recv().await.unwrap() == text(n));
@@ -137,7 +137,12 @@ async fn a_busy_link_keeps_its_order_and_each_message_its_channel() {
     let (_, mut keeper) = cluster.start(Role::Keeper, "keeper").await;
     let (near, mut far) = link(&cluster.client(), &mut keeper, CLIENT).await;
     for n in 0..1000 {
-        corked(|| assert!(near.0.on_channel(n % 3).send(&Text(n.to_string()))));
+        let held = corked(|| assert!(near.0.on_channel(n % 3).send(&Text(n.to_string()))));
+        if n % 2 == 0 {
+            held.hand_over()
+        } else {
+            drop(held)
+        }
         tokio::task::yield_now().await;
     }
     for n in 0..1000 {

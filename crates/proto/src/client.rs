@@ -89,7 +89,9 @@ pub enum Reply {
     Forbidden {
         message: String,
     },
-    View(Arc<View>),
+    /// With the seal that the directory's replicas gave it. A client would route by a damaged view for
+    /// good, if its version was too high for any later one to replace it.
+    View(Arc<View>, Seal),
     Admin(Box<AdminAnswer>),
     /// As `Overloaded`, and the shard has no room for any other entity either.
     Full,

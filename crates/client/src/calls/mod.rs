@@ -14,6 +14,7 @@ use std::time::Duration;
 use foldhash::fast::FixedState;
 use twinrun_proto::client::{Ask, Call, Leadership, Reply, ToClient};
 use twinrun_proto::proof::Proven;
+use twinrun_proto::proof::Statement;
 use twinrun_proto::request::{Request, Subject};
 use twinrun_proto::stream::Receipt;
 use twinrun_proto::view::View;
@@ -200,7 +201,10 @@ impl<T> Calls<T> {
     }
 
     fn handle_reply(&mut self, now: Moment, link: NodeId, number: u64, reply: Reply) {
-        if let Reply::View(view) = &reply {
+        if let Reply::View(view, seal) = &reply {
+            if view.seal() != *seal {
+                return;
+            }
             self.adopt(now, view);
         }
         let Some(open) = self.open.get_mut(&number) else { return };

@@ -144,7 +144,7 @@ impl<T> Open<T> {
             (Reply::Unused(proven), Destination::Leader(shard)) => {
                 verify::unused(ask, shard, &proven).then_some(Answer::Unused)
             }
-            (Reply::View(view), _) if matches!(ask, Ask::Subscribe) => Some(Answer::View(view)),
+            (Reply::View(view, _), _) if matches!(ask, Ask::Subscribe) => Some(Answer::View(view)),
             (Reply::Admin(answer), _) if matches!(ask, Ask::Admin(_)) => {
                 Some(Answer::Admin(answer))
             }

@@ -76,7 +76,7 @@ impl Lane {
             return false;
         }
         (env.view, env.view_seal) = (view.clone(), seal);
-        out.set_view(view.clone());
+        out.set_view(view.clone(), seal);
         scheduler.set_view(env.now, view);
         self.open_replicas();
         true

@@ -10,6 +10,7 @@ use twinrun_proto::activity::Meter;
 use twinrun_proto::admin::{AdminAnswer, Counters};
 use twinrun_proto::client::{Leadership, Reply, ToClient};
 use twinrun_proto::proof::Proven;
+use twinrun_proto::proof::Statement;
 use twinrun_proto::stream::Receipt;
 use twinrun_proto::view::{Change, Role, View};
 use twinrun_proto::worker::ToWorker;
@@ -39,6 +40,7 @@ pub struct Out {
     node: NodeId,
     lane: (Router, u16),
     view: Arc<View>,
+    view_seal: Seal,
     /// The latest leader heard of, for each shard of the cluster.
     leaders: BTreeMap<ShardId, Leadership>,
     subscribers: BTreeSet<ClientId>,
@@ -59,7 +61,20 @@ impl Out {
     pub fn new(config: &Config, view: Arc<View>) -> Self {
         let (counters, meter, callers, outputs, news, leaders, subscribers) = Default::default();
         let (node, lane) = (config.node, (config.router.clone(), config.lane));
-        Self { counters, meter, callers, outputs, news, node, lane, view, leaders, subscribers }
+        let view_seal = view.seal();
+        Self {
+            counters,
+            meter,
+            callers,
+            outputs,
+            news,
+            node,
+            lane,
+            view,
+            view_seal,
+            leaders,
+            subscribers,
+        }
     }
 
     pub fn drain_into(&mut self, outputs: &mut Vec<Output>) {
@@ -70,13 +85,17 @@ impl Out {
         std::mem::take(&mut self.news)
     }
 
-    pub fn set_view(&mut self, view: Arc<View>) {
+    pub fn set_view(&mut self, view: Arc<View>, seal: Seal) {
+        self.view_seal = seal;
         let old = std::mem::replace(&mut self.view, view);
         if (&old.placement, &old.slots) != (&self.view.placement, &self.view.slots)
             && self.speaks_for(ShardId::DIRECTORY)
         {
             for client in self.subscribers.clone() {
-                self.reply(Asker::Client(client, 0), Reply::View(self.view.clone()));
+                self.reply(
+                    Asker::Client(client, 0),
+                    Reply::View(self.view.clone(), self.view_seal),
+                );
             }
         }
     }
@@ -85,7 +104,10 @@ impl Out {
     pub fn subscribe(&mut self, client: ClientId, number: u64) {
         self.subscribers.insert(client);
         if self.speaks_for(ShardId::DIRECTORY) {
-            self.reply(Asker::Client(client, number), Reply::View(self.view.clone()));
+            self.reply(
+                Asker::Client(client, number),
+                Reply::View(self.view.clone(), self.view_seal),
+            );
         }
         let here: Vec<_> =
             self.leaders.values().filter(|it| self.speaks_for(it.shard)).copied().collect();

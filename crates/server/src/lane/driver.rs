@@ -20,6 +20,9 @@ use crate::network::Senders;
 /// The time between two turns of a busy lane. Each turn's log entry and dispatch have a fixed cost,
 /// here and on every replica and worker that gets them.
 const TURN: Duration = Duration::from_micros(250);
+/// After a turn this long, a lane leaves encrypting and writing to another thread. For shorter turns
+/// the hand-over costs more than it saves.
+const LONG_TURN: Duration = Duration::from_micros(300);
 
 pub(super) struct Driver<'a> {
     shared: &'a Shared,
@@ -73,8 +76,11 @@ impl<'a> Driver<'a> {
     pub fn run(mut self) {
         let (clock, inbox) = (self.shared.node.clock(), self.shared.inboxes.of(self.number));
         let (mut inputs, mut turns) = (Vec::new(), Throttle::new(twinrun_net::knob("TURN", TURN)));
+        let long_turn = twinrun_net::knob("LONG", LONG_TURN);
+        let _ = rustix::process::nice(twinrun_net::knob("NICE", Duration::ZERO).as_micros() as i32);
         loop {
-            turns.spend(Instant::now());
+            let began = Instant::now();
+            turns.spend(began);
             let now = clock.now();
             if !self.is_draining && self.shared.is_draining.load(Ordering::Relaxed) {
                 self.is_draining = true;
@@ -83,7 +89,12 @@ impl<'a> Driver<'a> {
             inputs.drain(..).for_each(|input| self.lane.handle(now, input));
             self.lane.flush(now, &mut self.outputs);
             self.publish();
-            twinrun_net::corked(|| self.send_outputs());
+            let links = twinrun_net::corked(|| self.send_outputs());
+            if began.elapsed() > long_turn {
+                links.hand_over()
+            } else {
+                drop(links)
+            }
 
             let (wake, ended) = (self.lane.next_wake(), Instant::now());
             // A timer can wait for the next turn, but work that is left over does not.

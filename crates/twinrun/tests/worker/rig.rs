@@ -124,7 +124,9 @@ impl Rig {
                 link = eventually(self.joins.recv()) => link.unwrap(),
                 report = reports.recv() => return report.unwrap(),
             };
-            let (brought, view) = (brought.clone(), Reply::View(view_of(&self.keeper).into()));
+            let (brought, view) = (brought.clone(), view_of(&self.keeper));
+            let view =
+                Reply::View(view.clone().into(), twinrun_proto::proof::Statement::seal(&view));
             tokio::spawn(async move {
                 let (sender, mut receiver) = link.split();
                 while let Ok(Call { number, ask }) = receiver.recv().await {
