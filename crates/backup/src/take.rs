@@ -139,7 +139,10 @@ impl<'a> Part<'a> {
         let answer = client.admin().ask(Destination::Leader(shard), ask).await?;
         let AdminAnswer::Cut { keeper, head } = answer else { bail!("an unexpected answer") };
         let part = Self { client, cut, shard, keeper, head: Head::decode(shard, &head)? };
-        ensure!(part.head.mark().term == term && part.is_current().await, "its leader has changed");
+        ensure!(
+            part.head.last_entry().term == term && part.is_current().await,
+            "its leader has changed"
+        );
         Ok(part)
     }
 
@@ -149,7 +152,7 @@ impl<'a> Part<'a> {
         let confirms = async |keeper: NodeId| {
             let lanes = self.client.admin().lanes_of(keeper).await;
             lanes.iter().flat_map(|lane| &lane.shards).any(|replica| {
-                (replica.shard, replica.term) == (self.shard, self.head.mark().term)
+                (replica.shard, replica.term) == (self.shard, self.head.last_entry().term)
                     && !matches!(replica.role, ReplicaRole::Recovering(_))
             })
         };

@@ -7,7 +7,7 @@ use twinrun_proto::fault::Faults;
 use twinrun_proto::view::Shape;
 use twinrun_replication::Checkpoint;
 
-use twinrun_shard::{Head, Machine};
+use twinrun_shard::{Head, ShardState};
 
 /// Takes `rows` for a snapshot of shard 0, and applies `log` to it as if each entry's seal held.
 /// Returns how many items were void.
@@ -23,9 +23,9 @@ pub fn restore_and_apply(
     }
     let head = Checkpoint::unwrap(head).and_then(|(_, head)| Head::decode(shard, head));
     let head = head.unwrap_or_default();
-    let mut machine = Machine::new(shard, shape, store, head, Faults::new(0));
+    let mut state = ShardState::new(shard, shape, store, head, Faults::new(0));
     log.iter().try_fold(0, |voided, data| {
-        let logged = LogEntry { index: machine.applied() + 1, term: 1, data: data.clone() };
-        Ok(voided + crate::replica::apply(&mut machine, &logged, true)?.voided)
+        let logged = LogEntry { index: state.applied() + 1, term: 1, data: data.clone() };
+        Ok(voided + crate::replica::apply(&mut state, &logged, true)?.voided)
     })
 }

@@ -115,7 +115,7 @@ pub fn restored_log(
     // Keepers that restore on their own must write the same log.
     effects.sort_unstable();
     let items = |keys: &[EffectKey]| keys.iter().copied().map(Item::Restored).collect();
-    log_after(shard, head.mark(), effects.chunks(ITEMS_PER_ENTRY).map(items), at)
+    log_after(shard, head.last_entry(), effects.chunks(ITEMS_PER_ENTRY).map(items), at)
 }
 
 /// Entries in a term of their own, which the first leader commits along with its first.

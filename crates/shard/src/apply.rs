@@ -16,7 +16,7 @@ use super::rows::ViewKey;
 use super::sends::{self, Streams};
 use super::split::Layout;
 use super::tables::Slot;
-use super::{Answer, Note, Said, Tables, WARM_KEYS};
+use super::{Answer, AnyStatement, Note, Tables, WARM_KEYS};
 use crate::{directory, history};
 
 pub struct Applying<'a> {
@@ -27,7 +27,7 @@ pub struct Applying<'a> {
     pub tables: &'a mut Tables,
     pub seals: Vec<Seal>,
     /// `None` on a follower.
-    pub said: Option<Vec<Said>>,
+    pub statements: Option<Vec<AnyStatement>>,
     pub notes: Vec<Note>,
     pub voided: u64,
     pub timers_set: u32,
@@ -64,7 +64,7 @@ impl<'a> Applying<'a> {
         (index, at): (u64, Timestamp),
         tables: &'a mut Tables,
     ) -> Result<Self, Damaged> {
-        let (seals, said, notes, voided, timers_set, streams, view) = Default::default();
+        let (seals, statements, notes, voided, timers_set, streams, view) = Default::default();
         let history = history::Writer::new(shard);
         Ok(Self {
             layout: tables.layout()?,
@@ -76,7 +76,7 @@ impl<'a> Applying<'a> {
             tables,
             history,
             seals,
-            said,
+            statements,
             notes,
             voided,
             timers_set,
@@ -96,7 +96,7 @@ impl<'a> Applying<'a> {
         if let Some(view) =
             self.view.take().inspect(|slot| self.tables.save(slot)).and_then(|slot| slot.row)
         {
-            self.say(Said::View(Box::new(view)));
+            self.declare(AnyStatement::View(Box::new(view)));
         }
         Ok(())
     }
@@ -106,10 +106,10 @@ impl<'a> Applying<'a> {
         self.layout.routes.shard_of(entity)
     }
 
-    pub fn say(&mut self, said: Said) {
-        self.seals.push(said.seal());
-        if let Some(all) = &mut self.said {
-            all.push(said);
+    pub fn declare(&mut self, statement: AnyStatement) {
+        self.seals.push(statement.seal());
+        if let Some(all) = &mut self.statements {
+            all.push(statement);
         }
     }
 
@@ -223,7 +223,7 @@ impl<'a> Applying<'a> {
     }
 
     fn answer(&mut self, answer: Answer) {
-        self.say(Said::Answer(answer));
+        self.declare(AnyStatement::Answer(answer));
     }
 
     fn tolerate_void(&mut self, result: Result<(), Halt>) -> Result<(), Damaged> {

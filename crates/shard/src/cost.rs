@@ -18,7 +18,7 @@ use twinrun_storage::Storage;
 use crate::entry::{Entry, Item, Turn};
 use crate::rig::{self, SHAPE, SHARD};
 use crate::sends::{Receiving, Sending};
-use crate::{Applied, Head, Machine, Said};
+use crate::{AnyStatement, Applied, Head, ShardState};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -34,31 +34,31 @@ const ACKNOWLEDGE_EVERY: u64 = 50;
 fn transfers() {
     let dir = tempfile::tempdir().unwrap();
     let storage = Storage::open(dir.path(), Default::default()).unwrap();
-    let machine = || {
+    let state = || {
         let store = storage.lane(|| {}).stage(SHARD);
-        Machine::new(SHARD, SHAPE, store, Head::default(), Faults::new(0))
+        ShardState::new(SHARD, SHAPE, store, Head::default(), Faults::new(0))
     };
-    let log = lead(&mut machine());
-    follow(&mut machine(), &log);
+    let log = lead(&mut state());
+    follow(&mut state(), &log);
     let commits = (2 * ENTRIES - 1) * TRANSFERS;
     let bytes = log.iter().map(|(data, _)| data.len() as u64).sum::<u64>();
     println!("{commits} commits, with {} bytes of log each", bytes / commits);
 }
 
 #[inline(never)]
-fn follow(machine: &mut Machine, log: &[(Vec<u8>, Agreement)]) {
+fn follow(state: &mut ShardState, log: &[(Vec<u8>, Agreement)]) {
     for (data, agreement) in log {
-        assert_eq!(apply(machine, data, false).voided, 0);
-        machine.agree(*agreement).unwrap().unwrap();
+        assert_eq!(apply(state, data, false).voided, 0);
+        state.agree(*agreement).unwrap().unwrap();
     }
 }
 
-fn apply<'a>(machine: &'a mut Machine, data: &[u8], is_leader: bool) -> &'a Applied {
-    let id = LogId { term: 1, index: machine.applied() + 1 };
-    machine.apply((id, Seal::of_bytes(data)), data, is_leader).unwrap()
+fn apply<'a>(state: &'a mut ShardState, data: &[u8], is_leader: bool) -> &'a Applied {
+    let id = LogId { term: 1, index: state.applied() + 1 };
+    state.apply((id, Seal::of_bytes(data)), data, is_leader).unwrap()
 }
 
-fn lead(machine: &mut Machine) -> Vec<(Vec<u8>, Agreement)> {
+fn lead(state: &mut ShardState) -> Vec<(Vec<u8>, Agreement)> {
     let (mut ledger, mut log, mut items) = (Ledger::default(), Vec::new(), Vec::new());
     let mut credits = Vec::new();
     for index in 1..=ENTRIES {
@@ -74,18 +74,18 @@ fn lead(machine: &mut Machine) -> Vec<(Vec<u8>, Agreement)> {
         Entry { items: std::mem::take(&mut items), ..Entry::default() }.encode_into(&mut data);
         let prove =
             |seal| Proof::of(Place { shard: SHARD, term: 1, index }, [1, 2].map(NodeId), seal);
-        let digest = apply(machine, &data, true).digest();
+        let digest = apply(state, &data, true).digest();
         let agreement = Agreement { digest, proof: prove(digest) };
         log.push((data, agreement));
-        for said in machine.agree(agreement).unwrap().unwrap().said {
-            match said {
-                Said::Batch(statement) => {
+        for statement in state.agree(agreement).unwrap().unwrap().statements {
+            match statement {
+                AnyStatement::Batch(statement) => {
                     let sends = statement.sends().map(Result::unwrap);
                     credits.extend(sends.map(|(id, send)| send.into_request(id).subject));
                     let proof = prove(statement.seal());
                     items.push(Item::Receiving(Receiving::Accept(Proven { statement, proof })));
                 }
-                Said::Receipt(statement) if index % ACKNOWLEDGE_EVERY == 0 => {
+                AnyStatement::Receipt(statement) if index % ACKNOWLEDGE_EVERY == 0 => {
                     let (through, proof) = (statement.taken, prove(statement.seal()));
                     let receipt = Proven { statement, proof };
                     items.push(Item::Sending(Sending::Acknowledge { receipt, through }));

@@ -32,11 +32,11 @@ pub(crate) enum Basis {
 
 impl Head {
     pub fn index(&self) -> u64 {
-        self.mark().index
+        self.last_entry().index
     }
 
     /// The last entry whose changes the store holds.
-    pub fn mark(&self) -> LogId {
+    pub fn last_entry(&self) -> LogId {
         match self.basis {
             Basis::Empty => LogId::default(),
             Basis::Released(proof) => LogId { term: proof.place.term, index: proof.place.index },

@@ -1,7 +1,8 @@
 //! A shard's state machine: what every replica does with each log entry.
 //!
 //! Entries are applied as soon as they are in the log, to an overlay. Applying one gives a digest
-//! that chains the whole log so far, the rows, and all that the entry [`Said`]. The overlay reaches
+//! that chains the whole log so far, the rows, and the entry's [statements](AnyStatement).
+//! The overlay reaches
 //! the store only under an [`Agreement`] on that digest, so a store never holds anything that is
 //! uncommitted, or that only its own machine computed.
 
@@ -20,9 +21,9 @@ mod rejections;
 #[cfg(test)]
 mod rig;
 pub mod rows;
-mod said;
 pub mod sends;
 pub mod split;
+mod statements;
 mod tables;
 #[cfg(test)]
 mod tests;
@@ -35,7 +36,7 @@ pub use effects::{AttemptResult, check_settlement};
 use entry::{Decoded, Entry};
 use head::Basis;
 pub use head::Head;
-pub use said::{Answer, Note, Said};
+pub use statements::{Answer, AnyStatement, Note};
 pub use tables::{Sum, Tables, WARM_KEYS, decode_state};
 use twinrun_proto::disk::{Damaged, LogId, Store};
 use twinrun_proto::fault::Faults;
@@ -52,9 +53,9 @@ pub struct Applied {
     sum: Sum,
     /// It is an entry of release 0.1, and left the rows in that release's format.
     is_released: bool,
-    /// The seal of each thing said.
+    /// Of each statement.
     pub seals: Vec<Seal>,
-    pub said: Vec<Said>,
+    pub statements: Vec<AnyStatement>,
     pub notes: Vec<Note>,
     /// How many items failed their checks. No healthy leader logs one that does.
     pub voided: u64,
@@ -66,7 +67,7 @@ impl Applied {
     }
 }
 
-pub struct Machine {
+pub struct ShardState {
     shard: ShardId,
     shape: Shape,
     pub tables: Tables,
@@ -75,7 +76,7 @@ pub struct Machine {
     pub pending: VecDeque<Applied>,
 }
 
-impl Machine {
+impl ShardState {
     pub fn new(
         shard: ShardId,
         shape: Shape,
@@ -98,8 +99,8 @@ impl Machine {
         self.head.index() + self.pending.len() as u64
     }
 
-    /// Applies the next entry. Only a leader has a use for what is said; the others keep its seals.
-    /// After an error, the machine must be replaced.
+    /// Applies the next entry. Only a leader needs its statements; the others keep their seals.
+    /// After an error, the whole state must be replaced.
     pub fn apply(
         &mut self,
         (id, seal): (LogId, Seal),
@@ -123,13 +124,15 @@ impl Machine {
         }
         let mut applying =
             Applying::new(self.shard, self.shape, (index, entry.at), &mut self.tables)?;
-        applying.said = is_leader.then(|| Vec::with_capacity(data.len() / 128));
+        applying.statements = is_leader.then(|| Vec::with_capacity(data.len() / 128));
         applying.items(entry.items)?;
-        let Applying { seals, said, notes, voided, .. } = applying;
+        let Applying { seals, statements, notes, voided, .. } = applying;
 
         let chain = self.digest().then(seal).then(Seal::of(&(&seals, voided)));
-        let (said, sum, is_released) = (said.unwrap_or_default(), self.tables.sum, false);
-        let applied = Applied { index, term, chain, sum, is_released, seals, said, notes, voided };
+        let (statements, sum, is_released) =
+            (statements.unwrap_or_default(), self.tables.sum, false);
+        let applied =
+            Applied { index, term, chain, sum, is_released, seals, statements, notes, voided };
         Ok(self.pending.push_back_mut(applied))
     }
 
@@ -168,8 +171,9 @@ impl Machine {
         let founding = (self.shape.copies, self.shape.shards);
         let results = released::replay((self.shard, index), founding, entry, &mut self.tables)?;
         let (chain, sum) = (self.digest().then(seal).then(results), self.tables.sum);
-        let (is_released, (seals, said, notes, voided)) = (true, Default::default());
-        let applied = Applied { index, term, chain, sum, is_released, seals, said, notes, voided };
+        let (is_released, (seals, statements, notes, voided)) = (true, Default::default());
+        let applied =
+            Applied { index, term, chain, sum, is_released, seals, statements, notes, voided };
         Ok(self.pending.push_back_mut(applied))
     }
 

@@ -107,7 +107,7 @@ mod tests {
 
     fn is_rejected(rig: &mut Rig) -> bool {
         let subject = subject("k");
-        rig.machine.tables.conclusion(&subject.entity, subject.id()).unwrap().is_some()
+        rig.state.tables.conclusion(&subject.entity, subject.id()).unwrap().is_some()
     }
 
     #[test]

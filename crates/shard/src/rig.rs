@@ -15,14 +15,14 @@ use twinrun_proto::view::Shape;
 use twinrun_proto::{BuildId, Entity, MachineId, NodeId, Seal, ShardId, Timestamp, codec};
 
 use crate::entry::{Candidate, Entry, Item, Turn, Witnesses};
-use crate::{Applied, Head, Machine, Sum};
+use crate::{Applied, Head, ShardState, Sum};
 
 pub const SHARD: ShardId = ShardId(0);
 /// One shard, so that it holds every entity.
 pub const SHAPE: Shape = Shape { copies: 3, shards: 1 };
 
 pub struct Rig {
-    pub machine: Machine,
+    pub state: ShardState,
     pub store: MemoryStore,
     /// The time of the next entry, and of the records in it.
     pub now: Timestamp,
@@ -36,17 +36,17 @@ impl Rig {
 
     pub fn of(shard: ShardId, shape: Shape) -> Self {
         let store = MemoryStore::default();
-        let machine =
-            Machine::new(shard, shape, Box::new(store.clone()), Head::default(), Faults::new(0));
-        Self { machine, store, now: Timestamp(1_000_000), shard }
+        let state =
+            ShardState::new(shard, shape, Box::new(store.clone()), Head::default(), Faults::new(0));
+        Self { state, store, now: Timestamp(1_000_000), shard }
     }
 
     /// Applies one entry, and leaves it in the overlay.
     pub fn propose(&mut self, items: Vec<Item>) -> &Applied {
-        let (term, index) = (1, self.machine.applied() + 1);
+        let (term, index) = (1, self.state.applied() + 1);
         let mut data = Vec::new();
         Entry { at: self.now, items, ..Entry::default() }.encode_into(&mut data);
-        self.machine.apply((LogId { term, index }, Seal::of_bytes(&data)), &data, true).unwrap()
+        self.state.apply((LogId { term, index }, Seal::of_bytes(&data)), &data, true).unwrap()
     }
 
     /// Applies one entry and stores it. The stored rows must then add up as a scrub expects.
@@ -57,15 +57,15 @@ impl Rig {
         };
         let place = Place { shard: self.shard, term: 1, index };
         let agreement = Agreement { digest, proof: Proof::of(place, [1, 2].map(NodeId), digest) };
-        let applied = self.machine.agree(agreement).unwrap().expect("the proof is sound");
+        let applied = self.state.agree(agreement).unwrap().expect("the proof is sound");
         let mut sum = Sum::default();
         sum.add_rows(&self.store.rows());
-        assert_eq!(sum, self.machine.head().sum);
+        assert_eq!(sum, self.state.head().sum);
         applied
     }
 
     pub fn record(&mut self, entity: &Entity) -> Option<Record> {
-        self.machine.tables.record(entity).unwrap()
+        self.state.tables.record(entity).unwrap()
     }
 
     /// A commit of the entity's next version, which does nothing else.

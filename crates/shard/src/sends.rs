@@ -59,7 +59,7 @@ pub(crate) struct Streams {
     inbound: Vec<receiving::Open>,
     fresh: receiving::Fresh,
     /// Stated last, as the sender can use a report only after the receipt for its batch.
-    reports: Vec<super::Said>,
+    reports: Vec<super::AnyStatement>,
 }
 
 impl Applying<'_> {
@@ -124,13 +124,13 @@ impl Applying<'_> {
         self.finish_sending();
         self.finish_receiving();
         for report in std::mem::take(&mut self.streams.reports) {
-            self.say(report);
+            self.declare(report);
         }
     }
 
     /// Only a leader has a use for these, and there is one for nearly every send.
     fn note(&mut self, note: SendNote) {
-        if self.said.is_some() {
+        if self.statements.is_some() {
             self.notes.push(Note::Send(note));
         }
     }

@@ -17,7 +17,7 @@ use super::in_place::CommitRef;
 use super::rows::{Hold, Stage, StrikesKey};
 use super::sends::Received;
 use super::tables::State;
-use super::{Said, sends};
+use super::{AnyStatement, sends};
 
 /// An invocation that is new to this shard, and that its entity's hold lets through.
 pub struct Admitted {
@@ -183,7 +183,7 @@ impl Applying<'_> {
         } else if let Some(conclusion) = conclusion {
             self.tables.insert_conclusion(&subject.entity, id, &conclusion);
             let sends = sends::progress_at_commit(&conclusion);
-            self.say(Said::Concluded(Concluded { id, conclusion, sends }));
+            self.declare(AnyStatement::Concluded(Concluded { id, conclusion, sends }));
         }
         Ok(())
     }

@@ -135,7 +135,7 @@ impl Cluster {
             let head = Head::decode(shard, &head).ok()?;
             // The real command asks the replicas whether the leader had been deposed.
             let is_later = |it: &Host| self.image(*it).term(shard) > term;
-            if head.mark().term != term || self.keepers().iter().any(is_later) {
+            if head.last_entry().term != term || self.keepers().iter().any(is_later) {
                 return None;
             }
             let rows = self.pull_rows(Destination::Keeper(keeper), cut, shard)?;

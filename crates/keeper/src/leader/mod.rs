@@ -47,7 +47,7 @@ use twinrun_proto::{Moment, NodeId, Seal, ShardId, codec};
 use twinrun_scheduler::{Ended, Scheduler};
 use twinrun_shard::entry::{Entry, Item};
 use twinrun_shard::sends::SendNote;
-use twinrun_shard::{Answer, Applied, Note, Said, Tables};
+use twinrun_shard::{Answer, AnyStatement, Applied, Note, Tables};
 
 use self::admission::Admission;
 pub use self::admission::EntityAsk;
@@ -66,7 +66,7 @@ use crate::out::{Asker, Out};
 
 /// What a proven entry gave rise to.
 pub struct Proofs {
-    pub said: Vec<(Said, Seal, Proof)>,
+    pub statements: Vec<(AnyStatement, Seal, Proof)>,
     pub notes: Vec<Note>,
 }
 
@@ -301,7 +301,7 @@ impl Leader {
         tables: &mut Tables,
         out: &mut Out,
     ) -> Result<(), Damaged> {
-        for proven in proofs.said {
+        for proven in proofs.statements {
             self.let_out(env, proven, tables, out)?;
         }
         for note in proofs.notes {
@@ -314,29 +314,31 @@ impl Leader {
     fn let_out(
         &mut self,
         env: &Env,
-        (said, seal, proof): (Said, Seal, Proof),
+        (statement, seal, proof): (AnyStatement, Seal, Proof),
         tables: &mut Tables,
         out: &mut Out,
     ) -> Result<(), Damaged> {
         let (now, sends) = (env.now.moment, &mut self.sends);
-        match said {
-            Said::Concluded(statement) => self.conclude(now, Proven { statement, proof }, out),
-            Said::Batch(statement) => {
+        match statement {
+            AnyStatement::Concluded(statement) => {
+                self.conclude(now, Proven { statement, proof }, out)
+            }
+            AnyStatement::Batch(statement) => {
                 sends.offer(now, Proven { statement, proof }, &mut self.proposal)
             }
-            Said::Receipt(statement) => {
+            AnyStatement::Receipt(statement) => {
                 sends.inbox.give_receipt(Proven { statement, proof }, &mut sends.outgoing, out)
             }
-            Said::Report(report) => sends.report(env, Proven { statement: *report, proof }),
-            Said::Claim(statement) => out.send_to_worker(
+            AnyStatement::Report(report) => sends.report(env, Proven { statement: *report, proof }),
+            AnyStatement::Claim(statement) => out.send_to_worker(
                 statement.token.worker,
                 ToWorker::Claim(Proven { statement, proof }),
             ),
-            Said::View(view) => {
+            AnyStatement::View(view) => {
                 self.published = self.published.max(view.version);
                 out.publish_view((*view).into(), seal)
             }
-            Said::Answer(answer) => {
+            AnyStatement::Answer(answer) => {
                 let Some(asker) = self.proposal.questions.pop() else { return Ok(()) };
                 match answer {
                     Answer::Reading(statement) => {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use twinrun_proto::Moment;
 use twinrun_proto::disk::{Damaged, Row, Scan};
 use twinrun_replication::Membership;
-use twinrun_shard::{Head, Machine};
+use twinrun_shard::{Head, ShardState};
 
 use super::messages::Chunk;
 use super::timing::{BREATHER, BUSY_PACE, SESSION_TIMEOUT};
@@ -24,10 +24,15 @@ pub struct Export {
 }
 
 impl Export {
-    pub fn start(machine: &mut Machine, membership: Membership, session: u64, now: Moment) -> Self {
+    pub fn start(
+        state: &mut ShardState,
+        membership: Membership,
+        session: u64,
+        now: Moment,
+    ) -> Self {
         let last =
-            Chunk { session, number: 0, head: *machine.head(), membership, rows: Some(Vec::new()) };
-        Self { scan: Some(machine.tables.store.scan()), last, used_at: now }
+            Chunk { session, number: 0, head: *state.head(), membership, rows: Some(Vec::new()) };
+        Self { scan: Some(state.tables.store.scan()), last, used_at: now }
     }
 
     /// Moves on if `chunk` is the next one, and returns the latest.

@@ -92,7 +92,7 @@ impl Import {
         }
         let is_sound = chunk.head.index() >= self.min_index
             && is_proven(self.shard, env.view.history, &chunk)
-            && continues(log, chunk.head.mark());
+            && continues(log, chunk.head.last_entry());
         let Chunk { number, head, membership, rows, .. } = chunk;
         if session.snapshot.is_none() && is_sound {
             let snapshot = Snapshot { head, membership, store: local.disk.stage(self.shard) };

@@ -28,7 +28,7 @@ use twinrun_proto::{Moment, NodeId, Seal, ShardId, limits};
 use twinrun_replication::{Action, Checkpoint, Host, Log, Membership, Replicator, entry};
 use twinrun_scheduler::Scheduler;
 use twinrun_shard::entry::Entry;
-use twinrun_shard::{Applied, Head, Machine, Tables};
+use twinrun_shard::{Applied, Head, ShardState, Tables};
 
 pub use self::export::Export;
 use self::export::Feed;
@@ -48,7 +48,7 @@ const APPLY_BYTES: usize = limits::BATCH_BYTES / 4;
 pub struct Replica {
     shard: ShardId,
     replicator: Replicator,
-    machine: Machine,
+    state: ShardState,
     /// From when an entry of its term is proven until it hands over.
     leader: Option<Box<Leader>>,
     upkeep: Upkeep,
@@ -76,7 +76,7 @@ impl Replica {
         let log = Log::open(
             shard,
             (opened.ballot, opened.log),
-            Checkpoint { id: head.mark(), membership },
+            Checkpoint { id: head.last_entry(), membership },
             env.config.tuning.cached_log_bytes,
             &|range, bytes| local.disk.read(shard, range, bytes),
         );
@@ -91,7 +91,7 @@ impl Replica {
                 env.now.moment,
                 local.rng.random(),
             ),
-            machine: new_machine(env, shard, opened.store, head),
+            state: new_state(env, shard, opened.store, head),
             leader: None,
             upkeep: Upkeep::new(env, local, head.index()),
             stopped_at: None,
@@ -133,7 +133,7 @@ impl Replica {
                 if let Some(feed) = feed {
                     feed.note_pull(env.now.moment, pull.chunk);
                 } else if pull.chunk == 0
-                    && self.machine.head().index() >= pull.min_index
+                    && self.state.head().index() >= pull.min_index
                     && let Some(export) = self.export(pull.session, env.now.moment)
                 {
                     self.feeds.insert(from, Feed::new(export, env.now.moment));
@@ -164,7 +164,7 @@ impl Replica {
     /// The shard's leader and its rows, if that is this replica. If the leader finds the rows damaged,
     /// [`Replica::rebuild`] must follow.
     pub fn leader(&mut self) -> Option<(&mut Leader, &mut Tables)> {
-        Some((self.leader.as_deref_mut()?, &mut self.machine.tables))
+        Some((self.leader.as_deref_mut()?, &mut self.state.tables))
     }
 
     pub fn flush(
@@ -218,7 +218,7 @@ impl Replica {
         out.counters.rebuilds += 1;
         local.fitness.blame_self(env.now.moment);
         self.discard_store();
-        self.replicator.start_over(&self.host(env, local), self.machine.head().index());
+        self.replicator.start_over(&self.host(env, local), self.state.head().index());
         self.act(env, local, out);
     }
 
@@ -233,20 +233,20 @@ impl Replica {
         let now = env.now.moment;
         self.feeds.retain(|_, feed| !feed.is_abandoned(now));
         for (to, feed) in &mut self.feeds {
-            if let Some(chunk) = feed.poll(env, self.machine.head().index())? {
+            if let Some(chunk) = feed.poll(env, self.state.head().index())? {
                 send(out, *to, self.shard, ReplicaMessage::Chunk(Box::new(chunk)));
             }
         }
         self.prove(env, local, out)?;
         if let Some(leader) = &mut self.leader {
-            leader.poll(env, scheduler, &mut self.machine.tables, out)?;
+            leader.poll(env, scheduler, &mut self.state.tables, out)?;
             if leader.is_busy() {
                 self.replicator.note_busy(now);
             }
             for (mut entry, size) in leader.take_entries() {
                 entry.at = env.wall();
                 entry.version = env.view.protocol.min(env.config.versions.newest);
-                let agreement = self.machine.head().agreement();
+                let agreement = self.state.head().agreement();
                 self.replicator.propose(agreement, size, |data| entry.encode_into(data));
             }
         }
@@ -254,7 +254,7 @@ impl Replica {
         self.submit(env, local);
         let voided = self.apply_log(env, local, out)?;
         if let Some(leader) = &self.leader
-            && (voided > 0 || leader.is_outdated(&mut self.machine.tables)?)
+            && (voided > 0 || leader.is_outdated(&mut self.state.tables)?)
         {
             if voided > 0 {
                 out.counters.voided += voided;
@@ -266,18 +266,12 @@ impl Replica {
         self.prove(env, local, out)?;
         // A run starts from the state that the run before it left, so that must be applied.
         if let Some(leader) = &mut self.leader
-            && self.machine.applied() == self.replicator.log().last().index
+            && self.state.applied() == self.replicator.log().last().index
         {
-            leader.dispatch(
-                env,
-                &self.machine.pending,
-                scheduler,
-                &mut self.machine.tables,
-                out,
-            )?;
+            leader.dispatch(env, &self.state.pending, scheduler, &mut self.state.tables, out)?;
         }
-        self.upkeep.checkpoint(env, local, &mut self.machine, &mut self.replicator);
-        self.upkeep.scrub(env, &mut self.machine)
+        self.upkeep.checkpoint(env, local, &mut self.state, &mut self.replicator);
+        self.upkeep.scrub(env, &mut self.state)
     }
 
     /// Returns how many items were void.
@@ -285,7 +279,7 @@ impl Replica {
         if !self.has_entries_to_apply() {
             return Ok(0);
         }
-        let (shard, from) = (self.shard, self.machine.applied() + 1);
+        let (shard, from) = (self.shard, self.state.applied() + 1);
         let read = |range, bytes| local.disk.read(shard, range, bytes);
         let (entries, mut voided) = (self.replicator.log().read(from, APPLY_BYTES, &read), 0);
         let mut damaged = entries.is_err().then_some(from);
@@ -309,17 +303,17 @@ impl Replica {
         }
         if let Some(index) = damaged {
             self.replicator.repair(&self.host(env, local), index);
-            self.is_damaged |= self.machine.head().index() < self.replicator.log().base().index;
+            self.is_damaged |= self.state.head().index() < self.replicator.log().base().index;
             self.act(env, local, out);
         }
         Ok(voided)
     }
 
     fn apply(&mut self, logged: &LogEntry) -> Result<u64, Damaged> {
-        let applied = apply(&mut self.machine, logged, self.replicator.is_leader())?;
+        let applied = apply(&mut self.state, logged, self.replicator.is_leader())?;
         let (total, voided) = (total(applied), applied.voided);
         self.replicator.note_applied(entry::id(logged), total);
-        self.replicator.note_committed(self.machine.head().index());
+        self.replicator.note_committed(self.state.head().index());
         Ok(voided)
     }
 
@@ -327,19 +321,19 @@ impl Replica {
     fn prove(&mut self, env: &Env, local: &mut Local, out: &mut Out) -> Result<(), Damaged> {
         while let Some(proof) = self.replicator.prove_next()? {
             let index = proof.place.index;
-            let ours = &self.machine.pending[(index - self.machine.head().index() - 1) as usize];
+            let ours = &self.state.pending[(index - self.state.head().index() - 1) as usize];
             let (whole, digest) = (total(ours), ours.digest());
             let agreed =
-                self.machine.agree(Agreement { digest, proof: proof.narrow(whole, digest) })?;
-            let Applied { said, seals, notes, .. } =
+                self.state.agree(Agreement { digest, proof: proof.narrow(whole, digest) })?;
+            let Applied { statements, seals, notes, .. } =
                 agreed.ok_or_else(|| Damaged(format!("entry {index} has changed in memory")))?;
             self.replicator.note_committed(index);
-            let tables = &mut self.machine.tables;
+            let tables = &mut self.state.tables;
             match &mut self.leader {
                 Some(leader) => {
-                    let prove = |(said, seal)| (said, seal, proof.narrow(whole, seal));
-                    let said = said.into_iter().zip(seals).map(prove).collect();
-                    leader.act_on(env, Proofs { said, notes }, tables, out)?;
+                    let prove = |(statement, seal)| (statement, seal, proof.narrow(whole, seal));
+                    let statements = statements.into_iter().zip(seals).map(prove).collect();
+                    leader.act_on(env, Proofs { statements, notes }, tables, out)?;
                 }
                 // An entry of this term is proven, so the store holds all that was ever committed.
                 None if self.replicator.may_propose() => {
@@ -367,7 +361,7 @@ impl Replica {
         for action in self.replicator.take_actions() {
             match action {
                 Action::Send(to, packet) => send(out, to, shard, ReplicaMessage::Log(packet)),
-                Action::RollBack(index) => self.machine.roll_back(index),
+                Action::RollBack(index) => self.state.roll_back(index),
                 Action::FetchSnapshot { min_index } if !self.is_copying() => {
                     tracing::info!(%shard, "a replica is behind its leader's log");
                     let (log, now) = (self.replicator.log(), env.now.moment);
@@ -395,7 +389,7 @@ impl Replica {
     /// Applies the overlay again, which cures a passing fault, and looks for a lasting one.
     fn recheck(&mut self, env: &Env, local: &Local) {
         tracing::warn!(shard = %self.shard, "a replica rechecks itself");
-        self.replicator.start_over(&self.host(env, local), self.machine.head().index());
+        self.replicator.start_over(&self.host(env, local), self.state.head().index());
         self.upkeep.scrub_now();
     }
 
@@ -424,22 +418,22 @@ impl Replica {
             return;
         };
         tracing::info!(shard = %self.shard, index = head.index(), "a snapshot is installed");
-        self.machine = new_machine(env, self.shard, store, head);
+        self.state = new_state(env, self.shard, store, head);
         (self.import, self.rebuilds.1) = (None, now);
         self.upkeep = Upkeep::new(env, local, head.index());
         self.feeds.clear();
         self.is_damaged = head.index() < log.base().index;
         if !self.is_damaged {
             self.replicator
-                .install(&self.host(env, local), Checkpoint { id: head.mark(), membership });
+                .install(&self.host(env, local), Checkpoint { id: head.last_entry(), membership });
             self.act(env, local, out);
         }
     }
 
     fn export(&mut self, session: u64, now: Moment) -> Option<Export> {
-        let membership = self.replicator.log().membership_at(self.machine.head().index());
+        let membership = self.replicator.log().membership_at(self.state.head().index());
         let membership = membership.filter(|_| !self.is_copying())?.clone();
-        Some(Export::start(&mut self.machine, membership, session, now))
+        Some(Export::start(&mut self.state, membership, session, now))
     }
 
     fn submit(&mut self, env: &Env, local: &mut Local) {
@@ -475,7 +469,7 @@ impl Replica {
     }
 
     fn has_entries_to_apply(&self) -> bool {
-        self.can_apply() && self.machine.applied() < self.replicator.log().last().index
+        self.can_apply() && self.state.applied() < self.replicator.log().last().index
     }
 
     fn can_apply(&self) -> bool {
@@ -484,7 +478,7 @@ impl Replica {
 
     /// Unless that entry has since been replaced.
     fn needs_newer_build(&self) -> bool {
-        let is_next = |id: LogId| id.index == self.machine.applied() + 1;
+        let is_next = |id: LogId| id.index == self.state.applied() + 1;
         self.stopped_at.is_some_and(|id| is_next(id) && self.replicator.log().holds(id))
     }
 }
@@ -496,7 +490,7 @@ fn is_of_a_newer_version(shard: ShardId, logged: &LogEntry, ours: Versions) -> b
 
 /// Gives the state machine the agreement in an entry's header, and then its payload.
 pub fn apply<'a>(
-    machine: &'a mut Machine,
+    state: &'a mut ShardState,
     logged: &LogEntry,
     is_leader: bool,
 ) -> Result<&'a Applied, Damaged> {
@@ -504,14 +498,14 @@ pub fn apply<'a>(
     let entry::Parts { header, mut payload, seal } = entry::parse(logged).ok_or_else(malformed)?;
     let mut blank = Vec::new();
     if let Some(header) = header {
-        header.agreement.map(|agreement| machine.agree(agreement)).transpose()?;
+        header.agreement.map(|agreement| state.agree(agreement)).transpose()?;
         // To the state machine, an empty payload would be an entry of the first release.
         if payload.is_empty() {
             Entry::default().encode_into(&mut blank);
             payload = &blank;
         }
     }
-    machine.apply((entry::id(logged), seal), payload, is_leader)
+    state.apply((entry::id(logged), seal), payload, is_leader)
 }
 
 /// What a voter's verdict on an entry is about: its digest, and each of its statements.
@@ -519,13 +513,13 @@ fn total(applied: &Applied) -> Seal {
     applied.seals.iter().fold(applied.digest(), |sum, seal| sum + *seal)
 }
 
-fn new_machine(
+fn new_state(
     env: &Env,
     shard: ShardId,
     store: Box<dyn twinrun_proto::disk::Store>,
     head: Head,
-) -> Machine {
-    Machine::new(shard, env.view.shape, store, head, env.config.faults.clone())
+) -> ShardState {
+    ShardState::new(shard, env.view.shape, store, head, env.config.faults.clone())
 }
 
 fn stored_head(head: &Head, membership: &Membership) -> Bytes {

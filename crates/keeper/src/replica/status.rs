@@ -67,7 +67,7 @@ impl Replica {
             role,
             term: self.replicator.term(),
             leader: self.replicator.leader().filter(|_| !self.is_leaderless(now)),
-            agreed: self.machine.head().index(),
+            agreed: self.state.head().index(),
             open: self.leader.as_ref().map_or(0, |leader| leader.open() as u64),
         }
     }

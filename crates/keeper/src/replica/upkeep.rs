@@ -4,7 +4,7 @@ use rand::Rng;
 use twinrun_proto::Moment;
 use twinrun_proto::disk::{Damaged, Scan};
 use twinrun_replication::Replicator;
-use twinrun_shard::{Machine, Sum};
+use twinrun_shard::{ShardState, Sum};
 
 use super::Local;
 use super::timing::SCRUB_PACE;
@@ -46,13 +46,13 @@ impl Upkeep {
         &mut self,
         env: &Env,
         local: &mut Local,
-        machine: &mut Machine,
+        state: &mut ShardState,
         log: &mut Replicator,
     ) {
-        if machine.tables.store.is_saving() {
+        if state.tables.store.is_saving() {
             return;
         }
-        let (tuning, head) = (&env.config.tuning, *machine.head());
+        let (tuning, head) = (&env.config.tuning, *state.head());
         log.compact(
             env.now.moment,
             self.checkpointed,
@@ -67,7 +67,7 @@ impl Upkeep {
             && head.index() > self.checkpointed
             && let Some(membership) = log.membership_at(head.index())
         {
-            machine.tables.store.checkpoint(super::stored_head(&head, membership));
+            state.tables.store.checkpoint(super::stored_head(&head, membership));
             self.checkpointed = head.index();
             self.jitter = local.rng.random_range(0.75..1.0);
             self.checkpoint_at = env.now.moment + tuning.checkpoint_interval.mul_f64(self.jitter);
@@ -76,13 +76,13 @@ impl Upkeep {
 
     /// Adds up the stored rows. The head's sum is one that two replicas agreed on, so this compares
     /// the replica with its peers without sending them anything.
-    pub fn scrub(&mut self, env: &Env, machine: &mut Machine) -> Result<(), Damaged> {
-        machine.tables.store.check()?;
+    pub fn scrub(&mut self, env: &Env, state: &mut ShardState) -> Result<(), Damaged> {
+        state.tables.store.check()?;
         if env.now.moment < self.scrub_at {
             return Ok(());
         }
         let scrub = self.scrub.get_or_insert_with(|| {
-            let (scan, expected) = (machine.tables.store.scan(), machine.head().sum);
+            let (scan, expected) = (state.tables.store.scan(), state.head().sum);
             Scrub { scan, expected, found: Sum::default() }
         });
         self.scrub_at = env.now.moment + SCRUB_PACE;

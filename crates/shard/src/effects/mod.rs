@@ -36,7 +36,7 @@ use self::timing::{LONGEST_RETRY_AFTER, PERSISTENT_ATTEMPTS, RECLAIM, RESEND};
 use crate::apply::{Applying, Halt, ensure};
 use crate::entry::{Deduplication, EffectStep};
 use crate::turns::Admitted;
-use crate::{Note, Said};
+use crate::{AnyStatement, Note};
 
 /// How an attempt went, for the leader to pace the service and to compare senders by.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -217,7 +217,7 @@ impl Applying<'_> {
             (row.attempts, row.last_sender) = (row.attempts + 1, Some(token.worker));
             let Effect { service, request, timeout, trace, .. } = row.effect.clone();
             let (key, entity) = (row.key, row.entity.clone());
-            self.say(Said::Claim(Claim {
+            self.declare(AnyStatement::Claim(Claim {
                 token,
                 key,
                 service,

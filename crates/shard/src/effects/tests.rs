@@ -146,14 +146,18 @@ impl Case {
     }
 
     fn with<T>(&mut self, act: impl FnOnce(&mut Applying) -> T) -> T {
-        let tables = &mut self.rig.machine.tables;
+        let tables = &mut self.rig.state.tables;
         self.index += 1;
         tables.overlay.begin_entry(self.index);
         let mut applying = Applying::new(SHARD, SHAPE, (self.index, self.rig.now), tables).unwrap();
-        applying.said = Some(Vec::new());
+        applying.statements = Some(Vec::new());
         let result = act(&mut applying);
-        self.claims +=
-            applying.said.iter().flatten().filter(|it| matches!(it, Said::Claim(_))).count();
+        self.claims += applying
+            .statements
+            .iter()
+            .flatten()
+            .filter(|it| matches!(it, AnyStatement::Claim(_)))
+            .count();
         result
     }
 
@@ -162,7 +166,7 @@ impl Case {
     }
 
     fn admit(&mut self, subject: Subject) -> Admitted {
-        let hold = self.rig.machine.tables.hold(&subject.entity).unwrap();
+        let hold = self.rig.state.tables.hold(&subject.entity).unwrap();
         Admitted { id: subject.id(), subject, hold: hold.map(Box::new), retried: false, send: None }
     }
 
@@ -182,7 +186,7 @@ impl Case {
     }
 
     fn row(&mut self) -> Option<EffectRow> {
-        self.rig.machine.tables.get(&self.key).unwrap()
+        self.rig.state.tables.get(&self.key).unwrap()
     }
 
     /// `None` once it is closed.
@@ -193,7 +197,7 @@ impl Case {
     /// Whether its suspended invocation could run now, or `None` if there is none.
     fn is_resumable(&mut self) -> Option<bool> {
         assert!(self.is_inline);
-        Some(self.rig.machine.tables.hold(&account("ann")).unwrap()?.suspended?.awaits.is_none())
+        Some(self.rig.state.tables.hold(&account("ann")).unwrap()?.suspended?.awaits.is_none())
     }
 }
 

@@ -33,7 +33,7 @@ fn commit_runs(rig: &mut Rig, counts: &[(&Entity, u64)]) {
 
 /// Newest first, in pages of 7, each from where the last one ended.
 fn versions(rig: &mut Rig, entity: &Entity) -> Vec<u64> {
-    let (tables, mut versions) = (&mut rig.machine.tables, Vec::new());
+    let (tables, mut versions) = (&mut rig.state.tables, Vec::new());
     let mut next = newest(tables, entity).unwrap();
     while let Some(start) = next {
         let visit = |commit: &Commit| {
@@ -56,7 +56,7 @@ fn feed(rig: &mut Rig) -> Vec<(String, u64)> {
     let name = |commit: &Commit| (commit.entity.to_owned(), commit.version);
     let mut read = |number| {
         let list = |commits: &[Commit]| commits.iter().map(name).collect::<Vec<_>>();
-        page(&mut rig.machine.tables, PageId { shard: SHARD, number }, list).unwrap()
+        page(&mut rig.state.tables, PageId { shard: SHARD, number }, list).unwrap()
     };
     (0..).map_while(&mut read).flatten().collect()
 }
@@ -96,7 +96,7 @@ fn a_time_finds_the_last_commit_before_it() {
         let last = first + 2199;
         assert_eq!(versions(&mut rig, &entity), (first..=last).rev().collect::<Vec<_>>());
         for time in (0..=last * 5 + 20).step_by(5) {
-            let found = before(&mut rig.machine.tables, &entity, Timestamp(time)).unwrap();
+            let found = before(&mut rig.state.tables, &entity, Timestamp(time)).unwrap();
             let expected = (first..=last).rfind(|version| version / 2 * 10 < time);
             assert_eq!(found.map(|position| position.version), expected, "before {time}");
         }
@@ -109,11 +109,11 @@ fn a_replaced_entry_and_a_decline_leave_no_history() {
     commit_runs(&mut rig, &[(&entity, 2)]);
     let replaced = runs(&mut rig, &[(&account("b"), 300), (&entity, 1)]);
     rig.propose(replaced);
-    rig.machine.roll_back(1);
+    rig.state.roll_back(1);
     let commit = Ending::Commit(rig.commit(&account("b")));
     let replaced = rig.turn(&request(&account("b"), "yes").subject, commit);
     rig.propose(vec![replaced]);
-    rig.machine.roll_back(1);
+    rig.state.roll_back(1);
     let decline =
         rig.turn(&request(&entity, "no").subject, Ending::Decline { reason: "no".into() });
     rig.apply(vec![decline]);

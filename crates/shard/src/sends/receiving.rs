@@ -21,7 +21,7 @@ use crate::apply::{Applying, Halt, ensure};
 use crate::rows::StrikesKey;
 use crate::tables::Slot;
 use crate::turns::refusal;
-use crate::{Note, Said};
+use crate::{AnyStatement, Note};
 
 /// How many ranges of committed positions a stream's row keeps. A sender that misses the receipts
 /// for the others asks about those sends one by one.
@@ -315,7 +315,7 @@ impl Applying<'_> {
     fn report(&mut self, id: SendId, send: &PendingSend, refusal: Option<String>) {
         if send.is_direct {
             let send = TrackedSend { id, from: send.from.clone(), to: send.to.clone() };
-            self.streams.reports.push(Said::Report(Box::new(Report { send, refusal })));
+            self.streams.reports.push(AnyStatement::Report(Box::new(Report { send, refusal })));
         }
     }
 
@@ -335,7 +335,7 @@ impl Applying<'_> {
                 return Ok(());
             }
         }
-        self.streams.reports.push(Said::Report(Box::new(Report { send, refusal })));
+        self.streams.reports.push(AnyStatement::Report(Box::new(Report { send, refusal })));
         Ok(())
     }
 
@@ -351,14 +351,14 @@ impl Applying<'_> {
             open.is_changed = true;
         } else {
             let (taken, committed) = (self.taken(stream)?, Positions::default());
-            self.say(Said::Receipt(Receipt { stream, taken, committed }));
+            self.declare(AnyStatement::Receipt(Receipt { stream, taken, committed }));
         }
         Ok(())
     }
 
     fn state_receipt(&mut self, from: ShardId, row: &Inbound) {
         let stream = StreamId { from, to: self.shard, epoch: row.epoch };
-        self.say(Said::Receipt(Receipt {
+        self.declare(AnyStatement::Receipt(Receipt {
             stream,
             taken: row.taken,
             committed: row.committed.clone(),

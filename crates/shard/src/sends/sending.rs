@@ -18,7 +18,7 @@ use super::rows::{
     BatchKey, EpochKey, Outbound, OutboundKey, Outstanding, OutstandingKey, Unacknowledged,
     UndeliveredKey, UndeliveredRow,
 };
-use crate::Said;
+use crate::AnyStatement;
 use crate::apply::{Applying, Halt, ensure};
 use crate::in_place::Put;
 use crate::tables::Slot;
@@ -156,7 +156,7 @@ impl Applying<'_> {
             first = batch.end();
             sends = sends.saturating_sub(batch.length);
             bytes = bytes.saturating_sub(batch.bytes());
-            self.say(Said::Batch(Batch { floor, ..batch }));
+            self.declare(AnyStatement::Batch(Batch { floor, ..batch }));
             if sends == 0 || bytes == 0 {
                 break;
             }
@@ -247,7 +247,7 @@ impl Applying<'_> {
         let batch = Batch { stream, predecessor, first, length, floor, content };
         let kept = Unacknowledged { batch, since: self.at, parked: None };
         self.tables.insert(&BatchKey { to: stream.to, first }, &kept);
-        self.say(Said::Batch(kept.batch));
+        self.declare(AnyStatement::Batch(kept.batch));
     }
 
     fn stream_to(&self, to: ShardId) -> StreamId {

@@ -14,7 +14,7 @@ use twinrun_proto::{MachineId, Seal, ShardId, Timestamp};
 use crate::entry::{Item, Turn, Witnesses};
 use crate::rig::{self, Rig, SHAPE, account, request};
 use crate::rows::TimerKey;
-use crate::{Answer, Applied, Said};
+use crate::{Answer, AnyStatement, Applied};
 
 const VOID: &str = "void";
 const HOUR: Duration = Duration::from_secs(3600);
@@ -69,7 +69,7 @@ fn fatal(machines: [u32; 3]) -> Item {
 }
 
 fn fire(rig: &mut Rig, after: Duration, shift: Duration) -> Item {
-    let timers = rig.machine.tables.all::<TimerKey>().unwrap().map(|timer| timer.key).collect();
+    let timers = rig.state.tables.all::<TimerKey>().unwrap().map(|timer| timer.key).collect();
     let mut time = WitnessedTime::agreed(rig.now + after);
     time.at = time.at + shift;
     Item::Fire { timers, time }
@@ -86,19 +86,23 @@ fn summary(applied: &Applied) -> String {
         End::Diverged { crews } => format!("diverged on {} crews", crews.len()),
         End::Failed { message } => format!("failed: {message}"),
     };
-    let said = applied.said.iter().map(|said| match said {
-        Said::Concluded(it) => format!("{} in {}", end(&it.conclusion.end), it.conclusion.attempts),
-        Said::Answer(Answer::Concluded(_, it)) => format!("recalls {}", end(&it.conclusion.end)),
-        Said::Answer(Answer::Unused(_)) => "unused".into(),
-        Said::Answer(Answer::Reading(it)) => {
+    let statements = applied.statements.iter().map(|statement| match statement {
+        AnyStatement::Concluded(it) => {
+            format!("{} in {}", end(&it.conclusion.end), it.conclusion.attempts)
+        }
+        AnyStatement::Answer(Answer::Concluded(_, it)) => {
+            format!("recalls {}", end(&it.conclusion.end))
+        }
+        AnyStatement::Answer(Answer::Unused(_)) => "unused".into(),
+        AnyStatement::Answer(Answer::Reading(it)) => {
             format!("reads {:?}", it.record.as_ref().map(|it| it.version))
         }
-        Said::Answer(Answer::Admin(answer)) => format!("{answer:?}"),
-        Said::Batch(batch) => format!("sends {}", batch.length),
-        Said::View(view) => format!("view {}", view.version),
+        AnyStatement::Answer(Answer::Admin(answer)) => format!("{answer:?}"),
+        AnyStatement::Batch(batch) => format!("sends {}", batch.length),
+        AnyStatement::View(view) => format!("view {}", view.version),
         other => format!("{other:?}"),
     });
-    said.chain((0..applied.voided).map(|_| VOID.into())).collect::<Vec<_>>().join(", ")
+    statements.chain((0..applied.voided).map(|_| VOID.into())).collect::<Vec<_>>().join(", ")
 }
 
 #[track_caller]

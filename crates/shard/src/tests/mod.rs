@@ -1,5 +1,5 @@
 //! Whole entries, applied to a replica in memory. Effects, history and the directory have their own.
 
 mod items;
-mod machine;
 mod sends;
+mod storing;

@@ -6,7 +6,7 @@ use twinrun_proto::proof::{Place, Proof, Proven, Statement};
 use twinrun_proto::request::Subject;
 use twinrun_proto::stream::Batch;
 
-use crate::Said;
+use crate::AnyStatement;
 use crate::entry::Item;
 use crate::rig::{Rig, SHARD, account, request};
 use crate::rows::BatchKey;
@@ -23,14 +23,15 @@ fn pay(rig: &mut Rig, key: &str) -> (Batch, Subject) {
     let sends = vec![Outgoing { to: account("bob"), handler, body, delay: None, bounce }];
     let commit = Ending::Commit(Commit { sends, ..rig.commit(&account("ann")) });
     let turn = rig.turn(&request(&account("ann"), key).subject, commit);
-    let batch = batch_in(rig.apply(vec![turn]).said);
+    let batch = batch_in(rig.apply(vec![turn]).statements);
     let (id, send) = batch.sends().next().unwrap().unwrap();
     (batch, send.into_request(id).subject)
 }
 
-fn batch_in(said: Vec<Said>) -> Batch {
-    said.into_iter()
-        .find_map(|it| if let Said::Batch(batch) = it { Some(batch) } else { None })
+fn batch_in(statements: Vec<AnyStatement>) -> Batch {
+    statements
+        .into_iter()
+        .find_map(|it| if let AnyStatement::Batch(batch) = it { Some(batch) } else { None })
         .unwrap()
 }
 
@@ -70,13 +71,15 @@ fn a_batch_is_forgotten_only_on_a_proven_receipt() {
     let mut rig = Rig::new();
     let (batch, subject) = pay(&mut rig, "one");
     let items = vec![accept(prove(batch)), credit(&mut rig, &subject)];
-    let [Said::Receipt(receipt)] = &rig.apply(items).said[..] else { panic!("no receipt") };
+    let [AnyStatement::Receipt(receipt)] = &rig.apply(items).statements[..] else {
+        panic!("no receipt")
+    };
     assert!(receipt.committed.contains(0));
     let mut forged = prove(receipt.clone());
     forged.statement.taken += 1;
     for (receipt, kept) in [(forged, 1), (prove(receipt.clone()), 0)] {
         rig.apply(vec![Item::Sending(Sending::Acknowledge { receipt, through: 1 })]);
-        assert_eq!(rig.machine.tables.all::<BatchKey>().unwrap().count(), kept);
+        assert_eq!(rig.state.tables.all::<BatchKey>().unwrap().count(), kept);
     }
 }
 
@@ -85,7 +88,7 @@ fn a_declined_send_bounces_with_the_key_that_led_to_it() {
     let mut rig = Rig::new();
     let (batch, subject) = pay(&mut rig, "one");
     let decline = rig.turn(&subject, Ending::Decline { reason: "closed".into() });
-    let back = batch_in(rig.apply(vec![accept(prove(batch)), decline]).said);
+    let back = batch_in(rig.apply(vec![accept(prove(batch)), decline]).statements);
     let (_, bounce) = back.sends().next().unwrap().unwrap();
     assert_eq!((bounce.to, &*bounce.handler), (account("ann"), "refund"));
     assert_eq!((bounce.cause.as_deref(), rig.record(&account("bob"))), (Some("one"), None));

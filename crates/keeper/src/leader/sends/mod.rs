@@ -24,7 +24,7 @@ use twinrun_proto::stream::{Batch, Epoch, Report};
 use twinrun_proto::{Moment, NodeId, ShardId};
 use twinrun_shard::rows::OutstandingKey;
 use twinrun_shard::sends::is_pending;
-use twinrun_shard::{Applied, Said, Tables};
+use twinrun_shard::{AnyStatement, Applied, Tables};
 
 pub use self::guesses::Guesser;
 pub use self::inbox::Inbox;
@@ -136,8 +136,8 @@ impl Sends {
     pub fn announce(&mut self, unproven: &VecDeque<Applied>, out: &mut Out) {
         for applied in unproven.range(unproven.partition_point(|it| it.index <= self.announced)..) {
             self.announced = applied.index;
-            for said in &applied.said {
-                if let Said::Batch(batch) = said {
+            for statement in &applied.statements {
+                if let AnyStatement::Batch(batch) = statement {
                     self.outbox.announce(batch, &mut self.outgoing);
                 }
             }

@@ -12,7 +12,7 @@ use super::sends::SendNote;
 
 /// Something that leaves the shard, and so needs a proof.
 #[derive(Debug)]
-pub enum Said {
+pub enum AnyStatement {
     /// A client's invocation has just ended.
     Concluded(Concluded),
     Batch(Batch),
@@ -59,7 +59,7 @@ pub enum Note {
     },
 }
 
-impl Said {
+impl AnyStatement {
     pub fn seal(&self) -> Seal {
         match self {
             Self::Concluded(concluded) | Self::Answer(Answer::Concluded(_, concluded)) => {

@@ -10,7 +10,7 @@ use twinrun_released as released;
 use crate::entry::Item;
 use crate::rig::{Rig, SHAPE, SHARD, account, request};
 use crate::rows::OutboundKey;
-use crate::{Head, Machine, Sum};
+use crate::{Head, ShardState, Sum};
 
 fn deposit(rig: &mut Rig, key: &str) -> Vec<Item> {
     let commit = Ending::Commit(rig.commit(&account("ann")));
@@ -30,7 +30,7 @@ fn only_what_two_other_replicas_agree_on_is_stored() {
     ] {
         assert!(rig.store.rows().is_empty());
         let proof = Proof::of(place, keepers.map(NodeId), digest);
-        let agreed = rig.machine.agree(Agreement { digest, proof });
+        let agreed = rig.state.agree(Agreement { digest, proof });
         assert_eq!(agreed.ok().map(|applied| applied.is_some()), is_stored);
     }
     assert!(!rig.store.rows().is_empty());
@@ -46,7 +46,7 @@ fn a_replaced_entry_leaves_no_trace() {
             let items = deposit(&mut rig, &format!("key-{n}"));
             rig.propose(items);
         }
-        rig.machine.roll_back(1);
+        rig.state.roll_back(1);
         let items = deposit(&mut rig, "key-0");
         (rig.apply(items).digest(), rig.store.rows())
     });
@@ -69,14 +69,14 @@ fn released_rig() -> Rig {
     let stored = codec::encode(&(released::FORMAT, head));
     let head = Head::decode(SHARD, &stored).unwrap();
     assert_eq!((head.is_released(), head.encode()), (true, stored));
-    rig.machine = Machine::new(SHARD, SHAPE, Box::new(rig.store.clone()), head, Faults::new(0));
+    rig.state = ShardState::new(SHARD, SHAPE, Box::new(rig.store.clone()), head, Faults::new(0));
     rig
 }
 
 /// The release began each term with an empty entry.
 fn apply_released(rig: &mut Rig) -> bool {
-    let id = LogId { term: 1, index: rig.machine.applied() + 1 };
-    rig.machine.apply((id, Seal(id.index)), &[], false).is_ok()
+    let id = LogId { term: 1, index: rig.state.applied() + 1 };
+    rig.state.apply((id, Seal(id.index)), &[], false).is_ok()
 }
 
 #[test]
@@ -86,13 +86,13 @@ fn a_conversion_that_is_replaced_is_undone_and_made_again() {
         let before = rig.store.rows();
         if is_replaced {
             rig.propose(Vec::new());
-            rig.machine.roll_back(5);
+            rig.state.roll_back(5);
         }
         assert!(apply_released(&mut rig));
         assert_eq!(rig.store.rows(), before);
         let digest = rig.apply(Vec::new()).digest();
-        assert_eq!(rig.machine.tables.get(&OutboundKey(SHARD)).unwrap().unwrap().next, 7);
-        assert!(!rig.machine.head().is_released() && !rig.store.rows().contains(&before[0]));
+        assert_eq!(rig.state.tables.get(&OutboundKey(SHARD)).unwrap().unwrap().next, 7);
+        assert!(!rig.state.head().is_released() && !rig.store.rows().contains(&before[0]));
         assert!(!apply_released(&mut rig));
         (digest, rig.store.rows())
     });
