@@ -80,7 +80,7 @@ pub struct RunEnded {
     pub attempt: AttemptId,
     pub build: BuildId,
     pub crew: Crew,
-    /// The state that the run started from.
+    /// The state that the run started from, unless an agreed step has replaced it.
     pub input: Option<Record>,
     /// The first steps of the run, on which every copy agreed.
     pub agreed: Vec<Agreed>,

@@ -1,5 +1,6 @@
 //! Compares what the copies of one run did. There is no vote: two against one is a divergence.
 
+use bytes::Bytes;
 use twinrun_proto::fault::{FaultKind, Faults};
 use twinrun_proto::outcome::{AttemptId, Ending, Execution, Member, Outcome, input_seal, sum_of};
 use twinrun_proto::request::Record;
@@ -24,6 +25,7 @@ impl Reported {
 
 #[derive(Default)]
 pub struct Comparison {
+    /// Without their outcomes, until [`take_outcomes`].
     pub agreed: Vec<Agreed>,
     /// Every copy reported the step after those, and they do not agree on it.
     pub diverged: bool,
@@ -67,10 +69,20 @@ impl Comparison {
             }
             record = written.unwrap_or(record);
             let attestations = sum_of(copies.iter().map(|copy| copy.steps[at].attestation));
-            agreed.push(Agreed { outcome: outcome.clone(), uncommitted, attestations });
+            agreed.push(Agreed { outcome: Bytes::new(), uncommitted, attestations });
         }
         Self { agreed, diverged: false }
     }
+}
+
+/// Moves the agreed steps' outcomes out of the report that they were compared by.
+pub fn take_outcomes(agreed: &mut [Agreed], copies: &mut [Reported]) {
+    let steps =
+        copies.iter_mut().find(|copy| !copy.is_brief()).into_iter().flat_map(|it| &mut it.steps);
+    agreed
+        .iter_mut()
+        .zip(steps)
+        .for_each(|(to, from)| to.outcome = std::mem::take(&mut from.outcome));
 }
 
 fn decode(outcome: &[u8]) -> Option<Ending> {

@@ -4,8 +4,8 @@ use twinrun_proto::outcome::input_seal;
 use twinrun_proto::request::Record;
 use twinrun_proto::worker::ToWorker;
 
-use super::compare::{Comparison, Reported};
-use super::open_run::OpenRun;
+use super::compare::{Comparison, Reported, take_outcomes};
+use super::open_run::{Input, OpenRun};
 use super::{CrewAttempt, Setback};
 use crate::analysis::Dispute;
 use crate::job::state_after;
@@ -24,18 +24,11 @@ impl CrewAttempt {
     /// the copies differ.
     pub(super) fn conclude(&mut self, cx: &mut Context, index: usize) {
         let Some(run) = self.runs[index].as_mut() else { return };
-        let Some(input) = run.input.as_ref().filter(|_| run.reports.len() >= cx.pool.copies())
-        else {
-            return;
-        };
         let (attempt, work) = (self.dispatch.attempt, &self.dispatch.runs[index]);
-        let comparison = Comparison::new(
-            attempt,
-            self.build,
-            (input.as_ref(), &work.steps),
-            &run.reports,
-            &cx.faults,
-        );
+        let is_full = run.reports.len() >= cx.pool.copies();
+        let Some(input) = run.input.get(work).filter(|_| is_full) else { return };
+        let comparison =
+            Comparison::new(attempt, self.build, (input, &work.steps), &run.reports, &cx.faults);
         if !(comparison.diverged && run.reports.iter().any(Reported::is_brief)) {
             cx.costs.learn(&work.steps[..comparison.agreed.len()], run.least_busy);
             return self.hand_back(cx, index, comparison, None);
@@ -54,11 +47,9 @@ impl CrewAttempt {
     /// A run's predecessor has ended, and has left this state unless it stopped early.
     pub fn start_from(&mut self, cx: &mut Context, index: usize, state: Option<Option<Record>>) {
         let Some(run) = self.runs[index].as_mut() else { return };
-        run.input = state;
-        match run.input {
-            Some(_) => self.conclude(cx, index),
-            None => self.give_up(cx, index, Setback::Abandoned),
-        }
+        let Some(record) = state else { return self.give_up(cx, index, Setback::Abandoned) };
+        run.input = Input::Inherited(record.map(Box::new));
+        self.conclude(cx, index);
     }
 
     /// Ends a run that no full crew will report.
@@ -66,14 +57,8 @@ impl CrewAttempt {
         let Some(run) = self.runs[index].as_mut() else { return };
         let (attempt, work) = (self.dispatch.attempt, &self.dispatch.runs[index]);
         let can_differ = run.reports.len() >= 2 && !run.reports.iter().any(Reported::is_brief);
-        let comparison = run.input.as_ref().filter(|_| can_differ).map(|input| {
-            Comparison::new(
-                attempt,
-                self.build,
-                (input.as_ref(), &work.steps),
-                &run.reports,
-                &cx.faults,
-            )
+        let comparison = run.input.get(work).filter(|_| can_differ).map(|input| {
+            Comparison::new(attempt, self.build, (input, &work.steps), &run.reports, &cx.faults)
         });
         self.hand_back(cx, index, comparison.unwrap_or_default(), Some(setback));
     }
@@ -87,6 +72,7 @@ impl CrewAttempt {
     ) {
         let Some(mut run) = self.close(cx, index) else { return };
         let (attempt, build) = (self.id(), self.build);
+        take_outcomes(&mut agreed, &mut run.reports);
         run.reports.sort_unstable_by_key(|reported| reported.copy);
         let silent = self.copies.iter().enumerate().filter(|(at, _)| run.report_of(*at).is_none());
         let members = run.reports.iter().map(|r| r.member).chain(silent.map(|(_, c)| c.member));
@@ -104,7 +90,10 @@ impl CrewAttempt {
         if !is_full {
             agreed.clear();
         }
-        let (ticket, input) = (run.ticket, run.input.flatten());
+        let is_unchanged = agreed.iter().all(|step| step.uncommitted.is_some());
+        let input =
+            run.input.get(&self.dispatch.runs[index]).flatten().filter(|_| is_unchanged).cloned();
+        let ticket = self.tickets[index];
         let ended = RunEnded { ticket, attempt, build, crew, input, agreed, stop };
         if let Some(successor) = run.successor {
             let is_whole = ended.agreed.len() == self.dispatch.runs[index].steps.len()
@@ -120,7 +109,7 @@ impl CrewAttempt {
         let mut step =
             self.dispatch.stamp.complete(index as u32, at as u32, work.steps[at].clone());
         step.tape.events.extend(run.events_of(at).cloned());
-        let record = state_after(run.input.as_ref().and_then(Option::as_ref), agreed);
+        let record = state_after(run.input.get(work).flatten(), agreed);
         Dispute {
             attempt: self.id(),
             build: self.build,

@@ -33,6 +33,8 @@ pub struct CrewAttempt {
     pub(super) copies: SmallVec<[Assignment; 4]>,
     /// In the order of the dispatch. `None` once ended.
     pub(super) runs: Vec<Option<OpenRun>>,
+    /// Apart from the runs, as they are searched.
+    pub(super) tickets: Vec<Ticket>,
     /// It began on the lead alone.
     pub(super) probe: bool,
     pub(super) age: Age,
@@ -48,6 +50,7 @@ impl CrewAttempt {
         let Batch { demand, build, crew, cost, work: jobs } = batch;
         let (open, fed) = (jobs.len(), cx.pool.now());
         let runs = jobs.iter().map(|job| Some(OpenRun::new(job, fed))).collect();
+        let tickets = jobs.iter().map(|job| job.ticket).collect();
         let predecessors = jobs.iter().filter_map(|job| job.after).collect();
         let work = jobs.into_iter().map(|job| job.run).collect();
         let mut dispatch = Dispatch::new(attempt, build, cx.stamp(), crew[LEAD].node, work);
@@ -60,8 +63,19 @@ impl CrewAttempt {
         dispatch.ping = probe.then(|| cx.pool.number_ping(dispatch.lead)).flatten();
         let dispatch = Arc::new(dispatch);
         let (copies, reported) = Default::default();
-        let mut this =
-            Self { dispatch, build, demand, cost, copies, runs, probe, age, open, reported };
+        let mut this = Self {
+            dispatch,
+            build,
+            demand,
+            cost,
+            copies,
+            runs,
+            tickets,
+            probe,
+            age,
+            open,
+            reported,
+        };
         crew.into_iter().for_each(|member| this.enlist(cx, member));
         if probe {
             cx.hazards.start(&mut cx.pool, attempt.number, this.suspects(), this.copies[LEAD]);
@@ -79,7 +93,8 @@ impl CrewAttempt {
 
     /// The index of an open run of a leader's.
     pub fn find(&self, ticket: Ticket) -> Option<u32> {
-        self.open_runs().find(|(_, run)| run.ticket == ticket).map(|(index, _)| index as u32)
+        let index = self.tickets.iter().position(|it| *it == ticket)?;
+        self.runs[index].is_some().then_some(index as u32)
     }
 
     /// What a run asks that is to follow one of these. `None` if this crew should be given no more.
@@ -156,7 +171,7 @@ impl CrewAttempt {
 
     pub fn cancel(&mut self, cx: &mut Context, shard: ShardId) {
         for index in 0..self.runs.len() {
-            if self.runs[index].as_ref().is_some_and(|run| run.ticket.shard == shard) {
+            if self.tickets[index].shard == shard {
                 self.close(cx, index);
             }
         }

@@ -7,16 +7,14 @@ use twinrun_proto::Moment;
 use twinrun_proto::outcome::Member;
 use twinrun_proto::request::Record;
 use twinrun_proto::tape::Event;
-use twinrun_proto::worker::{Events, Report};
+use twinrun_proto::worker::{Events, Report, Run};
 
 use super::compare::Reported;
-use crate::{Job, Ticket};
+use crate::Job;
 
 pub(super) struct OpenRun {
-    pub ticket: Ticket,
     pub recorders: SmallVec<[(u32, Member); 1]>,
-    /// The state that it starts from. `None` until its predecessor has ended.
-    pub input: Option<Option<Record>>,
+    pub input: Input,
     /// The run that starts from the state which this one leaves: its attempt's number and its index.
     pub successor: Option<(u64, usize)>,
     pub reports: SmallVec<[Reported; 3]>,
@@ -34,6 +32,25 @@ pub(super) struct OpenRun {
     pub needs_outcomes: bool,
 }
 
+/// Where the state is that a run starts from.
+pub(super) enum Input {
+    Dispatched,
+    /// Its predecessor has not ended.
+    Awaited,
+    Inherited(Option<Box<Record>>),
+}
+
+impl Input {
+    /// `None` while it is awaited.
+    pub fn get<'a>(&'a self, run: &'a Run) -> Option<Option<&'a Record>> {
+        match self {
+            Self::Dispatched => Some(run.record.as_ref()),
+            Self::Awaited => None,
+            Self::Inherited(record) => Some(record.as_deref()),
+        }
+    }
+}
+
 /// What the other copies of a run are measured against.
 #[derive(Clone, Copy)]
 pub(super) struct FirstReport {
@@ -49,9 +66,8 @@ impl OpenRun {
         let (reports, waiting, events, event_bytes, first_report, needs_outcomes) =
             Default::default();
         Self {
-            ticket: job.ticket,
             recorders: job.recorders.clone(),
-            input: job.after.is_none().then(|| job.run.record.clone()),
+            input: if job.after.is_none() { Input::Dispatched } else { Input::Awaited },
             successor: None,
             reports,
             waiting,

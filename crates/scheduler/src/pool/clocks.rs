@@ -13,6 +13,9 @@ use super::{Pool, Worker};
 impl Pool {
     /// Whether most of the other machines that answer find this keeper's clock far from theirs.
     pub fn clock_is_wrong(&self) -> bool {
+        if !self.may_be_skewed {
+            return false;
+        }
         let machines = |wanted: fn(&Worker) -> bool| {
             let answering = self.workers.values().filter(|w| wanted(w) && !w.is_down(self.now()));
             let others = answering.map(|w| w.member.machine).filter(|m| Some(*m) != self.machine());

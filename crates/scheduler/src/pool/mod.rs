@@ -58,6 +58,8 @@ pub struct Pool {
     backlog_since: Option<Moment>,
     /// Since when it has reached too few workers for a crew, although the view has enough.
     short_since: Option<Moment>,
+    /// False only if no worker is skewed. It spares each input a look at every worker.
+    may_be_skewed: bool,
     outbox: Vec<(NodeId, ToWorker)>,
 }
 
@@ -79,6 +81,7 @@ impl Pool {
             attempts: 0,
             backlog_since: None,
             short_since: None,
+            may_be_skewed: false,
             outbox: Vec::new(),
         };
         pool.set_view(view);
@@ -234,6 +237,7 @@ impl Pool {
                 self.clock.wake_now();
             }
             if worker.skewed && !skewed {
+                self.may_be_skewed = true;
                 // Only the others can say whether it is their clock or ours.
                 self.survey(self.now());
             }
@@ -260,6 +264,7 @@ impl Pool {
         self.ping_each(|worker| worker.reping_at().is_some_and(|at| at <= now));
         let repings = self.workers.values().filter_map(Worker::reping_at);
         self.clock.wake_by(repings.min().unwrap_or(Moment::NEVER));
+        self.may_be_skewed = self.may_be_skewed && self.workers.values().any(|it| it.skewed);
         self.short_since = self.is_short().then(|| self.short_since.unwrap_or(now));
         if let Some(since) = self.short_since {
             self.clock.reached(since + CUT_OFF_AFTER);
