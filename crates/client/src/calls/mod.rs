@@ -13,8 +13,7 @@ use std::time::Duration;
 
 use foldhash::fast::FixedState;
 use twinrun_proto::client::{Ask, Call, Leadership, Reply, ToClient};
-use twinrun_proto::proof::Proven;
-use twinrun_proto::proof::Statement;
+use twinrun_proto::proof::{Proof, Proven, Statement};
 use twinrun_proto::request::{Request, Subject};
 use twinrun_proto::stream::Receipt;
 use twinrun_proto::view::View;
@@ -211,7 +210,7 @@ impl<T> Calls<T> {
         let destination = open.destination;
         let is_current = open.sent_on == Some(link);
         // A proof holds whoever brings it, but a keeper that the call has left has no other say.
-        if !is_current && !is_proven(&reply) {
+        if !is_current && proof_in(&reply).is_none() {
             return;
         }
         // A reply to a call that was sent twice does not say which send it answers.
@@ -233,8 +232,10 @@ impl<T> Calls<T> {
         if matches!(reply, Reply::Moving) {
             self.subscribe(now, link);
         }
+        let history = self.view().history;
+        let is_foreign = proof_in(&reply).is_some_and(|proof| proof.quorum.history != history);
         let open = self.open.get_mut(&number).expect("it was found above");
-        match open.judge(now, reply) {
+        match if is_foreign { Next::Distrust } else { open.judge(now, reply) } {
             Next::Finish(result) => self.finish(number, result),
             Next::Wait if open.deadline < open.wake => self.set_wake(number, Moment::NEVER),
             Next::Wait => {}
@@ -264,7 +265,8 @@ impl<T> Calls<T> {
         receipt: &Proven<Receipt>,
     ) {
         let shard = receipt.statement.stream.to;
-        let is_valid = receipt.is_valid(shard);
+        let is_valid =
+            receipt.is_valid(shard) && receipt.proof.quorum.history == self.view().history;
         if !is_valid {
             self.unawaited.push((link, Ask::Distrust(shard)));
         }
@@ -388,14 +390,16 @@ impl<T> Calls<T> {
 
 fn answering_shard(reply: &Reply) -> Option<ShardId> {
     match reply {
-        Reply::Concluded(Proven { proof, .. })
-        | Reply::Read(Proven { proof, .. })
-        | Reply::Unused(Proven { proof, .. }) => Some(proof.place.shard),
         Reply::NotLeader(hint) => hint.map(|hint| hint.shard),
-        _ => None,
+        _ => proof_in(reply).map(|proof| proof.place.shard),
     }
 }
 
-fn is_proven(reply: &Reply) -> bool {
-    matches!(reply, Reply::Concluded { .. } | Reply::Read(_) | Reply::Unused(_))
+fn proof_in(reply: &Reply) -> Option<&Proof> {
+    match reply {
+        Reply::Concluded(Proven { proof, .. })
+        | Reply::Read(Proven { proof, .. })
+        | Reply::Unused(Proven { proof, .. }) => Some(proof),
+        _ => None,
+    }
 }
