@@ -35,6 +35,10 @@ pub(crate) fn counted() -> Marks {
     NOTEBOOK.with_borrow(|notebook| notebook.marks.clone())
 }
 
+pub(crate) fn count_of(mark: &str) -> u64 {
+    NOTEBOOK.with_borrow(|notebook| notebook.marks.get(mark).copied().unwrap_or(0))
+}
+
 pub(crate) fn notable() -> u64 {
     NOTEBOOK.with_borrow(|notebook| notebook.notable)
 }

@@ -151,19 +151,7 @@ impl Nemesis<'_> {
                     self.backups = keepers.map(|keeper| self.cluster.image(keeper)).collect();
                 }
             }
-            Trouble::Split => {
-                self.cluster.split_somewhere();
-                let span = self.pick(&[10, 40, 100])
-                    * (self.cluster.plan.latency + self.cluster.plan.sync);
-                self.cluster.load(30, Duration::ZERO, span);
-                let into_split = span.mul_f32(self.cluster.world.dice.random());
-                self.pass(into_split);
-                let trouble = self.pick(&self.cluster.plan.troubles.clone());
-                if !matches!(trouble, Trouble::Split | Trouble::Evacuation) {
-                    let other = self.pick(&self.cluster.keepers());
-                    self.strike(trouble, other);
-                }
-            }
+            Trouble::Split => self.split(),
             // A shard has no replica to spare while one of its seats is being filled.
             Trouble::OldDisk | Trouble::EmptyDisk | Trouble::DamagedDisk if self.is_moving() => {}
             Trouble::Clone | Trouble::OldMachine if self.is_moving() => {}
@@ -336,6 +324,30 @@ impl Nemesis<'_> {
             self.cluster.heal();
         }
         self.later(Cluster::stop_twin);
+    }
+
+    /// The handover takes a few round trips, which calls and troubles at random times would miss.
+    fn split(&mut self) {
+        let begun = || marks::count_of("a shard begins to split");
+        let before = begun();
+        self.cluster.split_somewhere();
+        if self.cluster.world.happens(0.8) {
+            self.pass_until(2 * SECOND, |_| begun() != before);
+        }
+        let span = self.pick(&[10, 40, 100]) * (self.cluster.plan.latency + self.cluster.plan.sync);
+        self.cluster.load(20, Duration::ZERO, span);
+        self.cluster.deal(30, 2 * span);
+        let into_split = span.mul_f32(self.cluster.world.dice.random());
+        self.pass(into_split);
+        let [keeper, other] = [(); 2].map(|()| self.pick(&self.cluster.keepers()));
+        match self.pick(&self.cluster.plan.troubles.clone()) {
+            Trouble::Split | Trouble::Evacuation => {}
+            trouble if self.cluster.world.happens(0.5) => self.strike(trouble, keeper),
+            _ => {
+                self.cluster.block(&[keeper], &[other]);
+                self.heal_later();
+            }
+        }
     }
 
     fn crash(&mut self, host: Host) {

@@ -13,11 +13,12 @@ use crate::{Cluster, Failure};
 const MOST_SHARDS: u16 = 9;
 
 impl Cluster {
-    /// Starts to split the shard of some account, just below or just above that account's slot, or
+    /// Starts to split the shard of some entity, just below or just above that entity's slot, or
     /// anywhere. Does nothing while another split is under way.
     pub fn split_somewhere(&mut self) {
-        let (view, account) = (self.newest_view(), Self::account(&self.random_account()));
-        let slot = view.slots.slot_of(&account);
+        let entities = [Self::account(&self.random_account()), self.random_card_player()];
+        let view = self.newest_view();
+        let slot = view.slots.slot_of(&pick(&mut self.world.dice, &entities));
         let shard = view.slots.owner(slot);
         let range = view.slots.range_of(shard).expect("it owns a slot");
         let anywhere = self.world.dice.random_range(range.first..=range.last);

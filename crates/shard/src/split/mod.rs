@@ -27,6 +27,8 @@
 mod child;
 mod home;
 mod parent;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeSet;
 

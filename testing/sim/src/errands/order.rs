@@ -3,6 +3,7 @@
 //! A desk deals numbered cards to piles, and each pile notes any card that comes out of turn.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use twinrun_client::{Answer, Question};
@@ -10,8 +11,9 @@ use twinrun_handler::{App, Context, Result, State};
 use twinrun_proto::{Entity, Name};
 
 use super::handlers::{Desk, Poll, Slip, stamp};
-use super::{Errand, Task};
+use super::{DESKS, Errand, Task};
 use crate::audit::unfinished;
+use crate::plan::pick;
 use crate::workload::PATIENT;
 use crate::{Cluster, Failure, marks};
 
@@ -78,6 +80,22 @@ async fn examine(cx: Context<Pile>, card: Card) -> Result<()> {
 }
 
 impl Cluster {
+    /// Has clients ask for so many hands, evenly over this long.
+    pub(crate) fn deal(&mut self, count: u32, span: Duration) {
+        for nth in 0..count {
+            let job = self.new_errand(Task::Deal, PATIENT);
+            self.submit(span * nth / count, job);
+        }
+    }
+
+    /// A desk or a pile.
+    pub(crate) fn random_card_player(&mut self) -> Entity {
+        let desks = DESKS.map(|key| (Desk::TYPE, key));
+        let players = [&desks[..], &PILES.map(|key| (Pile::TYPE, key))].concat();
+        let (kind, key) = pick(&mut self.world.dice, &players);
+        Entity::new(kind, key).expect("its names are valid")
+    }
+
     pub(super) fn check_order(&mut self) -> Result<(), Failure> {
         let is_dealt = |it: &&Errand| it.task == Task::Deal && !it.stamps().is_empty();
         let dealt: usize =
