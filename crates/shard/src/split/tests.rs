@@ -10,7 +10,7 @@ use twinrun_proto::view::Shape;
 use twinrun_proto::{InvocationId, NodeId};
 
 use super::*;
-use crate::Said;
+use crate::AnyStatement;
 use crate::entry::Item;
 use crate::rig::{Rig, account, request};
 use crate::rows::{QueuedKey, TimerKey};
@@ -63,13 +63,13 @@ impl Shards {
     fn apply(&mut self, shard: ShardId, item: Item) -> bool {
         let applied = self.rig(shard).apply(vec![item]);
         let mut receipts = Vec::new();
-        for said in applied.said {
-            match said {
-                Said::Batch(batch) => {
+        for statement in applied.statements {
+            match statement {
+                AnyStatement::Batch(batch) => {
                     let stream = self.on_their_way.entry((shard, batch.stream.to)).or_default();
                     stream.push_back(proven(shard, batch));
                 }
-                Said::Receipt(receipt) => receipts.push(proven(shard, receipt)),
+                AnyStatement::Receipt(receipt) => receipts.push(proven(shard, receipt)),
                 _ => {}
             }
         }
@@ -108,7 +108,7 @@ impl Shards {
 
     /// Lists the parent's rows but for those that `omit` picks. Returns whether that was accepted.
     fn list(&mut self, omit: impl Fn(&Row) -> bool) -> bool {
-        let (rows, sum) = (self.rig(PARENT).store.rows(), self.rig(PARENT).machine.head().sum);
+        let (rows, sum) = (self.rig(PARENT).store.rows(), self.rig(PARENT).state.head().sum);
         let listed = rows.into_iter().filter(|row| !omit(row)).map(Listed::from).collect();
         self.step(Step::StartList) && self.step(Step::List(listed)) && self.step(Step::EndList(sum))
     }
@@ -120,25 +120,19 @@ impl Shards {
     }
 
     fn owns(&mut self, shard: ShardId, entity: &Entity) -> bool {
-        self.rig(shard).machine.tables.layout().unwrap().owns(entity)
+        self.rig(shard).state.tables.layout().unwrap().owns(entity)
     }
 
     fn queued(&mut self, shard: ShardId) -> Vec<u8> {
-        self.rig(shard)
-            .machine
-            .tables
-            .all::<QueuedKey>()
-            .unwrap()
-            .map(|it| it.send.body[0])
-            .collect()
+        self.rig(shard).state.tables.all::<QueuedKey>().unwrap().map(|it| it.send.body[0]).collect()
     }
 
     fn timers(&mut self, shard: ShardId) -> usize {
-        self.rig(shard).machine.tables.all::<TimerKey>().unwrap().count()
+        self.rig(shard).state.tables.all::<TimerKey>().unwrap().count()
     }
 
     fn has_id(&mut self, shard: ShardId, entity: &Entity, key: &str) -> bool {
-        self.rig(shard).machine.tables.get(&InvocationId::of(entity, key)).unwrap().is_some()
+        self.rig(shard).state.tables.get(&InvocationId::of(entity, key)).unwrap().is_some()
     }
 }
 
