@@ -180,9 +180,9 @@ paths:
   /v1/sends:
     get:
       operationId: listSends
-      summary: List parked sends
+      summary: List parked sends, or those that operators have handled
       parameters:
-        - {name: state, in: query, schema: {type: string, enum: [parked]}}
+        - {name: state, in: query, schema: {type: string, enum: [parked, handled]}}
         - $ref: '#/components/parameters/cursor'
         - $ref: '#/components/parameters/limit'
       responses:
@@ -198,6 +198,102 @@ paths:
                   sends: {type: array, items: {$ref: '#/components/schemas/Send'}}
                   next: *maybeText
         default: *problem
+  /v1/sends/{id}/bounce:
+    post:
+      operationId: bounceSend
+      summary: End a queued send, and invoke its sender's bounce handler
+      security: *admin
+      parameters: &send
+        - {name: id, in: path, required: true, schema: *text}
+      requestBody: &signature
+        required: true
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, properties: {by: *text, note: *text}}
+      responses: &handled
+        '200':
+          description: Done, now or before
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [id, action]
+                additionalProperties: false
+                properties: {id: *text, action: {type: string, enum: [bounce, discard, retry]}}
+        default: *problem
+  /v1/sends/{id}/discard:
+    post:
+      operationId: discardSend
+      summary: End a queued send, and tell no handler
+      security: *admin
+      parameters: *send
+      requestBody: *signature
+      responses: *handled
+  /v1/sends/{id}/retry:
+    post:
+      operationId: retrySend
+      summary: Run a parked send again now
+      security: *admin
+      parameters: *send
+      requestBody: *signature
+      responses: *handled
+  /v1/timers:
+    get:
+      operationId: listTimers
+      summary: List the delayed sends that are not yet due
+      parameters:
+        - $ref: '#/components/parameters/cursor'
+        - $ref: '#/components/parameters/limit'
+      responses:
+        '200':
+          description: A page
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [timers, next]
+                additionalProperties: false
+                properties:
+                  timers:
+                    type: array
+                    items:
+                      type: object
+                      required: [due, from, to, handler, input]
+                      additionalProperties: false
+                      properties: {due: *text, from: *text, to: *text, handler: *text, input: {}}
+                  next: *maybeText
+        default: *problem
+  /v1/handlers:
+    get:
+      operationId: listPausedHandlers
+      summary: List the paused handlers
+      responses: &pausedHandlers
+        '200':
+          description: Each as `type/handler`
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [paused]
+                additionalProperties: false
+                properties: {paused: {type: array, items: *text}}
+        default: *problem
+  /v1/handlers/{type}/{handler}/pause:
+    post:
+      operationId: pauseHandler
+      summary: Hold back a handler's calls and sends
+      security: *admin
+      parameters: &pausable
+        - {name: type, in: path, required: true, schema: *text}
+        - {name: handler, in: path, required: true, schema: *text}
+      responses: *pausedHandlers
+  /v1/handlers/{type}/{handler}/resume:
+    post:
+      operationId: resumeHandler
+      summary: Let a paused handler run again
+      security: *admin
+      parameters: *pausable
+      responses: *pausedHandlers
   /v1/services:
     get:
       operationId: listServices
@@ -604,7 +700,9 @@ components:
         to: *optional_text
         handler: *optional_text
         input: {}
-        state: {type: string, enum: [parked, lost]}
+        state: {type: string, enum: [parked, lost, bounced, discarded, retried]}
+        by: *text
+        note: *text
         reason: *text
         since: *time
     Service:

@@ -167,6 +167,8 @@ impl Page {
         let services = view.services.iter();
         let paused =
             services.map(|(name, it)| (Some(("service", name.to_string())), it.paused.into()));
+        let handlers = view.paused_handlers.iter().map(|it| (Some(("handler", it.to_string())), 1));
+        self.gauge("handler_paused", "The handlers that an operator has paused", handlers);
         self.gauge("service_paused", "Whether an operator has paused a service", paused);
     }
 

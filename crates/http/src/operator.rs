@@ -3,7 +3,9 @@
 use hyper::StatusCode;
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::{Value, json};
-use twinrun_client::admin::{Cursor, Decision, Deployment, PAGE_ITEMS, PolicyReport, policies};
+use twinrun_client::admin::{
+    Cursor, Decision, Deployment, PAGE_ITEMS, PolicyReport, Signature, policies,
+};
 use twinrun_client::{Client, Patience};
 use twinrun_handler::author::Wire;
 use twinrun_handler::http::HttpRequest;
@@ -15,6 +17,8 @@ use crate::route::Command;
 use crate::{Code, Host, Problem};
 
 pub(crate) const DEFAULT_PAGE: u32 = 100;
+/// Who is on record for a decision that names nobody.
+const UNSIGNED: &str = "an admin token over HTTP";
 
 /// A field that is left out keeps its value.
 #[derive(Deserialize)]
@@ -69,18 +73,36 @@ pub(crate) async fn run(
         Command::Settle(key) => {
             let mut decision: Decision = request.json()?;
             if decision.by.is_empty() {
-                decision.by = "an admin token over HTTP".into();
+                decision.by = UNSIGNED.into();
             }
             let Decision { performed, dry_run, .. } = decision;
             admin.settle(key, decision).await?;
             json!({"key": key.to_string(), "performed": performed, "dry_run": dry_run})
         }
         Command::Sends => {
-            if request.query::<String>("state")?.is_some_and(|state| state != "parked") {
-                return Err(Problem::bad_request("`state` must be parked"));
-            }
             let (cursor, limit) = page(&request)?;
-            admin.parked_sends(cursor, limit).await?.to_json("sends")
+            match request.query::<String>("state")?.as_deref() {
+                None | Some("parked") => admin.parked_sends(cursor, limit).await?.to_json("sends"),
+                Some("handled") => admin.handled_sends(cursor, limit).await?.to_json("sends"),
+                Some(_) => return Err(Problem::bad_request("`state` must be parked or handled")),
+            }
+        }
+        Command::Intervene(id, action) => {
+            let mut signature: Signature = request.json()?;
+            if signature.by.is_empty() {
+                signature.by = UNSIGNED.into();
+            }
+            admin.intervene(id, action, signature).await?;
+            json!({"id": id.to_string(), "action": action})
+        }
+        Command::Timers => {
+            let (cursor, limit) = page(&request)?;
+            admin.timers(cursor, limit).await?.to_json("timers")
+        }
+        Command::PausedHandlers => json!({"paused": admin.view().await?.paused_handlers}),
+        Command::PauseHandler(name, is_paused) => {
+            admin.pause_handler(&name, is_paused).await?;
+            json!({"paused": admin.view().await?.paused_handlers})
         }
         Command::Services => json!({"services": policies(&*admin.view().await?)}),
         Command::SetService(name) => {

@@ -8,8 +8,10 @@ use hyper::Method;
 use percent_encoding::percent_decode_str;
 use smallvec::SmallVec;
 use twinrun_net::Scope;
+use twinrun_proto::admin::SendAction;
 use twinrun_proto::divergence::DivergenceId;
 use twinrun_proto::effect::EffectKey;
+use twinrun_proto::stream::SendId;
 use twinrun_proto::{Entity, Name};
 
 use crate::dashboard::File;
@@ -37,6 +39,10 @@ pub(crate) enum Command {
     Effect(EffectKey),
     Settle(EffectKey),
     Sends,
+    Intervene(SendId, SendAction),
+    Timers,
+    PausedHandlers,
+    PauseHandler(String, bool),
     Services,
     SetService(Name),
     Divergences,
@@ -112,6 +118,19 @@ impl Command {
             ("GET", ["effects", key]) => Self::Effect(identify(key)?),
             ("POST", ["effects", key, "settle"]) => Self::Settle(identify(key)?),
             ("GET", ["sends"]) => Self::Sends,
+            ("POST", ["sends", id, "bounce"]) => Self::Intervene(identify(id)?, SendAction::Bounce),
+            ("POST", ["sends", id, "discard"]) => {
+                Self::Intervene(identify(id)?, SendAction::Discard)
+            }
+            ("POST", ["sends", id, "retry"]) => Self::Intervene(identify(id)?, SendAction::Retry),
+            ("GET", ["timers"]) => Self::Timers,
+            ("GET", ["handlers"]) => Self::PausedHandlers,
+            ("POST", ["handlers", kind, handler, action @ ("pause" | "resume")]) => {
+                Self::PauseHandler(
+                    format!("{}/{}", name(kind)?, name(handler)?),
+                    *action == "pause",
+                )
+            }
             ("GET", ["services"]) => Self::Services,
             ("POST", ["services", service]) => Self::SetService(name(service)?),
             ("GET", ["divergences"]) => Self::Divergences,
@@ -136,10 +155,12 @@ impl Command {
     fn scope(&self) -> Scope {
         use Command::*;
         match self {
-            Placement(_) | Cluster | Effects | Effect(_) | Sends | Services | Divergences
-            | Divergence(_) | SavedDivergence(_) | Machines | Machine(_) | Builds => Scope::Read,
-            Settle(_) | SetService(_) | Quarantine(_) | Release(_) | ClearAlarm | Activate(_)
-            | Try(_) | RollBack(_) | Faults | Inject | ClearFaults => Scope::Admin,
+            Placement(_) | Cluster | Effects | Effect(_) | Sends | Timers | PausedHandlers
+            | Services | Divergences | Divergence(_) | SavedDivergence(_) | Machines
+            | Machine(_) | Builds => Scope::Read,
+            Settle(_) | Intervene(..) | PauseHandler(..) | SetService(_) | Quarantine(_)
+            | Release(_) | ClearAlarm | Activate(_) | Try(_) | RollBack(_) | Faults | Inject
+            | ClearFaults => Scope::Admin,
         }
     }
 }

@@ -37,6 +37,8 @@ pub struct Tuning {
     pub scrub_interval: Duration,
     /// How many invocations one shard's leader holds open before it refuses more.
     pub open_invocations: usize,
+    /// How large the bodies of one shard's open calls may be, together, before it refuses large ones.
+    pub open_bytes: usize,
     /// How large the answers to one shard's open reads may be, together, before it puts more off.
     pub answer_bytes: usize,
     /// How long a keeper may be silent before its shards are given to other keepers.
@@ -69,6 +71,7 @@ impl Default for Tuning {
             chunk_bytes: 128 << 10,
             scrub_interval: Duration::from_secs(600),
             open_invocations: 16_384,
+            open_bytes: 16 << 20,
             answer_bytes: 16 << 20,
             keeper_dead_after: Duration::from_secs(120),
             split: SplitLimits {

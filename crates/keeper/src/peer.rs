@@ -10,7 +10,7 @@ use twinrun_proto::view::{Change, View};
 use twinrun_proto::{NodeId, Seal, Sealed, ShardId};
 
 use crate::directory::Census;
-use crate::leader::{EffectMessage, StreamMessage};
+use crate::leader::{EffectMessage, Envelope};
 use crate::replica::ReplicaMessage;
 
 /// Opaque to the shell, which only carries it.
@@ -21,12 +21,16 @@ pub struct PeerMessage(pub(crate) Peer);
 pub enum Peer {
     /// Between the replicas of one shard.
     Replica(ShardId, ReplicaMessage),
-    /// From the leader of one shard to that of another.
-    Stream {
-        from: ShardId,
-        to: ShardId,
-        message: StreamMessage,
+    Stream(Envelope),
+    /// A stream's message on its way from `origin` to `target`, by way of a third keeper.
+    Relayed {
+        origin: NodeId,
+        target: NodeId,
+        envelope: Box<Envelope>,
     },
+    /// Tries the direct link while streams take a detour. Answered with `Pong`.
+    Ping,
+    Pong,
     /// Announces a new leader, or redirects an offer or a change.
     /// Sealed, as one with a damaged term would outrank every later one.
     Leader(Sealed<Leadership>),

@@ -84,7 +84,10 @@ impl Router {
     pub fn route_peer(&self, PeerMessage(message): &PeerMessage) -> Range<u16> {
         self.route(match message {
             Peer::Replica(shard, _) => Some(*shard),
-            Peer::Stream { to, .. } => Some(*to),
+            Peer::Stream(envelope) => Some(envelope.to),
+            Peer::Relayed { envelope, .. } => Some(envelope.to),
+            Peer::Ping => Some(ShardId::DIRECTORY),
+            Peer::Pong => None,
             Peer::Effects(shard, _) => Some(*shard),
             Peer::AvoidSender(_) => None,
             Peer::Change { .. } | Peer::Census(_) | Peer::ViewVersion(_) => {

@@ -58,6 +58,17 @@ pub enum ShardAsk {
         after: Bytes,
         limit: u32,
     },
+    /// Sealed, so that no flipped bit ends another send.
+    Intervene(crate::Sealed<Intervention>),
+    Interventions {
+        after: Bytes,
+        limit: u32,
+    },
+    /// In the order in which they are due.
+    Timers {
+        after: Bytes,
+        limit: u32,
+    },
     /// Makes an effect that waits to be sent unknown instead, so that it can be settled.
     Withhold(EffectKey),
     /// From a worker whose leader has not acknowledged this report. Answered once it is committed.
@@ -97,6 +108,8 @@ pub enum AdminAnswer {
     Effect(EffectInfo),
     ParkedSends(Page<ParkedSend>),
     Commits(crate::Sealed<crate::commits::Commits>),
+    Interventions(Page<InterventionRecord>),
+    Timers(Page<TimerInfo>),
     Status(LaneStatus),
     /// What each lane of a keeper says to a [`LaneAsk`].
     Parts(Vec<AdminAnswer>),
@@ -194,6 +207,43 @@ impl WaitReason {
             Self::Backoff => "it pauses before its next attempt",
         }
     }
+}
+
+/// An operator's order about a queued send.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Intervention {
+    pub id: SendId,
+    pub action: SendAction,
+    pub by: String,
+    pub note: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SendAction {
+    Bounce,
+    Discard,
+    Retry,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct InterventionRecord {
+    pub order: Intervention,
+    /// `None` for a range of lost sends.
+    pub send: Option<PendingSend>,
+    /// Why it was listed.
+    pub reason: String,
+    pub at: Timestamp,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TimerInfo {
+    pub due: Timestamp,
+    pub from: Entity,
+    pub to: Entity,
+    pub handler: Name,
+    /// Canonical JSON.
+    pub input: Bytes,
 }
 
 /// A send that an operator should know of, or a range of sends that a shard has lost.

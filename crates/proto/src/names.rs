@@ -30,6 +30,13 @@ pub fn check_identifier(what: &'static str, name: &str) -> Result<(), BadName> {
     Err(BadName { what, max: limits::IDENTIFIER_BYTES, alphabet })
 }
 
+/// Checks a handler's full name, such as `account/transfer`.
+pub fn check_handler_name(name: &str) -> Result<(), BadName> {
+    let (kind, handler) = name.split_once('/').unwrap_or((name, ""));
+    check_identifier("TYPE in TYPE/HANDLER", kind)?;
+    check_identifier("HANDLER in TYPE/HANDLER", handler)
+}
+
 /// Checks what a service policy is set for.
 pub fn check_policy_name(name: &str) -> Result<(), BadName> {
     if name == crate::view::OTHER_SERVICES {

@@ -40,6 +40,8 @@ pub struct View {
     /// Keepers that are to hold no shards.
     pub draining: BTreeSet<NodeId>,
     pub services: BTreeMap<Name, ServicePolicy>,
+    /// Each as `type/handler`. Their calls are put off, and their sends wait.
+    pub paused_handlers: BTreeSet<Name>,
     /// The machines that have ever had a strike or been quarantined.
     pub machines: BTreeMap<MachineId, Standing>,
     /// The divergence for which each machine was last remanded.
@@ -218,6 +220,11 @@ pub enum Change {
     /// A node announces itself, each time that it starts.
     Join(Node),
     SetService(Name, ServicePolicy),
+    /// Pauses or resumes `type/handler`.
+    PauseHandler {
+        name: Name,
+        is_paused: bool,
+    },
     /// Forgets a node, by name, that holds no shard and has stopped for good.
     Remove(Name),
     /// From a keeper. Every replica of the directory checks the evidence.
@@ -320,6 +327,7 @@ impl View {
             nodes: keepers.into_iter().map(|node| (node.id(), node)).collect(),
             draining: BTreeSet::new(),
             services: BTreeMap::new(),
+            paused_handlers: BTreeSet::new(),
             machines: BTreeMap::new(),
             removed: BTreeMap::new(),
             remands: BTreeMap::new(),
@@ -362,6 +370,10 @@ impl View {
 
     pub fn with_role(&self, role: Role) -> impl Iterator<Item = (NodeId, &Node)> {
         self.nodes.iter().filter(move |(_, node)| node.role == role).map(|(id, node)| (*id, node))
+    }
+
+    pub fn is_paused(&self, entity: &Entity, handler: &str) -> bool {
+        self.paused_handlers.iter().any(|it| it.split_once('/') == Some((entity.kind(), handler)))
     }
 
     pub fn policy(&self, service: &str) -> ServicePolicy {

@@ -45,7 +45,9 @@ fn scope_needed(ask: &Ask) -> Scope {
                 ShardAsk::Effects { .. }
                 | ShardAsk::Effect(_)
                 | ShardAsk::Commits(_)
-                | ShardAsk::ParkedSends { .. },
+                | ShardAsk::ParkedSends { .. }
+                | ShardAsk::Interventions { .. }
+                | ShardAsk::Timers { .. },
             ) => Scope::Read,
             _ => Scope::Admin,
         },

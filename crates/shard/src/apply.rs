@@ -159,6 +159,13 @@ impl<'a> Applying<'a> {
             },
             Item::Split(step) => self.split_step(step)?,
             Item::Sending(item) => self.sending(item)?,
+            Item::Intervene(order) => {
+                let answer = match order.open() {
+                    Some(order) => self.intervene(order)?,
+                    None => AdminAnswer::Refused("the order was damaged on its way".into()),
+                };
+                self.answer(Answer::Admin(Box::new(answer)));
+            }
             Item::Receiving(item) => self.receiving(item)?,
             Item::Fire { timers, time } => {
                 let now =

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use twinrun_proto::admin::Intervention;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::{ClaimReport, EffectKey, Settlement, Token};
 use twinrun_proto::evidence::Disagreement;
@@ -63,6 +64,7 @@ pub enum Item {
 
     Sending(Sending),
     Receiving(Receiving),
+    Intervene(Box<twinrun_proto::Sealed<Intervention>>),
     Split(crate::split::Step),
     /// Fires timers that are due by `time`.
     Fire {

@@ -47,7 +47,9 @@ impl Applying<'_> {
         let admitted = self.admit(candidate.subject.id(), candidate)?;
         let message = Incident::verdict(incidents, admitted.subject.seal, self.shape.copies.into());
         let message = message.ok_or(Halt::Void("too few machines name the request"))?;
-        Ok(self.reject(&admitted, End::Failed { message })?)
+        self.reject(&admitted, End::Failed { message })?;
+        // Each further try would cost a crew's worth of workers.
+        Ok(admitted.subject.send_id().map_or(Ok(()), |send| self.stop_retrying(send))?)
     }
 
     pub fn expired(

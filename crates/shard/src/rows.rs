@@ -108,6 +108,7 @@ macro_rules! book {
 
 book! {
     stays {
+        b'D' InterventionKey => twinrun_proto::admin::InterventionRecord,
         b'E' EpochKey => Epoch,
         b'H' OpenPageKey => crate::history::OpenPage,
         b'I' InboundKey => Inbound,

@@ -8,6 +8,7 @@
 //! statement, and a send that runs in the entry that takes it costs the receiver no row at all.
 
 mod intake;
+mod interventions;
 mod progress;
 mod receiving;
 pub(crate) mod rows;
@@ -47,8 +48,12 @@ pub enum SendNote {
     Ended(SendId),
     /// A send to this shard has stepped aside.
     Parked(SendId),
+    /// A send that no client waits for has made this many more.
+    Relayed(usize),
     /// This entity's parked sends should be tried at once.
     Retry(Entity),
+    /// An operator wants this parked send tried at once.
+    RetryOne(SendId),
 }
 
 /// The streams that the entry being applied has touched.
@@ -89,6 +94,9 @@ impl Applying<'_> {
                 })?;
                 undelayed.push((id.stream.to, id.position));
             }
+        }
+        if !undelayed.is_empty() && by.send.as_ref().is_some_and(|it| !it.send().is_direct) {
+            self.note(SendNote::Relayed(undelayed.len()));
         }
         Ok(undelayed)
     }

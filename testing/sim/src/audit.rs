@@ -74,6 +74,7 @@ impl Cluster {
         let mut pause = Duration::from_millis(20);
         loop {
             self.unpause_bank();
+            self.resume_handlers();
             let result = step(self);
             self.record.failure.clone().map_or(Ok(()), Err)?;
             if result.is_ok() || self.world.now > deadline {

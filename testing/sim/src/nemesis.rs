@@ -187,6 +187,17 @@ impl Nemesis<'_> {
                 self.heal_later();
             }
             Trouble::Partition => self.partition(),
+            Trouble::SeveredPair => {
+                let pair = [keeper, self.pick(&self.cluster.keepers())];
+                self.cluster.sever(pair);
+                self.heal_later();
+            }
+            Trouble::PausedHandler => {
+                let name = self.cluster.pause_some_handler();
+                self.later(move |cluster| cluster.set_handler_paused(name, false));
+            }
+            Trouble::ImpatientOperator => self.cluster.retry_parked_sends(),
+            Trouble::LargeWork => self.cluster.fill_sacks(8, 4, 100_000),
             Trouble::BrokenLinks => {
                 let host = self.pick(&[node, node, self.cluster.clients[0].host]);
                 if self.cluster.world.process(host).is_alive() {

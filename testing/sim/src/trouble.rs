@@ -39,6 +39,13 @@ troubles! {
     /// Between two random sets of hosts, one way or both.
     Partition,
     BrokenLinks,
+    /// Two keepers cannot reach each other, and each reaches all others.
+    SeveredPair,
+    PausedHandler,
+    /// An operator has every listed send retried at once.
+    ImpatientOperator,
+    /// A burst of calls with large bodies and states.
+    LargeWork,
     /// Loss, duplication and reordering.
     BadWeather,
     SlowDisk,

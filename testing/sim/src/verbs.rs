@@ -117,6 +117,14 @@ impl Cluster {
         self.world.network.blocked.extend(pairs.filter(|(from, to)| from != to));
     }
 
+    /// Cuts the link between two hosts, both ways.
+    pub fn sever(&mut self, [one, other]: [Host; 2]) {
+        if one != other {
+            self.block(&[one], &[other]);
+            self.block(&[other], &[one]);
+        }
+    }
+
     /// Cuts these hosts off from all other nodes, both ways. Clients still reach them.
     pub fn isolate(&mut self, hosts: &[Host]) {
         let mut others = self.nodes();

@@ -1,4 +1,4 @@
-//! Handlers that make many sends.
+//! Handlers that make many sends, or one that takes down its workers.
 
 use serde::{Deserialize, Serialize};
 use twinrun_sdk::{App, Context, Key, Result};
@@ -12,7 +12,22 @@ pub struct Burst {
 }
 
 pub fn add_to(app: App) -> App {
-    app.public("burst", burst).internal("take", take)
+    app.public("burst", burst)
+        .internal("take", take)
+        .public("send_abort", send_abort)
+        .internal("sent_abort", sent_abort)
+}
+
+async fn send_abort(cx: Context<Specimen>, bounces: bool) -> Result<()> {
+    let send = cx.send("doomed", sent_abort, ());
+    if bounces {
+        send.bounce(crate::sound::refused);
+    }
+    Ok(())
+}
+
+async fn sent_abort(_: Context<Specimen>, (): ()) -> Result<()> {
+    std::process::abort()
 }
 
 /// Sends its next numbers.

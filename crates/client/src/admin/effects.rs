@@ -3,9 +3,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use twinrun_proto::admin::{AdminAnswer, EffectInfo, EffectState, Page, ParkedSend, ShardAsk};
+use twinrun_proto::admin::{AdminAnswer, EffectInfo, EffectState, Page, ShardAsk};
 use twinrun_proto::effect::{ClaimReport, EffectKey, Settlement};
-use twinrun_proto::stream::PendingSend;
 use twinrun_proto::view::View;
 use twinrun_proto::{Entity, Name, ShardId, limits};
 
@@ -39,20 +38,6 @@ pub struct SettlementReport {
     pub by: String,
     pub note: String,
     pub at: String,
-}
-
-#[derive(Clone, Debug, Serialize)]
-pub struct SendReport {
-    pub id: String,
-    /// `from`, `to` and `handler` are `None` for a range of sends whose `state` is `lost`.
-    pub from: Option<Entity>,
-    pub to: Option<Entity>,
-    pub handler: Option<Name>,
-    /// Null for a bounce, an outcome or a repair.
-    pub input: Value,
-    pub state: &'static str,
-    pub reason: String,
-    pub since: String,
 }
 
 /// What an operator has found out about an effect.
@@ -152,19 +137,6 @@ impl Admin {
         self.ask_family(report.key.shard, ShardAsk::Report(report)).await.map(drop)
     }
 
-    pub async fn parked_sends(
-        &self,
-        cursor: Cursor,
-        limit: u32,
-    ) -> Result<Listing<SendReport>, Error> {
-        let ask = |after, limit| ShardAsk::ParkedSends { after, limit };
-        self.list(cursor, limit, ask, |answer| match answer {
-            AdminAnswer::ParkedSends(page) => Ok(map(page, SendReport::new)),
-            other => Err(other.into()),
-        })
-        .await
-    }
-
     async fn ask_about(&self, key: EffectKey, ask: ShardAsk) -> Result<AdminAnswer, Error> {
         self.ask_family(key.shard, ask).await?.ok_or_else(|| {
             Error::NotFound(format!("no effect with the key {key} is open or settled"))
@@ -193,22 +165,11 @@ impl EffectReport {
     }
 }
 
-impl SendReport {
-    fn new(ParkedSend { id, send, reason, since }: ParkedSend) -> Self {
-        let input = send.as_ref().and_then(PendingSend::input).map(shown).unwrap_or_default();
-        let (state, from, to, handler) = match send {
-            Some(send) => ("parked", Some(send.from), Some(send.to), Some(send.handler)),
-            None => ("lost", None, None, None),
-        };
-        Self { id: id.to_string(), from, to, handler, input, state, reason, since: rfc3339(since) }
-    }
-}
-
 /// An item must be listed even if its JSON cannot be read.
-fn shown(json: &[u8]) -> Value {
+pub(super) fn shown(json: &[u8]) -> Value {
     serde_json::from_slice(json).unwrap_or_default()
 }
 
-fn map<A, B>(page: Page<A>, convert: impl FnMut(A) -> B) -> Page<B> {
+pub(super) fn map<A, B>(page: Page<A>, convert: impl FnMut(A) -> B) -> Page<B> {
     Page { items: page.items.into_iter().map(convert).collect(), next: page.next }
 }

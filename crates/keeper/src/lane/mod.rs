@@ -24,7 +24,7 @@ use self::census::Balancing;
 use self::cuts::Cuts;
 use self::views::Views;
 use crate::env::Env;
-use crate::leader::Leader;
+use crate::leader::{Envelope, Leader};
 use crate::out::{Asker, News, Out};
 use crate::peer::{Peer, PeerMessage};
 use crate::replica::{Local, Replica};
@@ -117,6 +117,9 @@ impl Lane {
         }
         self.act_on_news();
         self.poll_views();
+        for keeper in self.out.detours.poll(now.moment) {
+            self.out.send(keeper, Peer::Ping);
+        }
         self.cuts.drop_abandoned(now.moment);
 
         self.scheduler.flush(now, |worker, message| outputs.push(Output::Worker(worker, message)));
@@ -202,11 +205,20 @@ impl Lane {
                 }
                 None => self.out.send(from, Peer::ViewVersion(self.env.view.version)),
             },
-            Peer::Stream { from: shard, to, message } => {
-                self.ask_leader(Asker::Keeper(from, 0), to, |leader, env, _, tables, out| {
-                    leader.handle_stream(env, (shard, from), message, tables, out)
+            Peer::Stream(envelope) => self.handle_stream(from, envelope),
+            Peer::Relayed { origin, target, envelope } if target == self.env.config.node => {
+                self.out.detours.note_relayed(self.env.now.moment, origin, from);
+                self.with_leader(envelope.to, |leader, env, _, tables, out| {
+                    leader.handle_stream(env, origin, *envelope, tables, out)
                 });
             }
+            Peer::Relayed { origin, target, envelope } => {
+                if origin == from && self.env.view.nodes.contains_key(&target) {
+                    self.out.send(target, Peer::Relayed { origin, target, envelope });
+                }
+            }
+            Peer::Ping => self.out.send(from, Peer::Pong),
+            Peer::Pong => self.out.detours.forget(from),
             Peer::Leader(sealed) => {
                 if let Some(leadership) = sealed.open() {
                     self.out.note_denial(from, leadership);
@@ -231,6 +243,23 @@ impl Lane {
             Peer::Census(census) => self.record_census(from, census),
             Peer::ViewVersion(version) => self.compare_views(from, version),
             Peer::View { view, seal } => _ = self.adopt_view(view, seal),
+        }
+    }
+
+    /// A keeper that does not lead the shard passes the message on, as its sender may have no link to
+    /// the one that does.
+    fn handle_stream(&mut self, from: NodeId, envelope: Envelope) {
+        let shard = envelope.to;
+        if self.replicas.get_mut(&shard).and_then(Replica::leader).is_some() {
+            self.with_leader(shard, |leader, env, _, tables, out| {
+                leader.handle_stream(env, from, envelope, tables, out)
+            });
+        } else if let Some(known) = self.out.other_leader(shard) {
+            self.out.reply(Asker::Keeper(from, 0), Reply::NotLeader(Some(known)));
+            if from != known.leader && from != self.env.config.node {
+                let (origin, target, envelope) = (from, known.leader, Box::new(envelope));
+                self.out.send(target, Peer::Relayed { origin, target, envelope });
+            }
         }
     }
 

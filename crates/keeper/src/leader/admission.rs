@@ -13,7 +13,7 @@ use twinrun_scheduler::Scheduler;
 use twinrun_shard::entry::Item;
 use twinrun_shard::{Tables, WARM_KEYS};
 
-use super::invocation::Invocation;
+use super::invocation::{Invocation, is_large};
 use super::proposal::Proposal;
 use super::questions::disk_is_full;
 use super::queues::Queues;
@@ -144,7 +144,16 @@ fn refusal(env: &Env, limit: usize, queues: &Queues, request: &Request) -> Optio
         queues.calls_waiting_for(&request.subject.entity).max(queues.preludes_beside(request));
     match limit.saturating_sub(queues.open.calls()) {
         _ if env.is_disk_full => Some(disk_is_full(env)),
+        _ if env.view.is_paused(&request.subject.entity, &request.handler) => {
+            Some(Reply::Unavailable { message: "an operator has paused this handler".into() })
+        }
         0 => Some(Reply::Full),
+        // Small calls are bounded by their number, so that large ones cannot crowd them out.
+        _ if is_large(request)
+            && queues.open.large_bytes() + request.body.len() > env.config.tuning.open_bytes =>
+        {
+            Some(Reply::Overloaded)
+        }
         room => (beside >= room).then_some(Reply::Overloaded),
     }
 }

@@ -44,6 +44,8 @@ pub struct Sender {
     /// A hash of the sending entity. Two senders that collide only wait for each other needlessly.
     pub entity: u32,
     pub class: Class,
+    /// It may run while its entity has orphans, and has no order to keep.
+    pub is_repair: bool,
 }
 
 /// Each class of sends has its own share of a shard's runs.
@@ -57,8 +59,16 @@ pub enum Class {
 impl Sender {
     pub fn of(send: &PendingSend) -> Self {
         let entity = Seal::of_bytes(send.from.as_str().as_bytes()).0 as u32;
-        Self { entity, class: if send.is_direct { Class::Direct } else { Class::Background } }
+        let class = if send.is_direct { Class::Direct } else { Class::Background };
+        Self { entity, class, is_repair: matches!(send.purpose, Purpose::Repair(_)) }
     }
+}
+
+/// A body or a state of more than this is limited by its bytes, and a smaller one only by its count.
+pub const LARGE_BYTES: usize = 2048;
+
+pub fn is_large(request: &Request) -> bool {
+    request.body.len() > LARGE_BYTES
 }
 
 /// Names a handler, together with its entity's type.
@@ -105,6 +115,11 @@ impl Invocation {
 
     pub fn kind(&self) -> Seal {
         kind(&self.request.subject.entity, &self.request.handler)
+    }
+
+    /// What it counts for against the limit on the bytes of open calls.
+    pub fn large_bytes(&self) -> usize {
+        if self.sender.is_none() && is_large(&self.request) { self.request.body.len() } else { 0 }
     }
 
     /// What it adds to a dispatch.

@@ -4,13 +4,14 @@ use bytes::Bytes;
 use serde::Serialize;
 use twinrun_proto::admin::{Page, ParkedSend};
 use twinrun_proto::disk::Damaged;
-use twinrun_proto::{Timestamp, codec, limits};
+use twinrun_proto::{codec, limits};
 use twinrun_shard::Tables;
 use twinrun_shard::rows::{
     BatchKey, BookKey, Loss, Losses, LossesKey, Queued, QueuedKey, Unacknowledged,
 };
 
 use super::timing::LIST_SEND_AFTER;
+use crate::env::Env;
 
 /// How many rows one page looks at, which bounds how long a listing keeps the lane.
 const ROWS_PER_PAGE: usize = 2000;
@@ -41,22 +42,25 @@ pub fn page<K: BookKey, T: Serialize, I: IntoIterator<Item = T>>(
 /// shard's own that their receiver has long left untaken.
 pub fn parked_sends(
     tables: &mut Tables,
-    now: Timestamp,
+    env: &Env,
     after: &[u8],
     limit: u32,
 ) -> Result<Page<ParkedSend>, Damaged> {
     const _: () =
         assert!(LossesKey::PREFIX < QueuedKey::PREFIX && QueuedKey::PREFIX < BatchKey::PREFIX);
 
-    let is_late = |since| now - since > LIST_SEND_AFTER;
+    let is_late = |since| env.wall() - since > LIST_SEND_AFTER;
     let lost = |loss: Loss| ParkedSend {
-        id: loss.found_at,
+        id: loss.id(),
         send: None,
         reason: loss.describe(),
         since: loss.since,
     };
     let queued = |Queued { id, send, since, parked }| {
-        let waits = || is_late(since).then(|| "its receiver has not finished it yet".into());
+        let waits = || match env.view.is_paused(&send.to, &send.handler) {
+            true => Some("its handler is paused".into()),
+            false => is_late(since).then(|| "its receiver has not finished it yet".into()),
+        };
         let reason = parked.map(|parked| parked.reason).or_else(waits)?;
         Some(ParkedSend { id, send: Some(send), reason, since })
     };
@@ -69,8 +73,9 @@ pub fn parked_sends(
             .collect::<Vec<_>>()
     };
 
-    let losses =
-        page::<LossesKey, _, _>(tables, after, limit, |Losses(all)| all.into_iter().map(lost))?;
+    let losses = page::<LossesKey, _, _>(tables, after, limit, |Losses(all)| {
+        all.into_iter().filter(|loss| loss.is_listed).map(lost)
+    })?;
     if let Some(page) = unless_empty::<QueuedKey>(losses) {
         return Ok(page);
     }

@@ -6,7 +6,7 @@
 //! | Module | Job |
 //! | --- | --- |
 //! | `admission` | Lets clients' calls in, or refuses them. `load` sets the limit. |
-//! | `queues` | Keeps the open invocations, and starts each entity's runs. |
+//! | `queues` | Keeps the open invocations, and starts each entity's runs. `brake` slows sends that multiply. |
 //! | `endings` | Turns what comes back from a crew into log items. |
 //! | `proposal` | Gathers log items into entries. |
 //! | `sends` | Streams to and from other shards, and the replies that wait for them. |
@@ -15,6 +15,7 @@
 //! | `timing` | Every timeout, with its reason. |
 
 mod admission;
+mod brake;
 mod effects;
 mod endings;
 mod hot_slots;
@@ -51,18 +52,25 @@ use twinrun_shard::{Answer, AnyStatement, Applied, Note, Tables};
 
 use self::admission::Admission;
 pub use self::admission::EntityAsk;
+use self::brake::Brake;
 use self::effects::Effects;
 pub use self::effects::Message as EffectMessage;
 use self::endings::{Endings, Waits, turn_away};
+use self::invocation::Class;
 use self::load::Load;
 use self::proposal::Proposal;
 use self::queues::Queues;
-pub use self::sends::StreamMessage;
+pub use self::sends::Envelope;
 use self::sends::{Owed, Sends};
 use self::splitter::{Splitter, Surroundings};
 use self::timers::Timers;
 use crate::env::Env;
 use crate::out::{Asker, Out};
+
+/// Sends that no client waits for may have one in so many of the limit on open calls at the workers.
+const BACKGROUND_SHARE: usize = 16;
+/// A backlog of sends is large at this many times that limit.
+const BACKLOG_FACTOR: usize = 2;
 
 /// What a proven entry gave rise to.
 pub struct Proofs {
@@ -74,6 +82,7 @@ pub struct Leader {
     admission: Admission,
     load: Load,
     queues: Queues,
+    brake: Brake,
     waits: Waits,
     proposal: Proposal,
     sends: Sends,
@@ -100,6 +109,7 @@ impl Leader {
             admission: Admission::new(now),
             load: Load::new(limit),
             queues: Queues::load(now, tables, (shard, term), limit)?,
+            brake: Brake::new(limit.div_ceil(BACKGROUND_SHARE), BACKLOG_FACTOR * limit),
             waits: Waits::default(),
             sends: Sends::load(env, epoch, tables, &mut proposal)?,
             effects: Effects::load(env, (shard, term), tables)?,
@@ -162,7 +172,13 @@ impl Leader {
             out.reply(asker, Reply::Moving);
             return Ok(());
         }
-        operator::handle(env, (asker, ask), tables, (&self.effects, &mut self.proposal), out)
+        operator::handle(
+            env,
+            (asker, ask),
+            tables,
+            (&self.effects, &mut self.queues, &mut self.proposal),
+            out,
+        )
     }
 
     pub fn handle_change(&mut self, env: &Env, asker: Asker, change: Change, out: &mut Out) {
@@ -182,17 +198,17 @@ impl Leader {
         self.endings(env, scheduler, out).handle(ended)
     }
 
-    /// `from` is the shard that has sent the message, and the keeper that leads it.
+    /// `from` leads the shard that has sent the message.
     pub fn handle_stream(
         &mut self,
         env: &Env,
-        from: (ShardId, NodeId),
-        message: StreamMessage,
+        from: NodeId,
+        envelope: Envelope,
         tables: &mut Tables,
         out: &mut Out,
     ) -> Result<(), Damaged> {
         let parts = (&mut self.queues, &mut self.load, &mut self.proposal);
-        self.sends.handle(env, (from.0, from.1, message), tables, parts, out)
+        self.sends.handle(env, (from, envelope), tables, parts, out)
     }
 
     pub fn handle_new_leader(&mut self, shard: ShardId, out: &mut Out) {
@@ -274,7 +290,9 @@ impl Leader {
         out: &mut Out,
     ) -> Result<(), Damaged> {
         self.sends.announce(unproven, out);
-        self.queues.dispatch(scheduler, env.now.moment, tables)
+        self.brake.poll(env.now.moment, self.sends.inbox.backlog());
+        self.queues.limit_background(self.brake.limit());
+        self.queues.dispatch(env, self.proposal.unproven_bytes(), scheduler, tables)
     }
 
     pub fn next_wake(&self, env: &Env) -> Moment {
@@ -301,6 +319,7 @@ impl Leader {
         tables: &mut Tables,
         out: &mut Out,
     ) -> Result<(), Damaged> {
+        self.proposal.note_proven();
         for proven in proofs.statements {
             self.let_out(env, proven, tables, out)?;
         }
@@ -419,6 +438,9 @@ impl Leader {
             SendNote::Restated(to) => sends.outbox.note_restated(to, proposal),
             SendNote::Ended(send) => {
                 if let Some(ended) = queues.close(send.invocation()) {
+                    if ended.sender.is_some_and(|it| it.class == Class::Background) {
+                        self.brake.note_ended();
+                    }
                     self.splitter.note_invocation(&ended.request.subject.entity);
                     ended.record_stages(&mut out.meter, now);
                 }
@@ -428,6 +450,8 @@ impl Leader {
                 queues.close(send.invocation());
                 sends.inbox.note_parked(now, send, tables)?;
             }
+            SendNote::Relayed(sends) => self.brake.note_made(sends),
+            SendNote::RetryOne(send) => sends.inbox.retry_one(now, send),
             SendNote::Retry(entity) => sends.inbox.retry_now(now, &entity),
         }
         Ok(())

@@ -1,16 +1,18 @@
-//! Lists effects and parked sends for an operator, and settles effects.
+//! Lists effects, sends and timers for an operator, and logs the operator's decisions about them.
 
-use twinrun_proto::admin::{AdminAnswer, EffectInfo, ShardAsk};
+use twinrun_proto::admin::{AdminAnswer, EffectInfo, ShardAsk, TimerInfo};
+use twinrun_proto::client::Reply;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::EffectKey;
-use twinrun_proto::limits;
+use twinrun_proto::{Timestamp, limits};
 use twinrun_shard::entry::Item;
-use twinrun_shard::rows::EffectRow;
+use twinrun_shard::rows::{EffectRow, InterventionKey, QueuedKey, Timer, TimerKey};
 use twinrun_shard::{Tables, check_settlement};
 
 use super::effects::{Effects, handle_brought_report};
 use super::listing::{page, parked_sends};
 use super::proposal::Proposal;
+use super::queues::Queues;
 use crate::env::Env;
 use crate::out::{Asker, Out};
 
@@ -18,7 +20,7 @@ pub fn handle(
     env: &Env,
     (asker, ask): (Asker, ShardAsk),
     tables: &mut Tables,
-    (effects, proposal): (&Effects, &mut Proposal),
+    (effects, queues, proposal): (&Effects, &mut Queues, &mut Proposal),
     out: &mut Out,
 ) -> Result<(), Damaged> {
     let answer = match ask {
@@ -30,7 +32,42 @@ pub fn handle(
             AdminAnswer::Effects(page::<EffectKey, _, _>(tables, &after, limit, pick)?)
         }
         ShardAsk::ParkedSends { after, limit } => {
-            AdminAnswer::ParkedSends(parked_sends(tables, env.wall(), &after, limit)?)
+            AdminAnswer::ParkedSends(parked_sends(tables, env, &after, limit)?)
+        }
+        ShardAsk::Intervene(sealed) => match sealed.clone().open() {
+            None => AdminAnswer::Refused("the order was damaged on its way".into()),
+            Some(order) if order.note.len().max(order.by.len()) > limits::MESSAGE_BYTES => {
+                AdminAnswer::Refused(format!("a note may have {} bytes", limits::MESSAGE_BYTES))
+            }
+            Some(order) if queues.open.contains(order.id.invocation()) => {
+                let message = "this send is running, or waits for an inline effect".into();
+                out.reply(asker, Reply::Unavailable { message });
+                return Ok(());
+            }
+            Some(order) => {
+                if let Some(queued) = tables.get(&QueuedKey(order.id))? {
+                    queues.read_from_row(order.id, &queued.send.to);
+                } else if proposal.is_unlogged(order.id) {
+                    let message = "this send has only just arrived".into();
+                    out.reply(asker, Reply::Unavailable { message });
+                    return Ok(());
+                }
+                if proposal.questions.admit(env, asker, 0, out) {
+                    proposal
+                        .push_sized(Item::Intervene(Box::new(sealed)), 2 * limits::MESSAGE_BYTES);
+                }
+                return Ok(());
+            }
+        },
+        ShardAsk::Interventions { after, limit } => {
+            AdminAnswer::Interventions(page::<InterventionKey, _, _>(tables, &after, limit, Some)?)
+        }
+        ShardAsk::Timers { after, limit } => {
+            let describe = |Timer { key, from, send, .. }| {
+                let (to, handler, input) = (send.to, send.handler, send.body);
+                Some(TimerInfo { due: Timestamp(key.due), from, to, handler, input })
+            };
+            AdminAnswer::Timers(page::<TimerKey, _, _>(tables, &after, limit, describe)?)
         }
         ShardAsk::Withhold(key) => {
             proposal.ask(env, (asker, 0), Item::Withhold(key), out);

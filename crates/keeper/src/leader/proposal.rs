@@ -26,13 +26,24 @@ pub struct Proposal {
     unlogged: BTreeMap<ShardId, VecDeque<(Moment, Proven<Batch>)>>,
     /// None of them must be logged before this.
     accept_at: Moment,
+    /// The size of each entry that was taken and is not yet proven.
+    unproven: VecDeque<usize>,
     pub questions: Questions,
 }
 
 impl Proposal {
     pub fn new(shard: ShardId, term: u64) -> Self {
-        let (entries, first_items, unlogged, questions) = Default::default();
-        Self { shard, term, entries, first_items, unlogged, accept_at: Moment::NEVER, questions }
+        let (entries, first_items, unlogged, unproven, questions) = Default::default();
+        Self {
+            shard,
+            term,
+            entries,
+            first_items,
+            unlogged,
+            accept_at: Moment::NEVER,
+            unproven,
+            questions,
+        }
     }
 
     pub fn push(&mut self, item: Item) {
@@ -81,6 +92,29 @@ impl Proposal {
         self.accept_at = deadlines.min().unwrap_or(Moment::NEVER);
     }
 
+    /// Whether the batch that holds this send may be taken and not yet applied.
+    pub fn is_unlogged(&self, send: SendId) -> bool {
+        let holds_it = |batch: &Proven<Batch>| {
+            batch.statement.stream == send.stream
+                && batch.statement.positions().contains(&send.position)
+        };
+        let waiting = self.unlogged.get(&send.stream.from).into_iter().flatten();
+        let mut items = self.entries.iter().flat_map(|(entry, _)| &entry.items);
+        waiting.map(|(_, batch)| batch).any(holds_it)
+            || items.any(
+                |it| matches!(it, Item::Receiving(Receiving::Accept(batch)) if holds_it(batch)),
+            )
+    }
+
+    /// Roughly how large the entries are that were taken and are not yet proven.
+    pub fn unproven_bytes(&self) -> usize {
+        self.unproven.iter().sum()
+    }
+
+    pub fn note_proven(&mut self) {
+        self.unproven.pop_front();
+    }
+
     pub fn next_wake(&self, now: Moment) -> Moment {
         if self.entries.is_empty() { self.accept_at } else { now }
     }
@@ -111,6 +145,7 @@ impl Proposal {
     }
 
     pub fn take(&mut self) -> Vec<(Entry, usize)> {
+        self.unproven.extend(self.entries.iter().map(|(_, bytes)| bytes));
         std::mem::take(&mut self.entries)
     }
 

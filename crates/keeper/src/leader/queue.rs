@@ -8,6 +8,7 @@ use twinrun_proto::stream::SendId;
 use twinrun_proto::{InvocationId, limits};
 
 use super::invocation::{Class, Invocation, Sender};
+use crate::Set;
 
 /// The most steps in one run. It bounds how long a run keeps a worker's thread.
 pub const LONGEST_RUN: usize = 1024;
@@ -17,7 +18,7 @@ const LOOKAHEAD: usize = 256;
 pub type Ids = SmallVec<[InvocationId; 2]>;
 
 pub struct Queue {
-    /// Clients' calls and repairs, which are open and have no order to keep.
+    /// Clients' calls, which are open and have no order to keep.
     pub calls: VecDeque<InvocationId>,
     /// In the order in which they arrived.
     pub sends: VecDeque<(Sender, WaitingSend)>,
@@ -29,7 +30,19 @@ pub struct Queue {
     pub is_starved: bool,
     /// The most steps in its next run. It shrinks when copies stop runs early.
     pub stride: usize,
+    /// It waits in line for the shard to have room for a run on a large state.
+    pub awaits_bytes: bool,
+    /// The size of the entity's state when it was last read.
+    pub state_bytes: usize,
+    pub paused: Option<Box<Paused>>,
     sends_go_first: bool,
+}
+
+/// The sends to a paused handler, and every later one from their senders, in order.
+#[derive(Default)]
+pub struct Paused {
+    pub sends: VecDeque<(Sender, WaitingSend)>,
+    senders: Set<u32>,
 }
 
 pub enum WaitingSend {
@@ -47,6 +60,9 @@ pub trait Opener {
     /// Opens a send whose turn has come, and starts any prelude. `None` if it is not to run.
     fn open(&mut self, sender: Sender, send: WaitingSend) -> Result<Option<InvocationId>, Damaged>;
 
+    /// Whether a send that is not open is for a handler that an operator has paused.
+    fn is_paused(&mut self, send: &WaitingSend) -> Result<bool, Damaged>;
+
     /// How many more sends of this class may be at the workers.
     fn room(&self, class: Class) -> usize;
 }
@@ -59,6 +75,8 @@ pub struct Steps {
     pub sends: [usize; 2],
     /// The class of a send that the shard had no room for.
     pub starved: Option<Class>,
+    /// How many sends were set aside as paused. At [`LONGEST_RUN`], there may be more.
+    pub paused: usize,
     bytes: usize,
     casualties: u8,
     /// Nothing may be added, as its last step runs alone or it is as large as a run may be.
@@ -74,6 +92,9 @@ impl Default for Queue {
             is_ready: false,
             is_starved: false,
             stride: LONGEST_RUN,
+            awaits_bytes: false,
+            state_bytes: 0,
+            paused: None,
             sends_go_first: false,
         }
     }
@@ -81,7 +102,20 @@ impl Default for Queue {
 
 impl Queue {
     pub fn is_empty(&self) -> bool {
-        self.calls.is_empty() && self.sends.is_empty()
+        self.calls.is_empty() && self.sends.is_empty() && self.paused.is_none()
+    }
+
+    /// Puts the paused sends back in line. Only those that are open can be older.
+    pub fn resume(&mut self) {
+        let Some(paused) = self.paused.take() else { return };
+        let is_open = |(_, send): &(Sender, WaitingSend)| matches!(send, WaitingSend::Open(_));
+        let (open, rest): (VecDeque<_>, VecDeque<_>) = self.sends.drain(..).partition(is_open);
+        self.sends = open.into_iter().chain(paused.sends).chain(rest).collect();
+    }
+
+    /// The lines that hold its sends, of those that are not in a run.
+    pub fn waiting_sends(&mut self) -> impl Iterator<Item = &mut VecDeque<(Sender, WaitingSend)>> {
+        [&mut self.sends].into_iter().chain(self.paused.as_mut().map(|paused| &mut paused.sends))
     }
 
     /// Calls and sends take turns to go first, and each may have half of a run, so that neither
@@ -118,8 +152,21 @@ impl Queue {
         while steps.ids.len() < most
             && passed.len() < LOOKAHEAD
             && !steps.is_closed
+            && steps.paused < LONGEST_RUN
             && let Some((sender, send)) = self.sends.pop_front()
         {
+            let is_behind_paused =
+                self.paused.as_ref().is_some_and(|it| it.senders.contains(&sender.entity));
+            if !matches!(send, WaitingSend::Open(_))
+                && !sender.is_repair
+                && (is_behind_paused || open.is_paused(&send)?)
+            {
+                let paused = self.paused.get_or_insert_default();
+                paused.senders.insert(sender.entity);
+                paused.sends.push_back((sender, send));
+                steps.paused += 1;
+                continue;
+            }
             // A run leaves half of the room to others, so that a few slow entities cannot use it up.
             let class = sender.class;
             if steps.sends[class as usize] >= open.room(class).div_ceil(2) {

@@ -3,30 +3,38 @@
 //! A client's call is open from its admission. A send is opened only when its turn comes, and only so
 //! many are at the workers at once, so no number of sends can swamp a shard or take clients' room.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use smallvec::SmallVec;
 use twinrun_proto::disk::{Damaged, Table};
+use twinrun_proto::limits::BATCH_BYTES;
 use twinrun_proto::outcome::{Crew, Member};
 use twinrun_proto::request::{Purpose, Request};
 use twinrun_proto::stream::{Epoch, PendingSend, SendId};
 use twinrun_proto::tape::Tape;
 use twinrun_proto::worker::{Run, StepSpec};
-use twinrun_proto::{Entity, InvocationId, Moment, Seal, ShardId};
+use twinrun_proto::{Entity, InvocationId, Moment, Name, Seal, ShardId};
 use twinrun_scheduler::{Job, Past, Prelude, RunEnded, Scheduler, Ticket};
 use twinrun_shard::rows::{HoldKey, Parked, Queued, QueuedKey, Retry, StrikesKey};
 use twinrun_shard::split::Layout;
 use twinrun_shard::{Tables, WARM_KEYS};
 
-use super::invocation::{Class, Invocation, Sender, kind};
+use super::invocation::{Class, Invocation, LARGE_BYTES, Sender, kind};
 use super::queue::{LONGEST_RUN, Opener, Queue, Steps, WaitingSend};
 use super::runs::{Input, Output, Running};
 use super::sends::Guesser;
+use crate::env::Env;
 use crate::{Map, Set, tighten};
 
 /// A send is kept in memory only if it is small and will run soon. Any other is read from its row.
 const FRESH_SENDS: usize = 2 * LONGEST_RUN;
-const FRESH_BODY_BYTES: usize = 4096;
+/// Direct sends may have one in so many of the limit on open calls at the workers.
+const DIRECT_SHARE: usize = 4;
+/// No run on a large state starts while this much is at the workers or on its way to the replicas, so
+/// that small calls never queue behind more.
+const BYTES_IN_FLIGHT: usize = 2 * BATCH_BYTES;
+/// How many waiting entities one flush looks at, which bounds how long it keeps the lane.
+const STARVED_AT_A_TIME: usize = 4096;
 
 pub struct Queues {
     pub open: Open,
@@ -37,6 +45,15 @@ pub struct Queues {
     ready: Vec<Entity>,
     /// By class: entities whose next send waits for room, longest first.
     starved: [VecDeque<Entity>; 2],
+    background_limit: usize,
+    /// Entities with a large state that wait for the shard to have room, longest first.
+    awaiting_bytes: VecDeque<Entity>,
+    /// What the runs on large states may write, and what is logged and not yet proven.
+    running_bytes: usize,
+    unproven_bytes: usize,
+    /// As of the last dispatch.
+    paused_handlers: BTreeSet<Name>,
+    with_paused_sends: Vec<Entity>,
     runs: Map<u64, Running>,
     /// The sends of the run that is ending which will run again before any others.
     keeping_place: Vec<InvocationId>,
@@ -47,6 +64,8 @@ pub struct Open {
     invocations: Map<InvocationId, Box<Invocation>>,
     /// How many of them are sends that run in order.
     sends: usize,
+    /// The size of the large bodies of clients' calls, together.
+    large_bytes: usize,
     /// By class: how many more sends may be in runs and preludes. A retried prelude may overdraw it.
     room: [isize; 2],
     next_ticket: Ticket,
@@ -70,15 +89,29 @@ impl Queues {
         let open = Open {
             invocations: Map::default(),
             sends: 0,
-            room: [4, 16].map(|share| limit.div_ceil(share) as isize),
+            large_bytes: 0,
+            room: [limit.div_ceil(DIRECT_SHARE) as isize, 0],
             next_ticket: Ticket { shard, term, number: 0 },
             preludes: Map::default(),
             with_prelude: Set::default(),
             strikes: tables.all::<StrikesKey>()?.map(|row| (row.id, row.crews)).collect(),
         };
-        let (queues, ready, starved, runs, keeping_place) = Default::default();
         let layout = Layout::clone(&*tables.layout()?);
-        let mut this = Self { open, layout, queues, ready, starved, runs, keeping_place };
+        let mut this = Self {
+            open,
+            layout,
+            queues: Map::default(),
+            ready: Vec::new(),
+            starved: Default::default(),
+            background_limit: 0,
+            awaiting_bytes: VecDeque::new(),
+            running_bytes: 0,
+            unproven_bytes: 0,
+            paused_handlers: BTreeSet::new(),
+            with_paused_sends: Vec::new(),
+            runs: Map::default(),
+            keeping_place: Vec::new(),
+        };
         for hold in tables.all::<HoldKey>()? {
             let Some(suspended) = hold.suspended else { continue };
             let id = suspended.request.subject.id();
@@ -118,7 +151,7 @@ impl Queues {
             return false;
         }
         let sender = Sender::of(&send);
-        let is_kept = send.body.len() <= FRESH_BODY_BYTES
+        let is_kept = send.body.len() <= LARGE_BYTES
             && self.starved[sender.class as usize].is_empty()
             // Release 0.1 may have run it already, which the replicas find when they take the batch.
             && id.stream.epoch != Epoch::RELEASED;
@@ -148,6 +181,7 @@ impl Queues {
     pub fn close(&mut self, id: InvocationId) -> Option<Box<Invocation>> {
         let invocation = self.open.invocations.remove(&id)?;
         self.open.sends -= usize::from(invocation.sender.is_some());
+        self.open.large_bytes -= invocation.large_bytes();
         if invocation.is_away {
             let sends = &mut self.queue_of(&invocation.request.subject.entity).sends;
             sends.retain(|(_, send)| !matches!(send, WaitingSend::Open(it) if *it == id));
@@ -217,6 +251,7 @@ impl Queues {
 
     pub fn take_run(&mut self, number: u64) -> Option<Running> {
         let run = self.runs.remove(&number)?;
+        self.running_bytes -= run.bytes;
         self.open.room.iter_mut().zip(run.sends).for_each(|(room, sends)| *room += sends as isize);
         Some(run)
     }
@@ -262,24 +297,51 @@ impl Queues {
     }
 
     pub fn has_ready(&self) -> bool {
-        !self.ready.is_empty()
+        let can_go_on = |class: usize| self.open.room[class] > 0 && !self.starved[class].is_empty();
+        !self.ready.is_empty() || can_go_on(0) || can_go_on(1)
     }
 
-    /// Starts a run on each entity that can have one.
+    /// Lets this many background sends be at the workers.
+    pub fn limit_background(&mut self, limit: usize) {
+        let before = std::mem::replace(&mut self.background_limit, limit);
+        self.open.room[Class::Background as usize] += limit as isize - before as isize;
+    }
+
+    /// An operator may end this send, so it must run only if its row is still there.
+    pub fn read_from_row(&mut self, id: SendId, to: &Entity) {
+        let lines = self.queues.get_mut(to).into_iter().flat_map(Queue::waiting_sends);
+        let is_it = |send: &&mut WaitingSend| matches!(send, WaitingSend::Fresh(fresh) if fresh.request.subject.send_id() == Some(id));
+        if let Some(send) = lines.flatten().map(|(_, send)| send).find(is_it) {
+            *send = WaitingSend::Stored(id);
+        }
+    }
+
+    /// Starts a run on each entity that can have one. `unproven_bytes` is how much of the log is on
+    /// its way to the replicas.
     pub fn dispatch(
         &mut self,
+        env: &Env,
+        unproven_bytes: usize,
         scheduler: &mut Scheduler,
-        now: Moment,
         tables: &mut Tables,
     ) -> Result<(), Damaged> {
+        self.unproven_bytes = unproven_bytes;
+        if self.paused_handlers != env.view.paused_handlers {
+            self.paused_handlers = env.view.paused_handlers.clone();
+            self.resume_all();
+        }
+        while self.has_room_for_bytes()
+            && let Some(entity) = self.awaiting_bytes.pop_front()
+        {
+            self.queues.get_mut(&entity).into_iter().for_each(|queue| queue.awaits_bytes = false);
+            self.start_run(env, scheduler, tables, &entity)?;
+        }
         for class in [Class::Direct, Class::Background].map(|class| class as usize) {
-            while self.open.room[class] > 0
-                && let Some(entity) = self.starved[class].pop_front()
-            {
-                if let Some(queue) = self.queues.get_mut(&entity) {
-                    queue.is_starved = false;
-                }
-                self.start_run(scheduler, now, tables, &entity)?;
+            for _ in 0..STARVED_AT_A_TIME {
+                let has_room = self.open.room[class] > 0;
+                let Some(entity) = self.starved[class].pop_front_if(|_| has_room) else { break };
+                self.queues.get_mut(&entity).into_iter().for_each(|queue| queue.is_starved = false);
+                self.start_run(env, scheduler, tables, &entity)?;
             }
         }
         let mut ready = std::mem::take(&mut self.ready);
@@ -287,10 +349,12 @@ impl Queues {
             tables.warm(Table::State, entities.iter().map(|entity| entity.as_str().as_bytes()));
             entities
                 .iter()
-                .try_for_each(|entity| self.start_run(scheduler, now, tables, entity))?;
+                .try_for_each(|entity| self.start_run(env, scheduler, tables, entity))?;
         }
-        ready.clear();
-        self.ready = ready;
+        if self.ready.is_empty() {
+            ready.clear();
+            self.ready = ready;
+        }
         tighten(&mut self.open.invocations);
         tighten(&mut self.open.preludes);
         tighten(&mut self.queues);
@@ -298,15 +362,37 @@ impl Queues {
         Ok(())
     }
 
+    /// Every paused send is looked at again. Their entities get in line, as there may be millions.
+    fn resume_all(&mut self) {
+        for entity in std::mem::take(&mut self.with_paused_sends) {
+            let Some(queue) = self.queues.get_mut(&entity) else { continue };
+            queue.resume();
+            queue.is_starved = true;
+            self.starved[Class::Background as usize].push_back(entity);
+        }
+    }
+
+    fn has_room_for_bytes(&self) -> bool {
+        self.running_bytes + self.unproven_bytes < BYTES_IN_FLIGHT
+    }
+
     fn start_run(
         &mut self,
+        env: &Env,
         scheduler: &mut Scheduler,
-        now: Moment,
         tables: &mut Tables,
         entity: &Entity,
     ) -> Result<(), Damaged> {
+        let (now, has_room_for_bytes) = (env.now.moment, self.has_room_for_bytes());
         let Some(queue) = self.queues.get_mut(entity) else { return Ok(()) };
         queue.is_ready = false;
+        if !queue.awaits_bytes && !has_room_for_bytes && tables.state_size(entity)? > LARGE_BYTES {
+            queue.awaits_bytes = true;
+            self.awaiting_bytes.push_back(entity.clone());
+        }
+        if queue.awaits_bytes {
+            return Ok(());
+        }
         let Some(input) = Input::of_next(queue, &self.runs, self.open.room, scheduler) else {
             return Ok(());
         };
@@ -315,39 +401,63 @@ impl Queues {
         if hold.is_some() && !queue.running.is_empty() {
             return Ok(());
         }
-        let mut opener = Opening { open: &mut self.open, scheduler, now, tables };
-        let Steps { ids, sends, starved, is_closed, .. } = match hold.map(|hold| hold.suspended) {
-            None => queue.take_run(&mut opener)?,
-            Some(None) => Steps::only(opener.take_repair(queue)?),
-            Some(Some(suspended)) => {
-                let subject = &suspended.request.subject;
-                // A send that release 0.1 suspended has no row until its batch has come.
-                let row = subject.send_id().map(|id| opener.tables.size_of(&QueuedKey(id)));
-                let is_ready = suspended.awaits.is_none() && row.transpose()? != Some(0);
-                let id = Some(subject.id()).filter(|id| is_ready && opener.open.contains(*id));
-                if let Some(invocation) = id.and_then(|id| opener.open.get_mut(id)) {
-                    invocation.resumable_since = Some(suspended.tape.latest_reading());
+        let mut opener = Opening { open: &mut self.open, scheduler, env, tables };
+        let had_paused = queue.paused.is_some();
+        let Steps { ids, sends, starved, paused, is_closed, .. } =
+            match hold.map(|hold| hold.suspended) {
+                None => queue.take_run(&mut opener)?,
+                Some(None) => Steps::only(opener.take_repair(queue)?),
+                Some(Some(suspended)) => {
+                    let subject = &suspended.request.subject;
+                    // A send that release 0.1 suspended has no row until its batch has come.
+                    let row = subject.send_id().map(|id| opener.tables.size_of(&QueuedKey(id)));
+                    let is_ready = suspended.awaits.is_none() && row.transpose()? != Some(0);
+                    let id = Some(subject.id()).filter(|id| is_ready && opener.open.contains(*id));
+                    if let Some(invocation) = id.and_then(|id| opener.open.get_mut(id)) {
+                        invocation.resumable_since = Some(suspended.tape.latest_reading());
+                    }
+                    (resumed, build) = (Some(suspended.tape), Some(suspended.build));
+                    Steps::only(id)
                 }
-                (resumed, build) = (Some(suspended.tape), Some(suspended.build));
-                Steps::only(id)
-            }
-        };
-        for id in &ids {
-            self.open.get_mut(*id).into_iter().for_each(|invocation| invocation.started = now);
+            };
+        if paused > 0 && !had_paused {
+            self.with_paused_sends.push(entity.clone());
         }
-        let Some(first) = ids.first().map(|id| &self.open.invocations[id]) else {
-            if queue.is_empty() && queue.running.is_empty() {
+        if ids.is_empty() {
+            if paused == LONGEST_RUN {
+                self.wake(entity.clone());
+            } else if queue.is_empty() && queue.running.is_empty() {
                 self.queues.remove(entity);
             } else if let Some(class) = starved.filter(|_| !queue.is_starved) {
                 queue.is_starved = true;
                 self.starved[class as usize].push_back(entity.clone());
             }
             return Ok(());
+        }
+        let (record, after) = match input {
+            Input::Stored => (tables.record(entity)?, None),
+            Input::Given(record) => (record, None),
+            Input::After(predecessor) => (None, Some(predecessor)),
         };
+        queue.state_bytes = record.as_ref().map_or(queue.state_bytes, |record| record.value.len());
+        // Each step writes the whole state, and copies stop a run once its outcomes fill a batch.
+        let bytes = match queue.state_bytes {
+            large if large > LARGE_BYTES => (large * ids.len()).min(large + BATCH_BYTES),
+            _ => 0,
+        };
+        self.running_bytes += bytes;
 
+        let mut past = None;
         let (mut recorders, mut guesses) = (SmallVec::new(), SmallVec::new());
         let step = |(at, id): (usize, &InvocationId)| {
-            let Invocation { request, prelude, is_guess, .. } = &*self.open.invocations[id];
+            let invocation = self.open.running(*id);
+            invocation.started = now;
+            if bytes > 0 {
+                // It has waited for bytes and not for the shard, so it must not lower others' limit.
+                invocation.queued = now;
+            }
+            past.get_or_insert_with(|| Past { build, ..invocation.past.clone() });
+            let Invocation { request, prelude, is_guess, .. } = &*invocation;
             guesses.extend(request.subject.send_id().filter(|_| *is_guess).map(|send| (at, send)));
             let is_resumed = resumed.is_some();
             let tape = resumed.take().or_else(|| {
@@ -358,20 +468,23 @@ impl Queues {
             StepSpec { request: request.clone(), tape: tape.map(Box::new), resumed: is_resumed }
         };
         let steps = ids.iter().enumerate().map(step).collect();
-        let (record, after) = match input {
-            Input::Stored => (tables.record(entity)?, None),
-            Input::Given(record) => (record, None),
-            Input::After(predecessor) => (None, Some(predecessor)),
-        };
-        let past = Past { build, ..first.past.clone() };
-        let ticket = self.open.take_ticket();
+        let (ticket, past) = (self.open.take_ticket(), past.unwrap_or_default());
         scheduler.run(Job { ticket, run: Run { record, steps }, after, past, recorders });
         self.open.room.iter_mut().zip(sends).for_each(|(room, sends)| *room -= sends as isize);
         queue.running.push(ticket.number);
         let (entity, output) =
             (entity.clone(), if is_closed { Output::Uncertain } else { Output::AtCrew });
-        let running =
-            Running { ticket, entity, ids, logged: 0, void_from: None, guesses, sends, output };
+        let running = Running {
+            ticket,
+            entity,
+            ids,
+            logged: 0,
+            void_from: None,
+            guesses,
+            sends,
+            bytes,
+            output,
+        };
         self.runs.insert(ticket.number, running);
         Ok(())
     }
@@ -421,13 +534,15 @@ impl Guesser for Queues {
         let id = send.invocation();
         self.close(id);
         let Some(queue) = self.queues.get_mut(to) else { return };
-        let waiting = queue.sends.iter().rposition(|(_, waiting)| match waiting {
+        let is_it = |(_, waiting): &(Sender, WaitingSend)| match waiting {
             WaitingSend::Fresh(fresh) => fresh.request.subject.send_id() == Some(send),
             WaitingSend::Open(open) => *open == id,
             WaitingSend::Stored(_) => false,
-        });
-        if let Some(at) = waiting {
-            queue.sends.remove(at);
+        };
+        if queue
+            .waiting_sends()
+            .any(|line| line.iter().rposition(is_it).and_then(|at| line.remove(at)).is_some())
+        {
             self.wake(to.clone());
         } else if let Some(number) =
             queue.running.iter().find(|it| self.runs[*it].ids.contains(&id))
@@ -449,6 +564,10 @@ impl Open {
     /// How many are clients' calls, and so take up their room.
     pub fn calls(&self) -> usize {
         self.invocations.len() - self.sends
+    }
+
+    pub fn large_bytes(&self) -> usize {
+        self.large_bytes
     }
 
     pub fn contains(&self, id: InvocationId) -> bool {
@@ -490,6 +609,7 @@ impl Open {
             invocation.past.diverged = self.strikes.remove(&id).unwrap_or_default();
         }
         self.sends += usize::from(invocation.sender.is_some());
+        self.large_bytes += invocation.large_bytes();
         self.invocations.insert(id, invocation);
     }
 
@@ -508,7 +628,7 @@ impl Open {
 struct Opening<'a> {
     open: &'a mut Open,
     scheduler: &'a mut Scheduler,
-    now: Moment,
+    env: &'a Env,
     tables: &'a mut Tables,
 }
 
@@ -516,18 +636,14 @@ impl Opening<'_> {
     /// While an entity has orphans, only repairs run. They are put at the front of its queue.
     fn take_repair(&mut self, queue: &mut Queue) -> Result<Option<InvocationId>, Damaged> {
         let mut at = 0;
-        while let Some((sender, send)) = queue.sends.remove(at) {
+        while queue.sends.get(at).is_some_and(|(sender, _)| sender.is_repair)
+            && let Some((sender, send)) = queue.sends.remove(at)
+        {
             let Some(id) = self.open(sender, send)? else { continue };
-            let invocation = self.get(id);
-            let is_repair =
-                matches!(invocation.request.subject.purpose(), Some(Purpose::Repair(_)));
-            if is_repair && !invocation.is_away {
+            if !self.get(id).is_away {
                 return Ok(Some(id));
             }
             queue.sends.insert(at, (sender, WaitingSend::Open(id)));
-            if !is_repair {
-                break;
-            }
             at += 1;
         }
         Ok(None)
@@ -546,12 +662,18 @@ impl Opener for Opening<'_> {
             // It was suspended when this leader took office, or it was queued for a retry twice.
             WaitingSend::Stored(id) if self.open.contains(id.invocation()) => return Ok(None),
             WaitingSend::Stored(id) => match self.tables.get(&QueuedKey(id))? {
-                None | Some(Queued { parked: Some(Parked { retry: Retry::Never, .. }), .. }) => {
+                None
+                | Some(Queued {
+                    parked: Some(Parked { retry: Retry::Never | Retry::OnRequest, .. }),
+                    ..
+                }) => {
                     return Ok(None);
                 }
-                Some(Queued { send, .. }) => {
-                    Box::new(Invocation::new(send.into_request(id), Some(sender), self.now))
-                }
+                Some(Queued { send, .. }) => Box::new(Invocation::new(
+                    send.into_request(id),
+                    Some(sender),
+                    self.env.now.moment,
+                )),
             },
         };
         let (id, has_prelude) = (
@@ -563,6 +685,21 @@ impl Opener for Opening<'_> {
             self.open.start_prelude(self.scheduler, id);
         }
         Ok(Some(id))
+    }
+
+    fn is_paused(&mut self, send: &WaitingSend) -> Result<bool, Damaged> {
+        let view = &self.env.view;
+        Ok(match send {
+            _ if view.paused_handlers.is_empty() => false,
+            WaitingSend::Fresh(it) => {
+                view.is_paused(&it.request.subject.entity, &it.request.handler)
+            }
+            WaitingSend::Stored(id) => self
+                .tables
+                .get(&QueuedKey(*id))?
+                .is_some_and(|it| view.is_paused(&it.send.to, &it.send.handler)),
+            WaitingSend::Open(_) => false,
+        })
     }
 
     fn room(&self, class: Class) -> usize {

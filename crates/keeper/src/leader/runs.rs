@@ -32,6 +32,8 @@ pub struct Running {
     pub guesses: SmallVec<[(usize, SendId); 1]>,
     /// How many sends of each class it has.
     pub sends: [usize; 2],
+    /// How much its outcomes may hold, if its entity's state is large.
+    pub bytes: usize,
     pub output: Output,
 }
 

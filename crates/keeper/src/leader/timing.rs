@@ -18,6 +18,8 @@ pub const LOAD_WINDOW: Duration = ms(50);
 pub const LATE: Duration = ms(50);
 /// Late windows for this long on end are an overload. A shorter spell is a burst, and drains.
 pub const OVERLOAD_AFTER: Duration = ms(400);
+/// Sends that multiply are slowed down, or let go again, by one step in this time.
+pub const BRAKE_WINDOW: Duration = ms(50);
 /// The pause before a suspended invocation that asked to be tried again is run. It holds its entity
 /// meanwhile, so the pause does not grow.
 pub const RESUME_AFTER: Duration = ms(250);

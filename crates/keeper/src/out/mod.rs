@@ -1,6 +1,7 @@
 //! Collects what a lane's replicas and leaders want done, and knows whom each message is for.
 
 mod callers;
+mod detours;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,6 +19,8 @@ use twinrun_proto::{NodeId, Seal, Sealed, ShardId};
 
 pub use self::callers::Caller;
 use self::callers::Callers;
+use self::detours::Detours;
+use crate::leader::Envelope;
 use crate::peer::{Peer, PeerMessage};
 use crate::{ClientId, Config, Output, Router};
 
@@ -35,6 +38,7 @@ pub struct Out {
     pub counters: Counters,
     pub meter: Meter,
     pub callers: Callers,
+    pub detours: Detours,
     outputs: Vec<Output>,
     news: News,
     node: NodeId,
@@ -59,13 +63,15 @@ pub struct News {
 
 impl Out {
     pub fn new(config: &Config, view: Arc<View>) -> Self {
-        let (counters, meter, callers, outputs, news, leaders, subscribers) = Default::default();
+        let (counters, meter, callers, detours, outputs, news, leaders, subscribers) =
+            Default::default();
         let (node, lane) = (config.node, (config.router.clone(), config.lane));
         let view_seal = view.seal();
         Self {
             counters,
             meter,
             callers,
+            detours,
             outputs,
             news,
             node,
@@ -174,6 +180,22 @@ impl Out {
         let view = self.view.clone();
         for node in view.replicas(shard).filter(|node| Some(*node) != known) {
             self.send(node, message.clone());
+        }
+    }
+
+    /// To `keeper` or else to the receiving shard's leader, round a broken link if a way is known.
+    pub fn send_stream(&mut self, keeper: Option<NodeId>, silences: u32, envelope: Envelope) {
+        let target = keeper.or_else(|| Some(self.leaders.get(&envelope.to)?.leader));
+        let Some(target) = target.filter(|_| silences.is_multiple_of(2)) else {
+            target.into_iter().for_each(|silent| self.detours.forget(silent));
+            return self.send_to_leader(envelope.to, silences, Peer::Stream(envelope));
+        };
+        match self.detours.via(target) {
+            Some(via) => self.send(
+                via,
+                Peer::Relayed { origin: self.node, target, envelope: Box::new(envelope) },
+            ),
+            None => self.send(target, Peer::Stream(envelope)),
         }
     }
 

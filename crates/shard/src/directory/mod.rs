@@ -13,8 +13,11 @@ mod tests;
 mod upgrade;
 
 use twinrun_proto::Timestamp;
-use twinrun_proto::names::check_policy_name;
+use twinrun_proto::names::{check_handler_name, check_policy_name};
 use twinrun_proto::view::{Change, View};
+
+/// Every call is compared with each of them.
+const PAUSED_HANDLERS: usize = 64;
 
 /// Applies a change that was logged at `at`, or says why it is refused and leaves `view` as it was.
 /// The caller raises the view's version.
@@ -25,6 +28,20 @@ pub fn apply(view: &mut View, change: &Change, at: Timestamp) -> Result<(), Stri
         Change::SetService(name, policy) => {
             check_policy_name(name).map_err(|bad| bad.to_string())?;
             view.services.insert(name.clone(), *policy);
+            Ok(())
+        }
+        Change::PauseHandler { name, is_paused: true } => {
+            check_handler_name(name).map_err(|bad| bad.to_string())?;
+            if view.paused_handlers.len() >= PAUSED_HANDLERS && !view.paused_handlers.contains(name)
+            {
+                return Err(format!("{PAUSED_HANDLERS} handlers are paused already"));
+            }
+            view.paused_handlers.insert(name.clone());
+            Ok(())
+        }
+        Change::PauseHandler { name, is_paused: false } => {
+            check_handler_name(name).map_err(|bad| bad.to_string())?;
+            view.paused_handlers.remove(name);
             Ok(())
         }
         Change::Strike(evidence) => quarantine::strike(view, evidence, at),

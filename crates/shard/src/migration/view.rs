@@ -27,6 +27,7 @@ pub fn view(old: released::View) -> View {
         placement: each(old.placement, placement),
         draining: old.draining,
         services: each(old.services, policy),
+        paused_handlers: Default::default(),
         machines: each(old.machines, standing),
         remands: each(old.remands, attempt),
         alarm: old.alarm.map(|released::Alarm { since, message }| Alarm { since, message }),

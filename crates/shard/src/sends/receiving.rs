@@ -88,6 +88,10 @@ impl Received {
         &self.queued.send
     }
 
+    pub fn parked(&self) -> Option<&Parked> {
+        self.queued.parked.as_ref()
+    }
+
     /// A decline or a failure would only recur. A divergence may be the fault of the machines.
     pub fn bounces_on(&self, end: &End) -> bool {
         self.send().bounce.is_some() && matches!(end, End::Declined { .. } | End::Failed { .. })
@@ -134,6 +138,16 @@ impl Applying<'_> {
             self.tables.insert(&received.id().invocation(), &conclusion);
         }
         self.bounce_or_strand(received, reason)
+    }
+
+    /// If this send has just been parked, only an operator will have it tried again.
+    pub fn stop_retrying(&mut self, id: SendId) -> Result<(), Damaged> {
+        if let Some(received) = self.queued(id)?
+            && let Some(parked) = received.parked().filter(|it| it.retry == Retry::Automatic)
+        {
+            self.mark_parked(&received, Parked { retry: Retry::OnRequest, ..parked.clone() });
+        }
+        Ok(())
     }
 
     /// Lets later sends pass this one, which is tried again from time to time.
@@ -240,7 +254,7 @@ impl Applying<'_> {
         side: Side,
     ) -> Result<(), Damaged> {
         let found_at = found_in.stream.at(found_in.first);
-        let loss = Loss { found_at, positions, side, since: self.at };
+        let loss = Loss { found_at, positions, side, is_listed: true, since: self.at };
         tracing::error!(loss = loss.describe(), "sends are lost");
         let mut slot = self.tables.open(&LossesKey(found_at.stream.from))?;
         slot.row.get_or_insert_default().0.push(loss);
@@ -258,16 +272,18 @@ impl Applying<'_> {
     }
 
     /// For a send that will never run again.
-    fn bounce_or_strand(&mut self, received: &Received, reason: String) -> Result<(), Damaged> {
-        let Queued { id, send, .. } = &*received.queued;
-        let PendingSend { from, to, handler, body, bounce: Some(bounce), cause, .. } = send.clone()
+    pub(super) fn bounce_or_strand(
+        &mut self,
+        received: &Received,
+        reason: String,
+    ) -> Result<(), Damaged> {
+        let PendingSend { from, to, handler, body, bounce: Some(bounce), cause, .. } =
+            received.send().clone()
         else {
             self.set_aside(received, Parked { reason, retry: Retry::Never });
             return Ok(());
         };
-        self.dequeue(received);
-        self.note(SendNote::Ended(*id));
-        self.report(*id, send, Some(reason.clone()));
+        self.end_undelivered(received, reason.clone());
         self.post(&PendingSend {
             body: codec::encode(&Bounce { to: to.clone(), handler, body, reason }),
             from: to,
@@ -281,14 +297,24 @@ impl Applying<'_> {
         Ok(())
     }
 
+    pub(super) fn end_undelivered(&mut self, received: &Received, reason: String) {
+        self.dequeue(received);
+        self.note(SendNote::Ended(received.id()));
+        self.report(received.id(), received.send(), Some(reason));
+    }
+
     fn set_aside(&mut self, received: &Received, parked: Parked) {
+        self.mark_parked(received, parked);
+        self.note(SendNote::Parked(received.id()));
+    }
+
+    pub(super) fn mark_parked(&mut self, received: &Received, parked: Parked) {
         // A send that is tried again and parked for the same reason changes no row.
         if received.queued.parked.as_ref() != Some(&parked) {
             self.dequeue(received);
             let queued = Queued { parked: Some(parked), ..(*received.queued).clone() };
             self.tables.insert(&QueuedKey(queued.id), &queued);
         }
-        self.note(SendNote::Parked(received.id()));
     }
 
     fn dequeue(&mut self, received: &Received) {
@@ -365,7 +391,7 @@ impl Applying<'_> {
         }));
     }
 
-    fn queued(&mut self, id: SendId) -> Result<Option<Received>, Damaged> {
+    pub(super) fn queued(&mut self, id: SendId) -> Result<Option<Received>, Damaged> {
         if let Some(Some(queued)) = self.streams.fresh.find(id) {
             return Ok(Some(Received { queued: queued.clone(), slot: None }));
         }

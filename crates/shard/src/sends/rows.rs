@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize, Serializer};
+use twinrun_proto::admin::SendAction;
 use twinrun_proto::disk::Table;
 use twinrun_proto::positions::Positions;
 use twinrun_proto::stream::{Batch, Epoch, PendingSend, SendId, StreamId, TrackedSend};
@@ -142,9 +143,15 @@ pub struct Parked {
 pub enum Retry {
     /// After pauses that grow.
     Automatic,
+    /// It stops the workers that run it, so only an operator has it tried again.
+    OnRequest,
     /// It may have had effects, which another run could repeat.
     Never,
 }
+
+/// An operator's latest order of this kind about this send.
+#[derive(Serialize)]
+pub struct InterventionKey(pub SendId, pub SendAction);
 
 /// By sender.
 #[derive(Serialize)]
@@ -160,6 +167,8 @@ pub struct Loss {
     pub found_at: SendId,
     pub positions: Range<u64>,
     pub side: Side,
+    /// Until an operator has discarded it.
+    pub is_listed: bool,
     pub since: Timestamp,
 }
 
@@ -173,6 +182,12 @@ pub enum Side {
 }
 
 impl Loss {
+    /// How an operator names it. No send has this ID.
+    pub fn id(&self) -> SendId {
+        let SendId { stream, position } = self.found_at;
+        StreamId { epoch: Epoch(!stream.epoch.0), ..stream }.at(position)
+    }
+
     pub fn describe(&self) -> String {
         let (StreamId { from, to, .. }, Range { start, end }) =
             (self.found_at.stream, &self.positions);

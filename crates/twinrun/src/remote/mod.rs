@@ -8,6 +8,7 @@ mod exit;
 mod fault;
 mod found;
 mod get;
+mod handler;
 mod invoke;
 mod machine;
 mod node;
@@ -41,8 +42,12 @@ pub enum Command {
     Status(Remote<status::Args>),
     /// List and settle effects in doubt
     Effects(Remote<effects::Args>),
-    /// List parked sends
+    /// List parked sends, and bounce, discard or retry them
     Sends(Remote<sends::Args>),
+    /// List the delayed sends that are not yet due
+    Timers(Remote<sends::TimerArgs>),
+    /// Pause or resume a handler
+    Handler(Remote<handler::Args>),
     /// Pause or resume an outside service, or declare that it deduplicates
     Service(Remote<service::Args>),
     /// List divergences, or show one side by side
@@ -86,6 +91,8 @@ pub fn run(command: Command) -> ! {
         Command::Status(remote) => remote.run(status::run),
         Command::Effects(remote) => remote.run(effects::run),
         Command::Sends(remote) => remote.run(sends::run),
+        Command::Timers(remote) => remote.run(sends::list_timers),
+        Command::Handler(remote) => remote.run(handler::run),
         Command::Service(remote) => remote.run(service::run),
         Command::Divergences(remote) => remote.run(divergences::run),
         Command::Machine(remote) => remote.run(machine::run),

@@ -1,23 +1,115 @@
-//! `twinrun sends`
+//! `twinrun sends` and `twinrun timers`
 
 use twinrun_client::Client;
-use twinrun_client::admin::{Listing, PAGE_ITEMS, SendReport};
+use twinrun_client::admin::{Listing, PAGE_ITEMS, SendReport, Signature, TimerReport};
+use twinrun_proto::admin::SendAction;
+use twinrun_proto::stream::SendId;
 
-use super::output::{Output, table};
+use super::output::{Output, or_blank, table};
 
 #[derive(clap::Args)]
 #[group(skip)]
-pub struct Args {}
+pub struct Args {
+    #[command(subcommand)]
+    action: Option<Action>,
+}
 
-pub async fn run(_: Args, client: Client, output: Output) -> anyhow::Result<()> {
+#[derive(clap::Subcommand)]
+enum Action {
+    /// List the sends that are parked, paused, lost or have waited long. This is the default
+    List,
+    /// List the sends that operators have bounced, discarded or retried
+    Handled,
+    /// End a send, and invoke its sender's bounce handler
+    Bounce(Order),
+    /// End a send for good, and tell its sender nothing. Whatever it carried is gone
+    Discard(Order),
+    /// Run a parked send again now
+    Retry(Order),
+}
+
+#[derive(clap::Args)]
+struct Order {
+    #[arg(required = true, value_name = "ID")]
+    ids: Vec<SendId>,
+    /// Who decided. It is kept with each send
+    #[arg(
+        long,
+        env = "USER",
+        default_value = "an admin token on the command line",
+        hide_default_value = true
+    )]
+    by: String,
+    /// Why
+    #[arg(long, default_value = "", hide_default_value = true)]
+    note: String,
+}
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct TimerArgs {}
+
+pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<()> {
     let admin = client.admin();
-    let items = Listing::gather(|from| admin.parked_sends(from, PAGE_ITEMS)).await?;
+    let (action, Order { ids, by, note }) = match args.action.unwrap_or(Action::List) {
+        Action::List => {
+            return show(
+                Listing::gather(|from| admin.parked_sends(from, PAGE_ITEMS)).await?,
+                output,
+            );
+        }
+        Action::Handled => {
+            return show(
+                Listing::gather(|from| admin.handled_sends(from, PAGE_ITEMS)).await?,
+                output,
+            );
+        }
+        Action::Bounce(order) => (SendAction::Bounce, order),
+        Action::Discard(order) => (SendAction::Discard, order),
+        Action::Retry(order) => (SendAction::Retry, order),
+    };
+    for id in &ids {
+        let signature = Signature { by: by.clone(), note: note.clone() };
+        admin
+            .intervene(*id, action, signature)
+            .await
+            .map_err(|error| anyhow::Error::from(error).context(format!("send {id}")))?;
+    }
+    let ids: Vec<_> = ids.iter().map(SendId::to_string).collect();
+    output.show(&serde_json::json!({"action": action, "ids": ids}), || {
+        format!("done: {}", ids.join(" "))
+    })
+}
+
+pub async fn list_timers(_: TimerArgs, client: Client, output: Output) -> anyhow::Result<()> {
+    let admin = client.admin();
+    let mut items = Listing::gather(|from| admin.timers(from, PAGE_ITEMS)).await?;
+    items.sort_by(|a, b| a.due.cmp(&b.due));
+    let all = Listing { items, next: None };
+    let row = |TimerReport { due, from, to, handler, input }: &TimerReport| {
+        [due.clone(), from.to_string(), to.to_string(), handler.to_string(), input.to_string()]
+    };
+    let headings = ["DUE", "FROM", "TO", "HANDLER", "INPUT"];
+    output.show(&all.to_json("timers"), || table(headings, all.items.iter().map(row), "none"))
+}
+
+fn show(items: Vec<SendReport>, output: Output) -> anyhow::Result<()> {
     let all = Listing { items, next: None };
     let row = |send: &SendReport| {
-        let SendReport { id, from, to, handler, input, since, reason, .. } = send.clone();
-        let [from, to] = [from, to].map(|it| it.map_or("-".into(), |it| it.to_string()));
-        [id, from, to, handler.map_or("-".into(), Into::into), input.to_string(), since, reason]
+        let SendReport { id, from, to, handler, input, state, since, reason, signature } = send;
+        let state =
+            signature.as_ref().map_or(state.to_string(), |it| format!("{state} by {}", it.by));
+        [
+            id.clone(),
+            or_blank(from),
+            or_blank(to),
+            or_blank(handler),
+            input.to_string(),
+            state,
+            since.clone(),
+            reason.clone(),
+        ]
     };
-    let headings = ["ID", "FROM", "TO", "HANDLER", "INPUT", "SINCE", "REASON"];
+    let headings = ["ID", "FROM", "TO", "HANDLER", "INPUT", "STATE", "SINCE", "REASON"];
     output.show(&all.to_json("sends"), || table(headings, all.items.iter().map(row), "none"))
 }

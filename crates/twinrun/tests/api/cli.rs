@@ -8,7 +8,7 @@ use crate::rig::{PROGRAM, Rig, eventually};
 
 /// Checks the exit status, and returns standard output and then standard error.
 #[track_caller]
-fn run(rig: &Rig, status: i32, line: &str) -> String {
+pub fn run(rig: &Rig, status: i32, line: &str) -> String {
     let mut command = Command::new(PROGRAM);
     command.args(line.split(' ')).current_dir(rig.dir()).env_remove("TWINRUN_TOKEN");
     let output = command.env("TWINRUN_CLUSTER", ".").env("USER", "ops").output().unwrap();
@@ -19,7 +19,7 @@ fn run(rig: &Rig, status: i32, line: &str) -> String {
 }
 
 #[track_caller]
-fn json(rig: &Rig, status: i32, line: &str) -> Value {
+pub fn json(rig: &Rig, status: i32, line: &str) -> Value {
     serde_json::from_str(run(rig, status, &format!("{line} --json")).lines().next().unwrap())
         .unwrap()
 }

@@ -11,6 +11,7 @@ mod operator;
 mod rig;
 mod rust_client;
 mod schemas;
+mod sends;
 mod stalling;
 mod warnings;
 mod worker_faults;

@@ -69,7 +69,11 @@ fn every_listed_operation_is_served_and_needs_just_its_listed_scope() {
     let tokens =
         [None, Some(rig.new_token("read")), Some(rig.new_token("invoke")), Some(rig.token())];
     for (method, template, operation) in operations() {
-        let filler = if template.contains("effects") { "0".repeat(36) } else { "0".repeat(16) };
+        let filler = match template.split('/').nth(2) {
+            Some("effects") => "0".repeat(36),
+            Some("sends") => "0-0-0-0".into(),
+            _ => "0".repeat(16),
+        };
         let parts =
             template.split('/').map(|part| if part.starts_with('{') { &filler } else { part });
         let path = parts.collect::<Vec<_>>().join("/");

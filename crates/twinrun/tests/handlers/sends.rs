@@ -1,11 +1,14 @@
-//! Sends in large numbers.
+//! Sends in large numbers, sends that cannot run, and timers.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use futures_util::future::{join, join_all};
 use serde_json::json;
-use twinrun_client::{Client, Invocation};
+use twinrun_client::admin::{Cursor, Signature};
+use twinrun_client::{Client, Invocation, Patience, Progress};
+use twinrun_proto::Timestamp;
+use twinrun_proto::admin::SendAction;
 
 use crate::lab::{Lab, committed, specimen};
 
@@ -46,4 +49,49 @@ async fn a_burst_of_thirty_thousand_keeps_its_order_across_changes_of_leader() {
         lab.cluster.wait_until_ready().unwrap();
     }
     assert_eq!([lab.tally(to, "taken").await, lab.tally(to, "out of turn").await], [30_000, 0]);
+}
+
+#[tokio::test]
+async fn a_send_that_stops_its_workers_bounces_or_waits_for_an_operator() {
+    let lab = Lab::start(6, &[]).await;
+    let admin = lab.client.admin();
+    let bounced = committed::<()>(lab.invoke("careful", "send_abort", 1, true).await).bounced;
+    assert!(matches!(&bounced[..], [it] if it.reason.starts_with("handler_failed")), "{bounced:?}");
+
+    let call = Invocation::new(specimen("careless"), "send_abort", "1", &false).unwrap();
+    let hasty = lab.client.with_patience(Patience::insisting(Duration::from_secs(1)));
+    _ = hasty.invoke_raw(call.clone()).await;
+    let parked = loop {
+        let mut listed = admin.parked_sends(Cursor::default(), 10).await.unwrap().items;
+        match listed.pop().filter(|it| it.reason.starts_with("handler_failed")) {
+            Some(parked) => break parked.id.parse().unwrap(),
+            None => _ = hasty.invoke_raw(call.clone()).await,
+        }
+    };
+    // An ordinary parked send would be tried twice in this time.
+    let failed = lab.counter("failed").await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert_eq!(lab.counter("failed").await, failed);
+
+    let order = |action| admin.intervene(parked, action, Signature::default());
+    assert!(order(SendAction::Bounce).await.unwrap_err().to_string().contains("no bounce handler"));
+    order(SendAction::Discard).await.unwrap();
+    assert_eq!(
+        committed::<()>(lab.client.invoke(call).await.unwrap()).sends,
+        Some(Progress::Bounced)
+    );
+}
+
+#[tokio::test]
+async fn timers_are_listed_until_they_fire() {
+    let lab = Lab::start(3, &[]).await;
+    for (id, ms) in [(1, 86_400_000), (2, 1)] {
+        committed::<Timestamp>(lab.invoke("timer", "note_later", id, ms).await);
+    }
+    lab.await_tally("timer", "later").await;
+    let timers = lab.client.admin().timers(Cursor::default(), 10).await.unwrap().items;
+    assert!(
+        matches!(&timers[..], [it] if it.to == specimen("timer") && it.handler == "note"),
+        "{timers:?}"
+    );
 }

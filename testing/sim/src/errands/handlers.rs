@@ -61,7 +61,7 @@ pub fn app(worker: Host) -> App {
     let whim = move |cx: Context<Desk>, slip: Slip| async move {
         stamp(&cx, "Whim", &slip).await.map(|()| answer)
     };
-    super::order::register(twinrun_ledger::app())
+    super::floods::register(super::order::register(twinrun_ledger::app()))
         .public("Timer", timer)
         .public("Offer", offer)
         .public("Knock", knock)

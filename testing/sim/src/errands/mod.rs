@@ -4,6 +4,7 @@
 //! Every handler that commits leaves a stamp on its desk. At the end, the stamps must be exactly
 //! those that the replies imply.
 
+mod floods;
 mod handlers;
 mod order;
 

@@ -63,3 +63,103 @@ fn a_guess_that_is_never_proven_leaves_no_trace_and_holds_up_nobody() -> Result<
         cluster.audit()
     })
 }
+
+#[test]
+fn sends_go_round_a_broken_link_between_two_leaders_until_it_is_mended() -> Result<(), Failure> {
+    let (mut cluster, payer, sender) = payer_apart_from_ann(0);
+    let Plan { latency, sync, .. } = Plan::calm(0);
+    let pair = [sender, leader(&cluster)];
+    cluster.sever(pair);
+    assert!(pays_ann(&mut cluster, &payer, 250 * MS));
+    for _ in 0..100 {
+        assert!(pays_ann(&mut cluster, &payer, 12 * latency + 2 * sync));
+        cluster.run_for(100 * MS);
+    }
+    cluster.heal();
+    cluster.run_for(SECOND);
+    assert!(pays_ann(&mut cluster, &payer, 10 * latency + 2 * sync));
+    cluster.audit()
+}
+
+/// Ann's deposits and the credits to her are each answered within 20 ms, for this long.
+fn assert_ann_is_served(cluster: &mut Cluster, span: Duration) {
+    for _ in 0..span.as_millis() / 50 {
+        let key = cluster.invoke("ann", Operation::Deposit { amount: 1 });
+        assert!(pays_ann(cluster, "ann", 20 * MS));
+        assert!(matches!(cluster.answer(&key), Some(Answer::Committed { .. })));
+        cluster.run_for(50 * MS);
+    }
+}
+
+#[test]
+fn two_accounts_that_wait_for_a_silent_bank_hold_up_nobody_else() -> Result<(), Failure> {
+    let mut plan = Plan::calm(0);
+    // Each is sent as large a share of this as 9,000 credits are of the default.
+    plan.tuning.open_invocations = 1024;
+    let mut cluster = Cluster::start(plan);
+    for account in ["ann", "bob", "cy", "payer"] {
+        cluster.invoke(account, Operation::Deposit { amount: 1 << 20 });
+    }
+    cluster.await_calls();
+    cluster.set_bank_paused(true);
+    cluster.run_for(SECOND);
+    for account in ["bob", "cy"] {
+        cluster.invoke(account, Operation::PayoutNow { destination: "iban".into(), amount: 1 });
+    }
+    for _ in 0..60 {
+        for to in ["bob", "cy"].repeat(10) {
+            cluster.invoke("payer", Operation::Transfer { to: to.into(), amount: 1 });
+        }
+        assert_ann_is_served(&mut cluster, 50 * MS);
+    }
+    assert_ann_is_served(&mut cluster, 6 * SECOND);
+    cluster.audit()
+}
+
+#[test]
+fn sends_that_double_are_slowed_leave_room_for_clients_and_stop_when_paused() -> Result<(), Failure>
+{
+    let mut plan = Plan::calm(0);
+    (plan.shape.shards, plan.tuning.open_invocations) = (3, 256);
+    let mut cluster = Cluster::start(plan);
+    assert_eq!(deposit(&mut cluster, 1000), Some(1000));
+    cluster.run_for(3 * SECOND);
+    let elections = count(&cluster, "a leader takes office");
+    cluster.spark();
+    assert_ann_is_served(&mut cluster, SECOND);
+    let before = cluster.executions();
+    assert_ann_is_served(&mut cluster, SECOND);
+    // One run at a time on each shard takes a round trip.
+    let executions = cluster.executions() - before;
+    assert!((100..15_000).contains(&executions), "{executions} copies ran");
+
+    cluster.set_handler_paused("sack/double", true);
+    cluster.run_for(SECOND / 2);
+    let before = cluster.executions();
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.executions(), before);
+    assert_ann_is_served(&mut cluster, SECOND);
+    assert_eq!(count(&cluster, "a leader takes office"), elections);
+    Ok(())
+}
+
+#[test]
+fn large_bodies_are_refused_and_large_states_wait_their_turn() -> Result<(), Failure> {
+    let mut cluster = Cluster::start(Plan::calm(0));
+    assert_eq!(deposit(&mut cluster, 1000), Some(1000));
+    // Of 16 MiB, 64 such bodies take nearly all.
+    assert!((100..=136).contains(&cluster.pour_into_sacks(200, (256 << 10) - 2)));
+
+    let size = (1 << 20) - 100;
+    for sacks in [4, 8, 12, 16] {
+        cluster.fill_sacks(sacks, sacks, size);
+        cluster.run_for(SECOND / 4);
+    }
+    let before = cluster.executions();
+    cluster.fill_sacks(64, 16, size);
+    cluster.run_for(MS);
+    assert!(cluster.executions() - before < 3 * 32, "they all run at once");
+    assert_ann_is_served(&mut cluster, SECOND);
+    assert!(cluster.executions() - before >= 3 * 64);
+    cluster.audit()
+}

@@ -40,6 +40,8 @@ pub struct Inbox {
     /// By sender: the calls that wait for the sends of its latest stream, and since when.
     awaited: Map<ShardId, (Epoch, Awaited<(Caller, Moment)>)>,
     guesses: Guesses,
+    /// Roughly how many sends are taken, and neither ended nor parked.
+    backlog: usize,
     parked: Map<SendId, Retrying>,
     retries: BTreeSet<(Moment, SendId)>,
 }
@@ -52,13 +54,15 @@ struct Retrying {
 
 impl Inbox {
     pub fn new() -> Self {
-        let (taken, reacknowledged, awaited, guesses, parked, retries) = Default::default();
+        let (taken, reacknowledged, awaited, guesses, backlog, parked, retries) =
+            Default::default();
         Self {
             taken,
             loading: Some(Bytes::new()),
             reacknowledged,
             awaited,
             guesses,
+            backlog,
             parked,
             retries,
         }
@@ -110,6 +114,9 @@ impl Inbox {
             }
             Intake::Next | Intake::AfterLoss => {
                 self.taken.insert(stream, batch.end());
+                if matches!(batch.content, Content::Sends(_)) && stream.epoch != Epoch::RELEASED {
+                    self.backlog += batch.length as usize;
+                }
                 let (epoch, awaited) = self
                     .awaited
                     .entry(stream.from)
@@ -186,6 +193,7 @@ impl Inbox {
         id: SendId,
         tables: &mut Tables,
     ) -> Result<(), Damaged> {
+        self.backlog = self.backlog.saturating_sub(1);
         let failures = self.forget(id).map_or(0, |earlier| earlier.failures.saturating_add(1));
         if let Some(queued) = tables.get(&QueuedKey(id))? {
             self.schedule(now, queued, failures);
@@ -193,10 +201,20 @@ impl Inbox {
         Ok(())
     }
 
+    pub fn backlog(&self) -> usize {
+        self.backlog
+    }
+
     pub fn note_ended(&mut self, id: SendId) {
+        self.backlog = self.backlog.saturating_sub(1);
         if !self.parked.is_empty() {
             self.forget(id);
         }
+    }
+
+    pub fn retry_one(&mut self, now: Moment, id: SendId) {
+        self.forget(id);
+        self.retries.insert((now, id));
     }
 
     pub fn retry_now(&mut self, now: Moment, entity: &Entity) {
@@ -220,13 +238,17 @@ impl Inbox {
             for (_, queued) in rows {
                 match queued.parked {
                     Some(_) => self.schedule(now, queued, 0),
-                    None => queues.add_stored_send(queued),
+                    None => {
+                        self.backlog += 1;
+                        queues.add_stored_send(queued);
+                    }
                 }
             }
         }
         while let Some(&(_, id)) = self.retries.first().filter(|(at, _)| *at <= now) {
             self.retries.pop_first();
             if let Some(queued) = tables.get(&QueuedKey(id))? {
+                self.backlog += 1;
                 queues.add_stored_send(queued);
             }
         }

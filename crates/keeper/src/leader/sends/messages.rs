@@ -30,7 +30,14 @@ pub enum Outgoing {
     },
 }
 
-/// Between the leaders of two shards.
+/// From the leader of one shard to that of another.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Envelope {
+    pub from: ShardId,
+    pub to: ShardId,
+    pub message: StreamMessage,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum StreamMessage {
     /// A batch that is logged and not yet proven.

@@ -29,8 +29,9 @@ use twinrun_shard::{AnyStatement, Applied, Tables};
 pub use self::guesses::Guesser;
 pub use self::inbox::Inbox;
 use self::inquiries::Inquiries;
+pub use self::messages::Envelope;
 use self::messages::Outgoing;
-pub use self::messages::StreamMessage;
+use self::messages::StreamMessage;
 pub use self::outbox::Outbox;
 pub use self::replies::Owed;
 use self::replies::{Known, Replies};
@@ -40,7 +41,6 @@ use super::queues::Queues;
 use crate::Map;
 use crate::env::Env;
 use crate::out::Out;
-use crate::peer::Peer;
 
 pub struct Sends {
     shard: ShardId,
@@ -78,7 +78,7 @@ impl Sends {
     pub fn handle(
         &mut self,
         env: &Env,
-        (from, keeper, message): (ShardId, NodeId, StreamMessage),
+        (keeper, Envelope { from, message, .. }): (NodeId, Envelope),
         tables: &mut Tables,
         (queues, load, proposal): (&mut Queues, &mut Load, &mut Proposal),
         out: &mut Out,
@@ -210,11 +210,7 @@ impl Sends {
                 Outgoing::Ask { to, silences, message } => (to, None, silences, message),
                 Outgoing::Answer { to, message } => (to, self.speakers.get(&to), 0, message),
             };
-            let message = Peer::Stream { from: self.shard, to, message };
-            match keeper {
-                Some(keeper) => out.send(*keeper, message),
-                None => out.send_to_leader(to, silences, message),
-            }
+            out.send_stream(keeper.copied(), silences, Envelope { from: self.shard, to, message });
         }
     }
 }

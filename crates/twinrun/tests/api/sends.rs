@@ -1,0 +1,70 @@
+//! An operator holds back sends, and decides what becomes of each.
+
+use serde_json::json;
+
+use crate::cli::{json, run};
+use crate::rig::{Rig, eventually};
+
+#[test]
+fn a_paused_handlers_sends_are_bounced_discarded_or_let_go() {
+    let rig = Rig::start(|_| {});
+    rig.fund("alice", 1000);
+    rig.post("/v1/handlers/account/deposit/pause", json!({})).ok();
+    assert_eq!(
+        json(&rig, 0, "handler pause account/credit")["paused"],
+        json!(["account/credit", "account/deposit"])
+    );
+    eventually("every keeper knows", || {
+        let key = rand::random::<u64>().to_string();
+        let deposit = rig.invocation("account/bob/deposit", &key).header("prefer", "wait=0");
+        (deposit.send(r#"{"amount":1}"#).status == 503).then_some(())
+    });
+    let bob = rig.balance_or_zero("bob");
+
+    let transfer = |amount: u64| {
+        let call = rig.invocation("account/alice/transfer", &amount.to_string());
+        call.header("prefer", "wait=1").send(json!({"to": "bob", "amount": amount}).to_string())
+    };
+    for amount in [1, 10, 100] {
+        assert_eq!(transfer(amount).body["sends"], "pending");
+    }
+    let listed = rig.await_list("/v1/sends", "sends", 3);
+    assert!(listed.iter().all(|send| send["reason"] == "its handler is paused"), "{listed:?}");
+    let [one, ten, hundred] = [0, 1, 2].map(|nth| listed[nth]["id"].as_str().unwrap());
+
+    for _repeat in 0..2 {
+        run(&rig, 0, &format!("sends bounce {one} --note closed"));
+        rig.post(&format!("/v1/sends/{ten}/discard"), json!({"by": "eve"})).ok();
+    }
+    rig.post(&format!("/v1/sends/{ten}/bounce"), json!({})).problem(404, "not_found", ten);
+    run(&rig, 0, &format!("sends retry {hundred}"));
+    rig.await_balance("alice", 890);
+    assert_eq!(transfer(1).body["bounced"][0]["reason"], "an operator bounced it");
+    assert_eq!(transfer(10).body["bounced"][0]["reason"], "an operator discarded it");
+    assert_eq!(rig.balance_or_zero("bob"), bob);
+
+    run(&rig, 0, "handler resume account/credit");
+    rig.await_balance("bob", bob + 100);
+    transfer(100).ok();
+    assert_eq!(rig.get("/v1/handlers").ok()["paused"], json!(["account/deposit"]));
+    let handled = rig.await_list("/v1/sends?state=handled", "sends", 3);
+    let record =
+        |nth: usize| ["state", "by", "note"].map(|field| handled[nth][field].as_str().unwrap());
+    assert_eq!(
+        [0, 1, 2].map(record),
+        [["bounced", "ops", "closed"], ["discarded", "eve", ""], ["retried", "ops", ""]]
+    );
+    assert_eq!(handled[1]["input"], json!({"amount": 10}));
+    assert_eq!(rig.get("/v1/timers").ok(), json(&rig, 0, "timers"));
+
+    assert!(run(&rig, 2, "handler pause credit").contains("TYPE/HANDLER"));
+    rig.post("/v1/sends/7/retry", json!({})).problem(404, "not_found", "ID");
+}
+
+impl Rig {
+    fn balance_or_zero(&self, account: &str) -> u64 {
+        self.get(&format!("/v1/entities/account/{account}")).body["state"]["balance"]
+            .as_u64()
+            .unwrap_or(0)
+    }
+}

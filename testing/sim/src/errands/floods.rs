@@ -1,0 +1,118 @@
+//! Work that would crowd out all other work if nothing limited it, and what an operator does about it.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use twinrun_client::calls::Patience;
+use twinrun_client::{Error, Invocation, Question};
+use twinrun_handler::{App, Context, Result, State};
+use twinrun_proto::admin::{AdminAsk, Intervention, SendAction, ShardAsk};
+use twinrun_proto::view::Change;
+use twinrun_proto::{Entity, Sealed};
+
+use crate::Cluster;
+use crate::hosts::{Job, Purpose};
+use crate::plan::pick;
+use crate::workload::PATIENT;
+
+#[derive(Default, Serialize, Deserialize)]
+struct Sack {
+    sand: String,
+}
+
+impl State for Sack {
+    const TYPE: &'static str = "sack";
+}
+
+pub(super) fn register(app: App) -> App {
+    app.public("spark", spark).internal("double", double).public("fill", fill).public("pour", pour)
+}
+
+async fn spark(cx: Context<Sack>, (): ()) -> Result<()> {
+    cx.send("1", double, 1);
+    Ok(())
+}
+
+/// It never ends.
+async fn double(cx: Context<Sack>, number: u32) -> Result<()> {
+    for next in [2 * number % 1009, (2 * number + 1) % 1009] {
+        cx.send(&next.to_string(), double, next);
+    }
+    Ok(())
+}
+
+async fn fill(cx: Context<Sack>, bytes: usize) -> Result<()> {
+    cx.state().await.sand = ".".repeat(bytes);
+    Ok(())
+}
+
+async fn pour(_: Context<Sack>, _sand: String) -> Result<()> {
+    Ok(())
+}
+
+impl Cluster {
+    /// Starts a handler whose sends double at each hop. Pausing `sack/double` stops it.
+    pub fn spark(&mut self) {
+        self.ask_unheeded(on_sack(0, "spark", 0, &()));
+    }
+
+    /// Starts so many calls, each of which writes a state of this size to one of so many entities.
+    pub fn fill_sacks(&mut self, calls: usize, entities: usize, bytes: usize) {
+        let round = self.world.now.0 as usize;
+        (0..calls).for_each(|nth| {
+            self.ask_unheeded(on_sack(nth % entities, "fill", round + nth, &bytes))
+        });
+    }
+
+    /// Makes so many calls at once with bodies of this size, and counts those refused as overloaded.
+    pub fn pour_into_sacks(&mut self, calls: usize, bytes: usize) -> usize {
+        let (sand, round) = (".".repeat(bytes), self.world.now.0 as usize);
+        let calls = (0..calls).map(|nth| on_sack(nth, "pour", round + nth, &sand));
+        let answers = self.ask(Patience::yielding(PATIENT.wait), calls);
+        answers.iter().filter(|answer| matches!(answer, Err(Error::Overloaded))).count()
+    }
+
+    pub fn set_handler_paused(&mut self, name: &str, is_paused: bool) {
+        self.change(Change::PauseHandler { name: name.into(), is_paused });
+    }
+
+    /// Pauses a handler that sends or clients invoke, and returns its name.
+    pub(crate) fn pause_some_handler(&mut self) -> &'static str {
+        let names =
+            ["account/credit", "account/transfer", "pile/place", "pile/examine", "desk/told"];
+        let name = pick(&mut self.world.dice, &names);
+        self.set_handler_paused(name, true);
+        name
+    }
+
+    /// A pause that was held up may come after its resumption.
+    pub(crate) fn resume_handlers(&mut self) {
+        let paused = self.views().flat_map(|view| view.paused_handlers.clone());
+        for name in paused.filter(|name| name != "sack/double").collect::<Vec<_>>() {
+            self.set_handler_paused(&name, false);
+        }
+    }
+
+    /// Has every listed send tried again at once, whatever it is doing.
+    pub(crate) fn retry_parked_sends(&mut self) {
+        for send in self.parked_sends().unwrap_or_default() {
+            let (id, (by, note)) = (send.id, Default::default());
+            let order = Sealed::new(Intervention { id, action: SendAction::Retry, by, note });
+            let ask = AdminAsk::Shard(id.stream.to, ShardAsk::Intervene(order));
+            self.ask_unheeded(Question::Admin(
+                twinrun_client::calls::Destination::Leader(id.stream.to),
+                Box::new(ask),
+            ));
+        }
+    }
+
+    fn ask_unheeded(&mut self, question: Question) {
+        let patience = Patience::yielding(Duration::from_secs(10));
+        self.submit(Duration::ZERO, Job { question, patience, purpose: Purpose::Unheeded });
+    }
+}
+
+fn on_sack(sack: usize, handler: &str, key: usize, input: &impl Serialize) -> Question {
+    let sack = Entity::new(Sack::TYPE, &format!("s{sack}")).expect("its names are valid");
+    Invocation::new(sack, handler, &key.to_string(), input).expect("its requests are valid").into()
+}
