@@ -214,3 +214,98 @@ impl Steps {
         true
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use twinrun_proto::Moment;
+    use twinrun_proto::request::{Origin, Request};
+
+    use super::*;
+
+    /// A step is named by its sender and its number, such as `a1`, and `c` is a client. A final `?`
+    /// makes it wait for a prelude, and `!` is for a paused handler.
+    #[derive(Default)]
+    struct Script {
+        open: BTreeMap<InvocationId, Invocation>,
+        is_resumed: bool,
+        room: usize,
+    }
+
+    impl Opener for Script {
+        fn get(&self, id: InvocationId) -> &Invocation {
+            &self.open[&id]
+        }
+
+        fn open(&mut self, _: Sender, send: WaitingSend) -> Result<Option<InvocationId>, Damaged> {
+            Ok(match send {
+                WaitingSend::Fresh(step) => {
+                    let id = step.request.subject.id();
+                    self.open.insert(
+                        id,
+                        Invocation { is_away: step.request.handler.ends_with('?'), ..*step },
+                    );
+                    Some(id)
+                }
+                WaitingSend::Open(id) => Some(id),
+                WaitingSend::Stored(_) => None,
+            })
+        }
+
+        fn is_paused(&mut self, send: &WaitingSend) -> Result<bool, Damaged> {
+            Ok(!self.is_resumed
+                && matches!(send, WaitingSend::Fresh(it) if it.request.handler.ends_with('!')))
+        }
+
+        fn room(&self, _: Class) -> usize {
+            self.room
+        }
+    }
+
+    #[test]
+    fn a_run_keeps_each_senders_order_and_shares_itself_between_calls_and_sends() {
+        // The second run is taken once every prelude is over and every handler is resumed.
+        for (waiting, stride, room, runs) in [
+            ("a1 b1 a2", 8, 8, ["a1 b1 a2", ""]),
+            ("a1? a2 b1", 8, 8, ["b1", "a1? a2"]),
+            ("a1 a2! b1 a3", 8, 8, ["a1 b1", "a2! a3"]),
+            ("a1? a2! a3", 8, 8, ["", "a1? a2! a3"]),
+            ("a1 a2 a3 a4 c1 c2 c3", 4, 8, ["a1 a2 c1 c2", "c3 a3 a4"]),
+            ("a1 a2 a3", 8, 4, ["a1 a2", "a3"]),
+            ("a1 c1", 8, 0, ["c1", ""]),
+        ] {
+            let (mut queue, mut script) =
+                (Queue { stride, ..Queue::default() }, Script { room, ..Script::default() });
+            for name in waiting.split(' ') {
+                let (entity, origin) =
+                    ("account/ann".parse().unwrap(), Origin::Client { key: name.into() });
+                let step = Invocation::new(
+                    Request::new(entity, origin, name.into(), "".into()),
+                    None,
+                    Moment(0),
+                );
+                if name.starts_with('c') {
+                    queue.calls.push_back(step.request.subject.id());
+                    script.open.insert(step.request.subject.id(), step);
+                } else {
+                    let sender = Sender {
+                        entity: name.as_bytes()[0].into(),
+                        class: Class::Direct,
+                        is_repair: false,
+                    };
+                    queue.sends.push_back((sender, WaitingSend::Fresh(Box::new(step))));
+                }
+            }
+            for expected in runs {
+                let ids = queue.take_run(&mut script).unwrap().ids;
+                let names: Vec<_> =
+                    ids.iter().map(|id| &*script.open[id].request.handler).collect();
+                assert_eq!(names.join(" "), expected, "{waiting}");
+                script.open.values_mut().for_each(|step| step.is_away = false);
+                script.is_resumed = true;
+                queue.resume();
+            }
+        }
+    }
+}

@@ -1,16 +1,17 @@
 //! A send from one entity to another of the same shard, which plays both sides.
 
 use twinrun_proto::NodeId;
+use twinrun_proto::client::Sends;
 use twinrun_proto::outcome::{Commit, Ending, Outgoing};
 use twinrun_proto::proof::{Place, Proof, Proven, Statement};
 use twinrun_proto::request::Subject;
-use twinrun_proto::stream::Batch;
+use twinrun_proto::stream::{Batch, Content, Epoch, Predecessor, StreamId};
 
-use crate::AnyStatement;
 use crate::entry::Item;
 use crate::rig::{Rig, SHARD, account, request};
-use crate::rows::BatchKey;
+use crate::rows::{BatchKey, LossesKey, OutstandingKey, Side};
 use crate::sends::{Receiving, Sending};
+use crate::{Answer, AnyStatement};
 
 fn prove<S: Statement>(statement: S) -> Proven<S> {
     let place = Place { shard: SHARD, term: 1, index: 1 };
@@ -92,4 +93,72 @@ fn a_declined_send_bounces_with_the_key_that_led_to_it() {
     let (_, bounce) = back.sends().next().unwrap().unwrap();
     assert_eq!((bounce.to, &*bounce.handler), (account("ann"), "refund"));
     assert_eq!((bounce.cause.as_deref(), rig.record(&account("bob"))), (Some("one"), None));
+}
+
+/// A batch of one probe. `after` is the epoch of the position before it.
+fn probe(epoch: u64, after: Option<u64>, first: u64, floor: u64) -> Item {
+    let stream = StreamId { from: SHARD, to: SHARD, epoch: Epoch(epoch) };
+    let predecessor = match after {
+        None => Predecessor::None,
+        Some(after) if after == epoch => Predecessor::SameEpoch,
+        Some(after) => Predecessor::Epoch(Epoch(after)),
+    };
+    accept(prove(Batch { stream, predecessor, first, length: 1, floor, content: Content::Probe }))
+}
+
+#[test]
+fn a_shard_that_has_lost_commits_neither_reuses_nor_skips_a_position_unlisted() {
+    use Side::{Receiver, Sender};
+
+    // The receiver has taken positions 0 to 2 of epoch 1.
+    for (what, batch, is_taken, loss) in [
+        ("the next batch", probe(1, Some(1), 3, 0), true, None),
+        ("a new leader's first", probe(2, Some(1), 3, 0), true, None),
+        ("a duplicate", probe(1, Some(1), 2, 0), false, None),
+        ("one that overtook another", probe(1, Some(1), 5, 3), false, None),
+        ("a new leader's, before the last one's are in", probe(2, Some(1), 5, 3), false, None),
+        ("the receiver has lost two", probe(1, Some(1), 5, 5), true, Some((Receiver, 3..5))),
+        ("it has lost a whole epoch", probe(3, Some(2), 9, 9), true, Some((Receiver, 3..9))),
+        ("the sender has lost two", probe(2, Some(1), 1, 0), true, Some((Sender, 1..3))),
+        ("it has lost them all", probe(2, None, 0, 0), true, Some((Sender, 0..3))),
+    ] {
+        let mut rig = Rig::new();
+        rig.apply(vec![probe(1, None, 0, 0), probe(1, Some(1), 1, 0), probe(1, Some(1), 2, 0)]);
+        assert_eq!(rig.apply(vec![batch]).voided == 0, is_taken, "{what}");
+        let losses = rig.state.tables.all::<LossesKey>().unwrap().flat_map(|losses| losses.0);
+        assert_eq!(losses.map(|it| (it.side, it.positions)).next(), loss, "{what}");
+    }
+}
+
+#[test]
+fn a_repeat_calls_a_send_committed_only_once_the_log_has_proof_of_that() {
+    let mut rig = Rig::new();
+    let recall = |rig: &mut Rig| {
+        let (entity, nonce) = (account("ann"), Default::default());
+        let id = request(&entity, "one").subject.id();
+        match rig.apply(vec![Item::Recall { entity, id, nonce }]).statements.pop() {
+            Some(AnyStatement::Answer(Answer::Concluded(_, concluded))) => concluded.sends,
+            other => panic!("{other:?}"),
+        }
+    };
+    let (batch, subject) = pay(&mut rig, "one");
+    assert_eq!(recall(&mut rig), Sends::Pending);
+
+    let Some(AnyStatement::Receipt(taken)) = rig.apply(vec![accept(prove(batch))]).statements.pop()
+    else {
+        panic!()
+    };
+    rig.apply(vec![Item::Sending(Sending::Acknowledge { receipt: prove(taken), through: 1 })]);
+    let send = rig.state.tables.all::<OutstandingKey>().unwrap().next().unwrap().send;
+    let inquire = || vec![Item::Receiving(Receiving::Report(Box::new(send.clone())))];
+    assert!(rig.apply(inquire()).statements.is_empty(), "it is only queued");
+    assert_eq!(recall(&mut rig), Sends::Pending);
+
+    let turn = credit(&mut rig, &subject);
+    rig.apply(vec![turn]);
+    let Some(AnyStatement::Report(report)) = rig.apply(inquire()).statements.pop() else {
+        panic!()
+    };
+    rig.apply(vec![Item::Sending(Sending::Settle(Box::new(prove(*report))))]);
+    assert_eq!(recall(&mut rig), Sends::Committed);
 }

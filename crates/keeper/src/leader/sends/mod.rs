@@ -15,6 +15,8 @@ mod inquiries;
 mod messages;
 mod outbox;
 mod replies;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 

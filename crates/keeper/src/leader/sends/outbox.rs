@@ -54,6 +54,10 @@ struct Stream {
 }
 
 impl Outbox {
+    pub fn new(epoch: Epoch) -> Self {
+        Self { epoch, streams: BTreeMap::new(), due: Moment::NEVER }
+    }
+
     /// Begins a new epoch. It must be the first thing that a leader logs.
     pub fn load(
         epoch: Epoch,
@@ -61,15 +65,15 @@ impl Outbox {
         proposal: &mut Proposal,
     ) -> Result<Self, Damaged> {
         proposal.push_first(Item::Sending(Sending::Epoch(epoch)), 0);
-        let mut streams = BTreeMap::new();
+        let mut outbox = Self::new(epoch);
         for (key, row) in tables.list::<OutboundKey>(&[], usize::MAX)? {
             let to = codec::decode(&key[1..]).map_err(|error| Damaged(error.to_string()))?;
             let mut stream = Stream { next: row.next, ..Stream::new(to, row.acknowledged) };
             stream.refill(proposal);
             proposal.push(Item::Sending(Sending::Probe(to)));
-            streams.insert(to, stream);
+            outbox.streams.insert(to, stream);
         }
-        Ok(Self { epoch, streams, due: Moment::NEVER })
+        Ok(outbox)
     }
 
     /// Takes a batch that the log has proven, for the first time or again.
