@@ -350,6 +350,12 @@ impl View {
         self.splitting.clone()?.open()
     }
 
+    /// Whether a join by the worker's previous process has been logged after its own.
+    pub fn has_earlier_build_of(&self, worker: &Node) -> bool {
+        let known = self.nodes.get(&worker.id());
+        known.is_some_and(|known| known.address == worker.address && known.build != worker.build)
+    }
+
     pub fn shard_of(&self, entity: &Entity) -> ShardId {
         self.slots.shard_of(entity)
     }

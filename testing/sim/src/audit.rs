@@ -75,6 +75,7 @@ impl Cluster {
         loop {
             self.unpause_bank();
             self.resume_handlers();
+            self.correct_builds();
             let result = step(self);
             self.record.failure.clone().map_or(Ok(()), Err)?;
             if result.is_ok() || self.world.now > deadline {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use rand::Rng;
 use tracing::info;
 use twinrun_backup::{Cut, Survey};
-use twinrun_check::{History, Operation};
+use twinrun_check::History;
 use twinrun_client::calls::{Destination, Patience};
 use twinrun_client::{Answer, Question};
 use twinrun_keeper::image::{Head, restored_log};
@@ -98,11 +98,13 @@ impl Cluster {
         // For the sends that were on their way.
         self.run_for(5 * SECOND);
         let accounts: Vec<_> = (0..self.plan.accounts).map(|nth| format!("a{nth}")).collect();
-        accounts.iter().for_each(|it| _ = self.invoke(it, Operation::Deposit { amount: 1 }));
-        self.await_calls();
         self.record.history.reads.clear();
-        accounts.iter().for_each(|account| self.read(account));
-        self.await_calls();
+        // One at a time, as a leader may put off several.
+        for account in &accounts {
+            self.read(account);
+            self.await_calls();
+        }
+        assert_eq!(self.record.history.reads.len(), accounts.len(), "an opening read failed");
         let History { copies, machines, reads, .. } = std::mem::take(&mut self.record.history);
         let opening = reads.into_iter().map(|read| (read.account, read.state)).collect();
         self.record.history = History { copies, machines, opening, ..History::default() };

@@ -320,6 +320,14 @@ impl Cluster {
         }
     }
 
+    /// What a real worker does every 30 seconds.
+    pub(crate) fn correct_builds(&mut self) {
+        let view = self.newest_view();
+        let nodes = self.workers.iter().map(|worker| worker.node.clone());
+        let overtaken: Vec<_> = nodes.filter(|node| view.has_earlier_build_of(node)).collect();
+        overtaken.into_iter().for_each(|node| self.change(Change::Join(node)));
+    }
+
     fn start_worker(&mut self, host: Host) {
         let worker = &mut self.workers[host.index() - self.plan.keepers];
         worker.start(&mut self.world, errands::app(host));

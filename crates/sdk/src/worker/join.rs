@@ -34,7 +34,9 @@ pub async fn join(node: Node, description: view::Node) {
 
 /// Returns once this worker's history has no keeper that serves, and another has. That happens when
 /// a cluster is founded again with the same credentials, or when the worker met a stray keeper first.
-pub async fn await_another_history(node: Node) {
+///
+/// Meanwhile it joins again whenever the directory has the wrong build for this worker.
+pub async fn await_another_history(node: Node, description: view::Node) {
     let ours = node.await_history().await;
     loop {
         let _ = tokio::time::timeout(SURVEY_AT_LEAST_EVERY, node.await_stranger()).await;
@@ -46,6 +48,10 @@ pub async fn await_another_history(node: Node) {
             Survey::take(&dialer, &contacts, SURVEY_PAUSE, |it| serves(it, Some(ours))).await;
         if serves(&survey, None) && !serves(&survey, Some(ours)) {
             return;
+        }
+        if survey.best(Some(ours)).is_some_and(|(view, _)| view.has_earlier_build_of(&description))
+        {
+            let _ = announce(&node, description.clone()).await;
         }
         tokio::time::sleep(SURVEY_PAUSE).await;
     }

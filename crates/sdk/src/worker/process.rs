@@ -81,7 +81,7 @@ pub fn run(app: App, services: Services, args: WorkerArgs) -> anyhow::Result<()>
         let start_joining = || tokio::spawn(join(node.clone(), description.clone()));
         let alarm = tokio::select! {
             () = &mut stop => None,
-            () = await_another_history(node.clone()) => Some(Alarm::AnotherHistory),
+            () = await_another_history(node.clone(), description.clone()) => Some(Alarm::AnotherHistory),
             alarm = process.serve(start_joining) => Some(alarm),
         };
         match process.drain(alarm).await? {
