@@ -15,6 +15,17 @@ pub struct CommitsAsk {
     pub limit: u32,
 }
 
+impl CommitsAsk {
+    /// A question goes into the log, so one that no client would make must not.
+    pub fn is_bounded(&self) -> bool {
+        let is_named = match &self.of {
+            Scope::Entity { entity, .. } => entity.check().is_ok(),
+            Scope::Shard => true,
+        };
+        is_named && self.from.len() <= 32
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Scope {
     /// Newest first. `before` counts only if there is no `from`.

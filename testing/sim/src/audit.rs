@@ -64,6 +64,7 @@ impl Cluster {
         }
         self.run_for(AFTERGLOW);
         self.persist(deadline, Self::close_books)?;
+        self.persist(deadline, Self::check_past_commits)?;
         self.persist(deadline, Self::recover)?;
         self.check_effects()?;
         self.check_blame()

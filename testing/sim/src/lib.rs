@@ -28,6 +28,7 @@ mod nemesis;
 mod network;
 mod operator;
 mod outside;
+mod past_commits;
 mod plan;
 mod record;
 mod restores;

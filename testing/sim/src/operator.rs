@@ -109,7 +109,7 @@ impl Cluster {
         }
     }
 
-    fn ask_shard(
+    pub(crate) fn ask_shard(
         &mut self,
         patience: Patience,
         shard: ShardId,

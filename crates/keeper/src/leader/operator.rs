@@ -73,6 +73,9 @@ pub fn handle(
             proposal.ask(env, (asker, 0), Item::Withhold(key), out);
             return Ok(());
         }
+        ShardAsk::Commits(ask) if !ask.is_bounded() => {
+            AdminAnswer::NotFound("this names no entity, or no place in its history".into())
+        }
         ShardAsk::Commits(ask) => {
             let bytes = (128 * ask.limit as usize).min(twinrun_shard::history::ANSWER_BYTES);
             proposal.ask(env, (asker, bytes), Item::Commits(ask), out);

@@ -5,6 +5,7 @@ use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use serde_json::{Value, json};
+use twinrun_local::Signal;
 
 use crate::rig::{Rig, eventually};
 
@@ -91,9 +92,11 @@ fn a_history_names_each_commit_with_its_cause_and_its_events() {
 }
 
 #[test]
-fn the_feed_has_every_commit_once_and_in_order_across_splits() {
+fn the_feed_has_every_commit_once_and_in_order_across_splits_and_a_failover() {
     const ACCOUNTS: u64 = 24;
-    let rig = Rig::start(|options| options.shards = Some(1));
+    let mut rig = Rig::start(|options| options.shards = Some(1));
+    let leader = rig.get("/v1/placement/account/a0").ok()["leader"].as_str().unwrap().to_owned();
+    rig.keepers.retain(|keeper| *keeper != leader);
     let name = |n: u64| format!("a{}", n % ACCOUNTS);
     (0..ACCOUNTS).for_each(|n| rig.fund(&name(n), 1_000_000));
     let (is_done, mut live, mut cursor) = (AtomicBool::new(false), Vec::new(), String::new());
@@ -108,8 +111,11 @@ fn the_feed_has_every_commit_once_and_in_order_across_splits() {
             }
         });
         let _stop = Stop(&is_done);
-        for parent in ["0", "1", "0"] {
-            twinrun(&rig, &["shard", "split", parent]);
+        for parent in [Some("0"), Some("1"), Some("0"), None] {
+            match parent {
+                Some(parent) => drop(twinrun(&rig, &["shard", "split", parent])),
+                None => rig.cluster.signal(&leader, Signal::KILL).unwrap(),
+            }
             let goal = live.len() + 100;
             eventually("the payer goes on", || {
                 let page = rig.get(&format!("/v1/changes?limit=37&cursor={cursor}")).ok();
