@@ -290,6 +290,10 @@ pub struct Counters {
     /// Invocations with an unknown handler, or with input that the handler does not accept.
     pub refused: u64,
     pub reads: u64,
+    /// Sends that were started before their proof had come, and then got it.
+    pub early_sends: u64,
+    /// Times that a proof was too late for the sends that had been started on it, which ran again.
+    pub late_proofs: u64,
     /// Log items that failed the replicas' checks.
     pub voided: u64,
     /// Times that this keeper found one of its own replicas wrong, and rebuilt it.

@@ -1,6 +1,6 @@
 //! What a leader does when a run or a prelude comes back from the scheduler.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use twinrun_proto::client::Reply;
 use twinrun_proto::disk::Damaged;
@@ -8,8 +8,9 @@ use twinrun_proto::evidence::Disagreement;
 use twinrun_proto::fault::FaultKind;
 use twinrun_proto::incident::Incident;
 use twinrun_proto::outcome::Ending;
+use twinrun_proto::stream::SendId;
 use twinrun_proto::time::WitnessedTime;
-use twinrun_proto::{Entity, InvocationId, Moment, limits};
+use twinrun_proto::{Entity, InvocationId, Moment, ShardId, limits};
 use twinrun_scheduler::{
     Agreed, Crew, Ended, PreludeEnd, Retry, RunEnded, Scheduler, Stop, Ticket,
 };
@@ -22,7 +23,8 @@ use super::queue::Ids;
 use super::queues::Queues;
 use super::runs::Running;
 use super::sends::Inbox;
-use super::timing::{AWAIT_PROOF_FOR, RESUME_AFTER};
+use super::timing::RESUME_AFTER;
+use crate::Map;
 use crate::env::Env;
 use crate::out::Out;
 
@@ -33,14 +35,23 @@ const CANNOT_RESUME: &str = "this build cannot resume the invocation";
 pub struct Waits {
     /// Entities whose suspended invocation is to be tried again.
     resumptions: VecDeque<(Moment, Entity)>,
-    /// Runs that wait for the proofs of their guesses, or for earlier runs.
-    held_runs: Vec<(Moment, RunEnded)>,
+    /// By sender: runs that wait for the proof of a guess, by that send's position.
+    for_proofs: BTreeMap<ShardId, BTreeMap<(u64, u64), Held>>,
+    /// By ticket: runs that wait for an earlier run of their entity.
+    behind: Map<u64, RunEnded>,
+}
+
+struct Held {
+    guess: SendId,
+    deadline: Moment,
+    run: Box<RunEnded>,
 }
 
 impl Waits {
     pub fn next_wake(&self) -> Moment {
         let resumption = self.resumptions.front().map_or(Moment::NEVER, |(at, _)| *at);
-        self.held_runs.iter().fold(resumption, |wake, (deadline, _)| wake.min(*deadline))
+        let first_held = self.for_proofs.values().filter_map(|held| held.values().next());
+        first_held.fold(resumption, |wake, held| wake.min(held.deadline))
     }
 }
 
@@ -58,7 +69,7 @@ impl Endings<'_> {
     pub fn handle(&mut self, ended: Ended) -> Result<(), Damaged> {
         match ended {
             _ if ended.ticket().term != self.proposal.term => {}
-            Ended::Run(run) => self.run_returned(run, self.env.now.moment + AWAIT_PROOF_FOR)?,
+            Ended::Run(run) => self.run_returned(run)?,
             Ended::Prelude(ticket, end) => {
                 if let Some(id) = self.queues.open.take_prelude(ticket) {
                     self.prelude_ended(id, end);
@@ -74,8 +85,17 @@ impl Endings<'_> {
         while let Some((_, entity)) = self.waits.resumptions.pop_front_if(|(at, _)| *at <= now) {
             self.queues.wake(entity);
         }
-        let held = std::mem::take(&mut self.waits.held_runs);
-        held.into_iter().try_for_each(|(deadline, run)| self.run_returned(run, deadline))
+        // A sender's proofs come in order, so only its first runs can have stopped waiting.
+        let mut due = Vec::new();
+        for held in self.waits.for_proofs.values_mut() {
+            while let Some(first) = held.first_entry()
+                && (first.get().deadline <= now
+                    || self.inbox.deadline_of_guess(first.get().guess).is_none())
+            {
+                due.push(first.remove().run);
+            }
+        }
+        due.into_iter().try_for_each(|run| self.run_returned(*run))
     }
 
     fn requeue(&mut self, Retry { id, arrived, .. }: Retry) {
@@ -98,40 +118,65 @@ impl Endings<'_> {
         }
     }
 
-    /// Ends a run or, while one of its steps is still a guess, logs the commits before that step and
-    /// holds the rest until the deadline.
-    fn run_returned(&mut self, mut run: RunEnded, deadline: Moment) -> Result<(), Damaged> {
-        loop {
-            let is_next = self.queues.is_next(run.ticket);
-            let Some(running) = self.queues.run(run.ticket) else { return Ok(()) };
-            if !is_next {
-                self.queues.note_back(&run);
-                self.waits.held_runs.push((self.env.now.moment + AWAIT_PROOF_FOR, run));
-                return Ok(());
+    /// Ends a run once it is its entity's first and none of its steps is a guess, and then any that
+    /// waited behind it.
+    fn run_returned(&mut self, run: RunEnded) -> Result<(), Damaged> {
+        let Some(mut chain) = self.queues.chain_of(run.ticket) else { return Ok(()) };
+        if chain.first() != Some(&run.ticket.number) {
+            self.queues.note_back(&run);
+            self.waits.behind.insert(run.ticket.number, run);
+            return Ok(());
+        }
+        let mut next = Some(run);
+        while let Some(run) = next.take() {
+            let Some(run) = self.await_proofs(run)? else { return Ok(()) };
+            self.run_ended(run)?;
+            chain.remove(0);
+            next = chain.first().and_then(|number| self.waits.behind.remove(number));
+            if chain.first().is_some_and(|number| !self.queues.has_run(*number)) {
+                chain.iter().for_each(|void| _ = self.waits.behind.remove(void));
+                break;
             }
-            let Some((guess, send)) = running.first_guess(|send| self.inbox.is_proven(send)) else {
-                return self.run_ended(run);
-            };
-            if self.env.now.moment >= deadline {
-                self.inbox.withdraw_guesses(self.env.now.moment, send.stream.from, self.queues);
+        }
+        Ok(())
+    }
+
+    /// While one of a run's steps is a guess, logs the commits before that step and holds the rest.
+    fn await_proofs(&mut self, mut run: RunEnded) -> Result<Option<RunEnded>, Damaged> {
+        let (now, ticket) = (self.env.now.moment, run.ticket);
+        while let Some((step, guess, deadline)) = self
+            .queues
+            .run(ticket)
+            .and_then(|it| it.first_guess(|send| self.inbox.deadline_of_guess(send)))
+        {
+            if now >= deadline {
+                self.out.counters.late_proofs += 1;
+                self.inbox.withdraw_guesses(now, guess.stream.from, self.queues);
                 continue;
             }
             self.queues.note_back(&run);
-            let Some(running) = self.queues.run(run.ticket) else { return Ok(()) };
-            let steps = running.ids[running.logged..guess].iter().zip(&run.agreed);
+            let Some(running) = self.queues.run(ticket) else { break };
+            let steps = running.ids[running.logged..step].iter().zip(&run.agreed);
             let ids: Ids = steps
                 .take_while(|(_, step)| step.uncommitted.is_none())
                 .map(|(id, _)| *id)
                 .collect();
             running.logged += ids.len();
-            let witnesses =
-                Witnesses { attempt: run.attempt, build: run.build, crew: run.crew.clone() };
-            for (agreed, id) in run.agreed.drain(..ids.len()).zip(ids) {
-                self.step_agreed(id, &witnesses, agreed)?;
+            if !ids.is_empty() {
+                let witnesses =
+                    Witnesses { attempt: run.attempt, build: run.build, crew: run.crew.clone() };
+                for (agreed, id) in run.agreed.drain(..ids.len()).zip(ids) {
+                    self.step_agreed(id, &witnesses, agreed)?;
+                }
             }
-            self.waits.held_runs.push((deadline, run));
-            return Ok(());
+            let held = self.waits.for_proofs.entry(guess.stream.from).or_default();
+            held.insert(
+                (guess.position, ticket.number),
+                Held { guess, deadline, run: Box::new(run) },
+            );
+            return Ok(None);
         }
+        Ok(Some(run))
     }
 
     fn run_ended(&mut self, run: RunEnded) -> Result<(), Damaged> {
@@ -209,6 +254,7 @@ impl Endings<'_> {
     ) -> Result<(), Damaged> {
         let invocation = self.queues.open.running(id);
         invocation.agreed = self.env.now.moment;
+        self.out.counters.early_sends += u64::from(invocation.is_guess);
         self.scheduler.note_agreed(&invocation.request);
         let mut request = None;
         match uncommitted.map(|ending| *ending) {

@@ -233,10 +233,13 @@ impl Queues {
         self.runs.get_mut(&ticket.number)
     }
 
-    /// Whether no earlier run of its entity is still open.
-    pub fn is_next(&self, ticket: Ticket) -> bool {
-        let queue = self.runs.get(&ticket.number).and_then(|run| self.queues.get(&run.entity));
-        queue.is_some_and(|queue| queue.running.first() == Some(&ticket.number))
+    pub fn has_run(&self, number: u64) -> bool {
+        self.runs.contains_key(&number)
+    }
+
+    /// The numbers of all the runs of this run's entity, in order. `None` if this one is void.
+    pub fn chain_of(&self, ticket: Ticket) -> Option<SmallVec<[u64; 2]>> {
+        Some(self.queues.get(&self.runs.get(&ticket.number)?.entity)?.running.clone())
     }
 
     /// A run is back and must wait, but the entity's next one can start from it.

@@ -6,10 +6,10 @@
 //! line with no retry used.
 
 use smallvec::SmallVec;
-use twinrun_proto::Entity;
 use twinrun_proto::request::Record;
 use twinrun_proto::stream::SendId;
 use twinrun_proto::worker::Predecessor;
+use twinrun_proto::{Entity, Moment};
 use twinrun_scheduler::{RunEnded, Scheduler, Stop, Ticket};
 
 use super::queue::{Ids, LONGEST_RUN, Queue};
@@ -97,8 +97,11 @@ impl Running {
         self.void_from.is_some() || matches!(self.output, Output::Uncertain)
     }
 
-    /// Its first step that is still a guess.
-    pub fn first_guess(&self, is_proven: impl Fn(SendId) -> bool) -> Option<(usize, SendId)> {
-        self.guesses.iter().copied().find(|(_, send)| !is_proven(*send))
+    /// Its first step that is still a guess, and that guess's deadline.
+    pub fn first_guess(
+        &self,
+        deadline: impl Fn(SendId) -> Option<Moment>,
+    ) -> Option<(usize, SendId, Moment)> {
+        self.guesses.iter().find_map(|&(step, send)| Some((step, send, deadline(send)?)))
     }
 }

@@ -27,9 +27,11 @@ pub const RESUME_AFTER: Duration = ms(250);
 /// A batch is logged along with its first turn, which costs no extra entry. If no turn comes in this
 /// time, as when its entities are busy, it is logged alone so that its sender may go on.
 pub const ACCEPT_WITHIN: Duration = ms(20);
-/// How long a run that is back from its crew waits for the proof of a guessed send. The proof is
-/// normally one sync behind. Running again without the guess costs a round trip.
-pub const AWAIT_PROOF_FOR: Duration = ms(4);
+/// A guess is withdrawn if its proof has not come in twice the time that its sender's proofs have
+/// lately taken, plus this. Running again without it costs a round trip, so slack is cheaper.
+pub const PROOF_SLACK: Duration = ms(4);
+/// However slow a sender is, no entity waits longer for it than this, from the announcement.
+pub const LONGEST_PROOF_WAIT: Duration = ms(60);
 /// How long a sender's announcements are ignored after too many of its proofs were late.
 pub const GUESSING_PAUSE: Duration = ms(500);
 /// Batches are offered again after this long with no sign that they were taken. It must be well over

@@ -75,9 +75,9 @@ impl Inbox {
         }
     }
 
-    /// Whether this send has come with a proof.
-    pub fn is_proven(&self, send: SendId) -> bool {
-        self.taken.get(&send.stream).is_some_and(|taken| send.position < *taken)
+    /// When the proof of this send will be late. `None` if it is not a guess.
+    pub fn deadline_of_guess(&self, send: SendId) -> Option<Moment> {
+        self.guesses.deadline(send)
     }
 
     pub fn withdraw_guesses(&mut self, now: Moment, from: ShardId, queues: &mut Queues) {
@@ -129,7 +129,7 @@ impl Inbox {
                     awaited.insert(batch.first.saturating_add(offset), (caller, now));
                 }
                 let mut needs_rows = matches!(batch.content, Content::Control(_));
-                if !self.guesses.confirm(batch, queues) {
+                if !self.guesses.confirm(now, batch, queues) {
                     for send in batch.sends() {
                         let (id, send) =
                             send.map_err(|it| Damaged(format!("a proven batch: {it}")))?;

@@ -166,8 +166,21 @@ fn guesses_are_queued_in_order_and_stand_only_if_the_same_batch_is_proven() {
             guesses.announce(now, batch(first, 1, handler), 0, &mut guessed);
         }
         let proven = batch(0, 1, handler);
-        assert_eq!(guesses.confirm(&proven, &mut guessed), is_confirmed, "{announced:?}");
+        assert_eq!(guesses.confirm(now, &proven, &mut guessed), is_confirmed, "{announced:?}");
         guesses.go_on_after(now, &proven, &mut guessed);
         assert_eq!(guessed.0, queued, "{announced:?}");
+    }
+}
+
+#[test]
+fn a_guess_is_given_twice_the_time_that_proofs_have_taken() {
+    for (took_ms, patience_ms) in [(1, 6), (20, 44), (500, 60)] {
+        let (mut guesses, mut guessed, start) = (Guesses::default(), Guessed::default(), Moment(1));
+        let now = start + Duration::from_millis(took_ms);
+        guesses.announce(start, batch(0, 1, "credit"), 0, &mut guessed);
+        guesses.confirm(now, &batch(0, 1, "credit"), &mut guessed);
+        guesses.announce(now, batch(1, 1, "credit"), 1, &mut guessed);
+        assert_eq!(guesses.deadline(STREAM.at(0)), None);
+        assert_eq!(guesses.deadline(STREAM.at(1)), Some(now + Duration::from_millis(patience_ms)));
     }
 }
