@@ -16,6 +16,7 @@ use twinrun_proto::{BuildId, Entity, InvocationId, Name, Seal, Timestamp, codec}
 
 use super::rows::TimerKey;
 use super::sends::{Receiving, Sending};
+use crate::packing;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Entry {
@@ -165,7 +166,8 @@ pub enum Decoded {
 impl Entry {
     /// The log adds the seal.
     pub fn encode_into(&self, data: &mut Vec<u8>) {
-        codec::encode_into(self, data);
+        codec::encode_into(&self.version, data);
+        codec::with_encoded(&(self.at, &self.items), |content| packing::pack(content, data));
     }
 
     /// Reads nothing else, so it works on an entry of a newer build too.
@@ -179,7 +181,12 @@ impl Entry {
             // The release began each term with an empty entry.
             [] => Ok(Decoded::Released(Default::default())),
             [twinrun_released::FORMAT, rest @ ..] => codec::decode(rest).map(Decoded::Released),
-            _ => codec::decode(content).map(Decoded::Current),
+            _ => {
+                let (version, packed) =
+                    postcard::take_from_bytes(content).map_err(|it| damaged(it.to_string()))?;
+                codec::decode(&packing::unpack(packed).map_err(damaged)?)
+                    .map(|(at, items)| Decoded::Current(Self { version, at, items }))
+            }
         };
         decoded.map_err(|error| damaged(error.to_string()))
     }

@@ -17,6 +17,7 @@ pub mod history;
 mod in_place;
 pub mod migration;
 mod overlay;
+mod packing;
 mod rejections;
 #[cfg(test)]
 mod rig;

@@ -1,0 +1,73 @@
+//! Compresses log entries.
+//!
+//! An entry is sent to two peers and synced on three disks, and half of its bytes repeat: names of
+//! entities and handlers, the keys of JSON objects, and times. Compressing it once costs less than
+//! moving those.
+
+use std::borrow::Cow;
+
+use twinrun_proto::limits::FRAME_BYTES;
+
+const PLAIN: u8 = 0;
+/// The length of the content as a little-endian `u32`, and then one LZ4 block.
+const LZ4: u8 = 1;
+
+/// Anything shorter holds too few turns to repeat much.
+const SHORTEST: usize = 512;
+/// Replicas bound their work and their memory by the bytes of the log, so content that would shrink
+/// more than this stays as it is.
+const GREATEST_RATIO: usize = 8;
+
+pub fn pack(content: &[u8], data: &mut Vec<u8>) {
+    let packed = (content.len() >= SHORTEST).then(|| lz4_flex::block::compress_prepend_size(content));
+    let worthwhile = content.len() / GREATEST_RATIO..content.len();
+    let (kind, bytes) = match &packed {
+        Some(packed) if worthwhile.contains(&packed.len()) => (LZ4, &packed[..]),
+        _ => (PLAIN, content),
+    };
+    data.push(kind);
+    data.extend_from_slice(bytes);
+}
+
+pub fn unpack(data: &[u8]) -> Result<Cow<'_, [u8]>, String> {
+    match data {
+        [PLAIN, content @ ..] => Ok(content.into()),
+        [LZ4, packed @ ..] => match lz4_flex::block::uncompressed_size(packed) {
+            Ok((length, block)) if length <= FRAME_BYTES => {
+                lz4_flex::block::decompress(block, length).map(Cow::from).map_err(|it| it.to_string())
+            }
+            _ => Err("its length is impossible".into()),
+        },
+        _ => Err("it is packed in an unknown way".into()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use twinrun_proto::Seal;
+
+    use super::*;
+
+    fn packed_length(content: &[u8]) -> usize {
+        let mut data = Vec::new();
+        pack(content, &mut data);
+        assert_eq!(unpack(&data).unwrap(), content);
+        data.len() - 1
+    }
+
+    #[test]
+    fn only_content_that_shrinks_within_reason_is_compressed() {
+        let turn = |n: u64| format!(r#"account/acct-{:?} {{"balance":{n}}} deposit"#, Seal::of(&n));
+        let turns: String = (0..100).map(turn).collect();
+        assert!(packed_length(turns.as_bytes()) < turns.len() * 2 / 3);
+        assert_eq!(packed_length(&turns.as_bytes()[..100]), 100);
+        assert_eq!(packed_length(&[7; 100_000]), 100_000);
+        let noise: Vec<u8> = (0..1000_u64).flat_map(|n| Seal::of(&n).0.to_le_bytes()).collect();
+        assert_eq!(packed_length(&noise), noise.len());
+    }
+
+    #[test]
+    fn a_damaged_length_allocates_nothing() {
+        assert_eq!(unpack(&[LZ4, 255, 255, 255, 255, 0]), Err("its length is impossible".into()));
+    }
+}
