@@ -1,6 +1,6 @@
 //! An authenticated TLS stream, before it carries messages.
 
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 use std::{fmt, io};
 
@@ -149,10 +149,21 @@ pub(crate) fn prepare(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
         .set_tcp_keepalive(&TcpKeepalive::new().with_time(SILENCE).with_interval(SILENCE / 5))?;
     #[cfg(target_os = "linux")]
     options.set_tcp_user_timeout(Some(SILENCE))?;
-    if let Ok(name) = std::env::var("TWINRUN_KNOB_CC") {
-        options.set_tcp_congestion(name.as_bytes())?;
-    }
     Ok(BufReader::with_capacity(SOCKET_BUFFER_BYTES, socket))
+}
+
+/// The kernel's estimate from the handshakes so far, or zero if it gives none.
+#[allow(unsafe_code, reason = "no safe library reads TCP_INFO")]
+pub(crate) fn round_trip(socket: &TcpStream) -> Duration {
+    let mut size = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: the struct holds only integers, and the kernel writes at most `size` bytes of it.
+    let info = unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        let (level, name) = (libc::IPPROTO_TCP, libc::TCP_INFO);
+        libc::getsockopt(socket.as_raw_fd(), level, name, (&raw mut info).cast(), &raw mut size);
+        info
+    };
+    Duration::from_micros(info.tcpi_rtt.into())
 }
 
 /// The certificate that TLS has verified, if the other end showed one.

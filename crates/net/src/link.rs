@@ -27,7 +27,7 @@ use twinrun_proto::limits::{BODY_BYTES, FRAME_BYTES};
 use twinrun_proto::worker::{FromWorker, ToWorker};
 
 use crate::budget::{Budget, Evict, Lease};
-use crate::connection::Stream;
+use crate::connection::{Stream, round_trip};
 use crate::frame::{self, Deframer};
 use crate::pacer::Pacer;
 use crate::writing::{self, Writer};
@@ -371,10 +371,11 @@ pub(crate) fn start<Out, In>(
     cut: Option<Cut>,
     distrusted: impl Future<Output = ()> + Send + 'static,
 ) -> Receiver<In> {
+    let round_trip = round_trip(stream.get_ref().0.get_ref());
     let (reading, half) = tokio::io::split(stream);
     let shared = link.0.clone();
     shared.queue.lock().cut = cut.clone();
-    let writer = tokio::spawn(writing::write_queue(shared.clone(), half));
+    let writer = tokio::spawn(writing::write_queue(shared.clone(), half, round_trip));
     // A task of its own, so that the writer's many wake-ups do not poll these rare events.
     tokio::spawn(async move {
         tokio::select! {

@@ -1,7 +1,7 @@
 //! Moves a link's queue into its socket, and decides when.
 //!
 //! A packet costs far more than the bytes in it. So a link that has been quiet is written at once,
-//! and a busy one once in each [`GAP`], with everything that has gathered meanwhile. The writes of
+//! and a busy one once in each gap, with everything that has gathered meanwhile. The writes of
 //! busy links are made by a [`Pacer`](crate::pacer::Pacer) thread, which keeps encryption and system calls off the threads
 //! that send.
 
@@ -19,8 +19,9 @@ use crate::Throttle;
 use crate::connection::Stream;
 use crate::link::{Batch, Shared};
 
-/// The time between two writes of a busy link.
-const GAP: Duration = Duration::from_micros(500);
+/// The bounds on the time between two writes of a busy link. Between them it is half the link's round
+/// trip, so that waiting for a write never costs much beside the way itself.
+const GAP: (Duration, Duration) = (Duration::from_micros(250), Duration::from_millis(1));
 
 /// A socket, and the bytes that were taken from the queue for it.
 pub(crate) struct Writer {
@@ -79,14 +80,18 @@ pub(crate) fn wake(link: &Arc<Shared>, task: Waker) {
 }
 
 /// The link's task. The socket is let go when it ends or is aborted.
-pub(crate) async fn write_queue(link: Arc<Shared>, stream: WriteHalf<Stream>) {
+pub(crate) async fn write_queue(
+    link: Arc<Shared>,
+    stream: WriteHalf<Stream>,
+    round_trip: Duration,
+) {
     struct Release<'a>(&'a Shared);
     impl Drop for Release<'_> {
         fn drop(&mut self) {
             self.0.writer.lock().take();
         }
     }
-    let throttle = Throttle::new(crate::knob("GAP", GAP));
+    let throttle = Throttle::new(crate::knob("GAP", (round_trip / 2).clamp(GAP.0, GAP.1)));
     *link.writer.lock() = Some(Writer { stream, batch: Batch::default(), written: 0, throttle });
     let _release = Release(&link);
     poll_fn(|context| poll_queue(&link, context)).await;

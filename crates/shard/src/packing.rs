@@ -19,7 +19,8 @@ const SHORTEST: usize = 512;
 const GREATEST_RATIO: usize = 8;
 
 pub fn pack(content: &[u8], data: &mut Vec<u8>) {
-    let packed = (content.len() >= SHORTEST).then(|| lz4_flex::block::compress_prepend_size(content));
+    let packed =
+        (content.len() >= SHORTEST).then(|| lz4_flex::block::compress_prepend_size(content));
     let worthwhile = content.len() / GREATEST_RATIO..content.len();
     let (kind, bytes) = match &packed {
         Some(packed) if worthwhile.contains(&packed.len()) => (LZ4, &packed[..]),
@@ -34,7 +35,9 @@ pub fn unpack(data: &[u8]) -> Result<Cow<'_, [u8]>, String> {
         [PLAIN, content @ ..] => Ok(content.into()),
         [LZ4, packed @ ..] => match lz4_flex::block::uncompressed_size(packed) {
             Ok((length, block)) if length <= FRAME_BYTES => {
-                lz4_flex::block::decompress(block, length).map(Cow::from).map_err(|it| it.to_string())
+                lz4_flex::block::decompress(block, length)
+                    .map(Cow::from)
+                    .map_err(|it| it.to_string())
             }
             _ => Err("its length is impossible".into()),
         },

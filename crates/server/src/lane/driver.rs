@@ -19,7 +19,7 @@ use crate::network::Senders;
 
 /// The time between two turns of a busy lane. Each turn's log entry and dispatch have a fixed cost,
 /// here and on every replica and worker that gets them.
-const TURN: Duration = Duration::from_micros(250);
+const TURN: Duration = Duration::from_micros(500);
 /// After a turn this long, a lane leaves encrypting and writing to another thread. For shorter turns
 /// the hand-over costs more than it saves.
 const LONG_TURN: Duration = Duration::from_micros(300);
@@ -76,8 +76,6 @@ impl<'a> Driver<'a> {
     pub fn run(mut self) {
         let (clock, inbox) = (self.shared.node.clock(), self.shared.inboxes.of(self.number));
         let (mut inputs, mut turns) = (Vec::new(), Throttle::new(twinrun_net::knob("TURN", TURN)));
-        let long_turn = twinrun_net::knob("LONG", LONG_TURN);
-        let _ = rustix::process::nice(twinrun_net::knob("NICE", Duration::ZERO).as_micros() as i32);
         loop {
             let began = Instant::now();
             turns.spend(began);
@@ -90,7 +88,7 @@ impl<'a> Driver<'a> {
             self.lane.flush(now, &mut self.outputs);
             self.publish();
             let links = twinrun_net::corked(|| self.send_outputs());
-            if began.elapsed() > long_turn {
+            if began.elapsed() > LONG_TURN {
                 links.hand_over()
             } else {
                 drop(links)

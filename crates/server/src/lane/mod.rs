@@ -51,8 +51,9 @@ impl Lanes {
         data_dir: &DataDir,
         view: Arc<View>,
     ) -> io::Result<Self> {
-        // The other cores are for the network, the log and HTTP.
-        let count = (twinrun_net::cores() / 2).clamp(1, MOST_LANES);
+        // Most lanes only follow, and need a third of a core. With many, leaders need not share one,
+        // and the kernel evens out the load.
+        let count = twinrun_net::cores().min(MOST_LANES);
         let count = twinrun_net::knob("LANES", std::time::Duration::from_micros(count as u64))
             .as_micros() as usize;
         let inboxes = Arc::new(Inboxes::new(Router::new(count as u16)));
