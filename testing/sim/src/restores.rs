@@ -175,6 +175,8 @@ impl Cluster {
 
     fn restore(&mut self, Backup { view: old, parts, cut }: &Backup) {
         info!(is_splitting = old.splitting.is_some(), "fault: restore");
+        // No real link would let a process of the old history reach the new one.
+        self.stop_twin();
         let keepers = self.keepers();
         let names = keepers.iter().map(|keeper| self.world.process(*keeper).name.clone());
         let founders = names.map(|name| node(name.clone(), Role::Keeper, name)).collect();

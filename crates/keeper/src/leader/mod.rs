@@ -139,7 +139,7 @@ impl Leader {
 
     /// Whether a split has changed the shard's slots. This leader's queues are then of no use, and it
     /// must make way for a new term.
-    pub fn is_outdated(&self, tables: &mut Tables) -> Result<bool, Damaged> {
+    pub fn is_outdated(&mut self, tables: &mut Tables) -> Result<bool, Damaged> {
         self.splitter.is_outdated(tables)
     }
 
@@ -273,7 +273,9 @@ impl Leader {
 
     /// What is to be logged, each entry with roughly its size.
     pub fn take_entries(&mut self) -> Vec<(Entry, usize)> {
-        if self.splitter.has_released() {
+        if self.splitter.is_ending() {
+            // Whoever waits for these asks the next leader.
+            drop(self.proposal.take());
             return Vec::new();
         }
         self.splitter.close(&mut self.proposal);

@@ -8,7 +8,7 @@ use twinrun_proto::view::{Change, Role, View};
 use twinrun_proto::{Entity, Moment, Sealed, ShardId};
 use twinrun_shard::entry::Item;
 use twinrun_shard::sends::Sending;
-use twinrun_shard::split::{Home, Listed, Phase, Splitting, SplittingKey, Step};
+use twinrun_shard::split::{Home, LayoutKey, Listed, Phase, Splitting, SplittingKey, Step};
 use twinrun_shard::{Sum, Tables};
 
 use super::hot_slots::{Conditions, HotSlots};
@@ -45,7 +45,8 @@ enum Work {
     Listed,
     /// The release is to be the last item of this term.
     Releasing,
-    Released,
+    /// The log has changed the slots, and this leader waits for that to commit.
+    Ending,
     Pruning(Box<dyn Scan>),
     Pruned,
 }
@@ -89,13 +90,20 @@ impl Splitter {
         self.hot.note(entity, self.roots);
     }
 
-    /// Whether the shard's slots have changed, so that only a new leader may go on.
-    pub fn is_outdated(&self, tables: &mut Tables) -> Result<bool, Damaged> {
-        Ok(self.has_released() || tables.layout()?.owned != self.owned)
+    /// Whether the shard's slots have changed for good, so that only a new leader may go on. One that
+    /// resigned before the change was committed could take it along, and so could the next.
+    pub fn is_outdated(&mut self, tables: &mut Tables) -> Result<bool, Damaged> {
+        let owned = tables.layout()?.owned;
+        if owned == self.owned {
+            return Ok(false);
+        }
+        self.work = Work::Ending;
+        Ok(tables.all::<LayoutKey>()?.next().is_some_and(|agreed| agreed.owned == owned))
     }
 
-    pub fn has_released(&self) -> bool {
-        matches!(self.work, Work::Released)
+    /// Whether this leader must log nothing more.
+    pub fn is_ending(&self) -> bool {
+        matches!(self.work, Work::Ending)
     }
 
     /// Comes after everything else that is proposed in a flush.
@@ -103,7 +111,7 @@ impl Splitter {
         if matches!(self.work, Work::Releasing) {
             tracing::info!(shard = %self.shard, "a splitting shard releases its upper slots");
             proposal.push(Item::Split(Step::Release));
-            self.work = Work::Released;
+            self.work = Work::Ending;
         }
     }
 
@@ -113,6 +121,10 @@ impl Splitter {
         tables: &mut Tables,
         (proposal, out): (&mut Proposal, &mut Out),
     ) -> Result<(), Damaged> {
+        if self.is_ending() {
+            self.step_at = it.now + SPLIT_STEP;
+            return Ok(());
+        }
         if it.now >= self.hot.window_ends(&it.tuning.split) {
             self.consider(it, tables).into_iter().for_each(|split| out.suggest(split, 0));
         }

@@ -253,7 +253,7 @@ impl Replica {
         // The disk works while the entries are applied.
         self.submit(env, local);
         let voided = self.apply_log(env, local, out)?;
-        if let Some(leader) = &self.leader
+        if let Some(leader) = &mut self.leader
             && (voided > 0 || leader.is_outdated(&mut self.state.tables)?)
         {
             if voided > 0 {
