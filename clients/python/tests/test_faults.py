@@ -142,3 +142,8 @@ def test_ten_thousand_payments_add_up_while_a_keeper_is_killed() -> None:
         spent = range(payer + 1, payments + 1, payers)
         expected = State(1 + len(spent), {"balance": 2**60 - sum(spent)})
         assert client.get(f"account/payer-{payer}") == expected
+    feed = [
+        it for page in clients[0].changes() for it in page.commits if it.entity == "account/shop"
+    ]
+    assert [it.version for it in feed] == list(range(1, payments + 1))
+    assert sum(it.events[0]["amount"] for it in feed) == total

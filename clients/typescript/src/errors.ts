@@ -47,5 +47,8 @@ export class Refused extends TwinrunError {
   }
 }
 
+/** The feed cannot go on from this cursor, as after a restore. */
+export class CursorExpired extends TwinrunError {}
+
 /** The outcome is unknown. Make the same call again, with the same idempotency key. */
 export class Unavailable extends TwinrunError {}

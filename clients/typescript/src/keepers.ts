@@ -82,7 +82,7 @@ export class Keepers {
   }
 
   async #attempt(url: string, operation: Operation, waitMs: number): Promise<Answered | Failed> {
-    const { method, target, key, body } = operation;
+    const { method, target, key, body, isImmediate } = operation;
     const digests = requestHeaders(operation);
     const headers = {
       ...digests,
@@ -90,7 +90,7 @@ export class Keepers {
       // A compressed answer would no longer match its digests.
       'accept-encoding': 'identity',
       'content-type': 'application/json',
-      prefer: `wait=${(waitMs / 1000).toFixed(3)}`,
+      ...(isImmediate ? {} : { prefer: `wait=${(waitMs / 1000).toFixed(3)}` }),
       // `fetch` writes each character of a header as one byte, and a key is UTF-8.
       ...(key === undefined ? {} : { 'idempotency-key': Buffer.from(key).toString('latin1') }),
     };

@@ -1,14 +1,16 @@
 // Each request of the API, and what its answer means.
 
-import { Bounced, Declined, HandlerFailed, KeyReused, Refused, Rejected, type TwinrunError } from './errors.js';
+import { Bounced, CursorExpired, Declined, HandlerFailed, KeyReused, Refused, Rejected, type TwinrunError } from './errors.js';
 import { encode } from './json.js';
-import type { BouncedSend, Committed } from './results.js';
+import type { BouncedSend, Commit, Committed } from './results.js';
 
 export interface Operation {
   method: 'GET' | 'POST';
   target: string;
   key?: string;
   body?: string;
+  /** The keeper is not asked to wait for news. */
+  isImmediate?: boolean;
 }
 
 export interface Problem {
@@ -24,6 +26,11 @@ export interface Outcome<Result> extends Omit<Committed<Result>, 'sendsPending'>
   bounced?: BouncedSend[];
 }
 
+export interface Page<Event, Next> {
+  commits: (Omit<Commit<Event>, 'idempotencyKey'> & { idempotency_key: string | null })[];
+  next: Next;
+}
+
 export function invoke(entity: string, handler: string, body: unknown, key: string): Operation {
   const target = `${entityPath(entity)}/${segment('handler', handler)}`;
   return { method: 'POST', target, key: idempotencyKey(key), body: encode(body) };
@@ -35,6 +42,19 @@ export function recall(entity: string, key: string): Operation {
 
 export function get(entity: string): Operation {
   return { method: 'GET', target: entityPath(entity) };
+}
+
+export function history(entity: string, before: Date | string | undefined, cursor: string | undefined, limit: number): Operation {
+  const time = before instanceof Date ? before.toISOString() : before;
+  return { method: 'GET', target: `${entityPath(entity)}/history?${query({ before: time, cursor, limit })}` };
+}
+
+export function changes(cursor: string | undefined, limit: number, follow: boolean): Operation {
+  return { method: 'GET', target: `/v1/changes?${query({ cursor, limit })}`, isImmediate: !follow };
+}
+
+function query(values: Record<string, string | number | undefined>): string {
+  return Object.entries(values).flatMap(([name, it]) => (it === undefined ? [] : `${name}=${encodeURIComponent(it)}`)).join('&');
 }
 
 function checked(what: string, name: string): string {
@@ -61,6 +81,10 @@ export function committed<Result>({ result, version, copies, attempts, sends, bo
   return commit;
 }
 
+export function commits<Event>(page: Page<Event, unknown>): Commit<Event>[] {
+  return page.commits.map(({ idempotency_key, ...commit }) => ({ ...commit, idempotencyKey: idempotency_key }));
+}
+
 export function error({ code, detail, reason, attempts, effects = [] }: Problem): TwinrunError {
   switch (code) {
     case 'declined':
@@ -71,6 +95,8 @@ export function error({ code, detail, reason, attempts, effects = [] }: Problem)
       return new HandlerFailed(detail, effects);
     case 'key_reused':
       return new KeyReused(detail);
+    case 'cursor_expired':
+      return new CursorExpired(detail);
     default:
       return new Refused(detail, code);
   }

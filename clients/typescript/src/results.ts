@@ -25,3 +25,21 @@ export interface State<Value = unknown> {
   version: number;
   state: Value;
 }
+
+/** A commit in an entity's history, or in the change feed. */
+export interface Commit<Event = unknown> {
+  entity: string;
+  version: number;
+  /** In RFC 3339 form. It has microseconds, which a `Date` would lose. */
+  at: string;
+  handler: string;
+  /** That of the client's invocation that led to the commit. */
+  idempotencyKey: string | null;
+  events: Event[];
+}
+
+export interface Changes<Event = unknown> {
+  commits: Commit<Event>[];
+  /** Resumes the feed after these commits. Store it together with what you make of them. */
+  cursor: string;
+}

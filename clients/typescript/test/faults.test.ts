@@ -69,7 +69,7 @@ test('attempts back off, and go round the keepers until the timeout', async () =
   assert.ok(tried.length < 20);
 });
 
-test('ten thousand payments add up while a keeper is killed', async () => {
+test('ten thousand payments add up, in the feed too, while a keeper is killed', async () => {
   const [payments, payers, funds] = [10_000, 32, 2n ** 60n];
   let lastUrl = '';
   const shared = new Client(urls, token, { timeoutMs: 120_000, fetch: (url, init) => fetch((lastUrl = url as string), init) });
@@ -86,6 +86,17 @@ test('ten thousand payments add up while a keeper is killed', async () => {
     }
     assert.deepEqual(await shared.get(account), { version, state: { balance } });
   };
-  await Promise.all(Array.from({ length: payers }, (_, payer) => pay(payer)));
+  const followShop = async () => {
+    let [version, total] = [0, 0];
+    for await (const { commits } of shared.changes<{ amount: number }>({ follow: true })) {
+      for (const commit of commits.filter((it) => it.entity === 'account/shop')) {
+        assert.equal(commit.version, ++version);
+        total += commit.events[0]?.amount ?? NaN;
+      }
+      if (version === payments) return total;
+    }
+  };
+  const [followed] = await Promise.all([followShop(), ...Array.from({ length: payers }, (_, payer) => pay(payer))]);
+  assert.equal(followed, (payments * (payments + 1)) / 2);
   assert.deepEqual(await shared.get('account/shop'), { version: payments, state: { balance: (payments * (payments + 1)) / 2 } });
 });

@@ -1,7 +1,9 @@
-// Looks up an entity, and one of its idempotency keys.
+// Looks up an entity, its history, and one of its idempotency keys.
 
 import { call } from './api.js';
-import { byId, code, facts, input, link, note, tag, unavailable } from './elements.js';
+import { byId, code, facts, input, link, note, table, tag, time, unavailable } from './elements.js';
+
+const HISTORY_ROWS = 10;
 
 /** @param {unknown} value */
 const json = (value) => code(JSON.stringify(value));
@@ -25,6 +27,19 @@ async function invocation(path) {
   }
 }
 
+/** A table of `newer` and the next page of commits, with a button for the page after that.
+ * @param {string} path @param {Commit[]} newer @returns {Promise<HTMLElement>} */
+async function history(path, newer = [], cursor = '') {
+  const page = await call(`${path}/history?${new URLSearchParams({ cursor, limit: `${HISTORY_ROWS}` })}`);
+  /** @type {Commit[]} */
+  const commits = [...newer, ...page.commits];
+  const rows = commits.map((it) => [`${it.version}`, time(it.at), it.handler, code(it.idempotency_key ?? '–'), json(it.events)]);
+  const failure = tag('div', {});
+  const showOlder = () => history(path, commits, page.next).then((longer) => shown.replaceWith(longer), (problem) => failure.replaceChildren(unavailable(problem)));
+  const shown = tag('div', {}, table(['Version', 'Time', 'Handler', 'Idempotency key', 'Events'], rows), page.next ? link('Older commits', showOlder) : '', failure);
+  return shown;
+}
+
 /** Each part is drawn when its own answer comes. @param {string} title @param {Promise<Content>} content */
 function part(title, content) {
   const body = tag('div', {}, note('Loading…'));
@@ -43,6 +58,7 @@ export function lookUp() {
   byId('found').replaceChildren(
     ...part('Entity', state(path)),
     ...(key ? part('Invocation', invocation(`${path}/invocations/${encodeURIComponent(key)}`)) : []),
+    ...part('History', history(path)),
   );
 }
 

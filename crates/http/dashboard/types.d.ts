@@ -45,6 +45,14 @@ interface ParkedSend {
   since: string;
 }
 
+interface Commit {
+  version: number;
+  at: string;
+  handler: string;
+  idempotency_key: string | null;
+  events: unknown[];
+}
+
 interface Difference {
   place: string;
   values: { worker: string; value: string }[];

@@ -3,6 +3,7 @@
 from ._client import AsyncClient, Client
 from ._errors import (
     Bounced,
+    CursorExpired,
     Declined,
     HandlerFailed,
     KeyReused,
@@ -11,14 +12,17 @@ from ._errors import (
     TwinrunError,
     Unavailable,
 )
-from ._results import BouncedSend, Committed, State
+from ._results import BouncedSend, Changes, Commit, Committed, State
 
 __all__ = [
     "AsyncClient",
     "Bounced",
     "BouncedSend",
+    "Changes",
     "Client",
+    "Commit",
     "Committed",
+    "CursorExpired",
     "Declined",
     "HandlerFailed",
     "KeyReused",

@@ -63,7 +63,7 @@ class Call(Generic[T]):
             **self._digests,
             "authorization": self._keepers.authorization,
             "content-type": "application/json",
-            "prefer": f"wait={wait:.3f}",
+            **({"prefer": f"wait={wait:.3f}"} if operation.waits else {}),
             **({} if operation.key is None else {"idempotency-key": operation.key}),
         }
         return httpx.Request(

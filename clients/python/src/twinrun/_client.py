@@ -3,7 +3,8 @@
 import asyncio
 import ssl
 import time
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Iterator, Sequence
+from datetime import datetime
 from os import PathLike
 from typing import Self
 
@@ -12,9 +13,10 @@ import httpx
 from . import _operations
 from ._call import Call, Keepers
 from ._operations import Operation, T
-from ._results import Committed, State
+from ._results import Changes, Commit, Committed, State
 
 TIMEOUT_S = 30.0
+PAGE_SIZE = 1000
 # Each open call needs a connection, and httpx would close all but 20 of them after every answer.
 LIMITS = httpx.Limits(max_connections=100, max_keepalive_connections=100)
 
@@ -53,6 +55,29 @@ class Client:
     def get(self, entity: str) -> State | None:
         """Reads an entity's latest state, or `None` if it was never written."""
         return self._run(_operations.get(entity))
+
+    def history(
+        self, entity: str, *, before: datetime | None = None, page_size: int = PAGE_SIZE
+    ) -> Iterator[Commit]:
+        """Yields an entity's commits, newest first, and fetches pages as they are needed."""
+        cursor = None
+        while True:
+            commits, cursor = self._run(_operations.history(entity, before, cursor, page_size))
+            yield from commits
+            if cursor is None:
+                return
+
+    def changes(
+        self, cursor: str | None = None, *, follow: bool = False, page_size: int = PAGE_SIZE
+    ) -> Iterator[Changes]:
+        """Yields pages of all commits after `cursor`. With `follow` it waits for more, for ever."""
+        while True:
+            page = self._run(_operations.changes(cursor, page_size, follow))
+            cursor = page.cursor
+            if page.commits:
+                yield page
+            elif not follow:
+                return
 
     def close(self) -> None:
         self._http.close()
@@ -99,6 +124,30 @@ class AsyncClient:
 
     async def get(self, entity: str) -> State | None:
         return await self._run(_operations.get(entity))
+
+    async def history(
+        self, entity: str, *, before: datetime | None = None, page_size: int = PAGE_SIZE
+    ) -> AsyncIterator[Commit]:
+        cursor = None
+        while True:
+            commits, cursor = await self._run(
+                _operations.history(entity, before, cursor, page_size)
+            )
+            for commit in commits:
+                yield commit
+            if cursor is None:
+                return
+
+    async def changes(
+        self, cursor: str | None = None, *, follow: bool = False, page_size: int = PAGE_SIZE
+    ) -> AsyncIterator[Changes]:
+        while True:
+            page = await self._run(_operations.changes(cursor, page_size, follow))
+            cursor = page.cursor
+            if page.commits:
+                yield page
+            elif not follow:
+                return
 
     async def aclose(self) -> None:
         await self._http.aclose()

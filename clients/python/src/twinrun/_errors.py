@@ -57,5 +57,9 @@ class Refused(TwinrunError):
     """The problem's code, such as `bad_request` or `unauthorized`."""
 
 
+class CursorExpired(TwinrunError):
+    """The feed cannot go on from this cursor, as after a restore."""
+
+
 class Unavailable(TwinrunError):
     """The outcome is unknown. Make the same call again, with the same idempotency key."""

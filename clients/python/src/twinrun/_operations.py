@@ -4,11 +4,21 @@ import json
 import unicodedata
 from collections.abc import Callable
 from dataclasses import dataclass
+from datetime import datetime
 from typing import Any, Generic, TypeVar
-from urllib.parse import quote
+from urllib.parse import quote, urlencode
 
-from ._errors import Bounced, Declined, HandlerFailed, KeyReused, Refused, Rejected, TwinrunError
-from ._results import BouncedSend, Committed, State
+from ._errors import (
+    Bounced,
+    CursorExpired,
+    Declined,
+    HandlerFailed,
+    KeyReused,
+    Refused,
+    Rejected,
+    TwinrunError,
+)
+from ._results import BouncedSend, Changes, Commit, Committed, State
 
 T = TypeVar("T")
 Answer = dict[str, Any]
@@ -21,6 +31,8 @@ class Operation(Generic[T]):
     decode: Callable[[Answer], T]
     key: str | None = None
     body: bytes = b""
+    waits: bool = True
+    """Whether the keeper is asked to wait for an outcome, or for news."""
 
 
 def invoke(entity: str, handler: str, body: object, key: str) -> Operation[Committed]:
@@ -36,6 +48,25 @@ def recall(entity: str, key: str) -> Operation[Committed | None]:
 
 def get(entity: str) -> Operation[State | None]:
     return Operation("GET", _entity_path(entity), _unless_absent(_state))
+
+
+def history(
+    entity: str, before: datetime | None, cursor: str | None, limit: int
+) -> Operation[tuple[list[Commit], str | None]]:
+    if before is not None and before.utcoffset() is None:
+        raise ValueError("`before` needs a time zone")
+    query = _query(before=before and before.isoformat(), cursor=cursor, limit=limit)
+    target = f"{_entity_path(entity)}/history?{query}"
+    return Operation("GET", target, lambda page: (_commits(page), page["next"]))
+
+
+def changes(cursor: str | None, limit: int, follow: bool) -> Operation[Changes]:
+    target = f"/v1/changes?{_query(cursor=cursor, limit=limit)}"
+    return Operation("GET", target, lambda it: Changes(_commits(it), it["next"]), waits=follow)
+
+
+def _query(**values: object) -> str:
+    return urlencode({name: it for name, it in values.items() if it is not None}, quote_via=quote)
 
 
 def _checked(what: str, name: str) -> str:
@@ -70,6 +101,21 @@ def _state(answer: Answer) -> State:
     return State(answer["version"], answer["state"])
 
 
+def _commits(page: Answer) -> list[Commit]:
+    _raise_if_problem(page)
+    return [
+        Commit(
+            it["entity"],
+            it["version"],
+            datetime.fromisoformat(it["at"]),
+            it["handler"],
+            it["idempotency_key"],
+            it["events"],
+        )
+        for it in page["commits"]
+    ]
+
+
 def _committed(answer: Answer) -> Committed:
     _raise_if_problem(answer)
     is_pending = answer.get("sends") == "pending"
@@ -100,5 +146,7 @@ def _error(problem: Answer) -> TwinrunError:
             return HandlerFailed(detail, effects)
         case "key_reused":
             return KeyReused(detail)
+        case "cursor_expired":
+            return CursorExpired(detail)
         case code:
             return Refused(detail, code)

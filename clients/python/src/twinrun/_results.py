@@ -1,6 +1,7 @@
 """What calls return. Results and states are decoded JSON, in which integers are exact."""
 
 from dataclasses import dataclass
+from datetime import datetime
 from typing import Any
 
 
@@ -28,3 +29,23 @@ class BouncedSend:
 class State:
     version: int
     state: Any
+
+
+@dataclass(frozen=True)
+class Commit:
+    """A commit in an entity's history, or in the change feed."""
+
+    entity: str
+    version: int
+    at: datetime
+    handler: str
+    idempotency_key: str | None
+    """That of the client's invocation that led to the commit."""
+    events: list[Any]
+
+
+@dataclass(frozen=True)
+class Changes:
+    commits: list[Commit]
+    cursor: str
+    """Resumes the feed after these commits. Store it together with what you make of them."""

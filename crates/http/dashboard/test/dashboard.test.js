@@ -102,7 +102,7 @@ scenario('signing out leaves no data, and a wrong token is named as the cause', 
   await shows('#sign-in-error', 'does not accept this token');
 });
 
-scenario('support can look up an entity and an idempotency key', async () => {
+scenario('support can look up an entity, its history and an idempotency key', async () => {
   await cluster.invoke('a/b', 'deposit', '{"amount": 9007199254740993}', 'order/17');
   await cluster.invoke('a/b', 'close', {}, 'refused');
   await lookUp('account/a/b', 'refused');
@@ -113,6 +113,14 @@ scenario('support can look up an entity and an idempotency key', async () => {
   await shows('#found', 'use the command line');
   await lookUp('account/a/b', 'order/17');
   await shows('#found', /State\{"balance":9007199254740993\}.*committed as version 1/);
+  await shows('#found tr', /UTCdepositorder\/17.*"amount":9007199254740993/);
+
+  for (let number = 1; number <= 12; number++) await cluster.invoke('busy', 'deposit', DEPOSIT, `key-${number}`);
+  await lookUp('account/busy', '');
+  await page.click('#found button');
+  await shows('#found tr', /^1\d{4}-.*key-1\[/);
+  assert.deepEqual(await page.locator('#found td:first-child').allInnerTexts(), '12 11 10 9 8 7 6 5 4 3 2 1'.split(' '));
+  assert.equal(await page.locator('#found button').count(), 0);
 });
 
 scenario('a dead service explains the 503s and the stuck payouts', async () => {
@@ -156,6 +164,7 @@ scenario('an effect in doubt shows its request, and can be settled', async () =>
 
   await page.getByTitle(`account/${LONGEST_KEY}`).last().click();
   await shows('#found', 'committed as version 2');
+  await shows('#found tr', 'payout');
   const overflowing = await page.$$eval('html, section', (all) => all.filter((it) => it.scrollWidth > it.clientWidth).length);
   assert.equal(overflowing, 0, 'the longest key does not fit');
   await picture('the longest key');
