@@ -318,6 +318,13 @@ impl Endings<'_> {
             let entity = invocation.request.subject.entity.clone();
             self.waits.resumptions.push_back((self.env.now.moment + RESUME_AFTER, entity));
         } else {
+            let request = &invocation.request;
+            if request.subject.send_id().is_none() {
+                self.out.counters.unavailable +=
+                    u64::from(matches!(reply, Reply::Unavailable { .. }));
+                self.out.counters.refused += u64::from(matches!(reply, Reply::Refused(_)));
+                self.out.meter.record_error(self.env.now.wall, request, &reason);
+            }
             turn_away(id, (reply, reason), self.queues, self.proposal, self.out);
         }
     }

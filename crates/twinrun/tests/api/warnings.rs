@@ -1,8 +1,9 @@
 //! Trouble that a keeper survives still shows in its metrics.
 
 use std::fs;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
+use serde_json::json;
 use twinrun_net::provision::Folder;
 
 use crate::rig::{Rig, eventually};
@@ -47,4 +48,24 @@ fn certificates_files_and_damage_at_a_start_are_reported() {
     rig.cluster.wait_until_ready().unwrap();
     assert!(metric(&rig, "disk_damage") >= now);
     assert_eq!(rig.balance("alice"), 1);
+}
+
+#[test]
+fn invocations_that_end_with_no_outcome_are_counted_and_explained() {
+    // The mock of the bank knows nothing of risk scores.
+    let not_risk = twinrun_mocks::bank::start(([127, 0, 0, 1], 0).into(), Duration::ZERO);
+    let not_risk = not_risk.unwrap();
+    let rig = Rig::start(|options| _ = options.services.insert("risk".into(), not_risk.url()));
+    rig.fund("alice", 1);
+    let body = json!({"merchant": "shop", "amount": 1, "currency": "EUR"});
+    for (handler, status, counter) in
+        [("authorize", 503, "unavailable"), ("deposit", 400, "refused")]
+    {
+        let answer = rig.invoke(&format!("account/alice/{handler}"), "k", body.clone());
+        assert_eq!(answer.status, status, "{answer:?}");
+        let cluster = rig.get("/v1/cluster").ok();
+        assert_eq!(cluster["counters"][counter], 1);
+        assert_eq!(cluster["last_error"]["handler"], format!("account.{handler}"));
+        assert_eq!(cluster["last_error"]["message"], answer.body["detail"]);
+    }
 }
