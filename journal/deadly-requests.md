@@ -1,5 +1,7 @@
 # Containing a request that takes down its workers
 
+A lost probe no longer fails a request: see [rejections.md](rejections.md).
+
 ## The problem
 
 A request that aborts its worker takes 3 with each crew, so five careless retries empty a pool of 15,
