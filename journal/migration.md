@@ -54,3 +54,8 @@ in tmpfs because the disk was full, on a 32-core host at a load average of 25 to
 | Repeats of 200 transfers | the same answers |
 
 The host was busier during the release's restart, so the first two rows do not show that the new build is faster.
+
+The conversion holds a shard's thread for as long as its book takes, and timers are in the book. One shard with a million timers, killed after it was filled,
+served again after 17 s with all of them, at a load average over 100. That includes replaying its log.
+
+A conversion that took a claimed effect for an unclaimed one was planted by hand, and the fixture's test failed.
