@@ -8,6 +8,7 @@
 //! | effects | claimed effects, so that a handler that hangs cannot lose a bank's answer |
 
 mod args;
+mod cost;
 mod crashes;
 mod effects;
 mod join;

@@ -2,8 +2,11 @@
 //!
 //! They take runs from one queue. Waking a thread costs more than a cheap handler does, so one
 //! thread serves for as long as it keeps up. Others join it, up to one for each core, when handlers
-//! are costly or a backlog forms. A thread that one run has held for [`SLOW`] does not count, so the
+//! are costly or much work is queued. A thread that one run has held for [`SLOW`] does not count, so the
 //! runs behind it go to another and the kernel shares the core between them.
+//!
+//! Cost is measured in processor time. By the wall clock, a thread that waits for a core would look
+//! like a costly handler, and waking more threads would make each wait longer still.
 //!
 //! Each thread is confined by a [`Boundary`], so it cannot use a socket.
 
@@ -19,14 +22,15 @@ use twinrun_handler::engine::{Batch, Executor, ExecutorId, LinkId, Notice, RunId
 use twinrun_proto::Moment;
 use twinrun_proto::outcome::AttemptId;
 
+use super::cost::CostMeter;
 use super::runner::Setting;
 use super::threads::spawn_confined;
 use super::watchdog::Pulse;
 
 /// A run that takes this long is worth another thread's waking for the next.
 const COSTLY: Duration = Duration::from_micros(100);
-/// Work that has waited this long gets another core, however cheap it is.
-const BACKLOG: Duration = Duration::from_millis(1);
+/// Threads that share cheap runs contend for the queue, so each must have this much of them to do.
+const WORK_PER_THREAD: Duration = Duration::from_millis(10);
 const SLOW: Duration = Duration::from_millis(2);
 /// How many threads slow runs may hold before other work has to wait for one.
 const SLOW_THREADS: usize = 16;
@@ -52,7 +56,9 @@ struct State {
     threads: Vec<Slot>,
     /// The threads that sleep. The last to fall asleep is woken first, as its caches are warm.
     asleep: Vec<usize>,
-    last_run_was_costly: bool,
+    queued_runs: usize,
+    /// The mean processor time of recent runs.
+    cost: Duration,
     updates: Vec<(ExecutorId, Update)>,
 }
 
@@ -86,28 +92,28 @@ impl Pool {
         Self { shared: Arc::new(shared), boundary }
     }
 
+    /// This and [`Self::notify`] wake nobody. [`Self::collect`] does, once for all that has come.
     pub fn queue(&self, now: Moment, batch: Batch) {
         let mut state = self.shared.state.lock();
+        state.queued_runs += batch.len();
         state.queue.push_back((now, batch));
-        self.staff(&mut state, now);
     }
 
     pub fn withdraw(&self, attempt: (LinkId, AttemptId)) {
-        self.shared.state.lock().queue.retain(|(_, batch)| batch.attempt() != attempt);
+        let mut state = self.shared.state.lock();
+        state.queue.retain(|(_, batch)| batch.attempt() != attempt);
+        state.queued_runs = state.queue.iter().map(|(_, batch)| batch.len()).sum();
     }
 
     pub fn notify(&self, executor: ExecutorId, notice: Notice) {
-        let (mut state, index) =
-            (self.shared.state.lock(), usize::from(executor.0 - self.shared.first));
-        state.threads[index].notices.push_back(notice);
-        if let Some(at) = state.asleep.iter().position(|it| *it == index) {
-            state.asleep.remove(at);
-            state.threads[index].thread.unpark();
-        }
+        let index = usize::from(executor.0 - self.shared.first);
+        self.shared.state.lock().threads[index].notices.push_back(notice);
     }
 
-    /// Takes the threads' updates. Returns the age of the backlog, or `None` if all are asleep.
-    /// While any is awake, call this each millisecond, so that a slow run is noticed.
+    /// Takes the threads' updates, and wakes those that are needed.
+    ///
+    /// Returns the age of the backlog, or `None` if all are asleep. While any is awake, call this
+    /// each millisecond, so that a slow run is noticed.
     pub fn collect(
         &self,
         now: Moment,
@@ -115,8 +121,13 @@ impl Pool {
     ) -> Option<Duration> {
         let mut state = self.shared.state.lock();
         updates.append(&mut state.updates);
-        self.staff(&mut state, now);
-        (state.asleep.len() < state.threads.len()).then(|| state.backlog(now))
+        let mut woken = state.rouse_notified();
+        woken.extend(self.staff(&mut state, now));
+        let backlog = (state.asleep.len() < state.threads.len()).then(|| state.backlog(now));
+        // A woken thread may take this one's core, and would then wait for the lock.
+        drop(state);
+        woken.iter().for_each(Thread::unpark);
+        backlog
     }
 
     /// The threads that have been in one run since before `limit`.
@@ -129,11 +140,13 @@ impl Pool {
         held.collect()
     }
 
-    /// Wakes or starts a thread if one is needed. A confined thread could not start one.
-    fn staff(&self, state: &mut State, now: Moment) {
+    /// Starts a thread or returns one to wake, if one is needed. A confined thread could not start one.
+    fn staff(&self, state: &mut State, now: Moment) -> Option<Thread> {
         let (index, cores) = (state.threads.len(), self.shared.cores());
-        let is_short = state.needs_help(now, cores) && !state.wake_one();
-        if is_short && index < cores + SLOW_THREADS {
+        if !state.needs_help(now, cores) {
+            return None;
+        }
+        if state.asleep.is_empty() && index < cores + SLOW_THREADS {
             let setting = &self.shared.setting;
             let (shared, pulse) = (self.shared.clone(), setting.watchdog.watch(setting.hang_limit));
             let serve = {
@@ -150,6 +163,7 @@ impl Pool {
                 Err(error) => tracing::warn!(%error, "cannot start another thread for handlers"),
             }
         }
+        state.rouse_one()
     }
 }
 
@@ -164,6 +178,7 @@ impl Shared {
         let mut executor = Executor::new(id, app.clone(), *identity, node.faults().clone());
         pulse.follow(executor.progress());
         let (mut state, mut now) = (self.state.lock(), node.clock().now());
+        let mut meter = CostMeter::start();
         loop {
             let notice = state.threads[index].notices.pop_front().or_else(|| executor.due(now));
             let (run, job, ends_batch) = match notice {
@@ -179,15 +194,16 @@ impl Shared {
             };
             let began = now;
             state.threads[index].running = Some((began.moment, run));
-            MutexGuard::unlocked(&mut state, || {
+            let cost = MutexGuard::unlocked(&mut state, || {
                 pulse.during(|| match job {
                     Job::Start(work) => executor.start(began, work),
                     Job::Handle(notice) => executor.handle(began, notice),
                 });
                 now = node.clock().now();
+                meter.count_run(now.moment - began.moment)
             });
             let busy = now.moment - began.moment;
-            (state.threads[index].running, state.last_run_was_costly) = (None, busy >= COSTLY);
+            (state.threads[index].running, state.cost) = (None, cost.unwrap_or(state.cost));
             state.updates.extend(executor.take_updates(busy).map(|update| (id, update)));
             if ends_batch && !state.queue.is_empty() {
                 MutexGuard::unlocked(&mut state, || self.bell.notify_one());
@@ -215,24 +231,24 @@ impl Shared {
 impl State {
     /// The next run and whether it is the last of its batch, unless enough threads are at work.
     fn take_work(&mut self, now: Moment, cores: usize) -> Option<(Work, bool)> {
-        if self.threads.len() - self.asleep.len() > cores && self.active(now) > cores {
+        let wanted = threads_for(self.queued_runs, self.cost, cores);
+        if self.threads.len() - self.asleep.len() > wanted && self.active(now) > wanted {
             return None;
         }
         let (_, batch) = self.queue.front_mut()?;
         let (work, is_last) = (batch.next()?, batch.len() == 0);
+        self.queued_runs -= 1;
         if is_last {
             self.queue.pop_front();
         }
-        if self.last_run_was_costly && self.needs_help(now, cores) {
-            self.wake_one();
+        if self.cost >= COSTLY && self.needs_help(now, cores) {
+            self.rouse_one().iter().for_each(Thread::unpark);
         }
         Some((work, is_last))
     }
 
     fn needs_help(&self, now: Moment, cores: usize) -> bool {
-        let wanted =
-            if self.last_run_was_costly || self.backlog(now) >= BACKLOG { cores } else { 1 };
-        !self.queue.is_empty() && self.active(now) < wanted
+        self.queued_runs > 0 && self.active(now) < threads_for(self.queued_runs, self.cost, cores)
     }
 
     /// How many threads are awake, and not held by a slow run.
@@ -245,7 +261,33 @@ impl State {
         self.queue.front().map_or(Duration::ZERO, |(arrived, _)| now - *arrived)
     }
 
-    fn wake_one(&mut self) -> bool {
-        self.asleep.pop().map(|index| self.threads[index].thread.unpark()).is_some()
+    /// Counts a sleeping thread as awake. The caller unparks it.
+    fn rouse_one(&mut self) -> Option<Thread> {
+        self.asleep.pop().map(|index| self.threads[index].thread.clone())
     }
+
+    /// The same for every sleeping thread that has notices.
+    fn rouse_notified(&mut self) -> Vec<Thread> {
+        let Self { asleep, threads, .. } = self;
+        let notified = asleep.extract_if(.., |index| !threads[*index].notices.is_empty());
+        notified.map(|index| threads[index].thread.clone()).collect()
+    }
+}
+
+/// How many threads should be at work on so many queued runs, each of this cost.
+fn threads_for(runs: usize, cost: Duration, cores: usize) -> usize {
+    if cost >= COSTLY {
+        return cores;
+    }
+    let work = cost.as_nanos() * runs as u128;
+    cores.min(1 + (work / WORK_PER_THREAD.as_nanos()) as usize)
+}
+
+#[test]
+fn threads_follow_the_work_that_is_queued() {
+    let (cheap, costly) = (Duration::from_micros(5), Duration::from_millis(1));
+    assert_eq!(threads_for(100, cheap, 32), 1);
+    assert_eq!(threads_for(5000, cheap, 32), 3);
+    assert_eq!(threads_for(5000, cheap, 2), 2);
+    assert_eq!(threads_for(1, costly, 32), 32);
 }

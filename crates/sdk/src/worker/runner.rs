@@ -117,7 +117,10 @@ impl Runner {
                 }
                 frontend.flush(now, backlog.unwrap_or_default());
             }
-            if self.act(now) || backlog.is_some() {
+            if self.act(now) {
+                continue;
+            }
+            if backlog.is_some() {
                 let _ = timeout(TICK, self.bell.notified()).await;
             } else {
                 self.bell.notified().await;
@@ -134,7 +137,8 @@ impl Runner {
         }
     }
 
-    /// Does what the frontend asks, and says whether that gave a pool anything to do.
+    /// Does what the frontend asks, and says whether that gave a pool anything to do. The pool starts
+    /// on it when it is next looked at.
     fn act(self: &Rc<Self>, now: Moment) -> bool {
         let mut frontend = self.frontend.borrow_mut();
         while let Some(output) = frontend.poll_output() {
