@@ -18,6 +18,7 @@ mod program;
 mod runner;
 mod services_file;
 mod threads;
+mod turns;
 mod watchdog;
 
 use std::collections::BTreeMap;

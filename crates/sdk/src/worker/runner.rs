@@ -25,6 +25,7 @@ use twinrun_proto::{Moment, Seal, limits};
 use super::effects::Effects;
 use super::pool::{Held, Pool};
 use super::threads::{WorkPool, boundary};
+use super::turns::count_runs;
 use super::watchdog::Watchdog;
 use crate::service::{Call, Services};
 
@@ -148,7 +149,10 @@ impl Runner {
         while let Some(command) = frontend.poll_command() {
             has_given_work = true;
             match command {
-                Command::Queue(it) => self.pools[usize::from(it.is_preludes())].queue(now, it),
+                Command::Queue(batch) => {
+                    count_runs(batch.len());
+                    self.pools[usize::from(batch.is_preludes())].queue(now, batch);
+                }
                 Command::Withdraw(link, attempt) => {
                     self.pools.iter().for_each(|pool| pool.withdraw((link, attempt)));
                 }

@@ -9,11 +9,13 @@ use tokio::runtime::{Builder, LocalOptions, LocalRuntime, Runtime};
 use tokio::task::JoinHandle;
 use twinrun_handler::boundary::{Boundary, STACK_BYTES};
 
+use super::turns::take_turns;
+
 /// For work that handlers hand to threads. More than this waits its turn.
 const WORK_THREADS: usize = 64;
 
 pub fn runtime() -> io::Result<LocalRuntime> {
-    Builder::new_current_thread().enable_all().build_local(LocalOptions::default())
+    take_turns(&mut Builder::new_current_thread()).enable_all().build_local(LocalOptions::default())
 }
 
 /// Starts a thread that runs its own tasks and sockets.
