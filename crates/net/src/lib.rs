@@ -52,9 +52,3 @@ pub use writing::{Corked, corked};
 pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
-
-/// Lets an experiment override an interval, in microseconds.
-pub fn knob(name: &str, default: std::time::Duration) -> std::time::Duration {
-    let set = std::env::var(format!("TWINRUN_KNOB_{name}")).ok().and_then(|it| it.parse().ok());
-    set.map_or(default, std::time::Duration::from_micros)
-}

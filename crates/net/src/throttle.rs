@@ -23,7 +23,12 @@ impl Throttle {
     }
 
     pub fn spend(&mut self, now: Instant) {
-        self.full_at = Some(self.full_at.map_or(now, |at| at.max(now)) + self.interval);
+        self.spend_for(now, self.interval);
+    }
+
+    /// For a step that is to use up more time than the interval.
+    pub fn spend_for(&mut self, now: Instant, time: Duration) {
+        self.full_at = Some(self.full_at.map_or(now, |at| at.max(now)) + time);
     }
 }
 

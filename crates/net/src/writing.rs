@@ -91,7 +91,7 @@ pub(crate) async fn write_queue(
             self.0.writer.lock().take();
         }
     }
-    let throttle = Throttle::new(crate::knob("GAP", (round_trip / 2).clamp(GAP.0, GAP.1)));
+    let throttle = Throttle::new((round_trip / 2).clamp(GAP.0, GAP.1));
     *link.writer.lock() = Some(Writer { stream, batch: Batch::default(), written: 0, throttle });
     let _release = Release(&link);
     poll_fn(|context| poll_queue(&link, context)).await;

@@ -17,9 +17,10 @@ use twinrun_proto::view::View;
 use super::{Condition, Delivery, Shared};
 use crate::network::Senders;
 
-/// The time between two turns of a busy lane. Each turn's log entry and dispatch have a fixed cost,
-/// here and on every replica and worker that gets them.
-const TURN: Duration = Duration::from_micros(500);
+/// The bounds on the time from one turn of a busy lane to the next. Between them it rests for as long as
+/// it worked. Each turn's log entry, dispatch and batches of sends have a fixed cost, here and on every
+/// node that gets them, so a lane that never rested would spend most of its time on that.
+const TURN: (Duration, Duration) = (Duration::from_micros(250), Duration::from_micros(1500));
 /// After a turn this long, a lane leaves encrypting and writing to another thread. For shorter turns
 /// the hand-over costs more than it saves.
 const LONG_TURN: Duration = Duration::from_micros(300);
@@ -75,10 +76,9 @@ impl<'a> Driver<'a> {
 
     pub fn run(mut self) {
         let (clock, inbox) = (self.shared.node.clock(), self.shared.inboxes.of(self.number));
-        let (mut inputs, mut turns) = (Vec::new(), Throttle::new(twinrun_net::knob("TURN", TURN)));
+        let (mut inputs, mut turns) = (Vec::new(), Throttle::new(TURN.0));
         loop {
             let began = Instant::now();
-            turns.spend(began);
             let now = clock.now();
             if !self.is_draining && self.shared.is_draining.load(Ordering::Relaxed) {
                 self.is_draining = true;
@@ -95,6 +95,7 @@ impl<'a> Driver<'a> {
             }
 
             let (wake, ended) = (self.lane.next_wake(), Instant::now());
+            turns.spend_for(began, (2 * (ended - began)).clamp(TURN.0, TURN.1));
             // A timer can wait for the next turn, but work that is left over does not.
             if let Some(turn) = turns.blocked_until(ended).filter(|_| wake > now.moment) {
                 std::thread::sleep(turn - ended);

@@ -54,8 +54,6 @@ impl Lanes {
         // Most lanes only follow, and need a third of a core. With many, leaders need not share one,
         // and the kernel evens out the load.
         let count = twinrun_net::cores().min(MOST_LANES);
-        let count = twinrun_net::knob("LANES", std::time::Duration::from_micros(count as u64))
-            .as_micros() as usize;
         let inboxes = Arc::new(Inboxes::new(Router::new(count as u16)));
         let newest = watch::Sender::new(view.clone());
         let shared = Arc::new(Shared {

@@ -57,8 +57,6 @@ impl Network {
         view: watch::Receiver<Arc<View>>,
     ) -> io::Result<Arc<Self>> {
         let count = twinrun_net::cores().div_ceil(CORES_PER_READER);
-        let count = twinrun_net::knob("READERS", std::time::Duration::from_micros(count as u64))
-            .as_micros();
         let readers = (0..count).map(|nth| threads::spawn_runtime(format!("link-reader-{nth}")));
         let lanes = inboxes.clone();
         crate::stalls::watch(move |span| lanes.tell_all(&Input::Stalled(span)))?;
