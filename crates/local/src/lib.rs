@@ -20,8 +20,10 @@ mod plan;
 mod ports;
 mod process;
 mod readiness;
+mod twin;
 
 pub use cluster::Cluster;
 pub use manifest::{Manifest, Member};
 pub use plan::Options;
 pub use rustix::process::Signal;
+pub use twin::Twin;

@@ -70,3 +70,10 @@ fn a_misbehaving_bank_and_a_busy_operator_break_no_promise() {
     let (passed, report) = finish(start(dir.path(), "--seconds 12 --faults bank,pause"));
     assert!(passed && report["other_faults"].to_string().contains("bank"), "{report:#}");
 }
+
+#[test]
+fn every_promise_holds_while_a_keeper_runs_twice() {
+    let dir = tempfile::tempdir().unwrap();
+    let (passed, report) = finish(start(dir.path(), "--seconds 12 --faults twin"));
+    assert!(passed && total(&report["process_faults"]) >= 1, "{report:#}");
+}

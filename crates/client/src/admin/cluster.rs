@@ -196,7 +196,7 @@ fn nodes(view: &View, statuses: &Statuses) -> Vec<NodeReport> {
         name: node.name.clone(),
         role: node.role,
         state: match node.role {
-            Role::Keeper => keeper_health(statuses.get(id).map_or(&[], Vec::as_slice)),
+            Role::Keeper => keeper_health(view, *id, statuses.get(id).map_or(&[], Vec::as_slice)),
             Role::Worker if view.is_quarantined(node.machine_id()) => Health::Quarantined,
             Role::Worker => worker_health(opinions.remove(id).unwrap_or_default()),
         },
@@ -210,14 +210,19 @@ fn nodes(view: &View, statuses: &Statuses) -> Vec<NodeReport> {
     nodes
 }
 
-fn keeper_health(lanes: &[LaneStatus]) -> Health {
+fn keeper_health(view: &View, keeper: NodeId, lanes: &[LaneStatus]) -> Health {
     let replicas = || lanes.iter().flat_map(|lane| &lane.shards);
-    let is_cut_off = replicas().next().is_some() && replicas().all(|it| it.leader.is_none());
+    let is_cut_off = replicas().any(|it| it.leader.is_none());
+    let lacks_a_replica = view.placement.iter().any(|(shard, placement)| {
+        let is_due = placement.replicas.contains(&keeper) && !placement.joining.contains(&keeper);
+        is_due && replicas().all(|it| it.shard != *shard)
+    });
     if lanes.is_empty() {
         Health::Down
-    } else if replicas().any(|it| matches!(it.role, ReplicaRole::Recovering(_))) {
+    } else if lacks_a_replica || replicas().any(|it| matches!(it.role, ReplicaRole::Recovering(_)))
+    {
         Health::Recovering
-    } else if is_cut_off {
+    } else if is_cut_off || lanes.iter().any(|lane| lane.is_disk_full) {
         Health::Slow
     } else {
         Health::Up
@@ -283,6 +288,28 @@ mod tests {
     use twinrun_proto::view::Shape;
 
     use super::*;
+
+    #[test]
+    fn a_keeper_is_up_only_if_it_can_do_its_work() {
+        let keepers = ["k0", "k1", "k2"].map(|name| Node::named(name, Role::Keeper));
+        let (keeper, view) =
+            (keepers[0].id(), View::founding(Shape { copies: 3, shards: 1 }, keepers.into()));
+        let replica = |shard, leader| {
+            let (role, term, agreed, open) = (ReplicaRole::Follower, 1, 1, 0);
+            twinrun_proto::admin::ShardStatus { shard, role, term, leader, agreed, open }
+        };
+        let [directory, led] = [ShardId::DIRECTORY, ShardId(0)].map(|it| replica(it, Some(keeper)));
+        for (shards, is_disk_full, expected) in [
+            (vec![directory.clone(), led.clone()], false, Health::Up),
+            (vec![directory.clone(), led], true, Health::Slow),
+            (vec![directory.clone(), replica(ShardId(0), None)], false, Health::Slow),
+            (vec![directory], false, Health::Recovering),
+            (vec![], false, Health::Recovering),
+        ] {
+            let lanes = [LaneStatus { shards, is_disk_full, ..LaneStatus::default() }];
+            assert_eq!(keeper_health(&view, keeper, &lanes), expected, "{lanes:?}");
+        }
+    }
 
     #[test]
     fn each_keeper_with_a_full_disk_is_named_once() {

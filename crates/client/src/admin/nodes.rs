@@ -15,7 +15,7 @@ impl Admin {
         self.change(Change::Drain { keeper: keeper.into(), is_draining }).await
     }
 
-    /// How many shards a keeper still holds, plus those whose new holder is still being filled.
+    /// How many shards a keeper still holds. It lets go of each once its successor votes.
     pub async fn shards_left_on(&self, keeper: &str) -> Result<usize, Error> {
         let view = self.view().await?;
         let places = view.placement.values();
@@ -51,10 +51,12 @@ impl Admin {
             view.placement.values().any(|place| both.iter().all(|id| place.is_held_by(*id)))
         };
         let risk = |peer: &NodeReport| {
-            let how = if peer.state == Health::Recovering {
-                "is still recovering"
-            } else {
-                "does not answer"
+            let waits = cluster.recovering.iter().find(|it| it.keeper == peer.name);
+            let how = match (peer.state, waits) {
+                (Health::Down, _) => "does not answer".into(),
+                (_, Some(replica)) => format!("is still recovering ({})", replica.waits_for),
+                (Health::Recovering, None) => "does not hold all its replicas yet".into(),
+                _ => "has a full disk, or has lost touch with a leader".into(),
             };
             format!("it shares shards with {}, which {how}", peer.name)
         };

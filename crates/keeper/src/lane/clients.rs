@@ -92,7 +92,9 @@ impl Lane {
         let counted = self.replicas.values().filter(|replica| !replica.is_in_transit(now, node));
         LaneStatus {
             counters: Counters { executions: scheduler.executions(), ..out.counters },
-            shards: counted.map(|replica| replica.status(now, &env.view)).collect(),
+            shards: counted
+                .map(|replica| replica.status(now, &env.view, env.is_disk_full))
+                .collect(),
             workers: scheduler.health(),
             queues,
             activity: out.meter.read(env.now.moment),

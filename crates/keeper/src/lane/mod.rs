@@ -148,11 +148,12 @@ impl Lane {
         self.scheduler.reports().restore(saved);
     }
 
-    /// Whether every replica here votes in a shard that serves, unless it is moving.
+    /// Whether it can do its work: it knows what it should hold, has room on its disk, and votes in
+    /// each of its shards that is not moving, all of which serve.
     pub fn is_ready(&self) -> bool {
-        self.replicas
-            .values()
-            .all(|replica| replica.is_ready(self.env.now.moment, self.env.config.node))
+        let Self { env, views, replicas, .. } = self;
+        let is_ready = |replica: &Replica| replica.is_ready(env.now.moment, env.config.node);
+        views.is_confirmed && !env.is_disk_full && replicas.values().all(is_ready)
     }
 
     /// Hands over every leadership, and takes no more while another replica can lead.

@@ -28,6 +28,8 @@ const PENDING_CHANGES: usize = 256;
 
 #[derive(Default)]
 pub struct Views {
+    /// Since the start, some peer has shown a view that this lane's is at least as new as.
+    pub is_confirmed: bool,
     spread_at: Moment,
     has_unspread: bool,
     compare_at: Moment,
@@ -68,11 +70,16 @@ impl Lane {
 
     /// Returns whether the view was new and sound.
     pub(super) fn adopt_view(&mut self, view: Arc<View>, seal: Seal) -> bool {
-        let Self { env, scheduler, out, .. } = self;
-        if view.version <= env.view.version
+        let Self { env, scheduler, out, views, .. } = self;
+        let is_news = view.version > env.view.version;
+        if !is_news && views.is_confirmed
             || !view.is_of_the_cluster_of(&env.view)
             || view.seal() != seal
         {
+            return false;
+        }
+        views.is_confirmed = true;
+        if !is_news {
             return false;
         }
         (env.view, env.view_seal) = (view.clone(), seal);
@@ -122,13 +129,19 @@ impl Lane {
         }
         if now >= views.compare_at {
             // A keeper that has just started may have missed much, and any one peer may be down.
-            let count = if views.compare_at == Moment::default() { FIRST_COMPARISONS } else { 1 };
-            views.compare_at = now.next_multiple_of(COMPARE_EVERY);
+            // It asks as if it were a version behind, so that it gets an answer even if it is not.
+            let (count, period) = if views.is_confirmed {
+                (1, COMPARE_EVERY)
+            } else {
+                (FIRST_COMPARISONS, OFFER_EVERY)
+            };
+            let version = env.view.version.saturating_sub((!views.is_confirmed).into());
+            views.compare_at = now.next_multiple_of(period);
             if out.speaks_for(ShardId::DIRECTORY) {
                 let keepers = env.view.with_role(Role::Keeper).map(|(node, _)| node);
                 let others = keepers.filter(|node| *node != env.config.node);
                 for node in others.choose_multiple(&mut local.rng, count) {
-                    out.send(node, Peer::ViewVersion(env.view.version));
+                    out.send(node, Peer::ViewVersion(version));
                 }
             }
         }

@@ -56,8 +56,10 @@ impl Replica {
         !self.is_voting(now)
     }
 
-    pub fn status(&self, now: Moment, view: &View) -> ShardStatus {
-        let role = match self.waits_for(now, view) {
+    pub fn status(&self, now: Moment, view: &View, is_disk_full: bool) -> ShardStatus {
+        let waits_for_room = is_disk_full && self.leader.is_none();
+        let cause = waits_for_room.then(|| "waiting for room on its disk".into());
+        let role = match cause.or_else(|| self.waits_for(now, view)) {
             Some(cause) => ReplicaRole::Recovering(cause),
             None if self.leader.is_some() => ReplicaRole::Leader,
             None => ReplicaRole::Follower,

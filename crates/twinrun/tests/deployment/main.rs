@@ -8,3 +8,4 @@ mod joining;
 mod membership;
 mod restarts;
 mod support;
+mod survivors;

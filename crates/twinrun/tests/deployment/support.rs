@@ -60,6 +60,10 @@ impl Http {
         Self { agent: config.build().new_agent(), url, token: manifest.token.expose().into() }
     }
 
+    pub fn at(&self, url: &str) -> Self {
+        Self { url: url.into(), ..self.clone() }
+    }
+
     /// The status is 0 if the keeper did not answer.
     fn request(&self, method: &str, path: &str, key: &str, body: String) -> (u16, Value) {
         let request = ureq::http::Request::builder()

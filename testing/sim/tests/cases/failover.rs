@@ -115,3 +115,28 @@ fn under_steady_load_a_follower_sends_one_message_an_entry_and_gets_no_heartbeat
         assert_eq!(seen.get("heartbeats"), None);
     })
 }
+
+#[test]
+fn a_keeper_is_not_ready_with_a_full_disk_or_a_view_that_nobody_has_confirmed()
+-> Result<(), Failure> {
+    script(|cluster, _, [follower, _]| {
+        cluster.set_disk_full(follower, true);
+        cluster.run_for(10 * MS);
+        assert!(!cluster.is_ready(follower));
+        cluster.set_disk_full(follower, false);
+        assert!(cluster.run_until(SECOND, |cluster| cluster.is_ready(follower)));
+    })?;
+    let mut plan = twinrun_sim::Plan::calm(0);
+    plan.keepers = 5;
+    let mut cluster = Cluster::start(plan);
+    let idle = cluster.keepers()[3];
+    cluster.evacuate(idle, true);
+    cluster.run_for(10 * SECOND);
+    cluster.kill(idle);
+    cluster.isolate(&[idle]);
+    cluster.restart(idle);
+    assert!(!cluster.run_until(2 * SECOND, |cluster| cluster.is_ready(idle)));
+    cluster.heal();
+    assert!(cluster.run_until(SECOND, |cluster| cluster.is_ready(idle)));
+    cluster.audit()
+}

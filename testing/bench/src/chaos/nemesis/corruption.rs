@@ -6,14 +6,15 @@ use twinrun_client::admin::word;
 use twinrun_client::proto::fault::FaultKind::{self, *};
 use twinrun_client::proto::fault::{Fault, Pattern};
 use twinrun_client::proto::view::Role;
+use twinrun_local::Signal;
 
 use super::{Dice, Nemesis};
 use crate::chaos::workload::{WARM, account_name, entity};
 
 const ON_WORKERS: [FaultKind; 7] =
     [FlipRead, FlipWrite, FlipCall, WrongResult, FlipEffect, FlipOutcome, FlipLate];
-const ON_KEEPERS: [FaultKind; 6] =
-    [FlipState, StaleState, ForgetId, FlipEntry, FalseMatch, FlipReply];
+const ON_KEEPERS: [FaultKind; 7] =
+    [FlipState, StaleState, ForgetId, FlipEntry, FalseMatch, FlipReply, MisjudgeLog];
 /// How many accounts an epidemic reaches.
 const INFECTED: usize = 24;
 
@@ -21,7 +22,7 @@ impl Dice {
     /// The same site may go wrong always, often or rarely. A site with few chances takes them all.
     fn corruption(&mut self, kind: FaultKind) -> Fault {
         let rate = match kind {
-            FlipEffect | FlipLate | FalseMatch | ForgetId => 1.0,
+            FlipEffect | FlipLate | FalseMatch | ForgetId | MisjudgeLog => 1.0,
             _ => self.pick(&[1.0, 1.0, 0.3, 0.01]),
         };
         let pattern = self.pick(&[Pattern::Bit, Pattern::Bit, Pattern::Mask, Pattern::Zero]);
@@ -52,6 +53,13 @@ impl Nemesis<'_> {
         if let Some(worker) = &worker {
             self.ever_corrupt.lock().insert(worker.to_string());
             self.hands.inject(worker, Fault::always(dice.pick(&ON_WORKERS[..4]))).await?;
+        }
+        // Logs are judged only in elections, and a pause of each other keeper makes some.
+        for _ in 0..if kind == MisjudgeLog { 2 } else { 0 } {
+            let other = self.hands.pick(Role::Keeper, dice);
+            self.hands.signal(&other, Signal::STOP)?;
+            dice.wait(200..600).await;
+            self.hands.signal(&other, Signal::CONT)?;
         }
         dice.wait(300..2500).await;
         if let Some(worker) = &worker {

@@ -12,6 +12,7 @@ mod hands;
 mod processes;
 mod splits;
 mod syncs;
+mod twins;
 mod watch;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -46,6 +47,8 @@ pub enum FaultSet {
     Pause,
     /// A keeper restarts on an emptied, older, torn or bit-damaged disk
     Disk,
+    /// A second process runs under a keeper's name: a clone, or the machine that it replaced
+    Twin,
     /// A node is cut off from some or all others, or every worker but one is
     Cut,
     /// A clock is wrong by up to an hour, or those of a whole machine by 8 days
@@ -79,6 +82,9 @@ enum Episode {
     /// Every node is killed, and one keeper comes back on an older disk.
     KillAllWithOldDisk,
     LostDiskBesideLaggard,
+    Twin {
+        is_replaced: bool,
+    },
     Cut(Role),
     LoneWorker,
     KeeperWithoutWorkers,
@@ -106,6 +112,8 @@ const KEEPERS: Track = &[
     (FaultSet::Disk, Episode::Disk(Mishap::Damaged), 2),
     (FaultSet::Disk, Episode::KillAllWithOldDisk, 1),
     (FaultSet::Disk, Episode::LostDiskBesideLaggard, 2),
+    (FaultSet::Twin, Episode::Twin { is_replaced: false }, 2),
+    (FaultSet::Twin, Episode::Twin { is_replaced: true }, 2),
     (FaultSet::Cut, Episode::Cut(Role::Keeper), 6),
     (FaultSet::Cut, Episode::LoneWorker, 1),
     (FaultSet::Cut, Episode::KeeperWithoutWorkers, 1),
@@ -282,6 +290,7 @@ impl<'a> Nemesis<'a> {
                 self.kill_all(Some(&keeper), dice).await
             }
             Episode::LostDiskBesideLaggard => self.lose_disk_beside_laggard(dice).await,
+            Episode::Twin { is_replaced } => self.run_twice(is_replaced, dice).await,
             Episode::Cut(role) => self.cut(role, dice).await,
             Episode::LoneWorker => self.leave_one_worker(dice).await,
             Episode::KeeperWithoutWorkers => self.cut_keeper_from_workers(dice).await,

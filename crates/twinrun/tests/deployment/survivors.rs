@@ -1,0 +1,170 @@
+//! Keepers that are gone for good, and keepers that should have been.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{scope, sleep};
+use std::time::Duration;
+
+use twinrun_local::{Cluster, Options, Signal};
+
+use crate::support::{Http, TWINRUN, Traffic, eventually, small_cluster, twinrun};
+
+/// Enough to reach every shard.
+const ACCOUNTS: usize = 40;
+
+fn data_dir(cluster: &Cluster, keeper: &str) -> PathBuf {
+    cluster.manifest().node(keeper).unwrap().data_dir.clone().unwrap()
+}
+
+/// Copies the disk of a keeper, which is stopped meanwhile.
+fn copy_disk(cluster: &mut Cluster, keeper: &str) -> PathBuf {
+    let (dir, copy) = (data_dir(cluster, keeper), data_dir(cluster, keeper).with_extension("copy"));
+    cluster.kill(keeper).unwrap();
+    assert!(Command::new("cp").arg("-a").args([&dir, &copy]).status().unwrap().success());
+    cluster.restart(keeper).unwrap();
+    cluster.wait_until_ready().unwrap();
+    copy
+}
+
+/// Makes each account's deposit number `round`, and checks that none before it was lost.
+fn deposit_everywhere(http: &Http, round: usize) {
+    for account in 0..ACCOUNTS {
+        let (status, body) = http.deposit(&account.to_string(), &round.to_string());
+        assert_eq!(
+            (status, body["result"]["balance"].as_u64()),
+            (200, Some(round as u64)),
+            "{body}"
+        );
+    }
+}
+
+fn each_survivor_restarts(keepers: usize, dir: &Path) {
+    let options = Options { keepers, workers: 7, shards: Some(5), ..Options::new(TWINRUN, dir) };
+    let mut cluster = Cluster::start(options).unwrap();
+    let survivors: Vec<_> = (1..keepers).map(|nth| format!("keeper-{nth}")).collect();
+    let mut round = 1;
+    deposit_everywhere(&Http::of(cluster.manifest(), "keeper-0"), round);
+    let old_disks: Vec<_> =
+        survivors.iter().map(|keeper| copy_disk(&mut cluster, keeper)).collect();
+    cluster.kill("keeper-0").unwrap();
+    sleep(Duration::from_secs(3));
+
+    for way in ["cleanly", "killed", "on an old disk"] {
+        for (nth, keeper) in survivors.iter().enumerate() {
+            let entrance = Http::of(cluster.manifest(), &survivors[(nth + 1) % survivors.len()]);
+            let traffic = Traffic::start(&entrance);
+            match way {
+                "cleanly" => assert!(cluster.terminate(keeper).unwrap().success()),
+                _ => cluster.kill(keeper).unwrap(),
+            }
+            if way == "on an old disk" {
+                fs::remove_dir_all(data_dir(&cluster, keeper)).unwrap();
+                fs::rename(&old_disks[nth], data_dir(&cluster, keeper)).unwrap();
+            }
+            cluster.restart(keeper).unwrap();
+            cluster.wait_until_ready().unwrap();
+            round += 1;
+            deposit_everywhere(&entrance, round);
+            traffic.assert_undisturbed();
+        }
+    }
+}
+
+#[test]
+fn with_one_of_three_keepers_dead_for_good_each_other_restarts_and_nothing_is_lost() {
+    each_survivor_restarts(3, tempfile::tempdir().unwrap().path());
+}
+
+#[test]
+fn with_one_of_five_keepers_dead_for_good_each_other_restarts_and_nothing_is_lost() {
+    each_survivor_restarts(5, tempfile::tempdir().unwrap().path());
+}
+
+/// Deposits through both processes and a third keeper, while the other two are paused in turn.
+fn no_version_is_used_twice(cluster: &Cluster, disk: &Path) {
+    let twin = cluster.start_twin("keeper-0", disk).unwrap();
+    let [first, other] = ["keeper-0", "keeper-1"].map(|it| Http::of(cluster.manifest(), it));
+    let (second, is_over) = (first.at(&twin.http), &AtomicBool::new(false));
+    eventually("the second process listens", || second.get("/healthz").0 != 0);
+    let deposit = |(caller, http): (usize, &Http)| {
+        let mut commits = Vec::new();
+        for count in (0..).take_while(|_| !is_over.load(Ordering::Relaxed)) {
+            let account = (count % 8).to_string();
+            let (status, body) = http.deposit(&account, &format!("{caller}-{count}"));
+            assert_eq!(status, 200, "{body}");
+            commits.push((account, body["version"].as_u64().unwrap()));
+        }
+        commits
+    };
+    let commits: Vec<_> = scope(|scope| {
+        let callers = [&first, &second, &other].into_iter().enumerate();
+        let callers: Vec<_> = callers.map(|it| scope.spawn(move || deposit(it))).collect();
+        for paused in ["keeper-1", "keeper-2"].repeat(4) {
+            cluster.signal(paused, Signal::STOP).unwrap();
+            sleep(Duration::from_millis(700));
+            cluster.signal(paused, Signal::CONT).unwrap();
+        }
+        is_over.store(true, Ordering::Relaxed);
+        callers.into_iter().flat_map(|caller| caller.join().unwrap()).collect()
+    });
+    assert_eq!(commits.iter().collect::<BTreeSet<_>>().len(), commits.len());
+    assert_eq!(second.get("/healthz").0, 503, "the second process counts for nothing");
+    for account in (0..8).map(|it| it.to_string()) {
+        let deposits = commits.iter().filter(|(to, _)| *to == account).count();
+        assert_eq!([&first, &second].map(|http| http.balance(&account)), [deposits; 2]);
+    }
+}
+
+#[test]
+fn a_replaced_keepers_old_machine_boots_again_and_changes_nothing() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut cluster, old_machine) = (small_cluster(dir.path()), dir.path().join("old"));
+    cluster.kill("keeper-0").unwrap();
+    fs::rename(data_dir(&cluster, "keeper-0"), &old_machine).unwrap();
+    cluster.restart("keeper-0").unwrap();
+    cluster.wait_until_ready().unwrap();
+    no_version_is_used_twice(&cluster, &old_machine);
+    let log = cluster.manifest().node("keeper-0").unwrap().log.with_extension("twin.log");
+    assert!(fs::read_to_string(log).unwrap().contains("another disk has replaced this one"));
+}
+
+#[test]
+fn a_keepers_clone_boots_beside_it_and_changes_nothing() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut cluster = small_cluster(dir.path());
+    let clone = copy_disk(&mut cluster, "keeper-0");
+    no_version_is_used_twice(&cluster, &clone);
+}
+
+#[test]
+fn a_keeper_that_knows_only_dead_founders_rejoins() {
+    let dir = tempfile::tempdir().unwrap();
+    let founded = small_cluster(dir.path());
+    deposit_everywhere(&Http::of(founded.manifest(), "keeper-0"), 1);
+    founded.stop();
+    let grown = Options { keepers: 6, workers: 7, ..Options::new(TWINRUN, dir.path()) };
+    let mut cluster = Cluster::start(grown).unwrap();
+    for founder in ["keeper-0", "keeper-1", "keeper-2"] {
+        twinrun(dir.path(), &["node", "--cluster", ".", "drain", founder]).unwrap();
+    }
+    for founder in ["keeper-0", "keeper-1", "keeper-2"] {
+        cluster.kill(founder).unwrap();
+        twinrun(dir.path(), &["node", "--cluster", ".", "remove", founder]).unwrap();
+    }
+
+    for (round, keeper) in [(2, "keeper-3"), (3, "keeper-4")] {
+        cluster.kill(keeper).unwrap();
+        match keeper {
+            "keeper-3" => fs::write(data_dir(&cluster, keeper).join("view"), "damaged").unwrap(),
+            _ => fs::remove_dir_all(data_dir(&cluster, keeper)).unwrap(),
+        }
+        cluster.restart(keeper).unwrap();
+        let http = Http::of(cluster.manifest(), keeper);
+        eventually("it has rejoined", || http.get("/healthz").0 == 200);
+        deposit_everywhere(&http, round);
+        assert_eq!(http.state_of(keeper), "up");
+    }
+}
