@@ -121,7 +121,10 @@ pub(super) fn adopt(network: &Arc<Network>, from: NodeId, mut connection: Connec
     let is_racing = link.dialled.is_none_or(|at| at.elapsed() < SOUND_AFTER);
     let is_wanted = link.open.is_none() || from < network.node.id() && is_racing;
     // A process that has been replaced may still call, and must not take its successor's mail.
-    let is_current = |address: &String| is_at(&view, from, address);
+    // A caller that this view lacks is answered, or a keeper with an old view could never ask for
+    // a newer one once all the keepers that it knows have left.
+    let is_current =
+        |address: &String| is_at(&view, from, address) || !view.nodes.contains_key(&from);
     if let Some(address) = connection.dialled_from.take().filter(is_current)
         && is_wanted
     {
