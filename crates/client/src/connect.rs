@@ -120,7 +120,7 @@ pub async fn announce(own: &twinrun_net::Node, node: Node) -> Result<(), Connect
     own.bind(view.history);
     let mut replicas: Vec<_> = view.replicas(ShardId::DIRECTORY).collect();
     let preferred = view.placement.get(&ShardId::DIRECTORY).map(|it| usize::from(it.preferred));
-    replicas.rotate_left(preferred.map_or(0, |seat| seat % REPLICAS));
+    replicas.rotate_left(preferred.map_or(0, |nth| nth % REPLICAS));
     let address = |keeper: &NodeId| match &seed {
         // Just after a keeper has moved, the view has its old address.
         Some((seed, address)) if seed == keeper => Some(address.clone()),

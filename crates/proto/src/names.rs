@@ -166,7 +166,7 @@ impl InvocationId {
     }
 }
 
-/// A shard: one Raft group, and the entities that hash to it.
+/// A shard: one replicated log, and the entities that hash to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ShardId(pub u16);
 

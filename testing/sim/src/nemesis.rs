@@ -131,7 +131,7 @@ impl Nemesis<'_> {
             }
             Trouble::Evacuation => {
                 self.cluster.evacuate(keeper, true);
-                // The steward looks once a second, and the next strike should meet what it starts.
+                // The balancer looks once a second, and the next strike should meet what it starts.
                 let placement = self.cluster.newest_view().placement.clone();
                 let has_moved = |it: &Cluster| it.views().any(|view| view.placement != placement);
                 self.cluster.load(10, Duration::ZERO, 2 * SECOND);
@@ -152,7 +152,7 @@ impl Nemesis<'_> {
                 }
             }
             Trouble::Split => self.split(),
-            // A shard has no replica to spare while one of its seats is being filled.
+            // A shard has no replica to spare while it moves.
             Trouble::OldDisk | Trouble::EmptyDisk | Trouble::DamagedDisk if self.is_moving() => {}
             Trouble::Clone | Trouble::OldMachine if self.is_moving() => {}
             Trouble::Clone | Trouble::OldMachine => self.run_twice(keeper, trouble),

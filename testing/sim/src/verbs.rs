@@ -239,7 +239,7 @@ impl Cluster {
 
     pub fn is_ready(&self, keeper: Host) -> bool {
         let (keeper, newest) = (&self.keepers[keeper.index()], self.newest_view());
-        // On an old view, it may not yet know of all the seats that it holds.
+        // On an old view, it may not yet know of all the shards that it holds.
         keeper.is_ready() && keeper.lanes().all(|lane| lane.view().placement == newest.placement)
     }
 

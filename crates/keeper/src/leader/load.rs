@@ -32,7 +32,7 @@ pub struct Load {
     late_since: Option<Moment>,
     /// A moving average of how much a window finishes.
     per_window: f64,
-    /// How many windows that covers. A new leader must not look idle, or the steward moves others.
+    /// How many windows that covers. A new leader must not look idle, or the balancer moves others.
     averaged: u32,
 }
 

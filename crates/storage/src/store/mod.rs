@@ -2,7 +2,7 @@
 //!
 //! Each table is a stack of immutable layers under a list of recent changes. Freezing that list
 //! makes it a layer, which is all that a checkpoint or a scan needs from the lane. The saver then
-//! writes it as a run, and the mergers combine runs. The Raft log is the only write-ahead log.
+//! writes it as a run, and the mergers combine runs. The replicated log is the only write-ahead log.
 //!
 //! State and book rows are also held in memory, so their runs are only ever read in sequence. IDs
 //! are looked up in their runs, and a locator in memory says in which.

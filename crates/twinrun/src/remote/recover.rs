@@ -12,8 +12,8 @@ Each of these replicas will stop waiting, and carry on with the peers that answe
   - A commit that only the missing replicas hold is lost, although it was acknowledged.
   - Its idempotency key is forgotten, so a repeat of it runs again.
   - An effect whose claim is lost may be performed a second time.
-Do this only if the missing keepers are gone for good. If they can be started, even with
-empty disks, start them instead.";
+Do this only if the missing keepers, or two of a shard's disks, are gone for good. If one
+keeper is missing and can be started, even with an empty disk, start it instead.";
 
 #[derive(clap::Args)]
 #[command(after_help = RISK)]

@@ -256,13 +256,13 @@ fn a_replica_is_told_to_leave_just_after_its_peer_has_died() -> Result<(), Failu
         cluster.run_for(3 * SECOND);
         let (dead, leaving) = (cluster.keepers()[dead], cluster.keepers()[leaving]);
 
-        // The dead keeper's last census is still fresh, so the steward thinks that it can spare one.
+        // The dead keeper's last census is still fresh, so the balancer thinks that it can spare one.
         cluster.kill(dead);
         cluster.evacuate(leaving, true);
         cluster.run_for(5 * SECOND);
         assert_eq!(deposit(&mut cluster, 10), Some(110), "seed {seed}");
 
-        // The order that was called off does not keep the dead keeper in its seats.
+        // The order that was called off does not keep the dead keeper in its shards.
         cluster.evacuate(leaving, false);
         cluster.run_for(SECOND);
         cluster.evacuate(dead, true);
