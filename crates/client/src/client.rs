@@ -131,6 +131,11 @@ impl Client {
         self.driver().inspect(|calls| calls.view().clone())
     }
 
+    /// For a keeper's own client, whose first view may name only keepers that have since left.
+    pub fn adopt_view(&self, view: &Arc<View>) {
+        self.driver().step(|calls, now| calls.adopt(now, view));
+    }
+
     /// The keeper that was last heard to lead `shard`.
     pub fn leader(&self, shard: ShardId) -> Option<NodeId> {
         self.driver().inspect(|calls| calls.leader(shard))

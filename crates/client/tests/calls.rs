@@ -204,6 +204,24 @@ fn a_reading_must_be_fresh_intact_and_of_the_right_entity() {
 }
 
 #[test]
+fn a_sound_proof_from_another_history_is_not_believed() {
+    use twinrun_proto::proof::{Quorum, Verdict};
+    let mut rig = Rig::new();
+    let call = rig.submit(Question::Read(alice()));
+    let Ask::Read { nonce, .. } = call.ask else { panic!() };
+    let ours = prove(Reading { entity: alice(), nonce, record: None });
+    let quorum = Quorum { history: twinrun_proto::HistoryId(7), ..ours.proof.quorum };
+    let by = |it: Verdict| Verdict::new(it.keeper, ours.proof.place, quorum, ours.statement.seal());
+    let proof = Proof { quorum, verdicts: ours.proof.verdicts.map(by), ..ours.proof };
+    let theirs = Proven { proof, ..ours.clone() };
+    assert!(theirs.is_valid(SHARD));
+    rig.reply(0, &call, Reply::Read(theirs));
+    assert!(rig.result().is_none());
+    rig.reply(0, &call, Reply::Read(ours));
+    assert!(matches!(rig.result(), Some(Ok(Answer::State(None)))));
+}
+
+#[test]
 fn an_old_proof_that_a_key_was_unused_is_not_believed() {
     let mut rig = Rig::new();
     let call = rig.submit(Question::Recall { entity: alice(), key: "key".into() });

@@ -139,6 +139,14 @@ async fn serve_all(
 fn make_api(keeper: &Keeper) -> Api {
     let Keeper { node, lanes, .. } = keeper;
     let client = Client::from_view(lanes.view(), node.dialer());
+    let (follower, mut views) = (client.clone(), lanes.watch_view());
+    tokio::spawn(async move {
+        loop {
+            let view = views.borrow_and_update().clone();
+            follower.adopt_view(&view);
+            let Ok(()) = views.changed().await else { return };
+        }
+    });
     let (tokens, lanes, keeper) = (node.clone(), lanes.clone(), keeper.clone());
     let host = Host {
         keeper: node.id(),

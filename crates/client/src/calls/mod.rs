@@ -206,6 +206,10 @@ impl<T> Calls<T> {
             }
             self.adopt(now, view);
         }
+        // The proof of another history may be sound, but says nothing of this one.
+        if proof_in(&reply).is_some_and(|proof| proof.quorum.history != self.view().history) {
+            return;
+        }
         let Some(open) = self.open.get_mut(&number) else { return };
         let destination = open.destination;
         let is_current = open.sent_on == Some(link);
@@ -280,7 +284,7 @@ impl<T> Calls<T> {
         }
     }
 
-    fn adopt(&mut self, now: Moment, view: &Arc<View>) {
+    pub(crate) fn adopt(&mut self, now: Moment, view: &Arc<View>) {
         let shards = self.view().slots.count();
         self.routes.adopt(view);
         if self.view().slots.count() == shards {

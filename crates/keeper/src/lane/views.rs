@@ -137,7 +137,7 @@ impl Lane {
             };
             let version = env.view.version.saturating_sub((!views.is_confirmed).into());
             views.compare_at = now.next_multiple_of(period);
-            if out.speaks_for(ShardId::DIRECTORY) {
+            if !views.is_confirmed || out.speaks_for(ShardId::DIRECTORY) {
                 let keepers = env.view.with_role(Role::Keeper).map(|(node, _)| node);
                 let others = keepers.filter(|node| *node != env.config.node);
                 for node in others.choose_multiple(&mut local.rng, count) {

@@ -260,7 +260,7 @@ impl Replica {
                 out.counters.voided += voided;
                 local.fitness.blame_self(now);
             }
-            self.replicator.relinquish(&self.host(env, local));
+            self.replicator.relinquish();
             self.act(env, local, out);
         }
         self.prove(env, local, out)?;
@@ -287,7 +287,7 @@ impl Replica {
             if is_of_a_newer_version(shard, logged, env.config.versions) {
                 tracing::error!(%shard, "a replica stops at an entry of a newer version");
                 self.stopped_at = Some(entry::id(logged));
-                self.replicator.relinquish(&self.host(env, local));
+                self.replicator.relinquish();
                 self.act(env, local, out);
                 break;
             }

@@ -9,7 +9,7 @@ use crate::Log;
 use crate::consensus::Progress;
 use crate::membership::ReplicaId;
 use crate::message::{Fitness, Health};
-use crate::timing::{DEMOTE_AFTER, LAGGARD_PATIENCE, LEVEL_WITHIN, SUPERSEDE_AFTER};
+use crate::timing::{DEMOTE_AFTER, LAGGARD_PATIENCE, LEVEL_WITHIN, QUIET_BEAT, SUPERSEDE_AFTER};
 
 /// A follower that has more than this left to write or to apply is behind.
 const LAG_BYTES: u64 = 1 << 20;
@@ -41,6 +41,9 @@ impl Sighting {
 pub struct FollowerWatch {
     /// When it last answered, or else when the leader began to wait for that.
     heard: Moment,
+    /// For how long since then the leader has been awake to hear it, as of `sighted_at`.
+    silence: Duration,
+    sighted_at: Moment,
     /// Since when another process has answered for its node, while it has not.
     rival_since: Option<Moment>,
     health: Health,
@@ -58,6 +61,8 @@ impl FollowerWatch {
     pub fn new(now: Moment) -> Self {
         Self {
             heard: now,
+            silence: Duration::ZERO,
+            sighted_at: now,
             rival_since: None,
             health: Health::default(),
             fit_since: now,
@@ -80,6 +85,7 @@ impl FollowerWatch {
 
     pub fn note_ack(&mut self, now: Moment, durable: u64, applied: u64, health: Health) {
         (self.heard, self.rival_since) = (now, None);
+        (self.silence, self.sighted_at) = (Duration::ZERO, now);
         if [health, self.health].iter().any(|it| it.fitness != Fitness::Fit) {
             self.fit_since = now;
         }
@@ -98,15 +104,18 @@ impl FollowerWatch {
         is_catching_up.then_some(durable)
     }
 
-    /// `silence` counts from `resumed_at` at the earliest, and `patience` of it is normal.
+    /// A silence of up to `patience` is normal.
     pub fn sight(
         &mut self,
         (node, progress): (NodeId, &Progress),
         log: &Log,
-        &Host { now, resumed_at, health: own }: &Host,
+        &Host { now, health: own, .. }: &Host,
         patience: Duration,
     ) -> Sighting {
-        let (last, silence) = (log.last().index, now - self.heard.max(resumed_at));
+        // The leader's own pause counts for little, as answers may be waiting in its sockets. It
+        // does not start the count again, or a leader that is often late would demote nobody.
+        self.silence += (now - std::mem::replace(&mut self.sighted_at, now)).min(QUIET_BEAT);
+        let (last, silence) = (log.last().index, self.silence);
         if progress.durable < last {
             self.awaited.get_or_insert((last, now));
         }

@@ -92,7 +92,8 @@ impl Leading {
     }
 
     pub fn next_wake(&self) -> Moment {
-        self.next_beat.min(self.allowance.next_wake())
+        let is_going = self.must_go && !self.is_handing_over();
+        if is_going { self.since } else { self.next_beat.min(self.allowance.next_wake()) }
     }
 
     /// Whether to listen to this process, which has acknowledged for its node.
@@ -186,8 +187,8 @@ impl Leading {
             tracing::info!(%shard, ?change, "{}", change.headline());
             self.changed_at = now;
             self.note_busy(now);
-        } else if consensus.could_undo() && !self.must_go {
-            // Only this leader can take its demotion back, so it sees that through first.
+        } else if (consensus.could_undo() || survey.awaits_demotion()) && !self.must_go {
+            // A successor would start to count the silence again, and could not undo a demotion.
         } else if let Some(successor) = incumbent.successor(&sightings[1..]) {
             tracing::info!(%shard, ?successor, "a leader hands over");
             self.handover = Some((successor, now));

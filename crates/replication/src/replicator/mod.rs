@@ -400,11 +400,10 @@ impl Replicator {
         self.actions.push(Action::RollBack(stored));
     }
 
-    /// Hands over if some voter is fit to lead, and otherwise steps down.
-    pub fn relinquish(&mut self, host: &Host) {
+    /// Proposes no more. Once the next flush has sent what it has logged, it hands over if some voter
+    /// is fit to lead, and otherwise steps down.
+    pub fn relinquish(&mut self) {
         self.leading.iter_mut().for_each(|leading| leading.must_go = true);
-        self.poll_leader(host);
-        self.follow_consensus(host);
     }
 
     /// An operator's override: elect a leader among those that answer. Commits that only the silent

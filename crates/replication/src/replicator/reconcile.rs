@@ -48,6 +48,13 @@ impl Survey<'_> {
         self.current.voters().any(|voter| !is_there(voter) || is_stuck(voter))
     }
 
+    /// Whether a voter has stopped answering, and is soon to be demoted.
+    pub fn awaits_demotion(&self) -> bool {
+        let is_fading = |it: &Sighting| (CHANGE_PATIENCE..DEMOTE_AFTER).contains(&it.silence);
+        self.current.voters().count() == REPLICAS
+            && self.current.voters().any(|voter| self.is(voter, is_fading))
+    }
+
     /// Whether so many of the listed processes have gone that only an election can help.
     pub fn has_lost_quorum(&self, incumbents: &[ReplicaId]) -> bool {
         let is_there = |replica: &ReplicaId| self.is(*replica, |it| it.silence < ISOLATION);

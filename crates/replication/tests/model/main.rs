@@ -28,6 +28,8 @@ struct Budget {
 #[derive(Clone, Copy, Debug)]
 enum Start {
     ThreeVoters,
+    /// The faulty node already runs twice.
+    Cloned,
     /// The third has been logged out, and is still running.
     TwoVoters,
     /// A fourth node has caught up as a learner.
@@ -81,7 +83,7 @@ impl Model for Rules {
     fn init_states(&self) -> Vec<State> {
         let mut group = Group::founded(if matches!(self.start, Start::Moving) { 4 } else { 3 });
         match self.start {
-            Start::ThreeVoters => {}
+            Start::ThreeVoters | Start::Cloned => {}
             Start::TwoVoters => {
                 let voter = group.processes[2].consensus.me();
                 for change in [Change::Demote { voter, successor: None }, Change::Nominate(None)] {
@@ -94,11 +96,18 @@ impl Model for Rules {
         let with_faulty = |faulty: usize| {
             let mut group = group.clone();
             group.processes[faulty].consensus.misjudges_logs = self.misjudges;
+            if matches!(self.start, Start::Cloned) {
+                let original = group.processes[faulty].clone();
+                group.start(group.processes.len(), original.node(), original.disk);
+            }
             State { group, faulty, budget: self.budget }
         };
         // With three voters, the two followers are alike.
-        let kinds =
-            if matches!(self.start, Start::ThreeVoters) { 2 } else { group.processes.len() };
+        let kinds = if matches!(self.start, Start::ThreeVoters | Start::Cloned) {
+            2
+        } else {
+            group.processes.len()
+        };
         (0..kinds).map(with_faulty).collect()
     }
 
@@ -276,6 +285,12 @@ fn three_voters() {
 #[test]
 fn two_voters_and_one_that_returns() {
     search(rules(Start::TwoVoters, [1, 2, 1]));
+}
+
+#[test]
+fn a_clone() {
+    search(rules(Start::Cloned, [2, 1, 0]));
+    search(rules(Start::Cloned, [2, 0, 1]));
 }
 
 #[test]

@@ -171,3 +171,18 @@ fn draining_a_dead_keeper_ends_although_another_restarts() -> Result<(), Failure
         cluster.audit()
     })
 }
+
+#[test]
+fn a_leader_that_is_often_late_still_demotes_a_dead_voter() -> Result<(), Failure> {
+    script(|cluster, leader, [dead, restarted]| {
+        cluster.kill(dead);
+        for _ in 0..15 {
+            cluster.keep_busy(leader, SECOND / 10);
+            cluster.load(3, Duration::ZERO, SECOND / 20);
+            cluster.run_for(SECOND / 10);
+        }
+        cluster.kill(restarted);
+        cluster.restart(restarted);
+        assert!(balance(cluster).is_some());
+    })
+}
