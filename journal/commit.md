@@ -1,6 +1,7 @@
 # Commit
 
 Should the stages of a commit overlap? No. But they need not all pass through the leader: see [Forwarding](#forwarding).
+Early credit was built later, on [streams](streams.md#fewer-hops).
 
 ## The problem
 
