@@ -17,6 +17,7 @@ mod process;
 mod program;
 mod runner;
 mod services_file;
+mod thread_time;
 mod threads;
 mod turns;
 mod watchdog;

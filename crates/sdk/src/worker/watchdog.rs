@@ -1,9 +1,10 @@
 //! Notices handlers that hang, crash or eat memory, and names their requests. A thread cannot be killed, so the cure is a restart.
 //!
 //! Time is counted in the watchdog's own ticks, so a process that was paused blames no handler.
+//! A thread that wants a core is charged only what it got, so neither does one that is overloaded.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use twinrun_handler::engine::Progress;
 use twinrun_proto::Seal;
 use twinrun_proto::incident::Harm;
 
-use super::crashes;
+use super::{crashes, thread_time};
 
 const TICK: Duration = Duration::from_millis(100);
 const SECOND_LOOK: Duration = Duration::from_millis(20);
@@ -34,12 +35,16 @@ struct Watched {
     patience: Duration,
     beats_seen: u64,
     still_for: Duration,
+    /// Its thread's processor time at the last tick, if it was still and wanted a core then.
+    used: Option<Duration>,
 }
 
 /// The signs of life of one thread that runs the user's code.
 pub struct Pulse {
     /// Odd while that code runs.
     beats: AtomicU64,
+    /// The thread that last ran it.
+    thread: AtomicI32,
     progress: OnceLock<Arc<Progress>>,
     /// For work on a thread: the request that it belongs to.
     request: OnceLock<Seal>,
@@ -69,11 +74,19 @@ impl Watchdog {
 
     /// Watches until the pulse is dropped.
     pub fn watch(&self, patience: Duration) -> Arc<Pulse> {
-        let (beats, progress, request, crashed, hung) = Default::default();
-        let pulse =
-            Arc::new(Pulse { beats, progress, request, crashed, hung, watchdog: self.clone() });
-        let (beats_seen, still_for) = Default::default();
-        let watched = Watched { pulse: Arc::downgrade(&pulse), patience, beats_seen, still_for };
+        let (beats, thread, progress, request, crashed, hung) = Default::default();
+        let pulse = Arc::new(Pulse {
+            beats,
+            thread,
+            progress,
+            request,
+            crashed,
+            hung,
+            watchdog: self.clone(),
+        });
+        let (beats_seen, still_for, used) = Default::default();
+        let watched =
+            Watched { pulse: Arc::downgrade(&pulse), patience, beats_seen, still_for, used };
         self.0.watched.lock().push(watched);
         pulse
     }
@@ -88,7 +101,7 @@ impl Watchdog {
             }
             self.0.asleep.store(false, SeqCst);
             tokio::time::sleep(TICK).await;
-            if let Some(alarm) = self.inspect() {
+            if let Some(alarm) = self.inspect(thread_time::used_if_runnable) {
                 self.name_culprit(alarm).await;
                 return alarm;
             }
@@ -123,10 +136,14 @@ impl Watchdog {
         *latest = culprit.or(*latest);
     }
 
-    fn inspect(&self) -> Option<Alarm> {
+    fn inspect(&self, used_if_runnable: fn(i32) -> Option<Duration>) -> Option<Alarm> {
         let mut hung = false;
         self.0.watched.lock().retain_mut(|watched| {
-            watched.pulse.upgrade().inspect(|pulse| hung |= watched.tick(pulse)).is_some()
+            watched
+                .pulse
+                .upgrade()
+                .inspect(|pulse| hung |= watched.tick(pulse, used_if_runnable))
+                .is_some()
         });
         let limit = self.0.memory_limit;
         match memory_stats::memory_stats().map_or(0, |used| used.physical_mem) {
@@ -144,11 +161,16 @@ impl Watched {
     }
 
     /// Whether this tick is the one that finds it hung.
-    fn tick(&mut self, pulse: &Pulse) -> bool {
+    fn tick(&mut self, pulse: &Pulse, used_if_runnable: fn(i32) -> Option<Duration>) -> bool {
         let beats = pulse.read();
         let still = beats == self.beats_seen && !beats.is_multiple_of(2);
         self.beats_seen = beats;
-        self.still_for = if still { self.still_for + TICK } else { Duration::ZERO };
+        let used = still.then(|| used_if_runnable(pulse.thread.load(Relaxed))).flatten();
+        let charge = match (std::mem::replace(&mut self.used, used), used) {
+            (_, None) => TICK,
+            (before, Some(now)) => now.saturating_sub(before.unwrap_or(now)),
+        };
+        self.still_for = if still { self.still_for + charge } else { Duration::ZERO };
         (self.still_for >= self.patience || pulse.crashed.load(SeqCst))
             && !pulse.hung.swap(true, SeqCst)
     }
@@ -156,6 +178,7 @@ impl Watched {
 
 impl Pulse {
     pub fn during<T>(&self, users_code: impl FnOnce() -> T) -> T {
+        self.thread.store(thread_time::current_thread(), Relaxed);
         self.beats.fetch_add(1, SeqCst);
         if self.watchdog.0.asleep.load(SeqCst) {
             self.watchdog.0.bell.notify_one();
@@ -197,11 +220,34 @@ mod tests {
     fn only_code_that_stays_put_is_hung() {
         let watchdog = Watchdog::new(usize::MAX / 2);
         let pulse = watchdog.watch(3 * TICK);
-        let ticks = |count| (0..count).filter_map(|_| watchdog.inspect()).collect::<Vec<_>>();
+        let ticks =
+            |count| (0..count).filter_map(|_| watchdog.inspect(|_| None)).collect::<Vec<_>>();
         assert_eq!(ticks(10), [], "idle");
         for _ in 0..10 {
             pulse.during(|| assert_eq!(ticks(3), [], "busy"));
         }
         pulse.during(|| assert_eq!(ticks(10), [Alarm::Hung]));
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn sound_code_that_waits_for_a_core_is_not_hung() {
+        use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
+        use rustix::time::{ClockId, clock_gettime};
+
+        let (watchdog, mut core) = (Watchdog::new(usize::MAX / 2), CpuSet::new());
+        core.set(sched_getcpu());
+        let share_the_core = (0..16).map(|_| {
+            let pulse = watchdog.watch(6 * TICK);
+            let used = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+            tokio::task::spawn_blocking(move || {
+                sched_setaffinity(None, &core).unwrap();
+                pulse.during(|| while used() < TICK {});
+            })
+        });
+        tokio::select! {
+            alarm = watchdog.alarm() => panic!("{alarm:?}"),
+            _ = futures_util::future::try_join_all(share_the_core) => {}
+        }
     }
 }
