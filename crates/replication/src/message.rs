@@ -85,7 +85,7 @@ pub enum Body {
         is_vacant: bool,
     },
     /// From a replica that has lost its store, and with it the membership at the start of its log.
-    AskMembership(LogId),
+    AskMembership(ReplicaId, LogId),
     Membership(LogId, Membership),
 }
 
@@ -94,6 +94,7 @@ impl Body {
     pub fn sender(&self) -> Option<ReplicaId> {
         match self {
             Self::Ack(sender, _)
+            | Self::AskMembership(sender, _)
             | Self::Vote { voter: sender, .. }
             | Self::RequestVote(Candidacy { candidate: sender, .. }) => Some(*sender),
             _ => None,

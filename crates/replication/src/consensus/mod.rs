@@ -190,7 +190,7 @@ impl Consensus {
             Body::TimeoutNow(last) if is_current && last == self.log.last() => {
                 self.stand(false, None);
             }
-            Body::AskMembership(at) if self.log.holds(at) => {
+            Body::AskMembership(_, at) if self.log.holds(at) => {
                 if let Some(membership) = self.log.membership_at(at.index) {
                     self.send(from, Body::Membership(at, membership.clone()));
                 }
@@ -213,7 +213,7 @@ impl Consensus {
     /// Starts an election, with a pre-vote. With `excused` it is forced, and does without those.
     pub fn campaign(&mut self, excused: Option<Vec<NodeId>>) {
         if self.log.membership().is_none() {
-            let ask = Body::AskMembership(self.log.base());
+            let ask = Body::AskMembership(self.me, self.log.base());
             return self.peers().into_iter().for_each(|peer| self.send(peer, ask.clone()));
         }
         self.stand(true, excused);

@@ -504,7 +504,8 @@ impl Replicator {
         if self.is_forced && now - self.opened_at > EXCUSE_AFTER {
             self.consensus.campaign(Some(self.silent_peers(now, EXCUSE_AFTER)));
         } else if would_found_again {
-            let ask = Body::AskMembership(LogId::default());
+            // This only shows the peers that it is there.
+            let ask = Body::AskMembership(self.consensus.me(), LogId::default());
             self.consensus.peers().into_iter().for_each(|it| self.consensus.send(it, ask.clone()));
         } else {
             self.consensus.campaign(None);

@@ -28,8 +28,10 @@ struct Budget {
 #[derive(Clone, Copy, Debug)]
 enum Start {
     ThreeVoters,
-    /// The faulty node already runs twice.
-    Cloned,
+    /// The faulty node already runs twice, and the third node may just have restarted.
+    Cloned {
+        has_restart: bool,
+    },
     /// The third has been logged out, and is still running.
     TwoVoters,
     /// A fourth node has caught up as a learner.
@@ -83,7 +85,11 @@ impl Model for Rules {
     fn init_states(&self) -> Vec<State> {
         let mut group = Group::founded(if matches!(self.start, Start::Moving) { 4 } else { 3 });
         match self.start {
-            Start::ThreeVoters | Start::Cloned => {}
+            Start::ThreeVoters | Start::Cloned { has_restart: false } => {}
+            Start::Cloned { has_restart: true } => {
+                let third = group.processes[2].clone();
+                group.start(2, third.node(), third.disk);
+            }
             Start::TwoVoters => {
                 let voter = group.processes[2].consensus.me();
                 for change in [Change::Demote { voter, successor: None }, Change::Nominate(None)] {
@@ -96,14 +102,14 @@ impl Model for Rules {
         let with_faulty = |faulty: usize| {
             let mut group = group.clone();
             group.processes[faulty].consensus.misjudges_logs = self.misjudges;
-            if matches!(self.start, Start::Cloned) {
+            if matches!(self.start, Start::Cloned { .. }) {
                 let original = group.processes[faulty].clone();
                 group.start(group.processes.len(), original.node(), original.disk);
             }
             State { group, faulty, budget: self.budget }
         };
         // With three voters, the two followers are alike.
-        let kinds = if matches!(self.start, Start::ThreeVoters | Start::Cloned) {
+        let kinds = if matches!(self.start, Start::ThreeVoters | Start::Cloned { .. }) {
             2
         } else {
             group.processes.len()
@@ -289,8 +295,8 @@ fn two_voters_and_one_that_returns() {
 
 #[test]
 fn a_clone() {
-    search(rules(Start::Cloned, [2, 1, 0]));
-    search(rules(Start::Cloned, [2, 0, 1]));
+    search(rules(Start::Cloned { has_restart: true }, [2, 1, 0]));
+    search(rules(Start::Cloned { has_restart: false }, [2, 0, 1]));
 }
 
 #[test]

@@ -186,3 +186,31 @@ fn a_leader_that_is_often_late_still_demotes_a_dead_voter() -> Result<(), Failur
         assert!(balance(cluster).is_some());
     })
 }
+
+#[test]
+fn a_fenced_disk_with_no_log_does_not_pass_for_its_own_successor() -> Result<(), Failure> {
+    script(|cluster, leader, [replaced, other]| {
+        cluster.swap_disk(replaced, Image::default());
+        // Only the directory's replica hears anything, so the view says that the shard has started.
+        cluster.tamper(move |_, to, message| {
+            if let Some(shard) =
+                message.pointer_mut("/Replica/0").filter(|it| to == replaced && **it == 0)
+            {
+                *shard = 999.into();
+            }
+        });
+        cluster.restart(replaced);
+        cluster.run_for(SECOND);
+        let fenced = cluster.image(replaced);
+        cluster.calm_down();
+        for disk in [Image::default(), fenced] {
+            assert!(cluster.run_until(3 * SECOND, |cluster| cluster.is_ready(replaced)));
+            cluster.swap_disk(replaced, disk);
+            cluster.restart(replaced);
+        }
+        [leader, other].into_iter().for_each(|keeper| cluster.kill(keeper));
+        cluster.calm_down();
+        cluster.run_for(7 * SECOND);
+        assert_eq!(balance(cluster), Some(100));
+    })
+}
