@@ -160,7 +160,8 @@ pub struct Health {
     pub is_copying: bool,
     /// How long a sync takes on its disk.
     pub sync_ms: u16,
-    /// For how long its process has stood still of late, if it has done so repeatedly.
+    /// How often its process has stood still of late, and for how long in all.
+    pub stalls: u8,
     pub stall_ms: u16,
 }
 

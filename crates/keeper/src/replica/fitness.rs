@@ -16,7 +16,7 @@ const JUST_CAUGHT: Duration = Duration::from_secs(1);
 const LONGEST_DISTRUST: Duration = Duration::from_secs(600);
 /// A disk is only as slow as its quickest sync in this long, so that one hiccup moves no leader.
 const SYNC_MEMORY: Duration = Duration::from_millis(400);
-/// Stalls count against a process for this long, once there have been two.
+/// Stalls count against a process for this long.
 const STALL_MEMORY: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
@@ -53,13 +53,11 @@ impl Fitness {
             false if is_fit => twinrun_replication::Fitness::Fit,
             false => twinrun_replication::Fitness::Unfit,
         };
+        let recent = self.stalls.iter().filter(|(ended, _)| now - *ended <= STALL_MEMORY);
+        let stalls = recent.clone().count().try_into().unwrap_or(u8::MAX);
+        let stalled = recent.map(|(_, span)| *span).sum();
         let ms = |span: Duration| span.as_millis().try_into().unwrap_or(u16::MAX);
-        Health {
-            fitness,
-            is_copying,
-            sync_ms: ms(self.sync_time()),
-            stall_ms: ms(self.stalled(now)),
-        }
+        Health { fitness, is_copying, sync_ms: ms(self.sync_time()), stalls, stall_ms: ms(stalled) }
     }
 
     /// One fault often shows in several places at once, and those count as one offence.
@@ -107,16 +105,6 @@ impl Fitness {
     pub fn note_stall(&mut self, now: Moment, span: Duration) {
         while self.stalls.pop_front_if(|(ended, _)| now - *ended > STALL_MEMORY).is_some() {}
         self.stalls.push_back((now, span));
-    }
-
-    /// One stall says nothing of the next, and moves no leader.
-    fn stalled(&self, now: Moment) -> Duration {
-        let recent = self.stalls.iter().filter(|(ended, _)| now - *ended <= STALL_MEMORY);
-        if recent.clone().count() < 2 {
-            Duration::ZERO
-        } else {
-            recent.map(|(_, span)| *span).sum()
-        }
     }
 
     /// How long a sync takes here. Whether that is slow depends on what it takes elsewhere.

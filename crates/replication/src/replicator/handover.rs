@@ -10,15 +10,16 @@ use crate::Membership;
 use crate::message::{Fitness, Health};
 use crate::timing::{BUSY_PATIENCE, CHANGE_PATIENCE, PREFERRED_WELL_FOR, SHORTEST_TENURE};
 
-/// A disk is slow if a sync takes this long, and a process stalls if it has stood still this long.
+/// A disk is slow if a sync takes this long.
 const SLOW_SYNC_MS: u16 = 10;
-const STALL_MS: u16 = 30;
+/// A process keeps stalling if it has done so this often of late. Fewer say little of the next.
+const STALLS: u8 = 3;
 /// Either counts against a leader only if it is so many times worse there than elsewhere.
 const FACTOR: u16 = 4;
 
 impl Health {
     pub(super) fn is_stalling(self) -> bool {
-        self.stall_ms >= STALL_MS
+        self.stalls >= STALLS
     }
 
     /// Whether its disk is so much slower than another's that a change of membership would time out.
@@ -98,7 +99,8 @@ mod tests {
         let well = Health::default();
         let unfit = Health { fitness: Fitness::Unfit, ..well };
         let slow = Health { sync_ms: 30, ..well };
-        let stalling = Health { stall_ms: 90, ..well };
+        let stalling = Health { stalls: 3, stall_ms: 90, ..well };
+        let stalled_once = Health { stalls: 1, stall_ms: 30, ..well };
         let storeless = Health { is_copying: true, ..well };
         // The leader is a1. Nodes are wanted in this order, and the first is preferred.
         for (wanted, seen, [own, b, c], expected) in [
@@ -114,6 +116,8 @@ mod tests {
             ("abc", "b1 c1!", [slow, well, slow], Some("b1")),
             ("abc", "b1 c1", [stalling, slow, well], Some("c1")),
             ("abc", "b1 c1", [stalling, stalling, stalling], None),
+            ("abc", "b1 c1", [stalling, stalled_once, stalled_once], None),
+            ("abc", "b1 c1", [stalled_once, well, well], None),
             ("bcd", "b1 c1", [unfit, unfit, unfit], Some("b1")),
             ("abc", "b1- c1", [storeless, well, unfit], Some("c1")),
         ] {
