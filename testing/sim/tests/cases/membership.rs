@@ -116,8 +116,13 @@ fn a_keeper_that_misjudges_logs_elects_no_stale_leader() -> Result<(), Failure> 
             cluster.block(&[leader], &[followers[stale]]);
             assert_eq!(deposit(cluster, 10), Some(110));
             cluster.inject(followers[faulty], Fault::always(FaultKind::MisjudgeLog));
-            // The stale follower has been campaigning, and so asks first.
-            cluster.run_for(SECOND / 5);
+            // The other follower's campaigns are spoiled, so only the stale one can win.
+            cluster.tamper(move |from, _, message| {
+                let term = message.pointer_mut("/Replica/1/Log/message/body/RequestVote/term");
+                if let Some(term) = term.filter(|_| from != followers[stale]) {
+                    *term = 0.into();
+                }
+            });
             cluster.cut_power(leader);
             cluster.run_for(SECOND);
             cluster.calm_down();
