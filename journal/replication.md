@@ -36,6 +36,10 @@ Found by running:
   leader now replicates it, and starts a new term only if entries are left that the old voters cannot prove.
 - Replicas used to learn of a new view from an epoch on every message. Without it, a restarted keeper kept an old view for seconds.
 - A keeper whose view named only removed founders heard its peers, but had no address to answer. It now answers on their link.
+- A leader began to count a follower's silence again at each of its own late wakes. On a starved host it demoted nobody, and a restart
+  then stopped the shard. It now adds up the time for which it was awake.
+- Two checks were vacuous until a planted bug showed it. The model never reached a clone's unanimous election, as two listed voters
+  elected it by majority first. And in the script for a misjudged log, the sound follower always campaigned first.
 
 **The price.** A keeper that was cut off for 2 s is not a spare until it has been promoted again. In the release it counted at once.
 
