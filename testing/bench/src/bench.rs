@@ -19,9 +19,10 @@ use crate::progress::showing;
 use crate::workload::{Account, Arrivals, Mix, Schedule, Workload};
 use crate::{Site, ledger};
 
-/// What one thread is given to send, unless the number of threads is set.
-const CLIENT_RATE_PER_THREAD: u32 = 60_000;
-const HTTP_RATE_PER_THREAD: u32 = 20_000;
+/// What one thread is given to send, unless the number of threads is set. Each takes under half a
+/// core, so that a thread which shares its core still sends on time.
+const CLIENT_RATE_PER_THREAD: u32 = 30_000;
+const HTTP_RATE_PER_THREAD: u32 = 10_000;
 
 /// How the audit learns what each account held before the load.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
