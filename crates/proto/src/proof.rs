@@ -1,4 +1,4 @@
-//! What two replicas vouch for. The machine under suspicion is never its own judge.
+//! What two replicas vouch for. No result is accepted from one machine alone.
 //!
 //! Every replica applies each log entry to its own data, and so derives the [`Statement`]s that the
 //! entry gives rise to. Once the entry is on its disk, and only in the entry's own term, each voter
@@ -124,6 +124,7 @@ pub struct Concluded {
     pub sends: Sends,
 }
 
+/// How an invocation ended. For a client's call it is stored, and answers every repeat.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Conclusion {
     /// The seal of the request that used the ID. A caller with another seal has reused the key.

@@ -241,6 +241,7 @@ impl From<Step> for StepSpec {
     }
 }
 
+/// One invocation in a [`Run`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Step {
     pub request: Request,

@@ -1,7 +1,8 @@
 //! Runs work on crews of workers and compares what the copies did.
 //!
-//! Each shard thread of a keeper has one scheduler for all the shards that it leads. Leaders hand in jobs and preludes,
-//! and get each one back exactly once as an [`Ended`], unless they cancel their shard first.
+//! Each shard thread of a keeper has one scheduler for all the shards that it leads. Leaders hand in
+//! jobs and preludes, and get each one back exactly once as an [`Ended`], unless they cancel their
+//! shard first.
 //!
 //! | Part | Job |
 //! | --- | --- |

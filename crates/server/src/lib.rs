@@ -2,9 +2,13 @@
 //!
 //! | Threads | Do |
 //! | --- | --- |
-//! | `lane-N` | One lane and all its sockets, so that a request crosses no threads. |
+//! | `link-reader-N` | Decrypt and decode what arrives, and put it in the lanes' inboxes. See `network`. |
+//! | `lane-N` | One lane, which runs the keeper's logic for some shards. See `lane`. |
+//! | `link-writer` | Encrypt and write what the lanes have queued on busy links. |
 //! | `http-N` | HTTP connections, each thread with a client of its own. |
 //! | main | Whatever is slow or rare: TLS handshakes, joining, saving the view, signals. |
+//!
+//! [`twinrun_storage`] has threads of its own, which write and sync the log and the stores.
 
 mod args;
 mod certificates;

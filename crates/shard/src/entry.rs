@@ -132,6 +132,7 @@ impl Item {
     }
 }
 
+/// The crew that attested some turns.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Witnesses {
     pub attempt: AttemptId,
@@ -139,7 +140,7 @@ pub struct Witnesses {
     pub crew: Crew,
 }
 
-/// An invocation that asks to be concluded.
+/// The invocation that a log item is about. Replicas check that it has not ended already.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Candidate {
     pub subject: Subject,
@@ -147,6 +148,7 @@ pub struct Candidate {
     pub retried: bool,
 }
 
+/// One execution of a handler on its entity's state, with the outcome on which the crew agreed.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Turn {
     pub candidate: Candidate,

@@ -2,9 +2,8 @@
 //!
 //! Entries are applied as soon as they are in the log, to an overlay. Applying one gives a digest
 //! that chains the whole log so far, the rows, and the entry's [statements](AnyStatement).
-//! The overlay reaches
-//! the store only under an [`Agreement`] on that digest, so a store never holds anything that is
-//! uncommitted, or that only its own machine computed.
+//! The overlay reaches the store only under an [`Agreement`] on that digest, so a store never holds
+//! anything that is uncommitted, or that only its own machine computed.
 
 mod apply;
 #[cfg(test)]

@@ -1,6 +1,7 @@
 //! Checks what a crew attested, and ends invocations.
 //!
-//! Every check comes before the first write, so that a void item changes nothing.
+//! An item that fails a check is *void*: it stays in the log and has no effect. Every check therefore
+//! comes before the first write.
 
 use bytes::Bytes;
 use twinrun_proto::disk::Damaged;

@@ -1,4 +1,4 @@
-//! A worker's side of the scheduler, free of I/O.
+//! A worker's logic, free of I/O. It runs what a keeper's scheduler dispatches, and reports back.
 //!
 //! | Part | Job |
 //! | --- | --- |

@@ -1,4 +1,4 @@
-//! The door: what a leader does with a request when it arrives.
+//! What a leader does with a request when it arrives.
 //!
 //! Overload is refused here, before anything is started.
 

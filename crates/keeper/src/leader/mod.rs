@@ -235,7 +235,8 @@ impl Leader {
         self.effects.handle_message(env, from, message, out);
     }
 
-    /// Acts on what has become due. The slow sweeps rely on the heartbeat to wake the lane.
+    /// Admits the calls that have arrived, and acts on what has become due. The slow sweeps
+    /// rely on the heartbeat to wake the lane.
     pub fn poll(
         &mut self,
         env: &Env,
@@ -282,7 +283,8 @@ impl Leader {
         self.proposal.take()
     }
 
-    /// Starts on what has been logged. Every entry that was taken must have been applied to `tables`.
+    /// Announces newly logged sends, and hands the scheduler a run for each entity that is ready.
+    /// Every entry that was taken must have been applied to `tables`.
     pub fn dispatch(
         &mut self,
         env: &Env,
@@ -313,7 +315,7 @@ impl Leader {
         wakes.into_iter().fold(timers.map_or(Moment::NEVER, |wait| now + wait), Moment::min)
     }
 
-    /// Lets out what a proven entry gave rise to.
+    /// Sends the replies, batches, receipts and claims of a proven entry to whoever waits for them.
     pub fn act_on(
         &mut self,
         env: &Env,

@@ -317,7 +317,8 @@ impl Replica {
         Ok(voided)
     }
 
-    /// As the leader, stores each entry that two voters vouch for, and lets out what it gave rise to.
+    /// As the leader, moves each entry that two voters vouch for from the overlay to the store, and
+    /// has the [`Leader`] send its results. Followers learn of that proof from a later entry.
     fn prove(&mut self, env: &Env, local: &mut Local, out: &mut Out) -> Result<(), Damaged> {
         while let Some(proof) = self.replicator.prove_next()? {
             let index = proof.place.index;
@@ -436,6 +437,7 @@ impl Replica {
         Some(Export::start(&mut self.state, membership, session, now))
     }
 
+    /// Queues new log entries for the disk. They count as saved once `env.synced` reaches their ticket.
     fn submit(&mut self, env: &Env, local: &mut Local) {
         self.replicator.submit(|writes| {
             let ticket = local.disk.write(writes.into_iter().map(|it| (self.shard, it)).collect());

@@ -1,4 +1,5 @@
-//! Notices handlers that hang, crash or eat memory, and names their requests. A thread cannot be killed, so the cure is a restart.
+//! Notices handlers that hang, crash or eat memory, and names their requests. A thread cannot
+//! be killed, so the cure is a restart.
 //!
 //! Time is counted in the watchdog's own ticks, so a process that was paused blames no handler.
 //! A thread that wants a core is charged only what it got, so neither does one that is overloaded.
