@@ -174,7 +174,7 @@ host, so forwarding was made the default only between machines. Choosing by the 
 ### On real machines
 
 The simulator's packets are free, and real ones were not. At 120,000 a second forwarding took a tenth off p99 with 54 workers.
-With 600 it put p99 at 148 ms against 87, and it lowered the peak by 17 and 23% ([the runs](../docs/deployment.md#shapes-and-forwarding)).
+With 600 it put p99 at 148 ms against 87, and it lowered the peak by 17 and 23% ([the runs](release-figures.md#shapes-and-forwarding)).
 So it is off by default everywhere. It stays as an option for links whose delay is distance and not queues, where only the
 simulator has compared it.
 

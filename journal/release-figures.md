@@ -14,7 +14,7 @@ three**: p99 was 15, 20.4 and 84 ms, on different commits and machines. With a m
 
 A virtual machine with 32 AMD EPYC cores, 125 GiB and one ext4 disk ran the cluster, the mocks and the
 generator, and nothing else. The cluster had 3 keepers, 12 workers, 3 copies and 3 replicas, with fsync, TLS and
-[pinned threads](../docs/benchmark.md#pinning). All three keepers shared the disk.
+pinned threads. All three keepers shared the disk.
 
 The host had other tenants. **Steal** is the share of the machine's CPU time that the host withheld during a
 measurement, from `/proc/stat`. A few percent can double p99, so it stands beside each figure. **CPU** is seconds per
@@ -51,8 +51,8 @@ A rate counts only if its p99 is within 20 ms. It is the highest of those tried,
 | p99 through a rebuild at 120,000/s | 23 and 24 ms | 20 ms: **missed** | |
 | An idle `twinrun dev` | 4.8% of a core, 278 MB | 5% and 500 MB: met | |
 
-The journal has the profiles and the designs that were tried, for [the keeper](../docs/keeper-speed.md) and for
-[the tail](../docs/tail-latency.md). [Deployment](#600-worker-machines) has the runs on many machines.
+The journal has the profiles and the designs that were tried, for [the keeper](keeper-speed.md) and for
+[the tail](tail-latency.md). [Deployment](#600-worker-machines) has the runs on many machines.
 
 ## Forty million accounts
 
@@ -434,3 +434,46 @@ Ranges are over three runs and the three keepers.
 | From SIGTERM until all 300 had stopped (one run) | 1.1 s |
 
 [Performance](../docs/performance.md#targets) has the time that a keeper needs after a restart, and after losing its disk.
+
+## Backup
+
+`drill.sh` is in `crates/backup`.
+
+These are from one run of `drill.sh twinrun 40000000 5000 55`, which needs 28 GB of disk. The machine
+had 32 cores and one disk for all nodes, the backup's files were cached, and other work kept its load
+average between 60 and 165. Whether p99 stays within 20 ms during a backup on a quiet machine has not
+been measured.
+
+| Step | Figure |
+| --- | --- |
+| Backup of 40 million accounts and as many IDs, under 5,000 transfers a second | 66 s, 5.3 GB, at the first cut |
+| Transfers' p50 and p99 before it | 79 and 251 ms, no errors |
+| And during it | 97 and 299 ms, no errors |
+| `--verify` | 2.2 s |
+| Export of the backup | 38 s |
+| Restore of three keepers, one after the other | 131 s |
+| From their start until the cluster is ready | 12 s |
+| Export of the restored cluster, at `--rate 1000` | 69 s |
+
+In the backup, the balances came to 39,999,999,999,998,569,726 and 280 sends in flight held 1,430,274.
+That is exactly the 4 × 10¹⁹ that was deposited, and so were the restored cluster's balances.
+
+## Storage
+
+Runs A, B and C are the commands in [Storage](../docs/storage.md#figures).
+
+Each is one run of a build without LTO, on a virtual machine with 32 AMD EPYC cores and ext4. They are from commit `231a6b2`,
+with the machine to themselves. Unlike a keeper, the example does
+not touch its memory ahead of time, which lengthens its tails.
+
+| Measure | Run | Figure |
+| --- | --- | --- |
+| Memory and disk for each state row | A | 98 and 31 bytes |
+| Opening 40 million state rows, files cached | B | 0.6 s |
+| State get and put, without `Store::warm` | B | 1.2 µs |
+| State get and put | C | 0.46 µs |
+| Book put and delete | C | 0.29 µs |
+| CPU on request threads (the generator included), and in the background | C | 0.7 and 0.4 cores |
+| Written to disk, with blanks for a log that is still growing | C | 173 MB/s |
+| Log write to durable: p50, p99, p99.9 | C | 0.3, 9 and 39 ms |
+| A call to `checkpoint`: median, worst | C | 0.1 and 12 ms |

@@ -1,0 +1,147 @@
+# Runs of the simulator and of chaos
+
+These are records of particular commits. [Testing](../docs/testing.md) and [Chaos](../docs/chaos.md) describe the tools as they are now.
+
+## Planted bugs
+
+`testing/sim/planted/run` applies each patch in that folder to a scratch copy, and runs seeds from 0
+until ten have failed, or for `SEEDS` (2,000; 4,000 below, on commit 27af9e3).
+
+| Removed | Caught by | Seeds that failed |
+| --- | --- | --- |
+| one copy's attestation | `Balances`, `Errands`, `Order`, `Progress` | 19 of 65 |
+| the fsync | `Errands`, `Progress`, `Repeats` | 10 of 234 |
+| the ID check | `Progress` | 21 of 21 |
+| the claim token | `Errands`, `Payouts` | 21 of 29 |
+| a claim's expiry | `Fencing` | 10 of 245 |
+| the listing of a payment after a refund | `Payouts` | 9 of 494 |
+| the check that no other attempt can have been performed | `Errands`, `Payouts` | 3 of 2,000 |
+| a new incarnation at each start | `Order`, `Progress`, `Repeats` | 10 of 472 |
+| the check of a voter's incarnation in elections | `Panic`, `Progress` | 12 of 18 |
+| the replica's check of an entry's seal | `Balances`, `Progress` | 10 of 2,263 |
+| the replica's check of attestations and state | `Balances`, `Errands`, `Order`, `Payouts` | 11 of 1,322 |
+| the cluster's version on an entry | `Progress` | 8 of 300 |
+| a state row's link to its latest commit | `Progress` | 12 of 12 |
+| the counting of clock witnesses by machine (a later commit) | `Errands` | 3 of 495 |
+| the voiding of runs behind one that did not end whole (a later commit) | `Blame` | 3 of 11 |
+| read confirmation | `Order` | 10 of 1,762 |
+| send deduplication (a later commit) | `Panic`, `Progress` | 13 of 17 |
+| a send's wait behind an earlier one (a later commit) | `SendOrder` | 12 of 26 |
+| a batch's wait for its predecessor (a later commit) | `Balances`, `Errands`, `Progress` | 11 of 195 |
+| a receipt's wait for the send's commit (a later commit) | `Balances` | 11 of 74 |
+| the changes that a split forwards during its copy (a later commit) | not recorded | 8 of 48 |
+| a split's wait for sends to be rerouted (a later commit) | `SendOrder` | 2 of 321 |
+| a new epoch for each leader's sends (a later commit) | `Errands` | 3 of 628 |
+
+## Release 0.1
+
+Forwarding, pinning, seats and understudies were part of that release, and have since been removed or renamed.
+
+### Random seeds
+
+`twinrun-sim --seed 500000 --count 40000 --threads 12 --marks` found no violation on commit 7ddffc3. Built without
+LTO, it took 293 s on a busy 32-core host, for 9 million calls and 131 virtual hours.
+
+| Path | Seeds that reached it |
+| --- | --- |
+| a snapshot is installed | 20,031 |
+| an inline effect is orphaned | 12,208 |
+| a replica's seat goes to another keeper | 10,960 |
+| an effect's outcome is unknown | 6,839 |
+| a replica rebuilds its store | 4,594 |
+| a silent crew is given up | 4,227 |
+| a ledger request is rejected as diverged | 2,189 |
+| a log item is void | 2,096 |
+| an understudy is dismissed | 1,543 |
+| a circuit breaker opens | 374 |
+| an effect is answered late | 341 |
+| a snapshot's rows do not match its head | 241 |
+| a comparison passes wrongly | 145 |
+| a probe finds its worker already held | 112 |
+| a running replica repairs its log | 39 |
+| no peer has the snapshot that a replica wants | 17 |
+| a retry waits for its handler's budget | 0; two scripts cover it |
+| a late answer contradicts a settlement | 0; a script covers it |
+
+### Large simulated clusters
+
+These are runs of `twinrun-sim --workers N`, with 12 keepers of 4 lanes each. Both passed the audit.
+
+| | 600 workers | 2,000 workers |
+| --- | --- | --- |
+| virtual time until all have joined | 103 ms | 101 ms |
+| bytes between keepers meanwhile | 2.0 MB | 6.1 MB |
+| most workers a lane talks to, once settled | 28 | 66 |
+| most lanes that talk to one worker | 3 | 3 |
+| idle: pings and pongs a second | 600 | 1,536 |
+| idle: messages between keepers a second | 1,076 | 1,076 |
+| loaded: messages to and from workers a second | 106,613 | 106,765 |
+| loaded: messages between keepers a second | 173,118 | 172,533 |
+| from corruption to quarantine everywhere | 29 ms | 88 ms |
+
+Lanes here flush after every input, so nothing is batched. All 48 lanes talk to the first workers
+that join, and let go of them after half a minute.
+
+### Chaos
+
+These ran two at a time on one 32-core host, beside builds and the simulator, on commit 7ddffc3 built without LTO.
+
+    TWINRUN_FORWARD=true twinrun chaos --rate 8000 --seconds 85 --no-pinning --copies 2 --seed 144020945
+
+| | 2 copies, forwarding | 3 copies, forwarding | 2 copies, without | 3 copies, without |
+| --- | --- | --- | --- | --- |
+| Seed | 144020945 | 1989712393 | 11844315 | 1685456965 |
+| Invocations ended | 736,248 | 727,232 | 685,777 | 737,638 |
+| Answers and reads checked | 1,075,534 | 1,053,785 | 921,337 | 965,608 |
+| Requests at the bank | 24,680 | 24,088 | 24,040 | 24,487 |
+| Kills, pauses and bad disks | 35 | 43 | 33 | 35 |
+| Other faults | 22 | 17 | 20 | 23 |
+| Corruptions fired | 13,950 | 18,795 | 8,908 | 20,847 |
+| Unknown payouts, all settled | 139 | 253 | 22 | 69 |
+| Quarantines | 94 | 137 | 146 | 196 |
+| Longest wait until all keepers were up and all shards led | 2.8 s | 2.5 s | 1.1 s | 3.4 s |
+| Violations | 0 | 0 | 0 | 0 |
+
+A pinned run with forwarding and 3 copies, at `--rate 20000 --seconds 80 --seed 4259602352`, ended 1,635,201
+invocations with no violation.
+
+#### Longer runs
+
+These are of an earlier build, which had no forwarding and stored format 1. One run each, on a 32-core
+host that other work kept at a load average near 100. So the recovery times say little about a quiet machine.
+
+    faults=kill,pause,disk,cut,skew,slow-disk,failed-sync,worker-corruption,keeper-corruption,epidemic
+    twinrun chaos --rate 10500 --seconds 1800 --shards 4 --faults $faults --copies 2 --seed 32  # A
+    twinrun chaos --rate 10500 --seconds 1800 --shards 4 --faults $faults --copies 3 --seed 33  # B
+    twinrun chaos --rate 500 --seconds 3600 --workers 9 --faults pause,skew,overload --seed 41            # C
+
+| | A: 2 copies | B: 3 copies | C: no corruption |
+| --- | --- | --- | --- |
+| Commit | b5e1e4a | b5e1e4a | 8b0061f, with the chaos code of ccf3f6d |
+| Invocations ended, and a second | 18,765,751; 10,425 | 18,735,131; 10,408 | 4,848,000; 1,346 |
+| Answers and reads checked | 26,733,388 | 27,639,290 | 9,270,878 |
+| Requests at the bank | 737,271 | 735,071 | 106,295 |
+| Kills, pauses and bad disks | 606 | 573 | 1,934 |
+| Other faults | 418 | 411 | 1,144, of which 97 overloads |
+| Corruptions fired, of all 13 kinds | 202,805 | 368,661 | 0 |
+| Of those, on keepers | 5,300 | 6,204 | 0 |
+| Unknown payouts, all settled | 1,402 | 1,326 | 0 |
+| Quarantines | 355 | 3,252 | 0 |
+| Longest wait until all keepers were up and all shards led | 55 s | 94 s | 5.7 s |
+| Violations | 0 | 0 | 0 |
+
+A keeper's corruptions are few because it hands over or rebuilds at the first: `flip_state` fired
+about 30 times in each run.
+
+### Bugs planted for chaos
+
+Each was run for 60 s at 500 invocations a second, and the last for 20 s at 1,000.
+
+| Removed | `--faults` | Caught by |
+| --- | --- | --- |
+| the ID check | `skew` | `Repeats`, `Payouts`, `Balances`, `Books` |
+| send deduplication | `kill,pause` | `Balances`, `Books` |
+| the restart rule | `disk` | `Order`, `Repeats`, `Payouts`, `Balances`, `Books` |
+| the client's check of a reply's proof | `keeper-corruption` | `Repeats`, and malformed replies |
+| a worker's last check of an effect | `worker-corruption` | an unknown payout although no worker was killed |
+| a forwarded reply's wait for its receipt | `kill,pause` | `Balances` |
