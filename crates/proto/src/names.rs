@@ -204,7 +204,7 @@ impl MachineId {
     }
 }
 
-/// One life of a process, drawn at random when it starts.
+/// Tells one start of a process from every other. It is drawn at random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Incarnation(#[serde(with = "crate::word")] pub u64);
 

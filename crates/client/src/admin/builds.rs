@@ -12,7 +12,7 @@ use twinrun_proto::{BuildId, Timestamp};
 use super::{Admin, rfc3339};
 use crate::Error;
 
-/// How long the lanes get to reach workers that have only just joined.
+/// How long the keepers get to reach workers that have only just joined.
 const FIRST_PING: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Serialize)]
@@ -92,7 +92,7 @@ impl Admin {
         self.builds().await
     }
 
-    /// The directory knows who has joined, but only the lanes know who still answers.
+    /// The directory knows who has joined, but only the keepers know who still answers.
     async fn check_crew_is_up(&self, build: BuildId) -> Result<(), Error> {
         let (id, began) = (Some(build.to_string()), Instant::now());
         loop {

@@ -28,7 +28,7 @@ use crate::Error;
 
 /// Calls past this many are refused as overloaded.
 pub const OPEN_CALLS: usize = 1 << 18;
-/// The least time between two requests to one lane for its view and its leaders.
+/// The least time between two requests to one keeper for its view and its leaders.
 const SUBSCRIBE_INTERVAL: Duration = Duration::from_millis(250);
 /// The number of calls that no caller waits for.
 const UNAWAITED: u64 = 0;
