@@ -222,8 +222,7 @@ impl Lane {
             Peer::Pong => self.out.detours.forget(from),
             Peer::Leader(sealed) => {
                 if let Some(leadership) = sealed.open() {
-                    self.out.note_denial(from, leadership);
-                    self.out.learn_leader(leadership);
+                    self.out.hear_of_leader(from, leadership);
                 }
             }
             Peer::Change { number, change } => {

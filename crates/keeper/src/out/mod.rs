@@ -2,8 +2,9 @@
 
 mod callers;
 mod detours;
+mod leaders;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
@@ -20,6 +21,7 @@ use twinrun_proto::{NodeId, Seal, Sealed, ShardId};
 pub use self::callers::Caller;
 use self::callers::Callers;
 use self::detours::Detours;
+use self::leaders::Leaders;
 use crate::leader::Envelope;
 use crate::peer::{Peer, PeerMessage};
 use crate::{ClientId, Config, Output, Router};
@@ -45,8 +47,7 @@ pub struct Out {
     lane: (Router, u16),
     view: Arc<View>,
     view_seal: Seal,
-    /// The latest leader heard of, for each shard of the cluster.
-    leaders: BTreeMap<ShardId, Leadership>,
+    leaders: Leaders,
     subscribers: BTreeSet<ClientId>,
 }
 
@@ -115,8 +116,7 @@ impl Out {
                 Reply::View(self.view.clone(), self.view_seal),
             );
         }
-        let here: Vec<_> =
-            self.leaders.values().filter(|it| self.speaks_for(it.shard)).copied().collect();
+        let here: Vec<_> = self.leaders.all().filter(|it| self.speaks_for(it.shard)).collect();
         self.outputs
             .extend(here.into_iter().map(|it| Output::Client(client, ToClient::Leader(it))));
     }
@@ -173,7 +173,7 @@ impl Out {
     /// to the followers, which know of a newer leader if there is one. A lane that has just
     /// started knows of no leader, and asks all three, as any one of them may be down.
     pub fn send_to_leader(&mut self, shard: ShardId, silences: u32, message: Peer) {
-        let known = self.leaders.get(&shard).map(|known| known.leader);
+        let known = self.leaders.of(shard).map(|known| known.leader);
         if let Some(leader) = known.filter(|_| silences.is_multiple_of(2)) {
             return self.send(leader, message);
         }
@@ -185,7 +185,7 @@ impl Out {
 
     /// To `keeper` or else to the receiving shard's leader, round a broken link if a way is known.
     pub fn send_stream(&mut self, keeper: Option<NodeId>, silences: u32, envelope: Envelope) {
-        let target = keeper.or_else(|| Some(self.leaders.get(&envelope.to)?.leader));
+        let target = keeper.or_else(|| Some(self.leaders.of(envelope.to)?.leader));
         let Some(target) = target.filter(|_| silences.is_multiple_of(2)) else {
             target.into_iter().for_each(|silent| self.detours.forget(silent));
             return self.send_to_leader(envelope.to, silences, Peer::Stream(envelope));
@@ -225,21 +225,16 @@ impl Out {
         self.broadcast(&Peer::Leader(Sealed::new(leadership)));
     }
 
-    /// Forgets a supposed leader that itself names another. Its term may have come from a damaged
-    /// message, and then no true one would be news.
-    pub fn note_denial(&mut self, by: NodeId, named: Leadership) {
-        if named.leader != by && self.leaders.get(&named.shard).is_some_and(|it| it.leader == by) {
-            self.leaders.remove(&named.shard);
-        }
+    /// For what this lane's own replica has heard from its leader.
+    pub fn learn_leader(&mut self, leadership: Leadership) {
+        self.hear_of_leader(leadership.leader, leadership);
     }
 
-    pub fn learn_leader(&mut self, leadership: Leadership) {
+    pub fn hear_of_leader(&mut self, from: NodeId, leadership: Leadership) {
         let shard = leadership.shard;
-        let is_news = self.leaders.get(&shard).is_none_or(|known| known.term < leadership.term);
-        if !is_news || !self.view.placement.contains_key(&shard) {
+        if !self.view.placement.contains_key(&shard) || !self.leaders.hear(from, leadership) {
             return;
         }
-        self.leaders.insert(shard, leadership);
         self.news.new_leaders.push(shard);
         if self.speaks_for(shard) {
             let tell = |client: &ClientId| Output::Client(*client, ToClient::Leader(leadership));
@@ -249,7 +244,7 @@ impl Out {
 
     /// For someone who has wrongly taken this lane for the shard's leader.
     pub fn other_leader(&self, shard: ShardId) -> Option<Leadership> {
-        self.leaders.get(&shard).copied().filter(|known| known.leader != self.node)
+        self.leaders.of(shard).filter(|known| known.leader != self.node)
     }
 
     pub fn publish_view(&mut self, view: Arc<View>, seal: Seal) {

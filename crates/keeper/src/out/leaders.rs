@@ -1,0 +1,64 @@
+//! Who leads each shard of the cluster, as far as a lane has heard.
+
+use std::collections::BTreeMap;
+
+use twinrun_proto::client::Leadership;
+use twinrun_proto::{NodeId, ShardId};
+
+#[derive(Default)]
+pub struct Leaders {
+    latest: BTreeMap<ShardId, Leadership>,
+    /// What the supposed leaders have themselves denied, since a leader last spoke for itself.
+    denied: BTreeMap<ShardId, Vec<Leadership>>,
+}
+
+impl Leaders {
+    pub fn of(&self, shard: ShardId) -> Option<Leadership> {
+        self.latest.get(&shard).copied()
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = Leadership> {
+        self.latest.values().copied()
+    }
+
+    /// Takes a keeper's word for who leads, and returns whether that is news.
+    ///
+    /// A supposed leader that itself names another is forgotten. Its term may have come from a damaged
+    /// message, and then no true one would be news. Nor does hearsay bring it back: all that waits for
+    /// a shard is sent again on news, so former leaders that name each other would raise a storm.
+    pub fn hear(&mut self, from: NodeId, named: Leadership) -> bool {
+        let shard = named.shard;
+        if named.leader == from {
+            self.denied.remove(&shard);
+        } else if self.denied.get(&shard).is_some_and(|denied| denied.contains(&named)) {
+            return false;
+        } else if let Some(supposed) = self.of(shard).filter(|it| it.leader == from) {
+            self.latest.remove(&shard);
+            self.denied.entry(shard).or_default().push(supposed);
+        }
+        let is_news = self.of(shard).is_none_or(|known| known.term < named.term);
+        if is_news {
+            self.latest.insert(shard, named);
+        }
+        is_news
+    }
+}
+
+#[test]
+fn former_leaders_that_name_each_other_are_news_only_once() {
+    let mut leaders = Leaders::default();
+    for (from, (leader, term), is_news) in [
+        (2, (2, 5), true),
+        (3, (1, 4), false),
+        (2, (1, 4), true),
+        (1, (2, 5), false),
+        (1, (3, 3), true),
+        (3, (2, 5), false),
+        (3, (1, 4), false),
+        (2, (2, 5), true),
+        (3, (1, 6), true),
+    ] {
+        let named = Leadership { shard: ShardId(0), term, leader: NodeId(leader) };
+        assert_eq!(leaders.hear(NodeId(from), named), is_news, "{from} names {named:?}");
+    }
+}
