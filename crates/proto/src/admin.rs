@@ -258,6 +258,8 @@ pub struct ParkedSend {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LaneStatus {
+    /// The version of the view that the lane works from.
+    pub view_version: u64,
     pub counters: Counters,
     pub shards: Vec<ShardStatus>,
     /// The workers that this lane draws crews from.

@@ -18,7 +18,8 @@ mod shards;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::select_ok;
+use futures_util::future::{join_all, select_ok};
+use tokio::time::{sleep, timeout};
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, LaneAsk, LaneStatus, ShardAsk};
 use twinrun_proto::names::check_policy_name;
 use twinrun_proto::view::{Change, OTHER_SERVICES, Role, ServicePolicy, View};
@@ -41,6 +42,9 @@ use crate::{Answer, Client, Error, Patience, Question};
 
 /// For a question put to many nodes, some of which may be down or paused.
 const BRIEFLY: Patience = Patience::yielding(Duration::from_secs(1));
+/// How long a change waits for keepers that answer, but have not heard of it.
+const SPREAD_TIME: Duration = Duration::from_secs(2);
+const SPREAD_POLL: Duration = Duration::from_millis(10);
 
 #[derive(Clone)]
 pub struct Admin {
@@ -66,13 +70,24 @@ impl Admin {
         Ok(self.client.view())
     }
 
-    /// Returns once the directory has committed the change.
+    /// Returns once the directory has committed the change, and every keeper that answers acts on
+    /// it. So nothing starts after a pause has returned, unless on a keeper that is out of reach.
     pub async fn change(&self, change: Change) -> Result<(), Error> {
         let directory = Destination::Leader(ShardId::DIRECTORY);
         ask(&self.client, directory, AdminAsk::Directory(change)).await?;
         // So that the caller reads its own change. It stands even if this fails.
         _ = self.hasty.ask(Question::View(directory)).await;
+        let view = self.client.view();
+        let keepers = view.with_role(Role::Keeper);
+        let spread = join_all(keepers.map(|(keeper, _)| self.await_view(keeper, view.version)));
+        _ = timeout(SPREAD_TIME, spread).await;
         Ok(())
+    }
+
+    async fn await_view(&self, keeper: NodeId, version: u64) {
+        while self.lanes_of(keeper).await.iter().any(|lane| lane.view_version < version) {
+            sleep(SPREAD_POLL).await;
+        }
     }
 
     /// Edits what the cluster knows of an outside service, and returns the result.

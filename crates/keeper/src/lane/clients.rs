@@ -91,6 +91,7 @@ impl Lane {
         let (now, node) = (env.now.moment, env.config.node);
         let counted = self.replicas.values().filter(|replica| !replica.is_in_transit(now, node));
         LaneStatus {
+            view_version: env.view.version,
             counters: Counters { executions: scheduler.executions(), ..out.counters },
             shards: counted
                 .map(|replica| replica.status(now, &env.view, env.is_disk_full))

@@ -4,8 +4,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use serde_json::json;
 use tempfile::TempDir;
-use twinrun_client::calls::Destination;
-use twinrun_client::{Answer, Question};
 use twinrun_proto::ShardId;
 
 use crate::cuts::{Load, MONEY};
@@ -58,10 +56,6 @@ fn a_split_keeps_ids_timers_and_effects_with_their_keys() {
     let names: Vec<String> = (0..12).map(|number| number.to_string()).collect();
     let payout = json!({"amount": 7, "destination": "elsewhere"});
     site.run("service pause bank");
-    eventually("the shard's leader has heard of the pause", || {
-        let ask = site.client.ask(Question::View(Destination::Leader(ShardId(0))));
-        matches!(site.runtime.block_on(ask), Ok(Answer::View(view)) if view.policy("bank").paused)
-    });
     for name in &names {
         site.fund(name, 100);
         site.invoke(&format!("account/{name} payout"), "payout", payout.clone());
