@@ -144,6 +144,12 @@ impl Log {
         self.id(id.index.min(self.base + within_term as u64))
     }
 
+    /// Each entry that begins a term and is not known to be committed, after the entry before it.
+    pub fn uncommitted_term_changes(&self) -> impl Iterator<Item = (LogId, LogId)> {
+        let pair = |index| self.id(index).zip(self.id(index + 1));
+        (self.committed..).map_while(pair).filter(|(before, next)| before.term != next.term)
+    }
+
     /// The last index that is on disk.
     pub fn durable(&self) -> u64 {
         self.durable

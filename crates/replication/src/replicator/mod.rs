@@ -91,8 +91,8 @@ pub struct Replicator {
     ack_at: Moment,
     acked: u64,
     is_forced: bool,
-    /// An entry that a follower says was logged without an election.
-    disputed: Option<LogId>,
+    /// A term that begins at or before this index may have been logged without an election.
+    doubted: Option<u64>,
     rng: ChaCha8Rng,
     actions: Vec<Action>,
 }
@@ -134,7 +134,7 @@ impl Replicator {
             ack_at: Moment::NEVER,
             acked: 0,
             is_forced: false,
-            disputed: None,
+            doubted: None,
             rng,
             actions: Vec::new(),
         }
@@ -222,7 +222,7 @@ impl Replicator {
             (message.term, message.body.sender(), message.entries.is_empty());
         match message.body {
             Body::Abdicate if term == self.term => self.handle_link_lost(now, from),
-            Body::Unelected(first) => self.disputed = Some(first),
+            Body::Unelected(first) => self.doubt_elections(first.index),
             Body::RequestVote(candidacy) if candidacy.last < self.log().last() => {
                 self.is_forced |= candidacy.is_forced && candidacy.is_pre_vote;
                 self.timer.note_stale_candidate(now);
@@ -267,8 +267,8 @@ impl Replicator {
     pub fn poll(&mut self, host: &Host, synced: u64, read: Reader) {
         self.consensus.note_synced(synced);
         self.follow_consensus(host);
-        if let Some(first) = self.disputed.take() {
-            self.check_election(host, first, read);
+        if let Some(through) = self.doubted.take() {
+            self.check_elections(host, through, read);
         }
         if self.leading.is_some() {
             self.poll_leader(host);
@@ -543,16 +543,23 @@ impl Replicator {
         }
     }
 
-    /// Drops a term's first entry if the votes in it do not bear it out. No follower has taken it.
-    fn check_election(&mut self, host: &Host, first: LogId, read: Reader) {
+    /// Drops the log from the first entry, up to `through`, that begins a term and whose votes do not
+    /// bear it out. No follower has taken that entry, so nothing from there on is committed.
+    fn check_elections(&mut self, host: &Host, through: u64, read: Reader) {
         let log = self.log();
-        let before = first.index.checked_sub(1).and_then(|index| log.id(index));
-        if let Some(before) = before.filter(|_| log.holds(first))
-            && let Ok(entries) = log.read(first.index, 0, read)
-            && entry::check(log.shard(), before, &entries, first.term).is_err()
-        {
+        let is_unelected = |(before, first): &(LogId, LogId)| {
+            let check = |it: Vec<_>| entry::check(log.shard(), *before, &it, first.term);
+            first.index <= through
+                && log.read(first.index, 0, read).map(check).is_ok_and(|it| it.is_err())
+        };
+        let unelected = log.uncommitted_term_changes().find(is_unelected);
+        if let Some((_, first)) = unelected {
             self.repair(host, first.index);
         }
+    }
+
+    fn doubt_elections(&mut self, through: u64) {
+        self.doubted = self.doubted.max(Some(through));
     }
 
     /// Keeps the timers in step with the term and the role, and turns outputs into actions.
@@ -566,10 +573,17 @@ impl Replicator {
         if leads && self.leading.is_none() {
             self.leading = Some(Leading::new(now, self.log().last().index));
             self.is_forced = false;
+            // An unelected entry of an earlier term makes a stale log look the newest. Nobody may
+            // have refused it yet, and one that was dropped but not overwritten is back after a restart.
+            self.doubt_elections(self.log().last().index - 1);
         }
         for output in self.consensus.take_outputs() {
             match output {
                 Output::Send(to, message) => {
+                    // This follower is sent no entries, so it cannot point out an unelected one.
+                    if matches!(message.body, Body::TakeSnapshot { .. }) {
+                        self.doubt_elections(self.log().last().index);
+                    }
                     let rider = match (&message.body, &self.leading) {
                         (Body::Append { .. }, Some(leading)) => leading.rider(),
                         (Body::Ack(..), _) => {

@@ -109,6 +109,16 @@ fn a_clone_and_its_original_are_each_heard_by_one_peer() -> Result<(), Failure> 
     })
 }
 
+/// Only this keeper can win an election.
+fn spoil_campaigns_except(cluster: &mut Cluster, candidate: Host) {
+    cluster.tamper(move |from, _, message| {
+        let term = message.pointer_mut("/Replica/1/Log/message/body/RequestVote/term");
+        if let Some(term) = term.filter(|_| from != candidate) {
+            *term = 0.into();
+        }
+    });
+}
+
 #[test]
 fn a_keeper_that_misjudges_logs_elects_no_stale_leader() -> Result<(), Failure> {
     [(0, 0), (0, 1), (1, 0), (1, 1)].into_iter().try_for_each(|(stale, faulty)| {
@@ -116,18 +126,32 @@ fn a_keeper_that_misjudges_logs_elects_no_stale_leader() -> Result<(), Failure> 
             cluster.block(&[leader], &[followers[stale]]);
             assert_eq!(deposit(cluster, 10), Some(110));
             cluster.inject(followers[faulty], Fault::always(FaultKind::MisjudgeLog));
-            // The other follower's campaigns are spoiled, so only the stale one can win.
-            cluster.tamper(move |from, _, message| {
-                let term = message.pointer_mut("/Replica/1/Log/message/body/RequestVote/term");
-                if let Some(term) = term.filter(|_| from != followers[stale]) {
-                    *term = 0.into();
-                }
-            });
+            spoil_campaigns_except(cluster, followers[stale]);
             cluster.cut_power(leader);
             cluster.run_for(SECOND);
             cluster.calm_down();
             assert_eq!(balance(cluster), Some(110));
         })
+    })
+}
+
+#[test]
+fn a_keeper_that_restarts_with_an_unelected_entry_does_not_stop_the_shard() -> Result<(), Failure> {
+    script(|cluster, leader, [stale, _]| {
+        // The others learn of commits beyond the end of the stale log, so it cannot continue theirs.
+        cluster.block(&[leader], &[stale]);
+        for expected in [110, 120, 130] {
+            assert_eq!(deposit(cluster, 10), Some(expected));
+        }
+        cluster.inject(stale, Fault::always(FaultKind::MisjudgeLog));
+        spoil_campaigns_except(cluster, stale);
+        cluster.cut_power(leader);
+        cluster.run_for(SECOND);
+
+        // The next election needs every node, and the entry on this disk makes its log the newest.
+        cluster.kill(stale);
+        cluster.calm_down();
+        assert_eq!(balance(cluster), Some(130));
     })
 }
 
