@@ -105,6 +105,7 @@ impl<'a> Planner<'a> {
                     if (merit.is_needed || is_whole && (merit.zones_gained > 0 || evens))
                         && best.is_none_or(|(best, _)| merit > best)
                         && self.is_apart(candidate)
+                        && !self.hinders_founding(candidate)
                     {
                         best = Some((merit, candidate));
                     }
@@ -156,6 +157,13 @@ impl<'a> Planner<'a> {
         let (leader, weight) =
             (self.survey.placements[&shard].preferred_node(), self.weights[&shard]);
         weight > 0.0 && self.led.on(leader) - self.led.on(keeper) > weight * (1.0 + WORTHWHILE)
+    }
+
+    /// A first election does without one keeper that is leaving. With two, it needs every holder.
+    fn hinders_founding(&self, Move { shard, to, .. }: Move) -> bool {
+        let placement = &self.survey.placements[&shard];
+        let may_be_unfounded = !placement.has_started && !self.survey.has_leader(shard);
+        may_be_unfounded && placement.is_moving() && !placement.is_held_by(to)
     }
 
     fn is_apart(&self, Move { shard, from, to }: Move) -> bool {

@@ -15,14 +15,8 @@ pub fn begin_move(view: &mut View, at: ShardEpoch, from: NodeId, to: NodeId) -> 
     if !placement.replicas.contains(&from) || !view.may_replace(&placement, from, to) {
         return Err(format!("shard {} cannot move between those keepers", at.shard));
     }
-    let is_child = view.split().is_some_and(|split| split.child == at.shard);
-    let placement = current(view, at)?;
-    placement.replace(from, to);
-    // Every holder must answer before a group can start, and `from` may be dead. A split's child has
-    // nothing to hand over until then.
-    if is_child && !placement.has_started {
-        (placement.joining, placement.leaving) = Default::default();
-    }
+    // Even a shard that has not been seen to start may have been founded, and need the vote of `from`.
+    current(view, at)?.replace(from, to);
     Ok(())
 }
 

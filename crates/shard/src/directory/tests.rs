@@ -251,6 +251,19 @@ fn a_holder_that_has_stayed_is_not_dismissed_by_late_news_of_the_move() {
     assert_eq!(directory.view.placement[&shard], before);
 }
 
+/// The child may have been founded unknown to the directory, and then cannot elect without it.
+#[test]
+fn a_keeper_that_leaves_the_child_of_a_split_holds_it_until_the_move_is_settled() {
+    let mut directory = Directory::new(0);
+    directory.accept(Change::Join(node("k3", Role::Keeper, None)));
+    directory.accept(Change::Split { shard: ShardId(0), offset: 1 << 15 });
+    let (shard, [old, new]) = (ShardId(4), ["k1", "k3"].map(NodeId::of));
+    directory.accept(Change::Move { at: ShardEpoch { shard, epoch: 0 }, from: old, to: new });
+    assert!(directory.view.placement[&shard].is_held_by(old));
+    directory.accept(Change::Settle(ShardEpoch { shard, epoch: 1 }));
+    assert!(!directory.view.placement[&shard].is_held_by(old));
+}
+
 #[test]
 fn the_version_rises_only_once_every_node_speaks_the_next() {
     let mut directory = Directory::new(6);

@@ -61,6 +61,36 @@ fn a_new_shard_that_was_placed_on_a_dead_keeper_starts_without_it() -> Result<()
 }
 
 #[test]
+fn a_new_shard_outlasts_the_absence_of_its_dead_keepers_successor() -> Result<(), Failure> {
+    let replicas = |cluster: &Cluster, epoch| {
+        let mut placements = cluster.views().filter_map(|view| view.placement.get(&ShardId(2)));
+        placements.find(|it| it.epoch == epoch).map(|it| it.replicas)
+    };
+    (0..SEEDS).try_for_each(|seed| {
+        let mut cluster = busy(seed, 6);
+        let keepers = cluster.keepers();
+        let node = |nth: &usize| NodeId::of(&format!("keeper-{nth}"));
+        cluster.kill(keepers[1]);
+        cluster.split(ShardId(0), 1 << 15);
+        assert!(cluster.run_until(5 * SECOND, |it| replicas(it, 0).is_some()));
+        let before = replicas(&cluster, 0).unwrap();
+        assert!(before.contains(&node(&1)));
+        cluster.evacuate(keepers[1], true);
+        assert!(cluster.run_until(10 * SECOND, |it| replicas(it, 1).is_some()));
+        let after = replicas(&cluster, 1).unwrap();
+        let is_new = |nth: &usize| after.contains(&node(nth)) && !before.contains(&node(nth));
+        let successor = keepers[(0..keepers.len()).find(is_new).unwrap()];
+
+        // With yet another successor, the first election would wait for the dead keeper too.
+        cluster.kill(successor);
+        cluster.run_for(8 * SECOND);
+        cluster.restart(successor);
+        assert!(cluster.run_until(30 * SECOND, |it| it.shard_count() == 3), "seed {seed}");
+        cluster.audit()
+    })
+}
+
+#[test]
 fn a_cluster_that_is_restored_in_the_middle_of_a_split_finishes_it() -> Result<(), Failure> {
     let mut interrupted = 0;
     for seed in 0..4 * SEEDS {
