@@ -60,6 +60,53 @@ Rates are in thousands a second, for rounds 1, 2 and 3. The virtual cores waited
 **We blamed the loss of pinning, and that was wrong.** This kernel boots with `sched_vcpu_pack=15`, and six cores stayed idle in every saturated trial while
 threads waited. But the old build does nearly as well unpinned. The new one spends more on each invocation.
 
+## A profile in overload
+
+We expected to find a few costly functions, and found none. Release builds of `0da52c1` and `d115640` ran once each, and their virtual cores waited 5 and 1 s for the host's.
+
+    perf record -F 499 twinrun bench --workers 12 --accounts 1000000 --seconds 3 --json --rate 200000
+
+The times are each kind of thread's samples under load, divided by the committed rate. They include the cost of refusing calls, which only the new build did much of.
+
+| | `0da52c1` | `d115640` |
+| --- | --- | --- |
+| Committed a second | 198,000 | 116,000 |
+| Cores in use, of 32 | 29 | 23 |
+| The busiest leader's share of a core | 98% | 60% |
+| Keepers: lanes and leaders | 66 | 64 |
+| Keepers: link readers and writers | no such threads | 23 |
+| Keepers: saving the store | 1 | 6 |
+| Workers: handler threads | 43, with their sockets | 38 |
+| Workers: socket threads | no such threads | 30 |
+| The generator | 10 | 19 |
+| Handler threads that ran | 12 | 136 |
+| Workers' peak memory, in MB | 327 | 1,355 |
+
+**The extra time is in the threads that carry messages.** The kernel takes 40% of a worker's socket thread, 48% of a link reader and 74% of a link writer.
+In the lanes and the handler threads, `memmove` takes 11 to 12%, much as in the old build, and nothing else reaches 5%. The pool's loop is under 3% of the
+handler threads, and their clock reads are under 1%.
+
+**The new build refuses calls while it has cores to spare.** A leader lowers its limit on open calls while more than an eighth of them take over 50 ms. We think
+that the waits for a core at each hand-over between threads set the peak in this way. We did not measure that.
+
+We then tried these settings, twice each, at 90,000 a second on 300,000 accounts for 2 s. **The trial decided nothing, and no setting was changed.**
+The virtual cores waited 3 to 10 s for the host's in each second, and the unchanged build's p50 ranged from 15 to 114 ms. Every audit passed.
+
+| Setting | Committed, in thousands a second | Keepers' CPU | Workers' |
+| --- | --- | --- | --- |
+| Unchanged, four runs | 81, 83, 89, 89 | 106, 91, 106, 135 | 87, 84, 90, 95 |
+| Steps and preludes booked at twice their cost | 77, 90 | 100, 127 | 91, 91 |
+| No packing | 67, 87 | 99, 128 | 93, 101 |
+| A run is slow after 20 ms, for 2 | 59, 88 | 110, 124 | 97, 94 |
+| The same, and no more threads for queued cheap work | 78, 88 | 93, 109 | 85, 91 |
+| Naps of 1.5 ms, and no bell after each batch | 86, 88 | 92, 107 | 81, 85 |
+| Lane turns of 1 to 3 ms, and 1 ms between writes | 90, 84 | 93, 98 | 84, 89 |
+| One reader, and no hand-over to the writers after a long turn | 84, 89 | 88, 94 | 87, 91 |
+| The same with three lanes, doubled bookings and slow runs at 20 ms | 87, 73 | 85, 94 | 92, 95 |
+| Doubled bookings, slow runs at 20 ms, naps and turns of 1 ms, and 0.5 ms between writes | 86, 78 | 91, 95 | 81, 85 |
+
+One reader with no hand-over is the first to try again on a quiet host.
+
 ## Open
 
 - **A worker's second thread.** The old build read, ran and answered on one thread, for 54 µs at 150,000. Confined handlers cannot use sockets, so each request and
