@@ -5,7 +5,7 @@ tenants, where the Rust client held 120,000 or more. An HTTP/1.1 request cannot 
 
 Figures are from the development machine, in builds without LTO, with a million accounts and stages of 2 to 4 s. CPU
 is in µs for each invocation, reads included. **Most are single runs**, so they show causes and not sizes.
-[Performance](../docs/performance.md) has the results.
+[The figures of release 0.1](release-figures.md) are the results.
 
 ## Links
 

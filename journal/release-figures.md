@@ -433,7 +433,7 @@ Ranges are over three runs and the three keepers.
 | `halvard` at 20,000 a second on 100,000 accounts, for 10 s (one run) | p50 7.9 ms, p99 14 ms, no error, audit passed |
 | From SIGTERM until all 300 had stopped (one run) | 1.1 s |
 
-[Performance](../docs/performance.md#targets) has the time that a keeper needs after a restart, and after losing its disk.
+[Targets](#targets) has the time that a keeper needs after a restart, and after losing its disk.
 
 ## Backup
 

@@ -79,3 +79,13 @@ so twelve shards made batches of one or two sends, at 42 µs a commit.
 - Moving a shard between lanes while it runs.
 - One batch of sends for each pair of keepers, in place of each pair of shards.
 - One attestation for a batch, and crews that keep a hot entity's state.
+
+## What the long run showed
+
+[Forty million accounts](../docs/performance.md#forty-million-accounts) for five minutes found three things that short runs had not. None is fixed.
+
+- The busiest shard began to split at 60 s. From 107 s the committed rate fell for 8 s, and refusals went on until about 205 s. We think
+  that the fall was the handover, but no log line marks its end. Calls were also refused from 5 to 22 s, for a reason that we did not find.
+- The balancer changed the new shard's leader four times, and called off a move of it after a second.
+- The comparison of effects' senders accused sound workers about 50 times. The mock bank refuses 5% of payouts, and a test with a chance
+  of 1 in 1,000 runs at each refusal. At most half of the workers are avoided at once, and every payout was sent.

@@ -7,7 +7,7 @@ scenarios missed their limits for reasons that had nothing to do with the fault.
 The profile was flat, and [we had concluded](keeper-speed.md) that the cure was fewer instructions. It was
 mostly not. Figures here are from the development machine, a virtual one whose host has other tenants, in
 builds without LTO. **Most are single runs of 5 to 12 seconds**, and the same build's p99 varied threefold
-between runs, so they show causes and not sizes. [Performance](../docs/performance.md) has the results.
+between runs, so they show causes and not sizes. [The figures of release 0.1](release-figures.md) are the results.
 
 ## How the causes were found
 
