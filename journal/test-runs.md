@@ -33,6 +33,29 @@ until ten have failed, or for `SEEDS` (2,000; 4,000 below, on commit 27af9e3).
 | a split's wait for sends to be rerouted (a later commit) | `SendOrder` | 2 of 321 |
 | a new epoch for each leader's sends (a later commit) | `Errands` | 3 of 628 |
 
+## The new core
+
+A sweep of 40,000 seeds from 4000000, on `52d4943`, found two shards that never served again. Both are fixed.
+
+| Seed | Cause | Fix |
+| --- | --- | --- |
+| 4035754 | A split's new shard moved before it had started, and its first leader deleted its replica. No election could be unanimous again. | `0ca7acd` |
+| 4039320 | A keeper dropped an unelected entry only in memory. After a restart, that entry won it an election with a stale log. | `78eb174` |
+
+On `0dd1ff5`, 100,800 seeds lost no commit and gave no wrong answer. They ran on 34 machines, with 900 seeds for each core, from
+6000000 plus 10,000 times the machine's number. **Five failed, and are not fixed.**
+
+| Seed | Check | What the log shows |
+| --- | --- | --- |
+| 6071527, 6171797 | `Progress` | A leader offers `Settle` for its moved shard for ever. In the second, a split waits for that. |
+| 6010442 | `Progress` | Batches of sends are offered to shard 0 for ever, and a keeper is never ready. |
+| 6000128 | `Progress` | A keeper is never ready. |
+| 6313310 | `Blame` | A sound machine has a strike, while bits flip in messages. |
+
+A separate recorder and checker, which is not in this repository, checked 695,163 answers of real processes under faults on
+`3102e4c`, and 253,016 on `0dd1ff5`. It found no violation, and failed on each of 9 doctored records. `twinrun chaos` ran for 50 s at each copy count on
+`0dd1ff5` with no violation. Chaos excuses a stalled payout that was paid and refunded if its sender was ever killed, which is most workers in a run.
+
 ## Release 0.1
 
 Forwarding, pinning, seats and understudies were part of that release, and have since been removed or renamed.
