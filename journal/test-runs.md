@@ -43,11 +43,12 @@ A sweep of 40,000 seeds from 4000000, on `52d4943`, found two shards that never 
 | 4039320 | A keeper dropped an unelected entry only in memory. After a restart, that entry won it an election with a stale log. | `78eb174` |
 
 On `0dd1ff5`, 100,800 seeds lost no commit and gave no wrong answer. They ran on 34 machines, with 900 seeds for each core, from
-6000000 plus 10,000 times the machine's number. **Five failed, and are not fixed.**
+6000000 plus 10,000 times the machine's number. Five failed. In 6171797 a clone had denied the true leader, so a keeper
+ignored a former leader that named it, and kept sending there. It now forgets that former leader. **The other four are not fixed.**
 
 | Seed | Check | What the log shows |
 | --- | --- | --- |
-| 6071527, 6171797 | `Progress` | A leader offers `Settle` for its moved shard for ever. In the second, a split waits for that. |
+| 6071527 | `Progress` | Failed syncs restart all six keepers. The directory has no leader afterwards, and its replicas send nothing. |
 | 6010442 | `Progress` | Batches of sends are offered to shard 0 for ever, and a keeper is never ready. |
 | 6000128 | `Progress` | A keeper is never ready. |
 | 6313310 | `Blame` | A sound machine has a strike, while bits flip in messages. |

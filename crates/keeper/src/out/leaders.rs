@@ -38,11 +38,14 @@ impl Leaders {
         let shard = named.shard;
         if named.leader == from {
             self.denied.remove(&shard);
-        } else if self.denied.get(&shard).is_some_and(|denied| denied.contains(&named)) {
-            return false;
-        } else if let Some(supposed) = self.of(shard).filter(|it| it.leader == from) {
-            self.latest.remove(&shard);
-            self.denied.entry(shard).or_default().push(supposed);
+        } else {
+            if let Some(supposed) = self.of(shard).filter(|it| it.leader == from) {
+                self.latest.remove(&shard);
+                self.denied.entry(shard).or_default().push(supposed);
+            }
+            if self.denied.get(&shard).is_some_and(|denied| denied.contains(&named)) {
+                return false;
+            }
         }
         if self.of(shard).is_some_and(|known| known.term >= named.term) {
             return false;
@@ -90,4 +93,20 @@ fn a_leader_and_its_clone_that_contradict_each_other_soon_stop_being_news() {
         assert_eq!([hear(1, 4), hear(2, 3)], [is_news; 2]);
     }
     assert!(hear(3, 5));
+}
+
+#[test]
+fn a_former_leader_is_forgotten_although_the_one_that_it_names_was_denied() {
+    let mut leaders = Leaders::default();
+    let [former, current] = [(2, 2), (1, 3)].map(|(leader, term)| Leadership {
+        shard: ShardId(0),
+        term,
+        leader: NodeId(leader),
+    });
+    leaders.hear(current.leader, current);
+    // The leader's clone says this.
+    leaders.hear(current.leader, former);
+    assert_eq!(leaders.of(ShardId(0)), Some(former));
+    leaders.hear(former.leader, current);
+    assert_eq!(leaders.of(ShardId(0)), None);
 }
