@@ -48,7 +48,7 @@ ignored a former leader that named it, and kept sending there. It now forgets th
 
 | Seed | Check | What the log shows |
 | --- | --- | --- |
-| 6071527 | `Progress` | Failed syncs restart all six keepers. The directory has no leader afterwards, and its replicas send nothing. |
+| 6071527 | `Progress` | Failed syncs restart all six keepers. The directory holds elections afterwards, but no leader serves. |
 | 6010442 | `Progress` | Batches of sends are offered to shard 0 for ever, and a keeper is never ready. |
 | 6000128 | `Progress` | A keeper is never ready. |
 | 6313310 | `Blame` | A sound machine has a strike, while bits flip in messages. |

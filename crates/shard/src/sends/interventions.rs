@@ -14,7 +14,7 @@ use crate::apply::Applying;
 
 impl Applying<'_> {
     pub fn intervene(&mut self, order: Intervention) -> Result<AdminAnswer, Damaged> {
-        let key = InterventionKey(order.id, order.action);
+        let key = InterventionKey::new(order.id, order.action);
         let mut record = self.tables.open(&key)?;
         let (send, reason) = if let Some(received) = self.queued(order.id)? {
             if let Some(why) = objection(&received, order.action) {

@@ -151,7 +151,15 @@ pub enum Retry {
 
 /// An operator's latest order of this kind about this send.
 #[derive(Serialize)]
-pub struct InterventionKey(pub SendId, pub SendAction);
+pub struct InterventionKey(ShardId, [u8; 8], StreamId, SendAction);
+
+impl InterventionKey {
+    /// The position comes before the stream's random epoch, so that the list is in the order of
+    /// sending although the sender's leader has changed.
+    pub fn new(SendId { stream, position }: SendId, action: SendAction) -> Self {
+        Self(stream.from, position.to_be_bytes(), stream, action)
+    }
+}
 
 /// By sender.
 #[derive(Serialize)]
@@ -200,4 +208,14 @@ impl Loss {
             Side::Receiver => format!("shard {to} lost commits, and with them {sends}"),
         }
     }
+}
+
+#[test]
+fn interventions_sort_by_position_whatever_the_epoch() {
+    let key = |epoch, position| {
+        let epoch = twinrun_proto::stream::Epoch(epoch);
+        let stream = StreamId { from: ShardId(0), to: ShardId(1), epoch };
+        crate::rows::Key::raw(&InterventionKey::new(stream.at(position), SendAction::Retry))
+    };
+    assert!([key(9, 0), key(1, 1), key(5, 255), key(5, 256)].is_sorted_by(|a, b| a[..] < b[..]));
 }
