@@ -7,7 +7,8 @@
 //! | Version | Brought |
 //! | --- | --- |
 //! | 3 | Release 0.1. It cannot roll, and its data is migrated after a full stop. |
-//! | 4 | Ranges, and the cluster's version. |
+//! | 4 | Release 0.2. Ranges, and the cluster's version. Its links are not spoken, and its entries are still applied. |
+//! | 5 | The first that later builds can roll from. |
 
 use std::fmt;
 
@@ -19,6 +20,8 @@ pub struct Version(pub u16);
 impl Version {
     /// The first that a cluster can have. A migrated one starts here.
     pub const FIRST: Self = Self(4);
+    /// What a cluster of the first version becomes when its keepers start again after a full stop.
+    pub const SECOND: Self = Self(5);
 }
 
 impl Default for Version {
@@ -35,7 +38,7 @@ pub struct Versions {
 }
 
 impl Versions {
-    pub const OF_THIS_BUILD: Self = Self { oldest: Version::FIRST, newest: Version(4) };
+    pub const OF_THIS_BUILD: Self = Self { oldest: Version::SECOND, newest: Version::SECOND };
 
     /// As the next build will have them, for rehearsing an upgrade.
     #[must_use]
@@ -47,6 +50,11 @@ impl Versions {
         (self.oldest..=self.newest).contains(&version)
     }
 
+    /// The version in this range that is nearest to the cluster's.
+    pub fn nearest(self, cluster: Version) -> Version {
+        cluster.clamp(self.oldest, self.newest)
+    }
+
     /// The newest version in both ranges.
     pub fn common(self, other: Self) -> Option<Version> {
         Some(self.newest.min(other.newest)).filter(|it| *it >= self.oldest.max(other.oldest))
@@ -56,6 +64,7 @@ impl Versions {
     pub fn check(self, cluster: Version) -> Result<(), String> {
         let advice = match cluster {
             _ if self.includes(cluster) => return Ok(()),
+            Version::FIRST if self.includes(Version::SECOND) => return Ok(()),
             _ if cluster > self.newest => "run a newer build, as a finished upgrade is final",
             _ => "first upgrade the cluster with a build that speaks both",
         };

@@ -245,7 +245,7 @@ impl Replica {
             }
             for (mut entry, size) in leader.take_entries() {
                 entry.at = env.wall();
-                entry.version = env.view.protocol.min(env.config.versions.newest);
+                entry.version = env.config.versions.nearest(env.view.protocol);
                 let agreement = self.state.head().agreement();
                 self.replicator.propose(agreement, size, |data| entry.encode_into(data));
             }

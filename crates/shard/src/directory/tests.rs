@@ -265,6 +265,15 @@ fn a_keeper_that_leaves_the_child_of_a_split_holds_it_until_the_move_is_settled(
 }
 
 #[test]
+fn a_cluster_of_the_first_version_rises_when_a_node_returns_from_the_full_stop() {
+    let mut directory = Directory::new(6);
+    directory.view.protocol = twinrun_proto::version::Version::FIRST;
+    let node = directory.view.nodes.values().next().unwrap().clone();
+    directory.accept(Change::Join(Node { versions: Versions::OF_THIS_BUILD, ..node }));
+    assert_eq!(directory.view.protocol, Versions::OF_THIS_BUILD.oldest);
+}
+
+#[test]
 fn the_version_rises_only_once_every_node_speaks_the_next() {
     let mut directory = Directory::new(6);
     let (old, new) = (Versions::OF_THIS_BUILD, Versions::OF_THIS_BUILD.and_the_next());
