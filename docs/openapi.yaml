@@ -38,10 +38,19 @@ paths:
             application/json:
               schema: {$ref: '#/components/schemas/Committed', not: {required: [sends]}}
         '202':
-          description: Committed, and a send is pending or has bounced
+          description: >-
+            Not yet a success. The invocation committed, and a send is on its way that may still bounce.
+            Repeat the request, and never under a new key
           content:
             application/json:
               schema: {$ref: '#/components/schemas/Committed', required: [sends]}
+        '424':
+          description: >-
+            Final. The invocation committed, and a direct send bounced. Its other sends stand, so do not
+            retry it under a new key
+          content:
+            application/problem+json:
+              schema: {$ref: '#/components/schemas/Problem', required: [result, version, copies, attempts, bounced]}
         4XX: &problem {$ref: '#/components/responses/Problem'}
         5XX: *problem
   /v1/entities/{type}/{key}:
@@ -560,29 +569,23 @@ components:
         detail: {type: string, minLength: 1}
         code:
           type: string
-          enum: [declined, diverged, handler_failed, key_reused, bad_request, unauthorized, forbidden,
+          enum: [bounced, declined, diverged, handler_failed, key_reused, bad_request, unauthorized, forbidden,
                  not_found, unknown_type, unknown_handler, method_not_allowed, conflict, too_large,
                  overloaded, unavailable, cursor_expired]
         reason: {type: string, description: With declined}
-        attempts: {type: integer, description: With diverged}
+        attempts: {type: integer, description: With diverged and bounced}
         crews: {type: array, items: *names, description: With diverged}
         effects:
           description: With diverged and handler_failed, and with declined if there are any. Inline effects that may have happened
           type: array
           items: {$ref: '#/components/schemas/EffectKey'}
         allow: {type: string, description: With method_not_allowed}
-    Committed:
-      type: object
-      required: [result, version, copies, attempts]
-      additionalProperties: false
-      properties:
-        result: {}
+        result: {description: "With bounced, as are `version`, `copies` and `sends`. What the handler returned"}
         version: &version {type: integer, minimum: 1}
-        copies: {type: array, items: *text, minItems: 2, maxItems: 3, uniqueItems: true}
-        attempts: {type: integer, minimum: 1}
-        sends: {type: string, enum: [pending, bounced]}
+        copies: &copies {type: array, items: *text, minItems: 2, maxItems: 3, uniqueItems: true}
+        sends: {type: string, enum: [bounced]}
         bounced:
-          description: The sends that ended without a commit. `index` counts the handler's undelayed sends from 0.
+          description: With bounced. The sends that ended without a commit. `index` counts the handler's undelayed sends from 0.
           type: array
           items:
             type: object
@@ -593,6 +596,16 @@ components:
               to: &optional_text {type: [string, 'null']}
               handler: *optional_text
               reason: *text
+    Committed:
+      type: object
+      required: [result, version, copies, attempts]
+      additionalProperties: false
+      properties:
+        result: {}
+        version: *version
+        copies: *copies
+        attempts: {type: integer, minimum: 1}
+        sends: {type: string, enum: [pending]}
     Commits:
       type: object
       required: [commits, next]

@@ -1,5 +1,6 @@
 //! Proven answers in the caller's terms: decoded values, and names in place of IDs.
 
+use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use twinrun_proto::client::Sends;
@@ -16,24 +17,16 @@ use crate::{Error, Outcome};
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[must_use = "the handler may have declined"]
 pub enum Ended<R> {
+    /// So have its undelayed sends. If one has not, the call gives [`Error::Pending`] or
+    /// [`Error::Bounced`] instead.
     Committed(Committed<R>),
     /// Every copy refused, and nothing was written. `effects` are inline effects that may have
     /// happened all the same.
-    Declined {
-        reason: String,
-        effects: Vec<EffectKey>,
-    },
+    Declined { reason: String, effects: Vec<EffectKey> },
     /// The copies disagreed on every crew.
-    Diverged {
-        attempts: u8,
-        crews: Vec<Vec<String>>,
-        effects: Vec<EffectKey>,
-    },
+    Diverged { attempts: u8, crews: Vec<Vec<String>>, effects: Vec<EffectKey> },
     /// Every copy panicked or passed a limit.
-    Failed {
-        message: String,
-        effects: Vec<EffectKey>,
-    },
+    Failed { message: String, effects: Vec<EffectKey> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,6 +42,25 @@ pub struct Committed<R> {
     /// The sends that ended without a commit, if `sends` is [`Progress::Bounced`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub bounced: Vec<BouncedSend>,
+}
+
+impl Committed<Bytes> {
+    /// Reads the result's JSON as an `R`.
+    pub fn decode<R: DeserializeOwned>(self) -> Result<Committed<R>, Error> {
+        let Self { result, version, copies, attempts, sends, bounced } = self;
+        Ok(Committed { result: decode(&result)?, version, copies, attempts, sends, bounced })
+    }
+
+    pub(crate) fn describe_bounces(&self) -> String {
+        let Some((first, others)) = self.bounced.split_first() else {
+            return "a send bounced".into();
+        };
+        let to = first.to.as_ref().map(|to| format!(" to {to}")).unwrap_or_default();
+        match others.len() {
+            0 => format!("the send{to} bounced ({})", first.reason),
+            more => format!("the send{to} bounced ({}), and so did {more} more", first.reason),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,21 +117,29 @@ impl Outcome {
         let names = |crew: &[NodeId]| crew.iter().map(|id| view.name_of(*id)).collect();
         let Conclusion { attempts, end, orphans: effects, .. } = self.conclusion;
         Ok(match end {
-            End::Committed { result, version, copies, .. } => Ended::Committed(Committed {
-                result: decode(&result)?,
-                version,
-                copies: names(&copies),
-                attempts,
-                sends: match self.sends {
-                    Sends::Committed => None,
-                    Sends::Pending => Some(Progress::Pending),
-                    Sends::Bounced(_) => Some(Progress::Bounced),
-                },
-                bounced: match self.sends {
-                    Sends::Bounced(sends) => sends.into_iter().map(Into::into).collect(),
-                    Sends::Committed | Sends::Pending => Vec::new(),
-                },
-            }),
+            End::Committed { result, version, copies, .. } => {
+                let copies = names(&copies);
+                let commit = |sends, bounced| Committed {
+                    result,
+                    version,
+                    copies,
+                    attempts,
+                    sends,
+                    bounced,
+                };
+                match self.sends {
+                    Sends::Committed => Ended::Committed(commit(None, Vec::new()).decode()?),
+                    Sends::Pending => {
+                        return Err(Error::Pending(
+                            commit(Some(Progress::Pending), Vec::new()).into(),
+                        ));
+                    }
+                    Sends::Bounced(sends) => {
+                        let sends = sends.into_iter().map(Into::into).collect();
+                        return Err(Error::Bounced(commit(Some(Progress::Bounced), sends).into()));
+                    }
+                }
+            }
             End::Declined { reason } => Ended::Declined { reason, effects },
             End::Diverged { crews } => {
                 let crews = crews.iter().map(|crew| names(crew)).collect();

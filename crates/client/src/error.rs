@@ -1,15 +1,29 @@
-//! Why a call gave no answer.
+//! Why a call gave no answer, or why a commit is not a success.
 
+use bytes::Bytes;
 use twinrun_proto::json::BadJson;
 use twinrun_proto::names::BadName;
 use twinrun_proto::outcome::Refusal;
 
-/// Why a call gave no answer. Only after `Unavailable` or `Shape` may it have had an effect.
+use crate::Committed;
+
+const DO_NOT_REDO: &str = "the invocation itself committed, so do not retry it under a new key";
+
+/// Why a call did not succeed. After `Pending`, `Bounced` or `Shape` the invocation has committed,
+/// after `Unavailable` it may have, and after any other this call had no effect.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     /// The outcome is not known. Send the same request again, under the same idempotency key.
     #[error("{0}")]
     Unavailable(String),
+    /// The invocation committed, and a send of its may yet commit or bounce. Send the same request
+    /// again, under the same idempotency key, to learn which.
+    #[error("a send is still on its way; {DO_NOT_REDO}, and repeat it to learn how the send ends")]
+    Pending(Box<Committed<Bytes>>),
+    /// The invocation committed, and so did its sends, except for those in [`Committed::bounced`].
+    /// This is final.
+    #[error("{}; {DO_NOT_REDO}", .0.describe_bounces())]
+    Bounced(Box<Committed<Bytes>>),
     /// This call started nothing. Send it again after a pause.
     #[error("the cluster is overloaded, and this request started nothing")]
     Overloaded,

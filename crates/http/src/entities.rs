@@ -2,7 +2,7 @@
 
 use hyper::StatusCode;
 use serde_json::value::RawValue;
-use twinrun_client::{Client, Ended, Entity, Invocation, Patience};
+use twinrun_client::{Client, Ended, Entity, Error, Invocation, Patience};
 
 use crate::Problem;
 use crate::request::Request;
@@ -23,7 +23,7 @@ pub(crate) async fn invoke(
         invocation = invocation.traced(traceparent);
     }
     // A handler that asks to be tried again is the caller's to retry, at the caller's pace.
-    answer(client.with_patience(Patience::yielding(request.wait())).invoke(invocation).await?)
+    answer(client.with_patience(Patience::yielding(request.wait())).invoke(invocation).await)
 }
 
 pub(crate) async fn recall(
@@ -32,9 +32,8 @@ pub(crate) async fn recall(
     key: &str,
     request: Request<'_>,
 ) -> Result<Response, Problem> {
-    let ended =
-        client.with_patience(Patience::yielding(request.wait())).recall(entity, key).await?;
-    answer(ended.ok_or_else(|| Problem::unused_key(entity))?)
+    let ended = client.with_patience(Patience::yielding(request.wait())).recall(entity, key).await;
+    answer(ended.transpose().ok_or_else(|| Problem::unused_key(entity))?)
 }
 
 pub(crate) async fn read(
@@ -47,8 +46,10 @@ pub(crate) async fn read(
     Ok(response::json(StatusCode::OK, &state))
 }
 
-fn answer(ended: Ended<Json>) -> Result<Response, Problem> {
-    let committed = Problem::unless_committed(ended)?;
-    let status = if committed.sends.is_none() { StatusCode::OK } else { StatusCode::ACCEPTED };
+fn answer(ended: Result<Ended<Json>, Error>) -> Result<Response, Problem> {
+    let (status, committed) = match ended {
+        Err(Error::Pending(commit)) => (StatusCode::ACCEPTED, commit.decode()?),
+        ended => (StatusCode::OK, Problem::unless_committed(ended?)?),
+    };
     Ok(response::json(status, &committed))
 }

@@ -3,6 +3,7 @@
 use hyper::header::{ALLOW, HeaderValue, RETRY_AFTER, WWW_AUTHENTICATE};
 use hyper::{Method, StatusCode};
 use serde::Serialize;
+use serde_json::value::RawValue;
 use serde_json::{Map, Value, json};
 use twinrun_client::{Committed, Ended, Error};
 use twinrun_proto::effect::EffectKey;
@@ -16,6 +17,7 @@ const INVALID_TOKEN: &str = "the bearer token is not valid";
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Code {
+    Bounced,
     Declined,
     Diverged,
     HandlerFailed,
@@ -46,6 +48,7 @@ impl Code {
             Self::CursorExpired => StatusCode::GONE,
             Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Self::KeyReused => StatusCode::UNPROCESSABLE_ENTITY,
+            Self::Bounced => StatusCode::FAILED_DEPENDENCY,
             Self::Overloaded => StatusCode::TOO_MANY_REQUESTS,
             Self::Diverged | Self::HandlerFailed => StatusCode::INTERNAL_SERVER_ERROR,
             Self::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
@@ -62,6 +65,9 @@ pub struct Problem {
     pub code: Code,
     /// The cause, for people.
     pub detail: String,
+    /// With [`Code::Bounced`]. It is no extension, which would rewrite the numbers in its result.
+    #[serde(flatten)]
+    commit: Option<Box<Committed<Box<RawValue>>>>,
     #[serde(flatten)]
     extensions: Map<String, Value>,
 }
@@ -74,6 +80,7 @@ impl Problem {
             status: code.status().as_u16(),
             code,
             detail: detail.to_string(),
+            commit: None,
             extensions: Map::new(),
         }
     }
@@ -151,7 +158,13 @@ impl std::error::Error for Problem {}
 impl From<Error> for Problem {
     fn from(error: Error) -> Self {
         let code = match &error {
-            Error::Unavailable(_) | Error::Shape(_) => Code::Unavailable,
+            Error::Bounced(commit) => {
+                return match commit.clone().decode() {
+                    Ok(it) => Self { commit: Some(it.into()), ..Self::new(Code::Bounced, error) },
+                    Err(shape) => shape.into(),
+                };
+            }
+            Error::Unavailable(_) | Error::Pending(_) | Error::Shape(_) => Code::Unavailable,
             Error::Overloaded => Code::Overloaded,
             Error::KeyReused => Code::KeyReused,
             Error::Refused { why: Refusal::UnknownType, .. } => Code::UnknownType,

@@ -51,8 +51,11 @@ impl Reply {
     pub fn of_outcome(kind: Kind, Outcome { conclusion, sends }: Outcome) -> Self {
         let orphans = !conclusion.orphans.is_empty();
         match conclusion.end {
-            End::Committed { .. } if sends != Sends::Committed => Self::credit_outstanding(),
-            End::Committed { result, .. } => Self::committed(kind, &result),
+            End::Committed { result, .. } => match sends {
+                Sends::Committed => Self::committed(kind, &result),
+                Sends::Pending => Self::credit_outstanding(),
+                Sends::Bounced(_) => Self::credit_bounced(),
+            },
             End::Declined { .. } => Self::Declined,
             End::Diverged { .. } => Self::Rejected { cause: "diverged".into(), orphans },
             End::Failed { .. } => Self::Rejected { cause: "handler_failed".into(), orphans },
@@ -66,6 +69,11 @@ impl Reply {
 
     pub fn credit_outstanding() -> Self {
         Self::InDoubt("the credit was not committed in time".into())
+    }
+
+    /// The debit has committed, and its refund may not have yet.
+    pub fn credit_bounced() -> Self {
+        Self::InDoubt("the credit bounced".into())
     }
 
     /// The cause, if this counts as an error.

@@ -1,6 +1,6 @@
 //! What a failure prints, and the exit status that it gives.
 
-use twinrun_client::ConnectError;
+use twinrun_client::{ConnectError, Error};
 use twinrun_http::{Code, Problem};
 
 use super::output::{Output, remark};
@@ -12,10 +12,17 @@ const DECLINED: i32 = 3;
 const NOT_FOUND: i32 = 4;
 const REJECTED: i32 = 5;
 const DENIED: i32 = 6;
+const BOUNCED: i32 = 7;
+const PENDING: i32 = 8;
 /// `EX_TEMPFAIL`.
 const TRY_AGAIN: i32 = 75;
 
 pub fn report(error: anyhow::Error, output: Output) -> i32 {
+    // The HTTP API has no problem document for this, and the commit has been printed in its place.
+    if let Some(pending @ Error::Pending(_)) = error.downcast_ref() {
+        remark(&format!("error: {pending}"));
+        return PENDING;
+    }
     let Some(problem) = problem(&error) else {
         remark(&format!("error: {error:#}"));
         return FAILED;
@@ -24,6 +31,7 @@ pub fn report(error: anyhow::Error, output: Output) -> i32 {
         remark(&format!("error: {problem}"));
     }
     match problem.code {
+        Code::Bounced => BOUNCED,
         Code::Declined => DECLINED,
         Code::Diverged | Code::HandlerFailed => REJECTED,
         Code::NotFound | Code::CursorExpired => NOT_FOUND,
@@ -49,6 +57,6 @@ fn problem(error: &anyhow::Error) -> Option<Problem> {
         };
         return Some(Problem::new(code, error));
     }
-    let from_client = error.downcast_ref::<twinrun_client::Error>().cloned().map(Problem::from);
+    let from_client = error.downcast_ref::<Error>().cloned().map(Problem::from);
     from_client.or_else(|| error.downcast_ref().cloned())
 }

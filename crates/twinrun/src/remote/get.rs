@@ -22,7 +22,7 @@ pub struct Args {
 pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<()> {
     let entity = &args.entity;
     if let Some(key) = args.key {
-        let ended = client.recall(entity, &key).await?;
+        let ended = client.recall(entity, &key).await.transpose();
         return invoke::show(ended.ok_or_else(|| Problem::unused_key(entity))?, output);
     }
     if args.placement {

@@ -3,11 +3,11 @@
 use std::io::Read;
 
 use serde_json::value::RawValue;
-use twinrun_client::{Client, Ended, Entity, Invocation, Progress};
+use twinrun_client::{Client, Committed, Ended, Entity, Error, Invocation};
 use twinrun_http::Problem;
 use twinrun_proto::limits::BODY_BYTES;
 
-use super::output::{Output, fields, remark};
+use super::output::{Output, fields, or_blank, remark};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -35,26 +35,36 @@ pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<(
         key
     });
     let invocation = Invocation::from_json(args.entity, &args.handler, &key, &body)?;
-    show(client.invoke(invocation).await?, output)
+    show(client.invoke(invocation).await, output)
 }
 
-pub fn show(ended: Ended<Box<RawValue>>, output: Output) -> anyhow::Result<()> {
-    if let Ended::Diverged { effects, .. } | Ended::Failed { effects, .. } = &ended {
-        effects.iter().for_each(|key| remark(&format!("effect {key} may have happened")));
+/// A commit is shown even if its sends make it a failure.
+pub fn show(ended: Result<Ended<Box<RawValue>>, Error>, output: Output) -> anyhow::Result<()> {
+    match &ended {
+        Ok(Ended::Diverged { effects, .. } | Ended::Failed { effects, .. }) => {
+            effects.iter().for_each(|key| remark(&format!("effect {key} may have happened")));
+        }
+        // In JSON, the problem document has the commit.
+        Err(Error::Bounced(_)) if output.json => {}
+        Err(Error::Pending(commit) | Error::Bounced(commit)) => {
+            show_commit(&commit.clone().decode()?, output)?;
+        }
+        _ => {}
     }
-    let committed = Problem::unless_committed(ended)?;
-    let sends = match committed.sends {
-        None => "",
-        Some(Progress::Pending) => "one is still on its way",
-        Some(Progress::Bounced) => "one was declined, and went to its bounce handler",
-    };
-    output.show(&committed, || {
-        fields([
-            ("result", committed.result.to_string()),
-            ("version", committed.version.to_string()),
-            ("copies", committed.copies.join(", ")),
-            ("attempts", committed.attempts.to_string()),
-            ("sends", sends.into()),
-        ])
+    show_commit(&Problem::unless_committed(ended?)?, output)
+}
+
+fn show_commit(commit: &Committed<Box<RawValue>>, output: Output) -> anyhow::Result<()> {
+    output.show(commit, || {
+        let bounces = commit.bounced.iter().map(|send| {
+            ("bounced", format!("send {} to {}: {}", send.index, or_blank(&send.to), send.reason))
+        });
+        let summary = [
+            ("result", commit.result.to_string()),
+            ("version", commit.version.to_string()),
+            ("copies", commit.copies.join(", ")),
+            ("attempts", commit.attempts.to_string()),
+        ];
+        fields(summary.into_iter().chain(bounces))
     })
 }

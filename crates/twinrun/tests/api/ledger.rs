@@ -95,13 +95,14 @@ fn credits_are_committed_before_the_reply_or_bounce_back() {
     rig.invoke("account/full/deposit", "d", json!({"amount": 1}))
         .problem(409, "declined", "overflow");
     let bounced = rig.invoke("account/alice/transfer", "b", json!({"to": "full", "amount": 5}));
-    assert_eq!((bounced.status, &bounced.body["sends"]), (202, &json!("bounced")));
+    assert_eq!((bounced.status, &bounced.body["code"]), (424, &json!("bounced")));
+    assert_eq!(bounced.body["result"], json!({"balance": 75}));
     let which =
         json!([{"index": 0, "to": "account/full", "handler": "credit", "reason": "overflow"}]);
     assert_eq!(bounced.body["bounced"], which);
     rig.await_balance("alice", 80);
     let repeat = rig.invoke("account/alice/transfer", "b", json!({"to": "full", "amount": 5}));
-    assert_eq!((repeat.status, repeat.body), (202, bounced.body));
+    assert_eq!((repeat.status, repeat.body), (424, bounced.body));
 }
 
 #[test]

@@ -61,6 +61,41 @@ fn a_paused_handlers_sends_are_bounced_discarded_or_let_go() {
     rig.post("/v1/sends/7/retry", json!({})).problem(404, "not_found", "ID");
 }
 
+#[test]
+fn neither_a_pending_nor_a_bounced_send_looks_like_success() {
+    let rig = Rig::start(|_| {});
+    rig.fund("alice", 10);
+    rig.post("/v1/handlers/account/credit/pause", json!({})).ok();
+    eventually("every keeper knows", || {
+        let probe = rig.invocation("account/bob/credit", "probe");
+        (probe.send("{}").status == 503).then_some(())
+    });
+    let transfer = r#"invoke account/alice transfer {"to":"bob","amount":4} --key t --wait 1"#;
+    let lines = [transfer, "get account/alice --key t"];
+    let recall = || rig.get("/v1/entities/account/alice/invocations/t");
+    let warns = |text: String| text.contains("committed") && text.contains("under a new key");
+
+    eventually("the debit commits", || {
+        let call = rig.invocation("account/alice/transfer", "t").header("prefer", "wait=1");
+        (call.send(r#"{"to":"bob","amount":4}"#).status == 202).then_some(())
+    });
+    for line in lines {
+        assert!(warns(run(&rig, 8, line)));
+        assert_eq!(json(&rig, 8, line), recall().body);
+    }
+
+    let parked = rig.await_list("/v1/sends", "sends", 1);
+    run(&rig, 0, &format!("sends bounce {}", parked[0]["id"].as_str().unwrap()));
+    let bounced = eventually("it bounces", || Some(recall()).filter(|it| it.status != 202));
+    let bounced = bounced.problem(424, "bounced", "under a new key");
+    assert_eq!((&bounced["result"], &bounced["version"]), (&json!({"balance": 6}), &json!(2)));
+    assert_eq!(bounced["bounced"][0]["to"], "account/bob");
+    for line in lines {
+        assert!(warns(run(&rig, 7, line)));
+        assert_eq!(json(&rig, 7, line), bounced);
+    }
+}
+
 impl Rig {
     fn balance_or_zero(&self, account: &str) -> u64 {
         self.get(&format!("/v1/entities/account/{account}")).body["state"]["balance"]

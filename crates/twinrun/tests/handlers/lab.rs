@@ -10,7 +10,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tempfile::TempDir;
 use twinrun_client::admin::sum_counters;
-use twinrun_client::{Client, Committed, Ended, Invocation, Patience};
+use twinrun_client::{BouncedSend, Client, Committed, Ended, Error, Invocation, Patience};
 use twinrun_local::{Cluster, Options};
 use twinrun_proto::Entity;
 use twinrun_proto::view::Role;
@@ -47,8 +47,18 @@ impl Lab {
         id: impl ToString,
         input: impl Serialize,
     ) -> Ended<R> {
+        self.try_invoke(key, handler, id, input).await.unwrap()
+    }
+
+    pub async fn try_invoke<R: DeserializeOwned>(
+        &self,
+        key: &str,
+        handler: &str,
+        id: impl ToString,
+        input: impl Serialize,
+    ) -> Result<Ended<R>, Error> {
         let invocation = Invocation::new(specimen(key), handler, &id.to_string(), &input).unwrap();
-        self.client.invoke(invocation).await.unwrap()
+        self.client.invoke(invocation).await
     }
 
     pub async fn tally(&self, key: &str, thing: &str) -> u64 {
@@ -88,6 +98,11 @@ pub fn specimen(key: &str) -> Entity {
 pub fn committed<R: std::fmt::Debug>(ended: Ended<R>) -> Committed<R> {
     let Ended::Committed(committed) = ended else { panic!("{ended:?}") };
     committed
+}
+
+pub fn bounces(ended: Result<Ended<()>, Error>) -> Vec<BouncedSend> {
+    let Err(Error::Bounced(commit)) = ended else { panic!("{ended:?}") };
+    commit.bounced
 }
 
 /// Answers each request with the next number.

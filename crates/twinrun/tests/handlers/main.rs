@@ -10,8 +10,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use lab::{Lab, committed, specimen};
-use twinrun_client::{Ended, Progress};
+use lab::{Lab, bounces, committed, specimen};
+use twinrun_client::Ended;
 use twinrun_proto::Timestamp;
 use twinrun_specimens::sound::Medley;
 
@@ -64,8 +64,7 @@ async fn timers_fire_sends_bounce_and_a_panic_ends_only_its_invocation() {
     let after = committed::<Timestamp>(lab.invoke("timer", "note", 2, "after").await);
     assert!(after.result - set.result >= Duration::from_millis(1500));
 
-    let offered = committed::<()>(lab.invoke("giver", "offer", 1, "taker").await);
-    assert_eq!(offered.sends, Some(Progress::Bounced));
+    assert_eq!(bounces(lab.try_invoke("giver", "offer", 1, "taker").await).len(), 1);
     lab.await_tally("giver", "specimen/taker: no thanks").await;
     assert_eq!(lab.client.get_raw(&specimen("taker")).await.unwrap(), None);
 

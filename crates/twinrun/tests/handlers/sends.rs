@@ -6,11 +6,11 @@ use std::time::Duration;
 use futures_util::future::{join, join_all};
 use serde_json::json;
 use twinrun_client::admin::{Cursor, Signature};
-use twinrun_client::{Client, Invocation, Patience, Progress};
+use twinrun_client::{Client, Invocation, Patience};
 use twinrun_proto::Timestamp;
 use twinrun_proto::admin::SendAction;
 
-use crate::lab::{Lab, committed, specimen};
+use crate::lab::{Lab, bounces, committed, specimen};
 
 /// Each call makes 1,000 sends.
 async fn burst(client: Client, to: &str, calls: Range<u64>) {
@@ -55,7 +55,7 @@ async fn a_burst_of_thirty_thousand_keeps_its_order_across_changes_of_leader() {
 async fn a_send_that_stops_its_workers_bounces_or_waits_for_an_operator() {
     let lab = Lab::start(6, &[]).await;
     let admin = lab.client.admin();
-    let bounced = committed::<()>(lab.invoke("careful", "send_abort", 1, true).await).bounced;
+    let bounced = bounces(lab.try_invoke("careful", "send_abort", 1, true).await);
     assert!(matches!(&bounced[..], [it] if it.reason.starts_with("handler_failed")), "{bounced:?}");
 
     let call = Invocation::new(specimen("careless"), "send_abort", "1", &false).unwrap();
@@ -76,10 +76,7 @@ async fn a_send_that_stops_its_workers_bounces_or_waits_for_an_operator() {
     let order = |action| admin.intervene(parked, action, Signature::default());
     assert!(order(SendAction::Bounce).await.unwrap_err().to_string().contains("no bounce handler"));
     order(SendAction::Discard).await.unwrap();
-    assert_eq!(
-        committed::<()>(lab.client.invoke(call).await.unwrap()).sends,
-        Some(Progress::Bounced)
-    );
+    assert_eq!(bounces(lab.client.invoke(call).await).len(), 1);
 }
 
 #[tokio::test]

@@ -10,7 +10,7 @@ use tokio::sync::Semaphore;
 use twinrun_check::{Answer, Committed, Operation, State};
 use twinrun_client::proto::client::Sends;
 use twinrun_client::proto::{Name, NodeId};
-use twinrun_client::{Client, Error, Invocation};
+use twinrun_client::{Client, Error, Invocation, Outcome};
 use twinrun_mocks::{content_digest, risk};
 
 use super::findings::Findings;
@@ -111,6 +111,8 @@ impl Exchange {
             }
         };
         Ok(match outcome {
+            // Every account takes every credit, and no operator ends a send.
+            Ok(Some(Outcome { sends: Sends::Bounced(sends), .. })) => bail!("bounced: {sends:?}"),
             Ok(Some(it)) => Answer::of(&it.conclusion, it.sends != Sends::Pending)?,
             Ok(None) => Answer::Unused,
             Err(Error::KeyReused) => Answer::KeyReused,

@@ -138,6 +138,7 @@ fn read(kind: Kind, answer: &Answer) -> Reply {
         200 => serde_json::from_slice(body)
             .map(|Success { result }| Reply::committed(kind, result.get().as_bytes())),
         202 => Ok(Reply::credit_outstanding()),
+        424 => Ok(Reply::credit_bounced()),
         _ => serde_json::from_slice(body).map(|Problem { code, effects }| match code.as_str() {
             "declined" => Reply::Declined,
             "overloaded" => Reply::Overloaded,
