@@ -379,3 +379,14 @@ fn a_prelude_that_is_dated_in_the_future_moves_no_clock() {
     let worker = Worker::running(FOLLOWER, None, vec![step]);
     assert_eq!(gist(&worker.reports[0]), NOW.wall.0.to_string());
 }
+
+/// A copy that dropped such a prelude would differ from its crew on input that it called sound, and
+/// would be blamed for a bit that flipped on the way to it.
+#[test]
+fn a_flipped_bit_in_the_date_of_a_preludes_event_is_damaged_input() {
+    for bit in 0..u64::BITS {
+        let mut step = with_prelude(step("ask_first", 0));
+        step.tape.events[0].at.0 ^= 1 << bit;
+        assert_eq!(Worker::running(FOLLOWER, None, vec![step]).gists(), ["BadInput"], "bit {bit}");
+    }
+}

@@ -191,11 +191,17 @@ impl Stamp {
 
     /// Completes the step at this place in the dispatch. A prelude that is dated in the future is
     /// dropped, as an entity's time could never be put back. Its handler then asks for another.
+    ///
+    /// A damaged prelude is kept whatever its date, so that the copy reports it as bad input. A
+    /// copy that dropped it would differ from the rest of its crew, and be blamed for that.
     pub fn complete(self, run: u32, step: u32, spec: StepSpec) -> Step {
         let StepSpec { request, tape, resumed } = spec;
         let tape = match tape {
             Some(logged) if resumed => *logged,
-            Some(prelude) if prelude.latest_reading() <= self.clock + CLOCK_SKEW => {
+            Some(prelude)
+                if prelude.latest_reading() <= self.clock + CLOCK_SKEW
+                    || !prelude.events.iter().all(Event::is_intact) =>
+            {
                 Tape { turn: self.clock, ..*prelude }
             }
             _ => self.tape(run, step),
