@@ -6,7 +6,7 @@
 //! | `context` | the runtime calls |
 //! | `invocation` | one copy of one handler: its tasks, its calls and its place on the tape |
 //! | `lossless` | the checks that what is stored reads back whole |
-//! | [`boundary`] | the seccomp filter that keeps handlers from files, sockets and processes |
+//! | [`boundary`] | the seccomp filter that keeps handlers from sockets, processes and changing files |
 //! | [`engine`] | a worker's side of the scheduler |
 //! | [`claims`] | the tokens that let a worker send each effect once |
 //! | [`testing`] | a cluster in miniature, for unit tests of handlers |

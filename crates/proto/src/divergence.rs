@@ -48,6 +48,8 @@ pub enum Cause {
     Deployment,
     /// Nobody is blamed, for the reason given.
     Undecided(String),
+    /// A copy or a replay made a forbidden system call, and the others did not end in the same way.
+    ForbiddenCall,
 }
 
 /// Starts the file of a saved divergence, and is followed by a seal and the report.
@@ -80,6 +82,7 @@ impl Cause {
             Self::Keeper(_) => "keeper",
             Self::Deployment => "deployment",
             Self::Undecided(_) => "undecided",
+            Self::ForbiddenCall => "forbidden_call",
         }
     }
 
@@ -96,6 +99,9 @@ impl Cause {
             Self::Keeper(keeper) => format!("{} sent input that failed its seal.", name(*keeper)),
             Self::Deployment => "The tape was recorded by a build that makes other calls.".into(),
             Self::Undecided(why) => format!("No cause was established: {why}."),
+            Self::ForbiddenCall => {
+                "The handler made a forbidden system call on some workers.".into()
+            }
         }
     }
 
@@ -117,6 +123,10 @@ impl Cause {
                 "Keep workers of the old build running until its inline effects have finished."
             }
             Self::Undecided(_) => "Replay the saved tape, and watch for further reports.",
+            Self::ForbiddenCall => {
+                "A library may open a socket, start a thread or write a file on its first use. Set \
+                 it up in `main`, or keep it out of the handler."
+            }
         }
     }
 }

@@ -65,6 +65,10 @@ pub enum Ending {
     },
 }
 
+/// Starts the message of an [`Ending::Fail`] that a forbidden system call caused. The runtime writes
+/// the start of every such message, so no panic's text can pass for this one.
+pub const FORBIDDEN_CALL: &str = "the handler made the system call ";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Refusal {
     UnknownType,

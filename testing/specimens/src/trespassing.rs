@@ -1,10 +1,13 @@
 //! A handler that reaches the outside by its own means, and ignores the errors.
 
+use std::backtrace::Backtrace;
 use std::fs::{self, File};
 use std::io::Write;
 use std::net::{TcpStream, UdpSocket};
 use std::process::Command;
+use std::sync::OnceLock;
 
+use rustix::fs::{Mode, OFlags, open};
 use serde::{Deserialize, Serialize};
 use twinrun_sdk::{Context, Result};
 
@@ -13,7 +16,8 @@ use crate::Specimen;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Act {
     Append(String),
-    Read(String),
+    /// Opens this file for reading only, but asks for it to be created.
+    Create(String),
     Remove(String),
     Connect(String),
     Datagram(String),
@@ -23,6 +27,8 @@ pub enum Act {
     Thread(String),
     /// Allocates, logs and catches a panic, all of which a handler may do.
     Harmless,
+    /// Uses libraries that read files on their first use in a process. One of them loads this file.
+    FirstUse(String),
 }
 
 impl Act {
@@ -30,7 +36,7 @@ impl Act {
     pub fn forbidden(file: &str, address: &str) -> [(Self, [&'static str; 2]); 7] {
         [
             (Self::Append(file.into()), ["call open", "cx.effect"]),
-            (Self::Read(file.into()), ["call open", "cx.lookup"]),
+            (Self::Create(format!("{file}.created")), ["call open", "cx.effect"]),
             (Self::Remove(file.into()), ["call unlink", "cx.effect"]),
             (Self::Connect(address.into()), ["call socket", "cx.effect"]),
             (Self::Datagram(address.into()), ["call socket", "cx.effect"]),
@@ -46,7 +52,7 @@ impl Act {
                     File::options().append(true).open(path).and_then(|mut it| writeln!(it, "paid")),
                 );
             }
-            Self::Read(path) => drop(fs::read(path)),
+            Self::Create(path) => drop(open(path, OFlags::RDONLY | OFlags::CREATE, Mode::RUSR)),
             Self::Remove(path) => drop(fs::remove_file(path)),
             Self::Connect(address) => drop(TcpStream::connect(address)),
             Self::Datagram(address) => {
@@ -63,6 +69,13 @@ impl Act {
                     std::thread::available_parallelism()
                 );
                 drop(std::panic::catch_unwind(|| panic!("on purpose")));
+            }
+            Self::FirstUse(path) => {
+                static SETTINGS: OnceLock<String> = OnceLock::new();
+                assert_eq!(SETTINGS.get_or_init(|| fs::read_to_string(path).unwrap()), "settings");
+                let backtrace = Backtrace::force_capture().to_string();
+                assert!(backtrace.contains("trespassing"), "{backtrace}");
+                eprintln!("the local time is {}", jiff::Zoned::now());
             }
         }
     }

@@ -3,7 +3,7 @@
 #![cfg(target_os = "linux")]
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
 
@@ -37,7 +37,7 @@ fn a_handler_that_goes_around_the_runtime_fails_and_changes_nothing() {
 }
 
 #[test]
-fn a_file_or_socket_that_was_opened_beforehand_is_out_of_reach_too() {
+fn a_file_or_socket_that_was_opened_beforehand_cannot_be_written_either() {
     let file = Arc::new(tempfile::tempfile().unwrap());
     let bank = TcpListener::bind("127.0.0.1:0").unwrap();
     let socket = Arc::new(TcpStream::connect(bank.local_addr().unwrap()).unwrap());
@@ -56,4 +56,31 @@ fn a_file_or_socket_that_was_opened_beforehand_is_out_of_reach_too() {
     assert_failed(kit.invoke("specimen/a", "pay", false), &["call write"]);
     assert_failed(kit.invoke("specimen/a", "pay", true), &["call sendto"]);
     assert_eq!(file.metadata().unwrap().len(), 0);
+}
+
+#[test]
+fn a_handler_cannot_take_a_message_from_a_pipe() {
+    let (reader, mut writer) = std::io::pipe().unwrap();
+    writer.write_all(b"order").unwrap();
+    drop(writer);
+    let reader = Arc::new(reader);
+    let shared = reader.clone();
+    let take = move |_: Context<Specimen>, (): ()| async move {
+        drop((&*shared).read(&mut [0; 1]));
+        Ok(())
+    };
+    let mut kit = TestKit::new(App::new().public("take", take));
+    assert_failed(kit.invoke("specimen/a", "take", ()), &["call read"]);
+    assert_eq!(std::io::read_to_string(&*reader).unwrap(), "order");
+}
+
+#[test]
+fn libraries_may_read_files_to_set_themselves_up() {
+    let settings = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&settings, "settings").unwrap();
+    let act = Act::FirstUse(settings.path().to_str().unwrap().into());
+    let mut kit = TestKit::new(twinrun_specimens::add_to(App::new()));
+    for on_thread in [false, true] {
+        kit.invoke("specimen/a", "trespass", (&act, on_thread)).unwrap();
+    }
 }

@@ -1,4 +1,9 @@
 //! The system calls that a handler's thread may make. Any other raises SIGSYS.
+//!
+//! The line is drawn between reading and changing. Libraries read files on their first use in a
+//! process: a time zone, a configuration, the symbols of a backtrace. If that were refused, one
+//! handler would fail on a new worker and succeed on an old one. A reading does no harm when every
+//! copy repeats it, and if it makes the copies differ, comparing them catches that.
 
 use std::collections::BTreeMap;
 use std::os::fd::RawFd;
@@ -10,7 +15,10 @@ use seccompiler::{
     SeccompFilter, SeccompRule,
 };
 
-/// None of these reaches outside the process.
+/// The trap passes this as the sixth argument of a read that it has checked. Reads take only three.
+pub(super) const CHECKED: c_int = 0x7477_696e;
+
+/// None of these changes anything outside the process.
 #[rustfmt::skip]
 const ALWAYS: &[c_long] = &[
     // Allocating.
@@ -19,16 +27,27 @@ const ALWAYS: &[c_long] = &[
     // Locks and waiting.
     SYS_clock_nanosleep, SYS_futex, SYS_membarrier, SYS_nanosleep, SYS_restart_syscall,
     SYS_sched_yield,
-    // Readings that allocators, hash maps, loggers and panics take. If a handler passes one on,
-    // its copies differ, and that is caught by comparing them.
-    SYS_clock_getres, SYS_clock_gettime, SYS_getcpu, SYS_getcwd, SYS_getpid, SYS_getrandom,
-    SYS_getrusage, SYS_gettid, SYS_gettimeofday, SYS_sched_getaffinity, SYS_sysinfo, SYS_uname,
+    // Readings that allocators, hash maps, loggers and panics take.
+    SYS_clock_getres, SYS_clock_gettime, SYS_getcpu, SYS_getcwd, SYS_getegid, SYS_geteuid,
+    SYS_getgid, SYS_getpid, SYS_getppid, SYS_getrandom, SYS_getrusage, SYS_gettid,
+    SYS_gettimeofday, SYS_getuid, SYS_sched_getaffinity, SYS_sysinfo, SYS_times, SYS_uname,
+    // Looking at files. The trap decides on `read` and `readv`, which also work on a socket.
+    SYS_close, SYS_faccessat, SYS_faccessat2, SYS_fstat, SYS_fstatfs, SYS_getdents64, SYS_lseek,
+    SYS_newfstatat, SYS_pread64, SYS_preadv, SYS_readlinkat, SYS_statfs, SYS_statx,
     // Returning from a signal, and ending.
     SYS_exit, SYS_exit_group, SYS_rt_sigreturn, SYS_sigaltstack,
 ];
 
+/// Calls that look at files, and that only some architectures have.
+#[cfg(target_arch = "x86_64")]
+const ON_THIS_ARCHITECTURE: &[c_long] =
+    &[SYS_access, SYS_fadvise64, SYS_lstat, SYS_readlink, SYS_stat];
+#[cfg(not(target_arch = "x86_64"))]
+const ON_THIS_ARCHITECTURE: &[c_long] = &[];
+
 pub(super) fn compile(wakers: &[RawFd]) -> Result<BpfProgram, BackendError> {
-    let mut rules: BTreeMap<_, _> = ALWAYS.iter().map(|call| (*call, Vec::new())).collect();
+    let always = ALWAYS.iter().chain(ON_THIS_ARCHITECTURE);
+    let mut rules: BTreeMap<_, _> = always.map(|call| (*call, Vec::new())).collect();
     let mut allow = |call, conditions: &[(u8, SeccompCmpOp, c_int)]| {
         let conditions = conditions.iter().cloned().map(|(argument, comparison, value)| {
             SeccompCondition::new(argument, SeccompCmpArgLen::Dword, comparison, value as u64)
@@ -38,14 +57,31 @@ pub(super) fn compile(wakers: &[RawFd]) -> Result<BpfProgram, BackendError> {
         Ok::<_, BackendError>(())
     };
 
+    let changes_a_file = (O_ACCMODE | O_CREAT | O_TRUNC) as u64;
+    allow(SYS_openat, &[(2, MaskedEq(changes_a_file), O_RDONLY)])?;
+    #[cfg(target_arch = "x86_64")]
+    allow(SYS_open, &[(1, MaskedEq(changes_a_file), O_RDONLY)])?;
+    allow(SYS_read, &[(5, Eq, CHECKED)])?;
+    allow(SYS_readv, &[(5, Eq, CHECKED)])?;
+    for command in [F_GETFD, F_SETFD, F_GETFL] {
+        allow(SYS_fcntl, &[(1, Eq, command)])?;
+    }
+    // C's `fread` asks whether a device is a terminal.
+    allow(SYS_ioctl, &[(1, Eq, TCGETS as c_int)])?;
+    // Any mapping but one through which a file can be written.
     allow(SYS_mmap, &[(3, MaskedEq(MAP_ANONYMOUS as u64), MAP_ANONYMOUS)])?;
+    allow(SYS_mmap, &[(3, MaskedEq(MAP_SHARED as u64), 0)])?;
+    allow(SYS_mmap, &[(2, MaskedEq(PROT_WRITE as u64), 0)])?;
+    // With no new limit, this only reads the old one.
+    allow(SYS_prlimit64, &[(2, Eq, 0)])?;
+    // A socket reaches nothing until it connects, and the trap must see where glibc's would lead.
+    allow(SYS_socket, &[(0, Eq, AF_UNIX)])?;
+
     for log in [STDOUT_FILENO, STDERR_FILENO] {
         allow(SYS_write, &[(0, Eq, log)])?;
         allow(SYS_writev, &[(0, Eq, log)])?;
-        // Loggers ask whether they write to a terminal, and C's `printf` how to buffer.
+        // Loggers ask how wide the terminal is.
         allow(SYS_ioctl, &[(0, Eq, log)])?;
-        allow(SYS_fstat, &[(0, Eq, log)])?;
-        allow(SYS_newfstatat, &[(0, Eq, log)])?;
     }
     for waker in wakers {
         allow(SYS_write, &[(0, Eq, *waker), (2, Eq, size_of::<u64>() as c_int)])?;

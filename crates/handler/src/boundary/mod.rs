@@ -16,6 +16,8 @@ use std::cell::Cell;
 use std::os::fd::RawFd;
 use std::{fmt, io};
 
+use twinrun_proto::outcome::FORBIDDEN_CALL;
+
 /// The stack of a thread that runs handlers: as much as a program's main thread has.
 pub const STACK_BYTES: usize = 8 << 20;
 
@@ -30,7 +32,7 @@ pub struct Boundary {
 impl Boundary {
     /// `wakers` are the eventfds through which a confined thread may wake other threads.
     pub fn new(wakers: &[RawFd]) -> io::Result<Self> {
-        // Naming the frames of a backtrace opens the executable, but only the first time.
+        // The first backtrace loads the program's symbols, which would hold up a handler's thread.
         static SYMBOLS: std::sync::Once = std::sync::Once::new();
         SYMBOLS.call_once(|| drop(std::backtrace::Backtrace::capture().to_string()));
         trap::install()?;
@@ -78,14 +80,14 @@ impl fmt::Display for Forbidden {
         let call = self.0;
         let is_any = |starts: &[&str]| starts.iter().any(|start| call.starts_with(start));
         let outside = "use cx.lookup to read from outside, and cx.effect to change it";
-        write!(f, "the handler made the system call {call}, which every copy would repeat. ")?;
+        write!(f, "{FORBIDDEN_CALL}{call}, which every copy would repeat. ")?;
         if is_any(&["clone", "fork", "vfork", "exec", "pipe"]) {
             write!(f, "Instead of a thread, use cx.thread. Instead of a process, {outside}")
         } else if is_any(&["socket", "connect", "bind", "listen", "accept", "send", "recv"]) {
             write!(f, "Instead of a socket, {outside}")
         } else {
-            write!(f, "Instead of a file or another system resource, {outside}. ")?;
-            f.write_str("Load settings before the worker starts, and log to standard error")
+            write!(f, "Instead of changing a file or using another system resource, {outside}. ")?;
+            f.write_str("Log to standard error")
         }
     }
 }

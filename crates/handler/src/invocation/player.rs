@@ -150,8 +150,10 @@ impl Player {
         // A forbidden call that is already noted came from another handler's destructors.
         Forbidden::take();
         let caught = catch_unwind(AssertUnwindSafe(|| self.play_on(outside)));
-        // A handler that panics on the error of a forbidden call fails because of that call.
-        let caught = Forbidden::take().map_or(caught, |call| Ok(Some(fail(call))));
+        // A handler that panics or is halted after a forbidden call fails because of that call.
+        if let Some(call) = Forbidden::take() {
+            self.invocation.halted.set(Some(Box::new(fail(call))));
+        }
         let ending = caught.unwrap_or_else(|payload| Some(panicked(&*payload)));
         let ending = self.invocation.halted.take().map(|ending| *ending).or(ending)?;
         if !matches!(ending, Ending::Commit(_)) {

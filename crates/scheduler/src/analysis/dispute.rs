@@ -2,7 +2,9 @@
 
 use twinrun_proto::divergence::Cause;
 use twinrun_proto::evidence::{Disagreement, Testimony, is_off_tape};
-use twinrun_proto::outcome::{AttemptId, Ending, Execution, Member, Outcome, input_seal};
+use twinrun_proto::outcome::{
+    AttemptId, Ending, Execution, FORBIDDEN_CALL, Member, Outcome, input_seal,
+};
 use twinrun_proto::request::Record;
 use twinrun_proto::worker::{Replay, Report, Step};
 use twinrun_proto::{BuildId, Entity, Name, NodeId, Seal, codec};
@@ -101,6 +103,9 @@ impl Dispute {
 
     /// The cause, if it is plain that no worker is at fault.
     pub fn evident_cause(&self, pool: &Pool) -> Option<Cause> {
+        if self.copies.iter().any(|(_, report)| is_forbidden_call(report)) {
+            return Some(Cause::ForbiddenCall);
+        }
         let bad_inputs = self.endings().filter(|e| matches!(e, Some(Ending::BadInput { .. })));
         if bad_inputs.count() >= 2 {
             return Some(Cause::Keeper(pool.keeper()));
@@ -128,6 +133,13 @@ impl Dispute {
     fn endings(&self) -> impl Iterator<Item = Option<Ending>> {
         self.copies.iter().map(|(_, report)| ending(&report.outcome))
     }
+}
+
+/// A library may make such a call only on its first use in a process, so a worker that has just
+/// started differs from the rest with nothing wrong in its machine.
+pub fn is_forbidden_call(report: &Report) -> bool {
+    let ending = ending(&report.outcome);
+    matches!(ending, Some(Ending::Fail { message }) if message.starts_with(FORBIDDEN_CALL))
 }
 
 fn ending(outcome: &[u8]) -> Option<Ending> {

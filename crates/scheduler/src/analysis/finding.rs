@@ -11,6 +11,7 @@ use twinrun_proto::worker::Replayed;
 use twinrun_proto::{NodeId, Seal};
 
 use super::Dispute;
+use super::dispute::is_forbidden_call;
 use super::replays::Replayer;
 
 pub enum Finding {
@@ -20,6 +21,7 @@ pub enum Finding {
         at_random: bool,
     },
     Handler,
+    ForbiddenCall,
     Undecided(&'static str),
 }
 
@@ -28,6 +30,9 @@ pub fn weigh(
     replayers: &[Replayer],
     samples: &BTreeMap<Seal, (NodeId, Replayed)>,
 ) -> Finding {
+    if samples.values().any(|(_, replayed)| is_forbidden_call(&replayed.report)) {
+        return Finding::ForbiddenCall;
+    }
     let witnesses: Vec<_> =
         replayers.iter().filter(|s| s.is_witness && !s.statements.is_empty()).collect();
     let always_gave = |outcome| {

@@ -139,6 +139,7 @@ impl Analyses {
                 self.erratic.insert(handler, now);
                 Cause::Handler
             }
+            Finding::ForbiddenCall => Cause::ForbiddenCall,
             Finding::Undecided(why) => Cause::Undecided(why.into()),
         };
         self.reports.conclude(pool, analysis.report, cause, analysis.first_differing_call());

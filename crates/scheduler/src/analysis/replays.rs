@@ -126,7 +126,7 @@ impl Analysis {
             Finding::Machine { evidence, .. } if evidence.iter().all(Evidence::is_repeated) => {
                 false
             }
-            Finding::Handler => false,
+            Finding::Handler | Finding::ForbiddenCall => false,
             _ => self.rounds_left > 0,
         };
         if goes_on && has_witnesses {

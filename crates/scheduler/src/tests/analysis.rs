@@ -7,6 +7,8 @@ use twinrun_proto::divergence::Cause;
 use twinrun_proto::fault::FaultKind::{self, FlipCall, FlipRead, FlipWrite, WrongResult};
 use twinrun_proto::view::Change;
 
+#[cfg(target_os = "linux")]
+use super::handlers::NEW_HOSTS;
 use super::leader::End;
 use super::ms;
 use super::rig::Rig;
@@ -174,6 +176,52 @@ fn copies_that_differ_on_whether_to_look_up_do_not_wait_for_ever() {
     rig.settle();
     assert!(rig.divergences() > 0 && rig.longest_wait() < ms(1000));
     assert!(rig.view.machines.is_empty());
+}
+
+/// Runs a test behind the boundary, which the rig's workers do not set up for themselves.
+#[cfg(target_os = "linux")]
+fn confined(test: fn()) {
+    let thread = std::thread::spawn(move || {
+        twinrun_handler::boundary::Boundary::new(&[]).unwrap().confine().unwrap();
+        test();
+    });
+    thread.join().unwrap();
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_forbidden_call_that_only_a_new_worker_makes_is_no_strike() {
+    confined(|| {
+        for copies in [2, 3] {
+            let mut rig = Rig::new(copies, 15);
+            for restarts in 1..=3 {
+                NEW_HOSTS.set(1 << 4);
+                rig.load(&["set_up_lazily"], ms(50));
+                rig.run_for(ms(20_000));
+                assert!(rig.view.machines.is_empty(), "a strike: {:?}", rig.reports());
+                assert_eq!(rig.divergences(), restarts);
+            }
+            rig.assert_all_committed();
+            assert!(rig.reports().iter().all(|report| report.cause == Cause::ForbiddenCall));
+        }
+    });
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_forbidden_call_in_a_replay_is_no_evidence_that_a_fault_repeats() {
+    confined(|| {
+        let mut rig = Rig::new(3, 15);
+        rig.inject(4, FlipWrite, Some(1));
+        while rig.reports().is_empty() {
+            rig.load(&["set_up_lazily"], ms(1));
+        }
+        rig.assert_all_committed();
+        NEW_HOSTS.set(1 << 4);
+        rig.run_for(ms(2000));
+        assert_eq!(NEW_HOSTS.get(), 0, "the suspect has replayed the tape since it restarted");
+        assert!(rig.view.machines.is_empty(), "a strike: {:?}", rig.reports());
+    });
 }
 
 #[test]

@@ -10,6 +10,8 @@ use twinrun_proto::Seal;
 thread_local! {
     /// The worker that is running, and its system clock in microseconds.
     pub static HOST: Cell<(usize, u64)> = const { Cell::new((0, 0)) };
+    /// The workers that have not yet run `set_up_lazily` since they started, one bit for each.
+    pub static NEW_HOSTS: Cell<u32> = const { Cell::new(0) };
     static ENTROPY: Cell<Seal> = const { Cell::new(Seal(1)) };
 }
 
@@ -99,6 +101,15 @@ async fn ask_on_odd_hosts(cx: Context<Counter>, n: u64) -> Result<()> {
     Ok(())
 }
 
+/// Uses a library that opens a socket on its first use in a process, and does without if it cannot.
+async fn set_up_lazily(cx: Context<Counter>, n: u64) -> Result<u64> {
+    let this_host = 1 << HOST.get().0;
+    if NEW_HOSTS.replace(NEW_HOSTS.get() & !this_host) & this_host != 0 {
+        drop(std::net::UdpSocket::bind("127.0.0.1:0"));
+    }
+    add(cx, n).await
+}
+
 pub fn app() -> App {
     App::new()
         .public("add", add)
@@ -109,4 +120,5 @@ pub fn app() -> App {
         .public("oversleep", oversleep)
         .public("excuse", excuse)
         .public("leak", leak)
+        .public("set_up_lazily", set_up_lazily)
 }

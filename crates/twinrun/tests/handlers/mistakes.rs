@@ -42,6 +42,19 @@ async fn a_handler_cannot_go_around_the_runtime() {
 }
 
 #[tokio::test]
+async fn libraries_set_themselves_up_on_new_workers_while_payments_run() {
+    let lab = Lab::start(3, &[]).await;
+    let settings = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&settings, "settings").unwrap();
+    let act = Act::FirstUse(settings.path().to_str().unwrap().into());
+    let invoke = async |n: u32| {
+        committed::<()>(lab.invoke(&n.to_string(), "trespass", n, (&act, n % 2 == 1)).await);
+    };
+    futures_util::future::join_all((0..64).map(invoke)).await;
+    assert_eq!(lab.counter("divergences").await, 0);
+}
+
+#[tokio::test]
 async fn a_write_that_would_not_read_back_is_refused_and_the_entity_stays_usable() {
     let lab = Lab::start(3, &[]).await;
     let invoke = async |invocation| lab.client.invoke::<()>(invocation).await.unwrap();
