@@ -35,3 +35,33 @@ Only the last was built.
 
 The test kit runs its whole crew on one confined thread, and calls back to the test's thread only for fake services. That keeps it
 to one round trip for each attempt and each lookup.
+
+## Libraries that set themselves up on first use
+
+The first filter refused every `open`. On `9782f52`, logging the local time, `Backtrace::force_capture()` and OpenSSL's SHA-256 ended
+in a final 500. A library that remembers its failure made that depend on the worker's age: only a new worker was refused, the
+replays agreed against it, and it got a strike at each restart. The list of tuning files and the preloaded symbols above were two
+cases of this fault, each mended alone.
+
+| Option | Why not, or why |
+| --- | --- |
+| Warm up the known libraries before confining | The runtime does not link them, and `chrono` looks at `/etc/localtime` again on each thread. |
+| Refuse reads without failing the handler | A `LazyLock` that loads a fee table would keep its fallback, and every copy would agree on the wrong fees. |
+| Allow reads under `/etc`, `/usr`, `/proc` and `/sys` | `TZDIR`, `OPENSSL_CONF` and debug information can be anywhere, and so can a user's lazily loaded file. |
+| Restart a worker after each refusal, so that all workers are new | One bad handler would keep the whole pool restarting. |
+| **Allow every reading of a file** | Chosen. The boundary exists to stop changes that each copy would repeat. A read that differs is caught by comparing, as a read of the clock is. |
+
+A filter sees only a descriptor's number, and `read` on a pipe or a socket takes a message away. So `read` is still trapped. The
+signal handler looks at the descriptor, and repeats the call with a marker in its unused sixth argument, which the filter lets
+through. That costs a signal for each `read`, and nothing for a handler that reads no file.
+
+Each of these then committed as the first call in a new process, with and without `TZ`: `chrono` 0.4.46, `jiff` 0.2.46, `gmtime_r`,
+`localtime_r`, Rust's and glibc's backtraces, OpenSSL 3's SHA-256, RSA keys and legacy provider, `getpwuid`, `setlocale` and `iconv_open`.
+`getpwuid` first tries the socket of `nscd`, so that one `connect` is refused without failing the handler.
+
+A library that opens a socket on first use is still refused, and only new workers try. Keepers recognise that failure by the start of
+its message, and blame nobody. A new `Ending` would have been cleaner, and would have changed the log for every reader of it.
+Without the rule, `a_forbidden_call_that_only_a_new_worker_makes_is_no_strike` gets a strike at the first restart.
+
+A store to a file that `main` mapped makes no system call, so no filter can see it. Refusing to start with such a mapping would
+break programs whose other threads use one, and protecting the pages applies to the whole process. The manual now names the gap.
