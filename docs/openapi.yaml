@@ -95,6 +95,7 @@ paths:
     get:
       operationId: changes
       summary: The commits of all entities, in order for each
+      security: [{token: [feed]}]
       parameters:
         - $ref: '#/components/parameters/cursor'
         - $ref: '#/components/parameters/limit'
@@ -518,6 +519,7 @@ paths:
     get:
       operationId: metrics
       summary: This keeper's metrics
+      security: [{token: [metrics]}]
       responses:
         '200': {description: Prometheus text, content: {text/plain: {schema: *text}}}
         default: *problem
@@ -542,7 +544,7 @@ paths:
 
 components:
   securitySchemes:
-    token: {type: http, scheme: bearer, description: 'Each of read, invoke and admin includes those before it'}
+    token: {type: http, scheme: bearer, description: 'Every scope includes metrics, invoke and feed each include read, and admin includes all'}
   parameters:
     type: {name: type, in: path, required: true, schema: {$ref: '#/components/schemas/Identifier'}}
     key: {name: key, in: path, required: true, schema: {$ref: '#/components/schemas/Key'}}

@@ -75,7 +75,9 @@ impl Api {
                 None => Default::default(),
             };
             is_body_read |= route.scope().is_some();
-            self.answer(route, Request::new(&head, body).inspect_err(|_| is_damaged = true)?).await
+            let request = Request::new(&head, body).inspect_err(|_| is_damaged = true)?;
+            request.check_parameters(route.parameters())?;
+            self.answer(route, request).await
         };
         let mut response = answered.await.unwrap_or_else(Response::from);
         if head.method == Method::HEAD {
@@ -100,13 +102,13 @@ impl Api {
         let scope = request::bearer_token(head)
             .and_then(|token| (self.host.scope_of)(token).ok_or_else(Problem::invalid_token))
             .inspect(|_| caller.note_valid_token());
-        let Some(needed) = route.as_ref().map_or(Some(Scope::Read), Route::scope) else {
-            return route;
-        };
-        let scope = scope?;
-        if scope < needed {
-            let why = format!("this needs a token with the {needed} scope, and yours has {scope}");
-            return Err(Problem::new(Code::Forbidden, why));
+        if let Some(needed) = route.as_ref().map_or(Some(Scope::Metrics), Route::scope) {
+            let scope = scope?;
+            if !scope.includes(needed) {
+                let why =
+                    format!("this needs a token with the {needed} scope, and yours has {scope}");
+                return Err(Problem::new(Code::Forbidden, why));
+            }
         }
         route
     }

@@ -101,10 +101,23 @@ impl Route {
     pub fn scope(&self) -> Option<Scope> {
         match self {
             Self::Health | Self::Dashboard(_) => None,
-            Self::Read(_) | Self::Recall(..) | Self::OpenApi | Self::Metrics => Some(Scope::Read),
-            Self::History(_) | Self::Changes => Some(Scope::Read),
+            Self::Read(_) | Self::Recall(..) | Self::OpenApi => Some(Scope::Read),
+            Self::Metrics => Some(Scope::Metrics),
+            Self::History(_) => Some(Scope::Read),
+            Self::Changes => Some(Scope::Feed),
             Self::Invoke(..) => Some(Scope::Invoke),
             Self::Operator(command) => Some(command.scope()),
+        }
+    }
+
+    /// What its query string may hold.
+    pub fn parameters(&self) -> &'static [&'static str] {
+        match self {
+            Self::History(_) => &["before", "cursor", "limit"],
+            Self::Changes | Self::Operator(Command::Timers) => &["cursor", "limit"],
+            Self::Operator(Command::Effects | Command::Sends) => &["state", "cursor", "limit"],
+            Self::Operator(Command::Divergences) => &["blamed", "limit"],
+            _ => &[],
         }
     }
 }

@@ -31,7 +31,8 @@ impl Access {
 
     pub fn scope_of(&self, token: TokenDigest) -> Option<Scope> {
         let grants = self.config.iter().flat_map(|config| &config.tokens);
-        grants.filter(|grant| grant.sha256 == token).map(|grant| grant.scope).max()
+        let scopes = grants.filter(|grant| grant.sha256 == token).map(|grant| grant.scope);
+        scopes.reduce(|widest, scope| if scope.includes(widest) { scope } else { widest })
     }
 
     /// A founder's address in the file outranks the one in the view. Otherwise keepers that had

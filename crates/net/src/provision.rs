@@ -68,7 +68,8 @@ impl Folder {
         founders: Vec<Founder>,
     ) -> anyhow::Result<()> {
         ensure!(!self.exists(), "{} already holds a cluster", self.0.display());
-        let tokens = [Scope::Read, Scope::Invoke, Scope::Admin].map(|it| (it, Token::generate()));
+        let scopes = [Scope::Metrics, Scope::Read, Scope::Invoke, Scope::Feed, Scope::Admin];
+        let tokens = scopes.map(|it| (it, Token::generate()));
         let grants = tokens.iter().map(|(scope, it)| Grant { scope: *scope, sha256: it.digest() });
         let config = Config {
             copies,

@@ -4,25 +4,39 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-/// What a token allows. Each scope includes the ones before it.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, clap::ValueEnum,
-)]
+/// What a token allows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "snake_case")]
 pub enum Scope {
-    /// Read entities, outcomes and the cluster's status.
+    /// Scrape metrics, and nothing else.
+    Metrics,
+    /// Also read entities, their histories, outcomes and the cluster's status.
     Read,
-    /// Also invoke handlers.
+    /// Read, and invoke handlers.
     Invoke,
-    /// Also settle effects, change the cluster and inject faults.
+    /// Read, and follow the change feed, which has every commit of every entity.
+    Feed,
+    /// All of those, and settle effects, change the cluster and inject faults.
     Admin,
+}
+
+impl Scope {
+    pub fn includes(self, needed: Self) -> bool {
+        match needed {
+            Self::Metrics => true,
+            Self::Read => self != Self::Metrics,
+            _ => self == needed || self == Self::Admin,
+        }
+    }
 }
 
 impl fmt::Display for Scope {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
+            Self::Metrics => "metrics",
             Self::Read => "read",
             Self::Invoke => "invoke",
+            Self::Feed => "feed",
             Self::Admin => "admin",
         })
     }

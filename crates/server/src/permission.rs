@@ -3,6 +3,7 @@
 use twinrun_net::{Peer, Scope};
 use twinrun_proto::admin::{AdminAsk, LaneAsk, NodeAsk, ShardAsk};
 use twinrun_proto::client::Ask;
+use twinrun_proto::commits::{self, CommitsAsk};
 use twinrun_proto::view::{Change, Role};
 
 /// An error tells the caller why not.
@@ -26,7 +27,7 @@ pub(crate) fn check(caller: &Peer, ask: &Ask) -> Result<(), String> {
         }
         Peer::Client(has) => {
             let needs = scope_needed(ask);
-            require(*has >= needs, || {
+            require(has.includes(needs), || {
                 format!("this needs the {needs} scope, and the token has {has}")
             })
         }
@@ -38,6 +39,9 @@ fn scope_needed(ask: &Ask) -> Scope {
         Ask::Read { .. } | Ask::Recall { .. } | Ask::Subscribe | Ask::Introduce(_) => Scope::Read,
         Ask::Invoke(_) | Ask::Distrust(_) => Scope::Invoke,
         Ask::Admin(admin) => match **admin {
+            AdminAsk::Shard(_, ShardAsk::Commits(CommitsAsk { of: commits::Scope::Shard, .. })) => {
+                Scope::Feed
+            }
             AdminAsk::Lane(LaneAsk::Status)
             | AdminAsk::Node(_, NodeAsk::Catalog)
             | AdminAsk::Shard(
@@ -74,6 +78,8 @@ mod tests {
             Peer::Node(Identity { cluster, role, name: name.into(), serial, expires: 0 })
         };
         let callers = [
+            ('m', Peer::Client(Scope::Metrics)),
+            ('f', Peer::Client(Scope::Feed)),
             ('r', Peer::Client(Scope::Read)),
             ('i', Peer::Client(Scope::Invoke)),
             ('a', Peer::Client(Scope::Admin)),
@@ -90,9 +96,9 @@ mod tests {
         let deposit = Request::new(entity.clone(), origin, "deposit".into(), "{}".into());
         let pause = Change::SetService("bank".into(), Default::default());
         for (ask, expected) in [
-            (Ask::Subscribe, "riawk"),
-            (Ask::Read { entity, nonce: Seal::default() }, "riak"),
-            (admin(AdminAsk::Lane(LaneAsk::Status)), "riak"),
+            (Ask::Subscribe, "friawk"),
+            (Ask::Read { entity, nonce: Seal::default() }, "friak"),
+            (admin(AdminAsk::Lane(LaneAsk::Status)), "friak"),
             (Ask::Invoke(deposit), "iak"),
             (Ask::Distrust(ShardId(0)), "iak"),
             (admin(AdminAsk::Lane(LaneAsk::ForceRecovery(ShardId(0)))), "ak"),

@@ -152,6 +152,30 @@ fn the_feed_has_every_commit_once_and_in_order_across_splits_and_a_failover() {
     }
 }
 
+#[test]
+fn the_feed_needs_its_own_scope_on_links_too() {
+    let rig = Rig::start(|_| {});
+    rig.fund("ann", 1);
+    let succeeds = |scope: &str, words: &[&str]| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_twinrun"));
+        command.args(words).arg("--cluster").arg(rig.dir()).arg("--token-file");
+        let output = command.arg(rig.dir().join(scope)).output().unwrap();
+        let error = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success() || error.contains("scope"), "{scope}: {output:?}");
+        output.status.success()
+    };
+    for (scope, reads, follows) in [
+        ("read", true, false),
+        ("invoke", true, false),
+        ("feed", true, true),
+        ("metrics", false, false),
+    ] {
+        std::fs::write(rig.dir().join(scope), rig.new_token(scope)).unwrap();
+        assert_eq!(succeeds(scope, &["get", "account/ann"]), reads, "{scope}");
+        assert_eq!(succeeds(scope, &["changes"]), follows, "{scope}");
+    }
+}
+
 /// Stops the payer even if the test fails.
 struct Stop<'a>(&'a AtomicBool);
 

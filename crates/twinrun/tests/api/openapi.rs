@@ -1,5 +1,6 @@
 //! Holds the server to `docs/openapi.yaml`. Every answer in these tests passes through [`check`].
 
+use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
 use serde_json::{Value, json};
@@ -63,30 +64,62 @@ fn the_check_notices_an_answer_that_strays() {
     assert!(check("GET", "/v1/unlisted", 200, "application/json", &good).is_err());
 }
 
+/// A path that fits the template, and names nothing that exists.
+fn path_like(template: &str) -> String {
+    let filler = match template.split('/').nth(2) {
+        Some("effects") => "0".repeat(36),
+        Some("sends") => "0-0-0-0".into(),
+        _ => "0".repeat(16),
+    };
+    let parts = template.split('/').map(|part| if part.starts_with('{') { &filler } else { part });
+    parts.collect::<Vec<_>>().join("/")
+}
+
 #[test]
 fn every_listed_operation_is_served_and_needs_just_its_listed_scope() {
     let rig = Rig::start(|options| options.allow_faults = true);
-    let tokens =
-        [None, Some(rig.new_token("read")), Some(rig.new_token("invoke")), Some(rig.token())];
+    let holders = [
+        (None, ""),
+        (Some(rig.new_token("metrics")), "metrics"),
+        (Some(rig.new_token("read")), "metrics read"),
+        (Some(rig.new_token("invoke")), "metrics read invoke"),
+        (Some(rig.new_token("feed")), "metrics read feed"),
+        (Some(rig.token()), "metrics read invoke feed admin"),
+    ];
     for (method, template, operation) in operations() {
-        let filler = match template.split('/').nth(2) {
-            Some("effects") => "0".repeat(36),
-            Some("sends") => "0-0-0-0".into(),
-            _ => "0".repeat(16),
-        };
-        let parts =
-            template.split('/').map(|part| if part.starts_with('{') { &filler } else { part });
-        let path = parts.collect::<Vec<_>>().join("/");
         let security = operation.get("security").unwrap_or(&DOCUMENT["security"]);
-        let scopes = [Value::Null, json!("read"), json!("invoke"), json!("admin")];
-        let needed = scopes.iter().position(|scope| *scope == security[0]["token"][0]).unwrap();
-        for (held, token) in tokens.iter().enumerate() {
-            let answer = rig.request(&method, &path).token(token.as_deref()).send("");
-            let denial = (held < needed).then_some(if held == 0 { 401 } else { 403 });
+        let needed = security[0]["token"][0].as_str();
+        for (token, held) in &holders {
+            let answer =
+                rig.request(&method, &path_like(template)).token(token.as_deref()).send("");
+            let lacks_it = needed.is_some_and(|needed| !held.contains(needed));
+            let denial = lacks_it.then_some(if token.is_none() { 401 } else { 403 });
             let denied = Some(answer.status).filter(|status| matches!(status, 401 | 403));
-            assert_eq!(denied, denial, "{method} {template} with {}", scopes[held]);
+            assert_eq!(denied, denial, "{method} {template} with {held:?}");
             assert_ne!(answer.status, 405, "{method} {template}");
             assert_ne!(answer.body["detail"], "nothing is served at this path", "{template}");
+        }
+    }
+}
+
+#[test]
+fn every_operation_takes_just_its_listed_parameters_and_each_once() {
+    let rig = Rig::start(|options| options.allow_faults = true);
+    let listed = |operation: &'static Value| {
+        let parameters = operation["parameters"].as_array().into_iter().flatten();
+        let resolved = parameters
+            .map(|it| it["$ref"].as_str().map_or(it, |to| DOCUMENT.pointer(&to[1..]).unwrap()));
+        resolved.filter(|it| it["in"] == "query").map(|it| it["name"].as_str().unwrap())
+    };
+    let names: BTreeSet<_> = operations().flat_map(|it| listed(it.2)).chain(["befor"]).collect();
+    for (method, template, operation) in operations() {
+        for name in &names {
+            let path = format!("{}?{name}=1&{name}=2", path_like(template));
+            let cause = match listed(operation).any(|it| it == *name) {
+                true => format!("`{name}` is given twice"),
+                false => format!("there is no parameter `{name}`"),
+            };
+            rig.request(&method, &path).send("").problem(400, "bad_request", &cause);
         }
     }
 }

@@ -85,7 +85,7 @@ impl Rig {
         folder.add_token(&name, serde_json::from_value(scope.into()).unwrap()).unwrap();
         let token = std::fs::read_to_string(folder.token_file(&name)).unwrap().trim().to_owned();
         let accepted =
-            |_| self.request("GET", "/v1/builds").token(Some(&token)).send("").status == 200;
+            |_| self.request("GET", "/metrics").token(Some(&token)).send("").status == 200;
         eventually("the token is accepted", || self.keepers.iter().all(accepted).then_some(()));
         token
     }
