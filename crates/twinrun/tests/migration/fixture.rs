@@ -1,0 +1,154 @@
+//! The files that a release wrote, and what a cluster must make of them.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use flate2::read::GzDecoder;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use twinrun_client::proto::version::Versions;
+use twinrun_client::proto::view::View;
+use twinrun_local::Options;
+
+use crate::answers::{assert_repeats, call, get, includes, lines, request};
+use crate::history;
+use crate::site::{Site, eventually};
+
+pub const KEEPERS: usize = 4;
+/// Its inline payout waited for a paused bank. The release resumed the bank within seconds, but by
+/// now that wait has long run out, so the payout may rightly be made or not.
+const OVERDUE: &str = "account/waiting-inline";
+
+pub struct Fixture {
+    release: &'static str,
+    dir: TempDir,
+}
+
+impl Fixture {
+    pub fn unpack(release: &'static str) -> Self {
+        let file =
+            format!("{}/tests/migration/release-{release}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+        let dir = TempDir::new().unwrap();
+        tar::Archive::new(GzDecoder::new(File::open(file).unwrap())).unpack(&dir).unwrap();
+        Self { release, dir }
+    }
+
+    /// Release 0.1 had no history, and no splits, paused handlers or orders for sends either.
+    pub fn has_history(&self) -> bool {
+        self.release != "0.1"
+    }
+
+    pub fn path(&self, name: impl AsRef<Path>) -> PathBuf {
+        self.dir.path().join(name)
+    }
+
+    pub fn lines(&self, name: &str) -> Vec<Value> {
+        lines(&fs::read_to_string(self.path(name)).unwrap())
+    }
+
+    pub fn start(&self) -> Site {
+        Site::start(&self.path("cluster"), fit)
+    }
+
+    /// The split that the kill interrupted ends with the slots that the release gave each shard.
+    pub fn await_its_split(&self, site: &Site) {
+        if !self.has_history() {
+            return;
+        }
+        let slots = |list: &Value| -> Vec<Value> {
+            let shards = list["shards"].as_array().unwrap().iter();
+            shards.map(|it| json!([it["shard"], it["slots"], it["splitting_into"]])).collect()
+        };
+        let expected = slots(&self.lines("shards.json")[0]);
+        eventually("the split ends", || {
+            slots(&lines(&site.run("shard list --json"))[0]) == expected
+        });
+    }
+
+    /// All that was in flight ends as it did when the release itself started on these files.
+    pub fn assert_whole(&self, site: &Site) {
+        assert_eq!(site.payouts(), 0, "the bank is still paused");
+        site.run("service resume bank");
+        if self.has_history() {
+            assert!(site.run("handler").contains("specimen/wire"), "the handler is still paused");
+            site.run("handler resume specimen/wire");
+            let (now, then) = (get(site, "sends?state=handled"), &self.lines("handled.json")[0]);
+            assert!(includes(&now, then), "the handled sends are now {now}");
+        }
+        let expected = essence(&self.lines("recovered.jsonl"));
+        let started = Instant::now();
+        loop {
+            let found = essence(&lines(&site.run("export")));
+            if found == expected {
+                break;
+            }
+            let (lacks, adds) = (&expected - &found, &found - &expected);
+            assert!(started.elapsed().as_secs() < 60, "it lacks {lacks:#?}\nand adds {adds:#?}");
+            sleep(Duration::from_millis(200));
+        }
+
+        self.lines("answers.jsonl").iter().for_each(|call| assert_repeats(site, call));
+        assert_eq!(essence(&lines(&site.run("export"))), expected, "a repeat has run again");
+        assert_eq!(view(site).protocol, Versions::OF_THIS_BUILD.oldest);
+
+        let payout = json!({"amount": 7, "destination": "x"});
+        let (status, overdue) =
+            call(site, &format!("{OVERDUE}/payout_now"), Some(("payout", &payout)));
+        let is_paid = overdue["result"]["outcome"] == "paid";
+        assert_eq!((status, site.balance("waiting-inline")), (200, if is_paid { 93 } else { 100 }));
+        let mut due = self.lines("payouts.json")[0].as_array().unwrap().clone();
+        due.retain(|payout| is_paid || payout["account"] != "waiting-inline");
+        let (_, log) =
+            request(&format!("{}/log", site.cluster.manifest().services["bank"]), "", None);
+        let mut paid = log["entries"].as_array().unwrap().clone();
+        paid.sort_by_key(|payout| payout["account"].to_string());
+        let paid = Value::from(paid);
+        assert!(includes(&paid, &due.into()), "the bank got {paid}");
+
+        let (_, struck) =
+            call(site, "account/struck/deposit", Some(("funds", &json!({"amount": 100}))));
+        assert!(struck["attempts"].as_u64() > Some(1), "its divergence is forgotten: {struck}");
+        for account in ["unknown", "claimed", "claimed-inline"] {
+            let export = site.export();
+            let entity = format!("account/{account}");
+            let effect = export.all("effect").into_iter().find(|it| it["entity"] == entity);
+            let key = effect.unwrap()["key"].as_str().unwrap();
+            let settle = ["effects", "settle", key, "--performed", "false", "--by", "test"];
+            let settle: Vec<_> = settle.iter().map(|word| word as _).collect();
+            eventually("no worker can still send it", || site.try_run(&settle).is_ok());
+            eventually("the payout is refunded", || site.balance(account) == 100);
+        }
+        if self.has_history() {
+            history::assert_whole(self, site);
+        }
+    }
+}
+
+pub fn fit(options: &mut Options) {
+    (options.keepers, options.workers, options.copies) = (KEEPERS, 9, None);
+}
+
+pub fn view(site: &Site) -> Arc<View> {
+    site.runtime.block_on(site.client.admin().directory_view()).unwrap()
+}
+
+/// The fields that the release's export has, of every entity, send, timer and effect.
+fn essence(export: &[Value]) -> BTreeSet<String> {
+    let fields = |line: &Value| match line["type"].as_str().unwrap() {
+        "entity" => Some("type entity version schema state"),
+        "send" | "timer" => Some("type due from to handler input"),
+        "effect" => Some("type key entity idempotency_key service state inline issued memo"),
+        _ => None,
+    };
+    let pick = |line: &Value| Some(fields(line)?.split(' ').map(|it| line[it].clone()).collect());
+    export
+        .iter()
+        .filter(|line| line["entity"] != OVERDUE)
+        .filter_map(pick)
+        .map(|picked: Value| picked.to_string())
+        .collect()
+}
