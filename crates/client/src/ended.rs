@@ -27,6 +27,19 @@ pub enum Ended<R> {
     Diverged { attempts: u8, crews: Vec<Vec<String>>, effects: Vec<EffectKey> },
     /// Every copy panicked or passed a limit.
     Failed { message: String, effects: Vec<EffectKey> },
+    /// Its key was [cancelled](crate::Client::cancel) before it had run.
+    Cancelled,
+}
+
+/// What came of [cancelling](crate::Client::cancel) a key. A repeat is `TooLate` if and only if this is.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[must_use = "the invocation may have committed"]
+pub enum Cancel<R> {
+    /// Nothing has run under the key, and nothing ever will.
+    Done,
+    /// With what a repeat of the invocation would now give. That is [`Error::Unavailable`] while it
+    /// waits for an inline effect.
+    TooLate(Result<Ended<R>, Error>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,7 +121,7 @@ impl Outcome {
         let (copies, crews): (&[_], &[_]) = match &self.conclusion.end {
             End::Committed { copies, .. } => (copies, &[]),
             End::Diverged { crews } => (&[], crews),
-            End::Declined { .. } | End::Failed { .. } => (&[], &[]),
+            End::Declined { .. } | End::Failed { .. } | End::Cancelled => (&[], &[]),
         };
         copies.iter().chain(crews.iter().flatten()).copied()
     }
@@ -146,6 +159,7 @@ impl Outcome {
                 Ended::Diverged { attempts, crews, effects }
             }
             End::Failed { message } => Ended::Failed { message, effects },
+            End::Cancelled => Ended::Cancelled,
         })
     }
 }

@@ -36,7 +36,7 @@ mod traceparent;
 pub use calls::{Answer, Outcome, Patience, Question};
 pub use client::Client;
 pub use connect::{Access, ConnectError, announce};
-pub use ended::{BouncedSend, Committed, Ended, Progress, State};
+pub use ended::{BouncedSend, Cancel, Committed, Ended, Progress, State};
 pub use error::Error;
 pub use found::FoundError;
 pub use invocation::Invocation;

@@ -18,6 +18,7 @@ const INVALID_TOKEN: &str = "the bearer token is not valid";
 #[serde(rename_all = "snake_case")]
 pub enum Code {
     Bounced,
+    Cancelled,
     Declined,
     Diverged,
     HandlerFailed,
@@ -45,7 +46,7 @@ impl Code {
             Self::NotFound | Self::UnknownType | Self::UnknownHandler => StatusCode::NOT_FOUND,
             Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             Self::Declined | Self::Conflict => StatusCode::CONFLICT,
-            Self::CursorExpired => StatusCode::GONE,
+            Self::Cancelled | Self::CursorExpired => StatusCode::GONE,
             Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Self::KeyReused => StatusCode::UNPROCESSABLE_ENTITY,
             Self::Bounced => StatusCode::FAILED_DEPENDENCY,
@@ -94,7 +95,11 @@ impl Problem {
     }
 
     pub fn unused_key(entity: &twinrun_proto::Entity) -> Self {
-        Self::new(Code::NotFound, format!("{entity} has no invocation with this idempotency key"))
+        let advice = "one may still arrive, unless the key is cancelled";
+        Self::new(
+            Code::NotFound,
+            format!("{entity} has no invocation with this idempotency key; {advice}"),
+        )
     }
 
     pub(crate) fn invalid_token() -> Self {
@@ -134,6 +139,9 @@ impl Problem {
                     .with("attempts", attempts)
                     .with("crews", json!(crews))
                     .with("effects", keys(effects))
+            }
+            Ended::Cancelled => {
+                Self::new(Code::Cancelled, "this idempotency key was cancelled, and never runs")
             }
             Ended::Failed { message, effects } => {
                 Self::new(Code::HandlerFailed, message).with("effects", keys(effects))

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use crate::admin::{AdminAnswer, AdminAsk};
 use crate::outcome::Refusal;
-use crate::proof::{Concluded, Proven, Reading, Unused};
+use crate::proof::{Concluded, Proven, Reading, Underway, Unused};
 use crate::request::Request;
 use crate::stream::{Receipt, Undelivered};
 use crate::view::View;
@@ -73,6 +73,7 @@ pub enum Reply {
     Concluded(Proven<Concluded>),
     Read(Proven<Reading>),
     Unused(Proven<Unused>),
+    Underway(Proven<Underway>),
     /// Not run, and the ID is not used up.
     Refused(Sealed<(Refusal, String)>),
     /// The request failed its seal on arrival. Send it again.

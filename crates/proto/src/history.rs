@@ -40,6 +40,12 @@ pub enum Beginning {
     Migration,
 }
 
+impl Beginning {
+    pub fn may_be_from_release_0_1(self) -> bool {
+        matches!(self, Self::Backup(_) | Self::Migration)
+    }
+}
+
 impl fmt::Display for Beginning {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {

@@ -155,6 +155,8 @@ pub enum End {
     Failed {
         message: String,
     },
+    /// A caller gave the key up before it had run. No request has used it, and none ever will.
+    Cancelled,
 }
 
 /// An ID had no outcome when the question with this nonce was put.
@@ -162,6 +164,12 @@ pub enum End {
 pub struct Unused {
     pub id: InvocationId,
     pub nonce: Seal,
+}
+
+/// An invocation has issued an inline effect and has yet to end. It can never be cancelled.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Underway {
+    pub id: InvocationId,
 }
 
 /// An entity's state, or its absence, when the question with this nonce was put.
@@ -180,5 +188,5 @@ macro_rules! statements {
 
 statements! {
     1 => Concluded, 2 => Unused, 3 => Reading, 4 => Batch, 5 => Receipt, 6 => Claim,
-    7 => crate::view::View, 8 => Report,
+    7 => crate::view::View, 8 => Report, 9 => Underway,
 }

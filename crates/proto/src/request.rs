@@ -50,6 +50,29 @@ pub enum Purpose {
     Repair(EffectKey),
 }
 
+/// Ends an idempotency key for good, unless its invocation has already logged a step.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cancellation {
+    pub entity: Entity,
+    pub key: Name,
+    /// The caller's, which every replica checks. A flipped bit could name somebody else's payment.
+    seal: Seal,
+}
+
+impl Cancellation {
+    pub fn new(entity: Entity, key: Name) -> Self {
+        Self { seal: Seal::of(&(&entity, &key)), entity, key }
+    }
+
+    pub fn is_intact(&self) -> bool {
+        self.seal == Seal::of(&(&self.entity, &self.key))
+    }
+
+    pub fn id(&self) -> InvocationId {
+        InvocationId::of(&self.entity, &self.key)
+    }
+}
+
 /// The input of a bounce handler.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bounce {

@@ -6,14 +6,14 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 use twinrun_proto::admin::AdminAnswer;
 use twinrun_proto::disk::{Damaged, Table};
-use twinrun_proto::proof::{Concluded, Reading, Statement, Unused};
+use twinrun_proto::proof::{Reading, Statement};
 use twinrun_proto::request::Subject;
 use twinrun_proto::view::{Change, Shape, View};
 use twinrun_proto::{Entity, Seal, ShardId, Timestamp};
 
 use super::entry::{Item, Turn, Witnesses};
 use super::rows::ViewKey;
-use super::sends::{self, Streams};
+use super::sends::Streams;
 use super::split::Layout;
 use super::tables::Slot;
 use super::{Answer, AnyStatement, Note, Tables, WARM_KEYS};
@@ -149,14 +149,9 @@ impl<'a> Applying<'a> {
                 let record = self.tables.record(&entity)?;
                 self.answer(Answer::Reading(Reading { entity, nonce, record }));
             }
-            Item::Recall { entity, id, nonce } => match self.tables.conclusion(&entity, id)? {
-                Some(conclusion) => {
-                    let root = entity.shard(self.shape.shards);
-                    let sends = sends::progress(self.tables, root, &conclusion)?;
-                    self.answer(Answer::Concluded(entity, Concluded { id, conclusion, sends }));
-                }
-                None => self.answer(Answer::Unused(Unused { id, nonce })),
-            },
+            Item::Recall { entity, id, nonce } => self.recall(entity, id, nonce)?,
+            Item::Cancel(cancellation) => self.cancel(cancellation)?,
+            Item::Unpad { request, padded } => self.unpad(&request, &padded)?,
             Item::Split(step) => self.split_step(step)?,
             Item::Sending(item) => self.sending(item)?,
             Item::Intervene(order) => {
@@ -229,7 +224,7 @@ impl<'a> Applying<'a> {
         Ok(&mut self.view.insert(slot).row)
     }
 
-    fn answer(&mut self, answer: Answer) {
+    pub fn answer(&mut self, answer: Answer) {
         self.declare(AnyStatement::Answer(answer));
     }
 

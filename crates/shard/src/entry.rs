@@ -8,7 +8,7 @@ use twinrun_proto::effect::{ClaimReport, EffectKey, Settlement, Token};
 use twinrun_proto::evidence::Disagreement;
 use twinrun_proto::incident::Incident;
 use twinrun_proto::outcome::{AttemptId, Crew};
-use twinrun_proto::request::{Request, Subject};
+use twinrun_proto::request::{Cancellation, Request, Subject};
 use twinrun_proto::time::WitnessedTime;
 use twinrun_proto::version::Version;
 use twinrun_proto::view::{Change, View};
@@ -97,6 +97,12 @@ pub enum Item {
     /// Changes nothing. Its answer shows that every item before it is committed.
     Barrier,
     Commits(twinrun_proto::commits::CommitsAsk),
+    Cancel(Cancellation),
+    /// Gives this request's key the outcome that the same request has under the key `padded`.
+    Unpad {
+        request: Box<Request>,
+        padded: Name,
+    },
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -127,6 +127,7 @@ book! {
     moves {
         b'Q' QueuedKey => Queued: send.to,
         b'W' OutstandingKey => Outstanding: send.from,
+        b'c' UncancelledKey<'_> => Uncancelled: entity,
         b'e' EffectKey => EffectRow: entity,
         b'h' HoldKey<'_> => Hold: entity,
         b't' TimerKey => Timer: from,
@@ -192,6 +193,16 @@ pub struct Suspended {
     pub effects: Vec<(u16, EffectKey)>,
     /// No ordinal below this can be issued again.
     pub next_ordinal: u32,
+}
+
+#[derive(Serialize)]
+pub struct UncancelledKey<'a>(pub &'a Entity);
+
+/// A caller was told that it is too late to cancel this entity's suspended invocation. That must stay
+/// true, so the invocation may no longer be forgotten.
+#[derive(Serialize, Deserialize)]
+pub struct Uncancelled {
+    pub entity: Entity,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -2,7 +2,7 @@
 
 use twinrun_proto::admin::AdminAnswer;
 use twinrun_proto::effect::{Claim, EffectKey, Token};
-use twinrun_proto::proof::{Concluded, Reading, Statement, Unused};
+use twinrun_proto::proof::{Concluded, Reading, Statement, Underway, Unused};
 use twinrun_proto::stream::{Batch, Receipt, Report};
 use twinrun_proto::view::View;
 use twinrun_proto::{Entity, InvocationId, Name, NodeId, Seal, Timestamp};
@@ -29,6 +29,7 @@ pub enum Answer {
     Reading(Reading),
     Concluded(Entity, Concluded),
     Unused(Unused),
+    Underway(Underway),
     Admin(Box<AdminAnswer>),
 }
 
@@ -72,6 +73,7 @@ impl AnyStatement {
             Self::View(view) => view.seal(),
             Self::Answer(Answer::Reading(reading)) => reading.seal(),
             Self::Answer(Answer::Unused(unused)) => unused.seal(),
+            Self::Answer(Answer::Underway(underway)) => underway.seal(),
             Self::Answer(Answer::Admin(answer)) => Seal::of(answer),
         }
     }

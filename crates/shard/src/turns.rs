@@ -172,7 +172,7 @@ impl Applying<'_> {
         admitted: &Admitted,
         end: Option<(End, Vec<EffectKey>)>,
     ) -> Result<(), Damaged> {
-        let divergences = self.clear_strikes(admitted)?;
+        let divergences = if admitted.retried { self.clear_strikes(admitted.id)? } else { 0 };
         let Admitted { id, ref subject, ref send, .. } = *admitted;
 
         let conclusion = end.map(|(end, orphans)| {
@@ -190,11 +190,8 @@ impl Applying<'_> {
     }
 
     /// Returns how many there were.
-    fn clear_strikes(&mut self, admitted: &Admitted) -> Result<u8, Damaged> {
-        if !admitted.retried {
-            return Ok(0);
-        }
-        let mut slot = self.tables.open(&StrikesKey(admitted.id))?;
+    pub fn clear_strikes(&mut self, id: InvocationId) -> Result<u8, Damaged> {
+        let mut slot = self.tables.open(&StrikesKey(id))?;
         let count = slot.row.take().map_or(0, |strikes| strikes.crews.len());
         self.tables.save(&slot);
         Ok(count as u8)
@@ -206,6 +203,7 @@ pub fn refusal(end: &End) -> Option<String> {
     match end {
         End::Committed { .. } => None,
         End::Declined { reason } => Some(reason.clone()),
+        End::Cancelled => Some("cancelled".into()),
         End::Diverged { .. } => Some("diverged".into()),
         End::Failed { message } => Some(format!("handler_failed: {message}")),
     }

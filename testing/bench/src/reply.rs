@@ -56,6 +56,7 @@ impl Reply {
                 Sends::Pending => Self::credit_outstanding(),
                 Sends::Bounced(_) => Self::credit_bounced(),
             },
+            End::Cancelled => Self::NotRun("cancelled".into()),
             End::Declined { .. } => Self::Declined,
             End::Diverged { .. } => Self::Rejected { cause: "diverged".into(), orphans },
             End::Failed { .. } => Self::Rejected { cause: "handler_failed".into(), orphans },

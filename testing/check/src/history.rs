@@ -50,7 +50,7 @@ pub struct State {
     pub balance: i64,
 }
 
-/// One exchange about an invocation. A repeat or a recall is another call with the same key.
+/// One exchange about an invocation. A repeat, a recall or a cancellation is another call with the same key.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Call {
     pub account: Name,
@@ -87,6 +87,9 @@ pub enum Answer {
         crews: Vec<Vec<NodeId>>,
     },
     Failed,
+    Cancelled,
+    /// A cancellation came too late, and the invocation had yet to end.
+    Underway,
     KeyReused,
     /// Refused or overloaded: this call started nothing.
     NotRun,
@@ -196,12 +199,16 @@ impl Answer {
             End::Declined { reason } => Self::Declined { reason: reason.into() },
             End::Diverged { crews } => Self::Diverged { attempts, crews: crews.clone() },
             End::Failed { .. } => Self::Failed,
+            End::Cancelled => Self::Cancelled,
         })
     }
 
     /// Whether this is the outcome of its ID for good.
     pub fn is_final(&self) -> bool {
-        !matches!(self, Self::KeyReused | Self::NotRun | Self::Unused | Self::Unknown)
+        !matches!(
+            self,
+            Self::KeyReused | Self::NotRun | Self::Unused | Self::Underway | Self::Unknown
+        )
     }
 }
 

@@ -54,6 +54,9 @@ fn contradicts(call: &Call, first: &Call) -> bool {
     match (&call.answer, &first.answer) {
         (Answer::NotRun | Answer::Unknown, _) => false,
         (Answer::Unused, _) => call.sent > first.answered,
+        (Answer::Underway, outcome) => *outcome == Answer::Cancelled,
+        // No request has used a cancelled key, so all get the same answer.
+        (answer, Answer::Cancelled) => *answer != Answer::Cancelled,
         (Answer::KeyReused, _) => same_request,
         (Answer::Committed { commit: a, .. }, Answer::Committed { commit: b, .. }) => {
             !same_request || a != b
@@ -66,8 +69,9 @@ fn without_outcome<'a>(calls: &[&'a Call], report: &mut Report) -> Invocation<'a
     let call = calls[0];
     let last_unused = calls.iter().filter(|c| c.answer == Answer::Unused).map(|c| c.sent).max();
     let in_doubt = calls.iter().any(|call| {
-        matches!(call.answer, Answer::Unknown | Answer::KeyReused)
-            && last_unused.is_none_or(|unused| unused < call.answered)
+        call.answer == Answer::Underway
+            || matches!(call.answer, Answer::Unknown | Answer::KeyReused)
+                && last_unused.is_none_or(|unused| unused < call.answered)
     });
     if in_doubt {
         let detail = format_args!("{:?} never got a final answer", call.key);

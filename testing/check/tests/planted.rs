@@ -112,6 +112,25 @@ fn a_repeated_id_gets_the_first_outcome() {
 }
 
 #[test]
+fn a_cancelled_key_never_runs_and_one_that_ran_is_never_cancelled() {
+    let with = |answers: [Answer; 2]| {
+        move |h: &mut History| {
+            let calls = [(90, 1), (100, 2)].into_iter().zip(answers.clone());
+            h.calls.extend(
+                calls.map(|((at, amount), it)| call(at, "g", Operation::Deposit { amount }, it)),
+            );
+        }
+    };
+    passes(with([Answer::Cancelled, Answer::Cancelled]));
+    fails(Check::Repeats, with([Answer::Cancelled, Answer::Failed]));
+    fails(Check::Repeats, with([Answer::Cancelled, Answer::Unused]));
+    fails(Check::Repeats, with([Answer::Underway, Answer::Cancelled]));
+    fails(Check::Finished, with([Answer::Underway, Answer::Unused]));
+    fails(Check::Repeats, |h| h.calls[6].answer = Answer::Cancelled);
+    fails(Check::Payouts, |h| h.calls[PAYOUT].answer = Answer::Cancelled);
+}
+
+#[test]
 fn versions_are_unique_and_follow_real_time() {
     fails(Check::Order, |h| commit_of(h, PAYOUT).state.version = 2);
     fails(Check::Order, |h| h.reads.push(read(26, "ann", 1, 100)));

@@ -108,6 +108,8 @@ fn describe(answer: &Noted) -> &'static str {
         Noted::Declined { .. } => "declined",
         Noted::Diverged { .. } => "rejected as diverged",
         Noted::Failed => "failed",
+        Noted::Cancelled => "cancelled",
+        Noted::Underway => "too late to cancel",
         Noted::KeyReused => "key reused",
         Noted::NotRun => "overloaded",
         Noted::Unused => "recalled nothing",

@@ -7,11 +7,11 @@ use std::time::Duration;
 use twinrun_proto::client::Reply;
 use twinrun_proto::disk::{Damaged, Table};
 use twinrun_proto::outcome::Refusal;
-use twinrun_proto::request::Request;
+use twinrun_proto::request::{Cancellation, Request};
 use twinrun_proto::{Entity, InvocationId, Moment, Name, Seal, limits, names};
 use twinrun_scheduler::Scheduler;
 use twinrun_shard::entry::Item;
-use twinrun_shard::{Tables, WARM_KEYS};
+use twinrun_shard::{Tables, WARM_KEYS, paddings_of};
 
 use super::invocation::{Invocation, is_large};
 use super::proposal::Proposal;
@@ -30,8 +30,17 @@ const PORTIONS: usize = 32;
 /// A client's question about one entity.
 pub enum EntityAsk {
     Invoke(Request),
-    Read { entity: Entity, nonce: Seal },
-    Recall { entity: Entity, key: Name, nonce: Seal },
+    Read {
+        entity: Entity,
+        nonce: Seal,
+    },
+    Recall {
+        entity: Entity,
+        key: Name,
+        nonce: Seal,
+    },
+    #[expect(dead_code, reason = "no link carries it yet")]
+    Cancel(Cancellation),
 }
 
 impl EntityAsk {
@@ -39,6 +48,7 @@ impl EntityAsk {
         match self {
             Self::Invoke(request) => &request.subject.entity,
             Self::Read { entity, .. } | Self::Recall { entity, .. } => entity,
+            Self::Cancel(cancellation) => &cancellation.entity,
         }
     }
 }
@@ -63,7 +73,7 @@ impl Admission {
         env: &Env,
         (asker, ask): (Asker, EntityAsk),
         tables: &mut Tables,
-        (queues, proposal): (&Queues, &mut Proposal),
+        (queues, proposal): (&mut Queues, &mut Proposal),
         out: &mut Out,
     ) -> Result<(), Damaged> {
         match ask {
@@ -88,6 +98,19 @@ impl Admission {
                         Item::Recall { entity, id, nonce },
                         out,
                     );
+                }
+            }
+            EntityAsk::Cancel(cancellation) => {
+                let id = cancellation.id();
+                if proposal.questions.admit(env, asker, tables.size_of(&id)?, out) {
+                    let entity = cancellation.entity.clone();
+                    proposal.push(Item::Cancel(cancellation));
+                    proposal.ending.insert(id);
+                    // Its end may be logged already, so only the log can say what its callers hear.
+                    for (asker, _) in queues.withdraw_call(id).into_iter().flat_map(|it| it.askers)
+                    {
+                        repeat(env, asker, (entity.clone(), id), tables, proposal, out)?;
+                    }
                 }
             }
         }
@@ -118,10 +141,20 @@ impl Admission {
                     } else if !open.askers.contains(&(asker, seal)) {
                         open.askers.push((asker, seal));
                     }
-                } else if tables.conclusion(&request.subject.entity, id)?.is_some() {
-                    let recall =
-                        Item::Recall { entity: request.subject.entity, id, nonce: Seal::default() };
-                    proposal.ask(env, (asker, tables.size_of(&id)?), recall, out);
+                } else if proposal.ending.contains(&id)
+                    || tables.conclusion(&request.subject.entity, id)?.is_some()
+                {
+                    repeat(env, asker, (request.subject.entity, id), tables, proposal, out)?;
+                } else if let Some(padded) = padded_key(env, &request, queues, tables)? {
+                    let entity = request.subject.entity.clone();
+                    if queues.open.contains(InvocationId::of(&entity, &padded)) {
+                        out.reply(asker, still_running());
+                        continue;
+                    }
+                    let bytes = request.body.len();
+                    proposal.push_sized(Item::Unpad { request: request.into(), padded }, bytes);
+                    proposal.ending.insert(id);
+                    repeat(env, asker, (entity, id), tables, proposal, out)?;
                 } else if let Some(refusal) = refusal(env, limit, queues, &request) {
                     out.counters.overloaded +=
                         u64::from(matches!(refusal, Reply::Full | Reply::Overloaded));
@@ -135,6 +168,40 @@ impl Admission {
         }
         Ok(())
     }
+}
+
+/// Has the log answer a caller whose ID is used.
+fn repeat(
+    env: &Env,
+    asker: Asker,
+    (entity, id): (Entity, InvocationId),
+    tables: &mut Tables,
+    proposal: &mut Proposal,
+    out: &mut Out,
+) -> Result<(), Damaged> {
+    let recall = Item::Recall { entity, id, nonce: Seal::default() };
+    proposal.ask(env, (asker, tables.size_of(&id)?), recall, out);
+    Ok(())
+}
+
+/// The key with spaces round it under which release 0.1 began this request, if it did.
+fn padded_key(
+    env: &Env,
+    request: &Request,
+    queues: &Queues,
+    tables: &mut Tables,
+) -> Result<Option<Name>, Damaged> {
+    let key = request.subject.idempotency_key();
+    let key = key.filter(|_| env.view.beginning.may_be_from_release_0_1());
+    for padded in key.into_iter().flat_map(|key| paddings_of(key)) {
+        let id = InvocationId::of(&request.subject.entity, &padded);
+        if queues.open.contains(id)
+            || tables.size_of(&id)? > 0 && tables.conclusion_under(&padded, request)?.is_some()
+        {
+            return Ok(Some(padded));
+        }
+    }
+    Ok(None)
 }
 
 /// Why a new call is not started, if it is not.

@@ -158,7 +158,13 @@ impl Leader {
             out.reply(asker, Reply::Moving);
             return Ok(());
         }
-        self.admission.handle(env, (asker, ask), tables, (&self.queues, &mut self.proposal), out)
+        self.admission.handle(
+            env,
+            (asker, ask),
+            tables,
+            (&mut self.queues, &mut self.proposal),
+            out,
+        )
     }
 
     pub fn handle_operator(
@@ -370,8 +376,13 @@ impl Leader {
                     Answer::Unused(statement) => {
                         out.reply(asker, Reply::Unused(Proven { statement, proof }))
                     }
+                    Answer::Underway(statement) => {
+                        self.proposal.ending.remove(&statement.id);
+                        out.reply(asker, Reply::Underway(Proven { statement, proof }))
+                    }
                     Answer::Admin(answer) => out.reply_admin(asker, *answer),
                     Answer::Concluded(entity, statement) => {
+                        self.proposal.ending.remove(&statement.id);
                         let owed = Owed {
                             outcome: Proven { statement, proof },
                             entity,

@@ -1,10 +1,10 @@
 //! Gathers a leader's items into log entries.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use twinrun_proto::proof::Proven;
 use twinrun_proto::stream::{Batch, SendId};
-use twinrun_proto::{Moment, ShardId, limits};
+use twinrun_proto::{InvocationId, Moment, ShardId, limits};
 use twinrun_shard::sends::Receiving;
 
 use super::questions::Questions;
@@ -29,6 +29,9 @@ pub struct Proposal {
     /// The size of each entry that was taken and is not yet proven.
     unproven: VecDeque<usize>,
     pub questions: Questions,
+    /// The IDs that unproven items use up without a run. The tables may not show that yet, and a turn
+    /// that was logged after such an item would be void.
+    pub ending: BTreeSet<InvocationId>,
 }
 
 impl Proposal {
@@ -43,6 +46,7 @@ impl Proposal {
             accept_at: Moment::NEVER,
             unproven,
             questions,
+            ending: BTreeSet::new(),
         }
     }
 

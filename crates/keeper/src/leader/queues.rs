@@ -198,6 +198,33 @@ impl Queues {
         Some(invocation)
     }
 
+    /// Closes a client's call wherever it is, so that nothing more of it is logged. One that has issued
+    /// an inline effect must go on, and stays.
+    pub fn withdraw_call(&mut self, id: InvocationId) -> Option<Box<Invocation>> {
+        self.open.strikes.remove(&id);
+        self.open.get_mut(id).filter(|call| !call.is_suspended)?;
+        let call = self.close(id)?;
+        self.open.preludes.retain(|_, (prelude, _)| *prelude != id);
+        let entity = &call.request.subject.entity;
+        self.queue_of(entity).calls.retain(|waiting| *waiting != id);
+        self.void_step(entity, id);
+        Some(call)
+    }
+
+    /// Takes an invocation out of the run that has it, if any has yet to log it.
+    fn void_step(&mut self, entity: &Entity, id: InvocationId) {
+        for number in self.queues.get(entity).into_iter().flat_map(|queue| &queue.running) {
+            if let Some(run) = self.runs.get_mut(number)
+                && let Some(at) = run.ids.iter().position(|it| *it == id)
+                && at >= run.logged
+            {
+                run.ids.remove(at);
+                run.guesses.retain(|(step, _)| *step < at);
+                run.void_from = Some(run.void_from.map_or(at, |earlier| earlier.min(at)));
+            }
+        }
+    }
+
     /// A step of the run that is ending will run again later. If it is a send, it keeps its place.
     pub fn keep_place(&mut self, id: InvocationId) {
         if let Some(send) = self.open.get_mut(id).filter(|it| it.sender.is_some()) {
@@ -547,14 +574,8 @@ impl Guesser for Queues {
             .any(|line| line.iter().rposition(is_it).and_then(|at| line.remove(at)).is_some())
         {
             self.wake(to.clone());
-        } else if let Some(number) =
-            queue.running.iter().find(|it| self.runs[*it].ids.contains(&id))
-            && let Some(run) = self.runs.get_mut(number)
-            && let Some(at) = run.ids.iter().position(|it| *it == id)
-        {
-            run.ids.remove(at);
-            run.guesses.retain(|(step, _)| *step < at);
-            run.void_from = Some(run.void_from.map_or(at, |earlier| earlier.min(at)));
+        } else {
+            self.void_step(to, id);
         }
     }
 }

@@ -26,7 +26,7 @@ pub struct Running {
     pub ids: Ids,
     /// So many first steps are logged already.
     pub logged: usize,
-    /// The step at which a guess was withdrawn. What the crew did from there on is void.
+    /// The step at which a guess or a cancelled call was withdrawn. What the crew did from there on is void.
     pub void_from: Option<usize>,
     /// The steps that were guesses when the run began, in order.
     pub guesses: SmallVec<[(usize, SendId); 1]>,

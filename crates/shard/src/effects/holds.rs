@@ -6,6 +6,7 @@
 
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::{Effect, EffectKey, News, Ruling};
+use twinrun_proto::proof::End;
 use twinrun_proto::request::{Origin, Purpose, Request, Subject};
 use twinrun_proto::tape::{Event, Observed, Tape};
 use twinrun_proto::{BuildId, Entity, Seal};
@@ -13,7 +14,7 @@ use twinrun_proto::{BuildId, Entity, Seal};
 use super::{EffectRow, Row, Stage, start_judging};
 use crate::Note;
 use crate::apply::{Applying, Halt, ensure};
-use crate::rows::{Awaited, Hold, Suspended};
+use crate::rows::{Awaited, Hold, Suspended, UncancelledKey};
 use crate::turns::Admitted;
 
 impl Hold {
@@ -101,7 +102,8 @@ impl Applying<'_> {
 
     /// The effect is proven not to have happened, which is no answer to give a handler. The
     /// invocation is forgotten as if it had never arrived, so its caller can repeat it. One that has
-    /// had other effects cannot be forgotten, and goes on waiting.
+    /// had other effects cannot be forgotten, and goes on waiting. One that a caller could not cancel
+    /// fails, as that caller waits for its outcome.
     fn withdraw(&mut self, row: &EffectRow) -> Result<Row, Damaged> {
         let withdrawn = self.change_hold(&row.entity, |hold| {
             hold.suspended.take_if(|it| matches!(it.effects[..], [(_, key)] if key == row.key))
@@ -113,6 +115,12 @@ impl Applying<'_> {
         let subject = suspended.request.subject;
         match subject.send_id() {
             Some(send) => self.park(send, reason)?,
+            None if self.tables.size_of(&UncancelledKey(&row.entity))? > 0 => {
+                self.tables.remove(&UncancelledKey(&row.entity))?;
+                let (id, hold, send) = (subject.id(), None, None);
+                let admitted = Admitted { id, subject, hold, retried: true, send };
+                self.reject(&admitted, End::Failed { message: reason })?;
+            }
             None => self.notes.push(Note::Withdrawn { id: subject.id(), reason }),
         }
         Ok(Row::Close)
@@ -192,6 +200,7 @@ impl Applying<'_> {
         if admitted.suspended().is_none() {
             return Ok(Vec::new());
         }
+        self.tables.remove(&UncancelledKey(&admitted.subject.entity))?;
         self.change_hold(&admitted.subject.entity, |hold| {
             hold.suspended.take().map(|suspended| suspended.effects).unwrap_or_default()
         })

@@ -14,6 +14,7 @@ const REJECTED: i32 = 5;
 const DENIED: i32 = 6;
 const BOUNCED: i32 = 7;
 const PENDING: i32 = 8;
+const CANCELLED: i32 = 9;
 /// `EX_TEMPFAIL`.
 const TRY_AGAIN: i32 = 75;
 
@@ -32,6 +33,7 @@ pub fn report(error: anyhow::Error, output: Output) -> i32 {
     }
     match problem.code {
         Code::Bounced => BOUNCED,
+        Code::Cancelled => CANCELLED,
         Code::Declined => DECLINED,
         Code::Diverged | Code::HandlerFailed => REJECTED,
         Code::NotFound | Code::CursorExpired => NOT_FOUND,

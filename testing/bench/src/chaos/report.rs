@@ -65,6 +65,8 @@ fn kind(answer: &Answer) -> &'static str {
         Answer::Declined { .. } => "declined",
         Answer::Diverged { .. } => "diverged",
         Answer::Failed => "handler_failed",
+        Answer::Cancelled => "cancelled",
+        Answer::Underway => "too_late_to_cancel",
         Answer::KeyReused => "key_reused",
         Answer::NotRun => "overloaded",
         Answer::Unused => "not_found",

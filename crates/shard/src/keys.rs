@@ -1,0 +1,92 @@
+//! Items about an idempotency key that run no handler.
+
+use twinrun_proto::disk::Damaged;
+use twinrun_proto::proof::{Concluded, Conclusion, End, Underway, Unused};
+use twinrun_proto::request::{Cancellation, Origin, Request};
+use twinrun_proto::{Entity, InvocationId, Name, Seal};
+
+use crate::apply::{Applying, Halt, ensure};
+use crate::rows::{Uncancelled, UncancelledKey};
+use crate::{Answer, Tables, sends};
+
+/// The spellings under which release 0.1 may have stored a key that now arrives without its spaces.
+///
+/// HTTP drops the spaces round a header's value before a keeper sees it. IDs are hashes, so they cannot
+/// be searched, and each spelling costs every new invocation a lookup. These are the likely slips.
+pub fn paddings_of(key: &str) -> impl Iterator<Item = Name> {
+    let paddings = [("", " "), (" ", ""), (" ", " "), ("", "  ")];
+    paddings.into_iter().map(move |(before, after)| [before, key, after].into_iter().collect())
+}
+
+impl Tables {
+    /// How this very request ended, if it was made under the key `padded`.
+    pub fn conclusion_under(
+        &mut self,
+        padded: &Name,
+        Request { subject, handler, body, .. }: &Request,
+    ) -> Result<Option<Conclusion>, Damaged> {
+        let entity = &subject.entity;
+        let seal =
+            || Request::seal_of(entity, &Origin::Client { key: padded.clone() }, handler, body);
+        let found = self.conclusion(entity, InvocationId::of(entity, padded))?;
+        Ok(found.filter(|it| it.request == seal()))
+    }
+}
+
+impl Applying<'_> {
+    pub fn recall(&mut self, entity: Entity, id: InvocationId, nonce: Seal) -> Result<(), Damaged> {
+        let answer = match self.tables.conclusion(&entity, id)? {
+            Some(conclusion) => {
+                let root = entity.shard(self.shape.shards);
+                let sends = sends::progress(self.tables, root, &conclusion)?;
+                Answer::Concluded(entity, Concluded { id, conclusion, sends })
+            }
+            None => Answer::Unused(Unused { id, nonce }),
+        };
+        self.answer(answer);
+        Ok(())
+    }
+
+    /// A cancelled key has an ID row like any other, so whatever keeps an ID from running twice keeps
+    /// this one from running at all: through failovers, splits, backups and restores.
+    pub fn cancel(&mut self, cancellation: Cancellation) -> Result<(), Halt> {
+        ensure(cancellation.is_intact(), "a damaged cancellation")?;
+        let (id, entity) = (cancellation.id(), cancellation.entity);
+        ensure(self.layout.owns(&entity), "another shard's entity")?;
+        if self.is_suspended(&entity, id)? {
+            let slot = self.tables.open(&UncancelledKey(&entity))?;
+            self.tables.replace(&slot, Some(&Uncancelled { entity }));
+            self.answer(Answer::Underway(Underway { id }));
+            return Ok(());
+        }
+        if self.tables.conclusion(&entity, id)?.is_none() {
+            let (attempts, (request, orphans)) = (self.clear_strikes(id)?, Default::default());
+            let conclusion = Conclusion { request, attempts, end: End::Cancelled, orphans };
+            self.tables.insert_conclusion(&entity, id, &conclusion);
+        }
+        Ok(self.recall(entity, id, Seal::default())?)
+    }
+
+    pub fn unpad(&mut self, request: &Request, padded: &Name) -> Result<(), Halt> {
+        let subject = &request.subject;
+        let is_padding = subject.idempotency_key().is_some_and(|it| it == padded.trim_matches(' '));
+        ensure(request.is_intact() && is_padding, "a damaged request")?;
+        ensure(self.layout.owns(&subject.entity), "another shard's entity")?;
+        let stored = self.tables.conclusion_under(padded, request)?;
+        let stored = stored.ok_or(Halt::Void("a repeat of no invocation"))?;
+        let (entity, id) = (&subject.entity, subject.id());
+        if self.tables.conclusion(entity, id)?.is_none() && !self.is_suspended(entity, id)? {
+            self.tables.insert_conclusion(
+                entity,
+                id,
+                &Conclusion { request: subject.seal, ..stored },
+            );
+        }
+        Ok(())
+    }
+
+    fn is_suspended(&mut self, entity: &Entity, id: InvocationId) -> Result<bool, Damaged> {
+        let suspended = self.tables.hold(entity)?.and_then(|hold| hold.suspended);
+        Ok(suspended.is_some_and(|it| it.request.subject.id() == id))
+    }
+}
