@@ -7,6 +7,7 @@ use anyhow::{Context, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use twinrun_net::files;
+use twinrun_proto::effect::Salt;
 use twinrun_proto::slots::{SlotMap, Split};
 use twinrun_proto::view::ServicePolicy;
 use twinrun_proto::{HistoryId, Name, Seal, ShardId, Timestamp};
@@ -15,13 +16,16 @@ use twinrun_shard::migration;
 
 const FILE: &str = "manifest.json";
 /// The version of the manifest and of the shards' files. The rows have their own, in each head.
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 
 #[derive(Serialize, Deserialize)]
 pub struct Manifest {
     pub cluster: Name,
     /// Format 1 has none.
     pub history: Option<HistoryId>,
+    /// Formats 1 and 2 have none. It is then left out of the seal too, so that theirs still hold.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub salt: Option<Salt>,
     /// Just before the cut, by the clock of the machine that asked for it.
     pub taken: Timestamp,
     pub copies: u8,
@@ -76,7 +80,7 @@ impl Manifest {
              build"
         );
         let manifest = match format {
-            FORMAT => unseal(&text),
+            2..=FORMAT => unseal(&text),
             1 => unseal::<Format1>(&text).filter(|it| it.shape.shards > 0).map(Self::from),
             _ => None,
         };
@@ -92,6 +96,7 @@ impl From<Format1> for Manifest {
         Self {
             cluster,
             history: None,
+            salt: None,
             taken,
             copies: shape.copies,
             slots,

@@ -84,7 +84,7 @@ impl Backup {
     /// The founding view, with every service paused.
     fn first_view(&self, config: &Config) -> View {
         let mut view = config.view_with(self.manifest.slots.clone(), self.manifest.split);
-        view.beginning = Beginning::Backup(Seal::of(&self.manifest));
+        view.beginning = Beginning::of_backup(Seal::of(&self.manifest), self.manifest.salt);
         view.services = self.manifest.services.clone();
         view.services.entry(OTHER_SERVICES.into()).or_default();
         view.services

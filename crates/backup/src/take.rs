@@ -94,6 +94,7 @@ async fn attempt(source: &Source, dir: &Path) -> anyhow::Result<Backup> {
     let manifest = Manifest {
         cluster: source.cluster.clone(),
         history: Some(view.history),
+        salt: view.beginning.salt(),
         taken,
         copies: view.shape.copies,
         slots: view.slots.clone(),

@@ -162,14 +162,18 @@ impl Worker {
 
 fn dispatch(record: Option<Record>, steps: Vec<Step>) -> ToWorker {
     let runs = vec![Run { record, steps: steps.into_iter().map(Into::into).collect() }];
-    let stamp = Stamp { clock: NOW.wall, seed: [0; 16] };
+    let stamp = Stamp { clock: NOW.wall, seed: [0; 16], salt: Default::default() };
     ToWorker::Dispatch(Arc::new(Dispatch::new(ATTEMPT, BuildId(9), stamp, NodeId(LEAD), runs)))
 }
 
 /// The step with its prelude recorded, in which the service said 5.
 fn with_prelude(mut step: Step) -> Step {
     let mut worker = Worker::new(FOLLOWER);
-    worker.tell(ToWorker::Preludes(Preludes { attempt: ATTEMPT, steps: vec![step.clone()] }));
+    worker.tell(ToWorker::Preludes(Preludes {
+        attempt: ATTEMPT,
+        salt: Default::default(),
+        steps: vec![step.clone()],
+    }));
     worker.finish(worker.lookups[0], "5");
     let [FromWorker::Preludes { ended, .. }] = &worker.messages[..] else { panic!("no prelude") };
     step.tape.events = ended[0].1.clone();
@@ -333,7 +337,10 @@ fn a_replay_lists_its_calls_and_performs_nothing() {
     let replay = |step| {
         let mut worker = Worker::new(LEAD);
         let record = record(2, NOW.wall);
-        worker.tell(ToWorker::Replay(Box::new(Replay { attempt: ATTEMPT, record, step })));
+        worker.tell(ToWorker::Replay(
+            Box::new(Replay { attempt: ATTEMPT, record, step }),
+            Default::default(),
+        ));
         assert_eq!(worker.lookups, []);
         let Some(FromWorker::Replayed(replayed)) = worker.messages.pop() else {
             panic!("no replay")

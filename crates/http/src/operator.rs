@@ -125,7 +125,7 @@ pub(crate) async fn run(
         }
         Command::Divergence(id) => json!(admin.divergence(id).await?.0),
         Command::SavedDivergence(id) => {
-            let file = admin.divergence(id).await?.1.save();
+            let file = admin.divergence(id).await?.1.save(client.view().salt());
             return Ok(response::bytes(StatusCode::OK, "application/octet-stream", file.into()));
         }
         Command::Machines => json!(admin.machines().await?),

@@ -5,6 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::difference::Difference;
+use crate::effect::Salt;
 use crate::worker::Replay;
 use crate::{BuildId, Entity, Name, NodeId, Seal, Timestamp, codec};
 
@@ -52,23 +53,29 @@ pub enum Cause {
     ForbiddenCall,
 }
 
-/// Starts the file of a saved divergence, and is followed by a seal and the report.
-const MAGIC: &[u8] = b"twinrun divergence 2\n";
+/// Starts the file of a saved divergence, and is followed by a seal, the report and the cluster's salt.
+const MAGIC: &[u8] = b"twinrun divergence 3\n";
+/// Such a file has no salt.
+const MAGIC_OF_FORMAT_2: &[u8] = b"twinrun divergence 2\n";
 
 impl Divergence {
     /// The file that `twinrun replay` reads. It holds the entity's state and the request.
-    pub fn save(&self) -> Vec<u8> {
-        let report = codec::encode(self);
+    pub fn save(&self, salt: Salt) -> Vec<u8> {
+        let report = codec::encode(&(self, salt));
         [MAGIC, &Seal::of_bytes(&report).0.to_le_bytes(), &report].concat()
     }
 
-    pub fn load(file: &[u8]) -> Result<Self, &'static str> {
-        let rest = file.strip_prefix(MAGIC).ok_or("it is not a saved divergence of format 2; replay an older one with the program that saved it")?;
+    pub fn load(file: &[u8]) -> Result<(Self, Salt), &'static str> {
+        let rest = file.strip_prefix(MAGIC).or(file.strip_prefix(MAGIC_OF_FORMAT_2));
+        let rest = rest.ok_or("it is not a saved divergence of format 2 or 3; replay another with the program that saved it")?;
         let intact = |(seal, report): &(&[u8; 8], &[u8])| {
             Seal::of_bytes(report) == Seal(u64::from_le_bytes(**seal))
         };
-        let sealed = rest.split_first_chunk().filter(intact);
-        sealed.and_then(|(_, report)| codec::decode(report).ok()).ok_or("it is damaged")
+        let decode = |(_, report)| match file.starts_with(MAGIC) {
+            true => codec::decode(report).ok(),
+            false => Some((codec::decode(report).ok()?, Salt::default())),
+        };
+        rest.split_first_chunk().filter(intact).and_then(decode).ok_or("it is damaged")
     }
 }
 

@@ -55,9 +55,43 @@ pub struct EffectKey {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct EffectId([u8; 16]);
 
+/// Keeps one cluster's effect keys apart from every other's, at a service that they share.
+///
+/// Only the founding of a cluster draws one. A restored cluster keeps its backup's, so that a repeated
+/// invocation has the key that the service has already seen. The default is that of the clusters which
+/// were founded without one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Salt {
+    value: Seal,
+    /// Copies that were all given one damaged salt would agree on a wrong ID.
+    seal: Seal,
+}
+
+impl Salt {
+    pub fn new(random: u64) -> Self {
+        Self { value: Seal(random), seal: Seal::of_words([random]) }
+    }
+
+    pub fn is_intact(self) -> bool {
+        self == Self::new(self.value.0)
+    }
+}
+
+impl Default for Salt {
+    fn default() -> Self {
+        Self::new(0)
+    }
+}
+
 impl EffectId {
     pub fn new(invocation: InvocationId, ordinal: u16) -> Self {
         Self(crate::seal::unique(&(1u8, invocation, ordinal)))
+    }
+
+    /// The ID that the effect has in a cluster with this salt.
+    #[must_use]
+    pub fn salted(self, salt: Salt) -> Self {
+        if salt.value == Seal(0) { self } else { Self(crate::seal::unique(&(self.0, salt.value))) }
     }
 }
 
@@ -94,6 +128,11 @@ impl<'de> Deserialize<'de> for EffectId {
 impl EffectKey {
     pub fn new(shard: ShardId, invocation: InvocationId, ordinal: u16) -> Self {
         Self { shard, id: EffectId::new(invocation, ordinal) }
+    }
+
+    #[must_use]
+    pub fn salted(self, salt: Salt) -> Self {
+        Self { id: self.id.salted(salt), ..self }
     }
 }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::effect::Salt;
 use crate::view::View;
 use crate::{Seal, Sealed};
 
@@ -31,16 +32,31 @@ impl fmt::Debug for HistoryId {
 /// The data that a history starts with.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Beginning {
-    /// None. Only `twinrun found` starts such a history.
+    /// None, and no salt. Release 0.2 founded such histories.
     #[default]
     Empty,
-    /// The backup whose manifest has this seal.
+    /// The backup whose manifest has this seal, and no salt.
     Backup(Seal),
     /// Data directories of format 2, which named no history.
     Migration,
+    /// None. Only `twinrun found` starts such a history.
+    Founding(Salt),
+    /// The backup whose manifest has this seal and this salt.
+    SaltedBackup(Seal, Salt),
 }
 
 impl Beginning {
+    pub fn of_backup(manifest: Seal, salt: Option<Salt>) -> Self {
+        salt.map_or(Self::Backup(manifest), |salt| Self::SaltedBackup(manifest, salt))
+    }
+
+    pub fn salt(self) -> Option<Salt> {
+        match self {
+            Self::Founding(salt) | Self::SaltedBackup(_, salt) => Some(salt),
+            Self::Empty | Self::Backup(_) | Self::Migration => None,
+        }
+    }
+
     pub fn may_be_from_release_0_1(self) -> bool {
         matches!(self, Self::Backup(_) | Self::Migration)
     }
@@ -49,8 +65,8 @@ impl Beginning {
 impl fmt::Display for Beginning {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Empty => f.write_str("no data"),
-            Self::Backup(seal) => write!(f, "backup {seal:?}"),
+            Self::Empty | Self::Founding(_) => f.write_str("no data"),
+            Self::Backup(seal) | Self::SaltedBackup(seal, _) => write!(f, "backup {seal:?}"),
             Self::Migration => f.write_str("an upgraded data directory"),
         }
     }

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use crate::effect::Salt;
 use crate::evidence::Evidence;
 use crate::history::Beginning;
 use crate::outcome::AttemptId;
@@ -334,6 +335,10 @@ impl View {
             alarm: None,
             builds: Builds::default(),
         }
+    }
+
+    pub fn salt(&self) -> Salt {
+        self.beginning.salt().unwrap_or_default()
     }
 
     /// What it compares never changes, so a view that fails is damaged or of another cluster.

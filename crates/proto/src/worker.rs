@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::effect::{Claim, ClaimReport, EffectKey, Token};
+use crate::effect::{Claim, ClaimReport, EffectKey, Salt, Token};
 use crate::incident::Incident;
 use crate::limits::CLOCK_SKEW;
 use crate::outcome::{AttemptId, Member};
@@ -37,7 +37,7 @@ pub enum ToWorker {
     /// Drop whatever is left of a dispatch or a batch of preludes.
     Cancel(AttemptId),
     /// Run a step on its tape with no outside calls, and describe every call.
-    Replay(Box<Replay>),
+    Replay(Box<Replay>, Salt),
     Claim(Proven<Claim>),
     /// What became of this claim? If it has not arrived, destroy the token and hand it back.
     Inquire {
@@ -173,13 +173,14 @@ pub struct Predecessor {
     pub run: u32,
 }
 
-/// The clock reading and the random seed of a whole dispatch.
+/// The clock reading, the random seed and the salt of a whole dispatch.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Stamp {
     /// The time of every turn in it. Each copy checks it against its own clock.
     pub clock: Timestamp,
     #[serde(with = "crate::word")]
     pub seed: [u8; 16],
+    pub salt: Salt,
 }
 
 impl Stamp {
@@ -306,6 +307,7 @@ pub struct Events {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Preludes {
     pub attempt: AttemptId,
+    pub salt: Salt,
     pub steps: Vec<Step>,
 }
 

@@ -84,7 +84,11 @@ struct Context {
 impl Context {
     /// Records the clock and a seed ahead, so that no copy has to ask for either.
     fn stamp(&mut self) -> Stamp {
-        Stamp { clock: self.pool.clock.wall(), seed: self.rng.random() }
+        Stamp {
+            clock: self.pool.clock.wall(),
+            seed: self.rng.random(),
+            salt: self.pool.view().salt(),
+        }
     }
 }
 

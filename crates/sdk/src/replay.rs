@@ -10,6 +10,7 @@ use twinrun_handler::engine::{Identity, LinkId, Output};
 use twinrun_handler::{App, Engine};
 use twinrun_proto::difference::Difference;
 use twinrun_proto::divergence::Divergence;
+use twinrun_proto::effect::Salt;
 use twinrun_proto::fault::Faults;
 use twinrun_proto::outcome::{Ending, Member, Outcome};
 use twinrun_proto::tape::Observed;
@@ -22,12 +23,12 @@ const REPLAYS: u32 = 8;
 /// Describes each call of the handler, its ending, and whether repeated replays agree.
 pub fn replay(app: &App, build: BuildId, file: &Path) -> anyhow::Result<String> {
     let read = || Divergence::load(&std::fs::read(file)?).map_err(|why| anyhow!(why));
-    let divergence = read().with_context(|| format!("cannot read {}", file.display()))?;
+    let (divergence, salt) = read().with_context(|| format!("cannot read {}", file.display()))?;
     let saved = divergence.replay.as_ref().context("this divergence was saved without its tape")?;
     // As in a worker, the handler must not reach the outside by its own means.
     let play_confined = || -> anyhow::Result<Vec<_>> {
         Boundary::new(&[])?.confine()?;
-        (1..=REPLAYS).map(|number| Ok((NodeId(number), play(app, saved)?))).collect()
+        (1..=REPLAYS).map(|number| Ok((NodeId(number), play(app, saved, salt)?))).collect()
     };
     let replays = std::thread::scope(|scope| {
         let thread = std::thread::Builder::new().stack_size(STACK_BYTES);
@@ -55,12 +56,12 @@ pub fn replay(app: &App, build: BuildId, file: &Path) -> anyhow::Result<String> 
     Ok(text)
 }
 
-fn play(app: &App, saved: &Replay) -> anyhow::Result<Replayed> {
+fn play(app: &App, saved: &Replay, salt: Salt) -> anyhow::Result<Replayed> {
     let member = Member { node: NodeId(1), machine: MachineId(1) };
     let identity = Identity { member, incarnation: Incarnation(0), build: BuildId(0) };
     let mut engine = Engine::new(app.clone(), identity, Faults::new(0));
     let now = Now { wall: saved.step.tape.turn, ..Now::default() };
-    engine.handle(now, LinkId(0), ToWorker::Replay(Box::new(saved.clone())));
+    engine.handle(now, LinkId(0), ToWorker::Replay(Box::new(saved.clone()), salt));
     while let Some(output) = engine.poll_output() {
         match output {
             Output::Send(_, FromWorker::Replayed(replayed)) => return Ok(*replayed),

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 use twinrun_proto::admin::AdminAnswer;
 use twinrun_proto::disk::{Damaged, Table};
+use twinrun_proto::effect::Salt;
 use twinrun_proto::proof::{Reading, Statement};
 use twinrun_proto::request::Subject;
 use twinrun_proto::view::{Change, Shape, View};
@@ -22,6 +23,7 @@ use crate::{directory, history};
 pub struct Applying<'a> {
     pub shard: ShardId,
     pub shape: Shape,
+    pub salt: Salt,
     pub index: u64,
     pub at: Timestamp,
     pub tables: &'a mut Tables,
@@ -61,6 +63,7 @@ impl<'a> Applying<'a> {
     pub fn new(
         shard: ShardId,
         shape: Shape,
+        salt: Salt,
         (index, at): (u64, Timestamp),
         tables: &'a mut Tables,
     ) -> Result<Self, Damaged> {
@@ -71,6 +74,7 @@ impl<'a> Applying<'a> {
             listed: Vec::new(),
             shard,
             shape,
+            salt,
             index,
             at,
             tables,

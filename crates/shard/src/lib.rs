@@ -41,6 +41,7 @@ pub use keys::paddings_of;
 pub use statements::{Answer, AnyStatement, Note};
 pub use tables::{Sum, Tables, WARM_KEYS, decode_state};
 use twinrun_proto::disk::{Damaged, LogId, Store};
+use twinrun_proto::effect::Salt;
 use twinrun_proto::fault::Faults;
 use twinrun_proto::proof::Agreement;
 use twinrun_proto::view::Shape;
@@ -72,6 +73,7 @@ impl Applied {
 pub struct ShardState {
     shard: ShardId,
     shape: Shape,
+    salt: Salt,
     pub tables: Tables,
     head: Head,
     /// The entries after the head, in order.
@@ -88,7 +90,13 @@ impl ShardState {
     ) -> Self {
         let tables =
             Tables::new(store, head.sum, split::Layout::unsplit(shard, shape.shards), faults);
-        Self { shard, shape, tables, head, pending: VecDeque::new() }
+        Self { shard, shape, salt: Salt::default(), tables, head, pending: VecDeque::new() }
+    }
+
+    /// For a cluster whose effect keys have a salt.
+    #[must_use]
+    pub fn salted(self, salt: Salt) -> Self {
+        Self { salt, ..self }
     }
 
     /// Describes the store as it is now.
@@ -125,7 +133,7 @@ impl ShardState {
             migration::convert_in_place(self.shard, &mut self.tables)?;
         }
         let mut applying =
-            Applying::new(self.shard, self.shape, (index, entry.at), &mut self.tables)?;
+            Applying::new(self.shard, self.shape, self.salt, (index, entry.at), &mut self.tables)?;
         applying.statements = is_leader.then(|| Vec::with_capacity(data.len() / 128));
         applying.items(entry.items)?;
         let Applying { seals, statements, notes, voided, .. } = applying;

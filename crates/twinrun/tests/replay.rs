@@ -30,7 +30,7 @@ fn saved(entity: &str, handler: &str, body: &'static str) -> Vec<u8> {
         similar: 0,
         replay: Some(replay.into()),
     };
-    divergence.save()
+    divergence.save(Default::default())
 }
 
 fn replay(saved: &[u8], flags: &[&str]) -> Result<String, String> {

@@ -41,8 +41,11 @@ fn main() {
     let engine = &mut Engine::new(app, identity, Faults::new(0));
 
     let mut authorize = step("authorize", r#"{"amount":25,"currency":"EUR","merchant":"m-7"}"#);
-    let preludes =
-        ToWorker::Preludes(Preludes { attempt: ATTEMPT, steps: vec![authorize.clone(); RUNS] });
+    let preludes = ToWorker::Preludes(Preludes {
+        attempt: ATTEMPT,
+        salt: Default::default(),
+        steps: vec![authorize.clone(); RUNS],
+    });
     let only = std::env::args().nth(1);
     if only.is_none() {
         println!("{:>7.0} ns  authorize, its prelude", time(engine, &preludes));
@@ -85,7 +88,7 @@ fn time_commit(engine: &mut Engine, step: Step, notes: usize) -> f64 {
     let value = twinrun_proto::json::encode(&account).expect("an account is JSON");
     let record = Record::new(&step.request.subject.entity, 1, 1, step.tape.turn, value);
     let (stamp, runs) = (
-        Stamp { clock: step.tape.turn, seed: step.tape.seed },
+        Stamp { clock: step.tape.turn, seed: step.tape.seed, salt: Default::default() },
         vec![Run { record: Some(record), steps: vec![step.into()] }; RUNS],
     );
     let dispatch =

@@ -5,6 +5,7 @@ use twinrun_proto::effect::EffectId;
 use twinrun_proto::fault::FaultKind;
 use twinrun_proto::limits::BODY_BYTES;
 use twinrun_proto::names::check_identifier;
+use twinrun_proto::outcome::Ending;
 use twinrun_proto::tape::Observed;
 use twinrun_proto::{Name, Seal, effect};
 
@@ -59,8 +60,12 @@ impl<S: State> Context<S> {
     /// The ID that this invocation's next effect will have. Keep it in the state, or put it in the
     /// effect's request, in order to [settle](Self::settle) the effect later.
     pub fn next_effect_id(&self) -> EffectId {
-        let ordinal = self.invocation.writes.borrow().ordinals;
-        EffectId::new(self.invocation.step.request.subject.id(), ordinal)
+        let invocation = &*self.invocation;
+        if !invocation.salt.is_intact() {
+            invocation.halt(Ending::BadInput { what: "salt".into() });
+        }
+        let ordinal = invocation.writes.borrow().ordinals;
+        EffectId::new(invocation.step.request.subject.id(), ordinal).salted(invocation.salt)
     }
 
     /// Settles one of this entity's effects, whose outcome the handler has learned some other way,

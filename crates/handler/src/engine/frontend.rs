@@ -84,24 +84,30 @@ impl Frontend {
             ToWorker::Ping(number) => self.send(link, FromWorker::Pong(self.pong(now, number))),
             ToWorker::Dispatch(it) => self.handle_dispatch(now, link, Arc::unwrap_or_clone(it)),
             ToWorker::Events(it) => _ = it.open().map(|it| self.handle_events(now, link, it)),
-            ToWorker::Preludes(Preludes { attempt, steps }) => {
+            ToWorker::Preludes(Preludes { attempt, salt, steps }) => {
                 if !steps.iter().all(|step| step.tape.began.is_near(now.wall)) {
                     return self.send(link, FromWorker::Skewed(attempt));
                 }
                 self.maybe_stall(steps.iter().map(|step| &step.request.subject.entity));
                 if self.begin(now, (link, attempt), Role::Prelude, false, steps.len()) {
                     let work = |(index, step)| {
-                        Work::single(RunId { link, attempt, index }, Role::Prelude, None, step)
+                        Work::single(
+                            RunId { link, attempt, index },
+                            Role::Prelude,
+                            salt,
+                            None,
+                            step,
+                        )
                     };
                     self.queue((0..).zip(steps).map(work).collect());
                 }
             }
-            ToWorker::Replay(replay) => {
+            ToWorker::Replay(replay, salt) => {
                 let Replay { attempt, record, step } = *replay;
                 self.maybe_stall([&step.request.subject.entity].into_iter());
                 if self.begin(now, (link, attempt), Role::Replay, false, 1) {
                     let id = RunId { link, attempt, index: 0 };
-                    self.queue(vec![Work::single(id, Role::Replay, record, step)]);
+                    self.queue(vec![Work::single(id, Role::Replay, salt, record, step)]);
                 }
             }
             ToWorker::RollCall(attempt) => self.answer_roll_call((link, attempt)),

@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use twinrun_proto::effect::Salt;
 use twinrun_proto::limits::BATCH_BYTES;
 use twinrun_proto::outcome::{AttemptId, Ending, Execution, Outcome, input_seal};
 use twinrun_proto::request::Record;
@@ -16,6 +17,7 @@ use crate::invocation::{Host, Played, Player, Role};
 
 pub(super) struct RunCopy {
     role: Role,
+    salt: Salt,
     player: Player,
     later_steps: Steps,
     reports: Reports,
@@ -28,11 +30,12 @@ pub(super) struct RunCopy {
 
 impl RunCopy {
     /// `None` for a run with no steps.
-    pub fn new(host: &Rc<Host>, Work { role, record, mut steps, .. }: Work) -> Option<Self> {
+    pub fn new(host: &Rc<Host>, Work { role, salt, record, mut steps, .. }: Work) -> Option<Self> {
         let reports = Reports::with_capacity(steps.size_hint().0);
         Some(Self {
             role,
-            player: Player::new(host.clone(), role, steps.next()?, record),
+            salt,
+            player: Player::new(host.clone(), role, salt, steps.next()?, record),
             later_steps: steps,
             reports,
             reported_bytes: 0,
@@ -108,7 +111,7 @@ impl RunCopy {
                 window.updates.push(Update::Ran(window.run, report, is_whole.then_some(record)));
                 return true;
             };
-            self.player = Player::new(host.clone(), self.role, step, record);
+            self.player = Player::new(host.clone(), self.role, self.salt, step, record);
             std::mem::take(&mut self.early_events).into_iter().for_each(|early| self.follow(early));
         }
     }

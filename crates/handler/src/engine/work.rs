@@ -3,6 +3,7 @@
 use std::iter::Enumerate;
 use std::vec;
 
+use twinrun_proto::effect::Salt;
 use twinrun_proto::outcome::AttemptId;
 use twinrun_proto::request::Record;
 use twinrun_proto::tape::{Event, Observed};
@@ -63,6 +64,7 @@ pub struct Batch {
 pub struct Work {
     pub id: RunId,
     pub(super) role: Role,
+    pub(super) salt: Salt,
     pub(super) record: Option<Record>,
     pub(super) steps: Steps,
 }
@@ -77,11 +79,17 @@ pub(super) enum Steps {
 impl Work {
     pub(super) fn dispatched(id: RunId, role: Role, stamp: Stamp, run: Run) -> Self {
         let steps = Steps::Dispatched(stamp, id.index, run.steps.into_iter().enumerate());
-        Self { id, role, record: run.record, steps }
+        Self { id, role, salt: stamp.salt, record: run.record, steps }
     }
 
-    pub(super) fn single(id: RunId, role: Role, record: Option<Record>, step: Step) -> Self {
-        Self { id, role, record, steps: Steps::Single(Some(Box::new(step))) }
+    pub(super) fn single(
+        id: RunId,
+        role: Role,
+        salt: Salt,
+        record: Option<Record>,
+        step: Step,
+    ) -> Self {
+        Self { id, role, salt, record, steps: Steps::Single(Some(Box::new(step))) }
     }
 }
 

@@ -24,6 +24,7 @@ pub(crate) use player::{Outside, Played, Player, Role};
 use rand_chacha::ChaCha12Rng;
 pub(crate) use reads::{Question, ShowWire, finding_of};
 use serde::Serialize;
+use twinrun_proto::effect::Salt;
 use twinrun_proto::fault::{FaultKind, Faults};
 use twinrun_proto::limits::CALLS;
 use twinrun_proto::outcome::Ending;
@@ -70,6 +71,7 @@ impl Progress {
 
 pub(crate) struct Invocation {
     host: Rc<Host>,
+    pub salt: Salt,
     pub step: Step,
     /// The state that the turn starts from.
     pub record: Option<Record>,
@@ -86,9 +88,16 @@ pub(crate) struct Invocation {
 }
 
 impl Invocation {
-    fn new(host: Rc<Host>, step: Step, record: Option<Record>, transcribe: bool) -> Self {
+    fn new(
+        host: Rc<Host>,
+        salt: Salt,
+        step: Step,
+        record: Option<Record>,
+        transcribe: bool,
+    ) -> Self {
         Self {
             host,
+            salt,
             clock: Cell::new(step.tape.began),
             step,
             record,

@@ -14,6 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::LocalBoxFuture;
 use twinrun_proto::Timestamp;
+use twinrun_proto::effect::Salt;
 use twinrun_proto::fault::FaultKind;
 use twinrun_proto::limits::{BODY_BYTES, TAPE_BYTES};
 use twinrun_proto::outcome::{Ending, Outcome};
@@ -91,9 +92,9 @@ enum Progress {
 }
 
 impl Player {
-    pub fn new(host: Rc<Host>, role: Role, step: Step, record: Option<Record>) -> Self {
+    pub fn new(host: Rc<Host>, role: Role, salt: Salt, step: Step, record: Option<Record>) -> Self {
         Self {
-            invocation: Rc::new(Invocation::new(host, step, record, role == Role::Replay)),
+            invocation: Rc::new(Invocation::new(host, salt, step, record, role == Role::Replay)),
             role,
             handler: None,
             added: Vec::new(),

@@ -82,7 +82,11 @@ impl Crew {
             return attempted;
         }
         let attempt = self.next_attempt();
-        let preludes = ToWorker::Preludes(Preludes { attempt, steps: vec![step.clone()] });
+        let preludes = ToWorker::Preludes(Preludes {
+            attempt,
+            salt: Default::default(),
+            steps: vec![step.clone()],
+        });
         let Some((mut answers, _)) = self.exchange(LEAD..LEAD + 1, attempt, preludes, fakes) else {
             return Attempted::TimedOut;
         };
@@ -101,7 +105,7 @@ impl Crew {
         let dispatch = ToWorker::Dispatch(Arc::new(Dispatch::new(
             attempt,
             BuildId(0),
-            Stamp { clock: self.clock, seed: step.tape.seed },
+            Stamp { clock: self.clock, seed: step.tape.seed, salt: Default::default() },
             lead,
             runs,
         )));
@@ -152,8 +156,12 @@ impl Crew {
         let mut replay = || {
             let attempt = self.next_attempt();
             let replay = Box::new(Replay { attempt, record: record.cloned(), step: step.clone() });
-            let answers =
-                self.exchange(trusted..trusted + 1, attempt, ToWorker::Replay(replay), fakes);
+            let answers = self.exchange(
+                trusted..trusted + 1,
+                attempt,
+                ToWorker::Replay(replay, Default::default()),
+                fakes,
+            );
             self.clock = clock;
             match answers?.0.pop()? {
                 FromWorker::Replayed(replayed) => Some(replayed.calls),

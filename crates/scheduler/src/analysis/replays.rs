@@ -173,7 +173,7 @@ impl Analysis {
         for replayer in self.replayers.iter_mut().filter(|replayer| !replayer.absent) {
             replayer.awaited = true;
             let replay = Box::new(self.dispute.replay(self.round));
-            pool.send(replayer.member.node, ToWorker::Replay(replay));
+            pool.send(replayer.member.node, ToWorker::Replay(replay, pool.view().salt()));
         }
         self.deadline = pool.now() + FIRST_REPLAY;
         pool.clock.wake_by(self.deadline);

@@ -37,7 +37,8 @@ impl PreludeAttempt {
         if probe {
             cx.pool.ping(by.node);
         }
-        cx.pool.send(by.node, ToWorker::Preludes(Preludes { attempt: id, steps }));
+        cx.pool
+            .send(by.node, ToWorker::Preludes(Preludes { attempt: id, salt: stamp.salt, steps }));
         if probe {
             cx.hazards.start(&mut cx.pool, id.number, vec![request], worker);
         }

@@ -67,7 +67,8 @@ impl Applying<'_> {
         stage: Stage,
     ) -> Result<EffectKey, Damaged> {
         // Of the root, so that a retry has the same key after a split or a restore.
-        let key = EffectKey::new(by.subject.entity.shard(self.shape.shards), by.id, effect.ordinal);
+        let root = by.subject.entity.shard(self.shape.shards);
+        let key = EffectKey::new(root, by.id, effect.ordinal).salted(self.salt);
         let issuer = (by.subject.entity.clone(), by.subject.idempotency_key().cloned());
         let mut slot = self.tables.open(&key)?;
         let row = EffectRow::new(key, issuer, effect, stage, self.at);

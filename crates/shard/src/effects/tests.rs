@@ -149,7 +149,9 @@ impl Case {
         let tables = &mut self.rig.state.tables;
         self.index += 1;
         tables.overlay.begin_entry(self.index);
-        let mut applying = Applying::new(SHARD, SHAPE, (self.index, self.rig.now), tables).unwrap();
+        let mut applying =
+            Applying::new(SHARD, SHAPE, Default::default(), (self.index, self.rig.now), tables)
+                .unwrap();
         applying.statements = Some(Vec::new());
         let result = act(&mut applying);
         self.claims += applying

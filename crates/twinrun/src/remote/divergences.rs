@@ -31,7 +31,7 @@ pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<(
     let (report, whole) = client.admin().divergence(id).await?;
     if let Some(path) = args.save {
         anyhow::ensure!(whole.replay.is_some(), "no tape was kept with divergence {id}");
-        files::replace(&path, whole.save())?;
+        files::replace(&path, whole.save(client.view().salt()))?;
         remark(&format!("saved: run it again with `twinrun replay {}`", path.display()));
     }
     output.show(&report, || describe(&report))

@@ -119,7 +119,7 @@ fn a_nondeterministic_handler_is_shown_side_by_side_and_saved_for_replay() {
         "{shown}"
     );
     let saved = std::fs::read(rig.dir().join("saved")).unwrap();
-    assert!(twinrun_proto::divergence::Divergence::load(&saved).unwrap().replay.is_some());
+    assert!(twinrun_proto::divergence::Divergence::load(&saved).unwrap().0.replay.is_some());
 }
 
 #[test]

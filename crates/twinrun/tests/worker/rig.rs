@@ -158,7 +158,11 @@ impl Rig {
 
     /// One run for each handler. Returns the seal of the first request.
     pub fn dispatch_all(&self, link: &Link, handlers: &[&str]) -> Seal {
-        let stamp = Stamp { clock: self.keeper.clock().now().wall, seed: [0; 16] };
+        let stamp = Stamp {
+            clock: self.keeper.clock().now().wall,
+            seed: [0; 16],
+            salt: Default::default(),
+        };
         let run = |handler: &&str| {
             let (entity, key) = ("specimen/a".parse().unwrap(), "k".into());
             let request =
