@@ -12,6 +12,7 @@ pub struct Config {
     pub lane: u16,
     pub router: crate::Router,
     pub bookings: crate::Bookings,
+    pub forked: crate::Forked,
     pub versions: Versions,
     pub incarnation: Incarnation,
     /// Seeds nonces and the random draws of handlers. It must be secret, and new at each start.

@@ -25,7 +25,7 @@ mod routing;
 
 pub use config::{Config, SplitLimits, Tuning};
 pub use io::{ClientId, Input, Output};
-pub use lane::{Lane, Survey};
+pub use lane::{Forked, Lane, Survey};
 pub use peer::PeerMessage;
 pub use routing::Router;
 pub use twinrun_scheduler::Bookings;

@@ -4,9 +4,9 @@ use serde::{Deserialize, Serialize};
 use twinrun_proto::disk::{LogEntry, LogId};
 use twinrun_proto::{NodeId, Seal, ShardId};
 
-use crate::Membership;
 use crate::entry::Vote;
 use crate::membership::{DiskId, ReplicaId};
+use crate::{Lineage, Membership};
 
 /// No honest replica gets here, and counting on from it cannot overflow.
 const LAST_TERM: u64 = u64::MAX / 2;
@@ -16,14 +16,22 @@ const LAST_TERM: u64 = u64::MAX / 2;
 pub struct Packet {
     message: Message,
     rider: Rider,
+    descent: Descent,
     /// Over all but the entries, which have their own.
     seal: Seal,
 }
 
 impl Packet {
-    pub fn new(shard: ShardId, from: NodeId, message: Message, rider: Rider) -> Self {
-        let seal = seal(shard, from, &message, &rider);
-        Self { message, rider, seal }
+    pub fn new(
+        shard: ShardId,
+        from: NodeId,
+        message: Message,
+        rider: Rider,
+        descent: Descent,
+    ) -> Self {
+        let mut packet = Self { message, rider, descent, seal: Seal::default() };
+        packet.seal = packet.seal_from(shard, from);
+        packet
     }
 
     pub fn is_of_an_election(&self) -> bool {
@@ -31,15 +39,24 @@ impl Packet {
     }
 
     /// `None` if it was damaged on its way.
-    pub fn open(self, shard: ShardId, from: NodeId) -> Option<(Message, Rider)> {
-        let Self { message, rider, seal: claimed } = self;
-        let is_sound = claimed == seal(shard, from, &message, &rider) && message.term <= LAST_TERM;
-        is_sound.then_some((message, rider))
+    pub fn open(self, shard: ShardId, from: NodeId) -> Option<(Message, Rider, Descent)> {
+        let is_sound = self.seal == self.seal_from(shard, from) && self.message.term <= LAST_TERM;
+        is_sound.then_some((self.message, self.rider, self.descent))
+    }
+
+    fn seal_from(&self, shard: ShardId, from: NodeId) -> Seal {
+        let Self { message, rider, descent, .. } = self;
+        Seal::of(&(shard, from, message.term, &message.body, rider, descent))
     }
 }
 
-fn seal(shard: ShardId, from: NodeId, message: &Message, rider: &Rider) -> Seal {
-    Seal::of(&(shard, from, message.term, &message.body, rider))
+/// Where the sender's log comes from. The default is an empty log's.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Descent {
+    /// Names the log's last unanimous election.
+    pub tip: Seal,
+    /// Left out if the receiver is taken to have the same tip.
+    pub lineage: Option<Box<Lineage>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -87,6 +104,8 @@ pub enum Body {
     /// From a replica that has lost its store, and with it the membership at the start of its log.
     AskMembership(ReplicaId, LogId),
     Membership(LogId, Membership),
+    /// Only carries the sender's [`Descent`], which is not what the receiver took it for.
+    Lineage,
 }
 
 impl Body {
@@ -140,6 +159,8 @@ pub enum Rider {
         applied: u64,
         health: Health,
     },
+    /// With the vote of a keeper whose disk has forked, and which votes as an empty disk would.
+    Abstention,
 }
 
 /// One voter's word on one entry, however many statements the entry gave rise to.

@@ -59,6 +59,8 @@ pub const LEVEL_WITHIN: Duration = ms(1000);
 pub const SUPERSEDE_AFTER: Duration = ms(60);
 /// A fenced disk may start again as a new replica once its replacement has been silent this long.
 pub const VACANT_AFTER: Duration = ms(5000);
+/// A peer whose log has forked from this one says so at each campaign, which is far more often.
+pub const FORK_HEARD_WITHIN: Duration = ms(2000);
 
 /// Verdicts that are this late may have been lost with a link, and are asked for again.
 pub const REPEAT_AFTER: Duration = ms(40);

@@ -240,11 +240,11 @@ impl Newcomer {
 }
 
 /// Answers for a keeper that has its history.
-pub async fn answer_as_member(link: Connection, node: Node, view: Arc<View>, is_ready: bool) {
-    let holds_shards = view.placement.values().any(|it| it.is_held_by(node.id()));
+pub async fn answer_as_member(link: Connection, node: Node, standing: Standing) {
+    let history = standing.history().unwrap_or_default();
     answer(link, async |ask| match ask {
-        StandingAsk::Tell => Ok(Standing::Member { view, is_serving: is_ready && holds_shards }),
-        StandingAsk::Found => Err(already_founded(&node, view.history)),
+        StandingAsk::Tell => Ok(standing),
+        StandingAsk::Found => Err(already_founded(&node, history)),
     })
     .await;
 }

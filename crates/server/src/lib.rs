@@ -17,6 +17,7 @@ mod disk_faults;
 mod founding;
 mod http;
 mod lane;
+mod listing;
 mod network;
 mod permission;
 mod process;

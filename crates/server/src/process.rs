@@ -8,15 +8,15 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use tokio::sync::watch;
 use tokio::time::timeout;
-use twinrun_client::Client;
-use twinrun_net::{Listener, Node, Purpose, Retries, shutdown_signal};
-use twinrun_proto::view::{Change, Role, View};
+use twinrun_net::{Listener, Node, Purpose, shutdown_signal};
+use twinrun_proto::view::{Role, View};
 use twinrun_storage::Storage;
 
 use crate::data_dir::{DataDir, Past};
 use crate::disk_faults::storage_options;
 use crate::founding::{Newcomer, answer_as_member};
 use crate::lane::Lanes;
+use crate::listing::keep_listed;
 use crate::{Args, http, threads};
 
 /// How long a keeper that was told to stop waits for its peers to take over.
@@ -75,11 +75,11 @@ async fn serve(
     told_to_stop: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
     let http_listener = twinrun_net::bind(args.http)?;
-    let lanes = Lanes::start(&node, storage, &data_dir, view.clone())?;
+    let lanes = Lanes::start(&node, storage, &data_dir, view)?;
     let http = http::Server::start(args, http_listener, &node, &lanes)?;
     tokio::spawn(deal_links(listener, node.clone(), lanes.clone()));
     tokio::spawn(data_dir.keep_view(lanes.watch_view()));
-    tokio::spawn(join(node.clone(), view));
+    tokio::spawn(keep_listed(node.clone(), lanes.clone()));
 
     tokio::select! {
         () = told_to_stop => {}
@@ -111,24 +111,9 @@ async fn deal_links(mut listener: Listener, node: Node, lanes: Lanes) {
     loop {
         match listener.accept().await {
             link if link.purpose == Purpose::Standing => {
-                tokio::spawn(answer_as_member(link, node.clone(), lanes.view(), lanes.are_ready()));
+                tokio::spawn(answer_as_member(link, node.clone(), lanes.standing()));
             }
             link => lanes.adopt(link),
         }
-    }
-}
-
-/// Tells the directory where this keeper is. Its shards serve without waiting for that.
-async fn join(node: Node, view: Arc<View>) {
-    let mut retries = Retries::up_to(Duration::from_secs(5));
-    loop {
-        // The seeds know better than an old view, in which every keeper may since have left.
-        let found = Client::discover(node.dialer(), &node.contacts()).await.ok();
-        let client = found.unwrap_or_else(|| Client::from_view(view.clone(), node.dialer()));
-        match client.admin().change(Change::Join(node.describe(None))).await {
-            Ok(()) => return tracing::info!("joined the cluster"),
-            Err(error) => tracing::warn!(%error, "cannot join the cluster yet"),
-        }
-        retries.wait().await;
     }
 }

@@ -3,6 +3,7 @@
 mod census;
 mod clients;
 mod cuts;
+mod forks;
 mod survey;
 mod views;
 
@@ -10,6 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use forks::Forked;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 pub use survey::Survey;
@@ -22,6 +24,7 @@ use twinrun_proto::{Moment, NodeId, Now, ShardId};
 
 use self::census::Balancing;
 use self::cuts::Cuts;
+use self::forks::ForkWatch;
 use self::views::Views;
 use crate::env::Env;
 use crate::leader::{Envelope, Leader};
@@ -46,6 +49,7 @@ pub struct Lane {
     views: Views,
     balancing: Balancing,
     cuts: Cuts,
+    fork_watch: ForkWatch,
     ended: Vec<Ended>,
     next_wake: Moment,
 }
@@ -72,6 +76,7 @@ impl Lane {
             replicas: BTreeMap::new(),
             balancing: Balancing::default(),
             cuts: Cuts::default(),
+            fork_watch: ForkWatch::default(),
             ended: Vec::new(),
             next_wake: now.moment,
         };
@@ -116,6 +121,7 @@ impl Lane {
             replica.flush(&self.env, &mut self.local, &mut self.out, &mut self.scheduler);
         }
         self.act_on_news();
+        self.poll_forks();
         self.poll_views();
         for keeper in self.out.detours.poll(now.moment) {
             self.out.send(keeper, Peer::Ping);

@@ -30,5 +30,6 @@ impl Local {
             && !env.is_disk_full
             && !env.view.draining.contains(&env.config.node)
             && !env.clock_is_wrong
+            && !env.config.forked.is_outvoted(env.now.moment)
     }
 }

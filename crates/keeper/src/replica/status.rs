@@ -3,7 +3,7 @@
 use twinrun_proto::admin::{ReplicaRole, ShardStatus};
 use twinrun_proto::view::{REPLICAS, ShardEpoch, View};
 use twinrun_proto::{Moment, NodeId};
-use twinrun_replication::Standing;
+use twinrun_replication::{Fork, Standing};
 
 use super::Replica;
 
@@ -47,6 +47,15 @@ impl Replica {
             .then_some(ShardEpoch { shard: self.shard, epoch: placement.epoch })
     }
 
+    pub fn fork(&self, now: Moment) -> Option<Fork> {
+        self.replicator.fork(now)
+    }
+
+    /// See [`Replicator::set_abstains`](twinrun_replication::Replicator::set_abstains).
+    pub fn set_abstains(&mut self, abstains: bool) {
+        self.replicator.set_abstains(abstains);
+    }
+
     /// An operator's override. Returns false if the replica is not waiting for anything.
     pub fn force_recovery(&mut self, now: Moment) -> bool {
         if self.is_leaderless(now) {
@@ -59,6 +68,7 @@ impl Replica {
     pub fn status(&self, now: Moment, view: &View, is_disk_full: bool) -> ShardStatus {
         let waits_for_room = is_disk_full && self.leader.is_none();
         let cause = waits_for_room.then(|| "waiting for room on its disk".into());
+        let cause = cause.or_else(|| self.waits_for_fork(now, view));
         let role = match cause.or_else(|| self.waits_for(now, view)) {
             Some(cause) => ReplicaRole::Recovering(cause),
             None if self.leader.is_some() => ReplicaRole::Leader,
@@ -76,6 +86,21 @@ impl Replica {
 
     fn is_leaderless(&self, now: Moment) -> bool {
         matches!(self.replicator.standing(now), Standing::Leaderless(_))
+    }
+
+    /// A replica that goes on with its leader has nothing to say of a third keeper's disk.
+    fn waits_for_fork(&self, now: Moment, view: &View) -> Option<String> {
+        let fork = self.fork(now).filter(|_| self.is_leaderless(now));
+        Some(match self.replicator.abstains().then_some(Fork::Outvoted).or(fork)? {
+            Fork::Outvoted => "its disk is from another run of the cluster: replace it".into(),
+            Fork::With(peer) => format!(
+                "its disk or {}'s is from another run of the cluster: empty the wrong one",
+                view.name_of(peer)
+            ),
+            Fork::Unwitnessed => {
+                "its disk is from another run of the cluster, or two others are old".into()
+            }
+        })
     }
 
     fn waits_for(&self, now: Moment, view: &View) -> Option<String> {

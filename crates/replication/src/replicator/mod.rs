@@ -3,6 +3,7 @@
 mod allowance;
 mod election_timer;
 mod followers;
+mod forks;
 mod handover;
 mod leading;
 mod reconcile;
@@ -20,14 +21,16 @@ use twinrun_proto::view::Placement;
 use twinrun_proto::{HistoryId, Incarnation, Moment, NodeId, Seal};
 
 use self::election_timer::ElectionTimer;
+pub use self::forks::Fork;
+use self::forks::Forks;
 use self::leading::{Exit, Leading};
 use self::results::Results;
 use crate::consensus::{Consensus, Output};
 use crate::log::Reader;
-use crate::membership::DiskId;
-use crate::message::{Body, Fitness, Health, Message, Packet, Rider};
+use crate::membership::{DiskId, ReplicaId};
+use crate::message::{Body, Candidacy, Descent, Fitness, Health, Message, Packet, Rider};
 use crate::timing::*;
-use crate::{Checkpoint, Log, Membership, entry};
+use crate::{Checkpoint, Lineage, Log, Membership, entry};
 
 /// The machine that a replica runs on, at one moment.
 #[derive(Clone, Copy, Debug)]
@@ -74,6 +77,9 @@ pub struct Replicator {
     placement: Placement,
     history: HistoryId,
     results: Results,
+    forks: Forks,
+    /// While its keeper's disk counts for nothing: the empty disk that it votes as.
+    stand_in: Option<DiskId>,
     timer: ElectionTimer,
     /// While the consensus says that this replica leads.
     leading: Option<Leading>,
@@ -108,6 +114,7 @@ impl Replicator {
     ) -> Self {
         let mut rng = ChaCha8Rng::from_seed(seed);
         let results = Results::new(history, log.committed().index);
+        let forks = Forks::new(Lineage::unknown(log.committed()), &log);
         let mut consensus =
             Consensus::new(node, Incarnation(rng.random()), DiskId(rng.random()), log);
         consensus.set_placement(&placement);
@@ -124,6 +131,8 @@ impl Replicator {
             placement,
             history,
             results,
+            forks,
+            stand_in: None,
             timer,
             leading: None,
             heard: BTreeMap::new(),
@@ -138,6 +147,12 @@ impl Replicator {
             rng,
             actions: Vec::new(),
         }
+    }
+
+    /// The checkpoint that the log continues has this lineage.
+    #[must_use]
+    pub fn descending_from(self, lineage: Lineage) -> Self {
+        Self { forks: Forks::new(lineage, self.log()), ..self }
     }
 
     pub fn log(&self) -> &Log {
@@ -204,6 +219,33 @@ impl Replicator {
         self.placement = placement;
     }
 
+    /// For a checkpoint or a snapshot that ends with this committed entry.
+    pub fn lineage_through(&self, last: LogId) -> Lineage {
+        self.forks.lineage_through(last)
+    }
+
+    /// False if a snapshot with this lineage may be from a fork.
+    pub fn may_install(&self, snapshot: &Lineage) -> bool {
+        self.forks.may_install(snapshot, self.leader())
+    }
+
+    /// As of the last poll, which first checks whether this log's own entries explain a conflict.
+    pub fn fork(&self, now: Moment) -> Option<Fork> {
+        self.forks.fork(now, &self.consensus)
+    }
+
+    /// A disk that has forked in one shard has in all, also where nothing conflicts with it yet. So
+    /// while this is set the replica takes nothing in, and in elections counts as an empty disk.
+    pub fn set_abstains(&mut self, abstains: bool) {
+        if abstains != self.stand_in.is_some() {
+            self.stand_in = abstains.then(|| DiskId(self.rng.random()));
+        }
+    }
+
+    pub fn abstains(&self) -> bool {
+        self.stand_in.is_some()
+    }
+
     /// An injected fault. See [`Consensus::misjudges_logs`].
     pub fn set_misjudges_logs(&mut self, misjudges: bool) {
         self.consensus.misjudges_logs = misjudges;
@@ -211,10 +253,17 @@ impl Replicator {
 
     pub fn handle(&mut self, host: &Host, from: NodeId, packet: Packet) {
         let (now, shard) = (host.now, self.log().shard());
-        let Some((message, rider)) = packet.open(shard, from) else {
+        let Some((mut message, rider, descent)) = packet.open(shard, from) else {
             return tracing::warn!(%shard, "a replica's message fails its seal");
         };
-        if !self.admits(now, from, &message) {
+        let is_of_this_log = match rider {
+            Rider::Abstention => self.forks.takes_abstention(&self.consensus, from),
+            _ => self.compare_lineages(now, (from, descent), &mut message),
+        };
+        if let (Some(disk), Body::RequestVote(candidacy)) = (self.stand_in, &message.body) {
+            self.abstain(from, disk, *candidacy);
+        }
+        if !is_of_this_log || self.stand_in.is_some() || !self.admits(now, from, &message) {
             return;
         }
         self.heard.insert(from, now);
@@ -269,6 +318,7 @@ impl Replicator {
         self.follow_consensus(host);
         if let Some(through) = self.doubted.take() {
             self.check_elections(host, through, read);
+            self.forks.note_recoveries(host.now);
         }
         if self.leading.is_some() {
             self.poll_leader(host);
@@ -369,13 +419,16 @@ impl Replicator {
     pub fn compact(&mut self, now: Moment, index: u64, retained: u64, has_room: bool) {
         let leading = self.leading.as_ref().filter(|_| has_room);
         let needed = leading.and_then(|it| it.needs_log_after(now)).unwrap_or(index);
+        self.forks.follow(self.consensus.log());
         self.consensus.log_mut().compact(index.min(needed), retained);
     }
 
     /// The store has been replaced by a proven snapshot.
     pub fn install(&mut self, host: &Host, snapshot: Checkpoint) {
         self.results = Results::new(self.history, snapshot.id.index);
+        let lineage = Lineage::unknown(snapshot.id);
         self.consensus.install(snapshot);
+        self.forks.install(lineage, self.consensus.log());
         self.follow_consensus(host);
     }
 
@@ -384,6 +437,7 @@ impl Replicator {
         tracing::error!(shard = %self.log().shard(), index, "a replica repairs its log");
         if index <= self.log().committed().index {
             // A store has it, and whoever needs it gets a snapshot.
+            self.forks.follow(self.consensus.log());
             self.consensus.log_mut().forget_through(index);
         } else {
             self.consensus.drop_from(index, Incarnation(self.rng.random()));
@@ -421,6 +475,37 @@ impl Replicator {
         let mut peers = self.consensus.peers();
         peers.retain(|peer| self.heard.get(peer).is_none_or(|heard| now - *heard > span));
         peers
+    }
+
+    /// False if the sender's log has forked from this one, or may have.
+    fn compare_lineages(
+        &mut self,
+        now: Moment,
+        (from, descent): (NodeId, Descent),
+        message: &mut Message,
+    ) -> bool {
+        self.forks.follow(self.consensus.log());
+        let ruling = self.forks.judge(now, &self.consensus, (from, descent), message);
+        if ruling.is_conflict {
+            // A term that was logged without an election looks like a fork too.
+            self.doubt_elections(self.log().last().index);
+        }
+        if ruling.needs_answer {
+            let answer = Message { term: self.term, body: Body::Lineage, entries: Vec::new() };
+            self.send(from, answer, Rider::None);
+        }
+        ruling.is_admitted
+    }
+
+    /// Gives the vote that this keeper would give once an operator has emptied its disk. So the two
+    /// others can hold a unanimous election, and this disk is left as it is.
+    fn abstain(&mut self, to: NodeId, disk: DiskId, candidacy: Candidacy) {
+        let (shard, voter) = (self.log().shard(), ReplicaId { disk, ..self.consensus.me() });
+        let vote = Some(entry::Vote::new(shard, candidacy.term, voter.node, LogId::default()));
+        let body = Body::Vote { candidacy, voter, vote };
+        let message = Message { term: 0, body, entries: Vec::new() };
+        let packet = Packet::new(shard, voter.node, message, Rider::Abstention, Descent::default());
+        self.actions.extend((!candidacy.is_forced).then_some(Action::Send(to, packet)));
     }
 
     /// Whether the consensus should see a message. It must be safe whatever this says.
@@ -555,6 +640,7 @@ impl Replicator {
         let unelected = log.uncommitted_term_changes().find(is_unelected);
         if let Some((_, first)) = unelected {
             self.repair(host, first.index);
+            self.forks.forget_conflicts();
         }
     }
 
@@ -565,6 +651,7 @@ impl Replicator {
     /// Keeps the timers in step with the term and the role, and turns outputs into actions.
     fn follow_consensus(&mut self, host: &Host) {
         let (now, leads) = (host.now, self.consensus.is_leader());
+        self.forks.follow(self.consensus.log());
         if self.term != self.consensus.term() || self.leading.is_some() && !leads {
             (self.term, self.leading, self.acked) = (self.consensus.term(), None, 0);
             self.results.repeat_after(0);
@@ -610,7 +697,8 @@ impl Replicator {
     }
 
     fn send(&mut self, to: NodeId, message: Message, rider: Rider) {
-        let packet = Packet::new(self.log().shard(), self.consensus.me().node, message, rider);
+        let (shard, descent) = (self.log().shard(), self.forks.descent_for(to, &message.body));
+        let packet = Packet::new(shard, self.consensus.me().node, message, rider, descent);
         self.actions.push(Action::Send(to, packet));
     }
 }

@@ -54,6 +54,7 @@ impl<'a> Driver<'a> {
             lane: number,
             router: shared.inboxes.router.clone(),
             bookings: shared.bookings.clone(),
+            forked: shared.forked.clone(),
             versions: node.versions(),
             incarnation: node.incarnation(),
             seed: rand::random(),

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use tokio::sync::watch;
 use twinrun_keeper::Router;
 use twinrun_net::{Connection, Node};
+use twinrun_proto::history::Standing;
 use twinrun_proto::view::View;
 use twinrun_storage::Storage;
 
@@ -38,6 +39,7 @@ struct Shared {
     inboxes: Arc<Inboxes>,
     network: Arc<Network>,
     bookings: twinrun_keeper::Bookings,
+    forked: twinrun_keeper::Forked,
     conditions: watch::Sender<Vec<Condition>>,
     /// The newest that any lane has.
     view: watch::Sender<Arc<View>>,
@@ -61,6 +63,7 @@ impl Lanes {
             network: Network::start(node, inboxes.clone(), newest.subscribe())?,
             inboxes,
             bookings: Default::default(),
+            forked: Default::default(),
             conditions: watch::Sender::new(vec![Condition::Recovering; count]),
             view: newest,
             is_draining: AtomicBool::new(false),
@@ -98,7 +101,25 @@ impl Lanes {
     pub fn are_ready(&self) -> bool {
         let node = &self.0.node;
         self.view().nodes.get(&node.id()).is_some_and(|known| known.address == node.address())
-            && self.0.conditions.borrow().iter().all(|lane| *lane == Condition::Ready)
+            && self.are_all_ready()
+    }
+
+    /// Whatever address the view has.
+    pub fn are_all_ready(&self) -> bool {
+        self.0.conditions.borrow().iter().all(|lane| *lane == Condition::Ready)
+    }
+
+    pub fn holds_shards(&self) -> bool {
+        self.view().placement.values().any(|it| it.is_held_by(self.0.node.id()))
+    }
+
+    /// Nobody is given a view from a disk that has been shown to be of another run of the cluster.
+    pub fn standing(&self) -> Standing {
+        let view = self.view();
+        match self.0.forked.is_outvoted(self.0.node.clock().now().moment) {
+            true => Standing::Viewless(view.history),
+            false => Standing::Member { view, is_serving: self.are_ready() && self.holds_shards() },
+        }
     }
 
     /// Returns once no lane leads anything.

@@ -2,13 +2,14 @@
 
 use std::fs;
 use std::path::Path;
-use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
 
-use twinrun_local::{Cluster, Member, Options};
+use twinrun_local::{Cluster, Options};
 
-use crate::support::{Http, Running, TWINRUN, Traffic, eventually, run, small_cluster, twinrun};
+use crate::support::{
+    Http, TWINRUN, Traffic, eventually, free_address, run_with, small_cluster, twinrun,
+};
 
 const FOUNDERS: [&str; 3] = ["keeper-0", "keeper-1", "keeper-2"];
 /// Far longer than three empty keepers took to found a cluster when they could.
@@ -28,20 +29,6 @@ fn restart_empty(cluster: &mut Cluster, keepers: &[&str]) {
         let _ = fs::remove_dir_all(data_dir(cluster, keeper));
         cluster.restart(keeper).unwrap();
     }
-}
-
-/// Starts a node's command with other values for some flags.
-fn run_with(node: &Member, flags: &[(&str, &str)]) -> Running {
-    let mut argv = node.argv.clone();
-    for (flag, value) in flags {
-        let at = argv.iter().position(|it| it == flag).unwrap();
-        argv[at + 1] = value.to_string();
-    }
-    run(Command::new(&argv[0]).args(&argv[1..]))
-}
-
-fn free_address() -> String {
-    std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string()
 }
 
 #[test]

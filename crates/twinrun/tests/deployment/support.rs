@@ -7,7 +7,7 @@ use std::thread::{JoinHandle, sleep};
 use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
-use twinrun_local::{Cluster, Manifest, Options};
+use twinrun_local::{Cluster, Manifest, Member, Options};
 
 pub const TWINRUN: &str = env!("CARGO_BIN_EXE_twinrun");
 
@@ -43,6 +43,22 @@ impl Drop for Running {
 
 pub fn run(command: &mut Command) -> Running {
     Running(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap())
+}
+
+/// Starts a node's command with other values for some flags, or with more flags.
+pub fn run_with(node: &Member, flags: &[(&str, &str)]) -> Running {
+    let mut argv = node.argv.clone();
+    for (flag, value) in flags {
+        match argv.iter().position(|it| it == flag) {
+            Some(at) => argv[at + 1] = value.to_string(),
+            None => argv.extend([flag.to_string(), value.to_string()]),
+        }
+    }
+    run(Command::new(&argv[0]).args(&argv[1..]))
+}
+
+pub fn free_address() -> String {
+    std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string()
 }
 
 /// One keeper's HTTP API.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
-use twinrun_keeper::{ClientId, Config, Input, Lane, Output, Router};
+use twinrun_keeper::{Bookings, ClientId, Config, Forked, Input, Lane, Output, Router};
 use twinrun_proto::fault::{FaultKind, Faults};
 use twinrun_proto::version::Versions;
 use twinrun_proto::view::View;
@@ -59,9 +59,9 @@ impl Keeper {
         let (node, incarnation) = (world.process(self.host).id, Incarnation(world.dice.random()));
         // A keeper may come back on a machine of another size.
         self.router = Router::new(world.dice.random_range(1..=plan.most_lanes));
-        let bookings = twinrun_keeper::Bookings::default();
+        let (bookings, forked): (Bookings, Forked) = Default::default();
         for lane in self.router.lanes() {
-            let bookings = bookings.clone();
+            let (bookings, forked) = (bookings.clone(), forked.clone());
             let (seed, faults, tuning) =
                 (world.dice.random(), self.faults.clone(), plan.tuning.clone());
             let router = self.router.clone();
@@ -70,6 +70,7 @@ impl Keeper {
                 lane,
                 router,
                 bookings,
+                forked,
                 versions: self.versions,
                 incarnation,
                 seed,

@@ -1,0 +1,91 @@
+//! What a keeper does about a disk, its own or a peer's, that is from another run of the cluster.
+//!
+//! Each replica finds out for its own shard. A disk that has forked in one has in all, and so has
+//! the view on it, so the lanes pool what they find.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use twinrun_proto::{Moment, NodeId, ShardId};
+use twinrun_replication::Fork;
+
+use super::Lane;
+
+const CHECK_EVERY: Duration = Duration::from_millis(20);
+/// A finding lapses unless it is renewed. A replica that has one wakes several times in this span.
+const FINDING_LASTS: Duration = Duration::from_secs(2);
+
+/// What a keeper's replicas have lately found about its disk. Clones share everything.
+#[derive(Clone, Default)]
+pub struct Forked(Arc<Findings>);
+
+#[derive(Default)]
+struct Findings {
+    outvoted_until: AtomicU64,
+}
+
+impl Forked {
+    /// Whether two keepers that agree have shown that this keeper's disk is from another run.
+    pub fn is_outvoted(&self, now: Moment) -> bool {
+        now.0 < self.0.outvoted_until.load(Ordering::Relaxed)
+    }
+
+    fn note(&self, now: Moment, fork: Fork) {
+        let Moment(until) = now + FINDING_LASTS;
+        if fork == Fork::Outvoted {
+            self.0.outvoted_until.fetch_max(until, Ordering::Relaxed);
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct ForkWatch {
+    check_at: Moment,
+    /// What was last logged.
+    reported: BTreeMap<ShardId, Fork>,
+}
+
+impl Lane {
+    /// Must follow the replicas' flush, which rules out the other causes of a conflict.
+    pub(super) fn poll_forks(&mut self) {
+        let Self { env, replicas, fork_watch: watch, .. } = self;
+        let (now, forked) = (env.now.moment, &env.config.forked);
+        if now < watch.check_at {
+            return;
+        }
+        watch.check_at = now + CHECK_EVERY;
+        let found = replicas.iter().filter_map(|(shard, it)| Some((*shard, it.fork(now)?)));
+        let reported = std::mem::replace(&mut watch.reported, found.collect());
+        for (&shard, &fork) in &watch.reported {
+            forked.note(now, fork);
+            if reported.get(&shard) != Some(&fork) {
+                report(shard, fork, |node| env.view.name_of(node));
+            }
+        }
+        let is_outvoted = forked.is_outvoted(now);
+        replicas.values_mut().for_each(|replica| replica.set_abstains(is_outvoted));
+    }
+}
+
+fn report(shard: ShardId, fork: Fork, name_of: impl Fn(NodeId) -> String) {
+    match fork {
+        Fork::Outvoted => tracing::error!(
+            %shard,
+            remedy = "stop this keeper, and start it on its own disk or an empty one",
+            "this keeper's disk is from another run of the cluster, and counts for nothing"
+        ),
+        Fork::With(peer) => tracing::error!(
+            %shard,
+            peer = name_of(peer),
+            cause = "one of the two disks is from another run of the cluster, such as a rehearsal",
+            "a peer's log has forked from this one, and is refused"
+        ),
+        Fork::Unwitnessed => tracing::error!(
+            %shard,
+            cause = "this disk is from another run of the cluster, or both of theirs are old",
+            "two voters know nothing of an election that this replica has logged"
+        ),
+    }
+}

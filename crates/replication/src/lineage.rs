@@ -1,0 +1,204 @@
+//! Tells a log from one that has run on by itself from the same past, as copies of a cluster's
+//! disks do in a rehearsal.
+//!
+//! Such logs have one history ID, and may give different entries the same term and index. But copies
+//! can only start with a unanimous election, whose first entry lists the random incarnations of the
+//! processes that took part. So a replica remembers those entries, also after it has compacted them.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use twinrun_proto::disk::{Damaged, LogId};
+use twinrun_proto::{Seal, codec};
+
+use crate::Log;
+use crate::consensus::TERMS_PER_RECOVERY;
+
+/// Each takes a restart of most of a shard's keepers at once, so this covers a cluster's life.
+const GENERATIONS_KEPT: usize = 1024;
+/// The first byte of a stored head that has a lineage in front of it.
+const HEAD_MARKER: u8 = 0x81;
+
+/// The entry with which the winner of a unanimous election began its term.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Generation {
+    begins: LogId,
+    /// Of the entry's membership.
+    seal: Seal,
+    /// Voters were promoted in that term. Two disks had the entry by then, so every later leader
+    /// has it too, whether or not this replica has seen a proof.
+    is_established: bool,
+}
+
+/// Where one log comes from, and how far it has got.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lineage {
+    /// Every one that begins after the index `known_after`, in order.
+    generations: Vec<Generation>,
+    known_after: u64,
+    last_term: u64,
+    committed: u64,
+}
+
+impl Lineage {
+    /// Of a store that ends with this entry, and does not say what came before.
+    pub fn unknown(last: LogId) -> Self {
+        let LogId { term, index } = last;
+        Self { generations: Vec::new(), known_after: index, last_term: term, committed: index }
+    }
+
+    /// What to store with a checkpoint that is otherwise described by `head`.
+    pub fn wrap(&self, head: &[u8]) -> Bytes {
+        codec::encode(&(HEAD_MARKER, self, head))
+    }
+
+    /// The reverse. A restored store has no lineage, and neither has one of an earlier release.
+    pub fn unwrap(stored: &[u8]) -> Result<(Option<Self>, &[u8]), Damaged> {
+        let [HEAD_MARKER, rest @ ..] = stored else { return Ok((None, stored)) };
+        let (lineage, head) = codec::decode(rest).map_err(|it| Damaged(it.to_string()))?;
+        Ok((Some(lineage), head))
+    }
+
+    /// Of the part of the log that ends with this committed entry.
+    pub fn through(&self, last: LogId) -> Self {
+        let count = self.generations.partition_point(|it| it.begins.index <= last.index);
+        let (generations, known_after) = (self.generations[..count].to_vec(), self.known_after);
+        Self { generations, known_after: known_after.min(last.index), ..Self::unknown(last) }
+    }
+
+    /// Reads the generations that the log holds, and keeps those that it has compacted.
+    pub(crate) fn follow(&mut self, log: &Log) {
+        let base = log.base();
+        if self.committed < base.index {
+            *self = Self::unknown(base);
+        }
+        self.generations.retain(|it| it.begins.index <= base.index);
+        let compacted = self.generations.len();
+        let has_voters =
+            |index| log.membership_at(index).is_some_and(|it| it.voters().next().is_some());
+        let mut end = log.last();
+        while end.term > base.term
+            && let Some(before) = log.last_not_after(LogId { term: end.term - 1, index: end.index })
+        {
+            let begins = LogId { term: end.term, index: before.index + 1 };
+            if let Some(members) = log.membership_at(begins.index)
+                && members.is_founded()
+                && !has_voters(begins.index)
+            {
+                let (seal, is_established) = (members.seal(), has_voters(end.index));
+                self.generations.push(Generation { begins, seal, is_established });
+            }
+            end = before;
+        }
+        self.generations[compacted..].reverse();
+        if let Some(at_base) = self.generations.iter_mut().find(|it| it.begins.term == base.term) {
+            at_base.is_established |= has_voters(end.index);
+        }
+        self.known_after = self.known_after.min(base.index);
+        let surplus = self.generations.len().saturating_sub(GENERATIONS_KEPT);
+        if let Some(forgotten) = self.generations.drain(..surplus).next_back() {
+            self.known_after = forgotten.begins.index;
+        }
+        self.advance(log);
+    }
+
+    /// Enough in place of [`Lineage::follow`] while the log's last term and membership are the same.
+    pub(crate) fn advance(&mut self, log: &Log) {
+        (self.last_term, self.committed) = (log.last().term, log.committed().index);
+    }
+
+    /// Names the last generation. Two logs with the same one have not forked.
+    pub(crate) fn tip(&self) -> Seal {
+        self.generations.last().map_or(Seal::default(), |it| it.seal + Seal(it.begins.term))
+    }
+
+    /// Every voter that the log has listed since has stored this term, or a later one.
+    pub(crate) fn established_term(&self) -> u64 {
+        self.established().last().map_or(0, |it| it.begins.term)
+    }
+
+    /// How many forced recoveries the log has been through.
+    pub(crate) fn recoveries(&self) -> u64 {
+        self.last_term / TERMS_PER_RECOVERY
+    }
+
+    /// Whether no one run of the group can have written both logs.
+    pub(crate) fn conflicts_with(&self, other: &Self) -> bool {
+        self.established().any(|it| other.has_passed_over(it))
+            || other.established().any(|it| self.has_passed_over(it))
+    }
+
+    /// Whether this log lacks the other's last established generation.
+    pub(crate) fn is_behind(&self, other: &Self) -> bool {
+        other.established().last().is_some_and(|it| self.lacks(it))
+    }
+
+    /// Whether a store with this lineage can hold the beginning of a log with that one.
+    pub(crate) fn leads_to(&self, log: &Self) -> bool {
+        !self.conflicts_with(log) && !self.generations.iter().any(|it| log.lacks(it))
+    }
+
+    fn established(&self) -> impl Iterator<Item = &Generation> {
+        self.generations.iter().filter(|it| it.is_established)
+    }
+
+    fn lacks(&self, generation: &Generation) -> bool {
+        let Generation { begins, seal, .. } = *generation;
+        let found = self.generations.binary_search_by_key(&begins, |it| it.begins);
+        (begins.index > self.known_after || begins.term > self.last_term)
+            && !found.is_ok_and(|at| self.generations[at].seal == seal)
+    }
+
+    /// A log that is only behind has no entry of that term or a later one, and no commit in its place.
+    fn has_passed_over(&self, generation: &Generation) -> bool {
+        let LogId { term, index } = generation.begins;
+        (self.last_term >= term || self.committed >= index) && self.lacks(generation)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each generation is a term, an index and a seal, and is established unless that is 0.
+    fn lineage(generations: &[(u64, u64, u64)], last_term: u64, committed: u64) -> Lineage {
+        let generation = |&(term, index, seal)| Generation {
+            begins: LogId { term, index },
+            seal: Seal(seal),
+            is_established: seal != 0,
+        };
+        let generations = generations.iter().map(generation).collect();
+        Lineage { generations, known_after: 0, last_term, committed }
+    }
+
+    #[test]
+    fn only_logs_that_no_one_run_can_have_written_conflict() {
+        let founding = (1, 1, 7);
+        let ours = lineage(&[founding, (4, 50, 8)], 6, 90);
+        let unknown = |term, index| Lineage::unknown(LogId { term, index });
+        for (case, theirs, conflicts) in [
+            ("empty", Lineage::default(), false),
+            ("behind", lineage(&[founding], 3, 49), false),
+            ("behind, after a vain election", lineage(&[founding, (3, 50, 0)], 3, 49), false),
+            ("ahead", lineage(&[founding, (4, 50, 8), (7, 91, 9)], 9, 200), false),
+            ("with no store", unknown(5, 70), false),
+            ("another election in that term", lineage(&[founding, (4, 50, 9)], 4, 49), true),
+            ("shorter, with lower terms", lineage(&[founding, (2, 40, 9)], 2, 39), true),
+            ("shorter, with higher terms", lineage(&[founding, (8, 40, 9)], 8, 39), true),
+            ("longer, with lower terms", lineage(&[founding, (2, 95, 9)], 2, 500), true),
+            ("longer, with higher terms", lineage(&[founding, (8, 95, 9)], 8, 500), true),
+            ("never restarted", lineage(&[founding], 1, 50), true),
+            ("forked since", lineage(&[founding, (4, 50, 8), (7, 90, 9)], 7, 89), true),
+            ("with no store, and too old a term", unknown(3, 70), true),
+        ] {
+            let found = [ours.conflicts_with(&theirs), theirs.conflicts_with(&ours)];
+            assert_eq!(found, [conflicts; 2], "{case}");
+        }
+    }
+
+    #[test]
+    fn a_head_is_read_with_a_lineage_or_without() {
+        let stored = lineage(&[(1, 1, 7)], 2, 9);
+        assert_eq!(Lineage::unwrap(&stored.wrap(b"head")), Ok((Some(stored), &b"head"[..])));
+        assert_eq!(Lineage::unwrap(b"\x80head"), Ok((None, &b"\x80head"[..])));
+    }
+}
