@@ -68,6 +68,7 @@ impl Router {
         self.route(match ask {
             Ask::Invoke(request) => Some(view.shard_of(&request.subject.entity)),
             Ask::Read { entity, .. } | Ask::Recall { entity, .. } => Some(view.shard_of(entity)),
+            Ask::Cancel(cancellation) => Some(view.shard_of(&cancellation.entity)),
             Ask::Distrust(shard) => Some(*shard),
             Ask::Subscribe | Ask::Introduce(_) => None,
             Ask::Admin(ask) => match &**ask {

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use crate::admin::{AdminAnswer, AdminAsk};
 use crate::outcome::Refusal;
 use crate::proof::{Concluded, Proven, Reading, Underway, Unused};
-use crate::request::Request;
+use crate::request::{Cancellation, Request};
 use crate::stream::{Receipt, Undelivered};
 use crate::view::View;
 use crate::{Entity, Name, NodeId, Seal, Sealed, ShardId};
@@ -34,6 +34,8 @@ pub enum Ask {
         key: Name,
         nonce: Seal,
     },
+    /// Answered with how the key has ended, which may be by this, or with [`Reply::Underway`].
+    Cancel(Cancellation),
     /// Any keeper answers with [`Reply::View`], and from then on sends this link
     /// [`ToClient::Leader`] for each shard, at once and at every change.
     Subscribe,

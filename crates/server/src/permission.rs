@@ -37,7 +37,7 @@ pub(crate) fn check(caller: &Peer, ask: &Ask) -> Result<(), String> {
 fn scope_needed(ask: &Ask) -> Scope {
     match ask {
         Ask::Read { .. } | Ask::Recall { .. } | Ask::Subscribe | Ask::Introduce(_) => Scope::Read,
-        Ask::Invoke(_) | Ask::Distrust(_) => Scope::Invoke,
+        Ask::Invoke(_) | Ask::Cancel(_) | Ask::Distrust(_) => Scope::Invoke,
         Ask::Admin(admin) => match **admin {
             AdminAsk::Shard(_, ShardAsk::Commits(CommitsAsk { of: commits::Scope::Shard, .. })) => {
                 Scope::Feed

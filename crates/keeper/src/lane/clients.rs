@@ -22,6 +22,8 @@ impl Lane {
             Ask::Recall { entity, key, nonce } => {
                 self.ask_about_entity(asker, EntityAsk::Recall { entity, key, nonce })
             }
+            Ask::Cancel(it) if !it.is_intact() => self.out.reply(asker, Reply::Garbled),
+            Ask::Cancel(it) => self.ask_about_entity(asker, EntityAsk::Cancel(it)),
             Ask::Subscribe => self.out.subscribe(client, number),
             Ask::Introduce(name) => self.out.callers.introduce(client, name),
             Ask::Distrust(shard) => {

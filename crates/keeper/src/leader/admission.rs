@@ -30,16 +30,8 @@ const PORTIONS: usize = 32;
 /// A client's question about one entity.
 pub enum EntityAsk {
     Invoke(Request),
-    Read {
-        entity: Entity,
-        nonce: Seal,
-    },
-    Recall {
-        entity: Entity,
-        key: Name,
-        nonce: Seal,
-    },
-    #[expect(dead_code, reason = "no link carries it yet")]
+    Read { entity: Entity, nonce: Seal },
+    Recall { entity: Entity, key: Name, nonce: Seal },
     Cancel(Cancellation),
 }
 
