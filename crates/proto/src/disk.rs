@@ -43,6 +43,23 @@ pub struct Ballot {
     pub disk: u64,
 }
 
+/// What a keeper keeps of a replica that it has deleted. Without it, a later replica of that shard
+/// would vote for logs that the deleted one would have refused.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Tombstone {
+    /// The highest term that the replica may have voted in.
+    pub term: u64,
+    /// Where its log ended.
+    pub last: LogId,
+}
+
+impl Tombstone {
+    /// Stands for both replicas.
+    pub fn merge(self, other: Self) -> Self {
+        Self { term: self.term.max(other.term), last: self.last.max(other.last) }
+    }
+}
+
 /// A change to one shard's log.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum LogWrite {
@@ -64,6 +81,8 @@ pub struct Opened {
     pub ballot: Ballot,
     /// The indexes of the entries held. It may start before the checkpoint, or after it.
     pub log: Range<u64>,
+    /// Of all earlier replicas of the shard on this disk. The default if there were none.
+    pub tombstone: Tombstone,
 }
 
 /// One lane's handle on its keeper's disk. Lanes hold different shards.
@@ -76,8 +95,9 @@ pub trait Disk: Send {
     /// must spill to disk as it grows.
     fn stage(&mut self, shard: ShardId) -> Box<dyn Store>;
 
-    /// Deletes the log, ballot and store of a shard that has moved away.
-    fn remove(&mut self, shard: ShardId);
+    /// Deletes the log, ballot and store of a shard that has moved away. The tombstone is kept for
+    /// good, and is durable before the log or the ballot is gone.
+    fn remove(&mut self, shard: ShardId, tombstone: Tombstone);
 
     /// Queues writes, which become durable in order, and returns their ticket: 1, 2, 3, ...
     fn write(&mut self, writes: Vec<(ShardId, LogWrite)>) -> u64;

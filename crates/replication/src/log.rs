@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use bytes::Bytes;
-use twinrun_proto::disk::{Ballot, Damaged, LogEntry, LogId, LogWrite};
+use twinrun_proto::disk::{Ballot, Damaged, LogEntry, LogId, LogWrite, Tombstone};
 use twinrun_proto::{Seal, ShardId, codec};
 
 use crate::{Membership, entry};
@@ -58,6 +58,8 @@ pub struct Log {
     shard: ShardId,
     ballot: Ballot,
     durable_term: u64,
+    /// Of the replicas of this shard that the node has deleted.
+    deleted: Tombstone,
     /// The entry before the first one held. It is committed, and `stubs[0]` describes it.
     base: u64,
     stubs: VecDeque<Stub>,
@@ -85,6 +87,7 @@ impl Log {
             shard,
             ballot,
             durable_term: ballot.term,
+            deleted: Tombstone::default(),
             base: 0,
             stubs: VecDeque::new(),
             memberships: Vec::new(),
@@ -106,6 +109,16 @@ impl Log {
             log.clear_disk();
         }
         log
+    }
+
+    /// The node has held the shard before, and left this when it deleted that replica.
+    pub fn succeeding(self, deleted: Tombstone) -> Self {
+        Self { deleted, ..self }
+    }
+
+    /// The highest term and the newest entry that the node has had, in this replica or a deleted one.
+    pub fn tombstone(&self) -> Tombstone {
+        Tombstone { term: self.ballot.term, last: self.last() }.merge(self.deleted)
     }
 
     pub fn shard(&self) -> ShardId {

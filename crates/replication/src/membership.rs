@@ -1,6 +1,7 @@
 //! Who takes part in a group, and in which role.
 
 use serde::{Deserialize, Serialize};
+use twinrun_proto::view::REPLICAS;
 use twinrun_proto::{Incarnation, NodeId, Seal};
 
 /// Both a commit and an ordinary election take this many voters, of two or three.
@@ -23,7 +24,7 @@ pub struct ReplicaId {
 pub enum Role {
     /// Counts towards commits and elections.
     Voter,
-    /// On its way to or from being a voter. It counts for nothing, but its node must be heard in a
+    /// On its way to or from being a voter. It gives no verdicts, but its node must be heard in a
     /// unanimous election, because some other log may already, or still, list it as a voter.
     Standby,
     /// Is sent the log, and counts for nothing. So is any replica that is not listed at all.
@@ -69,6 +70,17 @@ impl Membership {
     /// The voters and the standbys.
     pub fn electors(&self) -> impl Iterator<Item = ReplicaId> + Clone {
         self.voters().chain(self.with_role(Role::Standby))
+    }
+
+    /// False at the start of a term that no majority elected, until standbys are promoted.
+    pub fn can_commit(&self) -> bool {
+        self.voters().count() >= QUORUM
+    }
+
+    /// Whether it has some voter and at least four electors, as it does in the middle of a move.
+    /// All but one of those electors can then elect a leader.
+    pub fn has_spare_elector(&self) -> bool {
+        self.voters().next().is_some() && self.electors().count() > REPLICAS
     }
 
     pub fn is_voter(&self, replica: ReplicaId) -> bool {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use twinrun_proto::ShardId;
-use twinrun_proto::disk::{Damaged, Disk, LogEntry, LogWrite, Opened, Store};
+use twinrun_proto::disk::{Damaged, Disk, LogEntry, LogWrite, Opened, Store, Tombstone};
 
 use crate::log::Progress;
 use crate::store::ShardStore;
@@ -28,15 +28,16 @@ impl Disk for Lane {
     fn open(&mut self, shard: ShardId) -> Opened {
         let (store, head) = ShardStore::open(self.shared.clone(), shard, self.wake.clone());
         let (ballot, log) = self.shared.log.held(shard);
-        Opened { store: Box::new(store), head, ballot, log }
+        let tombstone = self.shared.log.tombstone(shard);
+        Opened { store: Box::new(store), head, ballot, log, tombstone }
     }
 
     fn stage(&mut self, shard: ShardId) -> Box<dyn Store> {
         Box::new(ShardStore::stage(self.shared.clone(), shard, self.wake.clone()))
     }
 
-    fn remove(&mut self, shard: ShardId) {
-        self.shared.log.remove(shard);
+    fn remove(&mut self, shard: ShardId, tombstone: Tombstone) {
+        self.shared.log.remove(shard, tombstone);
         self.shared.stores.remove(shard);
     }
 

@@ -10,6 +10,7 @@ use rand::Rng;
 use twinrun_client::calls::Patience;
 use twinrun_proto::admin::EffectState;
 use twinrun_proto::fault::{Fault, FaultKind, Pattern};
+use twinrun_proto::view::Placement;
 use twinrun_proto::{BuildId, Moment};
 
 use crate::plan::pick;
@@ -129,21 +130,7 @@ impl Nemesis<'_> {
                 self.pass(takes);
                 self.crash(keeper);
             }
-            Trouble::Evacuation => {
-                self.cluster.evacuate(keeper, true);
-                // The balancer looks once a second, and the next strike should meet what it starts.
-                let placement = self.cluster.newest_view().placement.clone();
-                let has_moved = |it: &Cluster| it.views().any(|view| view.placement != placement);
-                self.cluster.load(10, Duration::ZERO, 2 * SECOND);
-                self.pass_until(2 * SECOND, has_moved);
-                let trouble = self.pick(&self.cluster.plan.troubles.clone());
-                if trouble != Trouble::Evacuation {
-                    let other = self.pick(&self.cluster.keepers());
-                    self.strike(trouble, other);
-                }
-                let at = self.cluster.world.now + SECOND * self.pick(&[0, 2, 5]);
-                self.undos.push((at, Box::new(move |it| it.evacuate(keeper, false))));
-            }
+            Trouble::Evacuation => self.evacuate(keeper),
             Trouble::Restore => {
                 if self.cluster.back_up_and_restore() {
                     // A real keeper on one of the earlier disks would be refused by every link.
@@ -152,9 +139,6 @@ impl Nemesis<'_> {
                 }
             }
             Trouble::Split => self.split(),
-            // A shard has no replica to spare while it moves.
-            Trouble::OldDisk | Trouble::EmptyDisk | Trouble::DamagedDisk if self.is_moving() => {}
-            Trouble::Clone | Trouble::OldMachine if self.is_moving() => {}
             Trouble::Clone | Trouble::OldMachine => self.run_twice(keeper, trouble),
             Trouble::Blackout => {
                 for keeper in self.cluster.keepers() {
@@ -337,6 +321,44 @@ impl Nemesis<'_> {
         self.later(Cluster::stop_twin);
     }
 
+    /// Moves the shards off a keeper. Sometimes another is drained next, so that they return to it.
+    fn evacuate(&mut self, keeper: Host) {
+        self.strike_during_move(keeper);
+        if self.cluster.world.happens(0.3) {
+            let is_at_rest =
+                |it: &Cluster| !it.newest_view().placement.values().any(Placement::is_moving);
+            self.pass_until(2 * SECOND, is_at_rest);
+            self.cluster.evacuate(keeper, false);
+            let next = self.pick(&self.cluster.keepers());
+            self.strike_during_move(next);
+        }
+    }
+
+    fn strike_during_move(&mut self, drained: Host) {
+        self.cluster.evacuate(drained, true);
+        // The balancer looks once a second, and the next strike should meet what it starts.
+        let placement = self.cluster.newest_view().placement.clone();
+        let has_moved = |it: &Cluster| it.views().any(|view| view.placement != placement);
+        self.cluster.load(10, Duration::ZERO, 2 * SECOND);
+        // The voters change within a few round trips, which a strike at a random time would miss.
+        if self.pass_until(2 * SECOND, has_moved) && self.cluster.world.happens(0.5) {
+            let demotions = || marks::count_of("a voter is demoted");
+            let before = demotions();
+            self.pass_until(SECOND, |_| demotions() != before);
+            let lag = self.pick(&[0, 1, 3]) * (self.cluster.plan.latency + self.cluster.plan.sync);
+            self.pass(lag);
+        }
+        for _ in 0..self.pick(&[1, 1, 2]) {
+            let trouble = self.pick(&self.cluster.plan.troubles.clone());
+            if trouble != Trouble::Evacuation {
+                let other = self.pick(&self.cluster.keepers());
+                self.strike(trouble, other);
+            }
+        }
+        let at = self.cluster.world.now + SECOND * self.pick(&[0, 2, 5]);
+        self.undos.push((at, Box::new(move |it| it.evacuate(drained, false))));
+    }
+
     /// The handover takes a few round trips, which calls and troubles at random times would miss.
     fn split(&mut self) {
         let begun = || marks::count_of("a shard begins to split");
@@ -514,10 +536,6 @@ impl Nemesis<'_> {
             self.suspect = keeper;
         }
         self.suspect
-    }
-
-    fn is_moving(&self) -> bool {
-        self.cluster.newest_view().placement.values().any(|placement| placement.is_moving())
     }
 
     fn lasting_suspect(&mut self, keeper: Host) -> Host {

@@ -107,8 +107,7 @@ impl Lane {
                 }
                 (Entry::Occupied(held), false) => {
                     tracing::info!(%shard, "a replica has moved to another keeper");
-                    held.remove().close(out);
-                    local.disk.remove(shard);
+                    held.remove().delete(local, out);
                 }
                 (Entry::Vacant(_), false) => {}
             }

@@ -79,7 +79,8 @@ impl Replica {
             Checkpoint { id: head.last_entry(), membership },
             env.config.tuning.cached_log_bytes,
             &|range, bytes| local.disk.read(shard, range, bytes),
-        );
+        )
+        .succeeding(opened.tombstone);
         let identity = (env.config.node, env.view.history);
         Self {
             shard,
@@ -106,10 +107,15 @@ impl Replica {
         self.replicator.set_placement(placement);
     }
 
-    pub fn close(self, out: &mut Out) {
+    /// Leaves only a tombstone on the disk.
+    pub fn delete(self, local: &mut Local, out: &mut Out) {
+        let (shard, tombstone) = (self.shard, self.replicator.log().tombstone());
         if self.leader.is_some() {
-            out.resign(self.shard);
+            out.resign(shard);
         }
+        // The store is closed before its files are removed.
+        drop(self);
+        local.disk.remove(shard, tombstone);
     }
 
     pub fn handle(

@@ -12,7 +12,7 @@ pub enum Change {
     Demote { voter: ReplicaId, successor: Option<ReplicaId> },
     /// Takes back the last change, if that was a `Demote` of this term.
     Undo,
-    /// Beside two voters, makes this the only standby, or leaves none.
+    /// Beside two voters, makes this the only standby, or leaves none. Of several standbys, one stays.
     Nominate(Option<ReplicaId>),
     /// Makes these standbys voters.
     Promote(Vec<ReplicaId>),
@@ -25,8 +25,8 @@ pub struct Knowledge<'a> {
     pub current: &'a Membership,
     /// Who has both that membership and an entry of this term on disk.
     pub holding: &'a [ReplicaId],
-    /// After a unanimous election: the supporters that the membership before it already listed.
-    /// Until they hold the new one, they could help a clone's twin to a majority under the old.
+    /// Unless a majority elected the leader: the supporters that the old membership listed. Until they
+    /// hold the new one, they could help a clone's twin, or an absent voter, to a majority under the old.
     pub incumbents: &'a [ReplicaId],
     /// What `Undo` returns to.
     pub before_demotion: Option<&'a Membership>,
@@ -58,12 +58,18 @@ impl Change {
                 nominate(&mut next, *successor)?;
             }
             Self::Nominate(nominee) if is_committed && voters < REPLICAS => {
+                // Two standbys and a voter can elect a leader. Were both dropped at once, that voter's
+                // clone could help to elect another, in an election that neither standby hears of.
+                if current.has_spare_elector() && !nominee.is_some_and(|it| current.is_elector(it))
+                {
+                    return None;
+                }
                 next.reassign(Role::Standby, Role::Learner);
                 nominate(&mut next, *nominee)?;
             }
             Self::Promote(standbys) => {
                 let may_follow = match voters {
-                    0 => incumbents.iter().all(|it| holding.contains(it)),
+                    0 | 1 => incumbents.iter().all(|it| holding.contains(it)),
                     _ => is_committed,
                 };
                 for standby in standbys {
@@ -115,6 +121,9 @@ mod tests {
             ("a1 b1", "a1 b1", demote("b1", None), None),
             ("a1 b1; c1", "a1 b1", Nominate(None), Some("a1 b1")),
             ("a1 b1; c1", "a1 c1", Nominate(None), None),
+            ("a1 b1; c1 d1", "a1 b1", Nominate(None), None),
+            ("a1 b1; c1 d1", "a1 b1", Nominate(Some(replica("c2"))), None),
+            ("a1 b1; c1 d1", "a1 b1", Nominate(Some(replica("c1"))), Some("a1 b1; c1")),
             ("a1 b1", "a1 b1", Nominate(Some(replica("d1"))), Some("a1 b1; d1")),
             ("a1 b1; c1", "a1 b1 c1", promote("c1"), Some("a1 b1 c1")),
             ("a1 b1; c1", "a1 b1", promote("c1"), None),
@@ -127,6 +136,8 @@ mod tests {
             // The process c1 is an incumbent.
             ("; a2 b2 c1", "a2 b2", promote("a2 b2"), None),
             ("; a2 b2 c1", "a2 b2 c1", promote("a2 b2 c1"), Some("a2 b2 c1")),
+            ("b1; a1 c1 d1", "b1 d1", promote("d1"), None),
+            ("b1; a1 c1 d1", "b1 c1 d1", promote("c1 d1"), Some("b1 c1 d1")),
         ] {
             let (members, holding) = (membership(current), replicas(holding));
             let incumbents: Vec<_> = members.electors().filter(|it| *it == replica("c1")).collect();

@@ -11,8 +11,27 @@ use crate::message::Candidacy;
 pub enum Victory {
     /// Two voters, each the very process that the membership lists.
     Majority,
+    /// All but one of four or more electors, each the very process that the membership lists.
+    AllButOne,
     /// Some process of every elector's node. Any one of them may have an old disk, or be a clone.
     Unanimous,
+}
+
+impl Victory {
+    /// The membership with which the term begins, if it needs a new one. That has too few voters, so
+    /// nothing can commit, and no majority can elect, until the supporters have it on their disks.
+    pub fn first_membership(
+        self,
+        before: &Membership,
+        supporters: &[ReplicaId],
+        is_forced: bool,
+    ) -> Option<Membership> {
+        match self {
+            Self::Majority => None,
+            Self::AllButOne => Some(demote_absent(before, supporters)),
+            Self::Unanimous => Some(succession(before, supporters, is_forced)),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -72,6 +91,10 @@ fn victory(
     if membership.voters().filter(|voter| supporters.contains(voter)).count() >= QUORUM {
         return Some(Victory::Majority);
     }
+    let absent = membership.electors().filter(|elector| !supporters.contains(elector));
+    if membership.has_spare_elector() && absent.count() <= 1 {
+        return Some(Victory::AllButOne);
+    }
     let of_node = |node| {
         supporters.iter().find(|it| it.node == node && !membership.is_fenced(it.disk)).copied()
     };
@@ -87,9 +110,18 @@ fn victory(
     (replaced_disks < QUORUM).then_some(Victory::Unanimous)
 }
 
-/// The membership with which a unanimous election's term begins. It has no voters, so nothing can
-/// commit, and no majority can elect, until the supporters have it on their disks.
-pub fn succession(before: &Membership, supporters: &[ReplicaId], is_forced: bool) -> Membership {
+/// The absent voter stays an elector, as it may yet commit with a supporter that lacks this entry. The
+/// other voter stays one, so that the same processes can elect again if this term comes to nothing.
+fn demote_absent(before: &Membership, supporters: &[ReplicaId]) -> Membership {
+    let mut after = before.clone();
+    for absent in before.voters().filter(|voter| !supporters.contains(voter)) {
+        after.set(absent, Role::Standby);
+    }
+    after
+}
+
+/// Has no voters. Each supporter is a standby in place of whatever was listed for its node.
+fn succession(before: &Membership, supporters: &[ReplicaId], is_forced: bool) -> Membership {
     let mut after = before.clone();
     after.reassign(Role::Voter, Role::Learner);
     after.reassign(Role::Standby, Role::Learner);
@@ -104,7 +136,7 @@ pub fn succession(before: &Membership, supporters: &[ReplicaId], is_forced: bool
 
 #[cfg(test)]
 mod tests {
-    use super::Victory::{Majority, Unanimous};
+    use super::Victory::{AllButOne, Majority, Unanimous};
     use super::*;
     use crate::membership::tests::{membership, replica, replicas};
 
@@ -120,6 +152,11 @@ mod tests {
             ("a1 b1; c1", "a1 b1", Some(Majority)),
             ("a1 b1; c1", "a1 c1", None),
             ("a1 b1; c1", "a1 b2", None),
+            ("a1 b1; c1 d1", "b1 c1 d1", Some(AllButOne)),
+            ("a1 b1; c1 d1", "b1 c1 d2", None),
+            ("a1 b1; c1 d1", "b1 d1", None),
+            ("b1; a1 c1 d1", "b1 c1 d1", Some(AllButOne)),
+            ("; a1 b1 c1 d1", "b1 c1 d1", None),
             ("a1 b1", "a1 b2", Some(Unanimous)),
             ("a1 b1", "a2 B2", Some(Unanimous)),
             ("a1 b1", "a1 c1", None),

@@ -10,14 +10,14 @@ mod progress;
 
 use std::collections::BTreeMap;
 
-use twinrun_proto::disk::{Ballot, LogEntry, LogId};
+use twinrun_proto::disk::{Ballot, LogEntry, LogId, Tombstone};
 use twinrun_proto::proof::{Agreement, Place};
 use twinrun_proto::view::{Placement, REPLICAS};
 use twinrun_proto::{Incarnation, NodeId};
 
 pub use self::change::Change;
 use self::change::Knowledge;
-use self::election::{Campaign, Victory};
+use self::election::Campaign;
 use self::follower::Follower;
 pub use self::progress::Progress;
 use crate::entry::{self, Flaw, Header, Vote};
@@ -76,7 +76,7 @@ pub struct Consensus {
 impl Consensus {
     /// `new_disk` becomes the disk's ID if it has none yet.
     pub fn new(node: NodeId, incarnation: Incarnation, new_disk: DiskId, log: Log) -> Self {
-        let (ballot, last) = (log.ballot(), log.last());
+        let (ballot, Tombstone { term, last }) = (log.ballot(), log.tombstone());
         let me = ReplicaId { node, disk: DiskId(ballot.disk), incarnation };
         let mut consensus = Self {
             me,
@@ -94,7 +94,7 @@ impl Consensus {
         if ballot.disk < FIRST_DISK_ID {
             consensus.reincarnate(incarnation, Some(new_disk));
         }
-        consensus.store_term(ballot.term.max(last.term));
+        consensus.store_term(term.max(last.term));
         consensus
     }
 
@@ -133,7 +133,7 @@ impl Consensus {
         self.leader.as_ref().is_some_and(|leader| leader.before_demotion.is_some())
     }
 
-    /// See [`Change::Promote`]: after a unanimous election, the group cannot go on without these.
+    /// See [`Change::Promote`]: unless a majority elected it, the leader cannot go on without these.
     pub fn incumbents(&self) -> &[ReplicaId] {
         self.leader.as_ref().map_or(&[], |leader| &leader.incumbents)
     }
@@ -380,14 +380,14 @@ impl Consensus {
     }
 
     fn handle_candidacy(&mut self, from: NodeId, candidacy: Candidacy) {
-        let Candidacy { candidate, term, last, is_pre_vote, .. } = candidacy;
+        let Candidacy { candidate, term, last, is_pre_vote, is_forced } = candidacy;
         let is_free = match is_pre_vote {
             true => term > self.term(),
             false => term == self.term() && self.voted_for.is_none_or(|it| it == candidate),
         };
-        let is_granted = is_free && self.is_up_to_date(last, self.log.last());
-        let vote =
-            is_granted.then(|| Vote::new(self.log.shard(), term, self.me.node, self.log.last()));
+        let required = self.required_of_candidates(is_forced);
+        let is_granted = is_free && self.is_up_to_date(last, required);
+        let vote = is_granted.then(|| Vote::new(self.log.shard(), term, self.me.node, required));
         let answer = Body::Vote { candidacy, voter: self.me, vote };
         if is_granted && !is_pre_vote {
             (self.voted_for, self.unsent_vote) = (Some(candidate), Some((from, answer)));
@@ -409,6 +409,12 @@ impl Consensus {
         }
     }
 
+    /// How far a log must reach to get this node's vote. That covers what a deleted replica held,
+    /// unless an operator has accepted its loss.
+    fn required_of_candidates(&self, is_forced: bool) -> LogId {
+        if is_forced { self.log.last() } else { self.log.tombstone().last }
+    }
+
     fn is_up_to_date(&self, candidate: LogId, voter: LogId) -> bool {
         candidate >= voter || self.misjudges_logs
     }
@@ -416,6 +422,10 @@ impl Consensus {
     fn stand(&mut self, is_pre_vote: bool, excused: Option<Vec<NodeId>>) {
         self.step_down();
         let (candidate, is_forced) = (self.me, excused.is_some());
+        // A candidate counts its own vote, and so must be one that it would vote for.
+        if self.log.last() < self.required_of_candidates(is_forced) {
+            return;
+        }
         let term =
             (self.term() + 1).next_multiple_of(if is_forced { TERMS_PER_RECOVERY } else { 1 });
         if !is_pre_vote {
@@ -441,8 +451,7 @@ impl Consensus {
             return;
         }
         let mut incumbents = campaign.supporters(self.me);
-        let next = (victory == Victory::Unanimous)
-            .then(|| election::succession(membership, &incumbents, is_forced));
+        let next = victory.first_membership(membership, &incumbents, is_forced);
         incumbents.retain(|supporter| next.is_some() && membership.is_elector(*supporter));
         let header = Header { agreement: None, membership: next, votes: Some(campaign.votes()) };
         let (last, progress) = (self.log.last().index, BTreeMap::new());

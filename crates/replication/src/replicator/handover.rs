@@ -50,9 +50,9 @@ pub struct Incumbent<'a> {
 impl Incumbent<'_> {
     pub fn successor(&self, followers: &[Sighting]) -> Option<NodeId> {
         let Self { health, tenure, membership, placement, .. } = *self;
-        let has_voters = membership.voters().next().is_some();
+        let can_commit = membership.can_commit();
         let could_win = |it: &&Sighting| {
-            it.replica.is_some_and(|replica| membership.is_voter(replica) || !has_voters)
+            it.replica.is_some_and(|replica| membership.is_voter(replica) || !can_commit)
         };
         let mut able = followers.iter().filter(could_win).filter(|it| it.is_responsive);
         if health.is_copying {
@@ -60,7 +60,7 @@ impl Incumbent<'_> {
             return able.find(|it| it.has_whole_log && !it.health.is_copying).map(|it| it.node);
         }
         let is_wanted = |node| placement.replicas.contains(&node);
-        let level = able.clone().filter(|it| has_voters && it.is_level);
+        let level = able.clone().filter(|it| can_commit && it.is_level);
         let level = level.filter(|it| is_wanted(it.node) || self.must_go);
         let is_fit = |it: &Sighting| it.health.fitness == Fitness::Fit;
         let rank = |it: &&Sighting| (is_fit(it), it.node == placement.preferred_node());

@@ -26,7 +26,7 @@ impl Survey<'_> {
     /// The consensus refuses it for as long as it is not safe.
     pub fn next_change(&self) -> Option<Change> {
         let change = match self.current.voters().count() {
-            0 => Some(self.first_voters()),
+            0 | 1 => Some(self.first_voters()),
             REPLICAS => self.demotion(),
             _ => self.third_voter(),
         };
@@ -59,7 +59,7 @@ impl Survey<'_> {
     pub fn has_lost_quorum(&self, incumbents: &[ReplicaId]) -> bool {
         let is_there = |replica: &ReplicaId| self.is(*replica, |it| it.silence < ISOLATION);
         match self.current.voters().count() {
-            0 => {
+            0 | 1 => {
                 !incumbents.iter().all(is_there)
                     || self.current.electors().filter(is_there).count() < QUORUM
             }
@@ -70,7 +70,7 @@ impl Survey<'_> {
     fn first_voters(&self) -> Change {
         let mut ready: Vec<_> = self.standbys().filter(|it| self.holding.contains(it)).collect();
         ready.sort_by_key(|standby| !self.is_wanted(*standby));
-        ready.truncate(REPLICAS);
+        ready.truncate(REPLICAS - self.current.voters().count());
         Change::Promote(ready)
     }
 
@@ -85,7 +85,11 @@ impl Survey<'_> {
         if self.age < CHANGE_PATIENCE && self.standbys().any(|it| self.is(it, is_expected)) {
             return None;
         }
-        let nominee = self.successor(None);
+        // Two standbys cannot both be dropped in one step.
+        let nominee = match self.current.has_spare_elector() {
+            true => self.standbys().max_by_key(|standby| self.is_wanted(*standby)),
+            false => self.successor(None),
+        };
         (nominee.is_some() || self.standbys().next().is_some()).then_some(Change::Nominate(nominee))
     }
 
@@ -161,6 +165,8 @@ mod tests {
             ("a1 b1; c1", "a1 b1 c1", "a1 b1 c1", promote("c1")),
             ("a1 b1; c1 d1", "a1 b1 d1", "a1 b1 c1 d1", promote("d1")),
             ("a1 b1; c1 d1", "a1 b1 d1", "a1 b1 c1 d1?", promote("c1")),
+            ("a1 b1; c1 d1", "a1 b1 d1", "a1 b1 c1! d1!", Some(Nominate(Some(replica("d1"))))),
+            ("a1; b1 c1 d1", "a1 b1 d1", "a1 b1 c1 d1", promote("b1 d1")),
             ("a1 b1", "a1 b1 c1", "a1 b1 C2-", None),
             ("a1 b1", "a1 b1 c1", "a1 b1 C2", Some(Nominate(Some(replica("C2"))))),
             ("a1 b1", "a1 b1 d1", "a1 b1 c1", None),

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use twinrun_proto::disk::{Ballot, LogEntry, LogId, LogWrite};
+use twinrun_proto::disk::{Ballot, LogEntry, LogId, LogWrite, Tombstone};
 use twinrun_proto::view::Placement;
 use twinrun_proto::{Incarnation, NodeId, Seal, ShardId};
 use twinrun_replication::consensus::{Change, Consensus, Output};
@@ -18,6 +18,7 @@ use twinrun_replication::{Checkpoint, Log, entry};
 pub struct Disk {
     ballot: Ballot,
     pub entries: Vec<LogEntry>,
+    tombstone: Tombstone,
 }
 
 impl Disk {
@@ -25,7 +26,7 @@ impl Disk {
     pub fn rolled_back(&self, count: usize) -> Self {
         let entries = self.entries[..count].to_vec();
         let term = entries.last().map_or(0, |entry| entry.term);
-        Self { ballot: Ballot { term, ..self.ballot }, entries }
+        Self { ballot: Ballot { term, ..self.ballot }, entries, tombstone: Tombstone::default() }
     }
 }
 
@@ -38,6 +39,11 @@ pub struct Process {
 impl Process {
     pub fn node(&self) -> NodeId {
         self.consensus.me().node
+    }
+
+    /// What is left of its disk once it has deleted its replica.
+    pub fn deleted(&self) -> Disk {
+        Disk { tombstone: self.consensus.log().tombstone(), ..Disk::default() }
     }
 
     pub fn sync(&mut self) {
@@ -117,13 +123,22 @@ impl Group {
         let read = |range: std::ops::Range<u64>, _| {
             Ok(disk.entries[range.start as usize - 1..range.end as usize - 1].to_vec())
         };
-        let log = Log::open(ShardId(0), held, Checkpoint::default(), usize::MAX, &read);
+        let log = Log::open(ShardId(0), held, Checkpoint::default(), usize::MAX, &read)
+            .succeeding(disk.tombstone);
         let (incarnation, new_disk) = (Incarnation(self.starts), DiskId(100 + self.starts));
         let mut process =
             Process { consensus: Consensus::new(node, incarnation, new_disk, log), disk };
         process.consensus.set_placement(&placement(self.nodes));
         process.sync();
         self.processes.splice(slot..self.processes.len().min(slot + 1), [process]);
+    }
+
+    /// The same, for the node of the process at `like`, and with any fault of that process.
+    pub fn start_like(&mut self, like: usize, slot: usize, disk: Disk) {
+        let process = &self.processes[like];
+        let (node, misjudges) = (process.node(), process.consensus.misjudges_logs);
+        self.start(slot, node, disk);
+        self.processes[slot].consensus.misjudges_logs = misjudges;
     }
 
     /// Campaigns among these voters, and again if their answers show a higher term. Returns whether

@@ -1,8 +1,9 @@
 //! Checks the rules for elections, restarts and changes of membership, on the real consensus code.
 //!
-//! Any process may restart at any time. One node is faulty: it may also come back with an old or
-//! empty disk, run twice at once, or misjudge logs. `cargo test` searches every order of a few such
-//! events. `cargo test --release -p twinrun-replication --test model -- --ignored` goes deeper.
+//! Any process may restart at any time, or delete its replica and start a new one. One node is
+//! faulty: it may also come back with an old or empty disk, run twice at once, or misjudge logs.
+//! `cargo test` searches every order of a few such events.
+//! `cargo test --release -p twinrun-replication --test model -- --ignored` goes deeper.
 
 mod group;
 
@@ -23,6 +24,7 @@ struct Budget {
     elections: u8,
     changes: u8,
     restarts: u8,
+    deletions: u8,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -36,6 +38,25 @@ enum Start {
     TwoVoters,
     /// A fourth node has caught up as a learner.
     Moving,
+    /// The leader has made the third node and the fourth standbys, and all four hold that entry.
+    Demoted {
+        /// The faulty node already runs twice.
+        has_twin: bool,
+    },
+    /// The same, and then the three followers have elected one of them, which has sent nothing yet.
+    ElectedByThree,
+}
+
+impl Start {
+    /// Where the long random runs begin.
+    const WANDERED: [Self; 6] = [
+        Self::ThreeVoters,
+        Self::TwoVoters,
+        Self::Moving,
+        Self::Demoted { has_twin: false },
+        Self::Demoted { has_twin: true },
+        Self::ElectedByThree,
+    ];
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -76,6 +97,8 @@ enum Step {
         is_twin: bool,
         kept: Option<usize>,
     },
+    /// The shard leaves this process's node and returns. Safety must not rest on when it does.
+    Delete(usize),
 }
 
 impl Model for Rules {
@@ -83,7 +106,9 @@ impl Model for Rules {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        let mut group = Group::founded(if matches!(self.start, Start::Moving) { 4 } else { 3 });
+        let is_moving =
+            matches!(self.start, Start::Moving | Start::Demoted { .. } | Start::ElectedByThree);
+        let mut group = Group::founded(if is_moving { 4 } else { 3 });
         match self.start {
             Start::ThreeVoters | Start::Cloned { has_restart: false } => {}
             Start::Cloned { has_restart: true } => {
@@ -98,11 +123,20 @@ impl Model for Rules {
                 }
             }
             Start::Moving => group.settle(&[3]),
+            Start::Demoted { .. } | Start::ElectedByThree => {
+                let [voter, successor] = [2, 3].map(|it| group.processes[it].consensus.me());
+                assert!(group.change(0, &Change::Demote { voter, successor: Some(successor) }));
+                group.settle(&[1, 2, 3]);
+                if matches!(self.start, Start::ElectedByThree) {
+                    assert!(group.elect(1, &[2, 3]));
+                    group.processes[1].sync();
+                }
+            }
         }
         let with_faulty = |faulty: usize| {
             let mut group = group.clone();
             group.processes[faulty].consensus.misjudges_logs = self.misjudges;
-            if matches!(self.start, Start::Cloned { .. }) {
+            if matches!(self.start, Start::Cloned { .. } | Start::Demoted { has_twin: true }) {
                 let original = group.processes[faulty].clone();
                 group.start(group.processes.len(), original.node(), original.disk);
             }
@@ -137,6 +171,7 @@ impl Model for Rules {
                     steps.extend(changes.map(|change| Step::Change { leader: at, change }));
                 }
             }
+            steps.extend((budget.deletions > 0).then_some(Step::Delete(at)));
             let whole = process.disk.entries.len();
             if budget.restarts > 0 && process.node() == processes[*faulty].node() && !self.misjudges
             {
@@ -175,11 +210,12 @@ impl Model for Rules {
                     Some(count) => process.disk.rolled_back(count),
                     None => Disk::default(),
                 };
-                let (node, misjudges) = (process.node(), process.consensus.misjudges_logs);
-                let slot = if is_twin { group.processes.len() } else { like };
-                group.start(slot, node, disk);
-                group.processes[slot].consensus.misjudges_logs = misjudges;
+                group.start_like(like, if is_twin { group.processes.len() } else { like }, disk);
                 budget.restarts -= 1;
+            }
+            Step::Delete(at) => {
+                group.start_like(at, at, group.processes[at].deleted());
+                budget.deletions -= 1;
             }
         }
         if !self.has_slow_leaders {
@@ -233,8 +269,14 @@ fn changes(group: &Group, leader: usize) -> Vec<Change> {
 }
 
 fn rules(start: Start, [elections, changes, restarts]: [u8; 3]) -> Rules {
-    let budget = Budget { elections, changes, restarts };
+    let budget = Budget { elections, changes, restarts, deletions: 0 };
     Rules { start, budget, misjudges: false, has_slow_leaders: false }
+}
+
+impl Rules {
+    fn with_deletions(self, deletions: u8) -> Self {
+        Self { budget: Budget { deletions, ..self.budget }, ..self }
+    }
 }
 
 fn threads() -> usize {
@@ -255,14 +297,16 @@ fn search(rules: Rules) {
 fn wander(start: Start, misjudges: bool, runs: u64) {
     let rules = Rules { misjudges, has_slow_leaders: true, ..rules(start, [6, 14, 4]) };
     let invariants = &rules.properties()[..3];
-    for (seed, mut state) in (0..runs).zip(rules.init_states().into_iter().cycle()) {
+    // Few elections can be won once replicas have been deleted, so half of the runs delete none.
+    let starts = [rules, rules.with_deletions(2)].map(|it| it.init_states()).concat();
+    for (seed, mut state) in (0..runs).zip(starts.into_iter().cycle()) {
         let (dice, mut taken) = (&mut ChaCha8Rng::seed_from_u64(seed), Vec::new());
         for _ in 0..400 {
             let mut steps = Vec::new();
             rules.actions(&state, &mut steps);
             // Faults and elections are many to choose from, and would all be spent at the start.
             let weight = |step: &Step| match step {
-                Step::Start { .. } => 1,
+                Step::Start { .. } | Step::Delete(_) => 1,
                 Step::Elect { .. } => 4,
                 Step::Change { .. } => 12,
                 Step::Replicate { .. } | Step::Sync(_) => 60,
@@ -274,6 +318,16 @@ fn wander(start: Start, misjudges: bool, runs: u64) {
             for Property { name, condition, .. } in invariants {
                 assert!(condition(&rules, &state), "{}", describe(rules, name, &state, &taken));
             }
+        }
+    }
+}
+
+fn wander_from_each_start(runs: u64) {
+    for start in Start::WANDERED {
+        wander(start, false, runs);
+        // A node that misjudges logs has none of the other faults.
+        if !matches!(start, Start::Demoted { has_twin: true }) {
+            wander(start, true, runs);
         }
     }
 }
@@ -305,15 +359,42 @@ fn a_move() {
 }
 
 #[test]
+fn a_shard_that_returns_to_a_node() {
+    search(rules(Start::TwoVoters, [1, 0, 1]).with_deletions(1));
+    search(rules(Start::TwoVoters, [2, 0, 0]).with_deletions(1));
+}
+
+#[test]
+fn a_voter_that_dies_in_the_middle_of_a_move() {
+    let rules = rules(Start::Demoted { has_twin: false }, [2, 1, 0]);
+    let mut group = rules.init_states().swap_remove(0).group;
+    // The first term of the three survivors may come to nothing.
+    assert!(group.elect(1, &[2, 3]) && group.elect(1, &[2, 3]));
+    group.processes[1].sync();
+    [2, 3].into_iter().for_each(|follower| while group.replicate(1, follower) {});
+    let standbys = [2, 3].map(|it| group.processes[it].consensus.me());
+    assert!(group.change(1, &Change::Promote(standbys.into())));
+    group.processes[1].sync();
+    assert!(group.replicate(1, 3));
+    group.count_verdicts();
+    assert_eq!(group.proven_term(), 3);
+}
+
+#[test]
+fn the_middle_of_a_move() {
+    search(rules(Start::Demoted { has_twin: false }, [1, 0, 1]));
+    search(rules(Start::Demoted { has_twin: true }, [1, 1, 0]));
+    search(rules(Start::ElectedByThree, [1, 1, 0]));
+}
+
+#[test]
 fn a_node_that_misjudges_logs() {
     search(Rules { misjudges: true, ..rules(Start::ThreeVoters, [2, 1, 0]) });
 }
 
 #[test]
 fn long_runs() {
-    for start in [Start::ThreeVoters, Start::TwoVoters, Start::Moving] {
-        [false, true].into_iter().for_each(|misjudges| wander(start, misjudges, 300));
-    }
+    wander_from_each_start(400);
 }
 
 #[test]
@@ -322,9 +403,10 @@ fn deeper() {
     search(rules(Start::ThreeVoters, [2, 2, 1]));
     search(Rules { has_slow_leaders: true, ..rules(Start::ThreeVoters, [1, 2, 2]) });
     search(rules(Start::TwoVoters, [2, 2, 1]));
+    search(rules(Start::TwoVoters, [1, 1, 1]).with_deletions(1));
     search(rules(Start::Moving, [1, 2, 1]));
+    search(rules(Start::Demoted { has_twin: false }, [1, 1, 1]));
+    search(rules(Start::Demoted { has_twin: true }, [2, 1, 0]));
     search(Rules { misjudges: true, ..rules(Start::ThreeVoters, [3, 1, 0]) });
-    for start in [Start::ThreeVoters, Start::TwoVoters, Start::Moving] {
-        [false, true].into_iter().for_each(|misjudges| wander(start, misjudges, 100_000));
-    }
+    wander_from_each_start(100_000);
 }

@@ -1,4 +1,4 @@
-//! What the durable records add up to: each shard's ballot, and where its entries are.
+//! What the durable records add up to: each shard's ballot and tombstone, and where its entries are.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
@@ -6,13 +6,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use twinrun_proto::ShardId;
-use twinrun_proto::disk::Ballot;
+use twinrun_proto::disk::{Ballot, Tombstone};
 
 use super::segment::{Located, Placed, Record, Segment};
 
 #[derive(Default)]
 pub struct Index {
     shards: BTreeMap<u16, ShardLog>,
+    tombstones: BTreeMap<u16, Tombstone>,
     /// Consecutive segments, oldest first.
     segments: VecDeque<Usage>,
     live_bytes: u64,
@@ -77,7 +78,13 @@ impl Index {
                 }
             }
             Record::Floor { .. } => {}
+            Record::Tombstone { shard, tombstone } => self.add_tombstone(shard, tombstone),
         }
+    }
+
+    fn add_tombstone(&mut self, shard: u16, tombstone: Tombstone) {
+        let kept = self.tombstones.entry(shard).or_default();
+        *kept = kept.merge(tombstone);
     }
 
     fn shard(&mut self, shard: u16) -> &mut ShardLog {
@@ -112,8 +119,14 @@ impl Index {
         Located { segment, shard, index, offset: location.offset, bytes: location.bytes }
     }
 
-    pub fn hide_until_removed(&mut self, shard: ShardId) {
+    /// The shard may be opened again before its removal is durable, and must then find the tombstone.
+    pub fn hide_until_removed(&mut self, shard: ShardId, tombstone: Tombstone) {
         self.hidden.push(shard.0);
+        self.add_tombstone(shard.0, tombstone);
+    }
+
+    pub fn tombstone(&self, shard: ShardId) -> Tombstone {
+        self.tombstones.get(&shard.0).copied().unwrap_or_default()
     }
 
     fn visible(&self, shard: ShardId) -> Option<&ShardLog> {
@@ -145,9 +158,14 @@ impl Index {
     }
 
     /// What a new segment must repeat so that older ones can go.
-    pub fn ballots(&self) -> Vec<Record> {
-        let ballots = self.shards.iter();
-        ballots.map(|(&shard, log)| Record::Ballot { shard, ballot: log.ballot }).collect()
+    pub fn lasting_records(&self) -> Vec<Record> {
+        let ballots =
+            self.shards.iter().map(|(&shard, log)| Record::Ballot { shard, ballot: log.ballot });
+        let tombstones = self
+            .tombstones
+            .iter()
+            .map(|(&shard, &tombstone)| Record::Tombstone { shard, tombstone });
+        ballots.chain(tombstones).collect()
     }
 
     pub fn live_bytes(&self) -> u64 {

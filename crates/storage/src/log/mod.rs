@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use twinrun_proto::ShardId;
-use twinrun_proto::disk::{Ballot, Damaged, LogEntry, LogWrite};
+use twinrun_proto::disk::{Ballot, Damaged, LogEntry, LogWrite, Tombstone};
 
 use self::index::Index;
 use self::supply::Supply;
@@ -90,9 +90,13 @@ impl Log {
         self.writer.send(Job::Write { writes, lane, ticket });
     }
 
-    pub fn remove(&self, shard: ShardId) {
-        self.index.lock().hide_until_removed(shard);
-        self.writer.send(Job::Remove(shard));
+    pub fn tombstone(&self, shard: ShardId) -> Tombstone {
+        self.index.lock().tombstone(shard)
+    }
+
+    pub fn remove(&self, shard: ShardId, tombstone: Tombstone) {
+        self.index.lock().hide_until_removed(shard, tombstone);
+        self.writer.send(Job::Remove(shard, tombstone));
     }
 
     pub fn read(

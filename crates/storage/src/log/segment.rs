@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use twinrun_proto::disk::{Ballot, Damaged, LogEntry};
+use twinrun_proto::disk::{Ballot, Damaged, LogEntry, Tombstone};
 
 use crate::directory::{FORMAT, OLDEST_FORMAT, numbered_file};
 use crate::frame::{self, Place};
@@ -48,6 +48,11 @@ pub enum Record {
     /// Segments with lower numbers are no longer part of the log, and may be overwritten.
     Floor {
         segment: u64,
+    },
+    /// Outlasts `Remove`.
+    Tombstone {
+        shard: u16,
+        tombstone: Tombstone,
     },
 }
 

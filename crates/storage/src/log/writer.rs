@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use twinrun_proto::ShardId;
-use twinrun_proto::disk::{LogEntry, LogWrite};
+use twinrun_proto::disk::{LogEntry, LogWrite, Tombstone};
 
 use super::Progress;
 use super::index::Index;
@@ -33,7 +33,7 @@ const READERS_PATIENCE: Duration = Duration::from_secs(1);
 
 pub enum Job {
     Write { writes: Vec<(ShardId, LogWrite)>, lane: Arc<Progress>, ticket: u64 },
-    Remove(ShardId),
+    Remove(ShardId, Tombstone),
 }
 
 pub struct Writer {
@@ -167,9 +167,9 @@ impl Writer {
 
         let mut index = self.index.lock();
         index.push_segment(segment.clone());
-        let ballots = index.ballots();
+        let lasting = index.lasting_records();
         drop(index);
-        ballots.into_iter().for_each(|record| self.add(record, &[]));
+        lasting.into_iter().for_each(|record| self.add(record, &[]));
         Ok(self.segment.insert(segment).clone())
     }
 
@@ -208,7 +208,10 @@ impl Writer {
 
     fn add_job(&mut self, job: Job) {
         match job {
-            Job::Remove(ShardId(shard)) => self.add(Record::Remove { shard }, &[]),
+            Job::Remove(ShardId(shard), tombstone) => {
+                self.add(Record::Tombstone { shard, tombstone }, &[]);
+                self.add(Record::Remove { shard }, &[]);
+            }
             Job::Write { writes, lane, ticket } => {
                 writes.into_iter().for_each(|(shard, write)| self.add_write(shard, write));
                 self.batch.tickets.retain(|(earlier, _)| !Arc::ptr_eq(earlier, &lane));

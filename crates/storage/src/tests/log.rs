@@ -4,7 +4,7 @@ use std::sync::mpsc::channel;
 
 use parking_lot::Mutex;
 use proptest::prelude::*;
-use twinrun_proto::disk::Ballot;
+use twinrun_proto::disk::{Ballot, LogId, Tombstone};
 
 use super::*;
 
@@ -12,6 +12,7 @@ use super::*;
 pub struct ModelLog {
     pub ballot: Ballot,
     pub entries: Vec<LogEntry>,
+    pub tombstone: Tombstone,
 }
 
 impl ModelLog {
@@ -24,7 +25,7 @@ impl ModelLog {
             rest.start += read.len() as u64;
             entries.extend(read);
         }
-        Self { ballot: opened.ballot, entries }
+        Self { ballot: opened.ballot, entries, tombstone: opened.tombstone }
     }
 
     pub fn apply(&mut self, write: &LogWrite) {
@@ -89,8 +90,9 @@ proptest! {
                 Step::Compact { keeping } => LogWrite::Compact(end - 1 - keeping),
                 Step::Clear => LogWrite::Clear,
                 Step::Remove => {
-                    disk.remove(shard);
-                    *model = ModelLog::default();
+                    let tombstone = Tombstone { term, last: LogId { term, index: end } };
+                    disk.remove(shard, tombstone);
+                    *model = ModelLog { tombstone, ..ModelLog::default() };
                     prop_assert_eq!(&ModelLog::read(&mut *disk, shard), model);
                     continue;
                 }
@@ -147,7 +149,9 @@ fn a_quiet_shard_does_not_hold_on_to_old_segments() {
     let dir = tempfile::tempdir().unwrap();
     let mut disk = lane(dir.path());
     let ballot = Ballot { term: 3, disk: 2 };
-    let mut quiet = ModelLog { ballot, entries: Vec::new() };
+    let tombstone = Tombstone { term: 2, last: LogId { term: 1, index: 9 } };
+    let mut quiet = ModelLog { ballot, entries: Vec::new(), tombstone };
+    disk.remove(SHARD, tombstone);
     write(&mut *disk, SHARD, LogWrite::Ballot(ballot));
     for index in 1..=200 {
         if index % 20 == 1 {

@@ -144,7 +144,7 @@ fn a_removed_shard_is_empty_at_once_and_its_files_go() {
     let mut store = disk.open(SHARD).store;
     fill(&mut *store, 0..200, &mut Rows::new());
     save(&mut *store, "head");
-    disk.remove(SHARD);
+    disk.remove(SHARD, Default::default());
     save(&mut *store, "too late");
     drop(store);
     assert_eq!(disk.open(SHARD).head, None);

@@ -12,7 +12,9 @@ use parking_lot::Mutex;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use twinrun_proto::ShardId;
-use twinrun_proto::disk::{Ballot, Damaged, Disk, LogEntry, LogWrite, Opened, Row, Store};
+use twinrun_proto::disk::{
+    Ballot, Damaged, Disk, LogEntry, LogWrite, Opened, Row, Store, Tombstone,
+};
 use twinrun_proto::view::View;
 
 use self::store::{Checkpoint, Rows, VirtualStore};
@@ -33,6 +35,7 @@ struct Shard {
     unreadable: Range<u64>,
     rows: Rows,
     head: Option<Bytes>,
+    tombstone: Tombstone,
 }
 
 /// Harm to one shard of a disk at rest.
@@ -67,7 +70,7 @@ impl Image {
         let index = shard.log.keys().copied().choose(dice);
         match damage {
             Damage::TornLog => shard.log.retain(|held, _| Some(*held) < index),
-            Damage::LostLog => (shard.log, shard.ballot) = Default::default(),
+            Damage::LostLog => (shard.log, shard.ballot, shard.tombstone) = Default::default(),
             Damage::LostCheckpoint => (shard.rows, shard.head) = Default::default(),
             Damage::UnreadableEntry => {
                 let (first, end) =
@@ -185,21 +188,22 @@ pub(crate) struct LaneDisk {
 
 impl Disk for LaneDisk {
     fn open(&mut self, shard: ShardId) -> Opened {
-        let Shard { ballot, log, rows, head, .. } =
+        let Shard { ballot, log, rows, head, tombstone, .. } =
             self.drive.lock().image.shards.get(&shard).cloned().unwrap_or_default();
         let ends = log.keys().next().zip(log.keys().next_back());
         let log = ends.map_or(0..0, |(first, last)| *first..last + 1);
         let store = Box::new(VirtualStore::new(self.drive.clone(), shard, rows));
-        Opened { store, head, ballot, log }
+        Opened { store, head, ballot, log, tombstone }
     }
 
     fn stage(&mut self, shard: ShardId) -> Box<dyn Store> {
         Box::new(VirtualStore::new(self.drive.clone(), shard, Rows::default()))
     }
 
-    fn remove(&mut self, shard: ShardId) {
+    fn remove(&mut self, shard: ShardId, tombstone: Tombstone) {
         let mut drive = self.drive.lock();
-        drive.image.shards.remove(&shard);
+        let held = drive.image.shards.entry(shard).or_default();
+        *held = Shard { tombstone: held.tombstone.merge(tombstone), ..Shard::default() };
         drive.checkpoints.retain(|checkpoint| checkpoint.shard != shard);
         for writes in &mut drive.lanes.entry(self.lane).or_default().writes {
             writes.retain(|(written, _)| *written != shard);
