@@ -1,5 +1,6 @@
 //! What a handler stores reads back whole, and what is stored is dropped only by a migration.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap};
 use std::fmt::Debug;
 
@@ -155,6 +156,79 @@ fn a_value_that_would_read_back_as_another_is_refused() {
     refused(Worth::Points(5), "`held` is 5u32, and reads back as 5u64");
     let limits = HashMap::from([(1, Some(Some(1))), (2, Some(None)), (3, Some(None::<u64>))]);
     refused(limits, "`held.2` is Some(..), and reads back as None");
+}
+
+/// In each of these, a debit is written exactly as a credit is.
+#[allow(unreachable_patterns, reason = "two variants have one name on purpose")]
+mod twins {
+    use super::*;
+
+    data! {
+        #[serde(untagged)]
+        pub(super) enum Named { #[default] None, Credit { amount: u64 }, Debit { amount: u64 } }
+        #[serde(untagged)]
+        pub(super) enum Pair { #[default] None, Credit(u64, u8), Debit(u64, u8) }
+        #[serde(untagged)]
+        #[derive(PartialEq, Eq, PartialOrd, Ord)]
+        pub(super) enum Single { #[default] None, Credit(String), Debit(String) }
+        #[serde(untagged)]
+        pub(super) enum Unit { #[default] Credit, Debit }
+        pub(super) enum Partly { #[default] None, #[serde(untagged)] Credit(u64), #[serde(untagged)] Debit(u64) }
+        pub(super) enum Plain { #[default] None, Posted(Single), Held { side: Single } }
+        #[serde(tag = "kind")]
+        pub(super) enum Misnamed { #[default] Credit, #[serde(rename = "Credit")] Debit }
+    }
+}
+
+#[test]
+fn a_variant_that_would_read_back_as_its_twin_is_refused() {
+    use twins::*;
+    let at = |path: &str| format!("`held{path}` reads back as another variant");
+    let (named, single) = (Named::Debit { amount: 50 }, Single::Debit("50".into()));
+    refused(named, &at(""));
+    refused(Pair::Debit(50, 0), &at(""));
+    refused(single.clone(), &at(""));
+    refused(Unit::Debit, &at(""));
+    refused(Partly::Debit(50), &at(""));
+    refused(Misnamed::Debit, &at(""));
+
+    refused(vec![Single::Credit("50".into()), single.clone()], &at("[1]"));
+    refused(Some((1, single.clone())), &at("[1]"));
+    refused(HashMap::from([(7, single.clone())]), &at(".7"));
+    refused(BTreeMap::from([(single.clone(), 7)]), "`held` reads back as another value");
+    refused(Plain::Posted(single.clone()), &at(""));
+    refused(Plain::Held { side: single }, &at(".side"));
+}
+
+#[test]
+fn a_twin_that_is_a_whole_input_is_refused() {
+    async fn post(cx: Context<Holder<u8>>, (): ()) -> Result<()> {
+        cx.send("b", posted, twins::Single::Debit("50".into()));
+        Ok(())
+    }
+    async fn posted(_: Context<Holder<u8>>, _: twins::Single) -> Result<()> {
+        Ok(())
+    }
+    let mut kit = kit(App::new().public("post", post).internal("posted", posted));
+    let Err(Rejection::Failed(why)) = kit.invoke("holder/a", "post", ()) else { panic!() };
+    assert!(why.contains("the value reads back as another variant"), "{why}");
+}
+
+#[test]
+fn variants_that_come_back_or_only_say_where_a_value_is_kept_are_accepted() {
+    use twins::*;
+    data! {
+        #[serde(untagged)]
+        enum Distinct { #[default] None, Credit { credit: u64 }, Debit { debit: u64 }, Text(String), Number(u64) }
+        #[serde(tag = "kind")]
+        enum Side { #[default] None, Credit { amount: u64 }, Debit { amount: u64 } }
+    }
+    accepted((Named::Credit { amount: 50 }, Pair::Credit(50, 0), Single::Credit("50".into())));
+    accepted(vec![Distinct::Debit { debit: 5 }, Distinct::Text("5".into()), Distinct::Number(5)]);
+    accepted((0..20).map(|id| (id, Side::Debit { amount: id })).collect::<HashMap<_, _>>());
+
+    static DEBITS: [Distinct; 1] = [Distinct::Debit { debit: 5 }];
+    accepted((Cow::Borrowed(&DEBITS[0]), Cow::Borrowed(&DEBITS[..]), Cow::Borrowed("text")));
 }
 
 #[test]

@@ -42,6 +42,11 @@ impl Summary for Fingerprint {
             Place::Key(Self(key)) => self.0.wrapping_add(mix(key, part)),
         };
     }
+
+    #[inline(always)]
+    fn add_variant(&mut self, variant: u64) {
+        self.0 = mix(self.0, variant);
+    }
 }
 
 /// One-to-one in each argument, so a single changed number always changes the result.

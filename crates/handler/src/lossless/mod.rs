@@ -6,7 +6,7 @@
 //!
 //! | Check | On every invocation | Only if that finds something |
 //! | --- | --- | --- |
-//! | [`check_state`], [`check_input`] | decodes the text, and compares the two values' [`fingerprint`]s | builds their [`tree`]s, to name the field |
+//! | [`check_state`], [`check_input`] | decodes the text, and compares the two values' [`fingerprint`]s, with the [`variants`] of any untagged enums | builds their [`tree`]s, to name the field |
 //! | [`read`] | encodes the value again, and compares the bytes | asks [`dropped`] whether data went missing |
 //! | [`read_input`] | decodes through a [`watch`] that refuses unknown fields | tracks the path, to name the field |
 
@@ -15,6 +15,7 @@ mod fingerprint;
 mod model;
 mod tree;
 mod unwritten;
+mod variants;
 mod watch;
 
 use serde::Serialize;
@@ -25,6 +26,7 @@ pub(crate) use self::dropped::wide_integer;
 use self::fingerprint::Fingerprint;
 use self::model::summarize;
 use self::tree::Tree;
+use self::variants::{AllTagged, Variants};
 use self::watch::{Notes, UnknownFields};
 
 /// What would be lost, with the path of the field.
@@ -70,10 +72,18 @@ fn check<T: Serialize + DeserializeOwned>(
 ) -> Result<(), Loss> {
     let notes = Notes::new(unknown);
     let read_back: T = notes.decode(text).map_err(|_| explain::<T>(value, text, unknown))?;
-    if summarize::<Fingerprint>(value)? != summarize(&read_back)? {
-        return Err(summarize::<Tree>(value)?.difference(&summarize(&read_back)?, ""));
+    match notes.buffered() {
+        None => compare(value, &read_back, AllTagged)?,
+        Some(buffered) => compare(value, &read_back, &*buffered)?,
     }
     unwritten::check(value, text, &notes.structs())
+}
+
+fn compare<T: Serialize>(value: &T, read_back: &T, variants: impl Variants) -> Result<(), Loss> {
+    if summarize::<Fingerprint>(value, variants)? == summarize(read_back, variants)? {
+        return Ok(());
+    }
+    Err(summarize::<Tree>(value, variants)?.difference(&summarize(read_back, variants)?, ""))
 }
 
 /// Decodes stored text, unless encoding the value again would drop some of it.
@@ -116,7 +126,7 @@ fn explain<T: Serialize + DeserializeOwned>(
     unknown: UnknownFields,
 ) -> Loss {
     let Loss(error) = locate::<T>(text, unknown);
-    let tree = summarize::<Tree>(value).ok().filter(|_| !error.contains(" field `"));
+    let tree = summarize::<Tree>(value, AllTagged).ok().filter(|_| !error.contains(" field `"));
     Loss(match tree.and_then(|tree| tree.unbufferable("")) {
         Some(Loss(suspect)) => format!(
             "{error}; {suspect}, which serde cannot read inside a flattened field or an enum that \

@@ -3,9 +3,13 @@
 //! That view keeps distinctions which JSON drops, such as `Some(None)` from `None`, or a `u32` from
 //! a `u64`. So two values can have the same JSON and still be told apart.
 
+use std::marker::PhantomData;
+
 use serde::Serialize;
 use serde::ser::{self, Serializer};
 use serde_json::Error;
+
+use super::variants::Variants;
 
 /// The name under which `serde_json` passes a `RawValue`, whose text is rewritten when it is stored.
 const RAW_VALUE: &str = "$serde_json::private::RawValue";
@@ -55,67 +59,85 @@ pub(super) enum Place<S> {
 pub(super) trait Summary: Sized {
     fn new(node: Node) -> Self;
     fn add(&mut self, place: Place<Self>, part: Self);
+    /// Adds a number that stands for the node's variant, which serde's data model does not show.
+    fn add_variant(&mut self, variant: u64);
 }
 
 #[inline(always)]
-pub(super) fn summarize<S: Summary>(value: &(impl Serialize + ?Sized)) -> Result<S, Error> {
-    value.serialize(Fold(std::marker::PhantomData))
+pub(super) fn summarize<S: Summary>(
+    value: &(impl Serialize + ?Sized),
+    variants: impl Variants,
+) -> Result<S, Error> {
+    let mut summary: S = value.serialize(Fold(variants, PhantomData))?;
+    if let Some(variant) = variants.of(value) {
+        summary.add_variant(variant);
+    }
+    Ok(summary)
 }
 
-struct Fold<S>(std::marker::PhantomData<S>);
+struct Fold<S, V>(V, PhantomData<S>);
 
 /// A node whose parts are still arriving.
-struct Open<S> {
+struct Open<S, V> {
     summary: S,
     key: Option<S>,
     is_raw: bool,
+    variants: V,
 }
 
-impl<S: Summary> Open<S> {
+impl<S: Summary, V: Variants> Fold<S, V> {
     #[inline(always)]
-    fn new(node: Node) -> Self {
-        Self { summary: S::new(node), key: None, is_raw: matches!(node, Node::Struct(RAW_VALUE)) }
+    fn leaf(self, node: Node) -> S {
+        S::new(node)
     }
 
+    #[inline(always)]
+    fn open(self, node: Node) -> Open<S, V> {
+        let is_raw = matches!(node, Node::Struct(RAW_VALUE));
+        Open { summary: S::new(node), key: None, is_raw, variants: self.0 }
+    }
+
+    #[inline(always)]
+    fn around(self, node: Node, part: &(impl Serialize + ?Sized)) -> Result<S, Error> {
+        let mut open = self.open(node);
+        open.add(Place::Inside, part).map(|()| open.summary)
+    }
+}
+
+impl<S: Summary, V: Variants> Open<S, V> {
     #[inline(always)]
     fn add(&mut self, place: Place<S>, part: &(impl Serialize + ?Sized)) -> Result<(), Error> {
         if !self.is_raw {
-            self.summary.add(place, summarize(part)?);
+            self.summary.add(place, summarize(part, self.variants)?);
         }
         Ok(())
-    }
-
-    #[inline(always)]
-    fn around(node: Node, part: &(impl Serialize + ?Sized)) -> Result<S, Error> {
-        let mut open = Self::new(node);
-        open.add(Place::Inside, part).map(|()| open.summary)
     }
 }
 
 /// Defines methods that each start one node.
 macro_rules! nodes {
-    ($output:ty: $($method:ident($($argument:tt: $type:ty),*) => $node:expr;)*) => {$(
+    ($start:ident -> $output:ty: $($method:ident($($argument:tt: $type:ty),*) => $node:expr;)*) => {$(
         #[inline(always)]
         fn $method(self, $($argument: $type),*) -> Result<$output, Error> {
-            Ok(<$output>::new($node))
+            Ok(self.$start($node))
         }
     )*};
 }
 
 type Name = &'static str;
 
-impl<S: Summary> Serializer for Fold<S> {
+impl<S: Summary, V: Variants> Serializer for Fold<S, V> {
     type Ok = S;
     type Error = Error;
-    type SerializeSeq = Open<S>;
-    type SerializeTuple = Open<S>;
-    type SerializeTupleStruct = Open<S>;
-    type SerializeTupleVariant = Open<S>;
-    type SerializeMap = Open<S>;
-    type SerializeStruct = Open<S>;
-    type SerializeStructVariant = Open<S>;
+    type SerializeSeq = Open<S, V>;
+    type SerializeTuple = Open<S, V>;
+    type SerializeTupleStruct = Open<S, V>;
+    type SerializeTupleVariant = Open<S, V>;
+    type SerializeMap = Open<S, V>;
+    type SerializeStruct = Open<S, V>;
+    type SerializeStructVariant = Open<S, V>;
 
-    nodes! { S:
+    nodes! { leaf -> S:
         serialize_bool(value: bool) => Node::Bool(value);
         serialize_u8(value: u8) => Node::Unsigned { bits: 8, value: value.into() };
         serialize_u16(value: u16) => Node::Unsigned { bits: 16, value: value.into() };
@@ -138,7 +160,7 @@ impl<S: Summary> Serializer for Fold<S> {
         serialize_unit_variant(of: Name, index: u32, name: Name) => Node::Variant { of, index, name };
     }
 
-    nodes! { Open<S>:
+    nodes! { open -> Open<S, V>:
         serialize_seq(_: Option<usize>) => Node::Sequence;
         serialize_tuple(_: usize) => Node::Tuple;
         serialize_map(_: Option<usize>) => Node::Map;
@@ -150,7 +172,7 @@ impl<S: Summary> Serializer for Fold<S> {
 
     #[inline(always)]
     fn serialize_some<T: Serialize + ?Sized>(self, value: &T) -> Result<S, Error> {
-        Open::around(Node::Some, value)
+        self.around(Node::Some, value)
     }
 
     #[inline(always)]
@@ -159,7 +181,7 @@ impl<S: Summary> Serializer for Fold<S> {
         name: Name,
         value: &T,
     ) -> Result<S, Error> {
-        Open::around(Node::Struct(name), value)
+        self.around(Node::Struct(name), value)
     }
 
     #[inline(always)]
@@ -170,14 +192,14 @@ impl<S: Summary> Serializer for Fold<S> {
         name: Name,
         value: &T,
     ) -> Result<S, Error> {
-        Open::around(Node::Variant { of, index, name }, value)
+        self.around(Node::Variant { of, index, name }, value)
     }
 }
 
 /// Implements one of serde's traits for the parts of a node.
 macro_rules! parts {
     ($trait:ident { $($methods:tt)* }) => {
-        impl<S: Summary> ser::$trait for Open<S> {
+        impl<S: Summary, V: Variants> ser::$trait for Open<S, V> {
             type Ok = S;
             type Error = Error;
 
@@ -222,7 +244,7 @@ parts!(SerializeStructVariant by name);
 parts! { SerializeMap {
     #[inline(always)]
     fn serialize_key<T: Serialize + ?Sized>(&mut self, key: &T) -> Result<(), Error> {
-        summarize(key).map(|key| self.key = Some(key))
+        summarize(key, self.variants).map(|key| self.key = Some(key))
     }
 
     #[inline(always)]

@@ -13,6 +13,8 @@ pub(super) struct Tree {
     /// Each with its step of a path, such as `.balance` or `[3]`.
     parts: Vec<(String, Tree)>,
     kind: Kind,
+    /// Stands for a variant that the label does not show.
+    variant: Option<u64>,
 }
 
 enum Kind {
@@ -52,7 +54,8 @@ impl Summary for Tree {
             Node::Struct(name) | Node::Variant { of: name, .. } => Some(name),
             _ => None,
         };
-        Self { fingerprint: Fingerprint::new(node), label, type_name, parts: Vec::new(), kind }
+        let fingerprint = Fingerprint::new(node);
+        Self { fingerprint, label, type_name, parts: Vec::new(), kind, variant: None }
     }
 
     fn add(&mut self, place: Place<Self>, part: Self) {
@@ -66,6 +69,11 @@ impl Summary for Tree {
         };
         self.fingerprint.add(place, part.fingerprint);
         self.parts.push((step, part));
+    }
+
+    fn add_variant(&mut self, variant: u64) {
+        self.fingerprint.add_variant(variant);
+        self.variant = Some(variant);
     }
 }
 
@@ -111,6 +119,10 @@ impl Tree {
             Some((step, _)) => {
                 Loss::at(&format!("{path}{step}"), "appears only when it is read back")
             }
+            None if self.variant != read.variant => Loss::at(
+                path,
+                "reads back as another variant, which is written in the same way; give its enum a tag",
+            ),
             None => Loss::at(path, "reads back as another value"),
         }
     }

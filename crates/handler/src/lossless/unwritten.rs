@@ -13,6 +13,7 @@ use serde::de::DeserializeOwned;
 use super::Loss;
 use super::model::summarize;
 use super::tree::Tree;
+use super::variants::AllTagged;
 use super::watch::{Notes, Struct};
 
 thread_local!(static SOUND: RefCell<HashSet<[usize; 2]>> = RefCell::default());
@@ -27,7 +28,7 @@ pub(super) fn check<T: Serialize + DeserializeOwned>(
     if SOUND.with_borrow(|sound| structs.iter().all(|it| sound.contains(&it.address()))) {
         return Ok(());
     }
-    let tree = summarize(value)?;
+    let tree = summarize(value, AllTagged)?;
     for declared in structs {
         check_struct(declared, &tree, &|name| Notes::identify::<T>(text, *declared, name))?;
         SOUND.with_borrow_mut(|sound| sound.insert(declared.address()));

@@ -1,8 +1,10 @@
-//! Stands between a deserializer and a type, and takes notes on the structs that the type asks for.
+//! Stands between a deserializer and a type, and takes notes on the structs that the type asks for,
+//! and on the values that serde buffers.
 
 use std::cell::{Cell, Ref, RefCell};
 use std::fmt;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::marker::PhantomData;
 use std::mem::discriminant;
 
 use serde::de::value::StrDeserializer;
@@ -11,6 +13,8 @@ use serde::de::{
     SeqAccess, VariantAccess, Visitor,
 };
 use smallvec::SmallVec;
+
+use super::variants::Buffered;
 
 type Name = &'static str;
 
@@ -45,12 +49,17 @@ pub(super) struct Notes {
     /// Stops decoding at this struct, to ask which of its fields has this name.
     question: Option<(Struct, Name)>,
     answer: Cell<Option<u64>>,
+    /// `None` until serde buffers something.
+    buffered: RefCell<Option<Buffered>>,
+    /// Serde has filled a buffer, and has not yet returned the value that it makes of it.
+    has_buffer: Cell<bool>,
 }
 
 impl Notes {
     #[inline]
     pub fn new(unknown: UnknownFields) -> Self {
-        Self { unknown, structs: RefCell::default(), question: None, answer: Cell::new(None) }
+        let (structs, question, answer, buffered, has_buffer) = Default::default();
+        Self { unknown, structs, question, answer, buffered, has_buffer }
     }
 
     #[inline]
@@ -61,7 +70,18 @@ impl Notes {
     pub fn decode<T: DeserializeOwned>(&self, text: &[u8]) -> serde_json::Result<T> {
         // Checking the UTF-8 once costs less than checking it for each key.
         let text = str::from_utf8(text).map_err(serde_json::Error::custom)?;
-        T::deserialize(self.watch(&mut serde_json::Deserializer::from_str(text)))
+        self.watch(PhantomData::<T>).deserialize(&mut serde_json::Deserializer::from_str(text))
+    }
+
+    #[inline]
+    pub fn buffered(&self) -> Option<Ref<'_, Buffered>> {
+        Ref::filter_map(self.buffered.borrow(), Option::as_ref).ok()
+    }
+
+    #[cold]
+    fn note_buffered<T>(&self) {
+        self.has_buffer.set(false);
+        self.buffered.borrow_mut().get_or_insert_default().add::<T>();
     }
 
     #[inline]
@@ -147,13 +167,25 @@ impl<'de, X: Deserializer<'de>> Deserializer<'de> for Watch<'_, X> {
     type Error = X::Error;
 
     nested! {
-        deserialize_any() deserialize_bool() deserialize_char() deserialize_f32() deserialize_f64()
+        deserialize_bool() deserialize_char() deserialize_f32() deserialize_f64()
         deserialize_i8() deserialize_i16() deserialize_i32() deserialize_i64() deserialize_i128()
         deserialize_u8() deserialize_u16() deserialize_u32() deserialize_u64() deserialize_u128()
         deserialize_str() deserialize_string() deserialize_bytes() deserialize_byte_buf()
         deserialize_identifier() deserialize_option() deserialize_unit() deserialize_seq()
         deserialize_map() deserialize_tuple(length: usize) deserialize_unit_struct(name: Name)
         deserialize_newtype_struct(name: Name) deserialize_tuple_struct(name: Name, length: usize)
+    }
+
+    /// Serde's own visitors come here only to fill a buffer, for a `flatten` field or an enum that
+    /// has no external tag. What is then decoded from that buffer cannot be watched.
+    #[inline]
+    fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, X::Error> {
+        if std::any::type_name::<V>().starts_with("serde::") {
+            self.notes.has_buffer.set(true);
+            return self.inner.deserialize_any(visitor);
+        }
+        let visitor = self.wrap(visitor);
+        self.inner.deserialize_any(visitor)
     }
 
     #[inline]
@@ -239,7 +271,11 @@ impl<'de, X: DeserializeSeed<'de>> DeserializeSeed<'de> for Watch<'_, X> {
     #[inline]
     fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<X::Value, D::Error> {
         let deserializer = self.wrap(deserializer);
-        self.inner.deserialize(deserializer)
+        let value = self.inner.deserialize(deserializer);
+        if self.notes.has_buffer.get() {
+            self.notes.note_buffered::<X::Value>();
+        }
+        value
     }
 }
 
@@ -263,7 +299,7 @@ impl<'de, X: MapAccess<'de>> MapAccess<'de> for Watch<'_, X> {
         &mut self,
         seed: K,
     ) -> Result<Option<K::Value>, X::Error> {
-        self.inner.next_key_seed(seed)
+        self.inner.next_key_seed(self.wrap(seed))
     }
 
     #[inline]
