@@ -72,8 +72,34 @@ by only 50.
 
 Not built: a step that follows another in one run reads bytes that this thread has just checked, so it could skip the second encoding.
 
+## Variants that are written in the same way
+
+On `9782f52`, `#[serde(untagged)] enum Side { Credit { amount }, Debit { amount } }` stored a debit and read it back as a credit, though the
+manual said that this was refused. Both variants make the same calls on a serializer, so their fingerprints are equal.
+
+| Option | Result |
+| --- | --- |
+| Refuse every untagged enum | Breaks sound programs, such as one with a number or a string. |
+| `#[track_caller]` on the serializer, to see which arm of the derived `match` writes a field | Built, and it failed. `serde_derive` gives the function's path the field's span, but every call reports the line of the `derive`. Never committed, as it told nothing apart. |
+| Compare the enum's bytes | The tag's place is unspecified, and padding would differ between copies. |
+| Alter the text, and count the variants that complain | Shows that a later variant could match, which is also true of a sound catch-all. |
+| **Compare discriminants** | Built. |
+
+`mem::discriminant` needs a `Sized` type, and a serializer gets `T: ?Sized`. A deserializer's seeds have `Sized` values. So whenever serde fills
+a buffer for a seed, the watch stores a function for that type, and the fingerprint finds it by the type's ID. The list belongs to one
+check. One that outlived it would catch more, and would make a refusal depend on what the worker had run before. Only buffered types are
+listed, and not `Cow`, because an enum may also just say where a value is kept.
+
+| Instructions for one copy | Before | After |
+| --- | --- | --- |
+| `deposit` | 12,583 | 12,613 |
+| `transfer` | 16,591 | 16,661 |
+| `payout` | 41,887 | 42,072 |
+| `deposit` with 10 KB of state | 361,497 | 361,608 |
+
 ## What is still missed
 
 `#[serde(skip)]` is invisible to both traits, and is taken as intended. `skip_serializing_if` does not show the value that it skips.
-Untagged newtype variants of one type serialize identically. Buffered structs declare no field list. An opt-in `PartialEq` bound
-would close the last three, and would also flag every `skip`.
+Buffered structs declare no field list. `Option<Side>` calls `Side::deserialize` itself, so no deserializer learns the type `Side`, and the
+same holds for `Box`, newtype structs and anything decoded from a buffer. An opt-in `PartialEq` bound would close all but the first, and would
+also flag every `skip`. The manual lists each gap.
