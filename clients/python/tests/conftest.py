@@ -5,6 +5,7 @@ from uuid import uuid4
 
 import pytest
 from cluster import TOKEN, URLS, admin
+from proxy import Proxies
 
 import twinrun
 
@@ -19,3 +20,9 @@ def client() -> Iterator[twinrun.Client]:
 @pytest.fixture
 def account() -> str:
     return f"account/{uuid4()}"
+
+
+@pytest.fixture
+def proxies() -> Iterator[Proxies]:
+    with Proxies() as proxies:
+        yield proxies

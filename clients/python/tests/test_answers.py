@@ -50,7 +50,7 @@ def test_a_decline_gives_its_reason(client: Client, account: str) -> None:
 def test_a_bounce_names_the_send_and_keeps_the_commit(client: Client, account: str) -> None:
     client.invoke("account/closed", "close", {}, key="close")
     client.invoke(account, "deposit", {"amount": 5}, key="funds")
-    with pytest.raises(twinrun.Bounced) as bounced:
+    with pytest.raises(twinrun.Bounced, match="itself committed") as bounced:
         client.invoke(account, "transfer", {"to": "closed", "amount": 5}, key="k")
     assert bounced.value.committed.result == {"balance": 0}
     assert [(it.to, it.reason) for it in bounced.value.sends] == [
@@ -62,8 +62,11 @@ def test_a_send_that_cannot_commit_is_pending_at_the_timeout(client: Client, acc
     client.invoke(account, "deposit", {"amount": 5}, key="funds")
     admin("POST", "faults", {"node": "workers", "kind": "flip_write", "entity": "account/stuck"})
     with Client(URLS, TOKEN, timeout=4) as hasty:
-        paid = hasty.invoke(account, "transfer", {"to": "stuck", "amount": 5}, key="k")
-    assert paid.sends_pending
+        with pytest.raises(twinrun.Pending, match="itself committed") as pending:
+            hasty.invoke(account, "transfer", {"to": "stuck", "amount": 5}, key="k")
+        assert pending.value.committed.result == {"balance": 0}
+        with pytest.raises(twinrun.Pending):
+            hasty.recall(account, "k", timeout=2)
 
 
 def test_copies_that_never_agree_are_a_rejection(client: Client, account: str) -> None:

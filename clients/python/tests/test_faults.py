@@ -1,28 +1,17 @@
 """What the client does when the way to the cluster, or a keeper, fails."""
 
-import itertools
 import os
 import signal
-from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 import httpx
 import pytest
 from cluster import KEEPERS, TOKEN, URLS
+from proxy import Fault, Proxies, direct
 
 import twinrun
 from twinrun import Client, State
 from twinrun._digests import digest
-
-Fault = Callable[[httpx.Request], httpx.Response]
-direct = httpx.Client(timeout=30)
-
-
-def faulty_client(*faults: Fault, timeout: float = 30) -> Client:
-    """Each attempt meets the next fault. Once they are used up, attempts get through."""
-    rest = itertools.chain(faults, itertools.repeat(direct.send))
-    transport = httpx.MockTransport(lambda request: next(rest)(request))
-    return Client(URLS, TOKEN, timeout=timeout, transport=transport)
 
 
 def lose_answer(request: httpx.Request) -> httpx.Response:
@@ -50,7 +39,8 @@ def answer_another_request(request: httpx.Request) -> httpx.Response:
         return answers[-1]
 
     key = request.headers["idempotency-key"]
-    faulty_client(keep).invoke("account/another", "deposit", {"amount": 1}, key=key)
+    with Proxies() as proxies, Client(proxies.faulty(keep), TOKEN) as client:
+        client.invoke("account/another", "deposit", {"amount": 1}, key=key)
     return answers[0]
 
 
@@ -91,26 +81,51 @@ def revoke_token(request: httpx.Request) -> httpx.Response:
         bad_gateway,
     ],
 )
-def test_a_fault_on_the_way_changes_nothing(client: Client, account: str, fault: Fault) -> None:
-    paid = faulty_client(fault).invoke(account, "deposit", {"amount": 7}, key="k")
+def test_a_fault_on_the_way_changes_nothing(
+    client: Client, proxies: Proxies, account: str, fault: Fault
+) -> None:
+    with Client(proxies.faulty(fault), TOKEN) as unlucky:
+        paid = unlucky.invoke(account, "deposit", {"amount": 7}, key="k")
     assert paid.result == {"balance": 7}
     assert client.get(account) == State(1, {"balance": 7})
 
 
-def test_a_refusal_after_a_lost_answer_leaves_the_outcome_unknown(account: str) -> None:
-    with pytest.raises(twinrun.Unavailable, match="token"):
-        faulty_client(lose_answer, revoke_token).invoke(account, "deposit", {"amount": 7}, key="k")
+def test_the_answer_to_an_earlier_read_is_not_taken(
+    client: Client, proxies: Proxies, account: str
+) -> None:
+    answers: list[httpx.Response] = []
+
+    def repeat_first_answer(request: httpx.Request) -> httpx.Response:
+        answers.append(direct.send(request))
+        is_first_of_its_version = [it.content for it in answers].count(answers[-1].content) == 1
+        return answers[0] if is_first_of_its_version else answers[-1]
+
+    with Client(proxies.faulty(*[repeat_first_answer] * 99), TOKEN) as reader:
+        for version in (1, 2):
+            client.invoke(account, "deposit", {"amount": 1}, key=str(version))
+            assert reader.get(account) == State(version, {"balance": version})
 
 
-def test_attempts_back_off_and_go_round_the_keepers_until_the_timeout(account: str) -> None:
+def test_a_refusal_after_a_lost_answer_leaves_the_outcome_unknown(
+    proxies: Proxies, account: str
+) -> None:
+    urls = proxies.faulty(lose_answer, *[revoke_token] * 99)
+    with Client(urls, TOKEN) as client, pytest.raises(twinrun.Unavailable, match=r"unknown.*token"):
+        client.invoke(account, "deposit", {"amount": 7}, key="k")
+
+
+def test_attempts_back_off_and_go_round_the_keepers_until_the_timeout(
+    proxies: Proxies, account: str
+) -> None:
     ports = []
 
-    def refuse(request: httpx.Request) -> httpx.Response:
+    def hang_up(request: httpx.Request) -> httpx.Response:
         ports.append(request.url.port)
-        raise httpx.ConnectError("nobody listens")
+        raise httpx.ReadError("the connection broke")
 
-    with pytest.raises(twinrun.Unavailable, match="nobody listens"):
-        faulty_client(*[refuse] * 100, timeout=2).get(account)
+    urls = proxies.faulty(*[hang_up] * 100)
+    with Client(urls, TOKEN) as client, pytest.raises(twinrun.Unavailable, match="disconnected"):
+        client.invoke(account, "deposit", {"amount": 7}, key="k", timeout=2)
     assert len(set(ports[:3])) == 3
     assert len(ports) < 20
 
@@ -120,7 +135,7 @@ def test_ten_thousand_payments_add_up_while_a_keeper_is_killed() -> None:
     # Each client picks a keeper at random, and these start at the one that will die.
     clients = [Client(URLS, TOKEN, timeout=120) for _ in range(payers)]
     for payer, client in enumerate(clients):
-        client._keepers.current = URLS[0]
+        client._keepers.current = next(it for it in client._keepers.all if it.url == URLS[0])
         client.invoke(f"account/payer-{payer}", "deposit", {"amount": 2**60}, key="funds")
 
     def pay(payer: int) -> None:

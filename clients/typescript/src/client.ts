@@ -1,82 +1,109 @@
-import { Refused } from './errors.js';
+import { Call } from './call.js';
 import { Keepers } from './keepers.js';
 import * as operations from './operations.js';
-import type { Changes, Commit, Committed, State } from './results.js';
+import type { Changes, Commit, Committed, Exact, State } from './results.js';
+import type { TypedClient } from './typed.js';
 
+const TIMEOUT_MS = 30_000;
 const PAGE_SIZE = 1000;
 
 export interface Options {
-  /** How long a call goes on trying. It is 30 seconds by default. */
+  /** How long a call goes on trying, unless it has a timeout of its own. It is 30 seconds by default. */
   timeoutMs?: number;
-  /** Takes the place of the global `fetch`. */
-  fetch?: typeof fetch;
+  /** The cluster's `ca.pem`, as its path or its content. No other authority is then trusted. */
+  ca?: string | Buffer;
 }
 
-export interface HistoryOptions {
+export interface CallOptions {
+  /** For an iterator, it applies to each page. */
+  timeoutMs?: number;
+  /** Ends the call at once, with the signal's reason. It does not withdraw an invocation. */
+  signal?: AbortSignal;
+}
+
+export interface InvokeOptions extends CallOptions {
+  /** The idempotency key. */
+  key: string;
+}
+
+export interface HistoryOptions extends CallOptions {
   /** Starts at the last commit before this time. */
   before?: Date | string;
   pageSize?: number;
 }
 
-export interface ChangesOptions {
+export interface ChangesOptions extends CallOptions {
   /** Starts after the page that had this cursor, and not at the oldest commit. */
   cursor?: string;
   /** Waits for more commits, and does not end. */
   follow?: boolean;
   pageSize?: number;
-  /** Ends the feed once the request that is under way has been answered. */
+  /** Ends the feed at once, with no error. */
   signal?: AbortSignal;
 }
 
 /** A connection to a cluster. A call is sent to one keeper after another until it has an answer. */
 export class Client {
   readonly #keepers: Keepers;
+  readonly #timeoutMs: number;
 
-  constructor(urls: string | readonly string[], token: string, options: Options = {}) {
-    this.#keepers = new Keepers([urls].flat(), token, options.timeoutMs ?? 30_000, options.fetch ?? fetch);
+  constructor(urls: string | readonly string[], token: string, { ca, timeoutMs = TIMEOUT_MS }: Options = {}) {
+    this.#keepers = new Keepers([urls].flat(), token, ca);
+    this.#timeoutMs = timeoutMs;
+  }
+
+  /** This client, with the handlers' types that openapi-typescript has generated as `paths`. */
+  typed<Paths>(): TypedClient<Paths> {
+    return { invoke: (entity, handler, body, options) => this.invoke<never>(entity, handler, body, options) };
   }
 
   /** Runs a handler, or gives the outcome that the idempotency `key` already has. */
-  async invoke<Result = unknown>(entity: string, handler: string, body: unknown, { key }: { key: string }): Promise<Committed<Result>> {
-    return this.#outcome(operations.invoke(entity, handler, body, key));
+  async invoke<Result = unknown>(entity: string, handler: string, body: unknown, options: InvokeOptions): Promise<Committed<Exact<Result>>> {
+    return operations.committed(await this.#call(operations.invoke(entity, handler, body, options.key), options));
   }
 
-  /** Gives the outcome of an idempotency key, or `null` if it is unused. It starts nothing. */
-  async recall<Result = unknown>(entity: string, key: string): Promise<Committed<Result> | null> {
-    return this.#outcome<Result>(operations.recall(entity, key)).catch(nullIfAbsent);
+  /** Gives the outcome of an idempotency key, or `null` if it has not run yet. It starts nothing. */
+  async recall<Result = unknown>(entity: string, key: string, options: CallOptions = {}): Promise<Committed<Exact<Result>> | null> {
+    const answer = await this.#call(operations.recall(entity, key), options);
+    return answer.code === 'not_found' ? null : operations.committed(answer);
   }
 
   /** Reads an entity's latest state, or `null` if it was never written. */
-  async get<Value = unknown>(entity: string): Promise<State<Value> | null> {
-    return this.#keepers.call<State<Value>>(operations.get(entity)).catch(nullIfAbsent);
+  async get<Value = unknown>(entity: string, options: CallOptions = {}): Promise<State<Exact<Value>> | null> {
+    const answer = await this.#call(operations.get(entity), options);
+    return answer.code === 'not_found' ? null : operations.unlessProblem<State<Exact<Value>>>(answer);
   }
 
   /** Yields an entity's commits, newest first, and fetches pages as they are needed. */
-  async *history<Event = unknown>(entity: string, { before, pageSize = PAGE_SIZE }: HistoryOptions = {}): AsyncGenerator<Commit<Event>, void> {
+  async *history<Event = unknown>(entity: string, options: HistoryOptions = {}): AsyncGenerator<Commit<Exact<Event>>, void> {
+    const { before, pageSize = PAGE_SIZE } = options;
     let cursor: string | undefined;
     do {
-      const page = await this.#keepers.call<operations.Page<Event, string | null>>(operations.history(entity, before, cursor, pageSize));
-      yield* operations.commits(page);
+      const page = operations.page<Exact<Event>, string | null>(await this.#call(operations.history(entity, before, cursor, pageSize), options));
+      yield* page.commits;
       cursor = page.next ?? undefined;
     } while (cursor !== undefined);
   }
 
   /** Yields pages of all entities' commits. Each entity's are in order. */
-  async *changes<Event = unknown>({ cursor, follow = false, pageSize = PAGE_SIZE, signal }: ChangesOptions = {}): AsyncGenerator<Changes<Event>, void> {
-    while (!signal?.aborted) {
-      const page = await this.#keepers.call<operations.Page<Event, string>>(operations.changes(cursor, pageSize, follow));
-      cursor = page.next;
-      if (page.commits.length > 0) yield { commits: operations.commits(page), cursor };
+  async *changes<Event = unknown>(options: ChangesOptions = {}): AsyncGenerator<Changes<Exact<Event>>, void> {
+    const { follow = false, pageSize = PAGE_SIZE, signal } = options;
+    for (let { cursor } = options; ; ) {
+      let answer;
+      try {
+        answer = await this.#call(operations.changes(cursor, pageSize, follow), options);
+      } catch (error) {
+        if (signal?.aborted) return;
+        throw error;
+      }
+      const { commits, next } = operations.page<Exact<Event>, string>(answer);
+      cursor = next;
+      if (commits.length > 0) yield { commits, cursor };
       else if (!follow) return;
     }
   }
 
-  async #outcome<Result>(operation: operations.Operation): Promise<Committed<Result>> {
-    return operations.committed(await this.#keepers.call<operations.Outcome<Result>>(operation));
+  #call(operation: operations.Operation, { timeoutMs = this.#timeoutMs, signal }: CallOptions): Promise<operations.Answer> {
+    return new Call(operation, this.#keepers, timeoutMs).run(signal);
   }
-}
-
-function nullIfAbsent(error: unknown): null {
-  if (error instanceof Refused && error.code === 'not_found') return null;
-  throw error;
 }

@@ -1,20 +1,22 @@
 // The digests that cover a body, and that bind an answer to its request.
 
-import { createHash } from 'node:crypto';
+import { hash, randomUUID } from 'node:crypto';
+import type { IncomingHttpHeaders } from 'node:http';
 
 import type { Operation } from './operations.js';
 
-const digest = (content: string | Uint8Array) => `sha-256=:${createHash('sha256').update(content).digest('base64')}:`;
+const digest = (content: string | Buffer) => `sha-256=:${hash('sha256', content, 'base64')}:`;
 
-export function requestHeaders({ method, target, key = '', body = '' }: Operation) {
-  const content = digest(body);
-  const request = digest([method, decodeURIComponent(target), key, content].join('\n'));
-  return { 'content-digest': content, 'twinrun-request-digest': request };
+/** Without the nonce, the answer to an earlier read would pass for that to a later one. */
+export function requestHeaders({ method, target, key = '', body = '' }: Operation): Record<string, string> {
+  const [content, nonce] = [digest(body), randomUUID()];
+  const request = digest(`${method}\n${decodeURIComponent(target)}\n${key}\n${content}\n${nonce}`);
+  return { 'content-digest': content, 'twinrun-nonce': nonce, 'twinrun-request-digest': request };
 }
 
-/** Whether the response is intact, and answers the request that had these headers. */
-export function isAnswerTo({ status, headers }: Response, body: Uint8Array, sent: ReturnType<typeof requestHeaders>): boolean {
+/** Whether a response is intact, and answers the request whose headers were `sent`. */
+export function isAnswerTo(sent: Record<string, string>, status: number, headers: IncomingHttpHeaders, body: Buffer): boolean {
   const content = digest(body);
-  const answer = digest([sent['twinrun-request-digest'], status, content].join('\n'));
-  return headers.get('content-digest') === content && headers.get('twinrun-answer-digest') === answer;
+  const answer = digest(`${sent['twinrun-request-digest']}\n${status}\n${content}`);
+  return headers['content-digest'] === content && headers['twinrun-answer-digest'] === answer;
 }

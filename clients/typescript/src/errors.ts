@@ -2,6 +2,8 @@
 
 import type { BouncedSend, Committed } from './results.js';
 
+const HAS_COMMITTED = 'The invocation itself committed, so do not retry it under a new key.';
+
 export class TwinrunError extends Error {
   override name = this.constructor.name;
 }
@@ -18,7 +20,7 @@ export class Declined extends TwinrunError {
 export class Bounced extends TwinrunError {
   constructor(readonly committed: Committed, readonly sends: BouncedSend[]) {
     const reasons = new Set(sends.map((send) => send.reason));
-    super(`the invocation committed, but a send bounced: ${[...reasons].join(', ')}`);
+    super(`a send bounced (${[...reasons].join(', ')}). ${HAS_COMMITTED}`);
   }
 }
 
@@ -50,5 +52,15 @@ export class Refused extends TwinrunError {
 /** The feed cannot go on from this cursor, as after a restore. */
 export class CursorExpired extends TwinrunError {}
 
+/** No URL leads to a keeper whose certificate is trusted. Correct the URLs or `ca`. */
+export class Misconfigured extends TwinrunError {}
+
 /** The outcome is unknown. Make the same call again, with the same idempotency key. */
 export class Unavailable extends TwinrunError {}
+
+/** The invocation committed, but a send of it is still on its way, and may yet bounce. */
+export class Pending extends Unavailable {
+  constructor(readonly committed: Committed) {
+    super(`a send is still on its way, and may yet bounce. ${HAS_COMMITTED} Ask again with the same key.`);
+  }
+}

@@ -1,3 +1,4 @@
-export { Client, type ChangesOptions, type HistoryOptions, type Options } from './client.js';
+export { Client, type CallOptions, type ChangesOptions, type HistoryOptions, type InvokeOptions, type Options } from './client.js';
 export * from './errors.js';
 export type * from './results.js';
+export type { TypedClient } from './typed.js';

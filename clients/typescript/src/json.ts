@@ -1,19 +1,40 @@
-// JSON in which no integer is rounded.
+// JSON in which no integer is rounded, and no value is dropped in silence.
 
 import { isInteger, parse, stringify } from 'lossless-json';
 
+/** Every integer that a `number` cannot hold has this many digits. */
+const LONG_NUMBER = /\d{16}/;
+
 export function decode(text: string): unknown {
+  if (!LONG_NUMBER.test(text)) return JSON.parse(text);
   const number = (digits: string) => (isInteger(digits) && !Number.isSafeInteger(Number(digits)) ? BigInt(digits) : Number(digits));
   return parse(text, null, number);
 }
 
 export function encode(value: unknown): string {
-  const text = stringify(value, (_, part) => {
-    if (typeof part === 'number' && !(Math.abs(part) <= Number.MAX_SAFE_INTEGER)) {
-      throw new RangeError(`the number ${part} may not be exact; give an integer over 2^53 as a bigint`);
-    }
-    return part;
-  });
+  const text = stringify(value, (_, part) => plain(part));
   if (text === undefined) throw new TypeError('the body has no JSON form');
   return text;
+}
+
+function plain(part: unknown): unknown {
+  if (typeof part === 'number' && !(Math.abs(part) <= Number.MAX_SAFE_INTEGER)) {
+    throw new RangeError(`the number ${part} may not be exact; give an integer over 2^53 as a bigint`);
+  }
+  if (typeof part !== 'object' || part === null || Array.isArray(part) || 'toJSON' in part) return part;
+  if (part instanceof Map) return fields(part);
+  if (part instanceof Set) return [...(part as Set<unknown>)];
+  // Built-in objects such as promises and typed arrays would be written as `{}`, or as their indices.
+  const kind = Object.prototype.toString.call(part).slice('[object '.length, -1);
+  if (kind !== 'Object') throw new TypeError(`a value of the type ${kind} has no JSON form`);
+  return part;
+}
+
+function fields(map: Map<unknown, unknown>): object {
+  const isName = (key: unknown) => typeof key === 'string' || typeof key === 'bigint' || Number.isSafeInteger(key);
+  const object = Object.fromEntries(map as Map<string, unknown>);
+  if (![...map.keys()].every(isName) || Object.keys(object).length < map.size) {
+    throw new TypeError('the keys of a Map must be strings or integers, and differ as text');
+  }
+  return object;
 }

@@ -1,113 +1,63 @@
-// Sends a request to one keeper after another, until one answers it or the time is up.
+// A client's connections, and what it has learnt of each keeper.
 
-import { setTimeout as sleep } from 'node:timers/promises';
+import { readFileSync } from 'node:fs';
 
-import { isAnswerTo, requestHeaders } from './digests.js';
-import { Unavailable } from './errors.js';
-import { decode } from './json.js';
-import { error, type Operation, type Outcome, type Problem } from './operations.js';
+import { Pool } from 'undici';
 
-/** How long a keeper may hold a request. A resend joins an invocation that is still running. */
-const WAIT_MS = 3000;
-/** A keeper that is this late with its answer is taken to be paused or cut off. */
-const GRACE_MS = 2000;
-const FIRST_BACKOFF_MS = 50;
-const LONGEST_BACKOFF_MS = 2000;
+/** Each open call needs a connection. Further calls wait for one, within their deadlines. */
+const CONNECTIONS_PER_KEEPER = 512;
+/** It is below the idle time of keepers and of common load balancers. */
+const IDLE_MS = 30_000;
+const CONNECT_MS = 5000;
 
-interface Answered {
-  status: number;
-  answer: unknown;
-}
+export class Keeper {
+  readonly pool: Pool;
+  /** The URL's own path, which a proxy takes off. */
+  readonly prefix: string;
+  /** When it last sent anything to any call, by `performance.now()`. */
+  heardAt = 0;
 
-/** An attempt that another keeper, or a later one, may do better at. */
-interface Failed {
-  why: string;
-  mayHaveRun: boolean;
-  leastPauseMs?: number;
+  constructor(readonly url: string, ca: string | undefined) {
+    const parsed = URL.parse(url);
+    if (!parsed || !/^https?:$/.test(parsed.protocol) || parsed.username || /[?#]/.test(url)) {
+      throw new RangeError('a keeper\'s URL has no user or query, as in "https://keeper-0:7480"');
+    }
+    this.prefix = parsed.pathname.replace(/\/+$/, '');
+    this.pool = new Pool(parsed.origin, { connections: CONNECTIONS_PER_KEEPER, keepAliveTimeout: IDLE_MS, connect: { ca, timeout: CONNECT_MS } });
+  }
 }
 
 export class Keepers {
-  readonly #urls: string[];
-  readonly #authorization: string;
-  readonly #timeoutMs: number;
-  readonly #fetch: typeof fetch;
-  /** The keeper that all calls use until it fails. */
-  #current: number;
+  readonly all: Keeper[];
+  readonly authorization: string;
+  /** The keeper that calls try first. */
+  current: Keeper;
 
-  constructor(urls: readonly string[], token: string, timeoutMs: number, send: typeof fetch) {
-    if (urls.length === 0 || !urls.every((url) => /^https?:\/\/./.test(url))) {
-      throw new RangeError('give one or more keepers\' URLs, such as "https://keeper-0:7480"');
-    }
-    // `fetch` would quote a malformed token in its error.
+  constructor(urls: readonly string[], token: string, ca: string | Buffer | undefined) {
+    // The HTTP library would quote a malformed token in its error. `trim` also drops a byte order mark.
     if (!/^[!-~]+$/.test(token.trim())) throw new RangeError('the token is empty, or has characters that no token has');
-    this.#urls = urls.map((url) => url.replace(/\/+$/, ''));
-    this.#authorization = `Bearer ${token.trim()}`;
-    this.#timeoutMs = timeoutMs;
-    this.#fetch = send;
-    this.#current = Math.floor(Math.random() * urls.length);
+    this.authorization = `Bearer ${token.trim()}`;
+    const pem = ca === undefined ? undefined : readAuthority(ca);
+    this.all = [...new Set(urls)].map((url) => new Keeper(url, pem));
+    const any = this.all[Math.floor(Math.random() * this.all.length)];
+    if (!any) throw new RangeError('give one or more keepers\' URLs, such as "https://keeper-0:7480"');
+    this.current = any;
   }
 
-  /** Resolves to the body of a successful answer. A problem becomes its error. */
-  async call<Answer>(operation: Operation): Promise<Answer> {
-    const deadline = performance.now() + this.#timeoutMs;
-    let mayHaveRun = false;
-    let pending: Answer | undefined;
-    let failure: string | undefined;
-    for (let backoff = FIRST_BACKOFF_MS; ; backoff = Math.min(2 * backoff, LONGEST_BACKOFF_MS)) {
-      const keeper = this.#current;
-      const url = this.#urls[keeper] ?? '';
-      const attempt = await this.#attempt(url, operation, Math.max(0, Math.min(WAIT_MS, deadline - performance.now())));
-      let pause = Math.random() * backoff;
-      if ('why' in attempt) {
-        failure = `${url}: ${attempt.why}`;
-        mayHaveRun ||= attempt.mayHaveRun;
-        pause += attempt.leastPauseMs ?? 0;
-        // Calls that fail together move on by one keeper in all, and not by one each.
-        if (this.#current === keeper) this.#current = (keeper + 1) % this.#urls.length;
-      } else if (attempt.status < 300) {
-        if ((attempt.answer as Outcome<unknown>).sends !== 'pending') return attempt.answer as Answer;
-        pending = attempt.answer as Answer;
-      } else if (pending || (mayHaveRun && [401, 403].includes(attempt.status))) {
-        // This says nothing of the earlier attempt, so `Refused` would be a false promise.
-        failure = `${url}: ${(attempt.answer as Problem).detail}`;
-        break;
-      } else {
-        throw error(attempt.answer as Problem);
-      }
-      if (performance.now() + pause >= deadline) break;
-      await sleep(pause);
-    }
-    if (pending) return pending;
-    throw new Unavailable(`the outcome is unknown; the last attempt was at ${failure}`);
+  after(keeper: Keeper): Keeper {
+    return this.all[(this.all.indexOf(keeper) + 1) % this.all.length] ?? keeper;
   }
 
-  async #attempt(url: string, operation: Operation, waitMs: number): Promise<Answered | Failed> {
-    const { method, target, key, body, isImmediate } = operation;
-    const digests = requestHeaders(operation);
-    const headers = {
-      ...digests,
-      authorization: this.#authorization,
-      // A compressed answer would no longer match its digests.
-      'accept-encoding': 'identity',
-      'content-type': 'application/json',
-      ...(isImmediate ? {} : { prefer: `wait=${(waitMs / 1000).toFixed(3)}` }),
-      // `fetch` writes each character of a header as one byte, and a key is UTF-8.
-      ...(key === undefined ? {} : { 'idempotency-key': Buffer.from(key).toString('latin1') }),
-    };
-    const signal = AbortSignal.timeout(Math.ceil(waitMs) + GRACE_MS);
-    let response: Response, content: Buffer;
-    try {
-      response = await this.#fetch(url + target, { method, headers, body, signal, redirect: 'manual' });
-      content = Buffer.from(await response.arrayBuffer());
-    } catch (thrown) {
-      const { message, code } = ((thrown as Error).cause ?? thrown) as NodeJS.ErrnoException;
-      return { why: message || String(code), mayHaveRun: code !== 'ECONNREFUSED' };
-    }
-    const { status } = response;
-    if (!isAnswerTo(response, content, digests)) return { why: `its answer (${status}) failed the digest check`, mayHaveRun: true };
-    const answer = decode(content.toString());
-    if (status !== 429 && status !== 503) return { status, answer };
-    const leastPauseMs = 1000 * Number(response.headers.get('retry-after'));
-    return { why: (answer as Problem).detail, mayHaveRun: status === 503, leastPauseMs };
+  /** Calls that fail together move on by one keeper in all, and not by one each. */
+  move(origin: Keeper, to: Keeper): void {
+    if (this.current === origin) this.current = to;
   }
+}
+
+function readAuthority(ca: string | Buffer): string {
+  const isPath = typeof ca === 'string' && !ca.includes('-----BEGIN');
+  const pem = (isPath ? readFileSync(ca) : ca).toString().trim();
+  // Node.js would ignore such a file in silence, and trust nobody.
+  if (!pem.includes('-----BEGIN CERTIFICATE-----')) throw new RangeError('`ca` holds no certificate in PEM form, as ASCII or UTF-8 text');
+  return pem;
 }

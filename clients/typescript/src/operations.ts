@@ -1,6 +1,6 @@
 // Each request of the API, and what its answer means.
 
-import { Bounced, CursorExpired, Declined, HandlerFailed, KeyReused, Refused, Rejected, type TwinrunError } from './errors.js';
+import { Bounced, CursorExpired, Declined, HandlerFailed, KeyReused, Pending, Refused, Rejected, type TwinrunError } from './errors.js';
 import { encode } from './json.js';
 import type { BouncedSend, Commit, Committed } from './results.js';
 
@@ -11,9 +11,18 @@ export interface Operation {
   body?: string;
   /** The keeper is not asked to wait for news. */
   isImmediate?: boolean;
+  /** A sound keeper may be silent for the whole wait. */
+  isPoll?: boolean;
 }
 
-export interface Problem {
+/** The body of any answer, with the fields that decide whether to ask again. Only a problem has a `code`. */
+export interface Answer {
+  code?: string;
+  detail?: string;
+  sends?: 'pending' | 'bounced';
+}
+
+interface Problem {
   code: string;
   detail: string;
   reason: string;
@@ -21,12 +30,11 @@ export interface Problem {
   effects?: string[];
 }
 
-export interface Outcome<Result> extends Omit<Committed<Result>, 'sendsPending'> {
-  sends?: 'pending' | 'bounced';
+interface Outcome<Result> extends Omit<Committed<Result>, 'sendsPending'> {
   bounced?: BouncedSend[];
 }
 
-export interface Page<Event, Next> {
+interface Page<Event, Next> {
   commits: (Omit<Commit<Event>, 'idempotencyKey'> & { idempotency_key: string | null })[];
   next: Next;
 }
@@ -37,7 +45,7 @@ export function invoke(entity: string, handler: string, body: unknown, key: stri
 }
 
 export function recall(entity: string, key: string): Operation {
-  return { method: 'GET', target: `${entityPath(entity)}/invocations/${encodeURIComponent(idempotencyKey(key))}` };
+  return { method: 'GET', target: invocationPath(entity, key) };
 }
 
 export function get(entity: string): Operation {
@@ -50,7 +58,7 @@ export function history(entity: string, before: Date | string | undefined, curso
 }
 
 export function changes(cursor: string | undefined, limit: number, follow: boolean): Operation {
-  return { method: 'GET', target: `/v1/changes?${query({ cursor, limit })}`, isImmediate: !follow };
+  return { method: 'GET', target: `/v1/changes?${query({ cursor, limit })}`, isImmediate: !follow, isPoll: follow };
 }
 
 function query(values: Record<string, string | number | undefined>): string {
@@ -66,8 +74,13 @@ function checked(what: string, name: string): string {
 
 const segment = (what: string, name: string) => encodeURIComponent(checked(what, name));
 
-// Every interface of Twinrun drops these spaces, because a header cannot carry them.
-const idempotencyKey = (key: string) => checked('idempotency key', key.replace(/^ +| +$/g, ''));
+function idempotencyKey(key: unknown): string {
+  if (typeof key !== 'string') throw new TypeError(`an idempotency key is a string, and not of the type ${typeof key}`);
+  // Every interface of Twinrun drops these spaces, because a header cannot carry them.
+  return checked('idempotency key', key.replace(/^ +| +$/g, ''));
+}
+
+const invocationPath = (entity: string, key: string) => `${entityPath(entity)}/invocations/${encodeURIComponent(idempotencyKey(key))}`;
 
 function entityPath(entity: string): string {
   const slash = entity.indexOf('/');
@@ -75,17 +88,26 @@ function entityPath(entity: string): string {
   return `/v1/entities/${segment('entity type', entity.slice(0, slash))}/${segment('entity key', entity.slice(slash + 1))}`;
 }
 
-export function committed<Result>({ result, version, copies, attempts, sends, bounced = [] }: Outcome<Result>): Committed<Result> {
-  const commit = { result, version, copies, attempts, sendsPending: sends === 'pending' };
-  if (sends === 'bounced') throw new Bounced(commit, bounced);
+export function unlessProblem<Body>(answer: Answer): Body {
+  if (answer.code !== undefined) throw error(answer as Problem);
+  return answer as Body;
+}
+
+export function committed<Result>(answer: Answer): Committed<Result> {
+  const hasBounced = answer.code === 'bounced';
+  const { result, version, copies, attempts, bounced = [] } = hasBounced ? (answer as Outcome<Result>) : unlessProblem<Outcome<Result>>(answer);
+  const commit = { result, version, copies, attempts, sendsPending: answer.sends === 'pending' };
+  if (hasBounced) throw new Bounced(commit, bounced);
+  if (commit.sendsPending) throw new Pending(commit);
   return commit;
 }
 
-export function commits<Event>(page: Page<Event, unknown>): Commit<Event>[] {
-  return page.commits.map(({ idempotency_key, ...commit }) => ({ ...commit, idempotencyKey: idempotency_key }));
+export function page<Event, Next>(answer: Answer): { commits: Commit<Event>[]; next: Next } {
+  const { commits, next } = unlessProblem<Page<Event, Next>>(answer);
+  return { commits: commits.map(({ idempotency_key, ...commit }) => ({ ...commit, idempotencyKey: idempotency_key })), next };
 }
 
-export function error({ code, detail, reason, attempts, effects = [] }: Problem): TwinrunError {
+function error({ code, detail, reason, attempts, effects = [] }: Problem): TwinrunError {
   switch (code) {
     case 'declined':
       return new Declined(detail, reason, effects);

@@ -3,13 +3,18 @@
 /** An integer from the cluster: a `number` if that holds it exactly, and otherwise a `bigint`. */
 export type Integer = number | bigint;
 
+/** `Value` as the client reads and writes it: each `number` in it may be a `bigint`. */
+export type Exact<Value> = Value extends number
+  ? number extends Value ? Integer : Value
+  : Value extends object ? { [Field in keyof Value]: Exact<Value[Field]> } : Value;
+
 export interface Committed<Result = unknown> {
   result: Result;
   version: number;
   /** The workers that agreed. */
   copies: string[];
   attempts: number;
-  /** Whether a send was still on its way at the timeout. The commit itself is final. */
+  /** Whether a send is still on its way, as it is in the commit that `Pending` carries. */
   sendsPending: boolean;
 }
 

@@ -3,7 +3,7 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 
-import { Bounced, Client, Declined, KeyReused, Refused, Rejected } from 'twinrun';
+import { Bounced, Client, Declined, KeyReused, Pending, Refused, Rejected } from 'twinrun';
 
 import { admin, client, newAccount, token, urls } from './cluster.js';
 
@@ -22,6 +22,13 @@ test('a repeat gives the same commit, and large integers stay exact', async () =
 test('a number that has lost digits is not sent', async () => {
   for (const amount of [2 ** 53, NaN]) {
     await assert.rejects(client.invoke(newAccount(), 'deposit', { amount }, { key }), RangeError);
+  }
+});
+
+test('a Map is sent as an object, and a value with no JSON form is not sent', async () => {
+  assert.deepEqual((await client.invoke(newAccount(), 'deposit', new Map([['amount', 3]]), { key })).result, { balance: 3 });
+  for (const amount of [new Map([[{}, 1]]), Promise.resolve(1), new Uint8Array(1)]) {
+    await assert.rejects(client.invoke(newAccount(), 'deposit', { amount }, { key }), TypeError);
   }
 });
 
@@ -53,6 +60,7 @@ test('a bounce names the send, and keeps the commit', async () => {
   await client.invoke(account, 'deposit', { amount: 5 }, { key: 'funds' });
   const error: unknown = await client.invoke(account, 'transfer', { to: 'closed', amount: 5 }, { key }).catch((it: unknown) => it);
   assert.ok(error instanceof Bounced);
+  assert.match(error.message, /itself committed/);
   assert.deepEqual(error.committed.result, { balance: 0 });
   assert.deepEqual(error.sends, [{ index: 0, to: 'account/closed', handler: 'credit', reason: 'account_closed' }]);
 });
@@ -63,7 +71,9 @@ test('a send that cannot commit is pending at the timeout', async (t) => {
   await admin('POST', 'faults', { node: 'workers', kind: 'flip_write', entity: 'account/stuck' });
   t.after(() => admin('DELETE', 'faults'));
   const hasty = new Client(urls, token, { timeoutMs: 4000 });
-  assert.ok((await hasty.invoke(account, 'transfer', { to: 'stuck', amount: 5 }, { key })).sendsPending);
+  const isPending = (error: unknown) => error instanceof Pending && error.committed.version === 2 && error.message.includes('itself committed');
+  await assert.rejects(hasty.invoke(account, 'transfer', { to: 'stuck', amount: 5 }, { key }), isPending);
+  await assert.rejects(hasty.recall(account, key, { timeoutMs: 2000 }), isPending);
 });
 
 test('copies that never agree are a rejection', async (t) => {

@@ -3,6 +3,7 @@
 import assert from 'node:assert/strict';
 import { randomUUID } from 'node:crypto';
 import { readFileSync } from 'node:fs';
+import type { TestContext } from 'node:test';
 
 import { Client } from 'twinrun';
 
@@ -17,6 +18,14 @@ export const keepers = manifest.nodes.filter((node) => node.role === 'keeper');
 export const urls = keepers.map((keeper) => keeper.http);
 export const client = new Client(urls, token);
 export const newAccount = () => `account/${randomUUID()}`;
+
+/** A client picks its first keeper at random. */
+export function startingAtFirst(t: TestContext, urls: string[], timeoutMs: number): Client {
+  const random = t.mock.method(Math, 'random', () => 0);
+  const client = new Client(urls, token, { timeoutMs });
+  random.mock.restore();
+  return client;
+}
 
 export async function admin(method: string, path: string, body?: object): Promise<void> {
   const headers = { authorization: `Bearer ${token}` };

@@ -2,18 +2,15 @@
 
 import assert from 'node:assert/strict';
 import { createHash } from 'node:crypto';
-import { test } from 'node:test';
+import { subscribe, unsubscribe } from 'node:diagnostics_channel';
+import { test, type TestContext } from 'node:test';
 
 import { Client, type Integer } from 'twinrun';
 
 import { client, keepers, newAccount, token, urls } from './cluster.js';
+import { type Fault, faulty } from './proxy.js';
 
-type Fault = (request: Request) => Promise<Response>;
-
-/** Each attempt meets the next fault. Once they are used up, attempts get through. */
-function faultyClient(faults: Fault[], timeoutMs?: number): Client {
-  return new Client(urls, token, { timeoutMs, fetch: (url, init) => (faults.shift() ?? fetch)(new Request(url, init)) });
-}
+const faultyClient = async (t: TestContext, faults: Fault[], timeoutMs?: number) => new Client(await faulty(t, faults), token, { timeoutMs });
 
 const changeHeader = (name: string, value: string): Fault => (request) => {
   request.headers.set(name, value);
@@ -30,50 +27,71 @@ const changeAnswer = (withDigest: boolean): Fault => async (request) => {
 
 const loseAnswer: Fault = (request) => fetch(request).then(() => Promise.reject(new Error('the connection broke')));
 
-const answerAnotherRequest: Fault = () =>
+const answerAnotherRequest = (t: TestContext): Fault => () =>
   new Promise((answer) => {
     const keep: Fault = (request) => fetch(request).then((response) => (answer(response.clone()), response));
-    void faultyClient([keep]).invoke('account/another', 'deposit', { amount: 1 }, { key: 'k' });
+    void faultyClient(t, [keep]).then((other) => other.invoke('account/another', 'deposit', { amount: 1 }, { key: 'k' }));
   });
 
 const faults: Record<string, Fault> = {
   'a lost answer': loseAnswer,
   'a changed answer': changeAnswer(false),
   'a changed answer with a new digest': changeAnswer(true),
-  'the answer to another request': answerAnotherRequest,
   'a changed key': changeHeader('idempotency-key', 'another'),
   'a changed handler': (request) => fetch(request.url.replace('deposit', 'withdraw'), request),
   'a changed body': (request) => fetch(request, { body: '{"amount":8}' }),
   "a gateway's error page": () => Promise.resolve(new Response('<h1>Bad Gateway</h1>', { status: 502 })),
 };
 
-for (const [name, fault] of Object.entries(faults)) {
-  test(`${name} changes nothing`, async () => {
-    const account = newAccount();
-    const paid = await faultyClient([fault]).invoke(account, 'deposit', { amount: 7 }, { key: 'k' });
-    assert.deepEqual(paid.result, { balance: 7 });
-    assert.deepEqual(await client.get(account), { version: 1, state: { balance: 7 } });
-  });
+async function changesNothing(t: TestContext, fault: Fault): Promise<void> {
+  const account = newAccount();
+  const paid = await (await faultyClient(t, [fault])).invoke(account, 'deposit', { amount: 7 }, { key: 'k' });
+  assert.deepEqual(paid.result, { balance: 7 });
+  assert.deepEqual(await client.get(account), { version: 1, state: { balance: 7 } });
 }
 
-test('a refusal after a lost answer leaves the outcome unknown', async () => {
-  const unlucky = faultyClient([loseAnswer, changeHeader('authorization', 'Bearer revoked')]);
-  await assert.rejects(unlucky.invoke(newAccount(), 'deposit', { amount: 7 }, { key: 'k' }), { name: 'Unavailable', message: /token/ });
+for (const [name, fault] of Object.entries(faults)) test(`${name} changes nothing`, (t) => changesNothing(t, fault));
+test('the answer to another request changes nothing', (t) => changesNothing(t, answerAnotherRequest(t)));
+
+test('the answer to an earlier read is not taken', async (t) => {
+  const [account, seen] = [newAccount(), new Set<string>()];
+  let first: Response | undefined;
+  const repeatFirstAnswer: Fault = async (request) => {
+    const answer = await fetch(request);
+    const text = await answer.clone().text();
+    if (seen.has(text)) return answer;
+    seen.add(text);
+    return (first ??= answer).clone();
+  };
+  const reader = await faultyClient(t, Array<Fault>(99).fill(repeatFirstAnswer));
+  for (const version of [1, 2]) {
+    await client.invoke(account, 'deposit', { amount: 1 }, { key: `${version}` });
+    assert.deepEqual(await reader.get(account), { version, state: { balance: version } });
+  }
 });
 
-test('attempts back off, and go round the keepers until the timeout', async () => {
+test('a refusal after a lost answer leaves the outcome unknown', async (t) => {
+  const unlucky = await faultyClient(t, [loseAnswer, ...Array<Fault>(99).fill(changeHeader('authorization', 'Bearer revoked'))]);
+  await assert.rejects(unlucky.invoke(newAccount(), 'deposit', { amount: 7 }, { key: 'k' }), { name: 'Unavailable', message: /unknown.*token/ });
+});
+
+test('attempts back off, and go round the keepers until the timeout', async (t) => {
   const tried: string[] = [];
-  const refuse: Fault = (request) => (tried.push(request.url), Promise.reject(new Error('nobody listens')));
-  await assert.rejects(faultyClient(Array<Fault>(100).fill(refuse), 2000).get(newAccount()), { name: 'Unavailable', message: /nobody listens/ });
+  const hangUp: Fault = (request) => (tried.push(request.url), Promise.reject(new Error('the connection broke')));
+  const unlucky = await faultyClient(t, Array<Fault>(100).fill(hangUp), 2000);
+  await assert.rejects(unlucky.get(newAccount()), { name: 'Unavailable', message: /other side closed/ });
   assert.equal(new Set(tried.slice(0, 3)).size, 3);
   assert.ok(tried.length < 20);
 });
 
-test('ten thousand payments add up, in the feed too, while a keeper is killed', async () => {
+test('ten thousand payments add up, in the feed too, while a keeper is killed', async (t) => {
   const [payments, payers, funds] = [10_000, 32, 2n ** 60n];
   let lastUrl = '';
-  const shared = new Client(urls, token, { timeoutMs: 120_000, fetch: (url, init) => fetch((lastUrl = url as string), init) });
-  const killKeeperInUse = () => process.kill(keepers.find(({ http }) => lastUrl.startsWith(`${http}/`))!.pid, 'SIGKILL');
+  const noteUrl = (message: unknown) => (lastUrl = (message as { request: { origin: string } }).request.origin);
+  subscribe('undici:request:create', noteUrl);
+  t.after(() => unsubscribe('undici:request:create', noteUrl));
+  const shared = new Client(urls, token, { timeoutMs: 120_000 });
+  const killKeeperInUse = () => process.kill(keepers.find(({ http }) => http === lastUrl)!.pid, 'SIGKILL');
 
   const pay = async (payer: number) => {
     const account = `account/payer-${payer}`;
@@ -91,7 +109,7 @@ test('ten thousand payments add up, in the feed too, while a keeper is killed', 
     for await (const { commits } of shared.changes<{ amount: number }>({ follow: true })) {
       for (const commit of commits.filter((it) => it.entity === 'account/shop')) {
         assert.equal(commit.version, ++version);
-        total += commit.events[0]?.amount ?? NaN;
+        total += Number(commit.events[0]?.amount);
       }
       if (version === payments) return total;
     }

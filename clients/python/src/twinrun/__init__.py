@@ -7,11 +7,15 @@ from ._errors import (
     Declined,
     HandlerFailed,
     KeyReused,
+    Misconfigured,
+    Pending,
     Refused,
     Rejected,
     TwinrunError,
     Unavailable,
+    UnexpectedResult,
 )
+from ._handler import Handler
 from ._results import BouncedSend, Changes, Commit, Committed, State
 
 __all__ = [
@@ -24,11 +28,15 @@ __all__ = [
     "Committed",
     "CursorExpired",
     "Declined",
+    "Handler",
     "HandlerFailed",
     "KeyReused",
+    "Misconfigured",
+    "Pending",
     "Refused",
     "Rejected",
     "State",
     "TwinrunError",
     "Unavailable",
+    "UnexpectedResult",
 ]

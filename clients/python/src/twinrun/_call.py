@@ -1,111 +1,199 @@
-"""Decides where a request goes, when it is sent again, and when to give up. It does no I/O."""
+"""Decides where a request goes, when it is sent again, and when to give up."""
 
+import asyncio
+import math
 import random
-import re
-import time
-from collections.abc import Sequence
+from collections.abc import Callable
+from time import monotonic
 from typing import Generic
 
-import httpx
-
-from . import _digests
-from ._errors import Unavailable
+from ._attempt import Attempt, Failure
+from ._errors import Misconfigured, Unavailable
+from ._keepers import Keeper, Keepers
 from ._operations import Answer, Operation, T
 
 # How long a keeper may hold a request. A resend joins an invocation that is still running.
 WAIT_S = 3.0
-# A keeper that is this late with its answer is taken to be paused or cut off.
+# A keeper that has sent nothing to any call for this long may be paused, so another is asked too.
+SILENCE_S = 0.2
+# One that answers other calls gets longer, as hedging would add to the load of a busy cluster.
+LATEST_HEDGE_S = 2.0
+# An attempt that is this late with its next byte makes room for a new one.
 GRACE_S = 2.0
 FIRST_BACKOFF_S = 0.05
 LONGEST_BACKOFF_S = 2.0
-
-
-class Keepers:
-    """The keepers' URLs, and the one that a client's calls use until it fails."""
-
-    def __init__(self, urls: str | Sequence[str], token: str) -> None:
-        self._urls = list({url.rstrip("/") for url in ([urls] if isinstance(urls, str) else urls)})
-        if not self._urls or not all(re.match("https?://.", url) for url in self._urls):
-            raise ValueError("give one or more keepers' URLs, such as 'https://keeper-0:7480'")
-        # The HTTP library would quote a malformed token in its error.
-        if not re.fullmatch("[!-~]+", token.strip()):
-            raise ValueError("the token is empty, or has characters that no token has")
-        self.authorization = f"Bearer {token.strip()}"
-        random.shuffle(self._urls)
-        self.current = self._urls[0]
-
-    def leave(self, url: str) -> None:
-        """Calls that fail together move on by one keeper in all, and not by one each."""
-        if self.current == url:
-            self.current = self._urls[(self._urls.index(url) + 1) % len(self._urls)]
+NO_ANSWER = Failure("no answer in time", may_have_run=True)
 
 
 class Call(Generic[T]):
-    """One operation's attempts. Send `request()` and `record` the outcome, until it is done."""
+    """One operation's attempts, of which several may be open at once. The first answer counts.
 
-    def __init__(self, operation: Operation[T], keepers: Keepers, timeout: float) -> None:
-        self._operation = operation
-        self._keepers = keepers
-        self._deadline = time.monotonic() + timeout
-        self._digests = _digests.request_headers(
-            operation.method, operation.target, operation.key, operation.body
-        )
-        self._url = keepers.current
+    Call `start` on an event loop. Once `on_end` has been called, any thread may take the `result`.
+    `stop`, on the same loop, ends the call early.
+    """
+
+    def __init__(
+        self, operation: Operation[T], keepers: Keepers, timeout: float, on_end: Callable[[], None]
+    ) -> None:
+        if not 0 < timeout < math.inf:
+            raise ValueError(f"a timeout is a positive number of seconds, and not {timeout!r}")
+        self._operation, self._keepers, self._on_end = operation, keepers, on_end
+        self._timeout, self._made_at = timeout, monotonic()
+        self._silence = min(SILENCE_S, timeout / 4)
+        self._open: dict[Attempt, asyncio.Task[None]] = {}
+        self._timer: asyncio.TimerHandle | None = None
         self._backoff = FIRST_BACKOFF_S
-        self._may_have_run = False
+        self._may_have_run = 0
+        """How many attempts may have started the operation."""
+        self._failures: dict[Keeper, Failure] = {}
         self._answer: Answer | None = None
-        self._failure = ""
+        self._error: Exception | None = None
 
-    def request(self) -> httpx.Request:
-        operation, self._url = self._operation, self._keepers.current
-        wait = max(0.0, min(WAIT_S, self._deadline - time.monotonic()))
-        headers = {
-            **self._digests,
-            "authorization": self._keepers.authorization,
-            "content-type": "application/json",
-            **({"prefer": f"wait={wait:.3f}"} if operation.waits else {}),
-            **({} if operation.key is None else {"idempotency-key": operation.key}),
-        }
-        return httpx.Request(
-            operation.method,
-            self._url + operation.target,
-            headers=httpx.Headers(headers, encoding="utf-8"),
-            content=operation.body,
-            # Waiting for a free connection is no fault of the keeper's, so it has no limit.
-            extensions={"timeout": httpx.Timeout(wait + GRACE_S, pool=None).as_dict()},
-        )
+    def start(self) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._deadline = self._loop.time() + self._timeout - (monotonic() - self._made_at)
+        self._first = self._next = self._keepers.current
+        self._send()
 
-    def record(self, outcome: httpx.Response | httpx.RequestError) -> float | None:
-        """Returns the pause before the next attempt, or `None` if there is to be none."""
-        if isinstance(outcome, httpx.RequestError):
-            self._may_have_run |= not isinstance(outcome, httpx.ConnectError | httpx.ConnectTimeout)
-            return self._fail_over(f"{type(outcome).__name__}: {outcome}")
-        if not _digests.is_answer_to(outcome, self._digests):
-            self._may_have_run = True
-            return self._fail_over(f"its answer ({outcome.status_code}) failed the digest check")
-        answer: Answer = outcome.json()
-        if outcome.status_code in (429, 503):
-            self._may_have_run |= outcome.status_code == 503
-            return self._fail_over(answer["detail"], float(outcome.headers.get("retry-after", 0)))
-        if outcome.status_code in (401, 403) and self._may_have_run:
-            # This says nothing of the earlier attempt, so `Refused` would be a false promise.
-            self._failure = f"{self._url}: {answer['detail']}"
-            return None
-        if self._answer is None or outcome.is_success:
-            self._answer = answer
-        return self._pause() if answer.get("sends") == "pending" else None
+    def stop(self) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+        while self._open:
+            self._open.popitem()[1].cancel()
 
     def result(self) -> T:
-        if self._answer is None:
-            raise Unavailable(f"the outcome is unknown; the last attempt was at {self._failure}")
-        return self._operation.decode(self._answer)
+        if self._error is not None:
+            raise self._error
+        if self._answer is not None:
+            return self._operation.decode(self._answer)
+        causes = "; ".join(f"{keeper.url}: {it.why}" for keeper, it in self._failures.items())
+        if self._is_misconfigured():
+            raise Misconfigured(f"no URL leads to a keeper that is trusted: {causes}")
+        outcome = "the outcome is unknown" if self._may_have_run else "this call started nothing"
+        raise Unavailable(f"{outcome}: {causes}")
 
-    def _fail_over(self, why: str, least_pause: float = 0.0) -> float | None:
-        self._failure = f"{self._url}: {why}"
-        self._keepers.leave(self._url)
-        return self._pause(least_pause)
+    def _send(self) -> None:
+        now = self._loop.time()
+        if now >= self._deadline:
+            return self._end()
+        keeper = self._free_keeper() if self._open else self._next
+        if keeper is None:
+            return self._make_room()
+        # The keeper's wait ends before the deadline, so that it can still say what it knows. A
+        # poll leaves time for polls of other keepers.
+        is_poll = self._operation.is_poll
+        wait = min(WAIT_S, (self._deadline - now) * (0.3 if is_poll else 0.9))
+        self._may_have_run += 1
+        self._next = self._keepers.after(keeper)
+        attempt = Attempt(keeper, wait, due_at=now + wait)
+        self._open[attempt] = self._loop.create_task(self._run(attempt))
+        self._hedge_later(keeper, due_at=now + wait if is_poll else now)
 
-    def _pause(self, least: float = 0.0) -> float | None:
-        pause = least + random.uniform(0, self._backoff)
+    def _free_keeper(self) -> Keeper | None:
+        keeper = self._next
+        for _ in self._keepers.all:
+            if all(attempt.keeper is not keeper for attempt in self._open):
+                return keeper
+            keeper = self._keepers.after(keeper)
+        # A lone URL may be a load balancer, which gives a second connection to another keeper.
+        return keeper if len(self._open) == 1 else None
+
+    def _make_room(self) -> None:
+        latest = min(self._open, key=lambda attempt: attempt.due_at)
+        if self._loop.time() < latest.due_at + GRACE_S:
+            return self._wake(latest.due_at + GRACE_S, self._send)
+        self._open.pop(latest).cancel()
+        self._failures[latest.keeper] = NO_ANSWER
+        self._send()
+
+    def _hedge_later(self, keeper: Keeper, due_at: float) -> None:
+        at = min(
+            max(due_at, keeper.heard_at) + self._silence,
+            due_at + min(LATEST_HEDGE_S, self._timeout / 2),
+        )
+        if at <= self._loop.time():
+            self._send()
+        else:
+            self._wake(at, lambda: self._hedge_later(keeper, due_at))
+
+    async def _run(self, attempt: Attempt) -> None:
+        outcome: Answer | Failure | Exception
+        try:
+            outcome = await attempt.send(self._operation, self._keepers.pool(self._loop))
+        except Exception as error:
+            # Nobody awaits this task, so the error would be lost.
+            outcome = error
+        if self._open.pop(attempt, None) is None:
+            return
+        keeper = attempt.keeper
+        if isinstance(outcome, Exception):
+            self._error = outcome
+            self._end()
+        elif isinstance(outcome, Failure):
+            self._note_failure(keeper, outcome)
+        elif outcome.get("code") in ("unauthorized", "forbidden"):
+            self._note_denial(keeper, outcome)
+        else:
+            self._note_answer(keeper, outcome)
+
+    def _note_answer(self, keeper: Keeper, answer: Answer) -> None:
+        self._keepers.move(self._first, keeper)
+        # Once the invocation is known to have committed, no other problem can be its outcome.
+        if self._answer is None or answer.get("code") in (None, "bounced"):
+            self._answer = answer
+        if answer.get("sends") == "pending":
+            self._next = keeper
+            self._send_later(0)
+        else:
+            self._end()
+
+    def _note_failure(self, keeper: Keeper, failure: Failure) -> None:
+        self._failures[keeper] = failure
+        self._may_have_run -= not failure.may_have_run
+        self._keepers.move(keeper, self._keepers.after(keeper))
+        if self._is_misconfigured():
+            self._end()
+        elif failure.may_have_run and len(self._failures) < len(self._keepers.all):
+            # A 503 may be the trouble of this keeper alone, so the others are asked at once.
+            self._send_later(0)
+        else:
+            self._send_later(failure.least_pause)
+
+    def _note_denial(self, keeper: Keeper, problem: Answer) -> None:
+        """A denial says nothing of other attempts, so `Refused` could be a false promise."""
+        self._failures[keeper] = Failure(problem["detail"], may_have_run=False)
+        self._may_have_run -= 1
+        if self._answer is None and (not self._may_have_run or self._operation.method == "GET"):
+            self._answer = problem
+        elif self._open:
+            return self._wake(self._deadline, self._end)
+        self._end()
+
+    def _is_misconfigured(self) -> bool:
+        wrong_urls = sum(failure.is_wrong_url for failure in self._failures.values())
+        return not self._may_have_run and wrong_urls == len(self._keepers.all)
+
+    def _send_later(self, least_pause: float) -> None:
+        earliest, latest = self._loop.time() + least_pause, self._deadline - self._silence
+        pause = random.uniform(0, self._backoff)
         self._backoff = min(2 * self._backoff, LONGEST_BACKOFF_S)
-        return pause if time.monotonic() + pause < self._deadline else None
+        if earliest < latest:
+            self._wake(min(earliest + pause, latest), self._send)
+        elif self._open:
+            self._wake(self._deadline, self._end)
+        else:
+            self._end()
+
+    def _wake(self, at: float, action: Callable[[], None]) -> None:
+        """The call has one timer, which never goes past the deadline."""
+        if self._timer is not None:
+            self._timer.cancel()
+        if at >= self._deadline:
+            at, action = self._deadline, self._end
+        self._timer = self._loop.call_at(at, action)
+
+    def _end(self) -> None:
+        for attempt in self._open:
+            self._failures.setdefault(attempt.keeper, NO_ANSWER)
+        self.stop()
+        self._on_end()

@@ -1,37 +1,24 @@
 """The blocking client and the asyncio client, which differ only in how they wait."""
 
 import asyncio
-import ssl
-import time
+import threading
 from collections.abc import AsyncIterator, Iterator, Sequence
 from datetime import datetime
 from os import PathLike
-from typing import Self
+from typing import Any, Self, overload
 
-import httpx
-
-from . import _operations
-from ._call import Call, Keepers
-from ._operations import Operation, T
-from ._results import Changes, Commit, Committed, State
+from . import _background, _operations
+from ._call import Call
+from ._handler import Handler, Input
+from ._keepers import Keepers
+from ._operations import Key, Operation, T
+from ._results import Changes, Commit, Committed, Result, State
 
 TIMEOUT_S = 30.0
 PAGE_SIZE = 1000
-# Each open call needs a connection, and httpx would close all but 20 of them after every answer.
-LIMITS = httpx.Limits(max_connections=100, max_keepalive_connections=100)
 
 
-def _trust(ca: str | PathLike[str] | None) -> ssl.SSLContext | bool:
-    return True if ca is None else ssl.create_default_context(cafile=ca)
-
-
-class Client:
-    """A connection to a cluster, which threads may share.
-
-    A call is sent to one keeper after another until it has an answer or `timeout` seconds have
-    passed. `ca` is the cluster's `ca.pem`. Give `transport` in its place to set up httpx yourself.
-    """
-
+class _Settings:
     def __init__(
         self,
         urls: str | Sequence[str],
@@ -39,40 +26,84 @@ class Client:
         *,
         ca: str | PathLike[str] | None = None,
         timeout: float = TIMEOUT_S,
-        transport: httpx.BaseTransport | None = None,
     ) -> None:
-        self._keepers, self._timeout = Keepers(urls, token), timeout
-        self._http = httpx.Client(verify=_trust(ca), limits=LIMITS, transport=transport)
+        """`ca` is the cluster's `ca.pem`. `timeout` is for each call that is given none."""
+        self._keepers, self._timeout = Keepers(urls, token, ca), timeout
 
-    def invoke(self, entity: str, handler: str, body: object, *, key: str) -> Committed:
+    def _timeout_or_default(self, timeout: float | None) -> float:
+        return self._timeout if timeout is None else timeout
+
+
+class Client(_Settings):
+    """A connection to a cluster, which threads may share, and forked processes may inherit.
+
+    A call is sent to one keeper after another until it has an answer or `timeout` seconds have
+    passed. For an iterator, the timeout applies to each page.
+    """
+
+    @overload
+    def invoke(
+        self, entity: str, handler: str, body: object, *, key: Key, timeout: float | None = None
+    ) -> Committed: ...
+    @overload
+    def invoke(
+        self,
+        entity: str,
+        handler: Handler[Input, Result],
+        body: Input,
+        *,
+        key: Key,
+        timeout: float | None = None,
+    ) -> Committed[Result]: ...
+    def invoke(
+        self,
+        entity: str,
+        handler: str | Handler[Any, Any],
+        body: object,
+        *,
+        key: Key,
+        timeout: float | None = None,
+    ) -> Committed:
         """Runs a handler, or gives the outcome that the idempotency `key` already has."""
-        return self._run(_operations.invoke(entity, handler, body, key))
+        return self._run(_operations.invoke(entity, handler, body, key), timeout)
 
-    def recall(self, entity: str, key: str) -> Committed | None:
-        """Gives the outcome of an idempotency key, or `None` if it is unused. It starts nothing."""
-        return self._run(_operations.recall(entity, key))
+    def recall(self, entity: str, key: Key, *, timeout: float | None = None) -> Committed | None:
+        """Gives the outcome of an idempotency key, or `None` if it has not run yet."""
+        return self._run(_operations.recall(entity, key), timeout)
 
-    def get(self, entity: str) -> State | None:
+    def get(self, entity: str, *, timeout: float | None = None) -> State | None:
         """Reads an entity's latest state, or `None` if it was never written."""
-        return self._run(_operations.get(entity))
+        return self._run(_operations.get(entity), timeout)
 
     def history(
-        self, entity: str, *, before: datetime | None = None, page_size: int = PAGE_SIZE
+        self,
+        entity: str,
+        *,
+        before: datetime | None = None,
+        page_size: int = PAGE_SIZE,
+        timeout: float | None = None,
     ) -> Iterator[Commit]:
         """Yields an entity's commits, newest first, and fetches pages as they are needed."""
         cursor = None
         while True:
-            commits, cursor = self._run(_operations.history(entity, before, cursor, page_size))
+            commits, cursor = self._run(
+                _operations.history(entity, before, cursor, page_size), timeout
+            )
             yield from commits
             if cursor is None:
                 return
 
     def changes(
-        self, cursor: str | None = None, *, follow: bool = False, page_size: int = PAGE_SIZE
+        self,
+        cursor: str | None = None,
+        *,
+        follow: bool = False,
+        page_size: int = PAGE_SIZE,
+        timeout: float | None = None,
     ) -> Iterator[Changes]:
         """Yields pages of all commits after `cursor`. With `follow` it waits for more, for ever."""
         while True:
-            page = self._run(_operations.changes(cursor, page_size, follow))
+            page = self._run(_operations.changes(cursor, page_size, follow), timeout)
             cursor = page.cursor
             if page.commits:
                 yield page
@@ -80,7 +111,7 @@ class Client:
                 return
 
     def close(self) -> None:
-        self._http.close()
+        asyncio.run_coroutine_threadsafe(self._keepers.close(), _background.loop()).result()
 
     def __enter__(self) -> Self:
         return self
@@ -88,50 +119,68 @@ class Client:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _run(self, operation: Operation[T]) -> T:
-        call = Call(operation, self._keepers, self._timeout)
-        while (pause := call.record(self._send(call.request()))) is not None:
-            time.sleep(pause)
+    def _run(self, operation: Operation[T], timeout: float | None) -> T:
+        # A bare lock is the cheapest way for one thread to wait for another.
+        loop, running = _background.loop(), threading.Lock()
+        running.acquire()
+        call = Call(operation, self._keepers, self._timeout_or_default(timeout), running.release)
+        loop.call_soon_threadsafe(call.start)
+        try:
+            running.acquire()
+        except BaseException:
+            loop.call_soon_threadsafe(call.stop)
+            raise
         return call.result()
 
-    def _send(self, request: httpx.Request) -> httpx.Response | httpx.RequestError:
-        try:
-            return self._http.send(request)
-        except httpx.RequestError as error:
-            return error
 
+class AsyncClient(_Settings):
+    """`Client` for asyncio. Cancelling a call's task ends the call, but not its invocation."""
 
-class AsyncClient:
-    """`Client` for asyncio. Cancelling a call does not withdraw its invocation."""
-
-    def __init__(
+    @overload
+    async def invoke(
+        self, entity: str, handler: str, body: object, *, key: Key, timeout: float | None = None
+    ) -> Committed: ...
+    @overload
+    async def invoke(
         self,
-        urls: str | Sequence[str],
-        token: str,
+        entity: str,
+        handler: Handler[Input, Result],
+        body: Input,
         *,
-        ca: str | PathLike[str] | None = None,
-        timeout: float = TIMEOUT_S,
-        transport: httpx.AsyncBaseTransport | None = None,
-    ) -> None:
-        self._keepers, self._timeout = Keepers(urls, token), timeout
-        self._http = httpx.AsyncClient(verify=_trust(ca), limits=LIMITS, transport=transport)
+        key: Key,
+        timeout: float | None = None,
+    ) -> Committed[Result]: ...
+    async def invoke(
+        self,
+        entity: str,
+        handler: str | Handler[Any, Any],
+        body: object,
+        *,
+        key: Key,
+        timeout: float | None = None,
+    ) -> Committed:
+        return await self._run(_operations.invoke(entity, handler, body, key), timeout)
 
-    async def invoke(self, entity: str, handler: str, body: object, *, key: str) -> Committed:
-        return await self._run(_operations.invoke(entity, handler, body, key))
+    async def recall(
+        self, entity: str, key: Key, *, timeout: float | None = None
+    ) -> Committed | None:
+        return await self._run(_operations.recall(entity, key), timeout)
 
-    async def recall(self, entity: str, key: str) -> Committed | None:
-        return await self._run(_operations.recall(entity, key))
-
-    async def get(self, entity: str) -> State | None:
-        return await self._run(_operations.get(entity))
+    async def get(self, entity: str, *, timeout: float | None = None) -> State | None:
+        return await self._run(_operations.get(entity), timeout)
 
     async def history(
-        self, entity: str, *, before: datetime | None = None, page_size: int = PAGE_SIZE
+        self,
+        entity: str,
+        *,
+        before: datetime | None = None,
+        page_size: int = PAGE_SIZE,
+        timeout: float | None = None,
     ) -> AsyncIterator[Commit]:
         cursor = None
         while True:
             commits, cursor = await self._run(
-                _operations.history(entity, before, cursor, page_size)
+                _operations.history(entity, before, cursor, page_size), timeout
             )
             for commit in commits:
                 yield commit
@@ -139,10 +188,15 @@ class AsyncClient:
                 return
 
     async def changes(
-        self, cursor: str | None = None, *, follow: bool = False, page_size: int = PAGE_SIZE
+        self,
+        cursor: str | None = None,
+        *,
+        follow: bool = False,
+        page_size: int = PAGE_SIZE,
+        timeout: float | None = None,
     ) -> AsyncIterator[Changes]:
         while True:
-            page = await self._run(_operations.changes(cursor, page_size, follow))
+            page = await self._run(_operations.changes(cursor, page_size, follow), timeout)
             cursor = page.cursor
             if page.commits:
                 yield page
@@ -150,7 +204,7 @@ class AsyncClient:
                 return
 
     async def aclose(self) -> None:
-        await self._http.aclose()
+        await self._keepers.close()
 
     async def __aenter__(self) -> Self:
         return self
@@ -158,14 +212,17 @@ class AsyncClient:
     async def __aexit__(self, *_: object) -> None:
         await self.aclose()
 
-    async def _run(self, operation: Operation[T]) -> T:
-        call = Call(operation, self._keepers, self._timeout)
-        while (pause := call.record(await self._send(call.request()))) is not None:
-            await asyncio.sleep(pause)
-        return call.result()
+    async def _run(self, operation: Operation[T], timeout: float | None) -> T:
+        ended = asyncio.get_running_loop().create_future()
 
-    async def _send(self, request: httpx.Request) -> httpx.Response | httpx.RequestError:
+        def on_end() -> None:
+            if not ended.cancelled():
+                ended.set_result(None)
+
+        call = Call(operation, self._keepers, self._timeout_or_default(timeout), on_end)
+        call.start()
         try:
-            return await self._http.send(request)
-        except httpx.RequestError as error:
-            return error
+            await ended
+        finally:
+            call.stop()
+        return call.result()

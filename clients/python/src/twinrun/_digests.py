@@ -1,25 +1,32 @@
 """The digests that cover a body, and that bind an answer to its request."""
 
-from base64 import b64encode
+from binascii import b2a_base64
+from collections.abc import Mapping
 from hashlib import sha256
 from urllib.parse import unquote
 
-import httpx
+from ._operations import Operation
 
 
 def digest(content: bytes) -> str:
-    return f"sha-256=:{b64encode(sha256(content).digest()).decode()}:"
+    return f"sha-256=:{b2a_base64(sha256(content).digest(), newline=False).decode()}:"
 
 
-def request_headers(method: str, target: str, key: str | None, body: bytes) -> dict[str, str]:
+def request_headers(operation: Operation[object], nonce: str) -> dict[str, str]:
+    """Without the nonce, the answer to an earlier read would pass for that to a later one."""
+    content = digest(operation.body)
+    parts = [operation.method, unquote(operation.target), operation.key or "", content, nonce]
+    request = digest("\n".join(parts).encode())
+    return {"content-digest": content, "twinrun-nonce": nonce, "twinrun-request-digest": request}
+
+
+def is_answer_to(
+    sent: Mapping[str, str], status: int, headers: Mapping[str, str], body: bytes
+) -> bool:
+    """Whether a response is intact, and answers the request whose headers were `sent`."""
     content = digest(body)
-    request = digest("\n".join([method, unquote(target), key or "", content]).encode())
-    return {"content-digest": content, "twinrun-request-digest": request}
-
-
-def is_answer_to(response: httpx.Response, headers: dict[str, str]) -> bool:
-    """Whether the response is intact, and answers the request that had these headers."""
-    content = digest(response.content)
-    parts = [headers["twinrun-request-digest"], str(response.status_code), content]
-    stated = [response.headers.get(name) for name in ("content-digest", "twinrun-answer-digest")]
-    return stated == [content, digest("\n".join(parts).encode())]
+    answer = digest(f"{sent['twinrun-request-digest']}\n{status}\n{content}".encode())
+    return (headers.get("content-digest"), headers.get("twinrun-answer-digest")) == (
+        content,
+        answer,
+    )

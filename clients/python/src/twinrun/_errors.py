@@ -61,5 +61,23 @@ class CursorExpired(TwinrunError):
     """The feed cannot go on from this cursor, as after a restore."""
 
 
+class Misconfigured(TwinrunError):
+    """No URL leads to a keeper whose certificate is trusted. Correct the URLs or `ca`."""
+
+
+@dataclass(eq=False)
+class UnexpectedResult(TwinrunError):
+    """The invocation committed, but its result does not fit the `Handler`'s type."""
+
+    committed: Committed
+
+
 class Unavailable(TwinrunError):
     """The outcome is unknown. Make the same call again, with the same idempotency key."""
+
+
+@dataclass(eq=False)
+class Pending(Unavailable):
+    """The invocation committed, but a send of it is still on its way, and may yet bounce."""
+
+    committed: Committed

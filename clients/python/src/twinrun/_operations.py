@@ -1,12 +1,13 @@
 """Each request of the API, and what its answer means."""
 
 import json
-import unicodedata
+import re
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import datetime
 from typing import Any, Generic, TypeVar
 from urllib.parse import quote, urlencode
+from uuid import UUID
 
 from ._errors import (
     Bounced,
@@ -14,17 +15,37 @@ from ._errors import (
     Declined,
     HandlerFailed,
     KeyReused,
+    Pending,
     Refused,
     Rejected,
     TwinrunError,
 )
+from ._handler import Handler
 from ._results import BouncedSend, Changes, Commit, Committed, State
 
-T = TypeVar("T")
+T = TypeVar("T", covariant=True)
 Answer = dict[str, Any]
+Key = str | UUID
+
+_HAS_COMMITTED = "The invocation itself committed, so do not retry it under a new key."
+_PLAIN_NAME = re.compile("[A-Za-z0-9_-]+")
+# A URL drops the segments "." and "..", so that the request would name something else.
+_BAD_NAME = re.compile(r"\A\.{0,2}\Z|[\x00-\x1f\x7f-\x9f\ud800-\udfff]")
 
 
-@dataclass(frozen=True)
+def _plain(model: object) -> object:
+    """The JSON form of a model from pydantic or from openapi-python-client."""
+    if hasattr(model, "model_dump"):
+        return model.model_dump(mode="json", by_alias=True)
+    if hasattr(model, "to_dict"):
+        return model.to_dict()
+    raise TypeError(f"a {type(model).__name__} has no JSON form")
+
+
+_JSON = json.JSONEncoder(allow_nan=False, ensure_ascii=False, separators=(",", ":"), default=_plain)
+
+
+@dataclass(slots=True)
 class Operation(Generic[T]):
     method: str
     target: str
@@ -33,17 +54,22 @@ class Operation(Generic[T]):
     body: bytes = b""
     waits: bool = True
     """Whether the keeper is asked to wait for an outcome, or for news."""
+    is_poll: bool = False
+    """Whether a sound keeper may be silent for that whole wait."""
 
 
-def invoke(entity: str, handler: str, body: object, key: str) -> Operation[Committed]:
+def invoke(
+    entity: str, handler: str | Handler[Any, Any], body: object, key: Key
+) -> Operation[Committed]:
+    if isinstance(handler, Handler):
+        plain = invoke(entity, handler.name, handler.encode(body), key)
+        return replace(plain, decode=lambda answer: handler.decode(_committed(answer)))
     target = f"{_entity_path(entity)}/{_segment('handler', handler)}"
-    text = json.dumps(body, allow_nan=False, ensure_ascii=False, separators=(",", ":"))
-    return Operation("POST", target, _committed, _idempotency_key(key), text.encode())
+    return Operation("POST", target, _committed, _idempotency_key(key), _JSON.encode(body).encode())
 
 
-def recall(entity: str, key: str) -> Operation[Committed | None]:
-    target = f"{_entity_path(entity)}/invocations/{quote(_idempotency_key(key), safe='')}"
-    return Operation("GET", target, _unless_absent(_committed))
+def recall(entity: str, key: Key) -> Operation[Committed | None]:
+    return Operation("GET", _invocation_path(entity, key), _unless_absent(_committed))
 
 
 def get(entity: str) -> Operation[State | None]:
@@ -62,7 +88,7 @@ def history(
 
 def changes(cursor: str | None, limit: int, follow: bool) -> Operation[Changes]:
     target = f"/v1/changes?{_query(cursor=cursor, limit=limit)}"
-    return Operation("GET", target, lambda it: Changes(_commits(it), it["next"]), waits=follow)
+    return Operation("GET", target, _changes, waits=follow, is_poll=follow)
 
 
 def _query(**values: object) -> str:
@@ -70,26 +96,33 @@ def _query(**values: object) -> str:
 
 
 def _checked(what: str, name: str) -> str:
-    # A URL drops the segments "." and "..", so that the request would name something else.
-    if name in ("", ".", "..") or any(unicodedata.category(it) == "Cc" for it in name):
+    if _BAD_NAME.search(name):
         raise ValueError(f"{name!r} is not a valid {what}")
     return name
 
 
 def _segment(what: str, name: str) -> str:
-    return quote(_checked(what, name), safe="")
+    return name if _PLAIN_NAME.fullmatch(name) else quote(_checked(what, name), safe="")
 
 
-def _idempotency_key(key: str) -> str:
+def _idempotency_key(key: Key) -> str:
+    if isinstance(key, UUID):
+        return str(key)
+    if not isinstance(key, str):
+        raise TypeError(f"an idempotency key is a str or a UUID, and not {key!r}")
     # Every interface of Twinrun drops these spaces, because a header cannot carry them.
     return _checked("idempotency key", key.strip(" "))
 
 
 def _entity_path(entity: str) -> str:
-    kind, slash, key = entity.partition("/")
+    kind, slash, key = entity.partition("/") if isinstance(entity, str) else ("", "", "")
     if not slash:
         raise ValueError(f"an entity is TYPE/KEY, as in 'account/alice', and not {entity!r}")
     return f"/v1/entities/{_segment('entity type', kind)}/{_segment('entity key', key)}"
+
+
+def _invocation_path(entity: str, key: Key) -> str:
+    return f"{_entity_path(entity)}/invocations/{quote(_idempotency_key(key), safe='')}"
 
 
 def _unless_absent(decode: Callable[[Answer], T]) -> Callable[[Answer], T | None]:
@@ -99,6 +132,10 @@ def _unless_absent(decode: Callable[[Answer], T]) -> Callable[[Answer], T | None
 def _state(answer: Answer) -> State:
     _raise_if_problem(answer)
     return State(answer["version"], answer["state"])
+
+
+def _changes(page: Answer) -> Changes:
+    return Changes(_commits(page), page["next"])
 
 
 def _commits(page: Answer) -> list[Commit]:
@@ -117,16 +154,21 @@ def _commits(page: Answer) -> list[Commit]:
 
 
 def _committed(answer: Answer) -> Committed:
-    _raise_if_problem(answer)
+    has_bounced = answer.get("code") == "bounced"
+    if not has_bounced:
+        _raise_if_problem(answer)
     is_pending = answer.get("sends") == "pending"
     committed = Committed(
         answer["result"], answer["version"], answer["copies"], answer["attempts"], is_pending
     )
-    if answer.get("sends") == "bounced":
+    if has_bounced:
         listed = answer.get("bounced", [])
         sends = [BouncedSend(it["index"], it["to"], it["handler"], it["reason"]) for it in listed]
         reasons = ", ".join(sorted({send.reason for send in sends}))
-        raise Bounced(f"the invocation committed, but a send bounced: {reasons}", committed, sends)
+        raise Bounced(f"a send bounced ({reasons}). {_HAS_COMMITTED}", committed, sends)
+    if is_pending:
+        detail = f"a send is still on its way, and may yet bounce. {_HAS_COMMITTED}"
+        raise Pending(f"{detail} Ask again with the same key.", committed)
     return committed
 
 

@@ -2,18 +2,22 @@
 
 from dataclasses import dataclass
 from datetime import datetime
-from typing import Any
+from typing import Any, Generic
+
+from typing_extensions import TypeVar
+
+Result = TypeVar("Result", default=Any)
 
 
 @dataclass(frozen=True)
-class Committed:
-    result: Any
+class Committed(Generic[Result]):
+    result: Result
     version: int
     copies: list[str]
     """The workers that agreed."""
     attempts: int
     sends_pending: bool
-    """Whether a send was still on its way at the timeout. The commit itself is final."""
+    """Whether a send is still on its way, as it is in the commit that `Pending` carries."""
 
 
 @dataclass(frozen=True)

@@ -1,0 +1,33 @@
+"""A handler's name, together with the types of its input and its result."""
+
+from dataclasses import replace
+from typing import Any, Generic, TypeVar
+
+from ._errors import UnexpectedResult
+from ._results import Committed, Result
+
+Input = TypeVar("Input")
+
+
+class Handler(Generic[Input, Result]):
+    """Given to `invoke` in place of a name, it has the types checked, also when the program runs.
+
+    They are any that pydantic knows, such as its models and dataclasses. It needs `twinrun[typed]`.
+    """
+
+    def __init__(self, name: str, input: type[Input], result: type[Result]) -> None:
+        from pydantic import TypeAdapter
+
+        self.name = name
+        self._input, self._result = TypeAdapter(input), TypeAdapter(result)
+
+    def encode(self, body: Input) -> object:
+        checked = self._input.validate_python(body, strict=True)
+        return self._input.dump_python(checked, mode="json", by_alias=True, warnings="error")
+
+    def decode(self, committed: Committed[Any]) -> Committed[Result]:
+        try:
+            return replace(committed, result=self._result.validate_python(committed.result))
+        except ValueError as error:
+            detail = f"the invocation committed, but its result has another type: {error}"
+            raise UnexpectedResult(detail, committed) from error

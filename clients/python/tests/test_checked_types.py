@@ -1,0 +1,63 @@
+"""Calls with the types of a handler's input and result."""
+
+import os
+import subprocess
+import sys
+from dataclasses import dataclass
+from pathlib import Path
+
+import pytest
+from cluster import TOKEN, URLS
+from proxy import direct
+
+from twinrun import Client, Handler, UnexpectedResult
+
+# Under `--strict`, mypy fails on an `ignore` that is not needed.
+TYPED_PROGRAM = """
+import sys
+from typing import assert_type
+
+import twinrun
+from ledger import InputAmount, InputChange, InputClose, ResultBalance
+
+url, token, account = sys.argv[1:]
+deposit = twinrun.Handler("deposit", InputChange, ResultBalance)
+with twinrun.Client(url, token) as client:
+    change = InputChange(amount=InputAmount(2**53 + 1))
+    paid = client.invoke(account, deposit, change, key="k")
+    assert_type(paid.result, ResultBalance)
+    assert paid.result == ResultBalance.model_validate({"balance": 2**53 + 1})
+    assert client.invoke(account, "deposit", change, key="k").version == 1
+    try:
+        client.invoke(account, deposit, InputClose(), key="wrong")  # type: ignore[misc]
+    except ValueError:
+        assert client.recall(account, "wrong") is None
+    else:
+        sys.exit("an input of another type was sent")
+"""
+
+
+@dataclass
+class Change:
+    amount: int
+
+
+def test_generated_models_pass_mypy_and_make_a_payment(tmp_path: Path, account: str) -> None:
+    api = direct.get(f"{URLS[-1]}/v1/openapi.json", headers={"authorization": f"Bearer {TOKEN}"})
+    (tmp_path / "api.json").write_bytes(api.content)
+    (tmp_path / "pay.py").write_text(TYPED_PROGRAM)
+    generate = "--input api.json --use-annotated --set-default-enum-member --output ledger.py"
+    for command in (
+        ["-m", "datamodel_code_generator", *generate.split()],
+        ["-m", "mypy", "--strict", f"--cache-dir={os.devnull}", "pay.py"],
+        ["pay.py", URLS[-1], TOKEN, account],
+    ):
+        subprocess.run([sys.executable, *command], cwd=tmp_path, check=True)
+
+
+def test_a_result_of_another_type_still_says_that_it_committed(
+    client: Client, account: str
+) -> None:
+    with pytest.raises(UnexpectedResult, match="committed") as unexpected:
+        client.invoke(account, Handler("deposit", Change, Change), Change(1), key="k")
+    assert unexpected.value.committed.result == {"balance": 1}

@@ -1,0 +1,98 @@
+// Sends one request to one keeper, and says what came of it.
+
+import type { IncomingHttpHeaders } from 'node:http';
+
+import type { Dispatcher } from 'undici';
+
+import { isAnswerTo, requestHeaders } from './digests.js';
+import { decode } from './json.js';
+import type { Keeper } from './keepers.js';
+import type { Answer, Operation } from './operations.js';
+
+/** A connection that is silent for this long, beyond the wait that was asked for, is given up. */
+const GRACE_MS = 2000;
+/** What a web server that is no keeper answers to the API's paths. */
+const STRANGERS_STATUSES = [301, 302, 303, 307, 308, 404, 405, 501];
+/** The codes of an unknown host, a port that does not speak TLS, and a certificate that is not trusted. */
+const WRONG_URL = /^ENOTFOUND$|^ERR_SSL_|CERT|^UNABLE_TO_/;
+const WITHDRAWN = new Error('the call has ended');
+
+/** An attempt that another keeper, or a later one, may do better at. */
+export interface Failure {
+  why: string;
+  mayHaveRun: boolean;
+  leastPauseMs?: number;
+  /** The URL leads to no keeper that the client trusts, which no resend will change. */
+  isWrongUrl?: boolean;
+}
+
+export type Ending = { answer: Answer } | Failure;
+
+export class Attempt implements Dispatcher.DispatchHandler {
+  #sent: Record<string, string> = {};
+  #controller?: Dispatcher.DispatchController;
+  #isWithdrawn = false;
+  #status = 0;
+  #headers: IncomingHttpHeaders = {};
+  readonly #pieces: Buffer[] = [];
+
+  constructor(readonly keeper: Keeper, private readonly onEnd: (ending: Ending) => void) {}
+
+  /** The keeper may hold the request for `waitMs`. */
+  send(operation: Operation, authorization: string, waitMs: number): void {
+    const { method, target, key, body, isImmediate } = operation;
+    const headers = (this.#sent = requestHeaders(operation));
+    headers.authorization = authorization;
+    headers['content-type'] = 'application/json';
+    // A compressed answer would no longer match its digests.
+    headers['accept-encoding'] = 'identity';
+    if (!isImmediate) headers.prefer = `wait=${(waitMs / 1000).toFixed(3)}`;
+    // Each character of a header is written as one byte, and a key is UTF-8.
+    if (key !== undefined) headers['idempotency-key'] = Buffer.from(key).toString('latin1');
+    const silenceMs = Math.ceil(waitMs) + GRACE_MS;
+    this.keeper.pool.dispatch({ method, path: this.keeper.prefix + target, headers, body, headersTimeout: silenceMs, bodyTimeout: silenceMs }, this);
+  }
+
+  /** Closes the connection, or keeps the request from being written. `onEnd` is not called after this. */
+  withdraw(): void {
+    this.#isWithdrawn = true;
+    this.#controller?.abort(WITHDRAWN);
+  }
+
+  onRequestStart(controller: Dispatcher.DispatchController): void {
+    this.#controller = controller;
+    if (this.#isWithdrawn) controller.abort(WITHDRAWN);
+  }
+
+  onResponseStart(_: unknown, status: number, headers: IncomingHttpHeaders): void {
+    [this.#status, this.#headers] = [status, headers];
+  }
+
+  onResponseData(_: unknown, piece: Buffer): void {
+    this.#pieces.push(piece);
+    this.keeper.heardAt = performance.now();
+  }
+
+  onResponseEnd(): void {
+    if (!this.#isWithdrawn) this.onEnd(this.#judge(Buffer.concat(this.#pieces)));
+  }
+
+  onResponseError(_: unknown, { message, code = '' }: NodeJS.ErrnoException): void {
+    const mayHaveRun = this.#controller !== undefined;
+    if (!this.#isWithdrawn) this.onEnd({ why: message || code, mayHaveRun, isWrongUrl: !mayHaveRun && WRONG_URL.test(code) });
+  }
+
+  #judge(body: Buffer): Ending {
+    const status = this.#status;
+    if (!isAnswerTo(this.#sent, status, this.#headers, body)) {
+      // A keeper binds its 404 to the path that it got, which is another one if the URL has a path.
+      const isStranger = !this.#headers['twinrun-answer-digest'] || this.keeper.prefix !== '';
+      return isStranger && STRANGERS_STATUSES.includes(status)
+        ? { why: `its answer (${status}) is not from Twinrun's API`, mayHaveRun: false, isWrongUrl: true }
+        : { why: `its answer (${status}) failed the digest check`, mayHaveRun: true };
+    }
+    const answer = decode(body.toString()) as Answer;
+    if (status !== 429 && status !== 503) return { answer };
+    return { why: answer.detail ?? '', mayHaveRun: status === 503, leastPauseMs: 1000 * (Number(this.#headers['retry-after']) || 0) };
+  }
+}

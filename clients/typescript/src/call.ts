@@ -1,0 +1,165 @@
+// Decides where a request goes, when it is sent again, and when to give up.
+
+import { addAbortListener, setMaxListeners } from 'node:events';
+
+import { Attempt, type Ending, type Failure } from './attempt.js';
+import { Misconfigured, Unavailable } from './errors.js';
+import type { Keeper, Keepers } from './keepers.js';
+import type { Answer, Operation } from './operations.js';
+
+/** How long a keeper may hold a request. A resend joins an invocation that is still running. */
+const WAIT_MS = 3000;
+/** A keeper that has sent nothing to any call for this long may be paused, so another is asked too. */
+const SILENCE_MS = 200;
+/** One that answers other calls gets longer, as hedging would add to the load of a busy cluster. */
+const LATEST_HEDGE_MS = 2000;
+const FIRST_BACKOFF_MS = 50;
+const LONGEST_BACKOFF_MS = 2000;
+/** `setTimeout` fires at once if it is given more. */
+const LONGEST_TIMER_MS = 2 ** 31 - 1;
+
+/** One operation's attempts, of which several may be open at once. The first answer counts. */
+export class Call {
+  readonly #deadline: number;
+  readonly #silenceMs: number;
+  readonly #first: Keeper;
+  #next: Keeper;
+  #open: Attempt[] = [];
+  #timer?: NodeJS.Timeout;
+  #backoffMs = FIRST_BACKOFF_MS;
+  /** How many attempts may have started the operation. */
+  #mayHaveRun = 0;
+  #failures?: Map<Keeper, Failure>;
+  #answer?: Answer;
+  #onEnd?: () => void;
+
+  constructor(private readonly operation: Operation, private readonly keepers: Keepers, private readonly timeoutMs: number) {
+    if (!(timeoutMs > 0)) throw new RangeError(`a timeout is a positive number of milliseconds, and not ${timeoutMs}`);
+    this.#deadline = performance.now() + timeoutMs;
+    this.#silenceMs = Math.min(SILENCE_MS, timeoutMs / 4);
+    this.#first = this.#next = keepers.current;
+  }
+
+  /** Resolves to the body of the answer, which may be a problem. */
+  async run(signal?: AbortSignal): Promise<Answer> {
+    signal?.throwIfAborted();
+    // Many calls may share a signal, which Node.js would report as a leak.
+    if (signal) setMaxListeners(0, signal);
+    const listener = signal && addAbortListener(signal, () => this.#end());
+    await new Promise<void>((resolve) => {
+      this.#onEnd = resolve;
+      this.#send();
+    });
+    listener?.[Symbol.dispose]();
+    if (this.#answer) return this.#answer;
+    signal?.throwIfAborted();
+    const causes = [...(this.#failures ?? [])].map(([{ url }, { why }]) => `${url}: ${why}`).join('; ');
+    if (this.#isMisconfigured()) throw new Misconfigured(`no URL leads to a keeper that is trusted: ${causes}`);
+    throw new Unavailable(`${this.#mayHaveRun > 0 ? 'the outcome is unknown' : 'this call started nothing'}: ${causes}`);
+  }
+
+  #send(): void {
+    const [now, keeper] = [performance.now(), this.#freeKeeper()];
+    if (!keeper || now >= this.#deadline) return this.#awaitDeadline();
+    // The keeper's wait ends before the deadline, so that it can still say what it knows. A poll
+    // leaves time for polls of other keepers.
+    const { isPoll } = this.operation;
+    const waitMs = Math.min(WAIT_MS, (this.#deadline - now) * (isPoll ? 0.3 : 0.9));
+    const attempt: Attempt = new Attempt(keeper, (ending) => this.#note(attempt, ending));
+    this.#mayHaveRun += 1;
+    this.#next = this.keepers.after(keeper);
+    this.#open.push(attempt);
+    this.#hedgeLater(keeper, isPoll ? now + waitMs : now, now);
+    attempt.send(this.operation, this.keepers.authorization, waitMs);
+  }
+
+  #freeKeeper(): Keeper | undefined {
+    let keeper = this.#next;
+    for (let left = this.keepers.all.length; left > 0; left--, keeper = this.keepers.after(keeper)) {
+      if (!this.#open.some((attempt) => attempt.keeper === keeper)) return keeper;
+    }
+    // A lone URL may be a load balancer, which gives a second connection to another keeper.
+    return this.#open.length === 1 ? keeper : undefined;
+  }
+
+  #hedgeLater(keeper: Keeper, dueAt: number, now: number): void {
+    const at = Math.min(
+      Math.max(dueAt, keeper.heardAt) + this.#silenceMs,
+      dueAt + Math.min(LATEST_HEDGE_MS, this.timeoutMs / 2),
+    );
+    if (at <= now) this.#send();
+    else this.#wake(at, now, () => this.#hedgeLater(keeper, dueAt, performance.now()));
+  }
+
+  #note(attempt: Attempt, ending: Ending): void {
+    this.#open = this.#open.filter((other) => other !== attempt);
+    if ('why' in ending) this.#noteFailure(attempt.keeper, ending);
+    else if (ending.answer.code === 'unauthorized' || ending.answer.code === 'forbidden') this.#noteDenial(attempt.keeper, ending.answer);
+    else this.#noteAnswer(attempt.keeper, ending.answer);
+  }
+
+  #noteAnswer(keeper: Keeper, answer: Answer): void {
+    this.keepers.move(this.#first, keeper);
+    // Once the invocation is known to have committed, no other problem can be its outcome.
+    if (!this.#answer || answer.code === undefined || answer.code === 'bounced') this.#answer = answer;
+    if (answer.sends !== 'pending') return this.#end();
+    this.#next = keeper;
+    this.#sendLater(0);
+  }
+
+  #noteFailure(keeper: Keeper, failure: Failure): void {
+    this.#record(keeper, failure);
+    this.keepers.move(keeper, this.keepers.after(keeper));
+    if (this.#isMisconfigured()) this.#end();
+    // A 503 may be the trouble of this keeper alone, so the others are asked at once.
+    else if (failure.mayHaveRun && this.keepers.all.some((other) => !this.#failures?.has(other))) this.#sendLater(0);
+    else this.#sendLater(failure.leastPauseMs ?? 0);
+  }
+
+  /** A denial says nothing of other attempts, so `Refused` could be a false promise. */
+  #noteDenial(keeper: Keeper, problem: Answer): void {
+    this.#record(keeper, { why: problem.detail ?? '', mayHaveRun: false });
+    if (!this.#answer && (this.#mayHaveRun === 0 || this.operation.method === 'GET')) this.#answer = problem;
+    else if (this.#open.length > 0) return this.#awaitDeadline();
+    this.#end();
+  }
+
+  #record(keeper: Keeper, failure: Failure): void {
+    (this.#failures ??= new Map()).set(keeper, failure);
+    if (!failure.mayHaveRun) this.#mayHaveRun -= 1;
+  }
+
+  #isMisconfigured(): boolean {
+    return this.#mayHaveRun === 0 && this.keepers.all.every((keeper) => this.#failures?.get(keeper)?.isWrongUrl);
+  }
+
+  #sendLater(leastPauseMs: number): void {
+    const now = performance.now();
+    const [earliest, latest] = [now + leastPauseMs, this.#deadline - this.#silenceMs];
+    const pauseMs = Math.random() * this.#backoffMs;
+    this.#backoffMs = Math.min(2 * this.#backoffMs, LONGEST_BACKOFF_MS);
+    if (earliest < latest) this.#wake(Math.min(earliest + pauseMs, latest), now, () => this.#send());
+    else if (this.#open.length > 0) this.#awaitDeadline();
+    else this.#end();
+  }
+
+  #awaitDeadline(): void {
+    this.#wake(this.#deadline, performance.now(), () => this.#end());
+  }
+
+  /** The call has one timer, which never goes past the deadline. */
+  #wake(at: number, now: number, action: () => void): void {
+    clearTimeout(this.#timer);
+    const delayMs = Math.min(Math.max(Math.ceil(Math.min(at, this.#deadline) - now), 1), LONGEST_TIMER_MS);
+    this.#timer = setTimeout(at < this.#deadline ? action : () => this.#end(), delayMs);
+  }
+
+  #end(): void {
+    clearTimeout(this.#timer);
+    for (const attempt of this.#open.splice(0)) {
+      attempt.withdraw();
+      if (!this.#failures?.has(attempt.keeper)) this.#record(attempt.keeper, { why: 'no answer in time', mayHaveRun: true });
+    }
+    this.#onEnd?.();
+  }
+}
