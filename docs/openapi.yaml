@@ -79,16 +79,18 @@ paths:
   /v1/entities/{type}/{key}/history:
     get:
       operationId: history
-      summary: An entity's commits, newest first
+      summary: An entity's commits
       parameters:
         - $ref: '#/components/parameters/type'
         - $ref: '#/components/parameters/key'
-        - {name: before, in: query, description: Start at the last commit before this time, schema: {type: string, format: date-time}}
+        - {name: after, in: query, description: Only the commits at or after this time, schema: {type: string, format: date-time}}
+        - {name: before, in: query, description: Only the commits before this time, schema: {type: string, format: date-time}}
+        - {name: order, in: query, description: Which come first, schema: {type: string, enum: [newest, oldest], default: newest}}
         - $ref: '#/components/parameters/cursor'
         - $ref: '#/components/parameters/limit'
       responses:
         '200':
-          description: A page. `next` is null after the oldest commit
+          description: A page. `next` is null after the last commit
           content: {application/json: {schema: {$ref: '#/components/schemas/Commits'}}}
         default: *problem
   /v1/changes:
@@ -97,14 +99,31 @@ paths:
       summary: The commits of all entities, in order for each
       security: [{token: [feed]}]
       parameters:
+        - $ref: '#/components/parameters/since'
+        - $ref: '#/components/parameters/entityType'
         - $ref: '#/components/parameters/cursor'
         - $ref: '#/components/parameters/limit'
         - $ref: '#/components/parameters/prefer'
-      responses:
+      responses: &feed
         '200':
-          description: A page. It always has a `next`, and is empty if there is no news
+          description: A page. It always has a `next`. There is no news if it is empty and `more` is false
           content: {application/json: {schema: {$ref: '#/components/schemas/Commits'}}}
         default: *problem
+    post:
+      operationId: changesByPost
+      summary: The same, for a cursor that is too long for a URL, as with thousands of shards
+      security: [{token: [feed]}]
+      parameters:
+        - $ref: '#/components/parameters/since'
+        - $ref: '#/components/parameters/entityType'
+        - $ref: '#/components/parameters/limit'
+        - $ref: '#/components/parameters/prefer'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, properties: {cursor: {type: [string, 'null']}}}
+      responses: *feed
   /v1/placement/{type}/{key}:
     get:
       operationId: placement
@@ -550,6 +569,8 @@ components:
     key: {name: key, in: path, required: true, schema: {$ref: '#/components/schemas/Key'}}
     prefer: {name: Prefer, in: header, description: 'wait=SECONDS: 10 by default, 300 at most', schema: *text}
     cursor: {name: cursor, in: query, description: The `next` of the page before, schema: *text}
+    since: {name: since, in: query, description: 'Without a cursor, start at this RFC 3339 time, or `now`', schema: *text}
+    entityType: {name: type, in: query, description: Only the entities of this type, schema: {$ref: '#/components/schemas/Identifier'}}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
   responses:
     Problem:
@@ -610,20 +631,23 @@ components:
         sends: {type: string, enum: [pending]}
     Commits:
       type: object
-      required: [commits, next]
+      required: [commits, next, more]
       properties:
+        more: {type: boolean, description: Whether `next` may have commits already}
+        missing_through: {type: integer, description: 'If the page reaches the start of a history that is cut, the last version that it lacks'}
         next: {type: [string, 'null']}
         commits:
           type: array
           items:
             type: object
-            required: [entity, version, at, handler, idempotency_key, events]
+            required: [entity, version, at, handler, origin, idempotency_key, events]
             properties:
               entity: {type: string}
               version: {type: integer}
               at: {type: string, format: date-time}
               handler: {type: string}
-              idempotency_key: {type: [string, 'null'], description: Of the client's invocation that led to it}
+              origin: {type: [string, 'null'], description: The entity on which a client began the invocation that led to it}
+              idempotency_key: {type: [string, 'null'], description: Of that invocation}
               events: {type: array, items: {}}
     State:
       type: object

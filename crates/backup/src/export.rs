@@ -5,7 +5,7 @@ use std::io::Write;
 use bytes::Bytes;
 use serde::Serialize;
 use serde_json::value::RawValue;
-use twinrun_client::admin::rfc3339;
+use twinrun_client::admin::{FeedCursor, rfc3339};
 use twinrun_keeper::image::{Content, Timer, Unacknowledged};
 use twinrun_proto::admin::{EffectInfo, EffectState};
 use twinrun_proto::outcome::Outgoing;
@@ -25,6 +25,8 @@ enum Line {
         format: u32,
         #[serde(flatten)]
         summary: Summary,
+        /// Where the change feed goes on. A backup of release 0.1 has none.
+        cursor: Option<String>,
     },
     Entity {
         entity: Entity,
@@ -79,7 +81,9 @@ impl Backup {
             serde_json::to_writer(&mut out, &line).map_err(std::io::Error::from)?;
             out.write_all(b"\n")
         };
-        write(Line::Cut { format: FORMAT, summary: self.summary() })?;
+        let ends = self.cut.surveys().iter().map(|it| (it.shard, it.feed_end.found()));
+        let cursor = self.manifest.history.map(|it| FeedCursor::after_cut(it, ends).to_string());
+        write(Line::Cut { format: FORMAT, summary: self.summary(), cursor })?;
         for shard in self.manifest.shards() {
             let survey = &self.cut.surveys()[usize::from(shard.0)];
             self.read_shard(shard)?.for_each_current(|rows| {

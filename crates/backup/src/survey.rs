@@ -10,6 +10,7 @@ use twinrun_proto::effect::EffectKey;
 use twinrun_proto::positions::Positions;
 use twinrun_proto::slots::{Slot, SlotMap, SlotRange, Split};
 use twinrun_proto::stream::{Batch, Epoch};
+use twinrun_shard::history::FeedEnd;
 use twinrun_shard::split::Home;
 
 pub struct Survey {
@@ -24,6 +25,7 @@ pub struct Survey {
     /// The sender and position of each send that this shard declined under release 0.1.
     pub declined: BTreeSet<(ShardId, u64)>,
     pub bytes: u64,
+    pub feed_end: FeedEnd,
     /// The slots that its rows say that it owns.
     pub owned: Option<SlotRange>,
     /// The child of its latest split, unless that is over.
@@ -106,7 +108,21 @@ impl Survey {
         let (shards, sides) = (slots.roots(), [side(slots), side(&after)]);
         let owned = (shard.0 < shards).then(|| SlotRange::whole(shard));
         let (sum, sent, received, declined, bytes, child) = Default::default();
-        Self { shard, shards, head, sum, sent, received, declined, bytes, owned, child, sides }
+        let feed_end = FeedEnd::new(shard);
+        Self {
+            shard,
+            shards,
+            head,
+            sum,
+            sent,
+            received,
+            declined,
+            bytes,
+            feed_end,
+            owned,
+            child,
+            sides,
+        }
     }
 
     /// For a shard of a [`Cut`](crate::cut::Cut), which has checked that one side fits.
@@ -127,6 +143,7 @@ impl Survey {
     pub fn note(&mut self, rows: &[Row]) -> anyhow::Result<()> {
         for row in rows {
             self.bytes += (row.key.len() + row.value.len()) as u64;
+            self.feed_end.note(row)?;
             let (home, content) = (self.home(row)?, Content::of(row)?);
             let sides = self.sides.iter_mut().filter(|it| it.includes(self.shard, home, &content));
             sides.for_each(|side| side.add(&content));

@@ -145,6 +145,10 @@ impl Client {
         self.driver().inspect(|calls| calls.view().shard_of(entity))
     }
 
+    pub(crate) fn watches(&self) -> &crate::admin::Watches {
+        &self.driver().watches
+    }
+
     fn driver(&self) -> &Driver {
         &self.running.0
     }

@@ -17,6 +17,7 @@ use twinrun_proto::client::Call;
 use twinrun_proto::view::View;
 use twinrun_proto::{Moment, NodeId, ShardId};
 
+use crate::admin::Watches;
 use crate::calls::Calls;
 use crate::{Answer, Error, Patience, Question, link};
 
@@ -31,6 +32,7 @@ pub(crate) struct Running(pub Arc<Driver>, AbortHandle);
 
 pub(crate) struct Driver {
     pub dialer: Dialer,
+    pub watches: Watches,
     /// The keeper that gave the first view, and the address at which it did.
     pub seed: Option<(NodeId, String)>,
     /// If set, links are kept only to the replicas of this shard.
@@ -58,6 +60,7 @@ impl Running {
     ) -> Self {
         let driver = Arc::new(Driver {
             dialer: dialer.bound_to(view.history),
+            watches: Watches::default(),
             seed,
             only,
             epoch: Instant::now(),

@@ -1,10 +1,10 @@
 //! An entity's history, and the change feed.
 
 use hyper::StatusCode;
-use serde::Serialize;
-use twinrun_client::admin::{CommitReport, parse_rfc3339};
+use serde::{Deserialize, Serialize};
+use twinrun_client::admin::{CommitPage, CommitReport, FeedCursor, Selection, parse_rfc3339};
 use twinrun_client::{Client, Error};
-use twinrun_proto::Entity;
+use twinrun_proto::{Entity, Timestamp};
 
 use crate::operator::DEFAULT_PAGE;
 use crate::request::Request;
@@ -15,6 +15,16 @@ use crate::{Code, Problem};
 struct Page {
     commits: Vec<CommitReport>,
     next: Option<String>,
+    more: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    missing_through: Option<u64>,
+}
+
+/// A cursor grows with the number of shards, and may not fit in a URL.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct PostedCursor {
+    cursor: Option<String>,
 }
 
 pub(crate) async fn history(
@@ -22,19 +32,40 @@ pub(crate) async fn history(
     entity: &Entity,
     request: Request<'_>,
 ) -> Result<Response, Problem> {
-    let before = request.query::<String>("before")?.as_deref().map(parse_rfc3339).transpose()?;
-    let (start, limit) = ((request.query("cursor")?, before), limit(&request)?);
+    let (after, before) = (time(&request, "after")?, time(&request, "before")?);
+    let selection = Selection { after, before, order: request.query("order")? };
+    let (start, limit) = ((request.query("cursor")?, selection), limit(&request)?);
     let page = client.admin().history(entity, start, limit).await.map_err(Problem::of_cursor)?;
-    let next = page.next.map(|next| next.to_string());
-    Ok(response::json(StatusCode::OK, &Page { commits: page.commits, next }))
+    Ok(show(page.next.as_ref().map(ToString::to_string), page))
 }
 
-pub(crate) async fn changes(client: &Client, request: Request<'_>) -> Result<Response, Problem> {
-    let (cursor, limit) = (request.query("cursor")?.unwrap_or_default(), limit(&request)?);
+pub(crate) async fn changes(
+    client: &Client,
+    is_posted: bool,
+    request: Request<'_>,
+    hung_up: impl Future<Output = ()>,
+) -> Result<Response, Problem> {
+    let cursor = match is_posted {
+        true => request.json::<PostedCursor>()?.cursor.as_deref().map(str::parse).transpose()?,
+        false => request.query("cursor")?,
+    };
+    let (since, kind) = (request.query::<String>("since")?, request.query::<String>("type")?);
+    let cursor = FeedCursor::chosen(cursor, since.as_deref(), kind.as_deref())?;
     let wait = request.preferred_wait().unwrap_or_default();
-    let page = client.admin().changes(cursor, limit, wait).await.map_err(Problem::of_cursor)?;
-    let next = Some(page.next.to_string());
-    Ok(response::json(StatusCode::OK, &Page { commits: page.commits, next }))
+    let (admin, give_up) =
+        (client.admin(), async { _ = tokio::time::timeout(wait, hung_up).await });
+    let page = admin.changes_until(cursor, limit(&request)?, give_up).await;
+    let page = page.map_err(Problem::of_cursor)?;
+    Ok(show(Some(page.next.to_string()), page))
+}
+
+fn show<C>(next: Option<String>, page: CommitPage<C>) -> Response {
+    let CommitPage { commits, more, missing_through, .. } = page;
+    response::json(StatusCode::OK, &Page { commits, next, more, missing_through })
+}
+
+fn time(request: &Request, name: &str) -> Result<Option<Timestamp>, Problem> {
+    Ok(request.query::<String>(name)?.as_deref().map(parse_rfc3339).transpose()?)
 }
 
 fn limit(request: &Request) -> Result<u32, Problem> {

@@ -9,6 +9,7 @@ use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::io::{AsyncRead, AsyncWrite};
 
+use crate::hang_up::Watched;
 use crate::{Api, Caller};
 
 /// A connection that brings no whole request head for this long is closed. It is longer than the
@@ -23,12 +24,13 @@ impl Api {
     /// Once `closing` resolves, the request in progress is answered and the connection ends.
     pub async fn serve_until(
         &self,
-        mut io: impl AsyncRead + AsyncWrite + Unpin,
+        io: impl AsyncRead + AsyncWrite + Unpin,
         caller: &Caller,
         closing: impl Future<Output = ()>,
     ) {
+        let io = Watched::new(io);
         let service = service_fn(|request| async {
-            Ok::<_, Infallible>(self.respond(caller, request).await)
+            Ok::<_, Infallible>(self.respond(caller, request, io.hung_up()).await)
         });
         let served = {
             let connection = http1::Builder::new()
@@ -37,10 +39,9 @@ impl Api {
                 .max_buf_size(HEAD_BYTES)
                 // Copying a small answer beside its head is cheaper than a vectored write.
                 .writev(false)
-                // Watching for a hang-up would take a second read buffer for every request, and
-                // gain nothing: an invocation cannot be withdrawn.
+                // An invocation cannot be withdrawn, and a request that waits watches for itself.
                 .half_close(true)
-                .serve_connection(TokioIo::new(&mut io), service);
+                .serve_connection(TokioIo::new(&io), service);
             let mut connection = pin!(connection);
             tokio::select! {
                 biased;
@@ -56,6 +57,6 @@ impl Api {
         }
         // Closing a socket with unread input resets it, which can destroy the answer on its way to
         // a client that is still sending (RFC 9112, section 9.6).
-        _ = tokio::time::timeout(LINGER, tokio::io::copy(&mut io, &mut tokio::io::sink())).await;
+        _ = tokio::time::timeout(LINGER, tokio::io::copy(&mut &io, &mut tokio::io::sink())).await;
     }
 }

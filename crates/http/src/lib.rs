@@ -9,6 +9,7 @@ mod commits;
 mod connection;
 mod dashboard;
 mod entities;
+mod hang_up;
 mod metrics;
 mod openapi;
 mod operator;
@@ -63,7 +64,12 @@ impl Api {
         Self { client, host: Arc::new(host) }
     }
 
-    async fn respond(&self, caller: &Caller, request: hyper::Request<Incoming>) -> Response {
+    async fn respond(
+        &self,
+        caller: &Caller,
+        request: hyper::Request<Incoming>,
+        hung_up: impl Future<Output = ()>,
+    ) -> Response {
         let (head, mut body) = request.into_parts();
         let mut is_body_read = body.is_end_stream();
         let mut is_damaged = false;
@@ -77,7 +83,7 @@ impl Api {
             is_body_read |= route.scope().is_some();
             let request = Request::new(&head, body).inspect_err(|_| is_damaged = true)?;
             request.check_parameters(route.parameters())?;
-            self.answer(route, request).await
+            self.answer(route, request, hung_up).await
         };
         let mut response = answered.await.unwrap_or_else(Response::from);
         if head.method == Method::HEAD {
@@ -113,7 +119,12 @@ impl Api {
         route
     }
 
-    async fn answer(&self, route: Route, request: Request<'_>) -> Result<Response, Problem> {
+    async fn answer(
+        &self,
+        route: Route,
+        request: Request<'_>,
+        hung_up: impl Future<Output = ()>,
+    ) -> Result<Response, Problem> {
         let client = &self.client;
         match route {
             Route::Invoke(entity, handler) => {
@@ -125,7 +136,9 @@ impl Api {
             Route::Dashboard(file) => Ok(file.serve()),
             // Boxed, so that the rare requests do not enlarge the future of every request.
             Route::History(entity) => Box::pin(commits::history(client, &entity, request)).await,
-            Route::Changes => Box::pin(commits::changes(client, request)).await,
+            Route::Changes { is_posted } => {
+                Box::pin(commits::changes(client, is_posted, request, hung_up)).await
+            }
             Route::Metrics => Box::pin(metrics::scrape(client, &self.host)).await,
             Route::OpenApi => Box::pin(openapi::serve(client)).await,
             Route::Operator(command) => {

@@ -23,7 +23,7 @@ pub(crate) enum Route {
     Read(Entity),
     Recall(Entity, Name),
     History(Entity),
-    Changes,
+    Changes { is_posted: bool },
     Operator(Command),
     OpenApi,
     Metrics,
@@ -87,7 +87,7 @@ impl Route {
                 Self::Recall(entity(kind, key)?, name(id)?)
             }
             ("GET", ["v1", "entities", kind, key, "history"]) => Self::History(entity(kind, key)?),
-            ("GET", ["v1", "changes"]) => Self::Changes,
+            ("GET" | "POST", ["v1", "changes"]) => Self::Changes { is_posted: method == "POST" },
             ("GET", ["v1", "openapi.json"]) => Self::OpenApi,
             ("GET", ["metrics"]) => Self::Metrics,
             ("GET", ["healthz"]) => Self::Health,
@@ -104,7 +104,7 @@ impl Route {
             Self::Read(_) | Self::Recall(..) | Self::OpenApi => Some(Scope::Read),
             Self::Metrics => Some(Scope::Metrics),
             Self::History(_) => Some(Scope::Read),
-            Self::Changes => Some(Scope::Feed),
+            Self::Changes { .. } => Some(Scope::Feed),
             Self::Invoke(..) => Some(Scope::Invoke),
             Self::Operator(command) => Some(command.scope()),
         }
@@ -113,8 +113,10 @@ impl Route {
     /// What its query string may hold.
     pub fn parameters(&self) -> &'static [&'static str] {
         match self {
-            Self::History(_) => &["before", "cursor", "limit"],
-            Self::Changes | Self::Operator(Command::Timers) => &["cursor", "limit"],
+            Self::History(_) => &["after", "before", "order", "cursor", "limit"],
+            Self::Changes { is_posted: false } => &["since", "type", "cursor", "limit"],
+            Self::Changes { is_posted: true } => &["since", "type", "limit"],
+            Self::Operator(Command::Timers) => &["cursor", "limit"],
             Self::Operator(Command::Effects | Command::Sends) => &["state", "cursor", "limit"],
             Self::Operator(Command::Divergences) => &["blamed", "limit"],
             _ => &[],

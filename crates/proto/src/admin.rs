@@ -10,7 +10,7 @@ use crate::effect::{ClaimReport, EffectKey, Settlement};
 use crate::fault::{Fault, FiredFault};
 use crate::stream::{PendingSend, SendId};
 use crate::view::Change;
-use crate::{Entity, Name, NodeId, ShardId, Timestamp};
+use crate::{Entity, Name, NodeId, ShardId, Timestamp, commits};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum AdminAsk {
@@ -75,7 +75,9 @@ pub enum ShardAsk {
     Report(ClaimReport),
     /// Answered once the leader's store has every commit that a follower may have told a client of.
     CatchUp,
-    Commits(crate::commits::CommitsAsk),
+    Past(commits::PastAsk),
+    /// Answered once the shard's feed has news, or after [`commits::WATCH_TIME`]. It is not logged.
+    WatchFeed(commits::FeedTip),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -107,7 +109,7 @@ pub enum AdminAnswer {
     Effects(Page<EffectInfo>),
     Effect(EffectInfo),
     ParkedSends(Page<ParkedSend>),
-    Commits(crate::Sealed<crate::commits::Commits>),
+    Commits(crate::Sealed<commits::protocol_4::Commits>),
     Interventions(Page<InterventionRecord>),
     Timers(Page<TimerInfo>),
     Status(LaneStatus),
@@ -127,6 +129,10 @@ pub enum AdminAnswer {
     CaughtUp {
         term: u64,
     },
+    History(crate::Sealed<commits::HistoryPart>),
+    Feed(crate::Sealed<commits::FeedPart>),
+    /// Whether there may be any.
+    FeedNews(bool),
 }
 
 /// A page may be short, or even empty, and still have a next.

@@ -32,7 +32,7 @@ impl Slot {
 }
 
 /// The slots of one shard: consecutive offsets of one root, with both ends included.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SlotRange {
     pub root: ShardId,
     pub first: u16,

@@ -102,7 +102,7 @@ pub struct PendingSend {
     pub purpose: Purpose,
     /// The sender's handler that is invoked if the send cannot be delivered.
     pub bounce: Option<Name>,
-    /// The idempotency key of the client's invocation that led to this send.
+    /// The client's invocation that led to this send. See [`Cause::of_send`](crate::commits::Cause::of_send).
     pub cause: Option<Name>,
     /// That invocation made this send itself, with no delay, so its reply waits for the send.
     pub is_direct: bool,

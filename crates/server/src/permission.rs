@@ -3,7 +3,7 @@
 use twinrun_net::{Peer, Scope};
 use twinrun_proto::admin::{AdminAsk, LaneAsk, NodeAsk, ShardAsk};
 use twinrun_proto::client::Ask;
-use twinrun_proto::commits::{self, CommitsAsk};
+use twinrun_proto::commits::PastAsk;
 use twinrun_proto::view::{Change, Role};
 
 /// An error tells the caller why not.
@@ -39,7 +39,7 @@ fn scope_needed(ask: &Ask) -> Scope {
         Ask::Read { .. } | Ask::Recall { .. } | Ask::Subscribe | Ask::Introduce(_) => Scope::Read,
         Ask::Invoke(_) | Ask::Cancel(_) | Ask::Distrust(_) => Scope::Invoke,
         Ask::Admin(admin) => match **admin {
-            AdminAsk::Shard(_, ShardAsk::Commits(CommitsAsk { of: commits::Scope::Shard, .. })) => {
+            AdminAsk::Shard(_, ShardAsk::Past(PastAsk::Feed(_)) | ShardAsk::WatchFeed(_)) => {
                 Scope::Feed
             }
             AdminAsk::Lane(LaneAsk::Status)
@@ -48,7 +48,7 @@ fn scope_needed(ask: &Ask) -> Scope {
                 _,
                 ShardAsk::Effects { .. }
                 | ShardAsk::Effect(_)
-                | ShardAsk::Commits(_)
+                | ShardAsk::Past(PastAsk::History(_))
                 | ShardAsk::ParkedSends { .. }
                 | ShardAsk::Interventions { .. }
                 | ShardAsk::Timers { .. },

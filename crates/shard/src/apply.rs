@@ -9,6 +9,7 @@ use twinrun_proto::disk::{Damaged, Table};
 use twinrun_proto::effect::Salt;
 use twinrun_proto::proof::{Reading, Statement};
 use twinrun_proto::request::Subject;
+use twinrun_proto::version::Version;
 use twinrun_proto::view::{Change, Shape, View};
 use twinrun_proto::{Entity, Seal, ShardId, Timestamp};
 
@@ -24,6 +25,8 @@ pub struct Applying<'a> {
     pub shard: ShardId,
     pub shape: Shape,
     pub salt: Salt,
+    /// Of the entry.
+    pub version: Version,
     pub index: u64,
     pub at: Timestamp,
     pub tables: &'a mut Tables,
@@ -75,6 +78,7 @@ impl<'a> Applying<'a> {
             shard,
             shape,
             salt,
+            version: Version::default(),
             index,
             at,
             tables,
@@ -175,6 +179,10 @@ impl<'a> Applying<'a> {
             Item::Effects { time, steps } => self.effect_steps(time, steps)?,
             Item::Barrier => self.answer(Answer::Admin(Box::new(AdminAnswer::Done))),
             Item::Commits(ask) => {
+                let answer = self.commits_of_protocol_4(ask)?;
+                self.answer(Answer::Admin(Box::new(answer)));
+            }
+            Item::Past(ask) => {
                 let answer = self.past_commits(ask)?;
                 self.answer(Answer::Admin(Box::new(answer)));
             }

@@ -96,13 +96,15 @@ pub enum Item {
     Withhold(EffectKey),
     /// Changes nothing. Its answer shows that every item before it is committed.
     Barrier,
-    Commits(twinrun_proto::commits::CommitsAsk),
+    /// Only in entries of protocol 4.
+    Commits(twinrun_proto::commits::protocol_4::CommitsAsk),
     Cancel(Cancellation),
     /// Gives this request's key the outcome that the same request has under the key `padded`.
     Unpad {
         request: Box<Request>,
         padded: Name,
     },
+    Past(twinrun_proto::commits::PastAsk),
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -134,6 +134,7 @@ impl ShardState {
         }
         let mut applying =
             Applying::new(self.shard, self.shape, self.salt, (index, entry.at), &mut self.tables)?;
+        applying.version = entry.version;
         applying.statements = is_leader.then(|| Vec::with_capacity(data.len() / 128));
         applying.items(entry.items)?;
         let Applying { seals, statements, notes, voided, .. } = applying;

@@ -76,11 +76,11 @@ impl Applying<'_> {
         at: Timestamp,
     ) -> Result<SmallVec<[(ShardId, u64); 1]>, Damaged> {
         let mut undelayed = SmallVec::new();
-        let (from, cause) = (&by.subject.entity, by.cause());
+        let (from, cause) = (&by.subject.entity, by.cause(self.version));
         for send in sends {
             if let Some(delay) = send.delay {
                 let send = Outgoing { delay: None, ..crate::tables::decode(send.encoded)? };
-                let (from, cause) = (from.clone(), cause.cloned());
+                let (from, cause) = (from.clone(), cause.map(|it| it.text(from)));
                 // A split brings timers that another shard's entries have set.
                 let entry = first_position(self.shard, self.shape.shards) + self.index;
                 let key = TimerKey { due: (at + delay).0, set: (entry, self.timers_set) };
@@ -88,7 +88,9 @@ impl Applying<'_> {
                 self.tables.insert(&key, &Timer { key, from, send, cause });
                 self.notes.push(Note::TimerSet(at + delay));
             } else {
-                let (cause, is_direct) = (cause.map(Name::as_str), by.send.is_none());
+                let is_direct = by.send.is_none();
+                let relayed = cause.filter(|_| !is_direct).map(|it| it.text(from));
+                let cause = relayed.as_deref().or(cause.map(|it| it.idempotency_key));
                 let id = self.post_encoded(self.layout.routes.shard_of_name(send.to), |out| {
                     send.put_pending(from.as_str(), cause, is_direct, out);
                 })?;

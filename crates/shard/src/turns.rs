@@ -4,13 +4,15 @@
 //! comes before the first write.
 
 use bytes::Bytes;
+use twinrun_proto::commits::Cause;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::{EffectKey, Ruling};
 use twinrun_proto::outcome::{Crew, Ending, Execution, Outcome, input_seal};
+use twinrun_proto::version::Version;
 
 use twinrun_proto::proof::{Concluded, Conclusion, End};
 use twinrun_proto::request::{Purpose, Subject};
-use twinrun_proto::{InvocationId, Name, Seal, codec};
+use twinrun_proto::{InvocationId, Seal, codec};
 
 use super::apply::{Applying, Halt, ensure};
 use super::entry::{Candidate, Turn, Witnesses};
@@ -31,10 +33,12 @@ pub struct Admitted {
 }
 
 impl Admitted {
-    /// The idempotency key of the client's invocation that led to this one, or that this one is.
-    pub fn cause(&self) -> Option<&Name> {
-        let of_send = || self.send.as_ref()?.send().cause.as_ref();
-        self.subject.idempotency_key().or_else(of_send)
+    /// The client's invocation that led to this one, or that this one is.
+    pub fn cause(&self, version: Version) -> Option<Cause<'_>> {
+        let Some(idempotency_key) = self.subject.idempotency_key() else {
+            return Cause::of_send(self.send.as_ref()?.send(), version);
+        };
+        Some(Cause::new(idempotency_key, self.subject.entity.as_str(), version))
     }
 
     /// The input seal that its copies attest.
@@ -121,7 +125,7 @@ impl Applying<'_> {
         let (entity, version) = (&admitted.subject.entity, commit.record.version);
         ensure(commit.record.is_intact(state.name), "the new record fails its seal")?;
         ensure(version == state.version + 1, "a version out of turn")?;
-        let names = (entity.as_str(), admitted.cause().map(Name::as_str));
+        let names = (entity.as_str(), admitted.cause(self.version));
         self.history.append(self.tables, names, commit, &mut state.links)?;
         self.tables.replace_state(entity, state, commit.encoded_record);
 

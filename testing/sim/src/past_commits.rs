@@ -1,26 +1,42 @@
 //! Holds each account's history, and the change feed, to the closing balances.
 
-use bytes::Bytes;
-use twinrun_proto::ShardId;
 use twinrun_proto::admin::{AdminAnswer, ShardAsk};
-use twinrun_proto::commits::{CommitsAsk, PastCommit, Scope};
+use twinrun_proto::commits::{FeedAsk, FeedFilter, FeedPosition, HistoryAsk, PastAsk, PastCommit};
+use twinrun_proto::{Entity, Seal, ShardId};
 
 use crate::audit::unfinished;
 use crate::workload::PATIENT;
 use crate::{Cluster, Failure};
+
+/// A consumer of one shard's feed.
+#[derive(Clone, Debug)]
+pub(crate) struct Consumer {
+    shard: ShardId,
+    position: FeedPosition,
+    mark: Seal,
+    commits: Vec<PastCommit>,
+}
+
+impl Consumer {
+    fn of(shard: ShardId) -> Self {
+        Self { shard, position: FeedPosition::START, mark: Seal::default(), commits: Vec::new() }
+    }
+}
 
 impl Cluster {
     pub(crate) fn check_past_commits(&mut self) -> Result<(), Failure> {
         // A shard's number is higher than its parent's, so this is each entity's order.
         let mut feed = Vec::new();
         for shard in (0..self.shard_count()).map(ShardId) {
-            feed.extend(self.past_commits(shard, Scope::Shard)?);
+            let mut consumer = Consumer::of(shard);
+            while !self.consume(&mut consumer, 50)?.ok_or_else(|| expired(&consumer))? {}
+            self.check_resumption(shard, &consumer.commits)?;
+            feed.extend(consumer.commits);
         }
         for (account, closing) in self.record.history.closing.clone() {
             let entity = Self::account(&account);
-            let shard = self.newest_view().shard_of(&entity);
             let fed: Vec<_> = feed.iter().filter(|it| it.entity == entity.as_str()).collect();
-            let history = self.past_commits(shard, Scope::Entity { entity, before: None })?;
+            let history = self.history_of(entity)?;
             let versions = history.iter().map(|commit| commit.version);
             if !versions.eq((1..=closing.version).rev())
                 || history.iter().map(amount).sum::<i64>() != closing.balance
@@ -33,22 +49,72 @@ impl Cluster {
         Ok(())
     }
 
-    fn past_commits(&mut self, shard: ShardId, of: Scope) -> Result<Vec<PastCommit>, Failure> {
-        let (mut commits, mut from) = (Vec::new(), Bytes::new());
-        loop {
-            let ask = ShardAsk::Commits(CommitsAsk { of: of.clone(), from, limit: 50 });
-            let page = match self.ask_shard(PATIENT, shard, ask) {
-                Some(AdminAnswer::Commits(sealed)) => sealed.open(),
-                _ => None,
-            };
-            let page = page.ok_or_else(|| unfinished(&of, "past commits cannot be read"))?;
-            commits.extend(page.commits);
-            if page.is_at_end {
-                return Ok(commits);
+    /// Reads the shard's feed, and leaves a consumer after each page for the audit to resume.
+    pub(crate) fn leave_consumers(&mut self, shard: ShardId) {
+        let mut consumer = Consumer::of(shard);
+        while let Ok(Some(is_at_end)) = self.consume(&mut consumer, 5) {
+            self.record.consumers.push(consumer.clone());
+            if is_at_end {
+                break;
             }
-            from = page.next;
         }
     }
+
+    /// A consumer may go on exactly if the shard still has all that it read. It then misses nothing.
+    fn check_resumption(&mut self, shard: ShardId, feed: &[PastCommit]) -> Result<(), Failure> {
+        for mut consumer in self.record.consumers.clone().into_iter().filter(|it| it.shard == shard)
+        {
+            let is_kept = feed.starts_with(&consumer.commits);
+            match self.consume(&mut consumer, 5)? {
+                None if is_kept => return Err(expired(&consumer)),
+                Some(_) if !feed.starts_with(&consumer.commits) => {
+                    let detail = format!("the feed skips commits for {consumer:?}");
+                    return Err(Failure::new("History", detail));
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads a page. Gives whether it is the last, or `None` if the consumer's cursor has expired.
+    fn consume(&mut self, consumer: &mut Consumer, limit: u32) -> Result<Option<bool>, Failure> {
+        let ask = FeedAsk { from: consumer.position, filter: FeedFilter::default(), limit };
+        let part = match self.ask_shard(PATIENT, consumer.shard, ShardAsk::Past(PastAsk::Feed(ask)))
+        {
+            Some(AdminAnswer::Feed(sealed)) => sealed.open(),
+            Some(AdminAnswer::NotFound(_)) => return Ok(None),
+            _ => None,
+        };
+        let part = part.ok_or_else(|| unfinished(consumer.shard, "the feed cannot be read"))?;
+        if part.from_mark != consumer.mark {
+            return Ok(None);
+        }
+        (consumer.position, consumer.mark) = (part.next, part.next_mark);
+        consumer.commits.extend(part.commits);
+        Ok(Some(part.is_at_end))
+    }
+
+    fn history_of(&mut self, entity: Entity) -> Result<Vec<PastCommit>, Failure> {
+        let (mut commits, shard) = (Vec::<PastCommit>::new(), self.newest_view().shard_of(&entity));
+        loop {
+            let through = commits.last().map_or(u64::MAX, |oldest| oldest.version - 1);
+            let ask = HistoryAsk { entity: entity.clone(), through, before: None, limit: 50 };
+            let part = match self.ask_shard(PATIENT, shard, ShardAsk::Past(PastAsk::History(ask))) {
+                Some(AdminAnswer::History(sealed)) => sealed.open(),
+                _ => None,
+            };
+            let part = part.ok_or_else(|| unfinished(&entity, "a history cannot be read"))?;
+            commits.extend(part.commits);
+            if part.missing_through.is_some() {
+                return Ok(commits);
+            }
+        }
+    }
+}
+
+fn expired(consumer: &Consumer) -> Failure {
+    Failure::new("History", format!("a cursor expires although nothing is lost: {consumer:?}"))
 }
 
 fn amount(commit: &PastCommit) -> i64 {

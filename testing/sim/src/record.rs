@@ -29,6 +29,8 @@ pub(crate) struct Record {
     pub fenced: Vec<(EffectKey, usize)>,
     /// Sends may then be listed as lost.
     pub has_lost_commits: bool,
+    /// Of the feed, as they stood before a shard lost commits.
+    pub consumers: Vec<crate::past_commits::Consumer>,
     /// The first thing that was wrong on its face.
     pub failure: Option<Failure>,
 }

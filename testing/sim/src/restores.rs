@@ -69,6 +69,7 @@ impl Cluster {
         self.load(40, Duration::ZERO, SECOND / 5);
         let lag = SECOND.mul_f32(pick(&mut self.world.dice, &[0.1, 0.3, 1.0]));
         self.run_for(lag);
+        self.leave_consumers(shard);
         info!("fault: a shard loses commits");
         lost.into_iter().for_each(|keeper| self.swap_disk(keeper, Image::default()));
         holders.into_iter().for_each(|keeper| self.restart(keeper));

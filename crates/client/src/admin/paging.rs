@@ -19,7 +19,7 @@ use crate::client::unexpected;
 /// The most items in one page.
 pub const PAGE_ITEMS: u32 = 1000;
 /// A page that has taken this long ends early.
-const PAGE_TIME: Duration = Duration::from_secs(2);
+pub(super) const PAGE_TIME: Duration = Duration::from_secs(2);
 
 /// Where a listing goes on. Its text is safe in a URL. The default is the start.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

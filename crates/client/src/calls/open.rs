@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use twinrun_proto::ShardId;
-use twinrun_proto::admin::{AdminAsk, NodeAsk};
+use twinrun_proto::admin::{AdminAsk, NodeAsk, ShardAsk};
 use twinrun_proto::client::{Ask, Call, Reply, Sends};
+use twinrun_proto::commits::WATCH_TIME;
 use twinrun_proto::proof::End;
 use twinrun_proto::request::{Request, Subject};
 use twinrun_proto::stream::Receipt;
@@ -114,7 +115,9 @@ impl<T> Open<T> {
 
     /// Returns how long to wait for a reply.
     pub fn note_send(&mut self, now: Moment, link: NodeId) -> Duration {
-        let silence = RESEND.pause(self.tries);
+        let is_watch = matches!(&self.call.ask,
+            Ask::Admin(ask) if matches!(**ask, AdminAsk::Shard(_, ShardAsk::WatchFeed(_))));
+        let silence = RESEND.pause(self.tries) + if is_watch { WATCH_TIME } else { Duration::ZERO };
         (self.sent_on, self.sent_at) = (Some(link), now);
         if self.tries == 0 {
             // Whatever kept it from being sent, such as a link that was not up yet, is past.

@@ -11,13 +11,14 @@
 //! | `proposal` | Gathers log items into entries. |
 //! | `sends` | Streams to and from other shards, and the replies that wait for them. |
 //! | `effects`, `timers`, `splitter` | Claims effects, fires timers, and leads a split. |
-//! | `operator` | Answers an operator's questions and commands. |
+//! | `operator` | Answers an operator's questions and commands. `feed_watchers` holds those that wait for a commit. |
 //! | `timing` | Every timeout, with its reason. |
 
 mod admission;
 mod brake;
 mod effects;
 mod endings;
+mod feed_watchers;
 mod hot_slots;
 mod invocation;
 mod listing;
@@ -56,6 +57,7 @@ use self::brake::Brake;
 use self::effects::Effects;
 pub use self::effects::Message as EffectMessage;
 use self::endings::{Endings, Waits, turn_away};
+use self::feed_watchers::FeedWatchers;
 use self::invocation::Class;
 use self::load::Load;
 use self::proposal::Proposal;
@@ -89,6 +91,7 @@ pub struct Leader {
     effects: Effects,
     timers: Timers,
     splitter: Splitter,
+    feed_watchers: FeedWatchers,
     /// For the directory: the version of the newest view that its log is known to hold.
     published: u64,
 }
@@ -115,6 +118,7 @@ impl Leader {
             effects: Effects::load(env, (shard, term), tables)?,
             timers: Timers::new(),
             splitter: Splitter::load(now, shard, tables)?,
+            feed_watchers: FeedWatchers::default(),
             published: env.view.version,
             proposal,
         };
@@ -183,6 +187,7 @@ impl Leader {
             (asker, ask),
             tables,
             (&self.effects, &mut self.queues, &mut self.proposal),
+            &mut self.feed_watchers,
             out,
         )
     }
@@ -271,6 +276,7 @@ impl Leader {
         let it =
             Surroundings { now, view, tuning, threads: env.config.router.lanes().len(), outbox };
         self.splitter.poll(&it, tables, (&mut self.proposal, out))?;
+        self.feed_watchers.poll(now, tables, out)?;
         self.effects.poll(env, scheduler, &mut self.proposal, out);
         if let Some(time) = self.time_for_timers(env) {
             self.timers.poll(time, tables, &mut self.proposal)?;

@@ -10,6 +10,7 @@ use twinrun_shard::rows::{EffectRow, InterventionKey, QueuedKey, Timer, TimerKey
 use twinrun_shard::{Tables, check_settlement};
 
 use super::effects::{Effects, handle_brought_report};
+use super::feed_watchers::FeedWatchers;
 use super::listing::{page, parked_sends};
 use super::proposal::Proposal;
 use super::queues::Queues;
@@ -21,6 +22,7 @@ pub fn handle(
     (asker, ask): (Asker, ShardAsk),
     tables: &mut Tables,
     (effects, queues, proposal): (&Effects, &mut Queues, &mut Proposal),
+    watchers: &mut FeedWatchers,
     out: &mut Out,
 ) -> Result<(), Damaged> {
     let answer = match ask {
@@ -73,14 +75,15 @@ pub fn handle(
             proposal.ask(env, (asker, 0), Item::Withhold(key), out);
             return Ok(());
         }
-        ShardAsk::Commits(ask) if !ask.is_bounded() => {
-            AdminAnswer::NotFound("this names no entity, or no place in its history".into())
+        ShardAsk::Past(ask) if !ask.is_bounded() => {
+            AdminAnswer::NotFound("this names no entity, or no type of entity".into())
         }
-        ShardAsk::Commits(ask) => {
-            let bytes = (128 * ask.limit as usize).min(twinrun_shard::history::ANSWER_BYTES);
-            proposal.ask(env, (asker, bytes), Item::Commits(ask), out);
+        ShardAsk::Past(ask) => {
+            let bytes = (128 * ask.limit() as usize).min(twinrun_shard::history::ANSWER_BYTES);
+            proposal.ask(env, (asker, bytes), Item::Past(ask), out);
             return Ok(());
         }
+        ShardAsk::WatchFeed(seen) => return watchers.add(env, asker, seen, tables, out),
         ShardAsk::Report(report) => {
             handle_brought_report(env, asker, report, proposal, out);
             return Ok(());

@@ -72,7 +72,10 @@ impl Applying<'_> {
         let issuer = (by.subject.entity.clone(), by.subject.idempotency_key().cloned());
         let mut slot = self.tables.open(&key)?;
         let row = EffectRow::new(key, issuer, effect, stage, self.at);
-        slot.row.get_or_insert(EffectRow { cause: by.cause().cloned(), ..row });
+        slot.row.get_or_insert(EffectRow {
+            cause: by.cause(self.version).map(|it| it.text(&by.subject.entity)),
+            ..row
+        });
         self.tables.save(&slot);
         self.notes.push(Note::Effect(key));
         Ok(key)

@@ -4,127 +4,119 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use twinrun_proto::admin::AdminAnswer;
-use twinrun_proto::commits::{Commits, CommitsAsk, PastCommit, Scope};
+use twinrun_proto::commits::{
+    FeedAsk, FeedPart, FeedPosition, HistoryAsk, HistoryPart, PastAsk, PastCommit,
+};
 use twinrun_proto::disk::Damaged;
-use twinrun_proto::{Entity, Sealed, Timestamp, codec};
+use twinrun_proto::{Entity, Sealed, Timestamp};
 
-use super::{Commit, PageId, Position, before, newest, page, walk};
+use super::reader::{Position, latest, walk};
+use super::{Commit, feed};
+use crate::Tables;
 use crate::apply::Applying;
-use crate::rows::OpenPageKey;
 
 /// These bound how long one question keeps a replica from the commits behind it.
 pub const ANSWER_BYTES: usize = 128 << 10;
 const ANSWER_PAGES: usize = 128;
 
-#[derive(Default)]
-struct Gathered {
-    commits: Vec<PastCommit>,
+pub struct Gathered {
+    pub commits: Vec<PastCommit>,
+    pub pages: usize,
     room: usize,
     bytes: usize,
-    pages: usize,
 }
 
-/// Where to go on, and whether that is the end. `None` if the question's `from` leads nowhere.
-type Next = Option<(Bytes, bool)>;
-
 impl Applying<'_> {
-    pub fn past_commits(&mut self, asked: CommitsAsk) -> Result<AdminAnswer, Damaged> {
-        let mut found = Gathered { room: asked.limit.max(1) as usize, ..Gathered::default() };
-        let next = match &asked.of {
-            Scope::Entity { entity, .. } if !self.layout.owns(entity) => {
-                return Ok(AdminAnswer::Refused("the entity is moving to another shard".into()));
-            }
-            Scope::Entity { entity, before } => {
-                self.of_entity(entity, *before, &asked.from, &mut found)?
-            }
-            Scope::Shard => self.of_shard(&asked.from, &mut found)?,
-        };
-        let Some((next, is_at_end)) = next else {
-            return Ok(AdminAnswer::NotFound("the cursor names a commit that is not kept".into()));
-        };
-        let (commits, owned) = (found.commits, self.layout.owned);
-        Ok(AdminAnswer::Commits(Sealed::new(Commits { asked, commits, next, is_at_end, owned })))
-    }
-
-    fn of_entity(
-        &mut self,
-        entity: &Entity,
-        time: Option<Timestamp>,
-        from: &[u8],
-        found: &mut Gathered,
-    ) -> Result<Next, Damaged> {
+    pub fn past_commits(&mut self, asked: PastAsk) -> Result<AdminAnswer, Damaged> {
         // The commits of this very entry are still with the writer.
         self.history.finish(self.tables);
-        let start = match (codec::decode::<Position>(from), time) {
-            (Ok(position), _) => Some(position),
-            _ if !from.is_empty() => return Ok(None),
-            (_, Some(time)) => before(self.tables, entity, time)?,
-            (_, None) => newest(self.tables, entity)?,
-        };
-        let Some(start) = start else { return Ok(Some((Bytes::new(), true))) };
-        let mut last_link = None;
-        let next = walk(self.tables, entity, start, |commit| {
-            let link = commit.links.first().copied();
-            found.pages += usize::from(std::mem::replace(&mut last_link, link) != link);
-            found.add(commit);
-            if found.is_full() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-        })?;
-        Ok(match next {
-            Some(next) => (next != start).then(|| (codec::encode(&next), false)),
-            None => Some((Bytes::new(), true)),
-        })
-    }
-
-    /// A position is a page's number, and how many of its commits have been read.
-    fn of_shard(&mut self, from: &[u8], found: &mut Gathered) -> Result<Next, Damaged> {
-        self.history.finish(self.tables);
-        let from = if from.is_empty() { Ok((0, 0)) } else { codec::decode::<(u64, usize)>(from) };
-        let open = self.tables.get(&OpenPageKey)?.map_or(0, |page| page.id.number);
-        let Some((mut number, mut read)) = from.ok().filter(|(number, _)| *number <= open) else {
-            return Ok(None);
-        };
-        loop {
-            let length = page(self.tables, PageId { shard: self.shard, number }, |commits| {
-                for commit in commits.iter().skip(read) {
-                    if !found.is_full() {
-                        found.add(commit);
-                        read += 1;
-                    }
-                }
-                commits.len()
-            })?;
-            let length = match length {
-                None if number < open => {
-                    return Err(Damaged("a page of history is missing".into()));
-                }
-                length => length.unwrap_or(0),
-            };
-            found.pages += 1;
-            if read > length {
-                return Ok(None);
-            } else if number == open || found.is_full() {
-                let is_at_end = number == open && read == length;
-                return Ok(Some((codec::encode(&(number, read)), is_at_end)));
-            }
-            (number, read) = (number + 1, 0);
+        match asked {
+            PastAsk::History(asked) if !self.layout.owns(&asked.entity) => Ok(moving()),
+            PastAsk::History(asked) => self.history_part(asked),
+            PastAsk::Feed(asked) => self.feed_part(asked),
         }
     }
+
+    fn history_part(&mut self, asked: HistoryAsk) -> Result<AdminAnswer, Damaged> {
+        let HistoryAsk { entity, through, before, limit } = &asked;
+        let is_wanted =
+            |it: &Commit| it.version <= *through && before.is_none_or(|time| it.at < time);
+        let mut found = Gathered::with_room((*limit).max(1));
+        let missing_through = match latest(self.tables, entity, is_wanted)? {
+            Ok(start) => {
+                let next = found.walk(self.tables, entity, start)?;
+                let Some(oldest) = found.commits.last() else { return Ok(not_kept()) };
+                next.is_none().then_some(oldest.version - 1)
+            }
+            Err(version) => Some(version),
+        };
+        let commits = found.commits;
+        Ok(AdminAnswer::History(Sealed::new(HistoryPart { asked, commits, missing_through })))
+    }
+
+    fn feed_part(&mut self, asked: FeedAsk) -> Result<AdminAnswer, Damaged> {
+        let (tables, shard, since) = (&mut *self.tables, self.shard, asked.filter.since);
+        let start = match asked.from {
+            FeedPosition::START if since > Timestamp(0) => feed::seek(tables, shard, since)?,
+            from => from,
+        };
+        let mut found = Gathered::with_room(asked.limit);
+        let Some((next, is_at_end)) = feed::scan(tables, shard, start, &asked.filter, &mut found)?
+        else {
+            return Ok(not_kept());
+        };
+        let from_mark = feed::mark(tables, shard, asked.from)?;
+        let next_mark =
+            if next == asked.from { from_mark } else { feed::mark(tables, shard, next)? };
+        let (commits, owned) = (found.commits, self.layout.owned);
+        let part = FeedPart { asked, from_mark, commits, next, next_mark, is_at_end, owned };
+        Ok(AdminAnswer::Feed(Sealed::new(part)))
+    }
+}
+
+// Verdicts cover these two texts, so they must not change.
+pub fn moving() -> AdminAnswer {
+    AdminAnswer::Refused("the entity is moving to another shard".into())
+}
+
+pub fn not_kept() -> AdminAnswer {
+    AdminAnswer::NotFound("the cursor names a commit that is not kept".into())
 }
 
 impl Gathered {
-    fn add(&mut self, commit: &Commit) {
+    pub fn with_room(commits: u32) -> Self {
+        Self { commits: Vec::new(), pages: 0, room: commits as usize, bytes: 0 }
+    }
+
+    /// Adds an entity's commits from `start` back, and gives the position of the next.
+    pub fn walk(
+        &mut self,
+        tables: &mut Tables,
+        entity: &Entity,
+        start: Position,
+    ) -> Result<Option<Position>, Damaged> {
+        let mut last_link = None;
+        walk(tables, entity, start, |commit| {
+            let link = commit.links.first().copied();
+            self.pages += usize::from(std::mem::replace(&mut last_link, link) != link);
+            self.add(commit);
+            if self.is_full() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        })
+    }
+
+    pub fn add(&mut self, commit: &Commit) {
         self.bytes += 64 + commit.entity.len() + commit.events.len();
         self.commits.push(PastCommit {
             entity: commit.entity.into(),
             version: commit.version,
             at: commit.at,
             handler: commit.handler.into(),
-            idempotency_key: commit.cause.map(Into::into),
+            cause: commit.cause.map(Into::into),
             events: Bytes::copy_from_slice(commit.events),
         });
     }
 
-    fn is_full(&self) -> bool {
+    pub fn is_full(&self) -> bool {
         self.commits.len() >= self.room || self.bytes >= ANSWER_BYTES || self.pages >= ANSWER_PAGES
     }
 }

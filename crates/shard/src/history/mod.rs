@@ -8,18 +8,21 @@
 //! follow from the versions: see [`Links`]. There is no index to keep up.
 
 mod answers;
+mod feed;
+mod protocol_4;
 mod reader;
 #[cfg(test)]
 mod tests;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
+use twinrun_proto::commits::Cause;
 use twinrun_proto::disk::{Damaged, Table};
 use twinrun_proto::request::RecordRef;
 use twinrun_proto::{ShardId, Timestamp};
 
 pub use self::answers::ANSWER_BYTES;
-use self::reader::{Position, before, newest, page, walk};
+pub use self::feed::{FeedEnd, end as feed_end};
 use crate::Tables;
 use crate::in_place::{CommitRef, Put, put_links};
 use crate::rows::OpenPageKey;
@@ -46,6 +49,12 @@ impl PageId {
         key[2..].copy_from_slice(&self.number.to_be_bytes());
         key
     }
+
+    fn of_key(key: &[u8]) -> Option<Self> {
+        let (shard, number) = key.split_first_chunk()?;
+        let number = u64::from_be_bytes(number.try_into().ok()?);
+        Some(Self { shard: ShardId(u16::from_be_bytes(*shard)), number })
+    }
 }
 
 /// Where an entity's earlier commits are. Link `k` is the page of the latest one whose version is a
@@ -59,7 +68,7 @@ pub struct Commit<'a> {
     pub version: u64,
     pub at: Timestamp,
     pub handler: &'a str,
-    /// The idempotency key of the client's invocation that led to it.
+    /// The text of a [`Cause`].
     pub cause: Option<&'a str>,
     /// A canonical JSON array, or empty.
     pub events: &'a [u8],
@@ -91,7 +100,7 @@ impl Writer {
     pub fn append(
         &mut self,
         tables: &mut Tables,
-        (entity, cause): (&str, Option<&str>),
+        (entity, cause): (&str, Option<Cause>),
         commit: &CommitRef,
         links: &mut Links,
     ) -> Result<(), Damaged> {
@@ -102,7 +111,11 @@ impl Writer {
         out.put_varint(version);
         out.extend(at.0.to_le_bytes());
         out.put_bytes(commit.handler);
-        out.put_optional(cause.map(str::as_bytes));
+        out.push(cause.is_some().into());
+        if let Some(pieces) = cause.map(|it| it.pieces(entity)) {
+            out.put_varint(pieces.iter().map(|piece| piece.len() as u64).sum());
+            pieces.iter().for_each(|piece| out.extend_from_slice(piece.as_bytes()));
+        }
         out.put_bytes(commit.events);
         put_links(&links[..levels.min(links.len())], out);
         for level in 0..levels {

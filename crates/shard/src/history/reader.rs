@@ -3,8 +3,8 @@
 use std::ops::ControlFlow;
 
 use serde::{Deserialize, Serialize};
+use twinrun_proto::Entity;
 use twinrun_proto::disk::{Damaged, Table};
-use twinrun_proto::{Entity, Timestamp};
 
 use super::{Commit, LEVEL_BITS, Links, PageId};
 use crate::Tables;
@@ -17,18 +17,13 @@ pub struct Position {
     pub page: PageId,
 }
 
-/// The entity's latest commit, unless that is older than the history.
-pub fn newest(tables: &mut Tables, entity: &Entity) -> Result<Option<Position>, Damaged> {
-    let state = tables.state(entity)?;
-    Ok(follow(state.version, &state.links, 0))
-}
-
-/// The entity's latest commit that was made before `time`. Its commits' times never go back.
-pub fn before(
+/// The entity's latest commit that is early enough, as all before it must be too. If there is none,
+/// gives the last version whose commit is not kept, or else 0.
+pub fn latest(
     tables: &mut Tables,
     entity: &Entity,
-    time: Timestamp,
-) -> Result<Option<Position>, Damaged> {
+    is_early_enough: impl Fn(&Commit) -> bool,
+) -> Result<Result<Position, u64>, Damaged> {
     let state = tables.state(entity)?;
     // Every commit after `version` is too late, and `links` lead to the rest.
     let (mut version, mut links) = (state.version, state.links);
@@ -36,19 +31,19 @@ pub fn before(
     while let Some(position) = follow(version, &links, level) {
         let mut found = None;
         walk(tables, entity, position, |commit| {
-            found = Some((commit.at, commit.links.clone()));
+            found = Some((is_early_enough(commit), commit.links.clone()));
             ControlFlow::Break(())
         })?;
         match found {
-            Some((at, earlier)) if at >= time => {
+            Some((false, earlier)) => {
                 (version, links) = (position.version - 1, earlier);
                 level = level.min(links.len().saturating_sub(1));
             }
             _ if level > 0 => level -= 1,
-            _ => return Ok(Some(position)),
+            _ => return Ok(Ok(position)),
         }
     }
-    Ok(None)
+    Ok(Err(version))
 }
 
 /// Visits an entity's commits from `start` back, until `visit` has had enough. Returns the position
@@ -85,23 +80,33 @@ pub fn page<T>(
     id: PageId,
     mut look: impl FnMut(&[Commit]) -> T,
 ) -> Result<Option<T>, Damaged> {
-    let mut parse = |mut rest: &[u8]| {
-        let mut commits = Vec::with_capacity(rest.len() / 48);
-        while !rest.is_empty() {
-            let commit;
-            (commit, rest) = postcard::take_from_bytes(rest)
-                .map_err(|error| Damaged(format!("a page of history: {error}")))?;
-            commits.push(commit);
-        }
-        Ok(look(&commits))
-    };
-    match tables.read_bytes(Table::History, &id.key(), |value| value.map(&mut parse))? {
+    page_bytes(tables, id, |bytes| Ok(look(&parse(bytes, usize::MAX)?.0)))
+}
+
+pub fn page_bytes<T>(
+    tables: &mut Tables,
+    id: PageId,
+    mut look: impl FnMut(&[u8]) -> Result<T, Damaged>,
+) -> Result<Option<T>, Damaged> {
+    match tables.read_bytes(Table::History, &id.key(), |value| value.map(&mut look))? {
         Some(looked) => looked.map(Some),
         None => {
             let open = tables.get(&OpenPageKey)?.filter(|open| open.id == id);
-            open.map(|open| parse(&open.commits)).transpose()
+            open.map(|open| look(&open.commits)).transpose()
         }
     }
+}
+
+/// The first `count` commits of a page, and the bytes after them.
+pub fn parse(mut rest: &[u8], count: usize) -> Result<(Vec<Commit<'_>>, &[u8]), Damaged> {
+    let mut commits = Vec::with_capacity(rest.len() / 48);
+    while !rest.is_empty() && commits.len() < count {
+        let commit;
+        (commit, rest) = postcard::take_from_bytes(rest)
+            .map_err(|error| Damaged(format!("a page of history: {error}")))?;
+        commits.push(commit);
+    }
+    Ok((commits, rest))
 }
 
 /// The latest commit on this level that is no later than `version`.

@@ -5,6 +5,7 @@ use twinrun_proto::outcome::Ending;
 use twinrun_proto::request::Record;
 use twinrun_proto::{Entity, Timestamp, codec};
 
+use super::reader::{latest, page, walk};
 use super::*;
 use crate::entry::Item;
 use crate::rig::{self, Rig, SHARD, account, request};
@@ -34,7 +35,7 @@ fn commit_runs(rig: &mut Rig, counts: &[(&Entity, u64)]) {
 /// Newest first, in pages of 7, each from where the last one ended.
 fn versions(rig: &mut Rig, entity: &Entity) -> Vec<u64> {
     let (tables, mut versions) = (&mut rig.state.tables, Vec::new());
-    let mut next = newest(tables, entity).unwrap();
+    let mut next = latest(tables, entity, |_| true).unwrap().ok();
     while let Some(start) = next {
         let visit = |commit: &Commit| {
             let version = commit.version;
@@ -96,9 +97,9 @@ fn a_time_finds_the_last_commit_before_it() {
         let last = first + 2199;
         assert_eq!(versions(&mut rig, &entity), (first..=last).rev().collect::<Vec<_>>());
         for time in (0..=last * 5 + 20).step_by(5) {
-            let found = before(&mut rig.state.tables, &entity, Timestamp(time)).unwrap();
+            let found = latest(&mut rig.state.tables, &entity, |it| it.at.0 < time).unwrap();
             let expected = (first..=last).rfind(|version| version / 2 * 10 < time);
-            assert_eq!(found.map(|position| position.version), expected, "before {time}");
+            assert_eq!(found.map(|it| it.version), expected.ok_or(first - 1), "before {time}");
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
+use twinrun_proto::commits::Cause;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::positions::Positions;
 use twinrun_proto::proof::{Conclusion, End, Proven};
@@ -277,13 +278,14 @@ impl Applying<'_> {
         received: &Received,
         reason: String,
     ) -> Result<(), Damaged> {
-        let PendingSend { from, to, handler, body, bounce: Some(bounce), cause, .. } =
+        let PendingSend { from, to, handler, body, bounce: Some(bounce), .. } =
             received.send().clone()
         else {
             self.set_aside(received, Parked { reason, retry: Retry::Never });
             return Ok(());
         };
         self.end_undelivered(received, reason.clone());
+        let cause = Cause::of_send(received.send(), self.version).map(|it| it.text(&to));
         self.post(&PendingSend {
             body: codec::encode(&Bounce { to: to.clone(), handler, body, reason }),
             from: to,

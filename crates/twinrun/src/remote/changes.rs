@@ -1,10 +1,11 @@
 //! `twinrun changes`
 
 use std::io::Write;
+use std::ops::ControlFlow;
 use std::time::Duration;
 
 use serde::Serialize;
-use twinrun_client::admin::{CommitPage, CommitReport, FeedCursor, PAGE_ITEMS};
+use twinrun_client::admin::{CommitReport, FeedCursor, PAGE_ITEMS};
 use twinrun_client::{Client, Error};
 use twinrun_http::Problem;
 
@@ -18,6 +19,12 @@ pub struct Args {
     /// Go on after the line that had this cursor [default: from the oldest commit]
     #[arg(long)]
     cursor: Option<FeedCursor>,
+    /// Without a cursor, start at this RFC 3339 time, or `now`
+    #[arg(long, value_name = "TIME")]
+    since: Option<String>,
+    /// Only the entities of this type
+    #[arg(long = "type", value_name = "TYPE")]
+    entity_type: Option<String>,
     /// Wait for more, and do not end
     #[arg(long)]
     follow: bool,
@@ -29,12 +36,14 @@ struct Line<'a> {
     commit: &'a CommitReport,
     /// On the last line of each page.
     #[serde(skip_serializing_if = "Option::is_none")]
-    cursor: Option<String>,
+    cursor: Option<&'a str>,
 }
 
 pub async fn run(args: Args, client: Client, _: Output) -> anyhow::Result<()> {
-    let mut cursor = args.cursor.unwrap_or_default();
-    let wait = if args.follow { FOLLOW_WAIT } else { Duration::ZERO };
+    let mut cursor =
+        FeedCursor::chosen(args.cursor, args.since.as_deref(), args.entity_type.as_deref())?;
+    // The first page does not wait, so that a failure cannot move a start of `now`.
+    let mut wait = Duration::ZERO;
     loop {
         let page = match client.admin().changes(cursor.clone(), PAGE_ITEMS, wait).await {
             Err(error @ (Error::Unavailable(_) | Error::Overloaded)) if args.follow => {
@@ -44,23 +53,27 @@ pub async fn run(args: Args, client: Client, _: Output) -> anyhow::Result<()> {
             }
             page => page.map_err(Problem::of_cursor)?,
         };
-        match std::io::stdout().write_all(&lines(&page)?) {
-            Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => return Ok(()),
-            written => written?,
-        }
-        if page.commits.is_empty() && !args.follow {
+        let is_last = !page.more && !args.follow;
+        if write_lines(&page.commits, Some(&page.next.to_string()))?.is_break() || is_last {
             return Ok(());
         }
-        cursor = page.next;
+        (cursor, wait) = (page.next, if args.follow { FOLLOW_WAIT } else { Duration::ZERO });
     }
 }
 
-fn lines(CommitPage { commits, next }: &CommitPage<FeedCursor>) -> serde_json::Result<Vec<u8>> {
+/// Puts the cursor on the last line. Breaks if nobody reads the output any more.
+pub fn write_lines(
+    commits: &[CommitReport],
+    cursor: Option<&str>,
+) -> anyhow::Result<ControlFlow<()>> {
     let mut text = Vec::new();
     for (count, commit) in (1..).zip(commits) {
-        let cursor = (count == commits.len()).then(|| next.to_string());
+        let cursor = cursor.filter(|_| count == commits.len());
         serde_json::to_writer(&mut text, &Line { commit, cursor })?;
         text.push(b'\n');
     }
-    Ok(text)
+    match std::io::stdout().write_all(&text) {
+        Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => Ok(ControlFlow::Break(())),
+        written => Ok(ControlFlow::Continue(written?)),
+    }
 }

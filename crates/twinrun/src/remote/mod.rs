@@ -9,6 +9,7 @@ mod fault;
 mod found;
 mod get;
 mod handler;
+mod history;
 mod invoke;
 mod machine;
 mod node;
@@ -36,6 +37,8 @@ pub enum Command {
     Invoke(Remote<invoke::Args>),
     /// Read an entity's state, or the outcome of an invocation
     Get(Remote<get::Args>),
+    /// Write an entity's commits as JSON Lines
+    History(Remote<history::Args>),
     /// Write the change feed as JSON Lines
     Changes(Remote<changes::Args>),
     /// Show the health of every node, and the cluster's counters
@@ -87,6 +90,7 @@ pub fn run(command: Command) -> ! {
         }
         Command::Invoke(remote) => remote.run_about(|args| Some(&args.entity), invoke::run),
         Command::Get(remote) => remote.run_about(|args| Some(&args.entity), get::run),
+        Command::History(remote) => remote.run_about(|args| Some(&args.entity), history::run),
         Command::Changes(remote) => remote.run(changes::run),
         Command::Status(remote) => remote.run(status::run),
         Command::Effects(remote) => remote.run(effects::run),

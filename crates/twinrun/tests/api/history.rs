@@ -1,11 +1,18 @@
 //! Entities' histories and the change feed.
 
 use std::collections::BTreeMap;
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpStream};
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use serde_json::{Value, json};
+use twinrun_client::Client;
+use twinrun_client::admin::parse_rfc3339;
 use twinrun_local::Signal;
+use twinrun_proto::NodeId;
+use twinrun_proto::commits::WATCH_TIME;
 
 use crate::rig::{Rig, eventually};
 
@@ -46,15 +53,13 @@ fn a_history_names_each_commit_with_its_cause_and_its_events() {
         read(&rig, &format!("/v1/entities/account/{name}/history?limit=2{query}"), String::new()).0
     };
     let (ann, bob) = (history("ann", ""), history("bob", ""));
-    let versions =
-        |commits: &[Value]| Value::from_iter(commits.iter().map(|it| it["version"].clone()));
-    assert_eq!(versions(&ann), json!([6, 5, 4, 3, 2, 1]));
+    assert_eq!(versions(&ann), [6, 5, 4, 3, 2, 1]);
     assert_eq!(ann[5]["events"], json!([{"amount": large, "balance": large}]));
     let credit = json!({"entity": "account/bob", "version": 5, "at": bob[0]["at"], "handler": "credit",
-        "idempotency_key": "pay-5", "events": [{"amount": 5, "balance": 15}]});
+        "origin": "account/ann", "idempotency_key": "pay-5", "events": [{"amount": 5, "balance": 15}]});
     assert_eq!((bob.len(), &bob[0]), (5, &credit));
     let before = format!("&before={}", ann[2]["at"].as_str().unwrap());
-    assert_eq!(versions(&history("ann", &before)), json!([3, 2, 1]));
+    assert_eq!(versions(&history("ann", &before)), [3, 2, 1]);
     assert!(history("nobody", "").is_empty());
 
     let next = rig.get("/v1/entities/account/ann/history?limit=1").ok()["next"].clone();
@@ -68,8 +73,7 @@ fn a_history_names_each_commit_with_its_cause_and_its_events() {
         rig.get(&path).problem(400, "bad_request", cause);
     }
 
-    let lines = twinrun(&rig, &["changes"]);
-    let lines: Vec<Value> = lines.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    let lines = json_lines(&twinrun(&rig, &["changes"]));
     assert!(lines.len() == 11 && lines.contains(&ann[5]), "{lines:?}");
     let cursor = lines[10]["cursor"].as_str().unwrap();
     std::thread::scope(|scope| {
@@ -77,7 +81,7 @@ fn a_history_names_each_commit_with_its_cause_and_its_events() {
             let request = rig.request("GET", &format!("/v1/changes?cursor={cursor}"));
             request.header("Prefer", "wait=60").send("").ok()
         });
-        std::thread::sleep(std::time::Duration::from_millis(200));
+        std::thread::sleep(Duration::from_millis(200));
         rig.fund("carol", 1);
         assert_eq!(waiting.join().unwrap()["commits"][0]["entity"], "account/carol");
     });
@@ -89,6 +93,134 @@ fn a_history_names_each_commit_with_its_cause_and_its_events() {
         "cursor_expired",
         "another cluster",
     );
+}
+
+fn versions(commits: &[Value]) -> Vec<u64> {
+    commits.iter().map(|commit| commit["version"].as_u64().unwrap()).collect()
+}
+
+fn json_lines(text: &str) -> Vec<Value> {
+    text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+#[test]
+fn adjoining_periods_share_out_a_history_in_either_order() {
+    let rig = Rig::start(|_| {});
+    for n in 0..130 {
+        rig.invoke("account/ann/deposit", &n.to_string(), json!({"amount": 1})).ok();
+    }
+    let path = "/v1/entities/account/ann/history";
+    let history = |query: &str| read(&rig, &format!("{path}?{query}"), String::new()).0;
+    let all = history("order=oldest&limit=1000");
+    assert_eq!(versions(&all), Vec::from_iter(1..=130));
+    let at = |version: usize| all[version - 1]["at"].as_str().unwrap();
+    for (period, expected) in [
+        (format!("before={}", at(33)), 1..33),
+        (format!("after={}&before={}", at(33), at(97)), 33..97),
+        (format!("after={}", at(97)), 97..131),
+        (format!("after={}&before={}", at(9), at(9)), 9..9),
+        ("after=2999-01-01T00:00:00Z".into(), 9..9),
+    ] {
+        for limit in [1, 32, 1000] {
+            let query =
+                |order| versions(&history(&format!("{period}&limit={limit}&order={order}")));
+            assert_eq!(query("oldest"), Vec::from_iter(expected.clone()), "{period} {limit}");
+            assert_eq!(query("newest"), Vec::from_iter(expected.clone().rev()), "{period} {limit}");
+        }
+    }
+
+    let first = rig.get(&format!("{path}?order=oldest&limit=1&before={}", at(4))).ok();
+    let next = first["next"].as_str().unwrap();
+    assert_eq!(versions(&read(&rig, &format!("{path}?limit=9"), next.into()).0), [2, 3]);
+    rig.get(&format!("{path}?order=newest&cursor={next}")).problem(400, "bad_request", "or order");
+    rig.get(&format!("{path}?order=up")).problem(400, "bad_request", "newest or oldest");
+    assert_eq!(first.get("missing_through"), None);
+
+    let words = ["history", "account/ann", "--order", "oldest", "--after", at(100)];
+    assert_eq!(json_lines(&twinrun(&rig, &words)), all[99..]);
+    assert_eq!(json_lines(&twinrun(&rig, &["history", "account/ann"]))[0], all[129]);
+}
+
+#[test]
+fn the_feed_starts_now_or_at_a_time_and_keeps_to_one_type() {
+    let rig = Rig::start(|options| options.shards = Some(2));
+    let fund = |round: &str| (0..40).for_each(|n| rig.fund(&format!("{round}{n}"), 1));
+    let feed =
+        |query: &str, cursor: &str| read(&rig, &format!("/v1/changes?{query}"), cursor.into());
+    fund("early");
+    twinrun(&rig, &["shard", "split", "0"]);
+    fund("middle");
+    let (none, now) = feed("since=now", "");
+    assert!(none.is_empty());
+    fund("late");
+    twinrun(&rig, &["shard", "split", "2"]);
+    fund("last");
+
+    let sorted = |mut commits: Vec<Value>| {
+        commits.sort_by_key(|it| parse_rfc3339(it["at"].as_str().unwrap()).unwrap());
+        commits
+    };
+    let all = sorted(feed("limit=1000", "").0);
+    assert_eq!(all.len(), 160);
+    assert_eq!(sorted(feed("since=now&limit=7", &now).0), all[80..]);
+    for first in [0, 50, 159] {
+        let since = all[first]["at"].as_str().unwrap();
+        assert_eq!(sorted(feed(&format!("since={since}&limit=7"), "").0), all[first..]);
+        assert_eq!(json_lines(&twinrun(&rig, &["changes", "--since", since])).len(), 160 - first);
+    }
+    assert_eq!(feed("type=account", &now).0.len(), 80);
+    let (none, of_others) = feed("type=accoun", "");
+    rig.fund("another", 1);
+    assert!(none.is_empty() && feed("limit=9", &of_others).0.is_empty());
+    assert_eq!(twinrun(&rig, &["changes", "--type", "card"]), "");
+    for (query, cause) in [
+        (format!("type=account&cursor={of_others}"), "follows the type accoun"),
+        ("type=a/b".into(), "entity type"),
+        ("since=today".into(), "a time is written"),
+    ] {
+        rig.get(&format!("/v1/changes?{query}")).problem(400, "bad_request", cause);
+    }
+    let posted = rig.post("/v1/changes?limit=1000", json!({"cursor": now})).ok();
+    assert_eq!((posted["commits"].as_array().unwrap().len(), &posted["more"]), (81, &json!(false)));
+}
+
+#[test]
+fn a_poll_that_waits_logs_nothing_and_ends_with_its_connection() {
+    let rig = Rig::start(|options| options.shards = Some(4));
+    rig.fund("ann", 1);
+    let cursor = read(&rig, "/v1/changes?limit=9", String::new()).1;
+    let poll = || {
+        let mut socket = TcpStream::connect(rig.url().trim_start_matches("http://")).unwrap();
+        let headers = format!("Authorization: Bearer {}\r\nPrefer: wait=300", rig.token());
+        write!(socket, "GET /v1/changes?cursor={cursor} HTTP/1.1\r\n{headers}\r\n\r\n").unwrap();
+        socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        socket
+    };
+    let answer = |mut socket: TcpStream| {
+        let mut text = String::new();
+        socket.read_to_string(&mut text).expect("the poll ends");
+        text
+    };
+    let (mut patient, impatient) = (poll(), poll());
+    // The watch for a hang-up must leave a pipelined request whole.
+    std::thread::sleep(Duration::from_millis(200));
+    write!(patient, "GET /healthz HTTP/1.1\r\nConnection: close\r\n\r\n").unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = runtime.block_on(Client::from_cluster_file(rig.cluster.manifest_file())).unwrap();
+    let entries = || {
+        let lanes = runtime.block_on(client.admin().lanes_of(NodeId::of(&rig.keepers[0])));
+        lanes.iter().flat_map(|lane| &lane.shards).map(|shard| shard.agreed).sum::<u64>()
+    };
+    eventually("nothing is logged for longer than a leader holds a watch", || {
+        let before = entries();
+        std::thread::sleep(WATCH_TIME + Duration::from_secs(1));
+        (before > 0 && entries() == before).then_some(())
+    });
+    impatient.shutdown(Shutdown::Write).unwrap();
+    assert!(answer(impatient).contains(r#""commits":[]"#));
+    rig.fund("bob", 1);
+    let answers = answer(patient);
+    assert!(answers.contains("account/bob") && answers.contains("ready"), "{answers}");
 }
 
 #[test]

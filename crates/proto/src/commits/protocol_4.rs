@@ -1,10 +1,11 @@
-//! Questions about past commits: one entity's history, and one shard's part of the change feed.
+//! The questions about past commits that protocol 4 logged, and their answers. They are frozen.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::PastCommit;
 use crate::slots::SlotRange;
-use crate::{Entity, Name, Timestamp};
+use crate::{Entity, Timestamp};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CommitsAsk {
@@ -13,17 +14,6 @@ pub struct CommitsAsk {
     pub from: Bytes,
     /// The answer may have fewer, and even none, although there are more.
     pub limit: u32,
-}
-
-impl CommitsAsk {
-    /// A question goes into the log, so one that no client would make must not.
-    pub fn is_bounded(&self) -> bool {
-        let is_named = match &self.of {
-            Scope::Entity { entity, .. } => entity.check().is_ok(),
-            Scope::Shard => true,
-        };
-        is_named && self.from.len() <= 32
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,16 +34,4 @@ pub struct Commits {
     pub is_at_end: bool,
     /// The slots that the shard held when it answered.
     pub owned: Option<SlotRange>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PastCommit {
-    pub entity: Name,
-    pub version: u64,
-    pub at: Timestamp,
-    pub handler: Name,
-    /// Of the client's invocation that led to it.
-    pub idempotency_key: Option<Name>,
-    /// A canonical JSON array, or empty.
-    pub events: Bytes,
 }

@@ -1,0 +1,237 @@
+//! An entity's history.
+
+use std::fmt;
+use std::str::FromStr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use twinrun_proto::admin::{AdminAnswer, ShardAsk};
+use twinrun_proto::commits::{HistoryAsk, HistoryPart, PastAsk, PastCommit};
+use twinrun_proto::{Entity, HistoryId, ShardId, Timestamp, codec};
+
+use super::Admin;
+use super::commits::{CommitPage, has_room, opened};
+use super::paging::{check_limit, parse_cursor, show_cursor};
+use crate::Error;
+use crate::client::unexpected;
+
+/// For an entity that is between two shards.
+const PAUSE: Duration = Duration::from_millis(50);
+const MOVE_TRIES: u32 = 200;
+/// How many commits are asked for at once, oldest first. A shard gives as many unless they are large.
+const WINDOW: u32 = 100;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Order {
+    NewestFirst,
+    OldestFirst,
+}
+
+/// Which of an entity's commits are wanted. The default is all, newest first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Selection {
+    /// Includes this very time, so that each commit is in one of two periods that adjoin.
+    pub after: Option<Timestamp>,
+    pub before: Option<Timestamp>,
+    pub order: Option<Order>,
+}
+
+/// Where an entity's history goes on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HistoryCursor {
+    entity: Entity,
+    history: Option<HistoryId>,
+    selection: Selection,
+    /// Of the next commit.
+    version: u64,
+}
+
+/// One page, while it is gathered.
+struct Reading<'a> {
+    admin: &'a Admin,
+    entity: &'a Entity,
+    selection: Selection,
+    limit: u32,
+    commits: Vec<PastCommit>,
+    missing_through: Option<u64>,
+}
+
+impl Admin {
+    /// A page of the entity's commits. A cursor goes on with the selection that it began with.
+    pub async fn history(
+        &self,
+        entity: &Entity,
+        (cursor, selection): (Option<HistoryCursor>, impl Into<Selection>),
+        limit: u32,
+    ) -> Result<CommitPage<Option<HistoryCursor>>, Error> {
+        check_limit(limit)?;
+        let (history, mut selection) = (self.client.view().history, selection.into());
+        if let Some(cursor) = &cursor {
+            cursor.check(entity, history, selection)?;
+            selection = cursor.selection;
+        }
+        let order = *selection.order.get_or_insert(Order::NewestFirst);
+        let (commits, missing_through) = Default::default();
+        let mut reading =
+            Reading { admin: self, entity, selection, limit, commits, missing_through };
+        let from = cursor.map(|cursor| cursor.version);
+        let next = match order {
+            Order::NewestFirst => reading.backwards(from.unwrap_or(u64::MAX)).await?,
+            Order::OldestFirst => reading.forwards(from).await?,
+        };
+        let cursor = |version| HistoryCursor {
+            entity: entity.clone(),
+            history: Some(history),
+            selection,
+            version,
+        };
+        let page = CommitPage::new(reading.commits, next.map(cursor), next.is_some())?;
+        Ok(CommitPage { missing_through: reading.missing_through.filter(|it| *it > 0), ..page })
+    }
+}
+
+impl Reading<'_> {
+    /// Gives the version with which the next page starts.
+    async fn backwards(&mut self, mut version: u64) -> Result<Option<u64>, Error> {
+        let after = self.selection.after.unwrap_or_default();
+        while has_room(&self.commits, self.limit) {
+            let part = self.ask(version, self.selection.before, self.room()).await?;
+            for commit in part.commits {
+                if commit.at < after {
+                    return Ok(None);
+                }
+                version = commit.version - 1;
+                self.commits.push(commit);
+            }
+            if part.missing_through.is_some() {
+                self.missing_through = part.missing_through;
+                return Ok(None);
+            }
+        }
+        Ok(Some(version))
+    }
+
+    /// Commits are chained backwards, so this asks for one window of versions after another.
+    async fn forwards(&mut self, from: Option<u64>) -> Result<Option<u64>, Error> {
+        let mut version = match from {
+            Some(version) => version,
+            None => self.first_version().await?,
+        };
+        let mut window = WINDOW;
+        while has_room(&self.commits, self.limit) {
+            window = window.min(self.room());
+            let through = version.saturating_add(u64::from(window) - 1);
+            let part = self.ask(through, self.selection.before, window).await?;
+            let reaches_back = part.commits.last().is_none_or(|oldest| oldest.version <= version);
+            if !reaches_back && part.missing_through.is_none() {
+                window = (window / 2).max(1);
+                continue;
+            }
+            let is_last = part.commits.first().is_none_or(|newest| newest.version < through);
+            self.commits.extend(part.commits.into_iter().rev().filter(|it| it.version >= version));
+            if is_last {
+                return Ok(None);
+            }
+            version = through + 1;
+        }
+        Ok(Some(version))
+    }
+
+    async fn first_version(&mut self) -> Result<u64, Error> {
+        let part = self.ask(u64::MAX, Some(self.selection.after.unwrap_or_default()), 1).await?;
+        if let Some(too_early) = part.commits.first() {
+            return Ok(too_early.version + 1);
+        }
+        self.missing_through = part.missing_through;
+        Ok(part.missing_through.unwrap_or(0) + 1)
+    }
+
+    fn room(&self) -> u32 {
+        self.limit - self.commits.len() as u32
+    }
+
+    async fn ask(
+        &self,
+        through: u64,
+        before: Option<Timestamp>,
+        limit: u32,
+    ) -> Result<HistoryPart, Error> {
+        let ask = HistoryAsk { entity: self.entity.clone(), through, before, limit };
+        let mut tries = 0;
+        loop {
+            let shard = self.admin.client.view().shard_of(self.entity);
+            match self.admin.ask_shard(shard, ShardAsk::Past(PastAsk::History(ask.clone()))).await {
+                Ok(AdminAnswer::History(sealed)) => return opened(sealed, |it| it.asked == ask),
+                Ok(other) => return Err(unexpected(&other)),
+                Err(Error::Conflict(why)) if tries == MOVE_TRIES => {
+                    return Err(Error::Unavailable(why));
+                }
+                Err(Error::Conflict(_)) => tries += 1,
+                Err(error) => return Err(error),
+            }
+            tokio::time::sleep(PAUSE).await;
+            self.admin.view().await?;
+        }
+    }
+}
+
+impl HistoryCursor {
+    /// A request may repeat what its cursor selects, or leave it out.
+    fn check(&self, entity: &Entity, history: HistoryId, asked: Selection) -> Result<(), Error> {
+        let Selection { after, before, order } = self.selection;
+        if self.entity != *entity {
+            Err(Error::bad_request("the cursor is of another entity's history"))
+        } else if self.history.is_some_and(|it| it != history) {
+            Err(Error::NotFound(
+                "the cursor is from before a restore, or of another cluster".into(),
+            ))
+        } else if (asked.after.or(after), asked.before.or(before), asked.order.or(order))
+            != (after, before, order)
+        {
+            Err(Error::bad_request("the cursor is of another period or order"))
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// The commits before this time, if there is one.
+impl From<Option<Timestamp>> for Selection {
+    fn from(before: Option<Timestamp>) -> Self {
+        Self { before, ..Self::default() }
+    }
+}
+
+impl FromStr for Order {
+    type Err = &'static str;
+
+    fn from_str(word: &str) -> Result<Self, Self::Err> {
+        match word {
+            "newest" => Ok(Self::NewestFirst),
+            "oldest" => Ok(Self::OldestFirst),
+            _ => Err("the order is newest or oldest"),
+        }
+    }
+}
+
+impl fmt::Display for HistoryCursor {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&show_cursor(self))
+    }
+}
+
+impl FromStr for HistoryCursor {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        parse_cursor(text).or_else(|unknown| {
+            // Release 0.2 gave the next commit's version, and the shard and number of its page.
+            let (entity, position): (Entity, Bytes) = parse_cursor(text)?;
+            let (version, ..): (u64, ShardId, u64) =
+                codec::decode(&position).map_err(|_| unknown)?;
+            let selection = Selection { order: Some(Order::NewestFirst), ..Selection::default() };
+            Ok(Self { entity, history: None, selection, version })
+        })
+    }
+}

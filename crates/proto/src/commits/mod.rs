@@ -1,0 +1,129 @@
+//! Questions about past commits: one entity's history, and one shard's part of the change feed.
+//!
+//! They are logged, and each answer is sealed as its entry is applied, so two replicas agree on it.
+
+mod cause;
+pub mod protocol_4;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+pub use self::cause::Cause;
+use crate::names::check_identifier;
+use crate::slots::SlotRange;
+use crate::{Entity, Name, Seal, Timestamp};
+
+/// How long a leader lets a reader wait for news before it says that there is none.
+pub const WATCH_TIME: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PastAsk {
+    History(HistoryAsk),
+    Feed(FeedAsk),
+}
+
+impl PastAsk {
+    /// A question goes into the log, so one that no client would make must not.
+    pub fn is_bounded(&self) -> bool {
+        match self {
+            Self::History(ask) => ask.entity.check().is_ok(),
+            Self::Feed(ask) => ask
+                .filter
+                .entity_type
+                .as_ref()
+                .is_none_or(|it| check_identifier("type", it).is_ok()),
+        }
+    }
+
+    /// The answer may have fewer commits, although there are more.
+    pub fn limit(&self) -> u32 {
+        let (Self::History(HistoryAsk { limit, .. }) | Self::Feed(FeedAsk { limit, .. })) = self;
+        *limit
+    }
+}
+
+/// For the entity's commits up to the version `through` and before the time `before`, newest first.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryAsk {
+    pub entity: Entity,
+    pub through: u64,
+    pub before: Option<Timestamp>,
+    pub limit: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryPart {
+    pub asked: HistoryAsk,
+    pub commits: Vec<PastCommit>,
+    /// Given if no older commit is kept: the last version whose commit is not, or else 0.
+    pub missing_through: Option<u64>,
+}
+
+/// For the commits that the shard itself has made, oldest first.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedAsk {
+    pub from: FeedPosition,
+    pub filter: FeedFilter,
+    /// With 0, it asks only for the mark of `from`.
+    pub limit: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedPart {
+    pub asked: FeedAsk,
+    /// A seal over the commits just before `from`, by which the reader knows them for those it read.
+    pub from_mark: Seal,
+    pub commits: Vec<PastCommit>,
+    pub next: FeedPosition,
+    pub next_mark: Seal,
+    /// There is nothing at `next` yet.
+    pub is_at_end: bool,
+    /// The slots that the shard held when it answered.
+    pub owned: Option<SlotRange>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FeedPosition {
+    pub page: u64,
+    /// How many of the page's commits have been read.
+    pub read: usize,
+}
+
+impl FeedPosition {
+    pub const START: Self = Self { page: 0, read: 0 };
+}
+
+/// What a reader has seen of a shard that it has read to its end. A change in either is news.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FeedTip {
+    pub end: FeedPosition,
+    pub owned: Option<SlotRange>,
+}
+
+/// The default lets every commit through.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedFilter {
+    pub entity_type: Option<Name>,
+    pub since: Timestamp,
+}
+
+impl FeedFilter {
+    pub fn lets_through(&self, entity: &str, at: Timestamp) -> bool {
+        let is_of = |kind: &Name| entity.split('/').next() == Some(kind);
+        at >= self.since && self.entity_type.as_ref().is_none_or(is_of)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PastCommit {
+    pub entity: Name,
+    pub version: u64,
+    pub at: Timestamp,
+    pub handler: Name,
+    /// A [`Cause`], as it is stored.
+    pub cause: Option<Name>,
+    /// A canonical JSON array, or empty.
+    pub events: Bytes,
+}
