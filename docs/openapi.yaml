@@ -770,7 +770,7 @@ components:
             place: *text
             values: {type: array, items: {type: object, properties: {worker: *text, value: *text}}}
         call: *difference
-        cause: {type: string, enum: [pending, machine, nondeterministic, keeper, deployment, undecided]}
+        cause: {type: string, enum: [pending, machine, nondeterministic, keeper, deployment, undecided, forbidden_call]}
         blamed: *maybeText
         finding: *text
         advice: *text
