@@ -136,6 +136,8 @@ pub struct Candidacy {
     /// The term that it would lead.
     pub term: u64,
     pub last: LogId,
+    /// The [`Membership::epoch`] at the end of its log.
+    pub epoch: u64,
     /// A pre-vote only asks whether the vote would be given, and changes nothing.
     pub is_pre_vote: bool,
     /// An operator has accepted the loss of whatever the silent replicas alone hold.

@@ -61,6 +61,8 @@ pub struct Consensus {
     holders: Vec<NodeId>,
     /// Those of them that must all vote in the group's first election.
     founders: Vec<NodeId>,
+    /// While this node joins the shard: an epoch that every membership which lists it has reached.
+    joining_since: Option<u64>,
     /// In the present term. Only the term is stored, so a restart counts its vote as spent.
     voted_for: Option<ReplicaId>,
     /// A vote that waits until its term is on disk.
@@ -83,6 +85,7 @@ impl Consensus {
             log,
             holders: Vec::new(),
             founders: Vec::new(),
+            joining_since: None,
             voted_for: Some(me),
             unsent_vote: None,
             follower: Follower::default(),
@@ -153,6 +156,10 @@ impl Consensus {
         // know of any earlier founding. With more, they might not.
         let founders = if placement.leaving.len() > 1 { self.holders.len() } else { REPLICAS };
         self.founders = self.holders[..founders].to_vec();
+        // Each keeper that is leaving has added one to the epoch since the shard was last at rest.
+        let is_joining = placement.has_started && placement.joining.contains(&self.me.node);
+        self.joining_since = is_joining
+            .then(|| (placement.epoch + 1).saturating_sub(placement.leaving.len() as u64));
         self.track_peers(self.log.last().index);
     }
 
@@ -380,13 +387,15 @@ impl Consensus {
     }
 
     fn handle_candidacy(&mut self, from: NodeId, candidacy: Candidacy) {
-        let Candidacy { candidate, term, last, is_pre_vote, is_forced } = candidacy;
+        let Candidacy { candidate, term, last, epoch, is_pre_vote, is_forced } = candidacy;
         let is_free = match is_pre_vote {
             true => term > self.term(),
             false => term == self.term() && self.voted_for.is_none_or(|it| it == candidate),
         };
         let required = self.required_of_candidates(is_forced);
-        let is_granted = is_free && self.is_up_to_date(last, required);
+        let is_granted = is_free
+            && self.is_up_to_date(last, required)
+            && (is_forced || !self.predates_joining(epoch));
         let vote = is_granted.then(|| Vote::new(self.log.shard(), term, self.me.node, required));
         let answer = Body::Vote { candidacy, voter: self.me, vote };
         if is_granted && !is_pre_vote {
@@ -415,6 +424,14 @@ impl Consensus {
         if is_forced { self.log.last() } else { self.log.tombstone().last }
     }
 
+    /// Whether a membership of this epoch is from before the shard began to move to this node. If it
+    /// lists the node, it means an earlier replica, whose tombstone may have gone with a replaced disk.
+    fn predates_joining(&self, epoch: u64) -> bool {
+        let mut electors = self.log.membership().into_iter().flat_map(Membership::electors);
+        self.joining_since.is_some_and(|since| epoch < since)
+            && !electors.any(|elector| elector.disk == self.me.disk)
+    }
+
     fn is_up_to_date(&self, candidate: LogId, voter: LogId) -> bool {
         candidate >= voter || self.misjudges_logs
     }
@@ -422,8 +439,10 @@ impl Consensus {
     fn stand(&mut self, is_pre_vote: bool, excused: Option<Vec<NodeId>>) {
         self.step_down();
         let (candidate, is_forced) = (self.me, excused.is_some());
+        let epoch = self.log.membership().map_or(0, |membership| membership.epoch);
         // A candidate counts its own vote, and so must be one that it would vote for.
-        if self.log.last() < self.required_of_candidates(is_forced) {
+        let is_behind = self.log.last() < self.required_of_candidates(is_forced);
+        if is_behind || !is_forced && self.predates_joining(epoch) {
             return;
         }
         let term =
@@ -433,7 +452,7 @@ impl Consensus {
             self.voted_for = Some(candidate);
         }
         let last = if self.misjudges_logs { LogId { term, index: 0 } } else { self.log.last() };
-        let candidacy = Candidacy { candidate, term, last, is_pre_vote, is_forced };
+        let candidacy = Candidacy { candidate, term, last, epoch, is_pre_vote, is_forced };
         self.campaign = Some(Campaign::new(candidacy, excused.unwrap_or_default()));
         self.peers().into_iter().for_each(|peer| self.send(peer, Body::RequestVote(candidacy)));
     }

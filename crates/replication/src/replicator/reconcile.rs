@@ -114,7 +114,8 @@ impl Survey<'_> {
     /// A replica that is wanted and level, on a node with no voter but the one that is `outgoing`.
     fn successor(&self, outgoing: Option<ReplicaId>) -> Option<ReplicaId> {
         // A leader with an old view could bring back a node that is about to delete its replica.
-        let is_informed = self.placement.epoch >= self.current.epoch;
+        // One with a new view adopts it first, as a node that joins votes for no older membership.
+        let is_informed = self.placement.epoch == self.current.epoch;
         let is_free = |replica: &ReplicaId| {
             let has_vote = |voter: ReplicaId| voter.node == replica.node && Some(voter) != outgoing;
             !self.current.voters().any(has_vote) && !self.current.is_fenced(replica.disk)

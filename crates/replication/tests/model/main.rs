@@ -43,8 +43,10 @@ enum Start {
         /// The faulty node already runs twice.
         has_twin: bool,
     },
-    /// The same, and then the three followers have elected one of them, which has sent nothing yet.
+    /// After that, the leader alone has promoted the fourth, and the other three have elected a leader.
     ElectedByThree,
+    /// After that, with a twin, the leader alone has dropped as many standbys as it may.
+    Abandoned,
 }
 
 impl Start {
@@ -57,6 +59,18 @@ impl Start {
         Self::Demoted { has_twin: true },
         Self::ElectedByThree,
     ];
+
+    fn nodes(self) -> u32 {
+        if matches!(self, Self::ThreeVoters | Self::Cloned { .. } | Self::TwoVoters) {
+            3
+        } else {
+            4
+        }
+    }
+
+    fn has_twin(self) -> bool {
+        matches!(self, Self::Cloned { .. } | Self::Demoted { has_twin: true } | Self::Abandoned)
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -106,9 +120,7 @@ impl Model for Rules {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        let is_moving =
-            matches!(self.start, Start::Moving | Start::Demoted { .. } | Start::ElectedByThree);
-        let mut group = Group::founded(if is_moving { 4 } else { 3 });
+        let mut group = Group::founded(self.start.nodes());
         match self.start {
             Start::ThreeVoters | Start::Cloned { has_restart: false } => {}
             Start::Cloned { has_restart: true } => {
@@ -123,20 +135,25 @@ impl Model for Rules {
                 }
             }
             Start::Moving => group.settle(&[3]),
-            Start::Demoted { .. } | Start::ElectedByThree => {
+            Start::Demoted { .. } | Start::ElectedByThree | Start::Abandoned => {
                 let [voter, successor] = [2, 3].map(|it| group.processes[it].consensus.me());
                 assert!(group.change(0, &Change::Demote { voter, successor: Some(successor) }));
                 group.settle(&[1, 2, 3]);
                 if matches!(self.start, Start::ElectedByThree) {
+                    assert!(group.change(0, &Change::Promote(vec![successor])));
                     assert!(group.elect(1, &[2, 3]));
-                    group.processes[1].sync();
+                    group.processes.iter_mut().for_each(|process| process.sync());
+                } else if matches!(self.start, Start::Abandoned) {
+                    let mut drops = [None, Some(voter)].map(Change::Nominate).into_iter();
+                    assert!(drops.any(|change| group.change(0, &change)));
+                    group.processes[0].sync();
                 }
             }
         }
         let with_faulty = |faulty: usize| {
             let mut group = group.clone();
             group.processes[faulty].consensus.misjudges_logs = self.misjudges;
-            if matches!(self.start, Start::Cloned { .. } | Start::Demoted { has_twin: true }) {
+            if self.start.has_twin() {
                 let original = group.processes[faulty].clone();
                 group.start(group.processes.len(), original.node(), original.disk);
             }
@@ -326,7 +343,7 @@ fn wander_from_each_start(runs: u64) {
     for start in Start::WANDERED {
         wander(start, false, runs);
         // A node that misjudges logs has none of the other faults.
-        if !matches!(start, Start::Demoted { has_twin: true }) {
+        if !start.has_twin() {
             wander(start, true, runs);
         }
     }
@@ -361,7 +378,7 @@ fn a_move() {
 #[test]
 fn a_shard_that_returns_to_a_node() {
     search(rules(Start::TwoVoters, [1, 0, 1]).with_deletions(1));
-    search(rules(Start::TwoVoters, [2, 0, 0]).with_deletions(1));
+    search(rules(Start::Cloned { has_restart: false }, [2, 0, 0]).with_deletions(1));
 }
 
 #[test]
@@ -385,6 +402,7 @@ fn the_middle_of_a_move() {
     search(rules(Start::Demoted { has_twin: false }, [1, 0, 1]));
     search(rules(Start::Demoted { has_twin: true }, [1, 1, 0]));
     search(rules(Start::ElectedByThree, [1, 1, 0]));
+    search(rules(Start::Abandoned, [2, 0, 0]));
 }
 
 #[test]
