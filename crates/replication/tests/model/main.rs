@@ -159,13 +159,14 @@ impl Model for Rules {
             }
             State { group, faulty, budget: self.budget }
         };
-        // With three voters, the two followers are alike.
-        let kinds = if matches!(self.start, Start::ThreeVoters | Start::Cloned { .. }) {
-            2
-        } else {
-            group.processes.len()
+        let suspects = match self.start {
+            // With three voters, the two followers are alike.
+            Start::ThreeVoters | Start::Cloned { .. } => 0..2,
+            // Only this voter is in both elections. `deeper` tries each node, from `Demoted`.
+            Start::Abandoned => 1..2,
+            _ => 0..group.processes.len(),
         };
-        (0..kinds).map(with_faulty).collect()
+        suspects.map(with_faulty).collect()
     }
 
     fn actions(&self, State { group, faulty, budget }: &State, steps: &mut Vec<Step>) {
