@@ -5,9 +5,7 @@ use twinrun_proto::ShardId;
 use twinrun_proto::disk::{Damaged, LogEntry, Row, Store};
 use twinrun_proto::fault::Faults;
 use twinrun_proto::view::Shape;
-use twinrun_replication::Checkpoint;
-
-use twinrun_shard::{Head, ShardState};
+use twinrun_shard::ShardState;
 
 /// Takes `rows` for a snapshot of shard 0, and applies `log` to it as if each entry's seal held.
 /// Returns how many items were void.
@@ -21,8 +19,7 @@ pub fn restore_and_apply(
     for row in rows {
         store.put(row.table, &row.key, Some(&row.value));
     }
-    let head = Checkpoint::unwrap(head).and_then(|(_, head)| Head::decode(shard, head));
-    let head = head.unwrap_or_default();
+    let (head, ..) = crate::replica::read_stored_head(shard, head).unwrap_or_default();
     let mut state = ShardState::new(shard, shape, store, head, Faults::new(0));
     log.iter().try_fold(0, |voided, data| {
         let logged = LogEntry { index: state.applied() + 1, term: 1, data: data.clone() };

@@ -44,8 +44,8 @@ pub enum Peer {
     },
     /// For the directory's leader.
     Census(Census),
-    /// Whichever of the two has the newer view sends it to the other.
-    ViewVersion(u64),
+    /// Whichever of the two has the newer view sends it to the other. The seal is of the sender's.
+    ViewVersion((u64, Seal)),
     View {
         view: Arc<View>,
         seal: Seal,

@@ -67,6 +67,7 @@ impl Cluster {
         self.persist(deadline, Self::check_past_commits)?;
         self.persist(deadline, Self::recover)?;
         self.check_effects()?;
+        self.check_views()?;
         self.check_blame()
     }
 
@@ -218,6 +219,10 @@ impl Cluster {
                     "client: rejected as diverged",
                 ]);
             }
+        }
+        let may_fork = self.plan.loses_commits || marks.contains_key("fault: a rehearsal");
+        if !may_fork && self.keepers.iter().all(|keeper| !keeper.was_corrupt) {
+            alarms.push("a peer's log has forked from this one, and is refused");
         }
         let alarm = alarms.into_iter().find(|alarm| marks.contains_key(*alarm));
         alarm.map_or(Ok(()), |alarm| Err(Failure::new("Blame", format!("a false alarm: {alarm}"))))

@@ -66,15 +66,30 @@ pub(crate) fn node(name: Name, role: Role, machine: Name) -> Node {
 impl Cluster {
     /// Starts every process, and runs until the cluster has formed.
     pub fn start(plan: Plan) -> Self {
+        let mut cluster = Self::unstarted(plan, None, Moment(0));
+        cluster.nodes().into_iter().for_each(|host| cluster.restart(host));
+        if cluster.plan.bank_deduplicates {
+            cluster.outside.deduplicates = true;
+            cluster.outside.policy.deduplicates_for_s = Some(45);
+            cluster.set_bank_paused(false);
+        }
+        cluster.run_until(Duration::from_secs(30), Self::has_formed);
+        cluster
+    }
+
+    /// Clients, and keepers with empty disks, start from `view` or else from a founding one.
+    pub(crate) fn unstarted(plan: Plan, view: Option<Arc<View>>, now: Moment) -> Self {
         let _listening = marks::listen();
         let mut network = Network::default();
         (network.latency, network.is_steady) = (plan.latency, plan.is_steady);
         let mut world = World::new(Dice::seed_from_u64(plan.seed), network);
+        world.now = now;
         let names = |role, count| (0..count).map(move |nth| Name::from(format!("{role}-{nth}")));
 
         let founders = names("keeper", plan.keepers - plan.newcomers)
             .map(|n| node(n.clone(), Role::Keeper, plan.machine_of_keeper(&n)));
         let founding = Arc::new(View::founding(plan.shape, founders.collect()));
+        let founding = view.unwrap_or(founding);
         let keepers = names("keeper", plan.keepers).map(|name| {
             Keeper::new(world.add_host(name, plan.most_lanes), Faults::new(world.dice.random()))
         });
@@ -99,7 +114,7 @@ impl Cluster {
         record.history.machines =
             workers.iter().map(|w| (w.node.id(), w.node.machine_id())).collect();
         let (outside, second) = (Outside::new(), (0, 0));
-        let mut cluster = Self {
+        Self {
             plan,
             world,
             founding,
@@ -112,15 +127,7 @@ impl Cluster {
             last_host: Host(0),
             second,
             _listening,
-        };
-        cluster.nodes().into_iter().for_each(|host| cluster.restart(host));
-        if cluster.plan.bank_deduplicates {
-            cluster.outside.deduplicates = true;
-            cluster.outside.policy.deduplicates_for_s = Some(45);
-            cluster.set_bank_paused(false);
         }
-        cluster.run_until(Duration::from_secs(30), Self::has_formed);
-        cluster
     }
 
     /// Whether every keeper is ready and knows of every worker.

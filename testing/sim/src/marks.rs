@@ -31,6 +31,14 @@ pub(crate) fn listen() -> tracing::subscriber::DefaultGuard {
     tracing::subscriber::set_default(Counter)
 }
 
+/// Runs another cluster in the middle of this one's run, without counting its events.
+pub(crate) fn aside<T>(run: impl FnOnce() -> T) -> T {
+    let ours = NOTEBOOK.take();
+    let result = run();
+    NOTEBOOK.set(ours);
+    result
+}
+
 pub(crate) fn counted() -> Marks {
     NOTEBOOK.with_borrow(|notebook| notebook.marks.clone())
 }

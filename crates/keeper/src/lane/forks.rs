@@ -23,6 +23,7 @@ pub struct Forked(Arc<Findings>);
 
 #[derive(Default)]
 struct Findings {
+    disputed_until: AtomicU64,
     outvoted_until: AtomicU64,
 }
 
@@ -32,8 +33,14 @@ impl Forked {
         now.0 < self.0.outvoted_until.load(Ordering::Relaxed)
     }
 
+    /// Whether either this keeper's disk or some peer's is.
+    pub(super) fn is_disputed(&self, now: Moment) -> bool {
+        now.0 < self.0.disputed_until.load(Ordering::Relaxed)
+    }
+
     fn note(&self, now: Moment, fork: Fork) {
         let Moment(until) = now + FINDING_LASTS;
+        self.0.disputed_until.fetch_max(until, Ordering::Relaxed);
         if fork == Fork::Outvoted {
             self.0.outvoted_until.fetch_max(until, Ordering::Relaxed);
         }

@@ -210,7 +210,9 @@ impl Lane {
                 Some(replica) => {
                     replica.handle(&self.env, &mut self.local, &mut self.out, from, message)
                 }
-                None => self.out.send(from, Peer::ViewVersion(self.env.view.version)),
+                None => self
+                    .out
+                    .send(from, Peer::ViewVersion((self.env.view.version, self.env.view_seal))),
             },
             Peer::Stream(envelope) => self.handle_stream(from, envelope),
             Peer::Relayed { origin, target, envelope } if target == self.env.config.node => {
@@ -247,7 +249,7 @@ impl Lane {
                 }
             }
             Peer::Census(census) => self.record_census(from, census),
-            Peer::ViewVersion(version) => self.compare_views(from, version),
+            Peer::ViewVersion((version, seal)) => self.compare_views(from, version, seal),
             Peer::View { view, seal } => _ = self.adopt_view(view, seal),
         }
     }

@@ -1,4 +1,8 @@
 //! Keeps a lane's view current, and carries its changes to the directory.
+//!
+//! The newest view wins, and one on a disk from a rehearsal may be the newest. So a lane works from
+//! the view that its keeper started with, but passes it on only once it is *corroborated*: the
+//! directory or another keeper has the same one.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -22,6 +26,9 @@ const SPREAD_EVERY: Duration = Duration::from_millis(40);
 const COMPARE_EVERY: Duration = Duration::from_secs(1);
 const FIRST_COMPARISONS: usize = 3;
 const OFFER_EVERY: Duration = Duration::from_millis(150);
+/// A directory that has no leader corroborates nothing, and it may be waiting for a keeper whose view
+/// is too old to list it there. Its replicas have compared their logs long before this time is up.
+const HELP_DIRECTORY_AFTER: Duration = Duration::from_secs(10);
 /// Changes beyond this many are dropped while the directory is down. Each is evidence of a fault
 /// that, if it lasts, gives more.
 const PENDING_CHANGES: usize = 256;
@@ -30,6 +37,8 @@ const PENDING_CHANGES: usize = 256;
 pub struct Views {
     /// Since the start, some peer has shown a view that this lane's is at least as new as.
     pub is_confirmed: bool,
+    /// Since when each of the directory's keepers has been refused an uncorroborated view.
+    withheld_since: BTreeMap<NodeId, Moment>,
     spread_at: Moment,
     has_unspread: bool,
     compare_at: Moment,
@@ -57,22 +66,37 @@ impl Lane {
         });
     }
 
-    pub(super) fn compare_views(&mut self, with: NodeId, version: u64) {
-        let Self { env, out, .. } = self;
-        match version.cmp(&env.view.version) {
-            std::cmp::Ordering::Less => {
-                out.send(with, Peer::View { view: env.view.clone(), seal: env.view_seal })
-            }
-            std::cmp::Ordering::Greater => out.send(with, Peer::ViewVersion(env.view.version)),
-            std::cmp::Ordering::Equal => {}
+    pub(super) fn compare_views(&mut self, with: NodeId, version: u64, seal: Seal) {
+        self.out.corroborate_view(seal);
+        let (own, seal) = (self.env.view.version, self.env.view_seal);
+        if version > own {
+            self.out.send(with, Peer::ViewVersion((own, seal)));
+        } else if version < own && (self.out.is_view_corroborated() || self.must_share_view(with)) {
+            self.out.send(with, Peer::View { view: self.env.view.clone(), seal });
         }
+    }
+
+    /// Whether the directory may depend on this keeper's getting a view that is not corroborated.
+    fn must_share_view(&mut self, keeper: NodeId) -> bool {
+        let (env, withheld_since) = (&self.env, &mut self.views.withheld_since);
+        let holds_directory = |node| env.view.replicas(ShardId::DIRECTORY).any(|it| it == node);
+        let now = env.now.moment;
+        if env.config.forked.is_disputed(now) {
+            withheld_since.clear();
+        }
+        holds_directory(env.config.node)
+            && holds_directory(keeper)
+            && now - *withheld_since.entry(keeper).or_insert(now) > HELP_DIRECTORY_AFTER
     }
 
     /// Returns whether the view was new and sound.
     pub(super) fn adopt_view(&mut self, view: Arc<View>, seal: Seal) -> bool {
         let Self { env, scheduler, out, views, .. } = self;
         let is_news = view.version > env.view.version;
+        out.corroborate_view(seal);
+        // A view has the keeper delete replicas, and an outvoted disk is left as it is.
         if !is_news && views.is_confirmed
+            || env.config.forked.is_outvoted(env.now.moment)
             || !view.is_of_the_cluster_of(&env.view)
             || view.seal() != seal
         {
@@ -140,7 +164,7 @@ impl Lane {
                 let keepers = env.view.with_role(Role::Keeper).map(|(node, _)| node);
                 let others = keepers.filter(|node| *node != env.config.node);
                 for node in others.choose_multiple(&mut local.rng, count) {
-                    out.send(node, Peer::ViewVersion(version));
+                    out.send(node, Peer::ViewVersion((version, env.view_seal)));
                 }
             }
         }

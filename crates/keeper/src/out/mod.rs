@@ -47,6 +47,8 @@ pub struct Out {
     lane: (Router, u16),
     view: Arc<View>,
     view_seal: Seal,
+    /// It is not only this keeper's disk that says that the view is the cluster's.
+    is_view_corroborated: bool,
     leaders: Leaders,
     subscribers: BTreeSet<ClientId>,
 }
@@ -79,6 +81,7 @@ impl Out {
             lane,
             view,
             view_seal,
+            is_view_corroborated: false,
             leaders,
             subscribers,
         }
@@ -95,27 +98,47 @@ impl Out {
     pub fn set_view(&mut self, view: Arc<View>, seal: Seal) {
         self.view_seal = seal;
         let old = std::mem::replace(&mut self.view, view);
-        if (&old.placement, &old.slots) != (&self.view.placement, &self.view.slots)
-            && self.speaks_for(ShardId::DIRECTORY)
+        if !std::mem::replace(&mut self.is_view_corroborated, true)
+            || (&old.placement, &old.slots) != (&self.view.placement, &self.view.slots)
         {
-            for client in self.subscribers.clone() {
-                self.reply(
-                    Asker::Client(client, 0),
-                    Reply::View(self.view.clone(), self.view_seal),
-                );
-            }
+            self.show_view_to_subscribers();
         }
+    }
+
+    /// The directory, or another keeper, has the view with this seal.
+    pub fn corroborate_view(&mut self, seal: Seal) {
+        if seal == self.view_seal && !std::mem::replace(&mut self.is_view_corroborated, true) {
+            self.show_view_to_subscribers();
+        }
+    }
+
+    pub fn is_view_corroborated(&self) -> bool {
+        self.is_view_corroborated
+    }
+
+    fn show_view_to_subscribers(&mut self) {
+        self.subscribers.clone().into_iter().for_each(|client| self.show_view(client, 0));
+    }
+
+    fn show_view(&mut self, client: ClientId, number: u64) {
+        if !self.speaks_for(ShardId::DIRECTORY) {
+            return;
+        }
+        let reply = if self.is_view_corroborated {
+            Reply::View(self.view.clone(), self.view_seal)
+        } else {
+            // The client needs an answer to see that this keeper is up. It adopts no view of version 0.
+            let view = View { version: 0, ..View::clone(&self.view) };
+            let seal = view.seal();
+            Reply::View(view.into(), seal)
+        };
+        self.reply(Asker::Client(client, number), reply);
     }
 
     /// Tells a client the view and the leaders, now and whenever they change.
     pub fn subscribe(&mut self, client: ClientId, number: u64) {
         self.subscribers.insert(client);
-        if self.speaks_for(ShardId::DIRECTORY) {
-            self.reply(
-                Asker::Client(client, number),
-                Reply::View(self.view.clone(), self.view_seal),
-            );
-        }
+        self.show_view(client, number);
         let here: Vec<_> = self.leaders.all().filter(|it| self.speaks_for(it.shard)).collect();
         self.outputs
             .extend(here.into_iter().map(|it| Output::Client(client, ToClient::Leader(it))));

@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use twinrun_proto::Moment;
 use twinrun_proto::disk::{Damaged, Row, Scan};
-use twinrun_replication::Membership;
+use twinrun_proto::{Moment, Sealed};
+use twinrun_replication::{Lineage, Membership};
 use twinrun_shard::{Head, ShardState};
 
 use super::messages::Chunk;
@@ -27,11 +27,12 @@ impl Export {
     pub fn start(
         state: &mut ShardState,
         membership: Membership,
+        lineage: Lineage,
         session: u64,
         now: Moment,
     ) -> Self {
-        let last =
-            Chunk { session, number: 0, head: *state.head(), membership, rows: Some(Vec::new()) };
+        let (head, lineage) = (*state.head(), Sealed::new(lineage));
+        let last = Chunk { session, number: 0, head, membership, lineage, rows: Some(Vec::new()) };
         Self { scan: Some(state.tables.store.scan()), last, used_at: now }
     }
 

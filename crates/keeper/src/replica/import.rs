@@ -1,12 +1,13 @@
 //! Replaces a replica's store with a copy of a peer's.
 //!
 //! The source is trusted for nothing: the head carries a proof, the proof names the membership, and
-//! the rows must add up to the head's sum. The old store stays until the copy is checked and on disk.
+//! the rows must add up to the head's sum. A fork has proofs too, so the lineage must be the leader's.
+//! The old store stays until the copy is checked and on disk.
 
 use rand::Rng;
 use twinrun_proto::disk::{LogId, Row, Store};
 use twinrun_proto::{HistoryId, Moment, NodeId, ShardId};
-use twinrun_replication::{Log, Membership};
+use twinrun_replication::{Lineage, Log, Membership, Replicator};
 use twinrun_shard::{Head, Sum, WARM_KEYS};
 
 use super::Local;
@@ -42,6 +43,7 @@ struct Session {
 pub struct Snapshot {
     pub head: Head,
     pub membership: Membership,
+    pub lineage: Lineage,
     pub store: Box<dyn Store>,
 }
 
@@ -81,7 +83,7 @@ impl Import {
         env: &Env,
         local: &mut Local,
         out: &mut Out,
-        log: &Log,
+        replicator: &Replicator,
         chunk: Chunk,
     ) {
         let session = &mut self.session;
@@ -92,10 +94,14 @@ impl Import {
         }
         let is_sound = chunk.head.index() >= self.min_index
             && is_proven(self.shard, env.view.history, &chunk)
-            && continues(log, chunk.head.last_entry());
-        let Chunk { number, head, membership, rows, .. } = chunk;
-        if session.snapshot.is_none() && is_sound {
-            let snapshot = Snapshot { head, membership, store: local.disk.stage(self.shard) };
+            && continues(replicator.log(), chunk.head.last_entry());
+        let Chunk { number, head, membership, lineage, rows, .. } = chunk;
+        if session.snapshot.is_none()
+            && is_sound
+            && let Some(lineage) = lineage.open().filter(|it| replicator.may_install(it))
+        {
+            let snapshot =
+                Snapshot { head, membership, lineage, store: local.disk.stage(self.shard) };
             session.snapshot = Some((snapshot, Progress::Filling(Sum::default())));
         }
         // A repeated first pull that reaches a source after its restart begins another snapshot.
@@ -145,7 +151,8 @@ impl Import {
         if let Some((snapshot, progress)) = &mut session.snapshot {
             // This must not wait for the old store: if that is damaged, it may be saving for ever.
             if *progress == Progress::Checked {
-                snapshot.store.checkpoint(super::stored_head(&snapshot.head, &snapshot.membership));
+                let Snapshot { head, membership, lineage, store } = snapshot;
+                store.checkpoint(super::stored_head(head, membership, lineage));
                 *progress = Progress::Saving;
             }
             if *progress == Progress::Saving && !snapshot.store.is_saving() {

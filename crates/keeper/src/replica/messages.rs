@@ -1,8 +1,9 @@
 //! What the replicas of one shard say to each other.
 
 use serde::{Deserialize, Serialize};
+use twinrun_proto::Sealed;
 use twinrun_proto::disk::Row;
-use twinrun_replication::{Membership, Packet};
+use twinrun_replication::{Lineage, Membership, Packet};
 use twinrun_shard::Head;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -32,6 +33,7 @@ pub struct Chunk {
     pub head: Head,
     /// The one in force at the head, whose proof names it.
     pub membership: Membership,
+    pub lineage: Sealed<Lineage>,
     /// `None` after the last rows.
     pub rows: Option<Vec<Row>>,
 }

@@ -25,7 +25,7 @@ use twinrun_proto::stream::Epoch;
 use twinrun_proto::version::Versions;
 use twinrun_proto::view::Placement;
 use twinrun_proto::{Moment, NodeId, Seal, ShardId, limits};
-use twinrun_replication::{Action, Checkpoint, Host, Log, Membership, Replicator, entry};
+use twinrun_replication::{Action, Checkpoint, Host, Lineage, Log, Membership, Replicator, entry};
 use twinrun_scheduler::Scheduler;
 use twinrun_shard::entry::Entry;
 use twinrun_shard::{Applied, Head, ShardState, Tables};
@@ -68,11 +68,9 @@ pub struct Replica {
 impl Replica {
     pub fn open(env: &Env, local: &mut Local, shard: ShardId, placement: Placement) -> Self {
         let opened = local.disk.open(shard);
-        let stored = opened.head.map_or(Ok(Default::default()), |stored| {
-            let (membership, head) = Checkpoint::unwrap(&stored)?;
-            Ok::<_, Damaged>((Head::decode(shard, head)?, membership))
-        });
-        let (is_damaged, (head, membership)) = (stored.is_err(), stored.unwrap_or_default());
+        let stored = opened.head.map_or(Ok(Default::default()), |it| read_stored_head(shard, &it));
+        let (is_damaged, (head, membership, lineage)) =
+            (stored.is_err(), stored.unwrap_or_default());
         let log = Log::open(
             shard,
             (opened.ballot, opened.log),
@@ -91,7 +89,8 @@ impl Replica {
                 placement,
                 env.now.moment,
                 local.rng.random(),
-            ),
+            )
+            .descending_from(lineage),
             state: new_state(env, shard, opened.store, head),
             leader: None,
             upkeep: Upkeep::new(env, local, head.index()),
@@ -149,7 +148,7 @@ impl Replica {
                 }
             }
             (ReplicaMessage::Chunk(chunk), Some(import)) => {
-                import.handle_chunk(env, local, out, self.replicator.log(), *chunk);
+                import.handle_chunk(env, local, out, &self.replicator, *chunk);
             }
             (ReplicaMessage::NoSnapshot { session }, Some(import)) => {
                 import.handle_refusal(env, local, session);
@@ -420,7 +419,8 @@ impl Replica {
         // The leader has more to do than the others, and is asked last.
         let mut sources = self.replicator.peers();
         sources.sort_by_key(|source| Some(*source) == self.replicator.leader());
-        let Some(Snapshot { head, membership, store }) = import.poll(env, local, out, &sources)
+        let Some(Snapshot { head, membership, lineage, store }) =
+            import.poll(env, local, out, &sources)
         else {
             return;
         };
@@ -431,8 +431,9 @@ impl Replica {
         self.feeds.clear();
         self.is_damaged = head.index() < log.base().index;
         if !self.is_damaged {
-            self.replicator
-                .install(&self.host(env, local), Checkpoint { id: head.last_entry(), membership });
+            let snapshot = Checkpoint { id: head.last_entry(), membership };
+            self.replicator.install(&self.host(env, local), snapshot);
+            self.replicator.inherit(lineage);
             self.act(env, local, out);
         }
     }
@@ -440,7 +441,8 @@ impl Replica {
     fn export(&mut self, session: u64, now: Moment) -> Option<Export> {
         let membership = self.replicator.log().membership_at(self.state.head().index());
         let membership = membership.filter(|_| !self.is_copying())?.clone();
-        Some(Export::start(&mut self.state, membership, session, now))
+        let lineage = self.replicator.lineage_through(self.state.head().last_entry());
+        Some(Export::start(&mut self.state, membership, lineage, session, now))
     }
 
     /// Queues new log entries for the disk. They count as saved once `env.synced` reaches their ticket.
@@ -530,8 +532,18 @@ fn new_state(
     ShardState::new(shard, env.view.shape, store, head, env.config.faults.clone())
 }
 
-fn stored_head(head: &Head, membership: &Membership) -> Bytes {
-    Checkpoint::wrap(membership, &head.encode())
+fn stored_head(head: &Head, membership: &Membership, lineage: &Lineage) -> Bytes {
+    lineage.wrap(&Checkpoint::wrap(membership, &head.encode()))
+}
+
+pub fn read_stored_head(
+    shard: ShardId,
+    stored: &[u8],
+) -> Result<(Head, Membership, Lineage), Damaged> {
+    let (lineage, rest) = Lineage::unwrap(stored)?;
+    let (membership, head) = Checkpoint::unwrap(rest)?;
+    let head = Head::decode(shard, head)?;
+    Ok((head, membership, lineage.unwrap_or_else(|| Lineage::unknown(head.last_entry()))))
 }
 
 fn send(out: &mut Out, to: NodeId, shard: ShardId, message: ReplicaMessage) {

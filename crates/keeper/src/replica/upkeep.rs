@@ -47,19 +47,19 @@ impl Upkeep {
         env: &Env,
         local: &mut Local,
         state: &mut ShardState,
-        log: &mut Replicator,
+        replicator: &mut Replicator,
     ) {
         if state.tables.store.is_saving() {
             return;
         }
         let (tuning, head) = (&env.config.tuning, *state.head());
-        log.compact(
+        replicator.compact(
             env.now.moment,
             self.checkpointed,
             tuning.retained_log_bytes,
             !env.is_disk_full,
         );
-        let log = log.log();
+        let log = replicator.log();
         let logged = log.bytes_between(self.checkpointed, head.index());
         let is_due = env.now.moment >= self.checkpoint_at
             || logged as f64 >= tuning.checkpoint_bytes as f64 * self.jitter;
@@ -67,7 +67,8 @@ impl Upkeep {
             && head.index() > self.checkpointed
             && let Some(membership) = log.membership_at(head.index())
         {
-            state.tables.store.checkpoint(super::stored_head(&head, membership));
+            let lineage = replicator.lineage_through(head.last_entry());
+            state.tables.store.checkpoint(super::stored_head(&head, membership, &lineage));
             self.checkpointed = head.index();
             self.jitter = local.rng.random_range(0.75..1.0);
             self.checkpoint_at = env.now.moment + tuning.checkpoint_interval.mul_f64(self.jitter);

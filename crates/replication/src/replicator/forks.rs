@@ -221,3 +221,9 @@ type Shape = (u64, Option<LogId>);
 fn shape(log: &Log) -> Shape {
     (log.last().term, log.id(log.membership_index()))
 }
+
+impl super::Replicator {
+    pub fn inherit(&mut self, lineage: Lineage) {
+        self.forks.install(lineage, self.consensus.log());
+    }
+}

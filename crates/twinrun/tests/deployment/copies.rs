@@ -80,6 +80,8 @@ fn a_keeper_on_a_disk_from_a_rehearsal_is_refused_and_changes_nothing() {
             status.unwrap_or_else(|complaint| complaint).contains("another run of the cluster")
         });
         assert_eq!(stray.get("/healthz").0, 503);
+        let services = twinrun(dir.path(), &["service", "--cluster", ".", "list"]).unwrap();
+        assert!(!services.contains("bank"), "the rehearsal's view has spread: {services}");
     }
     assert!(log("keeper-2").contains("disk is from another run of the cluster"));
     assert!(log("keeper-0").contains("log has forked from this one"));

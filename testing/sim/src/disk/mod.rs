@@ -83,7 +83,14 @@ impl Image {
         }
     }
 
-    pub(crate) fn term(&self, shard: ShardId) -> u64 {
+    /// The term, and the last entry of the log or else the head of the store.
+    pub fn end(&self, shard: ShardId) -> (u64, Option<Bytes>) {
+        let last =
+            |it: &Shard| it.log.values().last().map(|it| it.data.clone()).or(it.head.clone());
+        (self.term(shard), self.shards.get(&shard).and_then(last))
+    }
+
+    pub fn term(&self, shard: ShardId) -> u64 {
         self.shards.get(&shard).map_or(0, |shard| shard.ballot.term)
     }
 

@@ -1,0 +1,49 @@
+# A disk from a rehearsal
+
+## The problem
+
+An operator copies the three disks, runs the copies as a drill, and later boots one production keeper on its copy. The disk
+has the right history ID, the right disk IDs, valid proofs and higher terms. Every safety argument took a wrong disk to be a
+*prefix* of the truth. On real processes (five restarts in the drill) the copy won the election: a deposit that should have made a
+balance of 3 answered 7. Its view, which had the higher version, spread too, and paused the bank in production.
+
+## What tells two runs apart
+
+| Option | Result |
+| --- | --- |
+| Terms and indexes | Both runs restart from term T, so both have a T+1, with different entries at the same indexes. |
+| The digest of the proven head | It chains the whole log, but only the longer side could compare, and only while it has not compacted that index. A follower on an idle shard also never learns that its last entries are proven. |
+| A new history ID at each full restart | Links, proofs and cursors all name it, and a keeper that missed the restart would be a stranger. |
+| Every membership since the founding | A flapping keeper adds two every few seconds, so the list must be cut just when it is needed. |
+| **The unanimous elections** | Copies cannot start without one, its entry lists random incarnations, and they are rare enough to keep 1,024. |
+
+An election counts once voters have been promoted in its term. Two disks have its entry by then, so it is as permanent as a
+proven one, and a replica can see that from its log alone, before it has applied anything.
+
+## Who goes on
+
+When all three boot at once, the election needs the third keeper's vote. My first plan was that a candidate does without a peer
+that it conflicts with. That is unsafe: the copy conflicts with one sound keeper, the other is merely behind and votes for it, and
+the copy wins. So the decision is the accused's. Only a replica that two agreeing peers contradict knows that it is the faulty one, and
+it then votes exactly as an empty disk would. The consensus, and so the model, needed no change.
+
+A shard that production has not touched since the copy has no conflict: the drill's log simply continues it. Two rules cover that. A
+keeper that is outvoted in one shard abstains in all. And as that may come too late, a candidate counts at most one voter that lacks
+an election which it must have had. The price is that two old disks beside a current one, which used to heal if the current one
+was elected, now need `twinrun recover` if they are older than the last full restart. The two cases cannot be told apart.
+
+A forced recovery makes a fork on purpose, and the earlier log must give way. But a drill is where people try `recover`. So one
+peer with a later recovery proves nothing, and a replica gives way only to two.
+
+## Views
+
+Stamping each view with the directory's lineage would have changed the saved view, the survey and the clients' messages, and would not
+cover a directory that is idle in production. Instead a keeper does not pass on the view that it started with until another has the same
+one. By that rule alone, a directory whose voter has a view too old to list it could wait for
+ever. So the directory's keepers give each other an uncorroborated view after 10 s with no conflict.
+
+## A second process at another address
+
+A keeper announced its address once. Announcing it again whenever the view differs makes two live processes take turns, and each turn
+closes the links to the other. So a process first asks the listed address. It leaves the entry to one that serves, and takes it from
+one that does not only if it votes in its shards itself, which one process at most can.

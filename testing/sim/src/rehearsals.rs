@@ -1,0 +1,85 @@
+//! Copies of the keepers' disks that run for a while as a cluster of their own.
+
+use std::time::Duration;
+
+use rand::Rng;
+use twinrun_check::Operation;
+use twinrun_proto::view::{Change, ServicePolicy, View};
+use twinrun_proto::{Moment, ShardId};
+
+use crate::{Cluster, Failure, Image, Plan, marks};
+
+const SECOND: Duration = Duration::from_secs(1);
+/// Only a rehearsal sets a policy for this service, so it shows where a rehearsal's view has got to.
+const REHEARSED_SERVICE: &str = "rehearsed";
+
+/// What is done to the copies.
+#[derive(Clone, Copy, Debug)]
+pub struct Rehearsal {
+    /// Of every keeper at once. Each raises the terms.
+    pub starts: usize,
+    /// After each start, one after the other. So many times the view is changed too.
+    pub deposits: usize,
+    /// It ends with two lost disks and a forced recovery.
+    pub recovers: bool,
+}
+
+impl Cluster {
+    /// Runs copies of the disks as they are now, and returns them. No time passes for this cluster.
+    pub fn rehearse(&mut self, rehearsal: Rehearsal) -> Vec<Image> {
+        tracing::info!(?rehearsal, "fault: a rehearsal");
+        let plan =
+            Plan { seed: self.world.dice.random(), shows_events: false, ..self.plan.clone() };
+        marks::aside(|| {
+            let mut copy = Self::unstarted(plan, Some(self.newest_view()), self.world.now);
+            for (keeper, original) in copy.keepers.iter_mut().zip(&self.keepers) {
+                keeper.drive.lock().image = self.image(original.host);
+                keeper.versions = original.versions;
+            }
+            copy.run_rehearsal(rehearsal)
+        })
+    }
+
+    pub fn shard_of(&self, account: &str) -> ShardId {
+        self.newest_view().shard_of(&Self::account(account))
+    }
+
+    /// Whether any running keeper or any client works from a rehearsal's view.
+    pub(crate) fn check_views(&self) -> Result<(), Failure> {
+        let of_clients = self.clients.iter().map(|client| -> &View { client.calls.view() });
+        match self.views().chain(of_clients).any(|it| it.services.contains_key(REHEARSED_SERVICE)) {
+            true => Err(Failure::new("Rehearsal", "a rehearsal's view has spread".into())),
+            false => Ok(()),
+        }
+    }
+
+    fn run_rehearsal(&mut self, Rehearsal { starts, deposits, recovers }: Rehearsal) -> Vec<Image> {
+        for _ in 0..starts {
+            self.keepers().into_iter().for_each(|keeper| self.cut_power(keeper));
+            self.nodes().into_iter().for_each(|node| self.restart(node));
+            self.run_until(10 * SECOND, Self::has_formed);
+            for _ in 0..deposits {
+                let account = self.random_account();
+                self.invoke(&account, Operation::Deposit { amount: 1_000_000 });
+                let Moment(unique) = self.world.now;
+                let policy =
+                    ServicePolicy { deduplicates_for_s: Some(unique), ..Default::default() };
+                self.change(Change::SetService(REHEARSED_SERVICE.into(), policy));
+                self.run_until(SECOND / 10, |it| it.record.open_calls == 0);
+            }
+        }
+        if recovers {
+            let holders = self.newest_view().placement[&ShardId(0)].replicas;
+            for lost in &holders[1..] {
+                let lost = self.world.network.hosts[lost];
+                self.swap_disk(lost, Image::default());
+                self.restart(lost);
+            }
+            self.run_for(3 * SECOND);
+            let (survivor, view) = (self.world.network.hosts[&holders[0]], self.newest_view());
+            view.placement.keys().for_each(|shard| self.force_replica(survivor, *shard));
+        }
+        self.run_until(10 * SECOND, Self::has_formed);
+        self.keepers().into_iter().map(|keeper| self.image(keeper)).collect()
+    }
+}
