@@ -13,7 +13,7 @@ use twinrun_proto::{Entity, NodeId, ShardId};
 use crate::admin::Admin;
 use crate::calls::Destination;
 use crate::driver::{Driver, Running};
-use crate::{Answer, Ended, Error, Invocation, Outcome, Patience, Question, State};
+use crate::{Answer, Cancel, Ended, Error, Invocation, Outcome, Patience, Question, State};
 
 /// How long a finished invocation waits to learn the name of a worker that has just joined.
 const NAMING: Patience = Patience::yielding(Duration::from_millis(200));
@@ -72,6 +72,8 @@ impl Client {
     }
 
     /// How the invocation with this idempotency key ended, without starting anything.
+    ///
+    /// `None` means "not yet": a request may still be on its way. To make sure, [cancel](Self::cancel).
     pub async fn recall<R: DeserializeOwned>(
         &self,
         entity: &Entity,
@@ -88,6 +90,28 @@ impl Client {
             Answer::Unused => Ok(None),
             other => Err(unexpected(&other)),
         }
+    }
+
+    /// Ends an idempotency key for good, unless its invocation has already logged a step.
+    pub async fn cancel<R: DeserializeOwned>(
+        &self,
+        entity: &Entity,
+        key: &str,
+    ) -> Result<Cancel<R>, Error> {
+        check_key("idempotency key", key)?;
+        let ended = match self
+            .ask(Question::Cancel { entity: entity.clone(), key: key.into() })
+            .await?
+        {
+            Answer::Concluded(outcome) => self.decode(self.shard_of(entity), outcome).await,
+            Answer::Underway => Err(Error::Unavailable("this invocation is still running".into())),
+            other => return Err(unexpected(&other)),
+        };
+        Ok(if matches!(ended, Ok(Ended::Cancelled)) {
+            Cancel::Done
+        } else {
+            Cancel::TooLate(ended)
+        })
     }
 
     /// Puts a question at once, and calls `done` with its result. This costs no task.

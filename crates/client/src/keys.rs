@@ -30,7 +30,7 @@ pub(crate) fn submit(driver: &Arc<Driver>, question: Question, patience: Patienc
 fn lookup_for(question: &Question) -> Option<Question> {
     let (entity, key) = match question {
         Question::Invoke(Request { subject, .. }) => (&subject.entity, subject.idempotency_key()?),
-        Question::Recall { entity, key } => (entity, key),
+        Question::Recall { entity, key } | Question::Cancel { entity, key } => (entity, key),
         _ => return None,
     };
     (!is_portable_key(key)).then(|| Question::Recall { entity: entity.clone(), key: key.clone() })
@@ -46,6 +46,9 @@ fn resolve(question: Question, stored: &Answer) -> Result<Question, Error> {
         }
         (Question::Recall { entity, key }, Answer::Unused) => {
             Question::Recall { entity, key: portable_key(&key)?.into() }
+        }
+        (Question::Cancel { entity, key }, Answer::Unused) => {
+            Question::Cancel { entity, key: portable_key(&key)?.into() }
         }
         (question, _) => question,
     })

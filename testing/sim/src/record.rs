@@ -84,6 +84,7 @@ impl Record {
                 Noted::of(&outcome.conclusion, outcome.sends != Sends::Pending).ok()
             }
             Ok(Answer::Unused) => Some(Noted::Unused),
+            Ok(Answer::Underway) => Some(Noted::Underway),
             Err(Error::KeyReused) => Some(Noted::KeyReused),
             Err(Error::Overloaded) => Some(Noted::NotRun),
             Err(Error::Unavailable(_)) => Some(Noted::Unknown),

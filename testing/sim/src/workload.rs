@@ -30,6 +30,8 @@ pub(crate) enum Kind {
     /// An earlier request again.
     Repeat,
     Recall,
+    /// A new request of another kind, and a cancellation that races with it.
+    Cancel,
     /// An earlier key with another request.
     Reuse,
     Errand(Task),
@@ -48,6 +50,7 @@ impl Kind {
         Self::Read,
         Self::Repeat,
         Self::Recall,
+        Self::Cancel,
         Self::Reuse,
     ];
 
@@ -91,6 +94,11 @@ impl Cluster {
         self.submit(Duration::ZERO, job);
     }
 
+    /// Starts to cancel the key of an invocation that may or may not have been started.
+    pub fn cancel(&mut self, account: &str, key: &str, operation: Operation) {
+        self.submit(Duration::ZERO, cancel(&invoke(account, key, operation, PATIENT)));
+    }
+
     /// The final answer to an invocation, if one has come.
     pub fn answer(&self, key: &str) -> Option<&Answer> {
         let calls = self.record.history.calls.iter().filter(|call| call.key == key);
@@ -119,7 +127,14 @@ impl Cluster {
     pub fn load(&mut self, count: usize, from: Duration, to: Duration) {
         for _ in 0..count {
             let after = from + (to - from).mul_f32(self.world.dice.random());
-            let job = self.random_job();
+            let kind = pick(&mut self.world.dice, &self.plan.kinds);
+            let job = self.random_job(kind);
+            if kind == Kind::Cancel {
+                let dice = &mut self.world.dice;
+                let gap =
+                    Duration::from_millis(pick(dice, &[0, 1, 4, 30, 1000])).mul_f32(dice.random());
+                self.submit(after + gap, cancel(&job));
+            }
             self.submit(after, job);
         }
     }
@@ -135,7 +150,7 @@ impl Cluster {
         format!("k{}", self.record.keys).into()
     }
 
-    fn random_job(&mut self) -> Job {
+    fn random_job(&mut self, kind: Kind) -> Job {
         let (account, other) = (self.random_account(), self.random_account());
         let dice = &mut self.world.dice;
         let wait = Duration::from_millis(pick(dice, &[20, 500, 3000, 3000]));
@@ -143,7 +158,12 @@ impl Cluster {
         let amount = dice.random_range(1..2000);
         let destination = Name::from(pick(dice, &["iban", "iban", "refuse"]));
         let earlier = self.record.history.calls.rchunks(8).next().and_then(|c| c.choose(dice));
-        let operation = match (pick(dice, &self.plan.kinds), earlier) {
+        let operation = match (kind, earlier) {
+            (Kind::Cancel, _) => {
+                let kinds = [Kind::Deposit, Kind::Transfer, Kind::Authorize, Kind::PayoutNow];
+                let kind = pick(dice, &kinds);
+                return self.random_job(kind);
+            }
             (Kind::Read, _) => return read(&account, patience),
             (Kind::Errand(task), _) => return self.new_errand(task, patience),
             (Kind::Repeat, Some(call)) => return repeat(call, patience),
@@ -195,6 +215,12 @@ fn recall(call: &Call, patience: Patience) -> Job {
     let question =
         Question::Recall { entity: Cluster::account(&call.account), key: call.key.clone() };
     Job { question, ..repeat(call, patience) }
+}
+
+fn cancel(Job { patience, purpose, .. }: &Job) -> Job {
+    let Purpose::Ledger { account, key, .. } = purpose else { unreachable!("it has no key") };
+    let question = Question::Cancel { entity: Cluster::account(account), key: key.clone() };
+    Job { question, patience: *patience, purpose: purpose.clone() }
 }
 
 fn read(account: &str, patience: Patience) -> Job {

@@ -403,6 +403,7 @@ fn proof_in(reply: &Reply) -> Option<&Proof> {
     match reply {
         Reply::Concluded(Proven { proof, .. })
         | Reply::Read(Proven { proof, .. })
+        | Reply::Underway(Proven { proof, .. })
         | Reply::Unused(Proven { proof, .. }) => Some(proof),
         _ => None,
     }

@@ -9,7 +9,7 @@ use twinrun_proto::admin::{AdminAsk, NodeAsk, ShardAsk};
 use twinrun_proto::client::{Ask, Call, Reply, Sends};
 use twinrun_proto::commits::WATCH_TIME;
 use twinrun_proto::proof::End;
-use twinrun_proto::request::{Request, Subject};
+use twinrun_proto::request::{Cancellation, Request, Subject};
 use twinrun_proto::stream::Receipt;
 use twinrun_proto::view::View;
 use twinrun_proto::{Backoff, Moment, NodeId, Seal};
@@ -76,6 +76,9 @@ impl<T> Open<T> {
             Question::Recall { entity, key } => {
                 (leader(&entity), Ask::Recall { entity, key, nonce })
             }
+            Question::Cancel { entity, key } => {
+                (leader(&entity), Ask::Cancel(Cancellation::new(entity, key)))
+            }
             Question::View(destination) => (destination, Ask::Subscribe),
             Question::Admin(destination, ask) => (destination, Ask::Admin(ask)),
         };
@@ -102,6 +105,7 @@ impl<T> Open<T> {
         match &self.call.ask {
             Ask::Invoke(Request { subject: Subject { entity, .. }, .. })
             | Ask::Read { entity, .. }
+            | Ask::Cancel(Cancellation { entity, .. })
             | Ask::Recall { entity, .. } => Destination::Leader(view.shard_of(entity)),
             _ => self.destination,
         }
@@ -146,6 +150,9 @@ impl<T> Open<T> {
             }
             (Reply::Unused(proven), Destination::Leader(shard)) => {
                 verify::unused(ask, shard, &proven).then_some(Answer::Unused)
+            }
+            (Reply::Underway(proven), Destination::Leader(shard)) => {
+                verify::underway(ask, shard, &proven).then_some(Answer::Underway)
             }
             (Reply::View(view, _), _) if matches!(ask, Ask::Subscribe) => Some(Answer::View(view)),
             (Reply::Admin(answer), _) if matches!(ask, Ask::Admin(_)) => {
@@ -197,7 +204,9 @@ impl<T> Open<T> {
     /// What the caller gets when no more can be done.
     pub fn give_up(&mut self) -> Result<Answer, Error> {
         let message = match self.call.ask {
-            Ask::Invoke(_) => format!("the outcome is not known yet: {}", self.obstacle),
+            Ask::Invoke(_) | Ask::Cancel(_) => {
+                format!("the outcome is not known yet: {}", self.obstacle)
+            }
             _ => self.obstacle.to_string(),
         };
         self.pending.take().map(Answer::Concluded).ok_or(Error::Unavailable(message))
@@ -205,7 +214,10 @@ impl<T> Open<T> {
 
     fn conclude(&mut self, now: Moment, outcome: Outcome) -> Next {
         match &self.call.ask {
-            Ask::Invoke(request) if request.subject.seal != outcome.conclusion.request => {
+            Ask::Invoke(request)
+                if request.subject.seal != outcome.conclusion.request
+                    && outcome.conclusion.end != End::Cancelled =>
+            {
                 Next::Finish(Err(Error::KeyReused))
             }
             ask if outcome.sends == Sends::Pending => {

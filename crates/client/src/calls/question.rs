@@ -25,6 +25,8 @@ pub enum Question {
     Read(Entity),
     /// Answered with [`Answer::Concluded`] or [`Answer::Unused`].
     Recall { entity: Entity, key: Name },
+    /// Answered with [`Answer::Concluded`] or [`Answer::Underway`].
+    Cancel { entity: Entity, key: Name },
     /// Answered with [`Answer::View`].
     View(Destination),
     /// Answered with [`Answer::Admin`].
@@ -38,6 +40,8 @@ pub enum Answer {
     /// `None` if the entity was never written.
     State(Option<Record>),
     Unused,
+    /// Too late to cancel, and not yet ended.
+    Underway,
     View(Arc<View>),
     Admin(Box<AdminAnswer>),
 }

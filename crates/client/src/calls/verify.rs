@@ -1,7 +1,7 @@
 //! Checks that a reply answers the question that was put, and that two replicas vouch for it.
 
 use twinrun_proto::client::Ask;
-use twinrun_proto::proof::{Concluded, Proven, Reading, Unused};
+use twinrun_proto::proof::{Concluded, Proven, Reading, Underway, Unused};
 use twinrun_proto::request::Record;
 use twinrun_proto::{InvocationId, ShardId};
 
@@ -11,6 +11,7 @@ pub(super) fn conclusion(ask: &Ask, shard: ShardId, proven: Proven<Concluded>) -
     let id = match ask {
         Ask::Invoke(request) => request.subject.id(),
         Ask::Recall { entity, key, .. } => InvocationId::of(entity, key),
+        Ask::Cancel(cancellation) => cancellation.id(),
         _ => return None,
     };
     if proven.statement.id != id || !proven.is_valid(shard) {
@@ -39,4 +40,8 @@ pub(super) fn unused(ask: &Ask, shard: ShardId, proven: &Proven<Unused>) -> bool
     let Ask::Recall { entity, key, nonce } = ask else { return false };
     proven.statement == Unused { id: InvocationId::of(entity, key), nonce: *nonce }
         && proven.is_valid(shard)
+}
+
+pub(super) fn underway(ask: &Ask, shard: ShardId, proven: &Proven<Underway>) -> bool {
+    matches!(ask, Ask::Cancel(it) if it.id() == proven.statement.id) && proven.is_valid(shard)
 }

@@ -98,7 +98,16 @@ impl Caller {
             12..16 => self.revisit(Verb::Invoke, None),
             16 => self.revisit(Verb::Recall, None),
             17 => self.revisit(Verb::Invoke, Some(Operation::Deposit { amount: 1 << 20 })),
+            18 => self.spawn(|this| async move { this.cancel(twin).await }),
             _ => {}
+        }
+    }
+
+    /// Races with the invocation, and goes on until it knows the key's outcome.
+    async fn cancel(&self, request: Request) {
+        sleep(Duration::from_micros(rand::random_range(0..4000))).await;
+        while !self.ask(Verb::Cancel, &request).await.is_final() {
+            sleep(Duration::from_millis(rand::random_range(50..1500))).await;
         }
     }
 

@@ -10,7 +10,7 @@ use tokio::sync::Semaphore;
 use twinrun_check::{Answer, Committed, Operation, State};
 use twinrun_client::proto::client::Sends;
 use twinrun_client::proto::{Name, NodeId};
-use twinrun_client::{Client, Error, Invocation, Outcome};
+use twinrun_client::{Client, Error, Invocation, Outcome, Question};
 use twinrun_mocks::{content_digest, risk};
 
 use super::findings::Findings;
@@ -28,6 +28,7 @@ const HTTP_TIME: Duration = Duration::from_secs(3);
 pub enum Verb {
     Invoke,
     Recall,
+    Cancel,
 }
 
 pub struct Exchange {
@@ -53,6 +54,14 @@ struct Problem {
     reason: Name,
     attempts: u8,
     crews: Vec<Vec<Name>>,
+}
+
+#[derive(Deserialize)]
+struct Cancellation<'a> {
+    cancelled: bool,
+    status: Option<u16>,
+    #[serde(borrow)]
+    outcome: Option<&'a RawValue>,
 }
 
 /// How an exchange went that was to go over HTTP.
@@ -94,16 +103,31 @@ impl Exchange {
                     let post = Post { handler, key, body: body.as_bytes() };
                     self.http.send(keeper, account, Some(post)).await
                 }
+                Verb::Cancel => {
+                    let handler = &format!("invocations/{key}/cancel");
+                    self.http.send(keeper, account, Some(Post { handler, key, body: b"" })).await
+                }
                 Verb::Recall => {
                     self.http.send(keeper, &format!("{account}/invocations/{key}"), None).await
                 }
             }
         });
         let outcome = match (carried.await, verb) {
-            (Carried::Answered(response), _) => return answer_of(&response, verb),
+            (Carried::Answered(response), _) => {
+                return answer_of(response.status, checked_body(&response)?, verb);
+            }
             (Carried::Lost, _) => return Ok(Answer::Unknown),
             (Carried::NotTried, Verb::Recall) => {
                 self.client.recall_raw(&entity(account), key).await
+            }
+            (Carried::NotTried, Verb::Cancel) => {
+                let cancel = Question::Cancel { entity: entity(account), key: key.clone() };
+                match self.client.ask(cancel).await {
+                    Ok(twinrun_client::Answer::Concluded(outcome)) => Ok(Some(outcome)),
+                    Ok(twinrun_client::Answer::Underway) => return Ok(Answer::Underway),
+                    Ok(other) => bail!("{other:?}"),
+                    Err(error) => Err(error),
+                }
             }
             (Carried::NotTried, Verb::Invoke) => {
                 let invocation = Invocation::new(entity(account), handler, key, body)?;
@@ -172,8 +196,18 @@ fn vet(answer: &Answer, Request { account, operation, .. }: &Request) -> anyhow:
     Ok(())
 }
 
-fn answer_of(response: &web::Answer, verb: Verb) -> anyhow::Result<Answer> {
-    let (status, body) = (response.status, checked_body(response)?);
+fn answer_of(status: u16, body: &[u8], verb: Verb) -> anyhow::Result<Answer> {
+    if (verb, status) == (Verb::Cancel, 200) {
+        let Cancellation { cancelled, status, outcome } = serde_json::from_slice(body)?;
+        return match (cancelled, status.zip(outcome)) {
+            (true, None) => Ok(Answer::Cancelled),
+            (false, Some((503, _))) => Ok(Answer::Underway),
+            (false, Some((status, it))) if status != 410 => {
+                answer_of(status, it.get().as_bytes(), Verb::Invoke)
+            }
+            _ => bail!("{}", body.escape_ascii()),
+        };
+    }
     let ids = |names: &[Name]| names.iter().map(|name| NodeId::of(name)).collect::<Vec<_>>();
     if let 200 | 202 = status {
         let Success { result, version, copies, attempts } = serde_json::from_slice(body)?;
@@ -187,6 +221,7 @@ fn answer_of(response: &web::Answer, verb: Verb) -> anyhow::Result<Answer> {
             Answer::Diverged { attempts, crews: crews.iter().map(|crew| ids(crew)).collect() }
         }
         (500, "handler_failed") => Answer::Failed,
+        (410, "cancelled") => Answer::Cancelled,
         (422, "key_reused") => Answer::KeyReused,
         (404, "not_found") if verb == Verb::Recall => Answer::Unused,
         (429, "overloaded") => Answer::NotRun,
