@@ -64,9 +64,10 @@ impl Access {
     pub fn read(path: impl AsRef<Path>) -> Result<Self, ConnectError> {
         let path = path.as_ref();
         let unusable = |why| ConnectError::Settings(format!("{}: {why}", path.display()));
-        let text = std::fs::read(path).map_err(|error| unusable(error.to_string()))?;
+        let text = twinrun_net::files::read(path)
+            .map_err(|error| unusable(error.root_cause().to_string()))?;
         // The parser's own message may quote the token.
-        serde_json::from_slice(&text).map_err(|error| {
+        serde_json::from_str(&text).map_err(|error| {
             unusable(format!("line {}: expected JSON with `seeds`, `ca` and `token`", error.line()))
         })
     }

@@ -191,7 +191,13 @@ impl App {
             handler: name.into(),
             schemas: describe.map(|describe| describe(&mut schemas)),
         });
-        Catalog { build, handlers: handlers.collect(), components: schemas.into_components() }
+        let entity_types = self.0.types.keys().map(|kind| Name::from(*kind)).collect();
+        Catalog {
+            build,
+            entity_types,
+            handlers: handlers.collect(),
+            components: schemas.into_components(),
+        }
     }
 
     /// The code that serves a request on this state, or why there is none.

@@ -6,6 +6,7 @@ use twinrun_client::admin::{CommitPage, CommitReport, FeedCursor, Selection, par
 use twinrun_client::{Client, Error};
 use twinrun_proto::{Entity, Timestamp};
 
+use crate::entity_types::EntityTypes;
 use crate::operator::DEFAULT_PAGE;
 use crate::request::Request;
 use crate::response::{self, Response};
@@ -29,6 +30,7 @@ struct PostedCursor {
 
 pub(crate) async fn history(
     client: &Client,
+    types: &EntityTypes,
     entity: &Entity,
     request: Request<'_>,
 ) -> Result<Response, Problem> {
@@ -36,6 +38,9 @@ pub(crate) async fn history(
     let selection = Selection { after, before, order: request.query("order")? };
     let (start, limit) = ((request.query("cursor")?, selection), limit(&request)?);
     let page = client.admin().history(entity, start, limit).await.map_err(Problem::of_cursor)?;
+    if page.commits.is_empty() && page.next.is_none() {
+        types.check(client, entity).await?;
+    }
     Ok(show(page.next.as_ref().map(ToString::to_string), page))
 }
 

@@ -8,6 +8,7 @@ use crate::response::{self, Response};
 /// Nothing inline and nothing from outside, so that no user's text can run or send anything.
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; \
                       img-src data:; form-action 'none'; frame-ancestors 'none'; base-uri 'none'";
+const PAGE: &str = "text/html; charset=utf-8";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
 #[derive(Debug, PartialEq)]
@@ -19,9 +20,7 @@ pub(crate) struct File {
 impl File {
     pub fn named(name: &str) -> Option<Self> {
         let (kind, text) = match name {
-            "" | "dashboard" => {
-                ("text/html; charset=utf-8", include_str!("../dashboard/index.html"))
-            }
+            "" | "dashboard" => (PAGE, include_str!("../dashboard/index.html")),
             "dashboard.css" => {
                 ("text/css; charset=utf-8", include_str!("../dashboard/dashboard.css"))
             }
@@ -38,6 +37,12 @@ impl File {
             _ => return None,
         };
         Some(Self { kind, text })
+    }
+
+    /// For `/dashboard/`, under which the page's relative links would lead nowhere.
+    pub fn forwarding() -> Self {
+        let text = r#"<!doctype html><meta http-equiv="refresh" content="0; url=../dashboard">"#;
+        Self { kind: PAGE, text }
     }
 
     pub fn serve(self) -> Response {

@@ -9,6 +9,7 @@ mod commits;
 mod connection;
 mod dashboard;
 mod entities;
+mod entity_types;
 mod hang_up;
 mod metrics;
 mod openapi;
@@ -32,7 +33,8 @@ use twinrun_proto::NodeId;
 
 pub use crate::budget::{Budgets, Caller};
 pub use crate::connection::IDLE_TIME;
-pub use crate::metrics::Vitals;
+use crate::entity_types::EntityTypes;
+pub use crate::metrics::{Vitals, invocation_answers};
 pub use crate::problem::{Code, Problem};
 use crate::request::Request;
 use crate::response::Response;
@@ -56,12 +58,13 @@ type ScopeOf = dyn Fn(&str) -> Option<Scope> + Send + Sync;
 pub struct Api {
     client: Client,
     host: Arc<Host>,
+    types: Arc<EntityTypes>,
 }
 
 impl Api {
     /// `client` must be allowed everything. The API checks each request's own token.
     pub fn new(client: Client, host: Host) -> Self {
-        Self { client, host: Arc::new(host) }
+        Self { client, host: Arc::new(host), types: Arc::default() }
     }
 
     async fn respond(
@@ -98,7 +101,7 @@ impl Api {
         if !is_damaged {
             binding::bind_answer(&head, &mut response);
         }
-        metrics::count_response(response.status());
+        metrics::count_response(&head, response.status());
         response
     }
 
@@ -125,17 +128,25 @@ impl Api {
         request: Request<'_>,
         hung_up: impl Future<Output = ()>,
     ) -> Result<Response, Problem> {
-        let client = &self.client;
+        let Self { client, types, .. } = self;
         match route {
             Route::Invoke(entity, handler) => {
                 entities::invoke(client, entity, &handler, request).await
             }
-            Route::Read(entity) => entities::read(client, &entity, request).await,
-            Route::Recall(entity, key) => entities::recall(client, &entity, &key, request).await,
+            Route::Read(entity) => {
+                let state = entities::read(client, &entity, request).await;
+                types.explain(client, &entity, state).await
+            }
+            Route::Recall(entity, key) => {
+                let outcome = entities::recall(client, &entity, &key, request).await;
+                types.explain(client, &entity, outcome).await
+            }
             Route::Health => self.health(),
             Route::Dashboard(file) => Ok(file.serve()),
             // Boxed, so that the rare requests do not enlarge the future of every request.
-            Route::History(entity) => Box::pin(commits::history(client, &entity, request)).await,
+            Route::History(entity) => {
+                Box::pin(commits::history(client, types, &entity, request)).await
+            }
             Route::Changes { is_posted } => {
                 Box::pin(commits::changes(client, is_posted, request, hung_up)).await
             }

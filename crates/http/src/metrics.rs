@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use futures_util::future::join_all;
-use hyper::StatusCode;
+use hyper::http::request::Parts;
+use hyper::{Method, StatusCode};
 use prometheus::proto::{
     Bucket, Counter, Gauge, Histogram, LabelPair, Metric, MetricFamily, MetricType,
 };
@@ -19,8 +20,10 @@ use twinrun_proto::{Name, NodeId, ShardId};
 use crate::response::{self, Response};
 use crate::{Code, Host, Problem};
 
-/// This process's answers, by status.
-static RESPONSES: [AtomicU64; 600] = [const { AtomicU64::new(0) }; 600];
+/// This process's answers to invocations, by status,
+static INVOCATION_ANSWERS: [AtomicU64; 600] = [const { AtomicU64::new(0) }; 600];
+/// and to all other requests.
+static OTHER_ANSWERS: [AtomicU64; 600] = [const { AtomicU64::new(0) }; 600];
 
 /// What only the keeper's process knows. Times are in seconds since the Unix epoch.
 pub struct Vitals {
@@ -34,8 +37,17 @@ pub struct Vitals {
     pub vain_reads: u64,
 }
 
-pub(crate) fn count_response(status: StatusCode) {
-    RESPONSES[usize::from(status.as_u16())].fetch_add(1, Relaxed);
+pub(crate) fn count_response(request: &Parts, status: StatusCode) {
+    let is_invocation =
+        request.method == Method::POST && request.uri.path().starts_with("/v1/entities/");
+    let counts = if is_invocation { &INVOCATION_ANSWERS } else { &OTHER_ANSWERS };
+    counts[usize::from(status.as_u16())].fetch_add(1, Relaxed);
+}
+
+/// How often this process has answered an invocation with each status.
+pub fn invocation_answers() -> BTreeMap<u16, u64> {
+    let counts = INVOCATION_ANSWERS.iter().map(|count| count.load(Relaxed));
+    (0..).zip(counts).filter(|(_, count)| *count > 0).collect()
 }
 
 pub(crate) async fn scrape(client: &Client, host: &Host) -> Result<Response, Problem> {
@@ -97,7 +109,8 @@ impl Page {
             let help = format!("This keeper's part of the cluster's `{name}` counter");
             self.counter(&format!("{name}_total"), &help, [(None, count)]);
         }
-        let counts = RESPONSES.iter().map(|count| count.load(Relaxed)).enumerate();
+        let both = INVOCATION_ANSWERS.iter().zip(&OTHER_ANSWERS);
+        let counts = both.map(|(one, other)| one.load(Relaxed) + other.load(Relaxed)).enumerate();
         let seen = counts.filter(|(_, count)| *count > 0);
         let samples = seen.map(|(status, count)| (Some(("status", status.to_string())), count));
         self.counter("http_responses_total", "HTTP answers", samples);

@@ -91,6 +91,7 @@ impl Route {
             ("GET", ["v1", "openapi.json"]) => Self::OpenApi,
             ("GET", ["metrics"]) => Self::Metrics,
             ("GET", ["healthz"]) => Self::Health,
+            ("GET", ["dashboard", ""]) => Self::Dashboard(File::forwarding()),
             ("GET", [name]) => return Ok(File::named(name).map(Self::Dashboard)),
             (_, ["v1", rest @ ..]) => return Ok(Command::find(method, rest)?.map(Self::Operator)),
             _ => return Ok(None),

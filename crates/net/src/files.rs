@@ -6,8 +6,11 @@ use std::path::Path;
 
 use anyhow::Context;
 
+/// Drops the byte order mark with which some editors begin a file.
 pub fn read(path: &Path) -> anyhow::Result<String> {
-    std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+    let text = std::fs::read_to_string(path);
+    let text = text.with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(text.trim_start_matches('\u{feff}').into())
 }
 
 /// Replaces a file atomically and durably. Only its owner can read the new one.

@@ -1,5 +1,6 @@
 //! What keepers and workers have in common: flags, identity, faults and a clock.
 
+use std::collections::BTreeMap;
 use std::collections::{BTreeSet, VecDeque};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::path::{Path, PathBuf};
@@ -81,6 +82,7 @@ struct Shared {
     incarnation: Incarnation,
     allow_faults: bool,
     catalog: OnceLock<Catalog>,
+    http_answers: OnceLock<fn() -> BTreeMap<u16, u64>>,
     faults: Faults,
     clock: Clock,
     access: watch::Receiver<Arc<Access>>,
@@ -137,6 +139,7 @@ impl Node {
             incarnation: Incarnation(rand::random()),
             allow_faults: args.allow_faults,
             catalog: OnceLock::new(),
+            http_answers: OnceLock::new(),
             clock: Clock::new(faults.clone()),
             faults,
             access,
@@ -231,6 +234,11 @@ impl Node {
     /// A worker sets this before it listens, and keepers fetch it for callers.
     pub fn catalog(&self) -> &OnceLock<Catalog> {
         &self.0.catalog
+    }
+
+    /// A keeper sets this to what counts its HTTP port's answers to invocations, by status.
+    pub fn http_answers(&self) -> &OnceLock<fn() -> BTreeMap<u16, u64>> {
+        &self.0.http_answers
     }
 
     pub fn allows_faults(&self) -> bool {

@@ -16,6 +16,9 @@ const FAULTS: usize = 256;
 
 /// Asks `target` on behalf of an operator. `keeper` is this node.
 pub async fn ask(keeper: &Node, target: &view::Node, ask: NodeAsk) -> anyhow::Result<AdminAnswer> {
+    if target.id() == keeper.id() {
+        return Ok(answer(keeper, ask));
+    }
     let link = keeper.dialer().dial(&target.address, Some(target.id()), Purpose::Ops).await?;
     let (sender, mut receiver) = link.split();
     sender.send(&ask);
@@ -36,6 +39,10 @@ fn answer(node: &Node, ask: NodeAsk) -> AdminAnswer {
             let catalog = node.catalog().get().cloned();
             catalog.map_or_else(|| refuse("runs no handlers"), AdminAnswer::Catalog)
         }
+        NodeAsk::HttpAnswers => match node.http_answers().get() {
+            Some(count) => AdminAnswer::HttpAnswers(count()),
+            None => refuse("serves no HTTP"),
+        },
         _ if !node.allows_faults() => refuse("was started without --allow-faults"),
         NodeAsk::Inject(fault) => {
             inject(node, fault).map_or_else(AdminAnswer::Refused, |()| AdminAnswer::Done)

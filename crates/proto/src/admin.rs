@@ -98,6 +98,8 @@ pub enum NodeAsk {
     Faults,
     /// For a worker.
     Catalog,
+    /// For a keeper.
+    HttpAnswers,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -117,6 +119,8 @@ pub enum AdminAnswer {
     Parts(Vec<AdminAnswer>),
     Faults(Vec<FiredFault>),
     Catalog(Catalog),
+    /// How often a keeper's process has answered an invocation with each HTTP status.
+    HttpAnswers(std::collections::BTreeMap<u16, u64>),
     Divergences(Vec<Divergence>),
     Divergence(Box<Divergence>),
     /// `head` describes and proves the shard's rows in the cut.

@@ -12,6 +12,8 @@ use crate::{BuildId, Entity, Name, Timestamp};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Catalog {
     pub build: BuildId,
+    /// Those with no public handler too.
+    pub entity_types: Vec<Name>,
     pub handlers: Vec<Signature>,
     /// The schemas of named types, by their names under `#/components/schemas/`.
     pub components: BTreeMap<String, String>,

@@ -72,6 +72,7 @@ impl Server {
         node: &Node,
         lanes: &Lanes,
     ) -> io::Result<Self> {
+        _ = node.http_answers().set(twinrun_http::invocation_answers);
         let workers = certificates::follow_workers(node.clone(), lanes.watch_view());
         let keeper = Keeper { node: node.clone(), lanes: lanes.clone(), workers };
         let start_thread = |number| {

@@ -43,7 +43,7 @@ fn scope_needed(ask: &Ask) -> Scope {
                 Scope::Feed
             }
             AdminAsk::Lane(LaneAsk::Status)
-            | AdminAsk::Node(_, NodeAsk::Catalog)
+            | AdminAsk::Node(_, NodeAsk::Catalog | NodeAsk::HttpAnswers)
             | AdminAsk::Shard(
                 _,
                 ShardAsk::Effects { .. }

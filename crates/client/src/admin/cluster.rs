@@ -3,14 +3,16 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 use serde::Serialize;
 use twinrun_proto::activity::{HOT_WINDOW, LATENCY_BOUNDS_US, LastError, Latency};
-use twinrun_proto::admin::{Counters, Health, LaneStatus, ReplicaRole};
+use twinrun_proto::admin::{
+    AdminAnswer, AdminAsk, Counters, Health, LaneStatus, NodeAsk, ReplicaRole,
+};
 use twinrun_proto::view::{Node, Role, View};
 use twinrun_proto::{Entity, Name, NodeId, ShardId};
 
-use super::{Admin, QueueReport, natural, rfc3339, sum_queues};
+use super::{Admin, QueueReport, ask, natural, rfc3339, sum_queues};
 use crate::calls::Destination;
 use crate::{Error, Question};
 
@@ -46,6 +48,9 @@ pub struct NodeReport {
     /// A keeper's own, since its process started. Absent if it did not answer.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub counters: Option<BTreeMap<String, u64>>,
+    /// How often that process has answered an invocation with each HTTP status.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub answers: Option<BTreeMap<u16, u64>>,
 }
 
 /// The latest invocation that failed, was put off or was refused.
@@ -102,10 +107,24 @@ impl Admin {
     /// Waits a second for a keeper that is paused, and not at all for one that is dead.
     pub async fn cluster(&self) -> Result<Cluster, Error> {
         let view = self.view().await?;
-        let keepers = view.with_role(Role::Keeper);
-        let asked = keepers.map(|(keeper, _)| async move { (keeper, self.lanes_of(keeper).await) });
-        let statuses = join_all(asked).await.into_iter().collect();
-        Ok(Cluster::new(&self.client.view(), &statuses))
+        let keepers = || view.with_role(Role::Keeper).map(|(keeper, _)| keeper);
+        let lanes = keepers().map(|keeper| async move { (keeper, self.lanes_of(keeper).await) });
+        let answers = keepers().map(|keeper| self.http_answers_of(keeper));
+        let (statuses, answers) = join(join_all(lanes), join_all(answers)).await;
+        let mut cluster = Cluster::new(&self.client.view(), &statuses.into_iter().collect());
+        let mut answers: BTreeMap<_, _> = keepers().zip(answers).collect();
+        for node in &mut cluster.nodes {
+            node.answers = answers.remove(&NodeId::of(&node.name)).flatten();
+        }
+        Ok(cluster)
+    }
+
+    async fn http_answers_of(&self, keeper: NodeId) -> Option<BTreeMap<u16, u64>> {
+        let question = AdminAsk::Node(keeper, NodeAsk::HttpAnswers);
+        match ask(&self.hasty, Destination::Keeper(keeper), question).await {
+            Ok(AdminAnswer::HttpAnswers(counts)) => Some(counts),
+            _ => None,
+        }
     }
 
     /// Where an entity lives. `leader` is `None` if there is none at the moment.
@@ -144,6 +163,13 @@ impl Cluster {
             warnings: Vec::new(),
         };
         cluster.warnings = cluster.warnings();
+        for keeper in without_workers(statuses).map(|keeper| view.name_of(keeper)) {
+            let up = |node: &&mut NodeReport| *node.name == *keeper && node.state == Health::Up;
+            cluster.nodes.iter_mut().filter(up).for_each(|node| node.state = Health::Slow);
+            cluster
+                .warnings
+                .push(format!("{keeper} reaches no worker, though another keeper does"));
+        }
         cluster.warnings.extend(full_disks(view, statuses));
         cluster.warnings.extend(view.alarm.as_ref().map(|alarm| alarm.message.clone()));
         cluster
@@ -166,6 +192,17 @@ impl Cluster {
         }
         warnings
     }
+}
+
+/// The keepers that can run no handler. If that is all of them, the fault is the workers'.
+fn without_workers(statuses: &Statuses) -> impl Iterator<Item = NodeId> {
+    let reaches_any = |lanes: &[LaneStatus]| {
+        lanes.iter().flat_map(|lane| &lane.workers).any(|(_, health)| *health <= Health::Slow)
+    };
+    let are_any_up = statuses.values().any(|lanes| reaches_any(lanes));
+    let stranded =
+        move |lanes: &[LaneStatus]| are_any_up && !lanes.is_empty() && !reaches_any(lanes);
+    statuses.iter().filter(move |(_, lanes)| stranded(lanes)).map(|(keeper, _)| *keeper)
 }
 
 fn full_disks(view: &View, statuses: &Statuses) -> impl Iterator<Item = String> {
@@ -204,6 +241,7 @@ fn nodes(view: &View, statuses: &Statuses) -> Vec<NodeReport> {
         zone: node.zone.clone(),
         build: node.build.map(|build| build.to_string()),
         counters: statuses.get(id).filter(|it| !it.is_empty()).map(|it| sum_counters(it.iter())),
+        answers: None,
     };
     let mut nodes: Vec<_> = view.nodes.iter().map(report).collect();
     nodes.sort_by_key(|node| (node.role == Role::Worker, natural(&node.name)));

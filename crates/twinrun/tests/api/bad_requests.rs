@@ -129,3 +129,34 @@ fn a_bad_fault_is_not_injected() {
     }
     assert_eq!(rig.get("/v1/faults").ok()["faults"], json!([]));
 }
+
+#[test]
+fn a_misspelt_type_is_not_taken_for_an_empty_entity() {
+    let rig = Rig::start(|_| {});
+    rig.fund("alice", 1);
+    for rest in ["", "/invocations/k", "/history"] {
+        let misspelt = rig.get(&format!("/v1/entities/acount/alice{rest}"));
+        misspelt.problem(404, "unknown_type", "acount");
+    }
+    rig.get("/v1/entities/account/bob").problem(404, "not_found", "never written");
+    assert_eq!(rig.get("/v1/entities/account/bob/history").ok()["commits"], json!([]));
+}
+
+#[test]
+fn a_byte_order_mark_is_no_part_of_a_token_or_an_authority() {
+    let rig = Rig::start(|_| {});
+    let mut status = std::process::Command::new(env!("CARGO_BIN_EXE_twinrun"));
+    status.arg("status").current_dir(rig.dir());
+    for (option, file) in [
+        ("--cluster", "cluster.json"),
+        ("--ca", "config/ca.pem"),
+        ("--token-file", "config/tokens/read.token"),
+    ] {
+        let text = std::fs::read_to_string(rig.dir().join(file)).unwrap();
+        let marked = rig.dir().join(format!("{file}.marked"));
+        std::fs::write(&marked, format!("\u{feff}{text}")).unwrap();
+        status.arg(option).arg(marked);
+    }
+    let output = status.output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+}

@@ -74,7 +74,7 @@ impl Http {
         let tls = self.endpoint.tls.as_mut();
         let tls = tls.ok_or_else(|| bad("a client certificate needs an https:// URL"))?;
         // The parser's own message may quote a line of the key.
-        let key = PrivateKeyDer::from_pem_file(key_file).map_err(|_| {
+        let key = PrivateKeyDer::from_pem_slice(read_pem(key_file)?.as_bytes()).map_err(|_| {
             bad(format_args!("cannot read a private key from {}", key_file.display()))
         })?;
         tls.set_certificate(read_certificates(cert_file)?, key)?;
@@ -137,9 +137,14 @@ impl Http {
     }
 }
 
+fn read_pem(file: &Path) -> Result<String, BadHttpService> {
+    twinrun_net::files::read(file).map_err(|error| bad(format_args!("{error:#}")))
+}
+
 fn read_certificates(file: &Path) -> Result<Vec<CertificateDer<'static>>, BadHttpService> {
-    let read = || CertificateDer::pem_file_iter(file)?.collect::<Result<_, _>>();
-    read().map_err(|error| bad(format_args!("cannot read {}: {error}", file.display())))
+    let pem = read_pem(file)?;
+    let certificates: Result<_, _> = CertificateDer::pem_slice_iter(pem.as_bytes()).collect();
+    certificates.map_err(|error| bad(format_args!("cannot read {}: {error}", file.display())))
 }
 
 impl Service for Http {
