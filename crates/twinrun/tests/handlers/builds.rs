@@ -216,8 +216,7 @@ async fn roll_back_and_forward(lab: &Lab, callers: &[Caller], build: &str) {
     .await;
     let fresh = invoke::<Counted>(lab, purse("fresh"), "add", ()).await;
     assert_eq!(fresh.result, Counted { coins: 1, schema: 1 });
-    let gift = Invocation::new(purse("late giver"), "give", "give", &("receiver", 1)).unwrap();
-    assert!(matches!(lab.client.invoke::<()>(gift).await, Err(Error::Pending(_))));
+    invoke::<()>(lab, purse("late giver"), "give", ("receiver", 1)).await;
     eventually("the send is parked", async || listed(lab, "sends", "sends").await.len() == 1).await;
     assert_eq!(stored(lab, "receiver").await, Some(Purse::<2>::COIN));
 
