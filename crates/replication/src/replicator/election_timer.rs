@@ -5,9 +5,10 @@
 
 use std::time::Duration;
 
+use rand::Rng;
 use twinrun_proto::Moment;
 
-use crate::timing::{AFTER_LEADER_LOST, CALM, ELECTION_TIMEOUT, LEADER_TIMEOUT};
+use crate::timing::{AFTER_LEADER_LOST, CALM, ELECTION_TIMEOUT, LEADER_TIMEOUT, STAGGER};
 
 /// So many changes of leader in a row are ordinary failures, and stretch nothing.
 const FREE_CHANGES: u32 = 2;
@@ -18,6 +19,8 @@ pub struct ElectionTimer {
     leader_heard: Option<Moment>,
     /// Before any delay for this replica's turn.
     expires_at: Moment,
+    /// While a new term is on its way to the disk: how long to wait for a leader once it is there.
+    wait_once_durable: Option<Duration>,
     /// The term has had a leader, so no election is under way that a new campaign could spoil.
     was_led: bool,
     /// It has refused a candidate whose log is behind its own, and so need not wait for its turn.
@@ -56,30 +59,63 @@ impl ElectionTimer {
     }
 
     /// A vote was cast, or the lead was lost. Whoever won needs time to say so.
-    pub fn note_new_term(&mut self, now: Moment) {
+    pub fn note_new_term(&mut self, now: Moment, rng: &mut impl Rng) {
         self.changes.note(now);
         if !self.trusts_leader(now) {
             self.failures.note(now);
         }
         (self.leader_heard, self.was_led) = (None, false);
-        self.restart(now + ELECTION_TIMEOUT * self.failures.stretch(now));
+        self.restart(now);
+        self.wait_once_durable = Some(random_wait(self.failures.stretch(now), rng));
+    }
+
+    /// No vote counts until its term is on disk, so a slow disk must not use up the election's time.
+    pub fn note_term_durable(&mut self, now: Moment) {
+        if let Some(wait) = self.wait_once_durable.take() {
+            self.expires_at = now + wait;
+        }
+    }
+
+    /// It has refused a candidate, so nobody can win an election that needs every vote. The replicas
+    /// try again soon, in a fixed order in which `ahead` others come before this one. Each election
+    /// that fails sets them further apart.
+    pub fn note_spoiled_election(&mut self, now: Moment, ahead: u32) {
+        if !self.was_led {
+            let wait = ELECTION_TIMEOUT + STAGGER * ahead * self.failures.stretch(now);
+            self.wait_once_durable = Some(wait);
+        }
     }
 
     pub fn restart(&mut self, expires_at: Moment) {
-        (self.expires_at, self.is_hurried) = (expires_at, false);
+        (self.expires_at, self.wait_once_durable, self.is_hurried) = (expires_at, None, false);
     }
 
     pub fn postpone(&mut self, until: Moment) {
         self.expires_at = self.expires_at.max(until);
     }
 
-    pub fn campaign_at(&self, turn: Duration) -> Moment {
-        if self.is_hurried { self.expires_at } else { self.expires_at + turn }
+    /// A replica that is hurried skips its `turn`, but not the `delay` for its health.
+    pub fn campaign_at(&self, turn: Duration, delay: Duration) -> Moment {
+        match self.wait_once_durable {
+            Some(_) => Moment::NEVER,
+            None if self.is_hurried => self.expires_at + delay,
+            None => self.expires_at + turn + delay,
+        }
     }
 
     /// While this holds, pre-votes are ignored.
     pub fn trusts_leader(&self, now: Moment) -> bool {
         self.leader_heard.is_some_and(|heard| now - heard < LEADER_TIMEOUT * 2 / 3)
+    }
+}
+
+/// All replicas enter a term at about the same moment, so with equal waits two that have tied would
+/// tie again if either missed the other's candidacy. Their turns keep them apart on quick links. On
+/// slow ones this spread does, which grows with each election that fails.
+fn random_wait(stretch: u32, rng: &mut impl Rng) -> Duration {
+    match stretch {
+        1 => ELECTION_TIMEOUT,
+        _ => rng.random_range(ELECTION_TIMEOUT * (stretch / 2)..ELECTION_TIMEOUT * stretch),
     }
 }
 

@@ -278,8 +278,12 @@ impl Replicator {
             }
             _ => {}
         }
+        let is_spoiler = self.spoils_election(&message);
         let is_from_leader = self.consensus.handle(from, message);
         self.follow_consensus(host);
+        if is_spoiler {
+            self.timer.note_spoiled_election(now, self.rivals_ahead());
+        }
         match (rider, &mut self.leading, sender) {
             (Rider::Leader { is_serving, repeat_after }, ..) if is_from_leader => {
                 self.timer.note_leader(now);
@@ -535,6 +539,14 @@ impl Replicator {
         }
     }
 
+    /// Whether this asks for a vote that this replica must refuse: the term has had another
+    /// candidate, or this one's log has fallen behind since its pre-vote.
+    fn spoils_election(&self, message: &Message) -> bool {
+        let Body::RequestVote(candidacy) = message.body else { return false };
+        let is_behind = message.term > self.term && candidacy.last < self.log().last();
+        !candidacy.is_pre_vote && (message.term == self.term || is_behind)
+    }
+
     fn handle_fenced(&mut self, now: Moment, disk: DiskId, is_vacant: bool) {
         let shard = self.log().shard();
         if disk != self.consensus.me().disk {
@@ -598,20 +610,30 @@ impl Replicator {
         self.timer.restart(now + self.rng.random_range(CAMPAIGN_AGAIN));
     }
 
-    /// The voters go first, in an order that differs between shards to share out the load.
-    fn campaign_at(&self, health: Health) -> Moment {
+    /// The holders that may campaign.
+    fn contenders(&self) -> impl Iterator<Item = NodeId> {
+        self.placement.holders().filter(|holder| Some(*holder) != self.leader())
+    }
+
+    /// The order of campaigns differs between shards, to share out the load.
+    fn rivals_ahead(&self) -> u32 {
         let (me, preferred) = (self.consensus.me().node, self.placement.preferred_node());
         let parity = u32::from(self.log().shard().0 % 2);
         let order = |node: NodeId| (node != preferred, node.0 ^ parity.wrapping_neg());
-        let rivals = self.placement.replicas.into_iter().filter(|it| Some(*it) != self.leader());
-        let ahead = rivals.filter(|rival| order(*rival) < order(me)).count() as u32;
-        let turn = STAGGER * (ahead + if self.is_voter() { 0 } else { 2 });
+        self.contenders().filter(|rival| order(*rival) < order(me)).count() as u32
+    }
+
+    /// No two holders share a turn. One that has no vote, or that keeps stalling, lets a whole round
+    /// of turns pass.
+    fn campaign_at(&self, health: Health) -> Moment {
+        let round = STAGGER * self.contenders().count() as u32;
+        let turn = STAGGER * self.rivals_ahead() + round * u32::from(!self.is_voter());
         let delay = match health.fitness {
-            Fitness::Fit if !health.is_copying => STAGGER * 2 * health.is_stalling().into(),
+            Fitness::Fit if !health.is_copying => round * health.is_stalling().into(),
             Fitness::Fit | Fitness::Unfit => UNFIT_DELAY,
             Fitness::Caught => CAUGHT_DELAY,
         };
-        self.timer.campaign_at(turn) + delay
+        self.timer.campaign_at(turn, delay)
     }
 
     /// One message for all that has been synced and applied, with the verdicts on it.
@@ -655,7 +677,10 @@ impl Replicator {
         if self.term != self.consensus.term() || self.leading.is_some() && !leads {
             (self.term, self.leading, self.acked) = (self.consensus.term(), None, 0);
             self.results.repeat_after(0);
-            self.timer.note_new_term(now);
+            self.timer.note_new_term(now, &mut self.rng);
+        }
+        if self.log().is_term_durable() {
+            self.timer.note_term_durable(now);
         }
         if leads && self.leading.is_none() {
             self.leading = Some(Leading::new(now, self.log().last().index));

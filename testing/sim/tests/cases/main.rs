@@ -2,10 +2,12 @@
 
 mod clocks;
 mod effects;
+mod elections;
 mod failed_syncs;
 mod failover;
 mod membership;
 mod moves;
+mod round_trips;
 mod sends;
 mod splits;
 mod storms;
