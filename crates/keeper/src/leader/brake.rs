@@ -4,10 +4,16 @@
 //! cannot be told from a large batch by the size of its backlog, but only by what running it does. So
 //! while the backlog is large and background sends make more sends than they end, ever fewer of them
 //! run at a time. That leaves an operator hours to pause the handler, and a batch still drains at speed.
+//!
+//! One shard may pass on so many of those sends that its own backlog stays small. So a shard that is
+//! flooded tells the shards that send to it, and they slow their sends too if those multiply.
 
 use twinrun_proto::Moment;
 
 use super::timing::BRAKE_WINDOW;
+
+/// For how many windows a receiver's word holds. It repeats it in each.
+const WARNING_WINDOWS: u32 = 4;
 
 pub struct Brake {
     /// How many background sends may be at the workers: at most, and now.
@@ -16,6 +22,8 @@ pub struct Brake {
     /// The backlog beyond which it acts.
     threshold: usize,
     window_ends: Moment,
+    /// A shard that this one sends to has a large backlog that multiplies.
+    warned_until: Moment,
     ended: usize,
     made: usize,
 }
@@ -27,6 +35,7 @@ impl Brake {
             limit: ceiling,
             threshold,
             window_ends: Moment::default(),
+            warned_until: Moment::default(),
             ended: 0,
             made: 0,
         }
@@ -44,11 +53,18 @@ impl Brake {
         self.made += sends;
     }
 
-    pub fn poll(&mut self, now: Moment, backlog: usize) {
+    pub fn note_flooded_receiver(&mut self, now: Moment) {
+        self.warned_until = now + BRAKE_WINDOW * WARNING_WINDOWS;
+    }
+
+    /// Returns whether the shards that send to this one are to be told that it is flooded.
+    pub fn poll(&mut self, now: Moment, backlog: usize) -> bool {
         if now < self.window_ends {
-            return;
+            return false;
         }
-        if backlog > self.threshold && self.made > self.ended {
+        let (is_large, multiplies) = (backlog > self.threshold, self.made > self.ended);
+        let is_wary = is_large || now < self.warned_until;
+        if is_wary && multiplies {
             if self.limit == self.ceiling {
                 tracing::warn!(
                     backlog,
@@ -56,10 +72,11 @@ impl Brake {
                 );
             }
             self.limit = self.limit.div_ceil(4);
-        } else if self.ended > 0 || backlog <= self.threshold {
+        } else if self.ended > 0 || !is_wary {
             self.limit = self.ceiling.min(2 * self.limit);
         }
         (self.window_ends, self.ended, self.made) = (now + BRAKE_WINDOW, 0, 0);
+        is_large && multiplies
     }
 }
 
@@ -83,5 +100,16 @@ fn only_a_large_backlog_that_grows_by_being_run_is_slowed() {
             "{backlog} waiting, {made_by_each} made by each"
         );
         assert_eq!(run(&mut brake, 0), 64, "it lets go");
+    }
+}
+
+#[test]
+fn a_flooded_receiver_slows_only_sends_that_multiply_and_its_word_is_not_passed_on() {
+    for (made, limit) in [(1, 64), (2, 16)] {
+        let (mut brake, now) = (Brake::new(64, 1000), Moment::default());
+        brake.note_flooded_receiver(now);
+        brake.note_ended();
+        brake.note_made(made);
+        assert_eq!((brake.poll(now, 0), brake.limit()), (false, limit));
     }
 }

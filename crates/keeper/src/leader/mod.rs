@@ -218,7 +218,7 @@ impl Leader {
         tables: &mut Tables,
         out: &mut Out,
     ) -> Result<(), Damaged> {
-        let parts = (&mut self.queues, &mut self.load, &mut self.proposal);
+        let parts = (&mut self.queues, &mut self.load, &mut self.brake, &mut self.proposal);
         self.sends.handle(env, (from, envelope), tables, parts, out)
     }
 
@@ -306,7 +306,9 @@ impl Leader {
         out: &mut Out,
     ) -> Result<(), Damaged> {
         self.sends.announce(unproven, out);
-        self.brake.poll(env.now.moment, self.sends.inbox.backlog());
+        if self.brake.poll(env.now.moment, self.sends.inbox.backlog()) {
+            self.sends.warn_senders(out);
+        }
         self.queues.limit_background(self.brake.limit());
         self.queues.dispatch(env, self.proposal.unproven_bytes(), scheduler, tables)
     }

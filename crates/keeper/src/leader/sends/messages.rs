@@ -51,4 +51,6 @@ pub enum StreamMessage {
     /// Asks for reports on those of these sends that have ended.
     Inquiry(Vec<TrackedSend>),
     Report(Box<Proven<Report>>),
+    /// The sender has a large backlog of sends that multiply.
+    Flooded,
 }

@@ -37,6 +37,7 @@ use self::messages::StreamMessage;
 pub use self::outbox::Outbox;
 pub use self::replies::Owed;
 use self::replies::{Known, Replies};
+use super::brake::Brake;
 use super::load::Load;
 use super::proposal::Proposal;
 use super::queues::Queues;
@@ -82,10 +83,10 @@ impl Sends {
         env: &Env,
         (keeper, Envelope { from, message, .. }): (NodeId, Envelope),
         tables: &mut Tables,
-        (queues, load, proposal): (&mut Queues, &mut Load, &mut Proposal),
+        (queues, load, brake, proposal): (&mut Queues, &mut Load, &mut Brake, &mut Proposal),
         out: &mut Out,
     ) -> Result<(), Damaged> {
-        use StreamMessage::{Announcement, Gap, Inquiry, Offer, Receipt, Report};
+        use StreamMessage::{Announcement, Flooded, Gap, Inquiry, Offer, Receipt, Report};
 
         let Self { outbox, inbox, outgoing, .. } = self;
         let now = env.now.moment;
@@ -119,6 +120,7 @@ impl Sends {
             Report(report) if report.is_valid(report.proof.place.shard) => {
                 outbox.handle_report(report, proposal)
             }
+            Flooded => brake.note_flooded_receiver(now),
             Gap(stream) => outbox.handle_gap(stream, outgoing),
             Receipt(..) | Report(_) => {
                 tracing::warn!(shard = %self.shard, "a receipt fails its proof")
@@ -126,6 +128,13 @@ impl Sends {
         }
         self.flush(out);
         Ok(())
+    }
+
+    /// Tells every shard that has been in touch that this one is flooded.
+    pub fn warn_senders(&mut self, out: &mut Out) {
+        let warn = |&to| Outgoing::Answer { to, message: StreamMessage::Flooded };
+        self.outgoing.extend(self.speakers.keys().map(warn));
+        self.flush(out);
     }
 
     pub fn handle_new_leader(&mut self, shard: ShardId, proposal: &mut Proposal, out: &mut Out) {
