@@ -17,6 +17,7 @@ use tokio::time::timeout;
 use twinrun_client::survey::{self, Survey, Witness};
 use twinrun_net::config::{Config, FOUNDING};
 use twinrun_net::{Connection, Listener, Node, Peer, Retries, Scope};
+use twinrun_proto::effect::Salt;
 use twinrun_proto::history::{Beginning, NotFounded, Standing, StandingAsk};
 use twinrun_proto::view::{Role, View};
 use twinrun_proto::{HistoryId, NodeId, Sealed};
@@ -183,7 +184,9 @@ impl Newcomer {
                 )));
             }
         }
-        let founded = self.enter(with_new_history(self.config.founding_view()));
+        let beginning = Beginning::Founding(Salt::new(rand::random_range(1..=u64::MAX)));
+        let founded =
+            self.enter(with_new_history(View { beginning, ..self.config.founding_view() }));
         let founded = founded.map_err(|error| NotFounded::Refused(format!("{error:#}")))?;
         *view = Some(founded.clone());
         Ok(Standing::Member { view: founded, is_serving: false })

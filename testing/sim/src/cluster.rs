@@ -7,7 +7,9 @@ use rand::{Rng, SeedableRng};
 use tracing::subscriber::DefaultGuard;
 use twinrun_client::calls::Patience;
 use twinrun_client::{Answer, Error, Question};
+use twinrun_proto::effect::Salt;
 use twinrun_proto::fault::{FaultKind, Faults};
+use twinrun_proto::history::Beginning;
 use twinrun_proto::view::{Node, Role, View};
 use twinrun_proto::{BuildId, Moment, Name, Seal};
 
@@ -88,7 +90,14 @@ impl Cluster {
 
         let founders = names("keeper", plan.keepers - plan.newcomers)
             .map(|n| node(n.clone(), Role::Keeper, plan.machine_of_keeper(&n)));
-        let founding = Arc::new(View::founding(plan.shape, founders.collect()));
+        let founding = Arc::new(View {
+            // Every other cluster is one that was founded without a salt.
+            beginning: match plan.seed % 2 {
+                0 => Beginning::Empty,
+                _ => Beginning::Founding(Salt::new(plan.seed)),
+            },
+            ..View::founding(plan.shape, founders.collect())
+        });
         let founding = view.unwrap_or(founding);
         let keepers = names("keeper", plan.keepers).map(|name| {
             Keeper::new(world.add_host(name, plan.most_lanes), Faults::new(world.dice.random()))

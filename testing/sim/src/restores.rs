@@ -13,6 +13,7 @@ use twinrun_client::{Answer, Question};
 use twinrun_keeper::image::{Head, restored_log};
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, BackupAsk, CutId, LaneAsk, ShardAsk};
 use twinrun_proto::disk::Row;
+use twinrun_proto::history::Beginning;
 use twinrun_proto::view::{REPLICAS, Role, View};
 use twinrun_proto::{HistoryId, ShardId, codec};
 
@@ -183,6 +184,7 @@ impl Cluster {
         let founders = names.map(|name| node(name.clone(), Role::Keeper, name)).collect();
         let view = Arc::new(View {
             history: HistoryId(self.world.dice.random()),
+            beginning: Beginning::of_backup(Default::default(), old.beginning.salt()),
             services: old.services.clone(),
             ..View::dealt(old.shape.copies, old.slots.clone(), old.split(), founders)
         });

@@ -55,7 +55,7 @@ fn keepers_restored_from_different_backups_refuse_each_other() {
 }
 
 #[test]
-fn only_the_effects_of_a_clients_invocation_have_the_same_key_in_another_history() {
+fn only_the_effects_of_a_clients_invocation_have_the_same_key_after_a_restore() {
     let dir = TempDir::new().unwrap();
     let at = |name: &str| dir.path().join(name);
     // Gives the keys of a client's payout and of a timer's.
@@ -84,5 +84,6 @@ fn only_the_effects_of_a_clients_invocation_have_the_same_key_in_another_history
 
     let histories: BTreeSet<_> = seen.iter().map(|(history, _)| history).collect();
     let keys = |nth: usize| seen.iter().map(|(_, keys)| &keys[nth]).collect::<BTreeSet<_>>().len();
-    assert_eq!((histories.len(), keys(0), keys(1)), (4, 1, 4), "{seen:?}");
+    assert_eq!((histories.len(), keys(0), keys(1)), (4, 2, 4), "{seen:?}");
+    assert!(seen[2..].iter().all(|(_, keys)| keys[0] == seen[1].1[0]), "{seen:?}");
 }

@@ -4,6 +4,7 @@ mod cuts;
 mod effects;
 mod fixture;
 mod histories;
+mod keys;
 mod lost_commits;
 mod refusals;
 mod site;

@@ -11,6 +11,7 @@ use tempfile::TempDir;
 use twinrun_local::Cluster;
 use twinrun_net::provision::Folder;
 use twinrun_proto::disk::{Row, Table};
+use twinrun_proto::effect::Salt;
 use twinrun_proto::slots::{SlotMap, Split};
 use twinrun_proto::view::ServicePolicy;
 use twinrun_proto::{HistoryId, Seal, Timestamp, codec};
@@ -38,10 +39,20 @@ pub fn edit_manifest(backup: &Path, edit: impl FnOnce(&mut Value)) {
     let path = backup.join("manifest.json");
     let mut manifest: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
     edit(&mut manifest["backup"]);
-    let fields = ["cluster", "history", "taken", "copies", "slots", "split", "services", "heads"];
+    let fields =
+        ["cluster", "history", "salt", "taken", "copies", "slots", "split", "services", "heads"];
     type Services = BTreeMap<String, ServicePolicy>;
-    type Content =
-        (String, Option<HistoryId>, Timestamp, u8, SlotMap, Option<Split>, Services, Vec<Seal>);
+    type Content = (
+        String,
+        Option<HistoryId>,
+        Option<Salt>,
+        Timestamp,
+        u8,
+        SlotMap,
+        Option<Split>,
+        Services,
+        Vec<Seal>,
+    );
     let content: Content =
         from_value(fields.iter().map(|field| manifest["backup"][field].clone()).collect()).unwrap();
     manifest["seal"] = serde_json::to_value(Seal::of(&content)).unwrap();

@@ -1,0 +1,58 @@
+//! What a restore keeps of idempotency keys and of effect keys.
+//!
+//! `padded-keys.tar.gz` is a backup by release 0.1, whose command line had deposited 1 to
+//! `account/alice` under the key `"trailing "` and then under `" leading"`.
+
+use std::fs::File;
+
+use flate2::read::GzDecoder;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::site::Site;
+
+const PADDED_KEYS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/backup/padded-keys.tar.gz");
+
+fn deposit_by_http(site: &Site, key: &str) -> Value {
+    let manifest = site.cluster.manifest();
+    let keeper = manifest.keepers().next().unwrap().http.as_ref().unwrap();
+    let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
+    let request = agent.post(format!("{keeper}/v1/entities/account/alice/deposit"));
+    let request = request.header("Authorization", format!("Bearer {}", manifest.token.expose()));
+    let answer =
+        request.header("Idempotency-Key", key).header("Prefer", "wait=60").send(r#"{"amount":1}"#);
+    serde_json::from_slice(&answer.unwrap().body_mut().read_to_vec().unwrap()).unwrap()
+}
+
+#[test]
+fn a_key_that_the_first_release_stored_with_a_space_does_not_run_again_over_http() {
+    let dir = TempDir::new().unwrap();
+    tar::Archive::new(GzDecoder::new(File::open(PADDED_KEYS).unwrap())).unpack(&dir).unwrap();
+    let adjust = |it: &mut twinrun_local::Options| (it.copies, it.shards) = (None, None);
+    let site = Site::restore(&dir.path().join("backup"), &dir.path().join("new"), adjust);
+    for (key, version) in [("trailing ", 1), (" leading", 2), ("trailing ", 1), ("another ", 3)] {
+        assert_eq!(deposit_by_http(&site, key)["version"], version, "{key:?}");
+    }
+    assert_eq!(site.balance("alice"), 3);
+}
+
+#[test]
+fn only_a_restored_cluster_gives_a_payout_the_bank_key_that_another_gave_it() {
+    let dir = TempDir::new().unwrap();
+    let path = |name| dir.path().join(name);
+    let bank_key = |site: Site| {
+        site.fund("a", 100);
+        site.invoke("account/a payout_now", "rent", json!({"amount": 30, "destination": "iban"}));
+        site.payout_keys().remove(0)
+    };
+    let first = Site::start(&path("first"), |_| {});
+    first.backup(&path("backup"));
+    let key = bank_key(first);
+    assert_ne!(bank_key(Site::start(&path("unrelated"), |_| {})), key);
+
+    // A backup of a restored cluster hands the salt on.
+    Site::restore(&path("backup"), &path("second"), |_| {}).backup(&path("next backup"));
+    let third = Site::restore(&path("next backup"), &path("third"), |_| {});
+    third.run("service resume *");
+    assert_eq!(bank_key(third), key);
+}
