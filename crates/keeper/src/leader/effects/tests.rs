@@ -3,6 +3,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use twinrun_proto::admin::WaitReason;
 use twinrun_proto::effect::{Effect, EffectKey, Fate, Token};
 use twinrun_proto::view::{Node, Role, ServicePolicy, Shape, View};
@@ -15,6 +17,7 @@ use super::claims::{Action, Claims, Workers};
 use super::coordinator::{Coordinator, Demand};
 use super::pacer::Pacer;
 use super::senders::Senders;
+use super::timing::RESULTS_EVERY;
 
 const SHARD: ShardId = ShardId(0);
 
@@ -182,10 +185,11 @@ fn shards_share_a_limit_evenly_and_never_pass_it() {
 fn only_a_sender_that_is_far_worse_than_its_peers_is_avoided() {
     type Succeeds = fn(u32, u32) -> bool;
     // Whether each of six senders succeeds in each round, and the first round in which one is avoided.
+    // There are ten attempts a second.
     let cases: [(Succeeds, Option<u32>); 6] = [
-        (|sender, _| sender != 0, Some(2)),
-        (|sender, round| sender != 0 || round < 50, Some(52)),
-        (|sender, round| sender != 0 || round % 2 == 0, Some(5)),
+        (|sender, _| sender != 0, Some(3)),
+        (|sender, round| sender != 0 || round < 50, Some(54)),
+        (|sender, round| sender != 0 || round % 2 == 0, Some(9)),
         (|sender, round| (sender + round) % 5 != 0, None),
         (|sender, round| sender != 0 || round % 20 != 0, None),
         (|_, round| round < 50, None),
@@ -194,8 +198,76 @@ fn only_a_sender_that_is_far_worse_than_its_peers_is_avoided() {
         let mut senders = Senders::default();
         let mut attempts = (0..100).flat_map(|round| (0..6).map(move |sender| (sender, round)));
         let avoided = attempts.find(|&(sender, round)| {
-            senders.note(Moment(0), NodeId(sender), succeeds(sender, round)).is_some()
+            let now = at(100 * u64::from(6 * round + sender)).moment;
+            senders.note(now, NodeId(sender), succeeds(sender, round)).is_some()
         });
         assert_eq!(avoided, expected.map(|round| (0, round)), "case {nth}");
+    }
+}
+
+/// Payouts at a steady rate, each through a random worker.
+#[derive(Clone, Copy, Debug)]
+struct Payouts {
+    per_s: u64,
+    workers: u32,
+    seed: u64,
+}
+
+impl Payouts {
+    /// The first worker to be avoided, and when. `fails` gives the chance that a worker's payout
+    /// fails at a time in milliseconds.
+    fn first_avoided(self, seconds: u64, fails: impl Fn(u32, u64) -> f64) -> Option<(u32, u64)> {
+        let (mut senders, mut random) = (Senders::default(), ChaCha8Rng::seed_from_u64(self.seed));
+        (0..seconds * self.per_s).find_map(|nth| {
+            let (worker, ms) = (random.random_range(0..self.workers), 1000 * nth / self.per_s);
+            let is_success = !random.random_bool(fails(worker, ms));
+            // Results reach the coordinator in batches.
+            let heard = (ms + 1).next_multiple_of(RESULTS_EVERY.as_millis() as u64);
+            senders.note(at(heard).moment, NodeId(worker), is_success).map(|_| (worker, heard))
+        })
+    }
+}
+
+#[test]
+fn sound_senders_are_not_avoided_however_many_payouts_the_bank_refuses() {
+    let loads =
+        [(2400, 6, 3600), (2400, 600, 300), (50_000, 15, 30), (100, 6, 3600), (10, 6, 3600)];
+    for (per_s, workers, seconds) in loads {
+        for (seed, share) in [(1, 0.002), (2, 0.05), (3, 0.3)] {
+            let payouts = Payouts { per_s, workers, seed };
+            assert_eq!(payouts.first_avoided(seconds, |_, _| share), None, "{payouts:?}");
+        }
+    }
+}
+
+/// It has seen few failures so far, which makes its level lenient.
+#[test]
+fn a_new_coordinator_avoids_no_sound_sender() {
+    for seed in 0..500 {
+        let payouts = Payouts { per_s: 2400, workers: 6, seed };
+        assert_eq!(payouts.first_avoided(2, |_, _| 0.05), None, "{payouts:?}");
+    }
+}
+
+#[test]
+fn an_outage_is_not_held_against_the_sender_that_meets_it_first() {
+    for (seed, per_s) in (0..100).zip([10, 100, 2400].into_iter().cycle()) {
+        let payouts = Payouts { per_s, workers: 6, seed };
+        let outages = |_, ms| if ms % 10_000 < 9000 { 0.0 } else { 1.0 };
+        assert_eq!(payouts.first_avoided(30, outages), None, "{payouts:?}");
+    }
+}
+
+#[test]
+fn a_sender_that_spoils_every_payout_is_out_within_five_seconds_among_refusals() {
+    let loads = [(50_000, 6, 2), (2400, 6, 300), (2400, 200, 60), (100, 15, 3600), (30, 6, 3600)];
+    for (per_s, workers, sound_for_s) in loads {
+        for seed in 0..5 {
+            let (payouts, onset) = (Payouts { per_s, workers, seed }, 1000 * sound_for_s);
+            let fails = |worker, ms| if worker == 0 && ms >= onset { 1.0 } else { 0.05 };
+            let avoided = payouts.first_avoided(sound_for_s + 5, fails);
+            let is_in_time = avoided.is_some_and(|(worker, ms)| worker == 0 && ms > onset);
+            assert!(is_in_time, "{payouts:?}: {avoided:?}");
+        }
     }
 }
