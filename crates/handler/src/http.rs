@@ -200,11 +200,12 @@ impl Wire for HttpResponse {
     fn setback(&self, received: Timestamp) -> Setback {
         match (self.status, self.retry_after(received)) {
             (202, _) => Setback::Accepted,
-            (_, Some(pause)) => Setback::Busy(pause),
             (429 | 503, None) => Setback::Busy(Duration::ZERO),
             // 409 is how a deduplicating service says that it still works on an earlier attempt.
             (408 | 409 | 425 | 500.., None) => Setback::Transient,
-            _ => Setback::Persistent,
+            (408 | 409 | 425 | 429 | 500.., Some(pause)) => Setback::Busy(pause),
+            (_, Some(pause)) => Setback::PersistentWithPause(pause),
+            (_, None) => Setback::Persistent,
         }
     }
 }

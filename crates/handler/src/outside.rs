@@ -105,7 +105,9 @@ pub(crate) fn rule<E: Effect>(answer: &Bytes, received: Timestamp) -> Ruling {
         Finding::Performed => Ruling::Performed,
         Finding::Refused => Ruling::Refused,
         Finding::Unknown => match (E::try_later(&answer), answer.setback(received)) {
-            (true, Setback::Busy(pause)) => Ruling::TryLater(pause),
+            (true, Setback::Busy(pause) | Setback::PersistentWithPause(pause)) => {
+                Ruling::TryLater(pause)
+            }
             (true, _) => Ruling::TryLater(Duration::ZERO),
             (false, setback) => Ruling::Inconclusive(setback),
         },

@@ -245,6 +245,8 @@ pub enum Setback {
     Unreadable,
     /// The service has taken the request, and will tell the outcome some other way.
     Accepted,
+    /// Like `Persistent`, and the service asks for no request during this time.
+    PersistentWithPause(Duration),
 }
 
 impl ClaimReport {

@@ -22,7 +22,9 @@ pub struct Behaviour {
     pub max_per_s: Option<usize>,
     /// Every request gets 503.
     pub is_down: bool,
-    /// The `Retry-After` of each 429 and 503.
+    /// Every request gets 403.
+    pub forbids: bool,
+    /// The `Retry-After` of each 403, 429 and 503.
     pub retry_after_s: Option<u64>,
     /// So many new payouts are decided, and their connections closed without an answer.
     pub loses_answers: u32,
@@ -60,6 +62,9 @@ impl Gateway {
         while self.admitted.pop_front_if(|at| now - *at >= Duration::from_secs(1)).is_some() {}
         if behaviour.is_down {
             return busy(StatusCode::SERVICE_UNAVAILABLE);
+        }
+        if behaviour.forbids {
+            return busy(StatusCode::FORBIDDEN);
         }
         if behaviour.max_per_s.is_some_and(|most| self.admitted.len() >= most) {
             return busy(StatusCode::TOO_MANY_REQUESTS);

@@ -305,7 +305,9 @@ impl Applying<'_> {
                 row.inconclusive = (row.stage == Stage::Inline).then_some(received.answer);
                 self.record_setback(row, setback);
                 let result = match setback {
-                    Setback::Busy(pause) => AttemptResult::Busy(pause),
+                    Setback::Busy(pause) | Setback::PersistentWithPause(pause) => {
+                        AttemptResult::Busy(pause)
+                    }
                     Setback::Accepted => AttemptResult::Succeeded,
                     _ => AttemptResult::Failed { is_repeat: row.attempts > 1 },
                 };
@@ -320,8 +322,14 @@ impl Applying<'_> {
     fn record_setback(&mut self, row: &mut EffectRow, setback: Setback) {
         row.maybe_performed = true;
         match setback {
-            Setback::Busy(pause) => back_off(row, resend_pause(row).max(pause)),
-            Setback::Persistent if row.attempts >= PERSISTENT_ATTEMPTS => self.stop_sending(row),
+            Setback::Persistent | Setback::PersistentWithPause(_)
+                if row.attempts >= PERSISTENT_ATTEMPTS =>
+            {
+                self.stop_sending(row)
+            }
+            Setback::Busy(pause) | Setback::PersistentWithPause(pause) => {
+                back_off(row, resend_pause(row).max(pause))
+            }
             Setback::Transient | Setback::Persistent => back_off(row, resend_pause(row)),
             Setback::Unreadable | Setback::Accepted => self.stop_sending(row),
         }

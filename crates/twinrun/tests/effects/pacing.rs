@@ -51,6 +51,20 @@ fn an_outage_of_a_deduplicating_bank_is_waited_out_for_as_long_as_it_asks() {
 }
 
 #[test]
+fn retry_after_on_a_403_spaces_the_three_attempts_and_adds_none() {
+    let site = Banked::start(8);
+    site.run("service deduplicates bank --for 3600");
+    site.behave(json!({"deduplicates": true, "forbids": true, "retry_after_s": 1}));
+    let began = Instant::now();
+    site.pay_out(0..1);
+    eventually("it is given up, or sent too often", || {
+        site.listed(Unknown).len() == 1 || site.bank().turned_away > 3
+    });
+    assert_eq!(site.bank().turned_away, 3);
+    assert!(began.elapsed() >= Duration::from_secs(2));
+}
+
+#[test]
 fn limits_hold_across_shards() {
     let site = Banked::start(8);
     site.run("service limit bank --in-flight 3");
