@@ -3,11 +3,13 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::path::Path;
 use std::time::Duration;
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
-use twinrun_client::{Ended, Patience};
+use twinrun_client::admin::FeedCursor;
+use twinrun_client::{Ended, Error, Patience};
 use twinrun_local::Signal;
 use twinrun_proto::ShardId;
 
@@ -35,6 +37,61 @@ fn transfer(site: &Site, (from, to): (&str, &str), round: &str, wait: Duration) 
     ends.iter().filter(is_delivered).count() as u64
 }
 
+fn lose_two_disks(site: &mut Site, dir: &Path) {
+    let keepers = ["keeper-0", "keeper-1", "keeper-2"];
+    keepers.iter().for_each(|keeper| site.cluster.kill(keeper).unwrap());
+    keepers[..2].iter().for_each(|keeper| fs::remove_dir_all(dir.join(keeper)).unwrap());
+    keepers.iter().for_each(|keeper| site.cluster.restart(keeper).unwrap());
+}
+
+fn accept_the_loss(site: &mut Site) {
+    eventually("every shard serves", || {
+        let _ = site.try_run(&[&"recover", &"--accept-data-loss"]);
+        site.cluster.waiting_for().unwrap().is_empty()
+    });
+}
+
+#[test]
+fn a_cursor_past_lost_commits_stays_expired_however_the_shard_grows() {
+    let dir = TempDir::new().unwrap();
+    let mut site = Site::start(dir.path(), |options| options.shards = Some(2));
+    let account = format!("account/{} deposit", key_in(&site, "account", 0));
+    let deposit = |site: &Site, round: &str, count: u32| {
+        for number in 0..count {
+            site.invoke(&account, &format!("{round}-{number}"), json!({"amount": 1}));
+        }
+    };
+    let follow = |site: &Site, cursor: &FeedCursor, limit| {
+        site.runtime.block_on(site.client.admin().changes(cursor.clone(), limit, Duration::ZERO))
+    };
+    deposit(&site, "kept", 10);
+    let before_the_loss = follow(&site, &FeedCursor::default(), 1000).unwrap().next;
+    // Whichever two replicas proved those, all three now have them.
+    site.cluster.signal("keeper-1", Signal::STOP).unwrap();
+    deposit(&site, "also", 1);
+    site.cluster.signal("keeper-1", Signal::CONT).unwrap();
+    site.cluster.kill("keeper-2").unwrap();
+    deposit(&site, "lost", 50);
+    let past_the_loss = follow(&site, &before_the_loss, 1000).unwrap().next;
+    lose_two_disks(&mut site, dir.path());
+    accept_the_loss(&mut site);
+
+    let left = follow(&site, &FeedCursor::default(), 1000).unwrap().commits;
+    assert_eq!(left.len(), 11, "the recovery keeps what the third keeper has");
+
+    // The other shard has news, which must not hide the loss from a page that it fills.
+    site.fund(&key_in(&site, "account", 1), 1);
+    for round in 0..15 {
+        for limit in [1, 1000] {
+            let page = follow(&site, &past_the_loss, limit);
+            assert!(matches!(page, Err(Error::NotFound(_))), "round {round}: {page:?}");
+        }
+        deposit(&site, &format!("new-{round}"), 7);
+    }
+    let news = follow(&site, &before_the_loss, 1000).unwrap().commits;
+    assert_eq!(news.len(), 1 + 1 + 15 * 7);
+}
+
 #[test]
 fn a_shard_that_lost_commits_reuses_no_send_position_and_no_effect_key() {
     let dir = TempDir::new().unwrap();
@@ -51,17 +108,11 @@ fn a_shard_that_lost_commits_reuses_no_send_position_and_no_effect_key() {
     assert_eq!(transfer(&site, (&payer, &payee), "lost", patiently), TRANSFERS);
     site.invoke(&wire, "lost", json!(1));
     eventually("the first wire is paid", || site.payouts() == 1);
-    let keepers = ["keeper-0", "keeper-1", "keeper-2"];
-    keepers.iter().for_each(|keeper| site.cluster.kill(keeper).unwrap());
-    keepers[..2].iter().for_each(|keeper| fs::remove_dir_all(dir.path().join(keeper)).unwrap());
-    keepers.iter().for_each(|keeper| site.cluster.restart(keeper).unwrap());
+    lose_two_disks(&mut site, dir.path());
 
     // Until an operator accepts the loss, the shard answers nothing.
     assert_eq!(transfer(&site, (&payer, &payee), "new", Duration::from_secs(3)), 0);
-    eventually("every shard serves", || {
-        let _ = site.try_run(&[&"recover", &"--accept-data-loss"]);
-        site.cluster.waiting_for().unwrap().is_empty()
-    });
+    accept_the_loss(&mut site);
     assert_eq!(transfer(&site, (&payer, &payee), "new", patiently), TRANSFERS);
     assert_eq!(site.balance(&payee), 3 * TRANSFERS, "a transfer got 200, and was not credited");
     assert_eq!(site.balance(&payer), 1000 - 2 * TRANSFERS);
