@@ -33,6 +33,26 @@ The cost of a consumer at peak has not been measured. If it shows, the second op
 
 A split leaves the parent's pages where they are. A feed reads a child only after it has seen the parent at its end without the child's slots.
 
+## A cursor after lost commits
+
+A shard that has lost commits fills the same pages again. A cursor was a page and a count, so it got 410 only until the shard had grown past it.
+
+| Option | Verdict |
+| --- | --- |
+| Put the count of forced recoveries in the cursor | It also expires cursors from before the lost commits, and misses three disks that were all put back. Not built. |
+| A running seal in each page | Exact, but it changes a stored format, and hashes on every payment's path. Not built. |
+| A seal over the last commit that was read | A resumed invocation commits again with the same time, possibly in the same place. Not built. |
+| **A seal over the cursor's page up to it, and the page before** | Chosen: 5e3e6f6. No stored byte changes, a backup's rows yield it too, and only readers pay. |
+
+The cursor keeps only the sum of the shards' seals, as eight bytes for each would not fit a URL at 2,520 shards. So every page must ask every shard, also
+when its limit is smaller than their number. That is needed anyway: otherwise a page that another shard fills would answer 200 for an expired cursor.
+
+## Waiting
+
+A poll used to log a question on each shard every 50 ms. Now it logs one, and then asks each leader, outside the log, to say when its feed's end has moved.
+That word is only a hint to read again, so it needs no proof. A client cannot withdraw a call, so the leader answers "no news" after 5 s, and all
+polls of one client that have come equally far share one call. Leaving the call unanswered instead was rejected: a client takes silence for a lost leader, and fetches the view again.
+
 ## Left to do
 
 Retention and deletion. A page mixes entities, so deleting one entity means writing its pages again. Pages are numbered in time

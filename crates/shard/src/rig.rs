@@ -11,6 +11,7 @@ use twinrun_proto::fault::Faults;
 use twinrun_proto::outcome::{AttemptId, Commit, Crew, Ending, Execution, Member, Outcome};
 use twinrun_proto::proof::{Agreement, Place, Proof};
 use twinrun_proto::request::{Origin, Record, Request, Subject};
+use twinrun_proto::version::Version;
 use twinrun_proto::view::Shape;
 use twinrun_proto::{BuildId, Entity, MachineId, NodeId, Seal, ShardId, Timestamp, codec};
 
@@ -26,6 +27,7 @@ pub struct Rig {
     pub store: MemoryStore,
     /// The time of the next entry, and of the records in it.
     pub now: Timestamp,
+    pub version: Version,
     shard: ShardId,
 }
 
@@ -38,14 +40,14 @@ impl Rig {
         let store = MemoryStore::default();
         let state =
             ShardState::new(shard, shape, Box::new(store.clone()), Head::default(), Faults::new(0));
-        Self { state, store, now: Timestamp(1_000_000), shard }
+        Self { state, store, now: Timestamp(1_000_000), version: Version::default(), shard }
     }
 
     /// Applies one entry, and leaves it in the overlay.
     pub fn propose(&mut self, items: Vec<Item>) -> &Applied {
         let (term, index) = (1, self.state.applied() + 1);
         let mut data = Vec::new();
-        Entry { at: self.now, items, ..Entry::default() }.encode_into(&mut data);
+        Entry { version: self.version, at: self.now, items }.encode_into(&mut data);
         self.state.apply((LogId { term, index }, Seal::of_bytes(&data)), &data, true).unwrap()
     }
 

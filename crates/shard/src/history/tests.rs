@@ -122,3 +122,21 @@ fn a_replaced_entry_and_a_decline_leave_no_history() {
     assert_eq!(feed(&mut rig), [1, 2, 3].map(|version| (entity.to_string(), version)));
     assert_eq!(versions(&mut rig, &entity), [3, 2, 1]);
 }
+
+#[test]
+fn a_time_finds_its_place_in_the_feed_despite_pages_of_late_commits() {
+    let (mut rig, minute) = (Rig::new(), |n: u64| Timestamp(n * 60_000_000));
+    // Each commit fills a page. The three in the middle were suspended since the start.
+    for page in 0..40 {
+        rig.now = minute(if (19..22).contains(&page) { 0 } else { page });
+        let entity = account(&page.to_string());
+        let mut commit = rig.commit(&entity);
+        commit.events = format!("[{}1]", "1,".repeat(PAGE_BYTES)).into();
+        let turn = rig.turn(&request(&entity, "key").subject, Ending::Commit(commit));
+        rig.apply(vec![turn]);
+    }
+    for first in (1..=40).filter(|it| !(19..22).contains(it)) {
+        let found = super::feed::seek(&mut rig.state.tables, SHARD, minute(first)).unwrap();
+        assert_eq!(found.page, first);
+    }
+}

@@ -2,10 +2,12 @@
 
 use twinrun_proto::NodeId;
 use twinrun_proto::client::Sends;
+use twinrun_proto::commits::Cause;
 use twinrun_proto::outcome::{Commit, Ending, Outgoing};
 use twinrun_proto::proof::{Place, Proof, Proven, Statement};
 use twinrun_proto::request::Subject;
 use twinrun_proto::stream::{Batch, Content, Epoch, Predecessor, StreamId};
+use twinrun_proto::version::Version;
 
 use crate::entry::Item;
 use crate::rig::{Rig, SHARD, account, request};
@@ -93,6 +95,18 @@ fn a_declined_send_bounces_with_the_key_that_led_to_it() {
     let (_, bounce) = back.sends().next().unwrap().unwrap();
     assert_eq!((bounce.to, &*bounce.handler), (account("ann"), "refund"));
     assert_eq!((bounce.cause.as_deref(), rig.record(&account("bob"))), (Some("one"), None));
+}
+
+#[test]
+fn a_bounce_names_the_entity_on_which_its_invocation_began() {
+    let mut rig = Rig::new();
+    rig.version = Version::SECOND;
+    let (batch, subject) = pay(&mut rig, "one");
+    let decline = rig.turn(&subject, Ending::Decline { reason: "closed".into() });
+    let back = batch_in(rig.apply(vec![accept(prove(batch)), decline]).statements);
+    let (_, bounce) = back.sends().next().unwrap().unwrap();
+    let expected = Cause { idempotency_key: "one", origin: Some("account/ann") };
+    assert_eq!(Cause::of_send(&bounce, rig.version), Some(expected));
 }
 
 /// A batch of one probe. `after` is the epoch of the position before it.

@@ -16,6 +16,7 @@ use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
 use serde_json::json;
 use tempfile::TempDir;
+use twinrun_client::admin::{Order, Selection};
 use twinrun_local::Options;
 
 use crate::site::{Export, Site, eventually};
@@ -55,6 +56,15 @@ fn the_first_format_of_a_data_directory_opens_whole() {
 
 fn assert_whole(site: &Site, scenes: &[&str]) {
     for scene in scenes {
+        // That release kept no commits.
+        let entity = format!("account/{scene}").parse().unwrap();
+        let version = site.runtime.block_on(site.client.get_raw(&entity)).unwrap().unwrap().version;
+        for order in [Order::NewestFirst, Order::OldestFirst] {
+            let start = (None, Selection { order: Some(order), ..Selection::default() });
+            let page =
+                site.runtime.block_on(site.client.admin().history(&entity, start, 9)).unwrap();
+            assert_eq!((page.commits.len(), page.missing_through), (0, Some(version)));
+        }
         eventually("the parked send arrives", || site.balance(&format!("{scene}-payee")) == 30);
         let deposit = format!("account/{scene} deposit");
         assert_eq!(site.invoke(&deposit, "funds", json!({"amount": 100}))["balance"], 100);
