@@ -477,3 +477,8 @@ not touch its memory ahead of time, which lengthens its tails.
 | Written to disk, with blanks for a log that is still growing | C | 173 MB/s |
 | Log write to durable: p50, p99, p99.9 | C | 0.3, 9 and 39 ms |
 | A call to `checkpoint`: median, worst | C | 0.1 and 12 ms |
+
+## Lookups
+
+Before release 0.2, a lookup over plain HTTP on loopback took 14 to 20 µs of CPU, three fifths of it in the kernel, and one thread made
+21,000 to 33,000 a second. That is 3 runs of 500,000 of the `lookups` example, on a 32-core machine that was overloaded with other work.

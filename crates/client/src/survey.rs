@@ -109,9 +109,9 @@ impl Survey {
             let address = &witness.address;
             match (witness.standing.history(), bound) {
                 (None, _) => format!("{address}: it waits for `twinrun found`, or for its peers"),
-                (Some(theirs), None) => format!("{address}: it has history {theirs}"),
+                (Some(theirs), None) => format!("{address}: it has timeline {theirs}"),
                 (Some(theirs), Some(ours)) => {
-                    format!("{address}: it has history {theirs}, and this node has {ours}")
+                    format!("{address}: it has timeline {theirs}, and this node has {ours}")
                 }
             }
         };

@@ -145,7 +145,7 @@ async fn check_history(node: &Node, hello: &Hello, caller: &Evidence) -> Result<
     if hello.purpose == Purpose::Standing {
         return Ok(());
     }
-    let theirs = hello.history.ok_or("the link names no history")?;
+    let theirs = hello.history.ok_or("the link names no timeline")?;
     if node.history() != Some(theirs) && is_keeper(caller) {
         node.meet_stranger(hello.address.clone());
     }
@@ -153,8 +153,8 @@ async fn check_history(node: &Node, hello: &Hello, caller: &Evidence) -> Result<
     match timeout(BINDING_TIME, node.await_history()).await {
         Ok(ours) if ours == theirs => Ok(()),
         Ok(ours) => Err(format!(
-            "{} belongs to history {ours}, and the caller to {theirs}: they are different clusters \
-             with the same credentials",
+            "{} belongs to timeline {ours}, and the caller to {theirs}: they are different \
+             clusters with the same credentials",
             node.name()
         )),
         Err(_) => Err(format!("{} has not joined a cluster yet", node.name())),

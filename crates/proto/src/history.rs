@@ -96,7 +96,7 @@ pub enum Standing {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum NotFounded {
-    #[error("the cluster is already founded: {keeper} has history {history}")]
+    #[error("the cluster is already founded: {keeper} has timeline {history}")]
     Already { keeper: String, history: HistoryId },
     /// Asking again may succeed.
     #[error("every founder must be running: {0}")]

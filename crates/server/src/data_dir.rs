@@ -105,7 +105,7 @@ impl DataDir {
         let (views, mut histories): (Vec<View>, _) = (views.collect(), self.marked_histories()?);
         histories.extend(views.iter().map(|view| view.history));
         histories.remove(&HistoryId::default());
-        ensure!(histories.len() <= 1, "{path} mixes the files of two histories; empty it");
+        ensure!(histories.len() <= 1, "{path} mixes the files of two timelines; empty it");
         let history = histories.pop_first();
         let views = views.into_iter().filter(|view| history.is_none_or(|it| it == view.history));
         Ok(match (views.max_by_key(|view| view.version), history) {

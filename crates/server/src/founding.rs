@@ -229,7 +229,7 @@ impl Newcomer {
         if !matches!(*self.past, Past::Member(_)) || !self.data_dir.is_bound() {
             self.data_dir.enter(&self.node.identity(), &view)?;
         }
-        tracing::info!(history = %view.history, "this keeper belongs to a cluster");
+        tracing::info!(timeline = %view.history, "this keeper belongs to a cluster");
         Ok(Arc::new(view))
     }
 

@@ -31,7 +31,7 @@ fn another_nodes_folder_is_refused() {
         assert!(dir.past(&other, &config()).unwrap_err().to_string().contains(cause));
     }
     dir.save(VIEW, &view(8)).unwrap();
-    assert!(dir.past(&ours, &config()).unwrap_err().to_string().contains("two histories"));
+    assert!(dir.past(&ours, &config()).unwrap_err().to_string().contains("two timelines"));
 }
 
 #[test]

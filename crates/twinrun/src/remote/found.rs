@@ -27,5 +27,5 @@ pub async fn run(target: &Target, output: Output) -> anyhow::Result<()> {
         }
     };
     output
-        .show(&json!({"history": history}), || format!("founded a cluster with history {history}"))
+        .show(&json!({"history": history}), || format!("founded a cluster with timeline {history}"))
 }
