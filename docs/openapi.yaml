@@ -70,12 +70,40 @@ paths:
     get:
       operationId: recall
       summary: What the POST would now answer, without starting anything
-      parameters:
+      description: 404 means "not yet". The request may still be on its way, unless its key is cancelled.
+      parameters: &invocation
         - $ref: '#/components/parameters/type'
         - $ref: '#/components/parameters/key'
         - {name: idempotencyKey, in: path, required: true, schema: {$ref: '#/components/schemas/Key'}}
         - $ref: '#/components/parameters/prefer'
       responses: *outcomes
+  /v1/entities/{type}/{key}/invocations/{idempotencyKey}/cancel:
+    post:
+      operationId: cancel
+      summary: End an idempotency key for good, unless its invocation has already logged a step
+      description: It needs no body and no `Idempotency-Key` header. A repeat gets the same `cancelled`.
+      security: [{token: [invoke]}]
+      parameters: *invocation
+      responses:
+        '200':
+          description: Cancelled, so that the key gets 410 `cancelled` and never runs, or else too late
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [cancelled]
+                additionalProperties: false
+                properties:
+                  cancelled: {type: boolean}
+                  status:
+                    type: integer
+                    description: >-
+                      If it is not cancelled, the status that a repeat of the invocation would now get.
+                      503 while the invocation waits for an inline effect
+                  outcome:
+                    description: With `status`, the body of that answer
+                    oneOf: [{$ref: '#/components/schemas/Committed'}, {$ref: '#/components/schemas/Problem'}]
+        default: *problem
   /v1/entities/{type}/{key}/history:
     get:
       operationId: history
@@ -592,7 +620,7 @@ components:
         detail: {type: string, minLength: 1}
         code:
           type: string
-          enum: [bounced, declined, diverged, handler_failed, key_reused, bad_request, unauthorized, forbidden,
+          enum: [bounced, cancelled, declined, diverged, handler_failed, key_reused, bad_request, unauthorized, forbidden,
                  not_found, unknown_type, unknown_handler, method_not_allowed, conflict, too_large,
                  overloaded, unavailable, cursor_expired]
         reason: {type: string, description: With declined}

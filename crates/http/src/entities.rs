@@ -2,14 +2,14 @@
 
 use hyper::StatusCode;
 use serde_json::value::RawValue;
-use twinrun_client::{Client, Ended, Entity, Error, Invocation, Patience};
+use twinrun_client::{Client, Committed, Ended, Entity, Error, Invocation, Patience};
 
-use crate::Problem;
 use crate::request::Request;
 use crate::response::{self, Response};
+use crate::{CancelAnswer, Problem};
 
 /// Results and states go out as the very bytes that the copies agreed on.
-type Json = Box<RawValue>;
+pub(crate) type Json = Box<RawValue>;
 
 pub(crate) async fn invoke(
     client: &Client,
@@ -36,6 +36,17 @@ pub(crate) async fn recall(
     answer(ended.transpose().ok_or_else(|| Problem::unused_key(entity))?)
 }
 
+pub(crate) async fn cancel(
+    client: &Client,
+    entity: &Entity,
+    key: &str,
+    request: Request<'_>,
+) -> Result<Response, Problem> {
+    let cancel =
+        client.with_patience(Patience::insisting(request.wait())).cancel(entity, key).await?;
+    Ok(response::json(StatusCode::OK, &CancelAnswer::from(cancel)))
+}
+
 pub(crate) async fn read(
     client: &Client,
     entity: &Entity,
@@ -47,9 +58,14 @@ pub(crate) async fn read(
 }
 
 fn answer(ended: Result<Ended<Json>, Error>) -> Result<Response, Problem> {
-    let (status, committed) = match ended {
+    commit_of(ended).map(|(status, committed)| response::json(status, &committed))
+}
+
+pub(crate) fn commit_of(
+    ended: Result<Ended<Json>, Error>,
+) -> Result<(StatusCode, Committed<Json>), Problem> {
+    Ok(match ended {
         Err(Error::Pending(commit)) => (StatusCode::ACCEPTED, commit.decode()?),
         ended => (StatusCode::OK, Problem::unless_committed(ended?)?),
-    };
-    Ok(response::json(status, &committed))
+    })
 }

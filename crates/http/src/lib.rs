@@ -5,6 +5,7 @@
 
 mod binding;
 mod budget;
+mod cancel;
 mod commits;
 mod connection;
 mod dashboard;
@@ -40,6 +41,7 @@ use crate::request::Request;
 use crate::response::Response;
 use crate::route::Route;
 pub use crate::turns::take_turns;
+pub use cancel::CancelAnswer;
 
 /// What the API needs to know of the keeper that serves it.
 pub struct Host {
@@ -137,6 +139,7 @@ impl Api {
                 let state = entities::read(client, &entity, request).await;
                 types.explain(client, &entity, state).await
             }
+            Route::Cancel(entity, key) => entities::cancel(client, &entity, &key, request).await,
             Route::Recall(entity, key) => {
                 let outcome = entities::recall(client, &entity, &key, request).await;
                 types.explain(client, &entity, outcome).await

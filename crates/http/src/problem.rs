@@ -62,7 +62,7 @@ pub struct Problem {
     /// Always `about:blank`, whose title is the status's own phrase. `code` says more.
     r#type: &'static str,
     title: &'static str,
-    status: u16,
+    pub(crate) status: u16,
     pub code: Code,
     /// The cause, for people.
     pub detail: String,

@@ -22,6 +22,7 @@ pub(crate) enum Route {
     Invoke(Entity, Name),
     Read(Entity),
     Recall(Entity, Name),
+    Cancel(Entity, Name),
     History(Entity),
     Changes { is_posted: bool },
     Operator(Command),
@@ -86,6 +87,9 @@ impl Route {
             ("GET", ["v1", "entities", kind, key, "invocations", id]) => {
                 Self::Recall(entity(kind, key)?, name(id)?)
             }
+            ("POST", ["v1", "entities", kind, key, "invocations", id, "cancel"]) => {
+                Self::Cancel(entity(kind, key)?, name(id)?)
+            }
             ("GET", ["v1", "entities", kind, key, "history"]) => Self::History(entity(kind, key)?),
             ("GET" | "POST", ["v1", "changes"]) => Self::Changes { is_posted: method == "POST" },
             ("GET", ["v1", "openapi.json"]) => Self::OpenApi,
@@ -106,7 +110,7 @@ impl Route {
             Self::Metrics => Some(Scope::Metrics),
             Self::History(_) => Some(Scope::Read),
             Self::Changes { .. } => Some(Scope::Feed),
-            Self::Invoke(..) => Some(Scope::Invoke),
+            Self::Invoke(..) | Self::Cancel(..) => Some(Scope::Invoke),
             Self::Operator(command) => Some(command.scope()),
         }
     }

@@ -3,6 +3,7 @@
 use twinrun_client::{ConnectError, Error};
 use twinrun_http::{Code, Problem};
 
+use super::cancel::TooLate;
 use super::output::{Output, remark};
 
 const FAILED: i32 = 1;
@@ -15,6 +16,7 @@ const DENIED: i32 = 6;
 const BOUNCED: i32 = 7;
 const PENDING: i32 = 8;
 const CANCELLED: i32 = 9;
+const TOO_LATE: i32 = 10;
 /// `EX_TEMPFAIL`.
 const TRY_AGAIN: i32 = 75;
 
@@ -23,6 +25,10 @@ pub fn report(error: anyhow::Error, output: Output) -> i32 {
     if let Some(pending @ Error::Pending(_)) = error.downcast_ref() {
         remark(&format!("error: {pending}"));
         return PENDING;
+    }
+    if error.is::<TooLate>() {
+        remark(&format!("error: {error}"));
+        return TOO_LATE;
     }
     let Some(problem) = problem(&error) else {
         remark(&format!("error: {error:#}"));

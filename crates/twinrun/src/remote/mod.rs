@@ -1,6 +1,7 @@
 //! The subcommands that talk to a running cluster, for callers and for operators.
 
 mod build;
+mod cancel;
 mod changes;
 mod divergences;
 mod effects;
@@ -35,6 +36,8 @@ pub enum Command {
     Found(Remote<found::Args>),
     /// Run a handler on an entity
     Invoke(Remote<invoke::Args>),
+    /// End an idempotency key for good, unless its invocation has already run
+    Cancel(Remote<cancel::Args>),
     /// Read an entity's state, or the outcome of an invocation
     Get(Remote<get::Args>),
     /// Write an entity's commits as JSON Lines
@@ -89,6 +92,7 @@ pub fn run(command: Command) -> ! {
             finish(found::run(&target, output), output)
         }
         Command::Invoke(remote) => remote.run_about(|args| Some(&args.entity), invoke::run),
+        Command::Cancel(remote) => remote.run_about(|args| Some(&args.entity), cancel::run),
         Command::Get(remote) => remote.run_about(|args| Some(&args.entity), get::run),
         Command::History(remote) => remote.run_about(|args| Some(&args.entity), history::run),
         Command::Changes(remote) => remote.run(changes::run),

@@ -96,8 +96,11 @@ impl Rig {
     }
 
     pub fn request(&self, method: &str, path: &str) -> Request<'_> {
-        let request =
-            ureq::http::Request::builder().method(method).uri(format!("{}{path}", self.url()));
+        self.request_to(self.url(), method, path)
+    }
+
+    pub fn request_to(&self, url: &str, method: &str, path: &str) -> Request<'_> {
+        let request = ureq::http::Request::builder().method(method).uri(format!("{url}{path}"));
         Request { rig: self, request, token: Some(self.token()) }
     }
 
