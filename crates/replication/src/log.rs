@@ -181,6 +181,12 @@ impl Log {
         self.memberships.iter().rfind(|(from, _)| *from <= index).map(|(_, members)| members)
     }
 
+    /// Each membership that an election could yet go by: the committed one, and all after it.
+    pub fn live_memberships(&self) -> impl Iterator<Item = &Membership> {
+        let committed = self.memberships.iter().rposition(|(from, _)| *from <= self.committed);
+        self.memberships[committed.unwrap_or(0)..].iter().map(|(_, members)| members)
+    }
+
     /// An index whose entry is, or follows, the last change of membership.
     pub fn membership_index(&self) -> u64 {
         self.memberships.last().map_or(0, |(from, _)| *from)

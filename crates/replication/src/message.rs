@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use twinrun_proto::disk::{LogEntry, LogId};
-use twinrun_proto::{NodeId, Seal, ShardId};
+use twinrun_proto::{Incarnation, NodeId, Seal, ShardId};
 
 use crate::entry::Vote;
 use crate::membership::{DiskId, ReplicaId};
@@ -154,6 +154,9 @@ pub enum Rider {
         is_serving: bool,
         /// It has waited long for the verdicts after this index.
         repeat_after: Option<u64>,
+        /// While the shard moves: the receiver, if no earlier process of its node is still an elector.
+        /// Whatever that node may have lost is then no longer counted on.
+        cleared: Option<Incarnation>,
     },
     /// With each acknowledgement.
     Follower {

@@ -39,6 +39,8 @@ pub struct Views {
     pub is_confirmed: bool,
     /// Since when each of the directory's keepers has been refused an uncorroborated view.
     withheld_since: BTreeMap<NodeId, Moment>,
+    /// From then on, a new view is taken to be news, and not something missed before the start.
+    current_from: Option<Moment>,
     spread_at: Moment,
     has_unspread: bool,
     compare_at: Moment,
@@ -103,6 +105,7 @@ impl Lane {
             return false;
         }
         views.is_confirmed = true;
+        views.current_from.get_or_insert(env.now.moment + COMPARE_EVERY);
         if !is_news {
             return false;
         }
@@ -115,7 +118,7 @@ impl Lane {
 
     /// Opens a replica of each shard that the view gives this lane, and deletes every other.
     pub(super) fn open_replicas(&mut self) {
-        let Self { env, local, out, .. } = self;
+        let Self { env, local, out, views, .. } = self;
         let view = &env.view;
         let (node, lane, router) = (env.config.node, env.config.lane, env.config.router.clone());
         router.place(shards_of(view, node));
@@ -127,7 +130,10 @@ impl Lane {
                     held.get_mut().set_placement(placement.clone())
                 }
                 (Entry::Vacant(new), true) => {
-                    _ = new.insert(Replica::open(env, local, shard, placement.clone()))
+                    let replica = new.insert(Replica::open(env, local, shard, placement.clone()));
+                    if views.current_from.is_some_and(|from| env.now.moment >= from) {
+                        replica.note_newcomer();
+                    }
                 }
                 (Entry::Occupied(held), false) => {
                     tracing::info!(%shard, "a replica has moved to another keeper");

@@ -27,8 +27,12 @@ impl Replica {
         let placement = self.replicator.placement();
         (placement.joining.contains(&keeper) || placement.leaving.contains(&keeper))
             && !self.replicator.is_voter()
-            && (self.replicator.standing(now) == Standing::Learner
-                || self.replicator.has_just_started(now))
+            && self.replicator.is_spared(now)
+    }
+
+    /// See [`Replicator::note_newcomer`](twinrun_replication::Replicator::note_newcomer).
+    pub fn note_newcomer(&mut self) {
+        self.replicator.note_newcomer();
     }
 
     pub fn is_ready(&self, now: Moment, keeper: NodeId) -> bool {

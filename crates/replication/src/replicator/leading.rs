@@ -14,11 +14,11 @@ use super::handover::Incumbent;
 use super::reconcile::Survey;
 use super::tally::Tally;
 use crate::consensus::{Change, Consensus};
-use crate::entry;
 use crate::log::Reader;
 use crate::membership::ReplicaId;
 use crate::message::{Body, Fitness, Rider};
 use crate::timing::{BUSY_BEAT, BUSY_PATIENCE, HANDOVER_TIMEOUT, QUIET_AFTER, QUIET_BEAT};
+use crate::{Membership, entry};
 
 /// Why a leader cannot go on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,9 +86,15 @@ impl Leading {
         self.next_beat = self.next_beat.min(now.next_multiple_of(BUSY_BEAT));
     }
 
-    pub fn rider(&self) -> Rider {
+    pub fn rider(&self, to: NodeId, consensus: &Consensus, placement: &Placement) -> Rider {
+        let has_no_predecessor = |replica: &ReplicaId| {
+            let mut electors = consensus.log().live_memberships().flat_map(Membership::electors);
+            electors.all(|elector| elector.node != to || elector == *replica)
+        };
+        let receiver = placement.is_moving().then(|| consensus.progress(to)?.replica).flatten();
+        let cleared = receiver.filter(has_no_predecessor).map(|replica| replica.incarnation);
         let is_serving = self.tally.has_proven() && !self.is_handing_over();
-        Rider::Leader { is_serving, repeat_after: self.repeat_after }
+        Rider::Leader { is_serving, repeat_after: self.repeat_after, cleared }
     }
 
     pub fn next_wake(&self) -> Moment {

@@ -93,6 +93,10 @@ pub struct Replicator {
     /// The same, for a leader that takes requests.
     served_at: Option<Moment>,
     fenced_at: Option<Moment>,
+    /// This replica, as it was when a leader last named it in [`Rider::Leader`].
+    cleared: Option<Incarnation>,
+    /// The shard has begun to move here while the process was running.
+    is_newcomer: bool,
     /// When the leader must be answered, and what it was last told.
     ack_at: Moment,
     acked: u64,
@@ -140,6 +144,8 @@ impl Replicator {
             led_at: None,
             served_at: None,
             fenced_at: None,
+            cleared: None,
+            is_newcomer: false,
             ack_at: Moment::NEVER,
             acked: 0,
             is_forced: false,
@@ -204,9 +210,17 @@ impl Replicator {
         }
     }
 
-    /// Whether it has had too little time to hear from a leader.
-    pub fn has_just_started(&self, now: Moment) -> bool {
-        now - self.opened_at < LEADERLESS_GRACE
+    /// The shard has only now been placed on this node, so no membership lists the node yet.
+    pub fn note_newcomer(&mut self) {
+        self.is_newcomer = true;
+    }
+
+    /// Whether the group, which is moving, can do without all that this node held before this replica
+    /// started. Until it can, a disk that this node has lost is still one of the group's faults.
+    pub fn is_spared(&self, now: Moment) -> bool {
+        let is_cleared = self.cleared == Some(self.consensus.me().incarnation);
+        is_cleared && self.standing(now) == Standing::Learner
+            || self.is_newcomer && now - self.opened_at < LEADERLESS_GRACE
     }
 
     /// Whether the group has taken requests lately. One election is no reason to say no.
@@ -285,7 +299,10 @@ impl Replicator {
             self.timer.note_spoiled_election(now, self.rivals_ahead());
         }
         match (rider, &mut self.leading, sender) {
-            (Rider::Leader { is_serving, repeat_after }, ..) if is_from_leader => {
+            (Rider::Leader { is_serving, repeat_after, cleared }, ..) if is_from_leader => {
+                if cleared == Some(self.consensus.me().incarnation) {
+                    self.cleared = cleared;
+                }
                 self.timer.note_leader(now);
                 (self.led_at, self.is_forced) = (Some(now), false);
                 self.results.repeat_after(repeat_after.unwrap_or(u64::MAX));
@@ -697,7 +714,9 @@ impl Replicator {
                         self.doubt_elections(self.log().last().index);
                     }
                     let rider = match (&message.body, &self.leading) {
-                        (Body::Append { .. }, Some(leading)) => leading.rider(),
+                        (Body::Append { .. }, Some(leading)) => {
+                            leading.rider(to, &self.consensus, &self.placement)
+                        }
                         (Body::Ack(..), _) => {
                             let (applied, health) = (self.results.applied, host.health);
                             Rider::Follower { verdicts: Vec::new(), applied, health }
