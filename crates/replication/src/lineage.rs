@@ -8,7 +8,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twinrun_proto::disk::{Damaged, LogId};
-use twinrun_proto::{Seal, codec};
+use twinrun_proto::{NodeId, Seal, codec};
 
 use crate::Log;
 use crate::consensus::TERMS_PER_RECOVERY;
@@ -19,11 +19,13 @@ const GENERATIONS_KEPT: usize = 1024;
 const HEAD_MARKER: u8 = 0x81;
 
 /// The entry with which the winner of a unanimous election began its term.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Generation {
     begins: LogId,
     /// Of the entry's membership.
     seal: Seal,
+    /// The electors that voted, each of which had stored the term.
+    supporters: Vec<NodeId>,
     /// Voters were promoted in that term. Two disks had the entry by then, so every later leader
     /// has it too, whether or not this replica has seen a proof.
     is_established: bool,
@@ -85,7 +87,8 @@ impl Lineage {
                 && !has_voters(begins.index)
             {
                 let (seal, is_established) = (members.seal(), has_voters(end.index));
-                self.generations.push(Generation { begins, seal, is_established });
+                let supporters = members.electors().map(|it| it.node).collect();
+                self.generations.push(Generation { begins, seal, supporters, is_established });
             }
             end = before;
         }
@@ -113,7 +116,12 @@ impl Lineage {
 
     /// Every voter that the log has listed since has stored this term, or a later one.
     pub(crate) fn established_term(&self) -> u64 {
-        self.established().last().map_or(0, |it| it.begins.term)
+        self.established().next_back().map_or(0, |it| it.begins.term)
+    }
+
+    /// Whether this node voted in that term.
+    pub(crate) fn was_established_by(&self, node: NodeId) -> bool {
+        self.established().next_back().is_some_and(|it| it.supporters.contains(&node))
     }
 
     /// How many forced recoveries the log has been through.
@@ -129,7 +137,7 @@ impl Lineage {
 
     /// Whether this log lacks the other's last established generation.
     pub(crate) fn is_behind(&self, other: &Self) -> bool {
-        other.established().last().is_some_and(|it| self.lacks(it))
+        other.established().next_back().is_some_and(|it| self.lacks(it))
     }
 
     /// Whether a store with this lineage can hold the beginning of a log with that one.
@@ -137,7 +145,7 @@ impl Lineage {
         !self.conflicts_with(log) && !self.generations.iter().any(|it| log.lacks(it))
     }
 
-    fn established(&self) -> impl Iterator<Item = &Generation> {
+    fn established(&self) -> impl DoubleEndedIterator<Item = &Generation> {
         self.generations.iter().filter(|it| it.is_established)
     }
 
@@ -164,6 +172,7 @@ mod tests {
         let generation = |&(term, index, seal)| Generation {
             begins: LogId { term, index },
             seal: Seal(seal),
+            supporters: Vec::new(),
             is_established: seal != 0,
         };
         let generations = generations.iter().map(generation).collect();

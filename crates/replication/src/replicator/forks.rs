@@ -173,10 +173,10 @@ impl Forks {
         let is_unwitting = move |(node, is_voter): &(NodeId, bool)| {
             let Some(peer) = self.peers.get(node) else { return false };
             let lacks_entry = peer.lineage.as_ref().is_some_and(|it| it.is_behind(&self.ours));
-            // A standby that is listed beside voters may be a newcomer, and one that is listed
-            // without any has only voted.
-            (*is_voter || !has_voters) && peer.term < self.ours.established_term()
-                || *is_voter && lacks_entry
+            // A voter has synced the election's entry. A standby may only have voted, and beside
+            // voters it may be a newcomer that has done neither.
+            let has_had_term = *is_voter || !has_voters || self.ours.was_established_by(*node);
+            has_had_term && peer.term < self.ours.established_term() || *is_voter && lacks_entry
         };
         let electors = members
             .into_iter()
@@ -223,6 +223,7 @@ fn shape(log: &Log) -> Shape {
 }
 
 impl super::Replicator {
+    /// Must follow [`install`](Self::install), with the lineage of that snapshot.
     pub fn inherit(&mut self, lineage: Lineage) {
         self.forks.install(lineage, self.consensus.log());
     }
