@@ -1,5 +1,6 @@
 //! The hardest known orders of events, one script each. Each ends with the full audit.
 
+mod cancels;
 mod clocks;
 mod effects;
 mod elections;
