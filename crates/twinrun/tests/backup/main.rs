@@ -9,3 +9,4 @@ mod lost_commits;
 mod refusals;
 mod site;
 mod splits;
+mod warehouse;
