@@ -33,7 +33,7 @@ pub struct Manifest {
     /// A restored cluster carries on with it.
     pub split: Option<Split>,
     pub services: BTreeMap<Name, ServicePolicy>,
-    /// The seal of each shard's head.
+    /// The seal of each shard's head. With no split, one more than `slots` has is that of a spare.
     pub heads: Vec<Seal>,
 }
 
@@ -55,7 +55,8 @@ struct Sealed<T> {
 
 impl Manifest {
     pub fn shards(&self) -> impl Iterator<Item = ShardId> {
-        self.slots.shards().chain(self.split.map(|split| split.child))
+        let has_child = self.split.is_some() || self.heads.len() > self.slots.count().into();
+        self.slots.shards().chain(has_child.then(|| self.slots.next_shard()))
     }
 
     pub fn write(&self, dir: &Path) -> anyhow::Result<()> {

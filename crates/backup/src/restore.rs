@@ -85,6 +85,7 @@ impl Backup {
     fn first_view(&self, config: &Config) -> View {
         let mut view = config.view_with(self.manifest.slots.clone(), self.manifest.split);
         view.beginning = Beginning::of_backup(Seal::of(&self.manifest), self.manifest.salt);
+        view.place_spare(self.manifest.shards());
         view.services = self.manifest.services.clone();
         view.services.entry(OTHER_SERVICES.into()).or_default();
         view.services

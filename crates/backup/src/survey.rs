@@ -150,8 +150,8 @@ impl Survey {
             match content {
                 Content::Entity(entity, _) => {
                     let root = Slot::of(&entity, self.shards).root;
-                    let is_at_home =
-                        self.sides.iter().flat_map(|it| it.slots).all(|it| it.root == root);
+                    // A child may have yet to delete what it got from a split that was cancelled.
+                    let is_at_home = self.sides[0].slots.is_none_or(|it| it.root == root);
                     ensure!(is_at_home, "{:?} belongs to another shard", entity.as_str());
                 }
                 // Of sends, only those that did not commit leave their ID behind.

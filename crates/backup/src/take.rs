@@ -17,6 +17,7 @@ use twinrun_client::{Client, Error, Patience};
 use twinrun_keeper::image::Head;
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, BackupAsk, CutId, ReplicaRole, ShardAsk};
 use twinrun_proto::disk::Row;
+use twinrun_proto::slots::{SlotMap, Split};
 use twinrun_proto::view::{REPLICAS, View};
 use twinrun_proto::{Name, NodeId, ShardId, codec};
 
@@ -30,6 +31,8 @@ const ATTEMPTS: u32 = 8;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// Only one keeper can answer for a part of a cut. If it is gone, another cut is the quicker way.
 const LANE_PATIENCE: Patience = Patience::insisting(Duration::from_secs(3));
+/// A split's child that has not started, and does not answer within this, is left out of the cut.
+const CHILD_PATIENCE: Patience = Patience::yielding(Duration::from_secs(1));
 /// The pause when a keeper has no rows at hand.
 const BREATHER: Duration = Duration::from_millis(2);
 
@@ -74,7 +77,8 @@ fn may_pass(error: &anyhow::Error) -> bool {
 
 async fn attempt(source: &Source, dir: &Path) -> anyhow::Result<Backup> {
     let view = source.client.admin().view().await?;
-    let shards = || view.shards();
+    let child = child_to_copy(&source.client, &view).await;
+    let (shards, split) = (|| view.slots.shards().chain(child), child.and(view.split()));
     let terms = try_join_all(shards().map(|shard| catch_up(&source.client, shard))).await?;
     let (cut, taken) = (CutId(rand::random()), wall_clock());
     let find = |(shard, term)| async move {
@@ -86,7 +90,7 @@ async fn attempt(source: &Source, dir: &Path) -> anyhow::Result<Backup> {
     let pace = Pace { bytes_per_second: source.bytes_per_second, next: Mutex::new(Instant::now()) };
     let copy = async |part: &Part| {
         let keeper = view.name_of(part.keeper);
-        let copied = part.copy(dir, &view, &pace).await;
+        let copied = part.copy(dir, &view.slots, split, &pace).await;
         copied.with_context(|| format!("cannot copy shard {} from {keeper}", part.shard))
     };
     let cut = Cut::check(try_join_all(parts.iter().map(copy)).await?)?;
@@ -98,12 +102,20 @@ async fn attempt(source: &Source, dir: &Path) -> anyhow::Result<Backup> {
         taken,
         copies: view.shape.copies,
         slots: view.slots.clone(),
-        split: view.split(),
+        split,
         services: view.services.clone(),
         heads: parts.iter().map(|part| part.head.seal()).collect(),
     };
     manifest.write(dir)?;
     Ok(Backup { dir: dir.into(), manifest, cut })
+}
+
+/// A new shard cannot start while one of its keepers is down, and until then it holds nothing. A
+/// restored one may, and a split may begin at any moment, but [`Cut::check`] finds both.
+async fn child_to_copy(client: &Client, view: &View) -> Option<ShardId> {
+    let child = view.shards().find(|shard| *shard == view.slots.next_shard())?;
+    let answers = async || catch_up(&client.with_patience(CHILD_PATIENCE), child).await.is_ok();
+    (!view.is_unstarted_child(child) || answers().await).then_some(child)
 }
 
 /// A client can hear of a commit from a follower before the leader does. Returns the leader's term.
@@ -164,9 +176,15 @@ impl<'a> Part<'a> {
             == majority
     }
 
-    async fn copy(&self, dir: &Path, view: &View, pace: &Pace) -> anyhow::Result<Survey> {
+    async fn copy(
+        &self,
+        dir: &Path,
+        slots: &SlotMap,
+        split: Option<Split>,
+        pace: &Pace,
+    ) -> anyhow::Result<Survey> {
         let mut writer = Writer::create(dir, self.shard, &self.head)?;
-        let mut survey = Survey::new(self.shard, &view.slots, view.split(), self.head);
+        let mut survey = Survey::new(self.shard, slots, split, self.head);
         for chunk in 1.. {
             let ask = AdminAsk::Backup(self.cut, self.shard, BackupAsk::Rows { chunk });
             let AdminAnswer::Rows(rows) = self.ask(self.keeper, ask).await? else {

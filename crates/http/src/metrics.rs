@@ -58,7 +58,8 @@ pub(crate) async fn scrape(client: &Client, host: &Host) -> Result<Response, Pro
     if lanes.is_empty() {
         return Err(Problem::new(Code::Unavailable, "this keeper did not answer"));
     }
-    let replicas: Vec<&ShardStatus> = lanes.iter().flat_map(|lane| &lane.shards).collect();
+    let mut replicas: Vec<&ShardStatus> = lanes.iter().flat_map(|lane| &lane.shards).collect();
+    replicas.retain(|replica| !view.is_unstarted_child(replica.shard));
     let led = replicas
         .iter()
         .filter(|it| it.role == ReplicaRole::Leader && it.shard != ShardId::DIRECTORY);

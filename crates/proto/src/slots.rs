@@ -9,7 +9,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Entity, ShardId};
+use crate::{Entity, HistoryId, Sealed, ShardId};
 
 /// The unit in which entities move between shards.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -86,6 +86,33 @@ pub struct Split {
     pub offset: u16,
 }
 
+/// An operator's wish to call off a split.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cancellation {
+    pub split: Split,
+    /// The last view that ordered the split. The very same split may be ordered again in a later one.
+    pub history: HistoryId,
+    pub view_version: u64,
+}
+
+impl Cancellation {
+    /// Whether a split that this view of this history orders has been called off by now.
+    pub fn covers(&self, history: HistoryId, view_version: u64) -> bool {
+        self.history == history && self.view_version >= view_version
+    }
+}
+
+/// What the directory wants of the one split that may be under way. Release 0.2 stored an `Option`
+/// here, whose encoding is that of the first two variants.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SplitOrder {
+    #[default]
+    None,
+    Proceed(Sealed<Split>),
+    /// The parent decides, as only its log knows whether the handover has begun.
+    Cancel(Sealed<Cancellation>),
+}
+
 /// The owner of every slot.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "Unchecked")]
@@ -109,6 +136,11 @@ impl SlotMap {
     /// Shards are numbered from 0 in the order in which they were made, and none ever goes.
     pub fn count(&self) -> u16 {
         self.starts.len() as u16
+    }
+
+    /// The child of the next split.
+    pub fn next_shard(&self) -> ShardId {
+        ShardId(self.count())
     }
 
     pub fn shards(&self) -> impl Iterator<Item = ShardId> + use<> {
@@ -146,7 +178,7 @@ impl SlotMap {
     /// Gives the slots of `parent` from `offset` on to a new shard, and returns that shard.
     pub fn split(&mut self, parent: ShardId, offset: u16) -> Option<ShardId> {
         let (_, moved) = self.range_of(parent)?.split_at(offset)?;
-        let child = Some(ShardId(self.count())).filter(|child| *child != ShardId::DIRECTORY)?;
+        let child = Some(self.next_shard()).filter(|child| *child != ShardId::DIRECTORY)?;
         let start = Slot { root: moved.root, offset };
         self.starts.insert(self.starts.partition_point(|(it, _)| *it < start), (start, child));
         Some(child)
@@ -203,6 +235,14 @@ mod tests {
         }
         assert_eq!(map.family(ShardId(1)).collect::<Vec<_>>(), [ShardId(1), ShardId(4)]);
         assert_eq!(crate::codec::decode(&crate::codec::encode(&map)).ok(), Some(map));
+    }
+
+    #[test]
+    fn an_order_is_stored_as_release_0_2_stored_it() {
+        use crate::codec::encode;
+        let split = Sealed::new(Split { parent: ShardId(1), child: ShardId(4), offset: 700 });
+        assert_eq!(encode(&SplitOrder::None), encode(&None::<Sealed<Split>>));
+        assert_eq!(encode(&SplitOrder::Proceed(split.clone())), encode(&Some(split)));
     }
 
     #[test]

@@ -9,7 +9,7 @@ use crate::effect::Salt;
 use crate::evidence::Evidence;
 use crate::history::Beginning;
 use crate::outcome::AttemptId;
-use crate::slots::{SlotMap, Split};
+use crate::slots::{Cancellation, SlotMap, Split, SplitOrder};
 use crate::version::{Version, Versions};
 use crate::{
     BuildId, Entity, HistoryId, MachineId, Name, NodeId, Seal, Sealed, ShardId, Timestamp,
@@ -30,8 +30,9 @@ pub struct View {
     pub protocol: Version,
     pub shape: Shape,
     pub slots: SlotMap,
-    /// The split that is under way. Its child has a placement, and is not yet in `slots`.
-    pub splitting: Option<Sealed<Split>>,
+    /// The split that is under way. Its child has a placement, and is not yet in `slots`. The child
+    /// of a cancelled split keeps its placement, as a *spare* that the next split takes for its own.
+    pub splitting: SplitOrder,
     pub nodes: BTreeMap<NodeId, Node>,
     /// When each removed worker was removed. Being absent from `nodes` says nothing, as this view
     /// may be older than the worker.
@@ -276,6 +277,13 @@ pub enum Change {
         at: ShardEpoch,
         keeper: NodeId,
     },
+    /// Asks the parent to call off this split.
+    CancelSplit(Split),
+    /// From the parent's leader: the split is called off, unless its handover had begun.
+    EndCancellation {
+        cancellation: Sealed<Cancellation>,
+        was_too_late: bool,
+    },
 }
 
 impl Trial {
@@ -323,7 +331,7 @@ impl View {
             protocol: Versions::OF_THIS_BUILD.newest,
             shape: Shape { copies, shards: slots.roots() },
             slots,
-            splitting: split.map(Sealed::new),
+            splitting: split.map(Sealed::new).map_or(SplitOrder::None, SplitOrder::Proceed),
             placement: shards.map(|shard| (shard, place(shard))).collect(),
             nodes: keepers.into_iter().map(|node| (node.id(), node)).collect(),
             draining: BTreeSet::new(),
@@ -346,13 +354,30 @@ impl View {
         (self.history, self.shape) == (other.history, other.shape)
     }
 
-    /// Every shard but the directory, with the child of a split that is under way.
+    /// Every shard but the directory, with the child of a split that is under way, or the spare.
     pub fn shards(&self) -> impl Iterator<Item = ShardId> {
         self.placement.keys().copied().filter(|shard| *shard != ShardId::DIRECTORY)
     }
 
     pub fn split(&self) -> Option<Split> {
-        self.splitting.clone()?.open()
+        match self.splitting.clone() {
+            SplitOrder::None => None,
+            SplitOrder::Proceed(split) => split.open(),
+            SplitOrder::Cancel(cancellation) => Some(cancellation.open()?.split),
+        }
+    }
+
+    /// Whether this is a split's child that has yet to be seen with three voters. Its parent has
+    /// sent it nothing, so nobody depends on it, and it may wait long for a keeper that is down.
+    pub fn is_unstarted_child(&self, shard: ShardId) -> bool {
+        shard == self.slots.next_shard()
+            && self.placement.get(&shard).is_none_or(|placement| !placement.has_started)
+    }
+
+    /// Places every one of a backup's shards, of which the last may be a spare.
+    pub fn place_spare(&mut self, shards: impl Iterator<Item = ShardId>) {
+        let placement = self.placement[&ShardId(0)].clone();
+        shards.for_each(|shard| _ = self.placement.entry(shard).or_insert(placement.clone()));
     }
 
     /// Whether a join by the worker's previous process has been logged after its own.

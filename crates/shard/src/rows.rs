@@ -15,7 +15,10 @@ use twinrun_proto::view::View;
 use twinrun_proto::{BuildId, Entity, InvocationId, Name, Seal, codec};
 
 pub use super::sends::rows::*;
-use crate::split::{Home, IdRow, Layout, LayoutKey, Splitting, SplittingKey};
+use crate::split::{
+    CancellationKey, Home, IdRow, Inheritance, InheritanceKey, Layout, LayoutKey, Splitting,
+    SplittingKey,
+};
 
 pub use crate::effects::{EffectRow, OpenClaim, Progress, Received, Stage};
 
@@ -119,6 +122,8 @@ book! {
         b'R' ReleasedKey => Positions,
         b'S' BatchKey => Unacknowledged,
         b'X' SplittingKey => Splitting,
+        b'Y' InheritanceKey => Inheritance,
+        b'Z' CancellationKey => twinrun_proto::slots::Cancellation,
         b'v' ViewKey => View,
     }
     is_copied {

@@ -176,18 +176,20 @@ impl Cluster {
     }
 
     fn restore(&mut self, Backup { view: old, parts, cut }: &Backup) {
-        info!(is_splitting = old.splitting.is_some(), "fault: restore");
+        info!(is_splitting = old.split().is_some(), "fault: restore");
         // No real link would let a process of the old history reach the new one.
         self.stop_twin();
         let keepers = self.keepers();
         let names = keepers.iter().map(|keeper| self.world.process(*keeper).name.clone());
         let founders = names.map(|name| node(name.clone(), Role::Keeper, name)).collect();
-        let view = Arc::new(View {
+        let mut view = View {
             history: HistoryId(self.world.dice.random()),
             beginning: Beginning::of_backup(Default::default(), old.beginning.salt()),
             services: old.services.clone(),
             ..View::dealt(old.shape.copies, old.slots.clone(), old.split(), founders)
-        });
+        };
+        view.place_spare(old.shards());
+        let view = Arc::new(view);
         let taken = EPOCH + Duration::from_micros(self.world.now.0);
         for &keeper in &keepers {
             self.kill(keeper);

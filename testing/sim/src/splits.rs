@@ -1,5 +1,7 @@
 //! Splits as a trouble, and what an operator must do differently once shards have split.
 
+use std::time::Duration;
+
 use rand::Rng;
 use tracing::info;
 use twinrun_proto::ShardId;
@@ -7,15 +9,35 @@ use twinrun_proto::view::Change;
 
 use crate::audit::unfinished;
 use crate::plan::pick;
-use crate::{Cluster, Failure};
+use crate::{Cluster, Failure, marks};
 
 /// Every shard costs the simulation time, and later splits show nothing new.
 const MOST_SHARDS: u16 = 9;
 
 impl Cluster {
-    /// Starts to split the shard of some entity, just below or just above that entity's slot, or
-    /// anywhere. Does nothing while another split is under way.
+    /// Starts a split. At times it is cancelled at some step, and others are asked for meanwhile.
     pub fn split_somewhere(&mut self) {
+        let begun = || marks::count_of("a shard begins to split");
+        let before = begun();
+        self.order_split(Duration::ZERO);
+        if self.world.happens(0.3) {
+            let patience = Duration::from_millis(pick(&mut self.world.dice, &[30, 1000, 1000]));
+            self.run_until(patience, |_| begun() != before);
+            let step = self.plan.latency + self.plan.sync;
+            let span = step * pick(&mut self.world.dice, &[3, 15, 60]);
+            self.load(10, Duration::ZERO, span);
+            let into_split = span.mul_f32(self.world.dice.random());
+            self.run_for(into_split);
+            self.cancel_split();
+            for steps in [10, 30, 100] {
+                self.order_split(step * steps);
+            }
+        }
+    }
+
+    /// Splits the shard of some entity, just below or just above that entity's slot, or anywhere.
+    /// Does nothing if another split is under way by then.
+    fn order_split(&mut self, after: Duration) {
         let entities = [Self::account(&self.random_account()), self.random_card_player()];
         let view = self.newest_view();
         let slot = view.slots.slot_of(&pick(&mut self.world.dice, &entities));
@@ -25,7 +47,8 @@ impl Cluster {
         let offsets = [slot.offset, slot.offset, slot.offset.saturating_add(1), anywhere];
         let offset = pick(&mut self.world.dice, &offsets);
         if view.slots.count() < MOST_SHARDS {
-            self.split(shard, offset);
+            info!(%shard, offset, "fault: split");
+            self.change_after(after, Change::Split { shard, offset });
         }
     }
 
@@ -34,13 +57,28 @@ impl Cluster {
         self.change(Change::Split { shard, offset });
     }
 
+    pub fn cancel_split(&mut self) {
+        if let Some(split) = self.newest_view().split() {
+            info!(?split, "fault: a split is cancelled");
+            self.change(Change::CancelSplit(split));
+        }
+    }
+
+    pub fn is_splitting(&self) -> bool {
+        self.newest_view().split().is_some()
+    }
+
     pub fn shard_count(&self) -> u16 {
         self.newest_view().slots.count()
     }
 
     pub(crate) fn finish_splits(&mut self) -> Result<(), Failure> {
-        let split = self.newest_view().split();
-        split.map_or(Ok(()), |split| Err(unfinished(split, "a split does not end")))
+        let view = self.newest_view();
+        // A keeper is ready without the spare, so no other check would miss it.
+        if let Some(spare) = view.shards().find(|shard| view.is_unstarted_child(*shard)) {
+            return Err(unfinished(spare, "a split's child does not start"));
+        }
+        view.split().map_or(Ok(()), |split| Err(unfinished(split, "a split does not end")))
     }
 
     /// The shard to ask next about an effect of this root, as a client's `Admin` would.

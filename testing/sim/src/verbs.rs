@@ -336,10 +336,14 @@ impl Cluster {
     }
 
     pub(crate) fn change(&mut self, change: Change) {
+        self.change_after(Duration::ZERO, change);
+    }
+
+    pub(crate) fn change_after(&mut self, delay: Duration, change: Change) {
         let ask = Box::new(AdminAsk::Directory(change));
         let question = Question::Admin(Destination::Leader(ShardId::DIRECTORY), ask);
         let patience = Patience::insisting(Duration::from_secs(600));
-        self.submit(Duration::ZERO, Job { question, patience, purpose: Purpose::Unheeded });
+        self.submit(delay, Job { question, patience, purpose: Purpose::Unheeded });
     }
 
     fn stop(&mut self, host: Host, status: Status) -> bool {

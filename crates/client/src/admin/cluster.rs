@@ -171,6 +171,7 @@ impl Cluster {
                 .push(format!("{keeper} reaches no worker, though another keeper does"));
         }
         cluster.warnings.extend(full_disks(view, statuses));
+        cluster.warnings.extend(waiting_split(view));
         cluster.warnings.extend(view.alarm.as_ref().map(|alarm| alarm.message.clone()));
         cluster
     }
@@ -208,6 +209,16 @@ fn without_workers(statuses: &Statuses) -> impl Iterator<Item = NodeId> {
 fn full_disks(view: &View, statuses: &Statuses) -> impl Iterator<Item = String> {
     let full = statuses.iter().filter(|(_, lanes)| lanes.iter().any(|lane| lane.is_disk_full));
     full.map(|(keeper, _)| format!("the disk of {} is full", view.name_of(*keeper)))
+}
+
+fn waiting_split(view: &View) -> Option<String> {
+    let split = view.split().filter(|split| view.is_unstarted_child(split.child))?;
+    let keepers: Vec<_> = view.replicas(split.child).map(|it| view.name_of(it)).collect();
+    Some(format!(
+        "the split of shard {} waits until all of {} are up",
+        split.parent,
+        keepers.join(", ")
+    ))
 }
 
 /// Each of [`Counters`] by its name, summed.
@@ -249,11 +260,12 @@ fn nodes(view: &View, statuses: &Statuses) -> Vec<NodeReport> {
 }
 
 fn keeper_health(view: &View, keeper: NodeId, lanes: &[LaneStatus]) -> Health {
-    let replicas = || lanes.iter().flat_map(|lane| &lane.shards);
+    let counts = |shard| !view.is_unstarted_child(shard);
+    let replicas = || lanes.iter().flat_map(|lane| &lane.shards).filter(|it| counts(it.shard));
     let is_cut_off = replicas().any(|it| it.leader.is_none());
     let lacks_a_replica = view.placement.iter().any(|(shard, placement)| {
         let is_due = placement.replicas.contains(&keeper) && !placement.joining.contains(&keeper);
-        is_due && replicas().all(|it| it.shard != *shard)
+        is_due && counts(*shard) && replicas().all(|it| it.shard != *shard)
     });
     if lanes.is_empty() {
         Health::Down
@@ -305,7 +317,7 @@ fn shards(view: &View, statuses: &Statuses) -> Vec<ShardReport> {
             }
         }
     }
-    reports.into_values().collect()
+    reports.into_values().filter(|it| !view.is_unstarted_child(it.shard)).collect()
 }
 
 fn recovering(view: &View, statuses: &Statuses) -> Vec<Recovering> {

@@ -1,16 +1,19 @@
 //! Shards and their slots.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::Serialize;
 use twinrun_proto::ShardId;
 use twinrun_proto::admin::{AdminAnswer, ShardAsk};
-use twinrun_proto::slots::Slot;
+use twinrun_proto::slots::{Slot, Split, SplitOrder};
 use twinrun_proto::view::{Change, View};
 
 use super::Admin;
 use crate::calls::Destination;
 use crate::{Error, Question};
+
+const SPLIT_POLL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug, Serialize)]
 pub struct SlotsReport {
@@ -65,12 +68,44 @@ impl Admin {
         Ok(self.client.view())
     }
 
-    /// Starts to halve a shard, and returns the first slot that will move. The split has finished
-    /// when the view gives that slot another owner.
+    /// Starts to halve a shard, and returns the first slot that will move.
     pub async fn split(&self, shard: ShardId) -> Result<Slot, Error> {
         let range = self.directory_view().await?.slots.range_of(shard);
         let range = range.ok_or_else(|| Error::NotFound(format!("there is no shard {shard}")))?;
         self.change(Change::Split { shard, offset: range.middle() }).await?;
         Ok(Slot { root: range.root, offset: range.middle() })
+    }
+
+    /// Waits until a split has given this slot of `parent` to a new shard, and returns that shard.
+    pub async fn await_split(&self, parent: ShardId, slot: Slot) -> Result<ShardId, Error> {
+        loop {
+            let view = self.directory_view().await?;
+            if view.slots.owner(slot) != parent {
+                return Ok(view.slots.owner(slot));
+            }
+            if view.split().is_none_or(|split| split.parent != parent) {
+                return Err(Error::Conflict(format!("the split of shard {parent} was cancelled")));
+            }
+            tokio::time::sleep(SPLIT_POLL).await;
+        }
+    }
+
+    /// Calls off the split that is under way, and returns it. Fails if its handover has begun.
+    pub async fn cancel_split(&self) -> Result<Split, Error> {
+        let split = self.directory_view().await?.split();
+        let split = split.ok_or_else(|| Error::NotFound("no split is under way".into()))?;
+        self.change(Change::CancelSplit(split)).await?;
+        loop {
+            let view = self.directory_view().await?;
+            let is_under_way = view.split() == Some(split);
+            if is_under_way && matches!(view.splitting, SplitOrder::Cancel(_)) {
+                tokio::time::sleep(SPLIT_POLL).await;
+            } else if is_under_way || view.slots.next_shard() > split.child {
+                let why = format!("it is too late: shard {} has begun its handover", split.parent);
+                return Err(Error::Conflict(why));
+            } else {
+                return Ok(split);
+            }
+        }
     }
 }

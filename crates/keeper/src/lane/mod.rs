@@ -155,11 +155,14 @@ impl Lane {
     }
 
     /// Whether it can do its work: it knows what it should hold, has room on its disk, and votes in
-    /// each of its shards that is not moving, all of which serve.
+    /// each of its shards that is not moving, all of which serve. A split's child counts only once it
+    /// has started.
     pub fn is_ready(&self) -> bool {
         let Self { env, views, replicas, .. } = self;
-        let is_ready = |replica: &Replica| replica.is_ready(env.now.moment, env.config.node);
-        views.is_confirmed && !env.is_disk_full && replicas.values().all(is_ready)
+        let is_ready = |(shard, replica): (&ShardId, &Replica)| {
+            env.view.is_unstarted_child(*shard) || replica.is_ready(env.now.moment, env.config.node)
+        };
+        views.is_confirmed && !env.is_disk_full && replicas.iter().all(is_ready)
     }
 
     /// Hands over every leadership, and takes no more while another replica can lead.

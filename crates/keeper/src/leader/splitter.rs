@@ -1,20 +1,23 @@
 //! The leader's part in a split: it asks for one, lists the rows, and tells the directory when the
-//! child has taken over. [`twinrun_shard::split`] has the protocol.
+//! child has taken over or the split is cancelled.
+//! [`twinrun_shard::split`] has the protocol.
 
 use bytes::Bytes;
 use twinrun_proto::disk::{Damaged, Row, Scan, Table};
-use twinrun_proto::slots::{SlotRange, Split};
+use twinrun_proto::slots::{Cancellation, SlotRange, Split, SplitOrder};
 use twinrun_proto::view::{Change, Role, View};
 use twinrun_proto::{Entity, Moment, Sealed, ShardId};
 use twinrun_shard::entry::Item;
-use twinrun_shard::sends::Sending;
-use twinrun_shard::split::{Home, LayoutKey, Listed, Phase, Splitting, SplittingKey, Step};
+use twinrun_shard::split::{
+    Attempt, CancellationKey, Home, Inheritance, InheritanceKey, LayoutKey, Listed, Phase,
+    Splitting, SplittingKey, Step,
+};
 use twinrun_shard::{Sum, Tables};
 
 use super::hot_slots::{Conditions, HotSlots};
 use super::proposal::Proposal;
 use super::sends::Outbox;
-use super::timing::{FINISH_SPLIT_AGAIN, SPLIT_STEP};
+use super::timing::{FINISH_SPLIT_AGAIN, REST_AFTER_CANCELLED_SPLIT, SPLIT_STEP};
 use crate::Tuning;
 use crate::out::Out;
 
@@ -24,24 +27,26 @@ pub struct Splitter {
     /// When this leader took office. Its queues were loaded for these slots.
     owned: Option<SlotRange>,
     work: Work,
-    /// The child of the last split that this leader has begun.
-    begun: Option<ShardId>,
+    /// The split that this leader has begun, until it is cancelled.
+    attempt: Option<Attempt>,
+    /// The last cancellation that this leader has logged.
+    cancelled: Option<Cancellation>,
+    /// As a child: the index at which the clearing began that `work` belongs to.
+    clearing_since: Option<u64>,
     /// `NEVER` while no split concerns this shard.
     step_at: Moment,
     /// The version of the view that it last looked at.
     seen: Option<u64>,
-    /// How often it has told the directory that this shard has adopted its slots.
-    finishes: u32,
+    /// How often it has told the directory how the present split has ended.
+    reports: u32,
+    /// It asks for no split before this.
+    rests_until: Moment,
     hot: HotSlots,
 }
 
 enum Work {
     Idle,
-    Listing {
-        scan: Box<dyn Scan>,
-        listed: Sum,
-        expected: Sum,
-    },
+    Listing(Listing),
     Listed,
     /// The release is to be the last item of this term.
     Releasing,
@@ -49,6 +54,13 @@ enum Work {
     Ending,
     Pruning(Box<dyn Scan>),
     Pruned,
+}
+
+/// A pass over one state of the store.
+struct Listing {
+    scan: Box<dyn Scan>,
+    listed: Sum,
+    expected: Sum,
 }
 
 /// What a step looks at, besides the rows.
@@ -69,10 +81,13 @@ impl Splitter {
             roots: layout.routes.roots(),
             owned: layout.owned,
             work: Work::Idle,
-            begun: None,
+            attempt: None,
+            cancelled: None,
+            clearing_since: None,
             step_at: now,
             seen: None,
-            finishes: 0,
+            reports: 0,
+            rests_until: now,
             hot: HotSlots::new(now),
         })
     }
@@ -128,6 +143,9 @@ impl Splitter {
         if it.now >= self.hot.window_ends(&it.tuning.split) {
             self.consider(it, tables).into_iter().for_each(|split| out.suggest(split, 0));
         }
+        if self.owned.is_none() {
+            return self.clear(it, tables, proposal);
+        }
         let is_news = self.seen.replace(it.view.version) != Some(it.view.version);
         if it.now < self.step_at && !(is_news && self.step_at == Moment::NEVER) {
             return Ok(());
@@ -136,36 +154,36 @@ impl Splitter {
         let ordered = it.view.split();
         let is_parent = agreed.is_some() || ordered.is_some_and(|split| split.parent == self.shard);
         self.step_at = if is_parent { it.now + SPLIT_STEP } else { Moment::NEVER };
-        let routes = tables.layout()?.routes.count();
-        match ordered {
-            _ if self.owned.is_none() => {}
-            _ if routes < it.view.slots.count() => {
-                proposal.push(Item::Split(Step::Routes(Sealed::new(it.view.slots.clone()))));
-                self.step_at = it.now + SPLIT_STEP;
+        if tables.layout()?.routes.count() < it.view.slots.count() {
+            proposal.push(Item::Split(Step::Routes(Sealed::new(it.view.slots.clone()))));
+            self.step_at = it.now + SPLIT_STEP;
+            return Ok(());
+        }
+        let phase = agreed.as_ref().map(|splitting| &splitting.phase);
+        match (ordered, &it.view.splitting) {
+            (Some(Split { child, .. }), _) if child == self.shard => {
+                self.report(it.now, Change::FinishSplit(child), out);
+                return Ok(());
             }
-            Some(Split { child, .. }) if child == self.shard => {
-                out.suggest(Change::FinishSplit(child), self.finishes);
-                self.step_at = it.now + FINISH_SPLIT_AGAIN.pause(self.finishes);
-                self.finishes = self.finishes.wrapping_add(1);
-            }
-            Some(Split { parent, child, .. })
-                if (parent, child.0) == (self.shard, routes)
-                    && self.begun != Some(child)
-                    && it.view.placement.get(&child).is_some_and(|it| it.has_started)
-                    && agreed.as_ref().is_none_or(|last| last.phase == Phase::Pruning) =>
+            (Some(split), _) if split.parent != self.shard => {}
+            (Some(split), SplitOrder::Proceed(sealed))
+                if self.may_begin(it.view, split, phase, tables)? =>
             {
-                self.begin(it.view, child, proposal)
+                tracing::info!(shard = %self.shard, child = %split.child, "a shard begins to split");
+                let attempt = Attempt { term: proposal.term, view_version: it.view.version };
+                proposal.push(Item::Split(Step::Claim(sealed.clone(), attempt)));
+                (self.attempt, self.work, self.reports) = (Some(attempt), Work::Idle, 0);
             }
-            // Until the beginning is agreed, the row is still that of the split before.
-            _ => {
-                if let Some(split) =
-                    agreed.filter(|it| self.begun.is_none_or(|begun| begun == it.child))
-                {
-                    self.step(it, &split, tables, proposal)?;
+            (Some(_), SplitOrder::Cancel(sealed)) => {
+                if let Some(was_too_late) = self.cancel(it.now, sealed, phase, tables, proposal)? {
+                    let change =
+                        Change::EndCancellation { cancellation: sealed.clone(), was_too_late };
+                    self.report(it.now, change, out);
                 }
             }
+            _ => {}
         }
-        Ok(())
+        agreed.map_or(Ok(()), |splitting| self.step(it, &splitting, tables, proposal))
     }
 
     pub fn next_wake(&self) -> Moment {
@@ -179,7 +197,7 @@ impl Splitter {
         let (keepers, shards) = (keepers.count(), usize::from(view.slots.count()));
         let widths = view.slots.shards().filter_map(|shard| view.slots.range_of(shard));
         let widest = widths.map(SlotRange::count).max().unwrap_or(0);
-        let owned = self.owned.filter(|_| view.splitting.is_none());
+        let owned = self.owned.filter(|_| view.split().is_none() && it.now >= self.rests_until);
         let conditions = owned.map(|owned| Conditions {
             owned,
             state_bytes: tables.store.state_bytes(),
@@ -191,12 +209,103 @@ impl Splitter {
         Some(Change::Split { shard: self.shard, offset })
     }
 
-    fn begin(&mut self, view: &View, child: ShardId, proposal: &mut Proposal) {
-        if let Some(split) = view.splitting.clone() {
-            tracing::info!(shard = %self.shard, %child, "a shard begins to split");
-            proposal.push(Item::Split(Step::Begin(split)));
-            (self.begun, self.work) = (Some(child), Work::Idle);
+    fn report(&mut self, now: Moment, change: Change, out: &mut Out) {
+        out.suggest(change, self.reports);
+        self.step_at = now + FINISH_SPLIT_AGAIN.pause(self.reports);
+        self.reports = self.reports.wrapping_add(1);
+    }
+
+    fn may_begin(
+        &self,
+        view: &View,
+        Split { child, .. }: Split,
+        phase: Option<&Phase>,
+        tables: &mut Tables,
+    ) -> Result<bool, Damaged> {
+        let cancelled = tables.get(&CancellationKey)?;
+        Ok(self.attempt.is_none()
+            && child == tables.layout()?.routes.next_shard()
+            && !view.is_unstarted_child(child)
+            && phase.is_none_or(Phase::may_claim)
+            && !cancelled.is_some_and(|it| it.covers(view.history, view.version)))
+    }
+
+    /// Once the log has settled the matter, says whether the cancellation came too late.
+    fn cancel(
+        &mut self,
+        now: Moment,
+        sealed: &Sealed<Cancellation>,
+        phase: Option<&Phase>,
+        tables: &mut Tables,
+        proposal: &mut Proposal,
+    ) -> Result<Option<bool>, Damaged> {
+        let Some(cancellation) = sealed.clone().open() else { return Ok(None) };
+        let Cancellation { split, history, view_version } = cancellation;
+        if tables.all::<LayoutKey>()?.any(|agreed| agreed.routes.next_shard() > split.child) {
+            return Ok(Some(true));
         }
+        if tables.all::<CancellationKey>()?.any(|agreed| agreed.covers(history, view_version)) {
+            self.rests_until = now + REST_AFTER_CANCELLED_SPLIT;
+            return Ok((!matches!(phase, Some(Phase::Cancelling { .. }))).then_some(false));
+        }
+        if self.cancelled.replace(cancellation) != Some(cancellation) {
+            tracing::info!(shard = %self.shard, "a shard is asked to cancel its split");
+            proposal.push(Item::Split(Step::Cancel(sealed.clone())));
+            if self.attempt.take().is_some() {
+                self.work = Work::Idle;
+            }
+        }
+        Ok(None)
+    }
+
+    /// As a child, lists the rows that its replicas are to delete.
+    fn clear(
+        &mut self,
+        it: &Surroundings,
+        tables: &mut Tables,
+        proposal: &mut Proposal,
+    ) -> Result<(), Damaged> {
+        let Some(Inheritance::Clearing { since, .. }) = tables.all::<InheritanceKey>()?.next()
+        else {
+            self.step_at = Moment::NEVER;
+            return Ok(());
+        };
+        if self.clearing_since.replace(since) != Some(since) {
+            self.start_list(tables, proposal);
+        } else if it.now < self.step_at {
+            return Ok(());
+        }
+        self.step_at = it.now + SPLIT_STEP;
+        self.list(it.tuning, proposal)
+    }
+
+    fn start_list(&mut self, tables: &mut Tables, proposal: &mut Proposal) {
+        let (scan, expected) = (tables.store.scan(), tables.stored_sum);
+        self.work = Work::Listing(Listing { scan, listed: Sum::default(), expected });
+        proposal.push(Item::Split(Step::StartList));
+    }
+
+    /// Logs the next portion of the list, if one is under way.
+    fn list(&mut self, tuning: &Tuning, proposal: &mut Proposal) -> Result<(), Damaged> {
+        let Work::Listing(Listing { scan, listed, expected }) = &mut self.work else {
+            return Ok(());
+        };
+        match scan.next(portion(tuning))? {
+            Some(rows) if rows.is_empty() => {}
+            Some(rows) => {
+                listed.add_rows(&rows);
+                let rows = rows.into_iter().map(Listed::from).collect();
+                proposal.push_sized(Item::Split(Step::List(rows)), portion(tuning));
+            }
+            None if listed != expected => {
+                return Err(Damaged("its rows do not add up to its head".into()));
+            }
+            None => {
+                proposal.push(Item::Split(Step::EndList(*expected)));
+                self.work = Work::Listed;
+            }
+        }
+        Ok(())
     }
 
     fn step(
@@ -206,55 +315,43 @@ impl Splitter {
         tables: &mut Tables,
         proposal: &mut Proposal,
     ) -> Result<(), Damaged> {
-        let mut push = |step, bytes| proposal.push_sized(Item::Split(step), bytes);
-        let portion = it.tuning.chunk_bytes / 8;
         match (phase, &mut self.work) {
-            (Phase::Copying { .. }, Work::Idle) => {
-                let (scan, expected) = (tables.store.scan(), tables.stored_sum);
-                self.work = Work::Listing { scan, listed: Sum::default(), expected };
-                push(Step::StartList, 0);
-                proposal.push(Item::Sending(Sending::Probe(*child)));
+            (Phase::Claimed(attempt), Work::Idle) if Some(*attempt) == self.attempt => {
+                self.start_list(tables, proposal);
             }
-            (Phase::Copying { .. }, Work::Listing { scan, listed, expected })
-                if it.outbox.is_keeping_up(*child) =>
-            {
-                match scan.next(portion)? {
-                    Some(rows) if rows.is_empty() => {}
-                    Some(rows) => {
-                        listed.add_rows(&rows);
-                        push(Step::List(rows.into_iter().map(Listed::from).collect()), portion);
-                    }
-                    None if listed != expected => {
-                        return Err(Damaged("its rows do not add up to its head".into()));
-                    }
-                    // Sends to the moving slots wait from here on, so the child must be there.
-                    None if !it.outbox.has_reached(*child) => {}
-                    None => {
-                        push(Step::EndList(*expected), 0);
-                        self.work = Work::Listed;
-                    }
-                }
+            (Phase::Copying { .. }, _) if it.outbox.is_keeping_up(*child) => {
+                self.list(it.tuning, proposal)?;
             }
             (Phase::Rerouting { awaited }, _) if awaited.is_empty() => self.work = Work::Releasing,
-            (Phase::Pruning, Work::Pruning(scan)) => match scan.next(portion)? {
+            (Phase::Pruning, Work::Pruning(scan)) => match scan.next(portion(it.tuning))? {
                 Some(rows) => {
                     let moved = moved_rows(rows, self.owned, self.roots)?;
                     if !moved.is_empty() {
-                        push(Step::Prune(moved), portion);
+                        proposal.push_sized(Item::Split(Step::Prune(moved)), portion(it.tuning));
                     }
                 }
                 None => {
-                    push(Step::EndPruning, 0);
+                    proposal.push(Item::Split(Step::EndPruning));
                     self.work = Work::Pruned;
                 }
             },
-            (Phase::Pruning, Work::Idle) if it.view.slots.range_of(*child).is_some() => {
+            // The agreed row may be that of the split before, if this leader has logged a claim since.
+            (Phase::Pruning, Work::Idle)
+                if it.view.slots.range_of(self.shard) == self.owned
+                    && tables.get(&SplittingKey)?.is_some_and(|it| it.phase == Phase::Pruning)
+                    && self.attempt.is_none() =>
+            {
                 self.work = Work::Pruning(tables.store.scan());
             }
             _ => {}
         }
         Ok(())
     }
+}
+
+/// How many bytes of rows one step looks at.
+fn portion(tuning: &Tuning) -> usize {
+    tuning.chunk_bytes / 8
 }
 
 fn moved_rows(

@@ -59,5 +59,7 @@ pub const FORGET_REPLY_AFTER: Duration = ms(5000);
 
 /// A splitting shard lists or prunes one portion of its rows in this time, so that it goes on serving.
 pub const SPLIT_STEP: Duration = ms(2);
+/// A shard that asked to be split would otherwise ask again as soon as an operator had said no.
+pub const REST_AFTER_CANCELLED_SPLIT: Duration = ms(3_600_000);
 /// Clients reach a new shard only once the directory has heard that it has adopted its slots.
 pub const FINISH_SPLIT_AGAIN: Backoff = Backoff::new(ms(20), ms(200));

@@ -59,6 +59,10 @@ pub fn apply(view: &mut View, change: &Change, at: Timestamp) -> Result<(), Stri
         Change::Drain { keeper, is_draining } => placement::drain(view, keeper, *is_draining),
         Change::Split { shard, offset } => splits::begin(view, *shard, *offset),
         Change::FinishSplit(child) => splits::finish(view, *child),
+        Change::CancelSplit(split) => splits::cancel(view, *split),
+        Change::EndCancellation { cancellation, was_too_late } => {
+            splits::end_cancellation(view, cancellation, *was_too_late)
+        }
         Change::Move { at, from, to } => placement::begin_move(view, *at, *from, *to),
         Change::Settle(at) => placement::settle(view, *at),
         Change::Prefer { at, keeper } => placement::prefer(view, *at, *keeper),

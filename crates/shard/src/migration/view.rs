@@ -20,7 +20,7 @@ pub fn view(old: released::View) -> View {
         version: old.version,
         protocol: Version::FIRST,
         slots: SlotMap::unsplit(old.shape.shards),
-        splitting: None,
+        splitting: Default::default(),
         shape: shape(old.shape),
         nodes: each(old.nodes, node),
         removed: old.removed,

@@ -6,11 +6,16 @@
 //!
 //! | [`Phase`] of the parent | What happens | It ends when |
 //! | --- | --- | --- |
+//! | `Claiming` | The child deletes whatever an earlier attempt has sent it, and from then on takes rows only from this parent. Each new leader starts again here. | The child has answered. |
 //! | `Copying` | The leader lists every row. The replicas send the child those that move, and from now on every change to them. | The list adds up to the store's sum. |
 //! | `Rerouting` | Every shard is told to address the child, which queues those sends. Each answers on its stream to the parent, behind its last send for the moving slots. | All have answered. The parent *releases* the slots. |
 //! | `Draining` | The parent waits until all that it sent before the release has been taken. | It tells the child to *adopt* the slots. |
 //! | `Adopting` | | The child has taken that message. |
 //! | `Pruning` | The parent deletes the rows that have moved. | |
+//!
+//! An operator may cancel a split until `Rerouting`, when other shards first hear of it. The parent
+//! then goes to `Cancelling`, and tells the child to delete its rows. Once the child has taken that
+//! message, the directory may give it to another parent.
 //!
 //! # Why this is safe
 //!
@@ -18,6 +23,8 @@
 //!   only entities that it owns, and [`Tables`](crate::Tables) hides the book's rows of all others.
 //! - **Nothing is left behind.** A row is either changed after the split began, or is in the
 //!   leader's list, which cannot omit a row and still add up. Replicas read the values themselves.
+//! - **Nothing stale is inherited.** The child's leader lists the rows to delete in the same way, and
+//!   the parent copies only after the child has answered its latest claim.
 //! - **Sends keep their order.** Those to a moving entity are in the parent's queue before the
 //!   release, and the child runs inherited sends before its own. Those from a moving entity have been
 //!   taken before the child can make the next.
@@ -35,9 +42,10 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twinrun_proto::disk::{Damaged, Row, Table};
-use twinrun_proto::slots::{Slot, SlotMap, SlotRange, Split};
+use twinrun_proto::slots::{Cancellation, Slot, SlotMap, SlotRange, Split};
 use twinrun_proto::{Entity, Seal, Sealed, ShardId, codec};
 
+pub use self::child::{Inheritance, InheritanceKey};
 pub use self::home::{Home, IdRow};
 use crate::Sum;
 use crate::apply::Applying;
@@ -100,12 +108,48 @@ pub enum Phase {
         end: u64,
     },
     Pruning,
+    Claiming(Attempt),
+    /// The child is empty, and the leader has yet to start its list.
+    Claimed(Attempt),
+    /// The stream to the child must be acknowledged up to this position.
+    Cancelling {
+        end: u64,
+    },
 }
 
-/// What a parent's leader logs.
+impl Phase {
+    /// Whether only the parent and the child know of the split, which may thus be cancelled.
+    pub fn is_before_handover(&self) -> bool {
+        matches!(self, Self::Claiming(_) | Self::Claimed(_) | Self::Copying { .. })
+    }
+
+    /// Whether a split may begin, or begin again.
+    pub fn may_claim(&self) -> bool {
+        self.is_before_handover() || *self == Self::Pruning
+    }
+
+    fn ships_changes(&self) -> bool {
+        use Phase::{Claimed, Copying, Draining, Rerouting};
+        matches!(self, Claimed(_) | Copying { .. } | Rerouting { .. } | Draining { .. })
+    }
+}
+
+/// Tells the child's answer to this claim from a late answer to an earlier one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attempt {
+    pub term: u64,
+    pub view_version: u64,
+}
+
+/// The last cancellation that a parent has carried out. A leader whose view is older than that must
+/// not begin the split again.
+#[derive(Serialize)]
+pub struct CancellationKey;
+
+/// What a parent's leader logs. A child's leader logs a list too, of the rows to delete.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Step {
-    /// The seal is the directory's.
+    /// What release 0.2 logged in place of `Claim`. It copies at once.
     Begin(Sealed<Split>),
     /// Starts the list afresh.
     StartList,
@@ -118,6 +162,10 @@ pub enum Step {
     EndPruning,
     /// For any shard: the directory's map, which is ahead of the shard's only if it has lost commits.
     Routes(Sealed<SlotMap>),
+    /// Begins the split, or begins it again. The seal is the directory's.
+    Claim(Sealed<Split>, Attempt),
+    /// Does nothing if the handover has begun.
+    Cancel(Sealed<Cancellation>),
 }
 
 /// A row, as it was when the leader's list began.
@@ -145,19 +193,28 @@ enum Control {
     Rerouted,
     /// To the child.
     Adopt(SlotMap),
+    /// To the child: delete what you have inherited, and take rows from the sender alone.
+    Claim(Attempt),
+    /// To the parent: that is done.
+    Claimed(Attempt),
+    /// To the child: the split is cancelled.
+    Disown,
 }
 
 impl Applying<'_> {
     /// Acts on a message in a batch that this entry has taken.
     pub(crate) fn control(&mut self, from: ShardId, message: &[u8]) -> Result<(), Damaged> {
         match codec::decode(message).map_err(|it| Damaged(format!("a proven batch: {it}")))? {
-            Control::Rows(rows) => self.inherit(rows),
+            Control::Rows(rows) => self.inherit(from, rows),
             Control::Reroute(routes) => {
                 self.reroute(routes)?;
                 self.tell(from, &Control::Rerouted)
             }
             Control::Rerouted => self.note_rerouted(from),
             Control::Adopt(routes) => self.adopt(from, routes),
+            Control::Claim(attempt) => self.note_claim(from, attempt),
+            Control::Claimed(attempt) => self.note_claimed(attempt),
+            Control::Disown => self.note_disowned(from),
         }
     }
 

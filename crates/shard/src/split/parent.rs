@@ -4,9 +4,11 @@ use bytes::Bytes;
 use twinrun_proto::ShardId;
 use twinrun_proto::disk::{Damaged, Table};
 use twinrun_proto::limits::BATCH_BYTES;
-use twinrun_proto::slots::{SlotRange, Split};
+use twinrun_proto::slots::{Cancellation, SlotRange, Split};
 
-use super::{Control, Home, Layout, Listed, Phase, Splitting, SplittingKey, Step};
+use super::{
+    Attempt, CancellationKey, Control, Home, Layout, Listed, Phase, Splitting, SplittingKey, Step,
+};
 use crate::Sum;
 use crate::apply::{Applying, Halt, ensure};
 
@@ -15,6 +17,9 @@ const SHIPMENT_BYTES: usize = BATCH_BYTES / 4;
 
 impl Applying<'_> {
     pub fn split_step(&mut self, step: Step) -> Result<(), Halt> {
+        if self.layout.owned.is_none() {
+            return self.clearing_step(step);
+        }
         let mut slot = self.tables.open(&SplittingKey)?;
         let phase = slot.row.as_mut().map(|splitting| &mut splitting.phase);
         match (step, phase) {
@@ -29,7 +34,21 @@ impl Applying<'_> {
             (Step::Begin(split), None | Some(Phase::Pruning)) => {
                 slot.row = Some(self.begin(split.open().ok_or(Halt::Void("a damaged split"))?)?);
             }
-            (Step::StartList, Some(Phase::Copying { listed })) => *listed = Sum::default(),
+            (Step::Claim(split, attempt), phase)
+                if phase.as_deref().is_none_or(Phase::may_claim) =>
+            {
+                let splitting = self.begin(split.open().ok_or(Halt::Void("a damaged split"))?)?;
+                self.tell(splitting.child, &Control::Claim(attempt))?;
+                slot.row = Some(Splitting { phase: Phase::Claiming(attempt), ..splitting });
+            }
+            (Step::Cancel(cancellation), phase) => {
+                let cancellation =
+                    cancellation.open().ok_or(Halt::Void("a damaged cancellation"))?;
+                self.cancel_split(cancellation, phase)?;
+            }
+            (Step::StartList, Some(phase @ (Phase::Claimed(_) | Phase::Copying { .. }))) => {
+                *phase = Phase::Copying { listed: Sum::default() };
+            }
             (Step::List(rows), Some(Phase::Copying { listed })) => {
                 for Listed { table, key, value } in rows {
                     listed.add_sealed(table, &key, value);
@@ -51,6 +70,16 @@ impl Applying<'_> {
         Ok(())
     }
 
+    pub(super) fn note_claimed(&mut self, attempt: Attempt) -> Result<(), Damaged> {
+        let mut slot = self.tables.open(&SplittingKey)?;
+        if let Some(splitting) = slot.row.as_mut().filter(|it| it.phase == Phase::Claiming(attempt))
+        {
+            splitting.phase = Phase::Claimed(attempt);
+            self.tables.save(&slot);
+        }
+        Ok(())
+    }
+
     pub(super) fn note_rerouted(&mut self, from: ShardId) -> Result<(), Damaged> {
         let mut slot = self.tables.open(&SplittingKey)?;
         if let Some(Splitting { phase: Phase::Rerouting { awaited }, .. }) = &mut slot.row {
@@ -65,7 +94,7 @@ impl Applying<'_> {
     pub(crate) fn finish_splitting(&mut self) -> Result<(), Damaged> {
         let mut slot = self.tables.open(&SplittingKey)?;
         let Some(Splitting { child, moving, phase }) = &mut slot.row else { return Ok(()) };
-        if !matches!(phase, Phase::Adopting { .. } | Phase::Pruning) {
+        if phase.ships_changes() {
             self.ship_changes(*child, *moving)?;
         }
         let next = match &*phase {
@@ -74,7 +103,10 @@ impl Applying<'_> {
                 self.tell(*child, &Control::Adopt(routes))?;
                 Some(Phase::Adopting { end: self.unacknowledged(*child)?.end })
             }
-            Phase::Adopting { end } if self.are_acknowledged(&[(*child, *end)])? => {
+            // After a cancellation, this prunes what the split before may have left.
+            Phase::Adopting { end } | Phase::Cancelling { end }
+                if self.are_acknowledged(&[(*child, *end)])? =>
+            {
                 Some(Phase::Pruning)
             }
             _ => None,
@@ -93,6 +125,27 @@ impl Applying<'_> {
         let halves = owned.and_then(|owned| owned.split_at(offset));
         let (_, moving) = halves.ok_or(Halt::Void("a split outside the shard's slots"))?;
         Ok(Splitting { child, moving, phase: Phase::Copying { listed: Sum::default() } })
+    }
+
+    fn cancel_split(
+        &mut self,
+        cancellation: Cancellation,
+        phase: Option<&mut Phase>,
+    ) -> Result<(), Halt> {
+        let Cancellation { split: Split { parent, child, .. }, history, view_version } =
+            cancellation;
+        ensure(parent == self.shard, "the cancellation of another shard's split")?;
+        let last = self.tables.open(&CancellationKey)?;
+        let is_repeat = last.row.is_some_and(|last| last.covers(history, view_version));
+        if is_repeat || child != self.layout.routes.next_shard() {
+            return Ok(());
+        }
+        self.tables.replace(&last, Some(&cancellation));
+        if let Some(phase) = phase.filter(|phase| phase.is_before_handover()) {
+            self.tell(child, &Control::Disown)?;
+            *phase = Phase::Cancelling { end: self.unacknowledged(child)?.end };
+        }
+        Ok(())
     }
 
     /// The parent reroutes first. From then on it no longer reports on sends to the moving slots,

@@ -101,16 +101,43 @@ impl Shards {
         }
     }
 
-    fn begin(&mut self) {
-        let split = Split { parent: PARENT, child: CHILD, offset: OFFSET };
-        assert!(self.step(Step::Begin(Sealed::new(split))));
+    fn claim(&mut self, parent: ShardId, view_version: u64) {
+        let split = Sealed::new(Split { parent, child: CHILD, offset: OFFSET });
+        let attempt = Attempt { term: 1, view_version };
+        assert!(self.apply(parent, Item::Split(Step::Claim(split, attempt))));
     }
 
-    /// Lists the parent's rows but for those that `omit` picks. Returns whether that was accepted.
+    fn begin(&mut self) {
+        self.claim(PARENT, 1);
+        self.clear_child();
+    }
+
+    fn clear_child(&mut self) {
+        self.deliver_but(None);
+        assert!(self.list_on(CHILD, |_| false));
+        self.deliver_but(None);
+    }
+
+    fn cancel(&mut self, view_version: u64) {
+        let split = Split { parent: PARENT, child: CHILD, offset: OFFSET };
+        let cancellation = Cancellation { split, history: Default::default(), view_version };
+        assert!(self.step(Step::Cancel(Sealed::new(cancellation))));
+    }
+
     fn list(&mut self, omit: impl Fn(&Row) -> bool) -> bool {
-        let (rows, sum) = (self.rig(PARENT).store.rows(), self.rig(PARENT).state.head().sum);
+        self.list_on(PARENT, omit)
+    }
+
+    /// Lists a shard's rows but for those that `omit` picks. Returns whether that was accepted.
+    fn list_on(&mut self, shard: ShardId, omit: impl Fn(&Row) -> bool) -> bool {
+        let (rows, sum) = (self.rig(shard).store.rows(), self.rig(shard).state.head().sum);
         let listed = rows.into_iter().filter(|row| !omit(row)).map(Listed::from).collect();
-        self.step(Step::StartList) && self.step(Step::List(listed)) && self.step(Step::EndList(sum))
+        let steps = [Step::StartList, Step::List(listed), Step::EndList(sum)];
+        steps.into_iter().all(|step| self.apply(shard, Item::Split(step)))
+    }
+
+    fn phase(&mut self) -> Phase {
+        self.rig(PARENT).state.tables.get(&SplittingKey).unwrap().unwrap().phase
     }
 
     fn finish(&mut self) {
@@ -209,4 +236,61 @@ fn the_child_adopts_its_slots_only_once_their_earlier_sends_have_been_taken() {
     assert!(shards.commit(CHILD, &moves, "second", vec![send(&receiver, 2, None)]));
     shards.deliver_but(None);
     assert_eq!(shards.queued(OTHER), [1, 2]);
+}
+
+#[test]
+fn a_split_that_release_0_2_began_goes_on_without_a_claim() {
+    let (mut shards, moves) = (Shards::new(), entity_of(CHILD));
+    assert!(shards.commit(PARENT, &moves, "key", vec![]));
+    let split = Split { parent: PARENT, child: CHILD, offset: OFFSET };
+    assert!(shards.step(Step::Begin(Sealed::new(split))) && shards.list(|_| false));
+    shards.finish();
+    assert!(shards.owns(CHILD, &moves) && shards.has_id(CHILD, &moves, "key"));
+}
+
+#[test]
+fn a_cancelled_split_leaves_nothing_in_the_child_for_the_next_parent() {
+    let (mut shards, moves) = (Shards::new(), entity_of(CHILD));
+    shards.begin();
+    let timer = send(&moves, 0, Some(Duration::from_secs(1)));
+    assert!(shards.commit(PARENT, &moves, "copied", vec![timer]));
+    shards.cancel(1);
+    assert!(matches!(shards.phase(), Phase::Cancelling { .. }) && !shards.list(|_| false));
+    shards.deliver_but(None);
+    assert_eq!(shards.phase(), Phase::Pruning);
+    assert!(shards.rig(CHILD).record(&moves).is_some());
+    assert!(shards.commit(PARENT, &moves, "later", vec![]));
+
+    shards.claim(OTHER, 3);
+    shards.deliver_but(None);
+    assert!(!shards.list_on(CHILD, |row| row.table == Table::State), "a row is left");
+    shards.clear_child();
+    let home = |row: &Row| Home::of(row.table, &row.key, Some(&row.value), SHAPE.shards).unwrap();
+    assert!(shards.rig(CHILD).store.rows().iter().all(|row| home(row) == Home::Shard));
+    assert!(shards.list_on(OTHER, |_| false));
+}
+
+#[test]
+fn a_cancellation_does_nothing_once_the_handover_has_begun_or_to_a_later_attempt() {
+    let (mut shards, moves) = (Shards::new(), entity_of(CHILD));
+    shards.cancel(0);
+    shards.begin();
+    shards.cancel(0);
+    assert!(shards.list(|_| false));
+    shards.cancel(1);
+    shards.finish();
+    assert!(shards.owns(CHILD, &moves));
+}
+
+#[test]
+fn the_answer_to_an_earlier_claim_does_not_start_the_copy() {
+    let mut shards = Shards::new();
+    shards.claim(PARENT, 1);
+    shards.deliver_but(None);
+    assert!(shards.list_on(CHILD, |_| false));
+    shards.claim(PARENT, 2);
+    shards.deliver_but(None);
+    assert!(!shards.list(|_| false), "the child would delete these rows");
+    shards.clear_child();
+    assert!(shards.list(|_| false));
 }

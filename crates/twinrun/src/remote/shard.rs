@@ -6,7 +6,10 @@ use serde_json::json;
 use twinrun_client::Client;
 use twinrun_client::proto::ShardId;
 
-use super::output::{Output, table};
+use super::output::{Output, remark, table};
+
+/// A split that takes longer than this is said to be waiting.
+const QUICK_SPLIT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -19,13 +22,22 @@ enum Action {
     /// List the shards, with their slots and keepers
     List,
     /// Give half of a shard's slots to a new shard, and wait until that is done
-    Split { shard: u16 },
+    Split {
+        #[arg(required_unless_present = "cancel")]
+        shard: Option<u16>,
+        /// Call off the split that is under way, unless its handover has begun
+        #[arg(long, conflicts_with = "shard")]
+        cancel: bool,
+    },
 }
 
 pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<()> {
     match args.action {
         None | Some(Action::List) => list(&client, output).await,
-        Some(Action::Split { shard }) => split(&client, ShardId(shard), output).await,
+        Some(Action::Split { shard: Some(shard), .. }) => {
+            split(&client, ShardId(shard), output).await
+        }
+        Some(Action::Split { shard: None, .. }) => cancel(&client, output).await,
     }
 }
 
@@ -43,13 +55,25 @@ async fn list(client: &Client, output: Output) -> anyhow::Result<()> {
 async fn split(client: &Client, shard: ShardId, output: Output) -> anyhow::Result<()> {
     let admin = client.admin();
     let first_slot = admin.split(shard).await?;
-    let child = loop {
-        match admin.directory_view().await?.slots.owner(first_slot) {
-            owner if owner == shard => tokio::time::sleep(Duration::from_millis(50)).await,
-            child => break child,
+    let child = match tokio::time::timeout(QUICK_SPLIT, admin.await_split(shard, first_slot)).await
+    {
+        Ok(child) => child?,
+        Err(_) => {
+            remark(
+                "The split goes on. `twinrun status` shows if it waits for a keeper, and \
+                 `twinrun shard split --cancel` calls it off.",
+            );
+            admin.await_split(shard, first_slot).await?
         }
     };
     output.show(&json!({"shard": shard, "new_shard": child}), || {
         format!("shard {shard} has given half of its slots to shard {child}")
+    })
+}
+
+async fn cancel(client: &Client, output: Output) -> anyhow::Result<()> {
+    let shard = client.admin().cancel_split().await?.parent;
+    output.show(&json!({"shard": shard, "cancelled": true}), || {
+        format!("the split of shard {shard} is cancelled, and it keeps all its slots")
     })
 }

@@ -14,6 +14,12 @@ fn shards(site: &Site) -> usize {
     listed["shards"].as_array().unwrap().len()
 }
 
+fn is_ready(site: &Site, keeper: &str) -> bool {
+    let url = site.cluster.manifest().node(keeper).unwrap().http.clone().unwrap();
+    let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
+    agent.get(format!("{url}/healthz")).call().is_ok()
+}
+
 #[test]
 fn every_backup_taken_during_splits_adds_up_and_its_cluster_finishes_them() {
     let dir = TempDir::new().unwrap();
@@ -98,4 +104,75 @@ fn a_split_keeps_ids_timers_and_effects_with_their_keys() {
         assert_eq!((&repeat["balance"], site.balance(name)), (&json!(93), 93));
     }
     assert_eq!(site.payouts(), 12);
+}
+
+#[test]
+fn a_split_that_waits_for_a_keeper_stops_neither_the_others_nor_backups_and_can_be_cancelled() {
+    let dir = TempDir::new().unwrap();
+    let mut site = Site::start(&dir.path().join("old"), |_| {});
+    let load = Load::start(&site);
+    site.cluster.kill("keeper-2").unwrap();
+    std::thread::scope(|scope| {
+        let split = scope.spawn(|| site.try_run(&[&"shard", &"split", &"0"]));
+        eventually("the split is ordered", || {
+            site.runtime.block_on(site.client.admin().directory_view()).unwrap().split().is_some()
+        });
+        // A failure must not leave the command waiting.
+        let checks = scope.spawn(|| {
+            site.backup(&dir.path().join("waiting"));
+            assert_eq!(Export::of(&dir.path().join("waiting")).money(), MONEY);
+            eventually("the survivors are ready", || {
+                is_ready(&site, "keeper-0") && is_ready(&site, "keeper-1")
+            });
+            let status = site.run("status --json");
+            assert!(
+                status.contains("the split of shard 0 waits") && !status.contains("no leader"),
+                "{status}"
+            );
+        });
+        let checked = checks.join();
+        site.run("shard split --cancel");
+        checked.unwrap();
+        assert!(split.join().unwrap().unwrap_err().contains("was cancelled"));
+    });
+    let again = site.try_run(&[&"shard", &"split", &"--cancel"]);
+    assert!(again.unwrap_err().contains("no split is under way"));
+    assert_eq!((shards(&site), site.export().money()), (4, MONEY));
+
+    site.cluster.restart("keeper-2").unwrap();
+    site.run("shard split 1");
+    assert_eq!((shards(&site), site.export().money(), load.errors()), (5, MONEY, 0));
+}
+
+#[test]
+fn a_split_that_is_cancelled_in_its_copy_leaves_a_spare_that_a_restore_keeps() {
+    let dir = TempDir::new().unwrap();
+    let old = Site::start(&dir.path().join("old"), |options| options.shards = Some(2));
+    let (load, admin) = (Load::start(&old), old.client.admin());
+    let mut count = 2;
+    // The cancellation races the handover, and must say truly which of them won.
+    eventually("a cancellation is in time", || {
+        load.await_more();
+        let slot = old.runtime.block_on(admin.split(ShardId(0))).unwrap();
+        eventually("the child starts", || {
+            !old.runtime
+                .block_on(admin.directory_view())
+                .unwrap()
+                .is_unstarted_child(ShardId(count))
+        });
+        let is_cancelled = old.runtime.block_on(admin.cancel_split()).is_ok();
+        let has_split = old.runtime.block_on(admin.await_split(ShardId(0), slot)).is_ok();
+        assert_ne!(is_cancelled, has_split);
+        count += u16::from(has_split);
+        is_cancelled
+    });
+    let backup = dir.path().join("backup");
+    old.backup(&backup);
+    old.run("shard split 1");
+    assert_eq!((old.export().money(), load.errors()), (MONEY, 0));
+    drop((load, old));
+
+    let new = Site::restore(&backup, &dir.path().join("new"), |_| {});
+    new.run("shard split 1");
+    assert_eq!((shards(&new), new.export().money()), (usize::from(count) + 1, MONEY));
 }

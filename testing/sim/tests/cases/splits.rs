@@ -1,4 +1,6 @@
-//! Splits that meet a dead keeper, a restore or a shard that has lost commits.
+//! Splits that meet a dead keeper, a cancellation, a restore or a shard that has lost commits.
+
+use std::time::Duration;
 
 use twinrun_check::Operation;
 use twinrun_proto::{NodeId, ShardId};
@@ -115,4 +117,53 @@ fn after_a_recovery_that_lost_commits_every_200_is_credited() -> Result<(), Fail
         (plan.loses_commits, plan.troubles) = (true, vec![Trouble::KeeperCrash, Trouble::Split]);
         twinrun_sim::run(plan).1
     })
+}
+
+#[test]
+fn the_survivors_stay_ready_whenever_a_keeper_fails_around_the_start_of_a_split()
+-> Result<(), Failure> {
+    (0..6 * SEEDS).try_for_each(|seed| {
+        let mut cluster = busy(seed, 3);
+        cluster.run_for(SECOND);
+        let mut survivors = cluster.keepers();
+        let failing = survivors.remove(seed as usize % 3);
+        cluster.split(ShardId(0), 1 << 15);
+        cluster.run_for(SECOND / 10_000 * (seed * seed) as u32);
+        if seed % 2 == 0 {
+            cluster.kill(failing)
+        } else {
+            cluster.set_disk_full(failing, true)
+        }
+        cluster.load(100, Duration::ZERO, 5 * SECOND);
+        cluster.run_for(5 * SECOND);
+        assert!(survivors.iter().all(|keeper| cluster.is_ready(*keeper)), "seed {seed}");
+        cluster.audit()?;
+        assert_eq!(cluster.shard_count(), 3, "seed {seed}");
+        Ok(())
+    })
+}
+
+#[test]
+fn a_split_is_cancelled_at_any_step_before_its_handover_and_another_shard_takes_its_child()
+-> Result<(), Failure> {
+    let mut cancelled = 0;
+    for seed in 0..8 * SEEDS {
+        let mut cluster = busy(seed, 3);
+        cluster.load(300, Duration::ZERO, SECOND / 2);
+        cluster.await_calls();
+        cluster.split(ShardId(0), 1 << 15);
+        cluster.load(300, Duration::ZERO, SECOND);
+        assert!(cluster.run_until(9 * SECOND, |it| count(it, "a shard begins to split") > 0));
+        cluster.run_for(SECOND / 4000 * (seed * seed) as u32);
+        cluster.cancel_split();
+        assert!(cluster.run_until(9 * SECOND, |it| !it.is_splitting()), "seed {seed}");
+        let shards = cluster.shard_count();
+        cancelled += u64::from(shards == 2);
+        while seed % 4 == 0 && !cluster.back_up_and_restore() {}
+        cluster.split(ShardId(seed as u16 / 4 % 2), 1 << 14);
+        assert!(cluster.run_until(9 * SECOND, |it| it.shard_count() == shards + 1), "seed {seed}");
+        cluster.audit()?;
+    }
+    assert!((SEEDS..8 * SEEDS).contains(&cancelled), "{cancelled} were in time");
+    Ok(())
 }

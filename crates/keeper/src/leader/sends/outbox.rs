@@ -218,11 +218,6 @@ impl Outbox {
         })
     }
 
-    /// Whether that shard has answered this leader.
-    pub fn has_reached(&self, to: ShardId) -> bool {
-        self.latest_receipt(to).is_some()
-    }
-
     pub fn poll(&mut self, now: Moment, proposal: &mut Proposal) {
         if now < self.due {
             return;
