@@ -53,6 +53,13 @@ A poll used to log a question on each shard every 50 ms. Now it logs one, and th
 That word is only a hint to read again, so it needs no proof. A client cannot withdraw a call, so the leader answers "no news" after 5 s, and all
 polls of one client that have come equally far share one call. Leaving the call unanswered instead was rejected: a client takes silence for a lost leader, and fetches the view again.
 
+With 300 polls on an idle local cluster, on a shared host, over 8 s:
+
+| The three keepers | No polls | Waiting | Callers have hung up |
+| --- | --- | --- | --- |
+| Release 0.2 | 0.06 cores | 1.46 cores, 123 MiB/s written | 1.27 cores, 98 MiB/s |
+| After, in the test profile | 0.09 cores | 0.07 cores, 5 KiB/s | 0.08 cores, 6 KiB/s |
+
 ## Left to do
 
 Retention and deletion. A page mixes entities, so deleting one entity means writing its pages again. Pages are numbered in time
