@@ -47,6 +47,17 @@ def test_a_decline_gives_its_reason(client: Client, account: str) -> None:
         client.invoke(account, "withdraw", {"amount": 2}, key="k")
 
 
+def test_a_key_is_cancelled_unless_it_has_run(client: Client, account: str) -> None:
+    paid = client.invoke(account, "deposit", {"amount": 1}, key="ran")
+    assert [client.cancel(account, key) for key in ("ran", "a/b", "a/b")] == [False, True, True]
+    assert client.recall(account, "ran") == paid
+    with pytest.raises(twinrun.Cancelled):
+        client.invoke(account, "deposit", {"amount": 1}, key="a/b")
+    with pytest.raises(twinrun.Cancelled):
+        client.recall(account, "a/b")
+    assert client.get(account) == State(1, {"balance": 1})
+
+
 def test_a_bounce_names_the_send_and_keeps_the_commit(client: Client, account: str) -> None:
     client.invoke("account/closed", "close", {}, key="close")
     client.invoke(account, "deposit", {"amount": 5}, key="funds")
@@ -80,6 +91,8 @@ def test_a_request_that_cannot_run_is_refused(client: Client, account: str) -> N
     with pytest.raises(twinrun.Refused, match="amuont") as refused:
         client.invoke(account, "deposit", {"amuont": 1}, key="k")
     assert refused.value.code == "bad_request"
+    with pytest.raises(twinrun.Refused, match="no entity type"):
+        client.get("acount/a")
     with Client(URLS, "wrong") as stranger, pytest.raises(twinrun.Refused) as refused:
         stranger.get(account)
     assert refused.value.code == "unauthorized"
@@ -92,6 +105,7 @@ def test_the_asyncio_client_fails_over_and_gives_the_same_answers(account: str) 
             async with twinrun.AsyncClient([URLS[0], URLS[0] + "/nowhere"], TOKEN) as client:
                 paid = await client.invoke(account, "deposit", {"amount": 1}, key=str(attempt))
                 assert await client.recall(account, str(attempt)) == paid
+                assert not await client.cancel(account, str(attempt))
                 assert await client.get(account) == State(attempt + 1, paid.result)
 
     asyncio.run(pay())

@@ -4,11 +4,14 @@ import asyncio
 import threading
 from datetime import datetime, timedelta, timezone
 
+import httpx
 import pytest
 from cluster import TOKEN, URLS
+from proxy import Proxies
 
 import twinrun
 from twinrun import Client
+from twinrun._digests import digest
 
 
 def test_history_is_paged_from_the_newest_commit_or_from_a_time(
@@ -21,6 +24,9 @@ def test_history_is_paged_from_the_newest_commit_or_from_a_time(
     assert commits[-1].events == [{"amount": 2**53 + 1, "balance": 2**53 + 1}]
     before = commits[1].at.astimezone(timezone(timedelta(hours=9)))
     assert list(client.history(account, before=before, page_size=2)) == commits[2:]
+    period = client.history(account, after=commits[3].at, before=before, order="oldest", whole=True)
+    assert list(period) == [commits[3], commits[2]]
+    assert {it.origin for it in commits} == {account}
     assert list(client.history("account/nobody")) == []
     with pytest.raises(ValueError, match="zone"):
         next(client.history(account, before=datetime(2027, 1, 1)))
@@ -39,6 +45,29 @@ def test_the_feed_resumes_from_a_cursor_and_waits_for_news(client: Client, accou
         feed = hasty.changes(pages[-1].cursor, follow=True)
         news = next(it for page in feed for it in page.commits if it.entity == account)
     assert (news.version, news.idempotency_key) == (2, "new")
+
+
+def test_the_feed_starts_at_a_time_and_keeps_to_a_type(client: Client, account: str) -> None:
+    for key in "ab":
+        client.invoke(account, "deposit", {"amount": 1}, key=key)
+    latest = next(client.history(account))
+    pages = client.changes(since=latest.at, entity_type="account", page_size=1)
+    assert [it for page in pages for it in page.commits if it.entity == account] == [latest]
+    assert list(client.changes(entity_type="card", page_size=1)) == []
+    assert all(it.entity != account for page in client.changes(since="now") for it in page.commits)
+
+
+def test_a_history_that_is_cut_is_not_whole(proxies: Proxies, account: str) -> None:
+    def cut(request: httpx.Request) -> httpx.Response:
+        body = b'{"commits": [], "next": null, "more": false, "missing_through": 7}'
+        bound = f"{request.headers['twinrun-request-digest']}\n200\n{digest(body)}"
+        headers = {"content-digest": digest(body), "twinrun-answer-digest": digest(bound.encode())}
+        return httpx.Response(200, headers=headers, content=body)
+
+    with Client(proxies.faulty(*[cut] * 9), TOKEN) as client:
+        assert list(client.history(account)) == []
+        with pytest.raises(twinrun.HistoryCut, match="up to 7"):
+            next(client.history(account, whole=True))
 
 
 def test_the_asyncio_client_lists_the_same_commits(client: Client, account: str) -> None:

@@ -119,7 +119,7 @@ export class Call {
   /** A denial says nothing of other attempts, so `Refused` could be a false promise. */
   #noteDenial(keeper: Keeper, problem: Answer): void {
     this.#record(keeper, { why: problem.detail ?? '', mayHaveRun: false });
-    if (!this.#answer && (this.#mayHaveRun === 0 || this.operation.method === 'GET')) this.#answer = problem;
+    if (!this.#answer && (this.#mayHaveRun === 0 || !this.operation.isWrite)) this.#answer = problem;
     else if (this.#open.length > 0) return this.#awaitDeadline();
     this.#end();
   }

@@ -1,11 +1,11 @@
 import { Call } from './call.js';
+import { HistoryCut } from './errors.js';
 import { Keepers } from './keepers.js';
 import * as operations from './operations.js';
 import type { Changes, Commit, Committed, Exact, State } from './results.js';
 import type { TypedClient } from './typed.js';
 
 const TIMEOUT_MS = 30_000;
-const PAGE_SIZE = 1000;
 
 export interface Options {
   /** How long a call goes on trying, unless it has a timeout of its own. It is 30 seconds by default. */
@@ -27,14 +27,24 @@ export interface InvokeOptions extends CallOptions {
 }
 
 export interface HistoryOptions extends CallOptions {
-  /** Starts at the last commit before this time. */
+  /** Only the commits at or after this time. */
+  after?: Date | string;
+  /** Only the commits before this time. */
   before?: Date | string;
+  /** Which come first. By default the newest do. */
+  order?: 'newest' | 'oldest';
+  /** Throws `HistoryCut` if older commits of the period may be missing. */
+  whole?: boolean;
   pageSize?: number;
 }
 
 export interface ChangesOptions extends CallOptions {
   /** Starts after the page that had this cursor, and not at the oldest commit. */
   cursor?: string;
+  /** Without a cursor, starts at this time, which may be `'now'`. */
+  since?: Date | string;
+  /** Leaves out the entities of other types. */
+  entityType?: string;
   /** Waits for more commits, and does not end. */
   follow?: boolean;
   pageSize?: number;
@@ -68,18 +78,23 @@ export class Client {
     return answer.code === 'not_found' ? null : operations.committed(answer);
   }
 
+  /** Ends an idempotency key for good, or gives `false` if it has run. `recall` then has its outcome. */
+  async cancel(entity: string, key: string, options: CallOptions = {}): Promise<boolean> {
+    return operations.unlessProblem<{ cancelled: boolean }>(await this.#call(operations.cancel(entity, key), options)).cancelled;
+  }
+
   /** Reads an entity's latest state, or `null` if it was never written. */
   async get<Value = unknown>(entity: string, options: CallOptions = {}): Promise<State<Exact<Value>> | null> {
     const answer = await this.#call(operations.get(entity), options);
     return answer.code === 'not_found' ? null : operations.unlessProblem<State<Exact<Value>>>(answer);
   }
 
-  /** Yields an entity's commits, newest first, and fetches pages as they are needed. */
+  /** Yields an entity's commits, and fetches pages as they are needed. */
   async *history<Event = unknown>(entity: string, options: HistoryOptions = {}): AsyncGenerator<Commit<Exact<Event>>, void> {
-    const { before, pageSize = PAGE_SIZE } = options;
     let cursor: string | undefined;
     do {
-      const page = operations.page<Exact<Event>, string | null>(await this.#call(operations.history(entity, before, cursor, pageSize), options));
+      const page = operations.page<Exact<Event>, string | null>(await this.#call(operations.history(entity, options, cursor), options));
+      if (options.whole && page.missing_through !== undefined) throw new HistoryCut(entity, page.missing_through);
       yield* page.commits;
       cursor = page.next ?? undefined;
     } while (cursor !== undefined);
@@ -87,19 +102,19 @@ export class Client {
 
   /** Yields pages of all entities' commits. Each entity's are in order. */
   async *changes<Event = unknown>(options: ChangesOptions = {}): AsyncGenerator<Changes<Exact<Event>>, void> {
-    const { follow = false, pageSize = PAGE_SIZE, signal } = options;
+    const { follow, signal } = options;
     for (let { cursor } = options; ; ) {
       let answer;
       try {
-        answer = await this.#call(operations.changes(cursor, pageSize, follow), options);
+        answer = await this.#call(operations.changes(options, cursor), options);
       } catch (error) {
         if (signal?.aborted) return;
         throw error;
       }
-      const { commits, next } = operations.page<Exact<Event>, string>(answer);
+      const { commits, next, more } = operations.page<Exact<Event>, string>(answer);
       cursor = next;
       if (commits.length > 0) yield { commits, cursor };
-      else if (!follow) return;
+      else if (!follow && !more) return;
     }
   }
 

@@ -38,6 +38,9 @@ export class HandlerFailed extends TwinrunError {
   }
 }
 
+/** The idempotency key was cancelled before it had run, and it never will. */
+export class Cancelled extends TwinrunError {}
+
 /** The idempotency key was used for a different request, so this one did not run. */
 export class KeyReused extends TwinrunError {}
 
@@ -51,6 +54,14 @@ export class Refused extends TwinrunError {
 
 /** The feed cannot go on from this cursor, as after a restore. */
 export class CursorExpired extends TwinrunError {}
+
+/** The entity's history lacks its oldest commits, as after an upgrade from release 0.1. */
+export class HistoryCut extends TwinrunError {
+  /** @param missingThrough The last version that it lacks. */
+  constructor(entity: string, readonly missingThrough: number) {
+    super(`the history of ${entity} lacks the versions up to ${missingThrough}`);
+  }
+}
 
 /** No URL leads to a keeper whose certificate is trusted. Correct the URLs or `ca`. */
 export class Misconfigured extends TwinrunError {}

@@ -1,8 +1,11 @@
 // Each request of the API, and what its answer means.
 
-import { Bounced, CursorExpired, Declined, HandlerFailed, KeyReused, Pending, Refused, Rejected, type TwinrunError } from './errors.js';
+import type { ChangesOptions, HistoryOptions } from './client.js';
+import { Bounced, Cancelled, CursorExpired, Declined, HandlerFailed, KeyReused, Pending, Refused, Rejected, type TwinrunError } from './errors.js';
 import { encode } from './json.js';
 import type { BouncedSend, Commit, Committed } from './results.js';
+
+const PAGE_SIZE = 1000;
 
 export interface Operation {
   method: 'GET' | 'POST';
@@ -13,6 +16,7 @@ export interface Operation {
   isImmediate?: boolean;
   /** A sound keeper may be silent for the whole wait. */
   isPoll?: boolean;
+  isWrite?: boolean;
 }
 
 /** The body of any answer, with the fields that decide whether to ask again. Only a problem has a `code`. */
@@ -37,29 +41,39 @@ interface Outcome<Result> extends Omit<Committed<Result>, 'sendsPending'> {
 interface Page<Event, Next> {
   commits: (Omit<Commit<Event>, 'idempotencyKey'> & { idempotency_key: string | null })[];
   next: Next;
+  more: boolean;
+  missing_through?: number;
 }
 
 export function invoke(entity: string, handler: string, body: unknown, key: string): Operation {
   const target = `${entityPath(entity)}/${segment('handler', handler)}`;
-  return { method: 'POST', target, key: idempotencyKey(key), body: encode(body) };
+  return { method: 'POST', target, key: idempotencyKey(key), body: encode(body), isWrite: true };
 }
 
 export function recall(entity: string, key: string): Operation {
   return { method: 'GET', target: invocationPath(entity, key) };
 }
 
+export function cancel(entity: string, key: string): Operation {
+  return { method: 'POST', target: `${invocationPath(entity, key)}/cancel`, isWrite: true };
+}
+
 export function get(entity: string): Operation {
   return { method: 'GET', target: entityPath(entity) };
 }
 
-export function history(entity: string, before: Date | string | undefined, cursor: string | undefined, limit: number): Operation {
-  const time = before instanceof Date ? before.toISOString() : before;
-  return { method: 'GET', target: `${entityPath(entity)}/history?${query({ before: time, cursor, limit })}` };
+export function history(entity: string, { after, before, order, pageSize = PAGE_SIZE }: HistoryOptions, cursor: string | undefined): Operation {
+  const selection = query({ after: time(after), before: time(before), order, cursor, limit: pageSize });
+  return { method: 'GET', target: `${entityPath(entity)}/history?${selection}` };
 }
 
-export function changes(cursor: string | undefined, limit: number, follow: boolean): Operation {
-  return { method: 'GET', target: `/v1/changes?${query({ cursor, limit })}`, isImmediate: !follow, isPoll: follow };
+export function changes({ since, entityType, follow = false, pageSize = PAGE_SIZE }: ChangesOptions, cursor: string | undefined): Operation {
+  const target = `/v1/changes?${query({ since: time(since), type: entityType, limit: pageSize })}`;
+  // The cursor of a cluster with thousands of shards does not fit in a URL.
+  return { method: 'POST', target, body: encode({ cursor: cursor || null }), isImmediate: !follow, isPoll: follow };
 }
+
+const time = (at: Date | string | undefined) => (at instanceof Date ? at.toISOString() : at);
 
 function query(values: Record<string, string | number | undefined>): string {
   return Object.entries(values).flatMap(([name, it]) => (it === undefined ? [] : `${name}=${encodeURIComponent(it)}`)).join('&');
@@ -102,9 +116,9 @@ export function committed<Result>(answer: Answer): Committed<Result> {
   return commit;
 }
 
-export function page<Event, Next>(answer: Answer): { commits: Commit<Event>[]; next: Next } {
-  const { commits, next } = unlessProblem<Page<Event, Next>>(answer);
-  return { commits: commits.map(({ idempotency_key, ...commit }) => ({ ...commit, idempotencyKey: idempotency_key })), next };
+export function page<Event, Next>(answer: Answer): Omit<Page<Event, Next>, 'commits'> & { commits: Commit<Event>[] } {
+  const { commits, ...rest } = unlessProblem<Page<Event, Next>>(answer);
+  return { commits: commits.map(({ idempotency_key, ...commit }) => ({ ...commit, idempotencyKey: idempotency_key })), ...rest };
 }
 
 function error({ code, detail, reason, attempts, effects = [] }: Problem): TwinrunError {
@@ -115,6 +129,8 @@ function error({ code, detail, reason, attempts, effects = [] }: Problem): Twinr
       return new Rejected(detail, attempts, effects);
     case 'handler_failed':
       return new HandlerFailed(detail, effects);
+    case 'cancelled':
+      return new Cancelled(detail);
     case 'key_reused':
       return new KeyReused(detail);
     case 'cursor_expired':

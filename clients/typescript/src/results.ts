@@ -40,6 +40,8 @@ export interface Commit<Event = unknown> {
   handler: string;
   /** That of the client's invocation that led to the commit. */
   idempotencyKey: string | null;
+  /** The entity on which that invocation began. A key is unique only for one entity. */
+  origin: string | null;
   events: Event[];
 }
 

@@ -3,7 +3,7 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 
-import { Bounced, Client, Declined, KeyReused, Pending, Refused, Rejected } from 'twinrun';
+import { Bounced, Cancelled, Client, Declined, KeyReused, Pending, Refused, Rejected } from 'twinrun';
 
 import { admin, client, newAccount, token, urls } from './cluster.js';
 
@@ -54,6 +54,16 @@ test('a decline gives its reason', async () => {
   await assert.rejects(client.invoke(account, 'withdraw', { amount: 2 }, { key }), KeyReused);
 });
 
+test('a key is cancelled unless it has run', async () => {
+  const account = newAccount();
+  const paid = await client.invoke(account, 'deposit', { amount: 1 }, { key });
+  assert.deepEqual([await client.cancel(account, key), await client.cancel(account, 'a/b'), await client.cancel(account, 'a/b')], [false, true, true]);
+  assert.deepEqual(await client.recall(account, key), paid);
+  await assert.rejects(client.invoke(account, 'deposit', { amount: 1 }, { key: 'a/b' }), Cancelled);
+  await assert.rejects(client.recall(account, 'a/b'), Cancelled);
+  assert.equal((await client.get(account))?.version, 1);
+});
+
 test('a bounce names the send, and keeps the commit', async () => {
   const account = newAccount();
   await client.invoke('account/closed', 'close', {}, { key });
@@ -86,5 +96,6 @@ test('copies that never agree are a rejection', async (t) => {
 test('a request that cannot run is refused', async () => {
   const refusedAs = (code: string) => (error: unknown) => error instanceof Refused && error.code === code;
   await assert.rejects(client.invoke(newAccount(), 'deposit', { amuont: 1 }, { key }), refusedAs('bad_request'));
+  await assert.rejects(client.get('acount/a'), refusedAs('unknown_type'));
   await assert.rejects(new Client(urls, 'wrong').get(newAccount()), refusedAs('unauthorized'));
 });

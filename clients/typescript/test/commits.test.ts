@@ -1,12 +1,14 @@
 // An entity's history, and the change feed.
 
 import assert from 'node:assert/strict';
+import { hash } from 'node:crypto';
 import { test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 
-import { Client } from 'twinrun';
+import { type ChangesOptions, Client } from 'twinrun';
 
 import { client, newAccount, token, urls } from './cluster.js';
+import { type Fault, faulty } from './proxy.js';
 
 async function all<Item>(items: AsyncIterable<Item>): Promise<Item[]> {
   const gathered = [];
@@ -21,7 +23,31 @@ test('history is paged from the newest commit, or from a time', async () => {
   assert.equal(commits.map((it) => it.idempotencyKey).join(''), 'edcba');
   assert.deepEqual(commits.at(-1)?.events, [{ amount, balance: amount }]);
   assert.deepEqual(await all(client.history(account, { before: commits[1]?.at, pageSize: 2 })), commits.slice(2));
+  const period = { after: commits[3]?.at, before: commits[1]?.at, order: 'oldest', whole: true } as const;
+  assert.deepEqual(await all(client.history(account, period)), [commits[3], commits[2]]);
+  assert.equal(commits[0]?.origin, account);
   assert.deepEqual(await all(client.history(account, { before: new Date(2020, 0) })), []);
+});
+
+test('a history that is cut is not whole', async (t) => {
+  const digest = (text: string) => `sha-256=:${hash('sha256', text, 'base64')}:`;
+  const cut: Fault = ({ headers }) => {
+    const body = '{"commits": [], "next": null, "more": false, "missing_through": 7}';
+    const bound = digest(`${headers.get('twinrun-request-digest')}\n200\n${digest(body)}`);
+    return Promise.resolve(new Response(body, { headers: { 'content-digest': digest(body), 'twinrun-answer-digest': bound } }));
+  };
+  const reader = new Client(await faulty(t, Array<Fault>(9).fill(cut)), token);
+  assert.deepEqual(await all(reader.history(newAccount())), []);
+  await assert.rejects(all(reader.history(newAccount(), { whole: true })), { name: 'HistoryCut', missingThrough: 7 });
+});
+
+test('the feed starts at a time, and keeps to a type', async () => {
+  const account = newAccount();
+  for (const key of 'ab') await client.invoke(account, 'deposit', { amount: 1 }, { key });
+  const [latest] = await all(client.history(account));
+  const own = async (options: ChangesOptions) => (await all(client.changes(options))).flatMap((page) => page.commits).filter((it) => it.entity === account);
+  assert.deepEqual(await own({ since: latest?.at, entityType: 'account', pageSize: 1 }), [latest]);
+  assert.deepEqual([await own({ entityType: 'card' }), await own({ since: 'now' })], [[], []]);
 });
 
 test('the feed resumes from a cursor, and waits for news until it is stopped', async () => {

@@ -3,9 +3,11 @@
 from ._client import AsyncClient, Client
 from ._errors import (
     Bounced,
+    Cancelled,
     CursorExpired,
     Declined,
     HandlerFailed,
+    HistoryCut,
     KeyReused,
     Misconfigured,
     Pending,
@@ -22,6 +24,7 @@ __all__ = [
     "AsyncClient",
     "Bounced",
     "BouncedSend",
+    "Cancelled",
     "Changes",
     "Client",
     "Commit",
@@ -30,6 +33,7 @@ __all__ = [
     "Declined",
     "Handler",
     "HandlerFailed",
+    "HistoryCut",
     "KeyReused",
     "Misconfigured",
     "Pending",

@@ -163,7 +163,7 @@ class Call(Generic[T]):
         """A denial says nothing of other attempts, so `Refused` could be a false promise."""
         self._failures[keeper] = Failure(problem["detail"], may_have_run=False)
         self._may_have_run -= 1
-        if self._answer is None and (not self._may_have_run or self._operation.method == "GET"):
+        if self._answer is None and (not self._may_have_run or self._operation.is_read):
             self._answer = problem
         elif self._open:
             return self._wake(self._deadline, self._end)

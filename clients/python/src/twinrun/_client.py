@@ -11,7 +11,7 @@ from . import _background, _operations
 from ._call import Call
 from ._handler import Handler, Input
 from ._keepers import Keepers
-from ._operations import Key, Operation, T
+from ._operations import Key, Operation, Order, Since, T
 from ._results import Changes, Commit, Committed, Result, State
 
 TIMEOUT_S = 30.0
@@ -71,6 +71,10 @@ class Client(_Settings):
         """Gives the outcome of an idempotency key, or `None` if it has not run yet."""
         return self._run(_operations.recall(entity, key), timeout)
 
+    def cancel(self, entity: str, key: Key, *, timeout: float | None = None) -> bool:
+        """Ends a key for good, or gives `False` if it has run. `recall` then has its outcome."""
+        return self._run(_operations.cancel(entity, key), timeout)
+
     def get(self, entity: str, *, timeout: float | None = None) -> State | None:
         """Reads an entity's latest state, or `None` if it was never written."""
         return self._run(_operations.get(entity), timeout)
@@ -79,35 +83,47 @@ class Client(_Settings):
         self,
         entity: str,
         *,
+        after: datetime | None = None,
         before: datetime | None = None,
+        order: Order = "newest",
+        whole: bool = False,
         page_size: int = PAGE_SIZE,
         timeout: float | None = None,
     ) -> Iterator[Commit]:
-        """Yields an entity's commits, newest first, and fetches pages as they are needed."""
-        cursor = None
+        """Yields an entity's commits, and fetches pages as they are needed.
+
+        With `whole`, it raises `HistoryCut` if older commits of the period may be missing.
+        """
+        page_at, cursor = _operations.history(entity, (after, before), order, page_size), None
         while True:
-            commits, cursor = self._run(
-                _operations.history(entity, before, cursor, page_size), timeout
-            )
-            yield from commits
-            if cursor is None:
+            page = self._run(page_at(cursor), timeout)
+            if whole:
+                page.check_whole(entity)
+            yield from page.commits
+            if (cursor := page.next) is None:
                 return
 
     def changes(
         self,
         cursor: str | None = None,
         *,
+        since: Since = None,
+        entity_type: str | None = None,
         follow: bool = False,
         page_size: int = PAGE_SIZE,
         timeout: float | None = None,
     ) -> Iterator[Changes]:
-        """Yields pages of all commits after `cursor`. With `follow` it waits for more, for ever."""
+        """Yields pages of all commits after `cursor`, or without one from `since`.
+
+        With `follow` it waits for more, for ever.
+        """
+        page_at = _operations.changes(since, entity_type, page_size, follow)
         while True:
-            page = self._run(_operations.changes(cursor, page_size, follow), timeout)
+            page, has_more = self._run(page_at(cursor), timeout)
             cursor = page.cursor
             if page.commits:
                 yield page
-            elif not follow:
+            elif not (follow or has_more):
                 return
 
     def close(self) -> None:
@@ -166,6 +182,9 @@ class AsyncClient(_Settings):
     ) -> Committed | None:
         return await self._run(_operations.recall(entity, key), timeout)
 
+    async def cancel(self, entity: str, key: Key, *, timeout: float | None = None) -> bool:
+        return await self._run(_operations.cancel(entity, key), timeout)
+
     async def get(self, entity: str, *, timeout: float | None = None) -> State | None:
         return await self._run(_operations.get(entity), timeout)
 
@@ -173,34 +192,40 @@ class AsyncClient(_Settings):
         self,
         entity: str,
         *,
+        after: datetime | None = None,
         before: datetime | None = None,
+        order: Order = "newest",
+        whole: bool = False,
         page_size: int = PAGE_SIZE,
         timeout: float | None = None,
     ) -> AsyncIterator[Commit]:
-        cursor = None
+        page_at, cursor = _operations.history(entity, (after, before), order, page_size), None
         while True:
-            commits, cursor = await self._run(
-                _operations.history(entity, before, cursor, page_size), timeout
-            )
-            for commit in commits:
+            page = await self._run(page_at(cursor), timeout)
+            if whole:
+                page.check_whole(entity)
+            for commit in page.commits:
                 yield commit
-            if cursor is None:
+            if (cursor := page.next) is None:
                 return
 
     async def changes(
         self,
         cursor: str | None = None,
         *,
+        since: Since = None,
+        entity_type: str | None = None,
         follow: bool = False,
         page_size: int = PAGE_SIZE,
         timeout: float | None = None,
     ) -> AsyncIterator[Changes]:
+        page_at = _operations.changes(since, entity_type, page_size, follow)
         while True:
-            page = await self._run(_operations.changes(cursor, page_size, follow), timeout)
+            page, has_more = await self._run(page_at(cursor), timeout)
             cursor = page.cursor
             if page.commits:
                 yield page
-            elif not follow:
+            elif not (follow or has_more):
                 return
 
     async def aclose(self) -> None:

@@ -45,6 +45,10 @@ class HandlerFailed(TwinrunError):
     effects: list[str]
 
 
+class Cancelled(TwinrunError):
+    """The idempotency key was cancelled before it had run, and it never will."""
+
+
 class KeyReused(TwinrunError):
     """The idempotency key was used for a different request, so this one did not run."""
 
@@ -59,6 +63,14 @@ class Refused(TwinrunError):
 
 class CursorExpired(TwinrunError):
     """The feed cannot go on from this cursor, as after a restore."""
+
+
+@dataclass(eq=False)
+class HistoryCut(TwinrunError):
+    """The entity's history lacks its oldest commits, as after an upgrade from release 0.1."""
+
+    missing_through: int
+    """The last version that it lacks."""
 
 
 class Misconfigured(TwinrunError):

@@ -5,15 +5,17 @@ import re
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 from datetime import datetime
-from typing import Any, Generic, TypeVar
+from typing import Any, Generic, Literal, TypeVar
 from urllib.parse import quote, urlencode
 from uuid import UUID
 
 from ._errors import (
     Bounced,
+    Cancelled,
     CursorExpired,
     Declined,
     HandlerFailed,
+    HistoryCut,
     KeyReused,
     Pending,
     Refused,
@@ -26,6 +28,8 @@ from ._results import BouncedSend, Changes, Commit, Committed, State
 T = TypeVar("T", covariant=True)
 Answer = dict[str, Any]
 Key = str | UUID
+Order = Literal["newest", "oldest"]
+Since = datetime | Literal["now"] | None
 
 _HAS_COMMITTED = "The invocation itself committed, so do not retry it under a new key."
 _PLAIN_NAME = re.compile("[A-Za-z0-9_-]+")
@@ -56,6 +60,7 @@ class Operation(Generic[T]):
     """Whether the keeper is asked to wait for an outcome, or for news."""
     is_poll: bool = False
     """Whether a sound keeper may be silent for that whole wait."""
+    is_read: bool = True
 
 
 def invoke(
@@ -65,30 +70,80 @@ def invoke(
         plain = invoke(entity, handler.name, handler.encode(body), key)
         return replace(plain, decode=lambda answer: handler.decode(_committed(answer)))
     target = f"{_entity_path(entity)}/{_segment('handler', handler)}"
-    return Operation("POST", target, _committed, _idempotency_key(key), _JSON.encode(body).encode())
+    return Operation(
+        "POST",
+        target,
+        _committed,
+        _idempotency_key(key),
+        _JSON.encode(body).encode(),
+        is_read=False,
+    )
 
 
 def recall(entity: str, key: Key) -> Operation[Committed | None]:
     return Operation("GET", _invocation_path(entity, key), _unless_absent(_committed))
 
 
+def cancel(entity: str, key: Key) -> Operation[bool]:
+    return Operation(
+        "POST", f"{_invocation_path(entity, key)}/cancel", _is_cancelled, is_read=False
+    )
+
+
 def get(entity: str) -> Operation[State | None]:
     return Operation("GET", _entity_path(entity), _unless_absent(_state))
 
 
+@dataclass(frozen=True)
+class HistoryPage:
+    commits: list[Commit]
+    next: str | None
+    missing_through: int | None
+
+    def check_whole(self, entity: str) -> None:
+        if self.missing_through is not None:
+            detail = f"the history of {entity} lacks the versions up to {self.missing_through}"
+            raise HistoryCut(detail, self.missing_through)
+
+
 def history(
-    entity: str, before: datetime | None, cursor: str | None, limit: int
-) -> Operation[tuple[list[Commit], str | None]]:
-    if before is not None and before.utcoffset() is None:
-        raise ValueError("`before` needs a time zone")
-    query = _query(before=before and before.isoformat(), cursor=cursor, limit=limit)
-    target = f"{_entity_path(entity)}/history?{query}"
-    return Operation("GET", target, lambda page: (_commits(page), page["next"]))
+    entity: str, period: tuple[datetime | None, datetime | None], order: Order, limit: int
+) -> Callable[[str | None], Operation[HistoryPage]]:
+    """Gives the request for the page at any cursor."""
+    path, (after, before) = _entity_path(entity), map(_time, period)
+
+    def decode(page: Answer) -> HistoryPage:
+        return HistoryPage(_commits(page), page["next"], page.get("missing_through"))
+
+    def at(cursor: str | None) -> Operation[HistoryPage]:
+        query = _query(after=after, before=before, order=order, cursor=cursor, limit=limit)
+        return Operation("GET", f"{path}/history?{query}", decode)
+
+    return at
 
 
-def changes(cursor: str | None, limit: int, follow: bool) -> Operation[Changes]:
-    target = f"/v1/changes?{_query(cursor=cursor, limit=limit)}"
-    return Operation("GET", target, _changes, waits=follow, is_poll=follow)
+def changes(
+    since: Since, entity_type: str | None, limit: int, follow: bool
+) -> Callable[[str | None], Operation[tuple[Changes, bool]]]:
+    """Gives the request for the page at any cursor, and for whether more commits are ready."""
+    start = since if isinstance(since, str) else _time(since)
+    target = f"/v1/changes?{_query(since=start, type=entity_type, limit=limit)}"
+
+    def decode(page: Answer) -> tuple[Changes, bool]:
+        return Changes(_commits(page), page["next"]), page["more"]
+
+    def at(cursor: str | None) -> Operation[tuple[Changes, bool]]:
+        # The cursor of a cluster with thousands of shards does not fit in a URL.
+        body = _JSON.encode({"cursor": cursor or None}).encode()
+        return Operation("POST", target, decode, body=body, waits=follow, is_poll=follow)
+
+    return at
+
+
+def _time(time: datetime | None) -> str | None:
+    if time is not None and time.utcoffset() is None:
+        raise ValueError(f"{time} needs a time zone")
+    return None if time is None else time.isoformat()
 
 
 def _query(**values: object) -> str:
@@ -129,13 +184,14 @@ def _unless_absent(decode: Callable[[Answer], T]) -> Callable[[Answer], T | None
     return lambda answer: None if answer.get("code") == "not_found" else decode(answer)
 
 
+def _is_cancelled(answer: Answer) -> bool:
+    _raise_if_problem(answer)
+    return answer["cancelled"] is True
+
+
 def _state(answer: Answer) -> State:
     _raise_if_problem(answer)
     return State(answer["version"], answer["state"])
-
-
-def _changes(page: Answer) -> Changes:
-    return Changes(_commits(page), page["next"])
 
 
 def _commits(page: Answer) -> list[Commit]:
@@ -148,6 +204,7 @@ def _commits(page: Answer) -> list[Commit]:
             it["handler"],
             it["idempotency_key"],
             it["events"],
+            it["origin"],
         )
         for it in page["commits"]
     ]
@@ -186,6 +243,8 @@ def _error(problem: Answer) -> TwinrunError:
             return Rejected(detail, problem["attempts"], effects)
         case "handler_failed":
             return HandlerFailed(detail, effects)
+        case "cancelled":
+            return Cancelled(detail)
         case "key_reused":
             return KeyReused(detail)
         case "cursor_expired":

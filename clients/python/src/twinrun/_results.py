@@ -46,6 +46,8 @@ class Commit:
     idempotency_key: str | None
     """That of the client's invocation that led to the commit."""
     events: list[Any]
+    origin: str | None
+    """The entity on which that invocation began. A key is unique only for one entity."""
 
 
 @dataclass(frozen=True)
