@@ -707,6 +707,7 @@ components:
               zone: *text
               build: *text
               counters: {type: object, description: "A keeper's own, since its process started", additionalProperties: *count}
+              answers: {type: object, description: How often that process has answered an invocation with each HTTP status, additionalProperties: *count}
         last_error:
           description: The latest invocation that failed, was put off or was refused
           type: [object, 'null']

@@ -4,11 +4,11 @@ const TIMEOUT_MS = 8000;
 
 export class Problem extends Error {
   /** @param {{code: string, detail: string, status?: number, effects?: string[]}} document */
-  constructor({ code, detail, status, effects = [] }) {
-    super(detail);
-    this.code = code;
-    this.status = status;
-    this.effects = effects;
+  constructor(document) {
+    super(document.detail);
+    this.code = document.code;
+    this.status = document.status;
+    this.document = document;
   }
 }
 
@@ -37,15 +37,18 @@ export async function call(path, { body, token = sessionStorage.token } = {}) {
   return answer;
 }
 
-/** The first page of a list that has items. A page can be empty and still have a next.
+/** The first pages of a list, with at least `wanted` items if it has so many. A page can be empty and still have a next.
  * @template Item
  * @param {string} name
  * @param {string} state
+ * @param {number} wanted
  * @returns {Promise<Listed<Item>>} */
-export async function list(name, state) {
+export async function list(name, state, wanted) {
+  const [items, limit] = [/** @type {Item[]} */ ([]), `${Math.min(Math.max(wanted, 100), 1000)}`];
   for (let cursor = ''; ; ) {
-    const page = await call(`${name}?${new URLSearchParams({ state, cursor, limit: '100' })}`);
-    if (page[name].length > 0 || !page.next) return { items: page[name], hasMore: Boolean(page.next) };
+    const page = await call(`${name}?${new URLSearchParams({ state, cursor, limit })}`);
+    items.push(...page[name]);
+    if (items.length >= wanted || !page.next) return { items, hasMore: Boolean(page.next) };
     cursor = page.next;
   }
 }

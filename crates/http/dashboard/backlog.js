@@ -4,27 +4,52 @@ import { call, list } from './api.js';
 import { code, counted, facts, link, note, openDialog, show, table, tag, time } from './elements.js';
 import { entityLink } from './lookup.js';
 
-const ROWS = 10;
+const MORE_ROWS = 50;
+/** How many rows each panel shows. */
+const rows = { effect: 10, send: 10 };
+/** Only the answer about one effect has its request, which never changes. @type {Map<string, string | undefined>} */
+const requests = new Map();
 
-/** @param {Listed<unknown>} listed @param {string} noun */
-function total(listed, noun) {
-  const isCut = listed.hasMore || listed.items.length > ROWS;
-  return listed.items.length === 0 ? [] : [note(`${counted(listed, noun)}.`, ...(isCut ? [' ', code(`twinrun ${noun}s`), ' lists them all.'] : []))];
+/** @param {Listed<unknown>} listed @param {keyof typeof rows} noun @param {() => Promise<unknown>} poll */
+function total(listed, noun, poll) {
+  const showMore = () => {
+    rows[noun] += MORE_ROWS;
+    // The next regular poll reports a failure.
+    poll().catch(() => {});
+  };
+  const isCut = listed.hasMore || listed.items.length > rows[noun];
+  return listed.items.length === 0 ? [] : [note(`${counted(listed, noun)}. `, isCut ? link('Show more', showMore) : '')];
 }
 
+/** @param {Effect} effect @returns {Promise<Effect>} */
+async function withRequest(effect) {
+  if (!requests.has(effect.key)) await call(`effects/${effect.key}`).then(({ request }) => requests.set(effect.key, request), () => {});
+  return { ...effect, request: requests.get(effect.key) };
+}
+
+/** @returns {Promise<{conflicts: Listed<Effect>, doubts: Listed<Effect>}>} */
 export async function pollEffects() {
   /** @type {Listed<Effect>[]} */
-  const lists = await Promise.all(['conflict', 'orphaned', 'unknown'].map((state) => list('effects', state)));
-  const listed = { items: lists.flatMap((it) => it.items), hasMore: lists.some((it) => it.hasMore) };
-  const oldest = listed.items.toSorted((a, b) => Date.parse(a.issued) - Date.parse(b.issued)).slice(0, ROWS);
-  /** Only the answer about one effect has its request. @type {Effect[]} */
-  const effects = await Promise.all(oldest.map((it) => call(`effects/${it.key}`).catch(() => it)));
-  const row = (/** @type {Effect} */ it) => {
-    const open = link(it.state === 'conflict' ? 'Details' : 'Settle', () => openDialog('An effect in doubt', Promise.resolve(details(it))));
-    return [time(it.issued), it.state, entityLink(it.entity, it.idempotency_key), it.service, tag('code', { className: 'brief' }, it.request ?? ''), open];
-  };
-  show('effects', [effects, listed.items.length], () => [table(['Issued', 'State', 'Entity', 'Service', 'Request', ''], effects.map(row)), ...total(listed, 'effect')]);
-  return listed;
+  const [conflicts, ...others] = await Promise.all(['conflict', 'orphaned', 'unknown'].map((state) => list('effects', state, rows.effect)));
+  /** @param {Listed<Effect>[]} lists */
+  const merged = (lists) => ({ items: lists.flatMap((it) => it.items), hasMore: lists.some((it) => it.hasMore) });
+  const listed = merged([conflicts, ...others]);
+  // A conflict comes first, because its entity's state is known to be wrong.
+  const rank = (/** @type {Effect} */ it) => Number(it.state !== 'conflict');
+  const sorted = listed.items.toSorted((a, b) => rank(a) - rank(b) || Date.parse(a.issued) - Date.parse(b.issued));
+  const effects = await Promise.all(sorted.slice(0, rows.effect).map(withRequest));
+  const row = (/** @type {Effect} */ it) => [time(it.issued), it.state, entityLink(it.entity, it.idempotency_key), it.service, tag('code', { className: 'brief' }, it.request ?? ''), settleLink(it)];
+  show('effects', [effects, listed.items.length, listed.hasMore], () => [
+    table(['Issued', 'State', 'Entity', 'Service', 'Request', ''], effects.map(row)),
+    ...total(listed, 'effect', pollEffects),
+  ]);
+  return { conflicts, doubts: merged(others) };
+}
+
+/** @param {Effect} effect */
+export function settleLink(effect) {
+  const [action, title] = effect.state === 'conflict' ? ['Resolve', 'An effect that contradicts its settlement'] : ['Settle', 'An effect in doubt'];
+  return link(action, () => openDialog(title, withRequest(effect).then(details)));
 }
 
 /** @param {Effect} effect */
@@ -39,7 +64,8 @@ function details({ key, entity, idempotency_key, service, request, issued, state
   ]);
   if (!settlement) return [known, settlementForm(key, service)];
   const settled = `${settlement.by} settled it as ${settlement.performed ? 'performed' : 'not performed'} at `;
-  return [known, note(settled, time(settlement.at), '. The entity follows that settlement, so correct it with a handler of your own.')];
+  const advice = ". The entity's state is wrong. Correct it with a handler of your own, and then record below what really happened. That closes the conflict, and runs no handler.";
+  return [known, note(settled, time(settlement.at), advice), settlementForm(key, service)];
 }
 
 /** @param {string} key @param {string} service */
@@ -73,11 +99,12 @@ function settlementForm(key, service) {
   return form;
 }
 
+/** @returns {Promise<Listed<ParkedSend>>} */
 export async function pollSends() {
   /** @type {Listed<ParkedSend>} */
-  const listed = await list('sends', 'parked');
+  const listed = await list('sends', 'parked', rows.send);
   const party = (/** @type {string | null} */ entity) => (entity ? entityLink(entity) : '–');
   const row = (/** @type {ParkedSend} */ it) => [time(it.since), party(it.from), party(it.to), code(it.handler ?? it.state), tag('span', { className: 'text' }, it.reason)];
-  show('sends', listed, () => [table(['Since', 'From', 'To', 'Handler', 'Reason'], listed.items.slice(0, ROWS).map(row)), ...total(listed, 'send')]);
+  show('sends', [listed, rows.send], () => [table(['Since', 'From', 'To', 'Handler', 'Reason'], listed.items.slice(0, rows.send).map(row)), ...total(listed, 'send', pollSends)]);
   return listed;
 }

@@ -5,7 +5,7 @@ import { pollEffects, pollSends } from './backlog.js';
 import { pollDivergences } from './divergences.js';
 import { byId, input, show, unavailable, utc } from './elements.js';
 import { diagnose, silence } from './health.js';
-import { lookUp } from './lookup.js';
+import { lookUp, pollLookup } from './lookup.js';
 import { showCluster, showFindings, showMachines } from './overview.js';
 import { Traffic } from './traffic.js';
 
@@ -54,7 +54,9 @@ function start() {
   const panel = (id, poll) => every(3000, poll, (problem) => show(id, problem.message, () => unavailable(problem)));
   every(1000, pollCluster, showSilence);
   panel('divergences', pollDivergences);
-  panel('effects', async () => (backlog.effects = await pollEffects()));
+  panel('effects', async () => Object.assign(backlog, await pollEffects()));
+  panel('found-at', pollLookup);
+  every(3000, async () => (backlog.paused = (await call('handlers')).paused), () => {});
   panel('sends', async () => (backlog.sends = await pollSends()));
 }
 

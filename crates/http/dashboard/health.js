@@ -9,8 +9,21 @@ const RECENT_MS = 10_000;
 const NOTABLE_ERRORS = 0.01;
 /** Fewer errors than this may be the retries of one parked send in an idle cluster. */
 const OUTAGE_ERRORS = 10;
+const MOST = 0.5;
 const LEVELS = ['stopped', 'impaired', 'well', 'idle', 'risk'];
 const STOPPED = 'Payments are not going through.';
+
+/** The statuses with which a handler's own decision reaches a caller: a commit, a decline, a bounce and a cancelled key. */
+const DECIDED = ['200', '409', '424', '410'];
+/** What other statuses mean. @type {Record<string, string>} */
+const FAILURES = {
+  202: 'A send of theirs had not arrived when they stopped waiting.',
+  401: 'Their token is missing or wrong.',
+  403: 'Their token lacks the invoke scope.',
+  422: 'They use one idempotency key for different requests.',
+  429: 'The cluster is overloaded.',
+  503: 'They stopped waiting, or were put off.',
+};
 
 /** Why effects wait, the worst first. Reasons without advice are normal, and make no finding.
  * @type {Record<string, {why: string, isStuck?: boolean, advice?: (service: string) => string}>} */
@@ -24,27 +37,35 @@ export const WAIT_REASONS = {
   limit: { why: 'it is at its limit' },
 };
 
-/** @typedef {{effects?: Listed<Effect>, sends?: Listed<ParkedSend>}} Backlog */
+/** @typedef {{conflicts?: Listed<Effect>, doubts?: Listed<Effect>, sends?: Listed<ParkedSend>, paused?: string[]}} Backlog */
 /** @typedef {import('./traffic.js').Traffic} Traffic */
 
 /** The first finding is the headline.
  * @param {Cluster} cluster @param {Traffic} traffic @param {Backlog} backlog
  * @returns {Finding[]} */
 export function diagnose(cluster, traffic, backlog) {
+  const failures = worse(errors(cluster, traffic), failedCallers(traffic, backlog));
+  const refusals = refusedEffects(traffic);
   const troubles = [
     ...leaderlessShards(cluster),
     ...missingWorkers(cluster),
-    ...errors(cluster, traffic),
+    ...failures,
+    ...refusals,
     ...stuckEffects(cluster),
     ...stall(traffic),
     ...unfinished(backlog),
+    ...pausedHandlers(backlog),
     ...lostRedundancy(cluster),
     ...quarantines(cluster),
     ...warnings(cluster),
   ];
-  const isWell = errors(cluster, traffic).length === 0 && troubles.every(({ level }) => level !== 'stopped');
+  const isWell = failures.length + refusals.length === 0 && troubles.every(({ level }) => level !== 'stopped');
   return [...(isWell ? [flow(traffic)] : []), ...troubles].sort((a, b) => LEVELS.indexOf(a.level) - LEVELS.indexOf(b.level));
 }
+
+/** Leaders know why invocations fail, but see only some of the failures. So theirs is the finding unless callers fare worse.
+ * @param {Finding[]} ofLeaders @param {Finding[]} ofCallers */
+const worse = (ofLeaders, ofCallers) => (ofLeaders.length === 0 || (ofCallers[0]?.level === 'stopped' && ofLeaders[0].level !== 'stopped') ? ofCallers : ofLeaders);
 
 /** @param {Cluster} cluster @param {(state: string) => boolean} hasState */
 const keepers = ({ nodes }, hasState) => nodes.filter((it) => it.role === 'keeper' && hasState(it.state)).map((it) => it.name);
@@ -55,9 +76,9 @@ export const dataShards = ({ shards }) => shards.filter(({ shard }) => shard !==
 /** A quiet cluster is judged by its whole last minute, so that rare requests that all fail still show.
  * @param {Traffic} traffic */
 function lately(traffic) {
-  const ms = endingsIn(traffic.counts(RECENT_MS)) > 0 ? RECENT_MS : WINDOW_MS;
+  const ms = endingsIn(traffic.counts(RECENT_MS)) + sum(Object.values(traffic.answers(RECENT_MS))) > 0 ? RECENT_MS : WINDOW_MS;
   const seconds = Math.round(Math.min(ms, sum(traffic.within(ms).map((sample) => sample.ms))) / 1000);
-  return { counts: traffic.counts(ms), period: `in the last ${seconds > 1 ? `${seconds} seconds` : 'second'}` };
+  return { counts: traffic.counts(ms), answers: traffic.answers(ms), period: `in the last ${seconds > 1 ? `${seconds} seconds` : 'second'}` };
 }
 
 /** @param {Traffic} traffic @returns {Finding} */
@@ -102,6 +123,31 @@ function errors({ last_error: last }, traffic) {
   return [isOutage ? { level: 'stopped', title: STOPPED, text } : { level: 'impaired', title: 'Some payments are failing.', text }];
 }
 
+/** Judges by the answers that HTTP callers got. @param {Traffic} traffic @param {Backlog} backlog @returns {Finding[]} */
+function failedCallers(traffic, { paused = [] }) {
+  const { answers, period } = lately(traffic);
+  const failures = Object.entries(answers).filter(([status]) => !DECIDED.includes(status)).sort(([, a], [, b]) => b - a);
+  const [failed, all] = [sum(failures.map(([, count]) => count)), sum(Object.values(answers))];
+  if (!(failed / all >= NOTABLE_ERRORS)) return [];
+  const [[status]] = failures;
+  const cause = status === '503' && paused.length > 0 ? `${joined(paused)} ${paused.length > 1 ? 'are' : 'is'} paused.` : (FAILURES[status] ?? '');
+  const text = `${whole(failed)} of ${plural(all, 'request')} failed ${period}, most with ${status}. ${cause}`;
+  if (failed < OUTAGE_ERRORS || failed / all <= MOST) return [{ level: 'impaired', title: 'Some payments are failing.', text }];
+  return [{ level: 'stopped', title: failed === all ? STOPPED : 'Most payments are not going through.', text }];
+}
+
+/** A payout commits before its service is asked, so its caller hears no error. @param {Traffic} traffic @returns {Finding[]} */
+function refusedEffects(traffic) {
+  const { counts: { effects_refused: refused, effects_taken: taken }, period } = lately(traffic);
+  if (!(refused / (refused + taken) > MOST)) return [];
+  const text = `${whole(refused)} of ${plural(refused + taken, 'effect')} got a refusal ${period}. Check the service, and the requests that handlers make of it.`;
+  return [{ level: refused >= OUTAGE_ERRORS ? 'stopped' : 'impaired', title: 'An outside service is refusing payments.', text }];
+}
+
+/** @param {Backlog} backlog @returns {Finding[]} */
+const pausedHandlers = ({ paused = [] }) =>
+  paused.map((name) => ({ level: 'impaired', title: 'A handler is paused.', text: `Run \`twinrun handler resume ${name}\` when it is safe to.` }));
+
 /** @param {Cluster} cluster @returns {Finding[]} */
 function stuckEffects({ effects }) {
   return Object.entries(effects).flatMap(([service, { waiting }]) => {
@@ -113,7 +159,7 @@ function stuckEffects({ effects }) {
   });
 }
 
-/** Callers get 503 when their wait ends, and no counter moves. @param {Traffic} traffic @returns {Finding[]} */
+/** No counter moves until a caller's wait ends. @param {Traffic} traffic @returns {Finding[]} */
 function stall(traffic) {
   const samples = traffic.within(RECENT_MS / 2);
   if (samples.length < 3 || samples.some((sample) => sample.open === 0 || endingsIn(sample.counts) > 0)) return [];
@@ -122,11 +168,15 @@ function stall(traffic) {
 }
 
 /** @param {Backlog} backlog @returns {Finding[]} */
-function unfinished({ effects, sends }) {
+function unfinished({ conflicts, doubts, sends }) {
   /** @type {Finding[]} */
   const findings = [];
-  if (effects?.items.length) {
-    const text = `${counted(effects, 'effect')} may or may not have been performed. Check the service's records, and settle each one below.`;
+  if (conflicts?.items.length) {
+    const text = `${counted(conflicts, 'effect')} turned out otherwise than settled, which leaves an entity's state wrong. Resolve each one below.`;
+    findings.push({ level: 'impaired', title: 'Some payments are booked wrongly.', text });
+  }
+  if (doubts?.items.length) {
+    const text = `${counted(doubts, 'effect')} may or may not have been performed. Check the service's records, and settle each one below.`;
     findings.push({ level: 'impaired', title: 'Some payments are in doubt.', text });
   }
   if (sends?.items.length) {

@@ -53,7 +53,7 @@ function showTraffic(traffic, last) {
   const rows = Object.entries(ERRORS).map(([name, { kind, status }]) => [kind, status, whole(minute[name] ?? 0)]);
   show('errors', [rows, last], () => [
     table(['Kind', 'Status', 'Count'], rows),
-    note('Leaders count these, so a request that finds no leader or stops waiting is not among them.'),
+    note('Leaders count these, so a request that finds no leader or stops waiting is not among them. The first line counts those too.'),
     ...(last ? [note('The latest message, from ', code(last.handler), ' at ', time(last.at), `: ${last.message}`)] : []),
   ]);
 }

@@ -33,7 +33,7 @@ function add(all) {
  * @param {Counts | undefined} now */
 function growth(before, now) {
   if (!before || !now) return undefined;
-  const differences = Object.entries(now).map(([name, count]) => /** @type {const} */ ([name, count - before[name]]));
+  const differences = Object.entries(now).map(([name, count]) => /** @type {const} */ ([name, count - (before[name] ?? 0)]));
   return differences.some(([, difference]) => difference < 0) ? undefined : Object.fromEntries(differences);
 }
 
@@ -71,7 +71,9 @@ export class Traffic {
     const latencies = growths.every(Boolean) ? buckets.map((count, index) => count - previous.cluster.latency.buckets[index]) : [];
     const [p50, p99] = [0.5, 0.99].map((share) => quantileMs(share, latencies, bounds_us));
     const counts = add(growths.map((it) => it ?? {}));
-    this.samples.push({ at, ms: at - previous.at, counts, open: sum(cluster.shards.map((shard) => shard.open)), p50, p99 });
+    const answered = new Map(previous.cluster.nodes.map((node) => [node.name, node.answers]));
+    const answers = add(cluster.nodes.map((node) => growth(answered.get(node.name), node.answers) ?? {}));
+    this.samples.push({ at, ms: at - previous.at, counts, answers, open: sum(cluster.shards.map((shard) => shard.open)), p50, p99 });
   }
 
   /** @param {number} ms */
@@ -82,5 +84,10 @@ export class Traffic {
   /** @param {number} ms */
   counts(ms) {
     return add(this.within(ms).map((sample) => sample.counts));
+  }
+
+  /** @param {number} ms */
+  answers(ms) {
+    return add(this.within(ms).map((sample) => sample.answers));
   }
 }

@@ -9,6 +9,7 @@ interface Member {
   state: string;
   machine: string;
   counters?: Counts;
+  answers?: Counts;
 }
 
 interface Cluster {
@@ -43,6 +44,14 @@ interface ParkedSend {
   state: string;
   reason: string;
   since: string;
+}
+
+interface Committed {
+  result: unknown;
+  version: number;
+  copies: string[];
+  sends?: string;
+  bounced?: unknown[];
 }
 
 interface Commit {
@@ -95,6 +104,8 @@ interface Sample {
   at: number;
   ms: number;
   counts: Counts;
+  /** The HTTP answers to invocations, by status. */
+  answers: Counts;
   open: number;
   p50?: number;
   p99?: number;

@@ -302,6 +302,10 @@ pub struct Counters {
     /// Invocations with an unknown handler, or with input that the handler does not accept.
     pub refused: u64,
     pub reads: u64,
+    /// Attempts at effects that their service performed or accepted,
+    pub effects_taken: u64,
+    /// and those that it refused.
+    pub effects_refused: u64,
     /// Sends that were started before their proof had come, and then got it.
     pub early_sends: u64,
     /// Times that a proof was too late for the sends that had been started on it, which ran again.

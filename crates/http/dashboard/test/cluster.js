@@ -19,11 +19,12 @@ export async function until(holds) {
 /** Stands for both `bank` and `risk`. It gives every request the same answer. */
 class Service {
   status = 200;
+  outcome = 'paid';
   answerAll = () => {};
   #turn = Promise.resolve();
   port = 0;
   #server = createServer((request, response) => {
-    request.resume().on('end', () => this.#turn.then(() => response.writeHead(this.status).end('{"status": "paid", "score": 0}')));
+    request.resume().on('end', () => this.#turn.then(() => response.writeHead(this.status).end(JSON.stringify({ status: this.outcome, score: 0 }))));
   });
 
   async start() {

@@ -85,6 +85,45 @@ scenario('a healthy cluster says that payments go through', async () => {
   });
 });
 
+scenario('the headline follows what callers get, at whichever keeper they ask', async () => {
+  const headers = { authorization: 'Bearer wrong', 'idempotency-key': 'k' };
+  const stranger = () => fetch(`${cluster.nodes[1].http}/v1/entities/account/a/deposit`, { method: 'POST', headers, body: '{}' }).then((answer) => answer.text());
+  await until(async () => {
+    await Promise.all(Array.from({ length: 10 }, stranger));
+    return page.locator('#findings p:first-child.stopped', { hasText: /Payments are not going through.*401.*token/ }).count();
+  });
+
+  await cluster.call('handlers/account/withdraw/pause', {});
+  await page.reload();
+  await cluster.underLoad('a', 'withdraw', DEPOSIT, async () => {
+    await headline(/Payments are not going through.*503.*account\/withdraw is paused/);
+    await cluster.invoke('a', 'deposit', DEPOSIT);
+    await headline(/Most payments are not going through.*503/);
+  });
+  await cluster.call('handlers/account/withdraw/resume', {});
+});
+
+scenario('a bank that refuses every payout is no success', async () => {
+  await cluster.invoke('refused', 'deposit', { amount: 1_000_000 });
+  Object.assign(cluster.service, { status: 402, outcome: 'refused' });
+  await cluster.underLoad('refused', 'payout', PAYOUT, () => shows('#findings p:first-child.stopped', /service is refusing payments.*got a refusal/));
+  await until(async () => (await cluster.call('entities/account/refused')).state.balance === 1_000_000);
+  Object.assign(cluster.service, { status: 200, outcome: 'paid' });
+});
+
+scenario('a keeper that reaches no worker is not up', async () => {
+  await cluster.call('faults', { node: 'keeper-1', kind: 'cut', peers: ['workers'] });
+  await shows('#findings', 'keeper-1 reaches no worker');
+  await shows('.node.slow', 'keeper-1');
+  await cluster.call('faults', undefined, { method: 'DELETE' });
+  await shows('.node.up', 'keeper-1');
+});
+
+scenario('the page is found with a slash after its name', async () => {
+  await page.goto(`${cluster.nodes[0].http}/dashboard/`);
+  await shows('#summary', '8 workers');
+});
+
 scenario('signing out leaves no data, and a wrong token is named as the cause', async () => {
   await lookUp(`account/${MARKUP}`, '');
   await shows('#found', 'balance');
@@ -115,6 +154,16 @@ scenario('support can look up an entity, its history and an idempotency key', as
   await shows('#found', /State\{"balance":9007199254740993\}.*committed as version 1/);
   await shows('#found tr', /UTCdepositorder\/17.*"amount":9007199254740993/);
 
+  await lookUp(' account/a/b ', '');
+  await shows('#found', 'balance');
+  await cluster.invoke('a/b', 'deposit', DEPOSIT);
+  await shows('#found-at', /As of .* UTC.*has changed since/);
+
+  await cluster.invoke('shut', 'close', {});
+  await cluster.invoke('a/b', 'transfer', { to: 'shut', amount: 1 }, 'bounces');
+  await lookUp('account/a/b', 'bounces');
+  await shows('#found', /committed as version 3.*bounced: .*account_closed/);
+
   for (let number = 1; number <= 12; number++) await cluster.invoke('busy', 'deposit', DEPOSIT, `key-${number}`);
   await lookUp('account/busy', '');
   await page.click('#found button');
@@ -126,7 +175,9 @@ scenario('support can look up an entity, its history and an idempotency key', as
 scenario('a dead service explains the 503s and the stuck payouts', async () => {
   await cluster.invoke('payer', 'deposit', { amount: 1_000_000 });
   await cluster.call('services/bank', { paused: true });
-  await cluster.invoke('payer', 'payout', PAYOUT);
+  await cluster.invoke('payer', 'payout', PAYOUT, 'held');
+  await lookUp('account/payer', 'held');
+  await shows('#found tr', /bank[0-9a-f]{36}pending/);
   await headline(/through bank are stuck.*1 effect .*paused.*twinrun service resume bank/);
   await shows('#waiting tr', /bank1Not sent, because it is paused/);
   await picture('a paused bank');
@@ -165,6 +216,7 @@ scenario('an effect in doubt shows its request, and can be settled', async () =>
   await page.getByTitle(`account/${LONGEST_KEY}`).last().click();
   await shows('#found', 'committed as version 2');
   await shows('#found tr', 'payout');
+  await shows('#found tr', /bank[0-9a-f]{36}unknown/);
   const overflowing = await page.$$eval('html, section', (all) => all.filter((it) => it.scrollWidth > it.clientWidth).length);
   assert.equal(overflowing, 0, 'the longest key does not fit');
   await picture('the longest key');
@@ -182,6 +234,45 @@ scenario('an effect in doubt shows its request, and can be settled', async () =>
   await shows('#dialog', 'Settled as not performed');
   await shows('#effects', 'None.');
   await until(async () => (await cluster.call(`entities/account/${LONGEST_KEY}`)).state.balance === 5);
+});
+
+/** @param {string} finding */
+async function settle(finding) {
+  await page.getByLabel(finding).check();
+  await page.getByLabel('Evidence').fill('the statement');
+  await page.getByLabel('Your name').fill('ops');
+  await page.click('#dialog form button');
+  await shows('#dialog', 'Settled as');
+  await page.click('#dialog header button');
+}
+
+scenario('every effect in doubt can be reached', async () => {
+  const unknown = async () => /** @type {Effect[]} */ ((await cluster.call('effects?state=unknown')).effects);
+  cluster.service.status = 418;
+  for (let number = 0; number < 12; number++) await cluster.invoke('payer', 'payout', PAYOUT);
+  await until(async () => (await unknown()).length === 12);
+  cluster.service.status = 200;
+  await shows('#effects', '12 effects');
+  await page.click('#effects button:text("Show more")');
+  await page.locator('#effects button:text("Settle")').nth(11).click();
+  await settle('It was performed');
+  for (const { key } of await unknown()) await cluster.call(`effects/${key}/settle`, { performed: true });
+  await shows('#effects', 'None.');
+});
+
+scenario('a conflict is no doubt, and can be closed', async () => {
+  cluster.service.holdAll();
+  await cluster.invoke('payer', 'payout', PAYOUT);
+  await page.click('#effects button:text("Settle")');
+  await settle('It was performed');
+  Object.assign(cluster.service, { status: 402, outcome: 'refused' }).answerAll();
+  await shows('#findings', /booked wrongly.*1 effect/);
+  Object.assign(cluster.service, { status: 200, outcome: 'paid' });
+  assert.doesNotMatch(await page.innerText('#findings'), /in doubt/);
+  await page.click('#effects button:text("Resolve")');
+  await shows('#dialog', 'closes the conflict');
+  await settle('It was not performed');
+  await shows('#effects', 'None.');
 });
 
 scenario('a quarantine links to evidence that marks only the faulty worker', async () => {

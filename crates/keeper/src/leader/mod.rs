@@ -49,7 +49,7 @@ use twinrun_proto::{Moment, NodeId, Seal, ShardId, codec};
 use twinrun_scheduler::{Ended, Scheduler};
 use twinrun_shard::entry::{Entry, Item};
 use twinrun_shard::sends::SendNote;
-use twinrun_shard::{Answer, AnyStatement, Applied, Note, Tables};
+use twinrun_shard::{Answer, AnyStatement, Applied, AttemptResult, Note, Tables};
 
 use self::admission::Admission;
 pub use self::admission::EntityAsk;
@@ -434,6 +434,8 @@ impl Leader {
             Note::Notable(effect, what) => tracing::warn!(%effect, "{what}"),
             Note::Reported(token) => self.effects.claims.note_reported(token),
             Note::Attempted { service, sender, result } => {
+                out.counters.effects_taken += u64::from(result == AttemptResult::Succeeded);
+                out.counters.effects_refused += u64::from(result == AttemptResult::Refused);
                 self.effects.claims.note_attempt(now, &service, sender, result);
             }
             Note::Withdrawn { id, reason } => {
