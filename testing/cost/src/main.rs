@@ -1,0 +1,118 @@
+//! Counts what each role spends on a commit of the `halvard` mix. No count depends on the host's load.
+//!
+//! The real lanes, stores, engines and client run on one thread in virtual time, and every message
+//! is encoded and decoded. Sockets, TLS, the log's files and the threads' hand-overs are left out.
+//! Run alone, it counts allocations and traffic. The script `count` adds instructions and cache misses.
+
+mod cluster;
+mod disk;
+mod meter;
+mod mix;
+mod wire;
+
+use std::collections::BTreeSet;
+
+use clap::Parser;
+use rand::SeedableRng;
+use twinrun_client::Question;
+use twinrun_client::calls::Destination;
+use twinrun_proto::admin::AdminAsk;
+use twinrun_proto::view::{Change, Role};
+use twinrun_proto::{Entity, ShardId};
+
+use self::cluster::{Cluster, SHARDS};
+use self::mix::Operation;
+
+/// Most invocations of the mix send a message, whose handler commits too.
+const COMMITS_PER_INVOCATION: f64 = 1.8;
+
+#[derive(Parser)]
+struct Args {
+    /// Roughly how many commits a log entry holds. Each leader writes one entry in each tick of 1 ms
+    #[arg(long, default_value_t = 30.0)]
+    per_entry: f64,
+    #[arg(long, default_value_t = 250)]
+    warmup: u64,
+    #[arg(long, default_value_t = 60)]
+    ticks: u64,
+    #[arg(long, default_value_t = 12)]
+    workers: usize,
+    /// Also reads one absent entity of each shard in each tick, for an entry with next to nothing
+    #[arg(long)]
+    lone_reads: bool,
+}
+
+fn main() {
+    let Args { per_entry, warmup, ticks, workers, lone_reads } = Args::parse();
+    let mut cluster = Cluster::new(workers);
+    for nth in 0..workers {
+        let join = AdminAsk::Directory(Change::Join(cluster::node(Role::Worker, nth)));
+        cluster.ask(Question::Admin(Destination::Leader(ShardId::DIRECTORY), Box::new(join)));
+    }
+    (0..2500).for_each(|_| cluster.tick(&[]));
+    assert_eq!(cluster.finished.drain(..).filter(Result::is_ok).count(), workers);
+
+    let rate = per_entry * f64::from(SHARDS) / COMMITS_PER_INVOCATION;
+    let mut operations = mix::deal(rate, warmup + ticks + 1);
+    fund(&mut cluster, &operations);
+    if lone_reads {
+        for shard in 0..SHARDS {
+            let entity = |account| Entity::new("account", &format!("acct-{account}")).unwrap();
+            let account = (1 << 20..).find(|it| entity(*it).shard(SHARDS).0 == shard).unwrap();
+            operations.extend((0..=warmup + ticks).map(|tick| {
+                let (payee, handler, key, body) = Default::default();
+                Operation { tick, account, payee, handler, key, body }
+            }));
+        }
+        operations.sort_by_key(|it| it.tick);
+    }
+    let mut rest = &operations[..];
+    let mut run = |cluster: &mut Cluster, tick| {
+        cluster.tick(rest.split_off(..rest.partition_point(|it| it.tick <= tick)).unwrap());
+        cluster.finished.drain(..).for_each(|result| _ = result.unwrap());
+    };
+    for tick in 0..warmup {
+        if tick == 0 || tick == warmup - 1 {
+            cluster.inspect();
+        }
+        run(&mut cluster, tick);
+    }
+    let before = cluster.commits;
+    (cluster.entries, cluster.traffic) = Default::default();
+    meter::start();
+    (warmup..warmup + ticks).for_each(|tick| run(&mut cluster, tick));
+    let counts = meter::stop();
+    let (entries, traffic) = (cluster.entries, std::mem::take(&mut cluster.traffic));
+    cluster.inspect();
+    run(&mut cluster, warmup + ticks);
+
+    // The inspections are one tick further apart than the measurement is long.
+    let commits = (cluster.commits - before) * ticks / (ticks + 1);
+    println!(
+        "commits {commits} entries {entries} ticks {ticks} open {}",
+        cluster.calls.open_calls()
+    );
+    let each = |count: u64| count as f64 / if commits > 0 { commits } else { ticks } as f64;
+    println!("{:16}{}", "role", meter::COUNTED.map(|it| format!("{it:>15}")).concat());
+    for (role, counts) in meter::Role::ALL.into_iter().zip(counts) {
+        let role = format!("{role:?}");
+        println!("{role:16}{}", counts.map(|it| format!("{:15.2}", each(it))).concat());
+    }
+    for (kind, (count, bytes)) in traffic {
+        println!("{kind:24}{:8.3} messages{:8.1} bytes", each(count), each(bytes));
+    }
+}
+
+/// Only the accounts that will be used exist.
+fn fund(cluster: &mut Cluster, operations: &[Operation]) {
+    let used = operations.iter().flat_map(|it| [Some(it.account), it.payee]).flatten();
+    let rng = &mut rand_chacha::ChaCha8Rng::seed_from_u64(2);
+    let deposit = |account| {
+        let (key, body) = (mix::key(rng), r#"{"amount":1000000000000}"#.into());
+        Operation { tick: 0, account, payee: None, handler: Some("deposit"), key, body }
+    };
+    let deposits: Vec<_> = used.collect::<BTreeSet<_>>().into_iter().map(deposit).collect();
+    deposits.chunks(150).for_each(|some| cluster.tick(some));
+    (0..100).for_each(|_| cluster.tick(&[]));
+    assert_eq!(cluster.finished.drain(..).filter(Result::is_ok).count(), deposits.len());
+}
