@@ -88,8 +88,9 @@ pub enum Reply {
     },
     /// Ask the leader, if one is known.
     NotLeader(Option<Leadership>),
-    /// The link's token does not allow this.
+    /// The link's token does not allow this. It ends the call, so no other reply may turn into it.
     Forbidden {
+        #[serde(with = "crate::seal::checked")]
         message: String,
     },
     /// With the seal that the directory's replicas gave it. A client would route by a damaged view for

@@ -38,6 +38,19 @@ impl Packet {
         matches!(self.message.body, Body::RequestVote(_) | Body::Vote { .. } | Body::TimeoutNow(_))
     }
 
+    /// If this asks for a vote: the one that `voter` gives, which stands for an empty disk.
+    ///
+    /// A keeper whose disk has forked answers so. The others can then hold a unanimous election
+    /// before an operator has emptied that disk. A forced election does without it.
+    pub fn abstention(&self, shard: ShardId, from: NodeId, voter: ReplicaId) -> Option<Self> {
+        let Body::RequestVote(candidacy) = self.message.body else { return None };
+        let vote = Some(Vote::new(shard, candidacy.term, voter.node, LogId::default()));
+        let body = Body::Vote { candidacy, voter, vote };
+        let message = Message { term: 0, body, entries: Vec::new() };
+        (self.seal == self.seal_from(shard, from) && !candidacy.is_forced)
+            .then(|| Self::new(shard, voter.node, message, Rider::Abstention, Descent::default()))
+    }
+
     /// `None` if it was damaged on its way.
     pub fn open(self, shard: ShardId, from: NodeId) -> Option<(Message, Rider, Descent)> {
         let is_sound = self.seal == self.seal_from(shard, from) && self.message.term <= LAST_TERM;

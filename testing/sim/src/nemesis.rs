@@ -14,7 +14,7 @@ use twinrun_proto::view::Placement;
 use twinrun_proto::{BuildId, Moment};
 
 use crate::plan::pick;
-use crate::{Cluster, Damage, Host, Image, Services, Trouble, Weather, marks};
+use crate::{Cluster, Damage, Host, Image, Rehearsal, Services, Trouble, Weather, marks};
 
 const KEEPER_CORRUPTIONS: [FaultKind; 7] = {
     use FaultKind::*;
@@ -140,6 +140,7 @@ impl Nemesis<'_> {
             }
             Trouble::Split => self.split(),
             Trouble::Clone | Trouble::OldMachine => self.run_twice(keeper, trouble),
+            Trouble::Rehearsal => self.boot_from_rehearsal(keeper),
             Trouble::Blackout => {
                 for keeper in self.cluster.keepers() {
                     self.cluster.cut_power(keeper);
@@ -357,6 +358,39 @@ impl Nemesis<'_> {
         }
         let at = self.cluster.world.now + SECOND * self.pick(&[0, 2, 5]);
         self.undos.push((at, Box::new(move |it| it.evacuate(drained, false))));
+    }
+
+    /// An operator ends this by emptying the disk, or by putting the right one back.
+    fn boot_from_rehearsal(&mut self, keeper: Host) {
+        let keeper = self.lasting_suspect(keeper);
+        let (starts, deposits) = (self.pick(&[1, 1, 2, 5]), self.pick(&[0, 1, 4]));
+        let rehearsal = Rehearsal { starts, deposits, recovers: self.cluster.world.happens(0.1) };
+        let copy = self.cluster.rehearse(rehearsal).swap_remove(keeper.index());
+        for _ in 0..self.pick(&[0, 1, 1, 3]) {
+            self.disturb_keepers();
+        }
+        let own = self.cluster.image(keeper);
+        self.cluster.swap_disk(keeper, copy);
+        for _ in 0..self.pick(&[1, 1, 3]) {
+            self.cluster.restart(keeper);
+            self.disturb_keepers();
+        }
+        let disk = self.pick(&[own, Image::default()]);
+        self.cluster.swap_disk(keeper, disk);
+        self.later(move |it| it.restart(keeper));
+    }
+
+    /// Mostly a fault that leads to an election, and then some calls.
+    fn disturb_keepers(&mut self) {
+        use Trouble::{Blackout, Isolation, KeeperCrash, KeeperPause, SeveredPair};
+        if self.cluster.world.happens(0.7) {
+            let trouble = self.pick(&[Blackout, Isolation, KeeperCrash, KeeperPause, SeveredPair]);
+            let keeper = self.pick(&self.cluster.keepers());
+            self.strike(trouble, keeper);
+        }
+        let (span, calls) = (self.span() + self.span(), self.pick(&[0, 1, 8]));
+        self.cluster.load(calls, Duration::ZERO, span);
+        self.pass(span);
     }
 
     /// The handover takes a few round trips, which calls and troubles at random times would miss.

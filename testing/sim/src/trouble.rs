@@ -58,6 +58,8 @@ troubles! {
     Clone,
     /// A keeper is replaced by one with an empty disk, and then its old machine boots as well.
     OldMachine,
+    /// Copies of the disks run as a cluster of their own, and a keeper then boots on its copy.
+    Rehearsal,
     DamagedDisk,
     KeeperCorruption,
     WorkerCorruption,

@@ -8,10 +8,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use rand::Rng;
 use twinrun_proto::{Moment, NodeId, ShardId};
 use twinrun_replication::Fork;
+use twinrun_replication::membership::{DiskId, ReplicaId};
 
 use super::Lane;
+use crate::peer::Peer;
+use crate::replica::ReplicaMessage;
 
 const CHECK_EVERY: Duration = Duration::from_millis(20);
 /// A finding lapses unless it is renewed. A replica that has one wakes several times in this span.
@@ -52,12 +56,14 @@ pub struct ForkWatch {
     check_at: Moment,
     /// What was last logged.
     reported: BTreeMap<ShardId, Fork>,
+    /// While the keeper is outvoted: the empty disk that it votes as.
+    stand_in: Option<DiskId>,
 }
 
 impl Lane {
     /// Must follow the replicas' flush, which rules out the other causes of a conflict.
     pub(super) fn poll_forks(&mut self) {
-        let Self { env, replicas, fork_watch: watch, .. } = self;
+        let Self { env, local, replicas, fork_watch: watch, .. } = self;
         let (now, forked) = (env.now.moment, &env.config.forked);
         if now < watch.check_at {
             return;
@@ -72,7 +78,20 @@ impl Lane {
             }
         }
         let is_outvoted = forked.is_outvoted(now);
+        let stand_in = || watch.stand_in.unwrap_or_else(|| DiskId(local.rng.random()));
+        watch.stand_in = is_outvoted.then(stand_in);
         replicas.values_mut().for_each(|replica| replica.set_abstains(is_outvoted));
+    }
+
+    /// Answers for an outvoted keeper, also in a shard that its forked view does not give it.
+    pub(super) fn abstain(&mut self, from: NodeId, shard: ShardId, message: &ReplicaMessage) {
+        let (Some(disk), ReplicaMessage::Log(packet)) = (self.fork_watch.stand_in, message) else {
+            return;
+        };
+        let (node, incarnation) = (self.env.config.node, self.env.config.incarnation);
+        if let Some(vote) = packet.abstention(shard, from, ReplicaId { node, disk, incarnation }) {
+            self.out.send(from, Peer::Replica(shard, ReplicaMessage::Log(vote)));
+        }
     }
 }
 

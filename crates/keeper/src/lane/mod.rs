@@ -208,6 +208,9 @@ impl Lane {
     }
 
     fn handle_peer(&mut self, from: NodeId, message: Peer) {
+        if let Peer::Replica(shard, message) = &message {
+            self.abstain(from, *shard, message);
+        }
         match message {
             Peer::Replica(shard, message) => match self.replicas.get_mut(&shard) {
                 Some(replica) => {

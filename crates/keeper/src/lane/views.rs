@@ -37,7 +37,7 @@ const PENDING_CHANGES: usize = 256;
 pub struct Views {
     /// Since the start, some peer has shown a view that this lane's is at least as new as.
     pub is_confirmed: bool,
-    /// Since when each of the directory's keepers has been refused an uncorroborated view.
+    /// Since when each keeper has been refused an uncorroborated view.
     withheld_since: BTreeMap<NodeId, Moment>,
     /// From then on, a new view is taken to be news, and not something missed before the start.
     current_from: Option<Moment>,
@@ -86,9 +86,18 @@ impl Lane {
         if env.config.forked.is_disputed(now) {
             withheld_since.clear();
         }
-        holds_directory(env.config.node)
-            && holds_directory(keeper)
-            && now - *withheld_since.entry(keeper).or_insert(now) > HELP_DIRECTORY_AFTER
+        if now - *withheld_since.entry(keeper).or_insert(now) < HELP_DIRECTORY_AFTER {
+            return false;
+        }
+        let must_share = holds_directory(env.config.node) && holds_directory(keeper);
+        if !must_share {
+            withheld_since.clear();
+            tracing::warn!(
+                cause = "this disk is from another run of the cluster, or the directory is down",
+                "this keeper started with a view that no other keeper has"
+            );
+        }
+        must_share
     }
 
     /// Returns whether the view was new and sound.

@@ -432,8 +432,7 @@ impl Replica {
         self.is_damaged = head.index() < log.base().index;
         if !self.is_damaged {
             let snapshot = Checkpoint { id: head.last_entry(), membership };
-            self.replicator.install(&self.host(env, local), snapshot);
-            self.replicator.inherit(lineage);
+            self.replicator.install(&self.host(env, local), snapshot, lineage);
             self.act(env, local, out);
         }
     }

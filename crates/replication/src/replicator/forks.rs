@@ -221,10 +221,3 @@ type Shape = (u64, Option<LogId>);
 fn shape(log: &Log) -> Shape {
     (log.last().term, log.id(log.membership_index()))
 }
-
-impl super::Replicator {
-    /// Must follow [`install`](Self::install), with the lineage of that snapshot.
-    pub fn inherit(&mut self, lineage: Lineage) {
-        self.forks.install(lineage, self.consensus.log());
-    }
-}

@@ -27,8 +27,8 @@ use self::leading::{Exit, Leading};
 use self::results::Results;
 use crate::consensus::{Consensus, Output};
 use crate::log::Reader;
-use crate::membership::{DiskId, ReplicaId};
-use crate::message::{Body, Candidacy, Descent, Fitness, Health, Message, Packet, Rider};
+use crate::membership::DiskId;
+use crate::message::{Body, Descent, Fitness, Health, Message, Packet, Rider};
 use crate::timing::*;
 use crate::{Checkpoint, Lineage, Log, Membership, entry};
 
@@ -78,8 +78,7 @@ pub struct Replicator {
     history: HistoryId,
     results: Results,
     forks: Forks,
-    /// While its keeper's disk counts for nothing: the empty disk that it votes as.
-    stand_in: Option<DiskId>,
+    abstains: bool,
     timer: ElectionTimer,
     /// While the consensus says that this replica leads.
     leading: Option<Leading>,
@@ -136,7 +135,7 @@ impl Replicator {
             history,
             results,
             forks,
-            stand_in: None,
+            abstains: false,
             timer,
             leading: None,
             heard: BTreeMap::new(),
@@ -249,15 +248,13 @@ impl Replicator {
     }
 
     /// A disk that has forked in one shard has in all, also where nothing conflicts with it yet. So
-    /// while this is set the replica takes nothing in, and in elections counts as an empty disk.
+    /// while this is set the replica takes nothing in. Its keeper votes by [`Packet::abstention`].
     pub fn set_abstains(&mut self, abstains: bool) {
-        if abstains != self.stand_in.is_some() {
-            self.stand_in = abstains.then(|| DiskId(self.rng.random()));
-        }
+        self.abstains = abstains;
     }
 
     pub fn abstains(&self) -> bool {
-        self.stand_in.is_some()
+        self.abstains
     }
 
     /// An injected fault. See [`Consensus::misjudges_logs`].
@@ -274,10 +271,7 @@ impl Replicator {
             Rider::Abstention => self.forks.takes_abstention(&self.consensus, from),
             _ => self.compare_lineages(now, (from, descent), &mut message),
         };
-        if let (Some(disk), Body::RequestVote(candidacy)) = (self.stand_in, &message.body) {
-            self.abstain(from, disk, *candidacy);
-        }
-        if !is_of_this_log || self.stand_in.is_some() || !self.admits(now, from, &message) {
+        if !is_of_this_log || self.abstains || !self.admits(now, from, &message) {
             return;
         }
         self.heard.insert(from, now);
@@ -445,9 +439,8 @@ impl Replicator {
     }
 
     /// The store has been replaced by a proven snapshot.
-    pub fn install(&mut self, host: &Host, snapshot: Checkpoint) {
+    pub fn install(&mut self, host: &Host, snapshot: Checkpoint, lineage: Lineage) {
         self.results = Results::new(self.history, snapshot.id.index);
-        let lineage = Lineage::unknown(snapshot.id);
         self.consensus.install(snapshot);
         self.forks.install(lineage, self.consensus.log());
         self.follow_consensus(host);
@@ -516,17 +509,6 @@ impl Replicator {
             self.send(from, answer, Rider::None);
         }
         ruling.is_admitted
-    }
-
-    /// Gives the vote that this keeper would give once an operator has emptied its disk. So the two
-    /// others can hold a unanimous election, and this disk is left as it is.
-    fn abstain(&mut self, to: NodeId, disk: DiskId, candidacy: Candidacy) {
-        let (shard, voter) = (self.log().shard(), ReplicaId { disk, ..self.consensus.me() });
-        let vote = Some(entry::Vote::new(shard, candidacy.term, voter.node, LogId::default()));
-        let body = Body::Vote { candidacy, voter, vote };
-        let message = Message { term: 0, body, entries: Vec::new() };
-        let packet = Packet::new(shard, voter.node, message, Rider::Abstention, Descent::default());
-        self.actions.extend((!candidacy.is_forced).then_some(Action::Send(to, packet)));
     }
 
     /// Whether the consensus should see a message. It must be safe whatever this says.

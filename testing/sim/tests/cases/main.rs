@@ -8,6 +8,7 @@ mod failed_syncs;
 mod failover;
 mod membership;
 mod moves;
+mod rehearsals;
 mod round_trips;
 mod sends;
 mod splits;

@@ -1,0 +1,227 @@
+//! A keeper boots on a disk from a rehearsal, which began with copies of the cluster's disks.
+
+use twinrun_proto::ShardId;
+use twinrun_sim::{Cluster, Failure, Host, Image, Plan, Rehearsal};
+
+use crate::{SECOND, balance, count, deposit};
+
+const CONFLICT: &str = "a peer's log has forked from this one, and is refused";
+const OUTVOTED: &str =
+    "this keeper's disk is from another run of the cluster, and counts for nothing";
+
+/// Shorter and longer than production, with lower terms and with higher ones.
+const REHEARSALS: [Rehearsal; 6] = {
+    const fn of(starts: usize, deposits: usize) -> Rehearsal {
+        Rehearsal { starts, deposits, recovers: false }
+    }
+    [of(1, 0), of(1, 3), of(1, 40), of(5, 1), of(5, 12), Rehearsal { recovers: true, ..of(1, 3) }]
+};
+
+/// Ann holds 100. Returns the cluster, and its disks as a rehearsal has left them.
+fn rehearsed(seed: u64, keepers: usize, rehearsal: Rehearsal) -> (Cluster, Vec<Image>) {
+    let mut plan = Plan::calm(seed);
+    (plan.keepers, plan.shape.shards) = (keepers, 2);
+    // With every other seed, both sides have compacted the entries at which they part.
+    if seed.is_multiple_of(2) {
+        (plan.tuning.checkpoint_bytes, plan.tuning.retained_log_bytes) = (1, 0);
+    }
+    let mut cluster = Cluster::start(plan);
+    assert_eq!(deposit(&mut cluster, 100), Some(100));
+    cluster.run_for(SECOND);
+    let disks = cluster.rehearse(rehearsal);
+    (cluster, disks)
+}
+
+/// Production goes on, and ann ends with 110.
+fn go_on(cluster: &mut Cluster, restarts: usize) {
+    for _ in 0..restarts {
+        cut_all(cluster);
+        cluster.calm_down();
+        assert!(cluster.run_until(5 * SECOND, Cluster::has_formed));
+    }
+    (101..=110).for_each(|expected| assert_eq!(deposit(cluster, 1), Some(expected)));
+    cluster.run_for(SECOND);
+}
+
+fn cut_all(cluster: &mut Cluster) {
+    cluster.keepers().into_iter().for_each(|keeper| cluster.cut_power(keeper));
+}
+
+fn replace_disk(cluster: &mut Cluster, keeper: Host, disk: Image) {
+    cluster.swap_disk(keeper, disk);
+    cluster.restart(keeper);
+}
+
+/// Each rehearsal against a production that has been restarted never, as often, or more often.
+fn each_fork(play: impl Fn(&mut Cluster, Host, Image)) -> Result<(), Failure> {
+    let cases = REHEARSALS.into_iter().flat_map(|it| [0, 1, 3].map(|restarts| (it, restarts)));
+    for (number, (rehearsal, restarts)) in cases.enumerate() {
+        for seed in [2 * number as u64, 2 * number as u64 + 1] {
+            println!("seed {seed}: {rehearsal:?}, and {restarts} restarts of production");
+            let (mut cluster, mut disks) = rehearsed(seed, 3, rehearsal);
+            go_on(&mut cluster, restarts);
+            let nth = (seed / 6 % 3) as usize;
+            let stray = cluster.keepers()[nth];
+            play(&mut cluster, stray, disks.swap_remove(nth));
+            replace_disk(&mut cluster, stray, Image::default());
+            cluster.audit()?;
+        }
+    }
+    Ok(())
+}
+
+/// The others serve, and nothing that the stray's disk has proven is touched.
+fn assert_refused(cluster: &mut Cluster, stray: Host, disk: &Image) {
+    for expected in 111..=114 {
+        assert_eq!(deposit(cluster, 1), Some(expected));
+        cluster.run_for(SECOND);
+    }
+    for keeper in cluster.keepers() {
+        assert_eq!(cluster.is_ready(keeper), keeper != stray, "{keeper:?}");
+    }
+    assert!(count(cluster, CONFLICT) > 0 && count(cluster, OUTVOTED) > 0);
+    let shard = cluster.shard_of("ann");
+    assert_eq!(cluster.image(stray).end(shard), disk.end(shard));
+}
+
+#[test]
+fn two_running_keepers_refuse_a_third_on_a_rehearsals_disk() -> Result<(), Failure> {
+    each_fork(|cluster, stray, disk| {
+        cluster.cut_power(stray);
+        assert_eq!(balance(cluster), Some(110));
+        let sound: Vec<_> = cluster.keepers().into_iter().filter(|it| *it != stray).collect();
+        let terms = |cluster: &Cluster| -> Vec<_> {
+            let shard = cluster.shard_of("ann");
+            sound.iter().map(|keeper| cluster.image(*keeper).term(shard)).collect()
+        };
+        let before = terms(cluster);
+        replace_disk(cluster, stray, disk.clone());
+        assert_refused(cluster, stray, &disk);
+        // One hand-over to the preferred keeper may have been due.
+        assert!(terms(cluster).iter().zip(before).all(|(now, before)| *now <= before + 1));
+    })
+}
+
+#[test]
+fn two_keepers_that_agree_go_on_when_all_three_boot_at_once() -> Result<(), Failure> {
+    each_fork(|cluster, stray, disk| {
+        cut_all(cluster);
+        cluster.swap_disk(stray, disk.clone());
+        cluster.calm_down();
+        assert_refused(cluster, stray, &disk);
+    })
+}
+
+#[test]
+fn one_against_one_stops_until_an_operator_empties_the_wrong_disk() -> Result<(), Failure> {
+    each_fork(|cluster, stray, disk| {
+        let others: Vec<_> = cluster.keepers().into_iter().filter(|it| *it != stray).collect();
+        let ([dead, sound], shard) = (others.try_into().unwrap(), cluster.shard_of("ann"));
+        cluster.cut_power(dead);
+        cluster.run_for(3 * SECOND);
+        replace_disk(cluster, stray, disk.clone());
+        cluster.run_for(2 * SECOND);
+        let before = cluster.image(sound).end(shard);
+        assert_eq!(balance(cluster), None);
+        assert!(count(cluster, CONFLICT) > 0 && count(cluster, OUTVOTED) == 0);
+        assert_eq!(cluster.image(sound).end(shard), before);
+        assert_eq!(cluster.image(stray).end(shard), disk.end(shard));
+
+        replace_disk(cluster, stray, Image::default());
+        assert_eq!(balance(cluster), Some(110));
+    })
+}
+
+#[test]
+fn a_rehearsal_does_not_take_over_a_production_that_has_logged_nothing_since() -> Result<(), Failure>
+{
+    (0..6).try_for_each(|seed| {
+        let (mut cluster, mut disks) = rehearsed(seed, 3, REHEARSALS[4]);
+        let stray = cluster.keepers()[seed as usize % 3];
+        cut_all(&mut cluster);
+        cluster.swap_disk(stray, disks.swap_remove(seed as usize % 3));
+        cluster.calm_down();
+        // Two old disks beside a current one would look just the same.
+        assert_eq!(balance(&mut cluster), None);
+        cluster.run_for(20 * SECOND);
+        replace_disk(&mut cluster, stray, Image::default());
+        assert_eq!(balance(&mut cluster), Some(100));
+        cluster.audit()
+    })
+}
+
+#[test]
+fn a_keeper_that_is_behind_takes_no_snapshot_from_a_rehearsal() -> Result<(), Failure> {
+    (0..6).try_for_each(|nth| {
+        let (mut cluster, disks) = rehearsed(2 * nth as u64, 3, REHEARSALS[4]);
+        let keepers = cluster.keepers();
+        let (stray, behind) = (keepers[nth % 3], keepers[(nth + 1 + nth / 3) % 3]);
+        cluster.isolate(&[behind]);
+        cluster.pause(behind);
+        (101..=105).for_each(|expected| assert_eq!(deposit(&mut cluster, 1), Some(expected)));
+        cluster.run_for(SECOND / 10);
+        replace_disk(&mut cluster, stray, disks[nth % 3].clone());
+        cluster.calm_down();
+        assert_eq!(deposit(&mut cluster, 1), Some(106));
+        replace_disk(&mut cluster, stray, Image::default());
+        cluster.audit()
+    })
+}
+
+#[test]
+fn a_rehearsals_view_does_not_spread_from_a_keeper_outside_the_directory() -> Result<(), Failure> {
+    (0..6).try_for_each(|nth| {
+        let (mut cluster, mut disks) = rehearsed(nth as u64, 6, REHEARSALS[4]);
+        go_on(&mut cluster, 0);
+        let stray = cluster.keepers()[nth];
+        cut_all(&mut cluster);
+        cluster.swap_disk(stray, disks.swap_remove(nth));
+        cluster.calm_down();
+        cluster.run_for(20 * SECOND);
+        assert_eq!(deposit(&mut cluster, 1), Some(111));
+        replace_disk(&mut cluster, stray, Image::default());
+        cluster.audit()
+    })
+}
+
+#[test]
+fn two_disks_from_before_a_full_restart_wait_for_a_recovery_that_loses_nothing()
+-> Result<(), Failure> {
+    let mut cluster = Cluster::start(Plan::calm(0));
+    assert_eq!(deposit(&mut cluster, 100), Some(100));
+    let [current, others @ ..]: [Host; 3] = cluster.keepers().try_into().unwrap();
+    let old = others.map(|keeper| (keeper, cluster.image(keeper)));
+    go_on(&mut cluster, 1);
+    cut_all(&mut cluster);
+    old.into_iter().for_each(|(keeper, disk)| cluster.swap_disk(keeper, disk));
+    cluster.calm_down();
+    assert_eq!(balance(&mut cluster), None);
+    for keeper in cluster.keepers().into_iter().filter(|it| *it != current).chain([current]) {
+        [ShardId(0), ShardId::DIRECTORY]
+            .into_iter()
+            .for_each(|it| cluster.force_replica(keeper, it));
+    }
+    assert_eq!(balance(&mut cluster), Some(110));
+    cluster.audit()
+}
+
+#[test]
+fn the_directory_recovers_although_only_one_keeper_has_the_view_that_lists_its_voters()
+-> Result<(), Failure> {
+    let mut plan = Plan::calm(0);
+    plan.keepers = 4;
+    let mut cluster = Cluster::start(plan);
+    let [survivor, dead, newcomer, leaver] = cluster.keepers().try_into().unwrap();
+    let before_it_joined = cluster.image(newcomer);
+    cluster.evacuate(leaver, true);
+    cluster.run_for(10 * SECOND);
+    [leaver, dead].into_iter().for_each(|keeper| cluster.cut_power(keeper));
+    cluster.run_for(3 * SECOND);
+
+    cluster.cut_power(survivor);
+    cluster.restart(survivor);
+    replace_disk(&mut cluster, newcomer, before_it_joined);
+    assert!(!cluster.run_until(9 * SECOND, |it| it.is_ready(newcomer)));
+    assert!(cluster.run_until(3 * SECOND, |it| it.is_ready(newcomer)));
+    cluster.audit()
+}
