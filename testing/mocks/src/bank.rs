@@ -6,8 +6,9 @@
 use std::io;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
+use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Limited};
@@ -45,6 +46,9 @@ pub struct Entry {
     /// Whether it was made to stall, or to lose its answer.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub troubled: bool,
+    /// From the arrival of one that was made to stall, until it was decided.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub held: Option<Range<SystemTime>>,
     #[serde(flatten)]
     pub action: Action,
 }
@@ -157,13 +161,16 @@ impl Bank {
                 return answer;
             }
         };
+        let mut held = None;
         if !stall.is_zero() {
+            let arrived = SystemTime::now();
             self.0.lock().stats.stalled += 1;
             tokio::time::sleep(stall).await;
             self.0.lock().stats.stalled -= 1;
+            held = Some(arrived..SystemTime::now());
         }
         let troubled = loses_answer || !stall.is_zero();
-        let delay = self.0.lock().enter(Entry { key, troubled, action }, &answer);
+        let delay = self.0.lock().enter(Entry { key, troubled, held, action }, &answer);
         tokio::time::sleep(delay).await;
         self.0.lock().stats.in_flight -= 1;
         answer.lost(loses_answer)

@@ -14,10 +14,9 @@ use twinrun_proto::effect::Claim;
 use twinrun_proto::effect::ClaimReport;
 use twinrun_proto::view::ServicePolicy;
 
-use crate::hosts::{Job, Purpose};
+use crate::hosts::{Job, Purpose, Worker};
 use crate::outside::Outside;
 use crate::plan::pick;
-use crate::world::World;
 use crate::{Cluster, Services};
 
 impl Cluster {
@@ -110,10 +109,12 @@ impl Cluster {
 }
 
 impl Outside {
-    pub fn unheard_payments(&self, world: &World) -> Vec<Name> {
+    /// The payments that nobody can report: the bank's answer was lost, or the very process that held
+    /// the claim died before it knew that its report had been committed.
+    pub fn unheard_payments(&self, workers: &[Worker]) -> Vec<Name> {
         let is_heard = |reference: &Name| {
-            let mut told = self.told_paid.iter().filter(|(it, ..)| it == reference);
-            told.any(|(_, worker, life)| world.process(*worker).life == *life)
+            let mut told = self.told_paid.iter().filter(|(it, _)| it == reference);
+            told.any(|(_, token)| !workers.iter().any(|it| it.died_with.contains(token)))
         };
         let paid = self.payouts.iter().filter(|payout| payout.outcome == PayoutOutcome::Paid);
         paid.map(|payout| payout.reference.clone()).filter(|it| !is_heard(it)).collect()

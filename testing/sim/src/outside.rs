@@ -8,7 +8,7 @@ use twinrun_check::{BankRequest, PayoutOutcome};
 use twinrun_handler::http::{CONTENT_DIGEST, HttpRequest, HttpResponse, content_digest};
 use twinrun_handler::{State, Wire};
 use twinrun_proto::Name;
-use twinrun_proto::effect::{Claim, ClaimReport, EffectKey, Fate, Setback, Unsent};
+use twinrun_proto::effect::{Claim, ClaimReport, EffectKey, Fate, Setback, Token, Unsent};
 use twinrun_proto::tape::Observed;
 use twinrun_proto::view::ServicePolicy;
 
@@ -80,8 +80,8 @@ pub(crate) struct Outside {
     /// What the operator has declared about the bank, pauses aside.
     pub policy: ServicePolicy,
     pub payouts: Vec<BankRequest>,
-    /// The payouts that the bank has answered as paid, each with the process that it answered.
-    pub told_paid: Vec<(Name, Host, u16)>,
+    /// The payouts that the bank has answered as paid, each with the claim that it answered.
+    pub told_paid: Vec<(Name, Token)>,
     /// The requests that the bank is holding.
     stalled: Vec<EffectKey>,
     /// Reports that workers are taking to the leaders themselves.
@@ -200,7 +200,7 @@ impl Outside {
             self.webhooks.push((claim.clone(), outcome == Some(PayoutOutcome::Paid)));
         }
         if outcome == Some(PayoutOutcome::Paid) && !hangs_up {
-            self.told_paid.push((reference.clone(), from.host, life));
+            self.told_paid.push((reference.clone(), claim.token));
         }
         if let Some(outcome) = outcome {
             self.book(BankRequest { account, reference, destination, amount, outcome });

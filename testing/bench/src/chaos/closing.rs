@@ -1,6 +1,6 @@
 //! Completes the record once the faults have stopped, as an operator with the bank's log would.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -13,6 +13,7 @@ use twinrun_client::proto::admin::EffectState;
 use twinrun_mocks::bank::{Action, Entry, Payout};
 
 use super::TIME_TO_FINISH;
+use super::deaths::Deaths;
 use super::findings::Findings;
 use super::workload::entity;
 use crate::audit::Banks;
@@ -26,7 +27,7 @@ pub async fn complete(
     history: &mut History,
     lanes: &Lanes,
     banks: &Banks,
-    killed_workers: &[String],
+    deaths: &Deaths,
     findings: &Findings,
 ) -> anyhow::Result<()> {
     let admin = lanes.0[0].client.admin();
@@ -43,12 +44,12 @@ pub async fn complete(
         sleep(POLL).await;
     }
     // The payouts that the bank itself put in doubt, by stalling or by losing the answer.
-    let mut troubled = HashSet::new();
+    let mut troubled = HashMap::new();
     for entry in banks.entries().await? {
-        let is_troubled = entry.troubled;
+        let (is_troubled, held) = (entry.troubled, entry.held.clone());
         match bank_request(entry) {
             Ok(request) => {
-                troubled.extend(is_troubled.then(|| request.reference.clone()));
+                troubled.extend(is_troubled.then(|| (request.reference.clone(), held)));
                 history.bank.push(request);
             }
             Err(why) => findings.note(format!("a damaged request reached the bank: {why}")),
@@ -63,18 +64,20 @@ pub async fn complete(
     {
         for effect in effects(&admin, state).await? {
             let (account, key) = payout_id(&effect)?;
-            let is_troubled = troubled.contains(&key);
+            let is_troubled = troubled.contains_key(&key);
             if let Some(SettlementReport { performed, .. }) = effect.settlement {
-                let sender_died =
-                    effect.claimed_by.as_ref().is_some_and(|it| killed_workers.contains(it));
-                if !is_troubled && killed_workers.is_empty() {
+                if !is_troubled && deaths.is_empty() {
                     findings.note(format!("no worker died, yet a payout was unknown: {effect:?}"));
                 }
                 if !is_troubled && paid.contains(&(&account, &key)) != performed {
                     findings
                         .note(format!("{key} of {account} was paid after its sender was fenced"));
                 }
-                history.unheard.extend((is_troubled && sender_died).then(|| key.clone()));
+                if let (Some(sender), Some(Some(held))) = (&effect.claimed_by, troubled.get(&key))
+                    && deaths.silenced_sender(sender, held)
+                {
+                    history.unheard.push(key.clone());
+                }
                 history.settlements.push(Settled {
                     account: account.clone(),
                     key: key.clone(),

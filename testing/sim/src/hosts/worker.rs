@@ -1,6 +1,6 @@
 //! A worker process: the real engine and the real record of claims, with virtual services.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::Rng;
@@ -29,6 +29,8 @@ pub struct Worker {
     pub faults: Faults,
     /// Whether it was ever made to compute or say anything wrong.
     pub was_corrupt: bool,
+    /// The claims that its processes had sent, and had yet to report, when they died.
+    pub died_with: BTreeSet<Token>,
     running: Option<Running>,
 }
 
@@ -37,6 +39,8 @@ struct Running {
     faults: Faults,
     engine: Engine,
     claims: Claims<u64>,
+    /// The claims that it has sent, until their final reports are committed. With whether each has ended.
+    unreported: BTreeMap<Token, bool>,
     will_push: bool,
     links: BTreeSet<u64>,
     /// Set during a stall: what came meanwhile.
@@ -45,7 +49,7 @@ struct Running {
 
 impl Worker {
     pub fn new(host: Host, node: Node, faults: Faults) -> Self {
-        Self { host, node, faults, was_corrupt: false, running: None }
+        Self { host, node, faults, was_corrupt: false, died_with: BTreeSet::new(), running: None }
     }
 
     pub fn start(&mut self, world: &mut World, app: App) {
@@ -57,6 +61,7 @@ impl Worker {
             faults: self.faults.clone(),
             engine: Engine::new(app, Identity { member, incarnation, build }, self.faults.clone()),
             claims: Claims::new(member.node, incarnation, self.faults.clone()),
+            unreported: BTreeMap::new(),
             will_push: false,
             links: BTreeSet::new(),
             stalled: None,
@@ -64,7 +69,8 @@ impl Worker {
     }
 
     pub fn stop(&mut self) {
-        self.running = None;
+        self.died_with
+            .extend(self.running.take().into_iter().flat_map(|it| it.unreported.into_keys()));
     }
 
     pub fn drain(&mut self) {
@@ -80,7 +86,7 @@ impl Worker {
     }
 
     pub fn forget(&mut self, token: Token) {
-        self.running.iter_mut().for_each(|running| running.claims.forget(&[token]));
+        self.running.iter_mut().for_each(|running| running.forget(&[token]));
     }
 
     /// Whether it holds a claim of which more may yet be sent.
@@ -109,6 +115,7 @@ impl Running {
                 self.tell(world, told);
             }
             (Mail::Chore(Chore::EffectEnded(report)), _) => {
+                self.unreported.entry(report.token).and_modify(|has_ended| *has_ended = true);
                 let told = self.claims.finish(report);
                 self.tell(world, told);
             }
@@ -154,9 +161,14 @@ impl Running {
                 let report = self.claims.inquire(link, token, key);
                 self.tell(world, Some((link, report)));
             }
-            ToWorker::Forget(tokens) => self.claims.forget(&tokens.open().unwrap_or_default()),
+            ToWorker::Forget(tokens) => self.forget(&tokens.open().unwrap_or_default()),
             message => self.engine.handle(world.clocks(self.host), LinkId(link), message),
         }
+    }
+
+    fn forget(&mut self, tokens: &[Token]) {
+        self.claims.forget(tokens);
+        self.unreported.retain(|token, has_ended| !(*has_ended && tokens.contains(token)));
     }
 
     fn perform(&mut self, world: &mut World, outside: &mut Outside, permit: Permit) {
@@ -166,6 +178,7 @@ impl Running {
         let redeemed = permit.redeem(world.clocks(self.host), &self.faults);
         match redeemed.and_then(|(claim, _)| outside.call_bank(world, port, claim)) {
             Ok(()) => {
+                self.unreported.insert(token, false);
                 world.remind(timeout, port, Chore::Overdue(token));
                 let given_up =
                     Fate::Unanswered { why: "no answer".into(), setback: Setback::Transient };

@@ -32,6 +32,7 @@ use self::disks::Mishap;
 use self::hands::Hands;
 use super::Options;
 use super::caller::Caller;
+use super::deaths::Deaths;
 use super::findings::Findings;
 use crate::Site;
 use crate::audit::Banks;
@@ -214,8 +215,10 @@ impl<'a> Nemesis<'a> {
     }
 
     /// A kill is the only thing that the nemesis does to the cluster that may leave a payout in doubt.
-    pub fn killed_workers(&self) -> Vec<String> {
-        self.hands.names(Role::Worker).into_iter().filter(|it| self.hands.has_killed(it)).collect()
+    pub fn deaths_of_workers(&self) -> Deaths {
+        let mut deaths = self.hands.deaths.lock().clone();
+        deaths.retain(&self.hands.names(Role::Worker));
+        deaths
     }
 
     /// Returns with every node running and no fault left.
