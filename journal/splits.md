@@ -46,3 +46,25 @@ store's sum.
 | Rows that change during the copy are not sent | 8 of 48 |
 | The parent releases before all have rerouted | 2 of 321 |
 | The child adopts before the parent's sends are taken | 0 of 1,500. A table test in `split/tests.rs` catches it |
+
+## A keeper that is down, and cancelling
+
+A new shard is founded by a unanimous election. With a keeper down it had no leader, and readiness and backups counted it like any other shard. They
+now leave out a child that has not started, whose parent has sent it nothing. Refusing such a split instead would not cover a keeper that dies a moment
+later, and founding with two keepers would give up the argument that a shard is founded only once.
+
+These options for cancelling were weighed, and only the last was built.
+
+| Option | Why not |
+| --- | --- |
+| Delete the child, and give its number to the next one | A keeper that misses both views takes its old replica for the new shard's. Old proofs and stream positions would be valid again. |
+| Retire the number | Cursors, backups and the slot map all count on shard numbers with no gaps. |
+| Let the directory decide alone | Only the parent's log knows whether other shards have been told to reroute. |
+| **The parent decides, and the child stays as a spare** | Chosen. No replica is deleted, and streams go on. It costs one idle shard until the next split. |
+
+A spare must not pass stale rows to its next parent: a timer or an effect that has since ended would come back. So every split now starts with a
+claim, at which the child deletes all that it has inherited, by a list that must add up to its store. Each new leader of the parent claims again, which
+costs a round trip and a pass over what was copied, and leaves one path for a first attempt, a later one and a failover.
+
+Three messages could come late, and each names what it answers: the child's answer names the claim, the parent's report names the view that was
+cancelled, and the parent stores that view's version so that a leader with an older view does not begin again.

@@ -149,6 +149,8 @@ fn a_split_that_is_cancelled_in_its_copy_leaves_a_spare_that_a_restore_keeps() {
     let dir = TempDir::new().unwrap();
     let old = Site::start(&dir.path().join("old"), |options| options.shards = Some(2));
     let (load, admin) = (Load::start(&old), old.client.admin());
+    // A cancellation takes one commit to reach the parent, and a split takes many to reach its handover.
+    old.run("fault inject keepers slow_disk --ms 50");
     let mut count = 2;
     // The cancellation races the handover, and must say truly which of them won.
     eventually("a cancellation is in time", || {
@@ -166,6 +168,7 @@ fn a_split_that_is_cancelled_in_its_copy_leaves_a_spare_that_a_restore_keeps() {
         count += u16::from(has_split);
         is_cancelled
     });
+    old.run("fault clear");
     let backup = dir.path().join("backup");
     old.backup(&backup);
     old.run("shard split 1");

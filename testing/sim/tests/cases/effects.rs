@@ -124,6 +124,19 @@ fn a_payment_after_a_refund_is_listed_although_the_leader_has_changed() -> Resul
 }
 
 #[test]
+fn the_audit_holds_a_payment_after_a_refund_although_its_sender_dies_later() -> Result<(), Failure>
+{
+    both_kinds(|cluster, payout| {
+        first_then(cluster, payout, stalls(80), Services::SOUND);
+        let sender = cluster.sender().unwrap();
+        cluster.run_for(65 * SECOND);
+        assert!(settle(cluster, false));
+        cluster.run_for(20 * SECOND);
+        cluster.kill(sender);
+    })
+}
+
+#[test]
 fn a_sender_is_paused_between_its_claim_and_the_socket() -> Result<(), Failure> {
     script(|cluster, leader, _| {
         let sender = pause_sender(cluster, payout("iban"));
