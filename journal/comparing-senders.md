@@ -35,3 +35,8 @@ At low rates the two goals conflict. At 10 payouts a second a worker sends about
 by chance five times a day, so no test can act on four and be quiet. A bad sender now spoils 4 payouts where it spoiled 3, or 8 where it spoiled 4 among
 refusals. With 15 workers and 10 payouts a second, it is out within 5 s in 50% of runs, and was in 81%. Steering effects to a suspect would
 gather the same evidence sooner, and has not been built.
+
+## On real processes
+
+A local cluster of 6 workers, on an overloaded host, made payouts for 45 s, of which the bank refused 5%. Release 0.2 made 854 a second and accused sound workers 5 times.
+Option D accused none, in runs of 710 and 1,167 a second. In the second, a worker then restarted with a bank that answers 403. It spoiled 23 payouts within 0.3 s, and none in the next 20 s.
