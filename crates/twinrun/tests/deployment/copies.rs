@@ -10,7 +10,9 @@ use twinrun_local::{Cluster, Manifest, Options, Signal};
 use twinrun_net::Dialer;
 use twinrun_proto::NodeId;
 
-use crate::support::{Http, TWINRUN, eventually, free_address, run_with, small_cluster, twinrun};
+use crate::support::{
+    Http, TWINRUN, Traffic, eventually, free_address, run_with, small_cluster, twinrun,
+};
 
 const KEEPERS: [&str; 3] = ["keeper-0", "keeper-1", "keeper-2"];
 const ACCOUNTS: [&str; 8] = ["a", "b", "c", "d", "e", "f", "g", "h"];
@@ -68,6 +70,7 @@ fn a_keeper_on_a_disk_from_a_rehearsal_is_refused_and_changes_nothing() {
     let log = |keeper| fs::read_to_string(&manifest.node(keeper).unwrap().log).unwrap();
     // It boots beside the two others, and then together with them.
     for booting in [&KEEPERS[2..], &KEEPERS] {
+        let traffic = (!booting.contains(&"keeper-0")).then(|| Traffic::start(&http));
         booting.iter().for_each(|keeper| cluster.kill(keeper).unwrap());
         booting.iter().for_each(|keeper| cluster.restart(keeper).unwrap());
         eventually("it is up", || stray.get("/healthz").0 != 0 && http.get("/healthz").0 != 0);
@@ -82,6 +85,7 @@ fn a_keeper_on_a_disk_from_a_rehearsal_is_refused_and_changes_nothing() {
         assert_eq!(stray.get("/healthz").0, 503);
         let services = twinrun(dir.path(), &["service", "--cluster", ".", "list"]).unwrap();
         assert!(!services.contains("bank"), "the rehearsal's view has spread: {services}");
+        traffic.into_iter().for_each(Traffic::assert_undisturbed);
     }
     assert!(log("keeper-2").contains("disk is from another run of the cluster"));
     assert!(log("keeper-0").contains("log has forked from this one"));
@@ -122,6 +126,7 @@ fn a_second_process_at_another_address_does_not_strand_a_keeper() {
     // The other keepers dial a founder at the address in their configuration, and any other keeper
     // at the one in the view. A keeper that is paused cannot stand up for itself.
     let cases = [("keeper-1", false), ("keeper-1", true), ("keeper-3", false), ("keeper-3", true)];
+    let traffic = Traffic::start(&http);
     for (round, (keeper, is_paused)) in (1..).zip(cases) {
         let (node, own) = (manifest.node(keeper).unwrap(), listed_address(manifest, keeper));
         let (disk, elsewhere) = (dir.path().join(format!("second-{round}")), free_address());
@@ -150,5 +155,6 @@ fn a_second_process_at_another_address_does_not_strand_a_keeper() {
         eventually("it is healthy", || Http::of(manifest, keeper).get("/healthz").0 == 200);
         deposit_everywhere(&http, &round.to_string(), 1 + round);
     }
+    traffic.assert_undisturbed();
     twinrun(dir.path(), &["backup", "monday", "--cluster", "."]).unwrap();
 }
