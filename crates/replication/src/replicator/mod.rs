@@ -477,8 +477,11 @@ impl Replicator {
     /// An operator's override: elect a leader among those that answer. Commits that only the silent
     /// replicas hold are lost.
     pub fn force_election(&mut self, now: Moment) {
-        self.is_forced = true;
-        self.timer.restart(now);
+        // An order that is repeated must not keep putting off this replica's turn. It would seem silent,
+        // and the others would do without it, even if its disk is the only one that has the commits.
+        if !std::mem::replace(&mut self.is_forced, true) {
+            self.timer.restart(now);
+        }
     }
 
     pub fn is_voter(&self) -> bool {
