@@ -42,6 +42,17 @@ cover a directory that is idle in production. Instead a keeper does not pass on 
 one. By that rule alone, a directory whose voter has a view too old to list it could wait for
 ever. So the directory's keepers give each other an uncorroborated view after 10 s with no conflict.
 
+## What the simulator found
+
+| Found by | Fault | Cure |
+| --- | --- | --- |
+| 1 of the first 1,500 seeds | The copy's disk lacked the promotion of the third voter, so only one *voter* had forgotten its election, and it won. | An election's entry in the lineage names who voted. |
+| A script with six keepers | The drill's view did not give the keeper a shard that production had moved to it, so that shard waited for its vote. | The lane abstains, whether or not it holds the shard. |
+| The reshuffled seeds | One flipped bit turned `NotLeader` into `Forbidden`. It has nothing to do with forks. | That reply is sealed. |
+
+After those, 3,000 ordinary seeds passed. So did 5,500 in which about a third of the troubles were rehearsals, with at most six
+rounds each. The three `fork-*.patch` bugs were caught within 35, 18 and 18 seeds.
+
 ## A second process at another address
 
 A keeper announced its address once. Announcing it again whenever the view differs makes two live processes take turns, and each turn
