@@ -182,6 +182,27 @@ fn two_lost_disks_stop_a_shard_until_an_operator_accepts_the_loss() {
 }
 
 #[test]
+fn a_recovery_that_is_ordered_again_and_again_keeps_the_one_disk_left() {
+    for (survivor, pause) in (0..3).flat_map(|it| [30, 70, 90, 110].map(|pause| (it, pause))) {
+        let mut cluster = start(3);
+        assert_eq!(deposit(&mut cluster, 100), Some(100));
+        cluster.run_for(SECOND);
+        let keepers = cluster.keepers();
+        for (nth, &keeper) in keepers.iter().enumerate() {
+            STOPS[if nth == survivor { 0 } else { 2 }](&mut cluster, keeper, Image::default());
+        }
+        keepers.iter().for_each(|keeper| cluster.restart(*keeper));
+        for _ in 0..4000 / pause {
+            for shard in [ShardId(0), ShardId::DIRECTORY] {
+                keepers.iter().for_each(|keeper| cluster.force_replica(*keeper, shard));
+            }
+            cluster.run_for(Duration::from_millis(pause));
+        }
+        assert_eq!(balance(&mut cluster), Some(100), "keeper-{survivor}, every {pause} ms");
+    }
+}
+
+#[test]
 fn draining_a_dead_keeper_ends_although_another_restarts() -> Result<(), Failure> {
     (0..5).try_for_each(|dead| {
         let mut cluster = start(5);
