@@ -51,3 +51,13 @@ states that are one step short of the trouble.
 With disk faults during moves, 3,000 ordinary seeds found nothing. Seeds that only drain keepers and harm disks found a shard that stopped for
 good. A joiner or leaver was *ready* for its first second, and as soon as it heard a leader, although the membership still listed its lost disk. The
 simulator, like an operator, then replaced the next disk. The leader now says when no earlier process of that node is listed.
+Three of 3,000 such seeds had failed, and none of 8,000 did afterwards.
+
+## Open: a keeper that misjudges logs can believe that it leads
+
+With 5,000 random runs from each start in place of 400, the model broke "a term has one leader". A keeper that overstates its log, and whose
+membership is two steps old, gets the vote of one old voter, while the real leader is elected by the new one. A script shows the same on `9782f52`:
+demote the faulty keeper, promote D, elect A by D, and elect the faulty keeper by the third. Its votes do not bear out its first entry, so followers refuse that.
+
+No voter can tell that a candidate lies about its log, so we found no fix. The property is unchanged, and the ignored test `deeper` reaches this run.
+In a scratch copy that counted only leaders that judge logs rightly, all three properties held for 55,000 runs.
