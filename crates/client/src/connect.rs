@@ -184,7 +184,12 @@ async fn ask_once(dialer: &Dialer, address: &str, ask: Ask) -> Result<Reply, Dia
     let reply = async {
         loop {
             match receiver.recv().await.map_err(|why| DialError::Lost(why.to_string()))? {
-                ToClient::Reply { reply, .. } => return Ok(reply),
+                ToClient::Reply { reply, seal, .. } if seal == reply.seal(0, None) => {
+                    return Ok(reply);
+                }
+                ToClient::Reply { .. } => {
+                    return Err(DialError::Lost("its answer was damaged".into()));
+                }
                 ToClient::Leader(_) | ToClient::Receipt { .. } => {}
             }
         }

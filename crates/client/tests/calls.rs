@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use twinrun_client::calls::{Calls, Destination, OPEN_CALLS};
 use twinrun_client::{Answer, Entity, Error, Invocation, Outcome, Patience, Question};
-use twinrun_proto::admin::{AdminAsk, LaneAsk, NodeAsk};
+use twinrun_proto::admin::{AdminAnswer, AdminAsk, LaneAsk, NodeAsk};
 use twinrun_proto::client::{Ask, Call, Leadership, Reply, Sends, ToClient};
 use twinrun_proto::fault::{Fault, FaultKind};
+use twinrun_proto::outcome::Refusal;
 use twinrun_proto::positions::Positions;
 use twinrun_proto::proof::{
     Concluded, Conclusion, End, Place, Proof, Proven, Reading, Statement, Unused,
@@ -15,7 +16,7 @@ use twinrun_proto::proof::{
 use twinrun_proto::request::Record;
 use twinrun_proto::stream::{Epoch, Receipt, StreamId};
 use twinrun_proto::view::{Node, Role, Shape, View};
-use twinrun_proto::{InvocationId, Moment, NodeId, Seal, ShardId, Timestamp};
+use twinrun_proto::{InvocationId, Moment, NodeId, Seal, ShardId, Timestamp, codec};
 
 const SHARD: ShardId = ShardId(0);
 const SECOND: Duration = Duration::from_secs(1);
@@ -65,6 +66,17 @@ fn concluded(sends: Sends) -> Reply {
     Reply::Concluded(prove(Concluded { sends, ..commit(&deposit(5)) }))
 }
 
+/// All that one flipped bit can make of a message.
+fn flips<T: serde::Serialize + serde::de::DeserializeOwned>(message: &T) -> Vec<T> {
+    let sound = codec::encode(message);
+    let flip = |bit: usize| {
+        let mut bytes = sound.to_vec();
+        bytes[bit / 8] ^= 1 << (bit % 8);
+        codec::decode(&bytes).ok()
+    };
+    (0..8 * sound.len()).filter_map(flip).collect()
+}
+
 impl Rig {
     fn new() -> Self {
         let keeper = |n| {
@@ -98,11 +110,7 @@ impl Rig {
     }
 
     fn reply(&mut self, from: usize, call: &Call, reply: Reply) {
-        self.calls.handle_message(
-            self.now,
-            link(from),
-            ToClient::Reply { number: call.number, reply },
-        );
+        self.calls.handle_message(self.now, link(from), call.answer(reply));
     }
 
     fn wait(&mut self, span: Duration) {
@@ -310,6 +318,53 @@ fn overloaded_is_said_only_if_no_send_may_have_started() {
     assert!(matches!(overloaded_after(|rig, _| rig.wait(SECOND)), Error::Unavailable(_)));
     let reelected = overloaded_after(|rig, _| rig.announce(0, led_by(0, 2)));
     assert!(matches!(reelected, Error::Unavailable(_)));
+}
+
+/// Two payments and an operator's question, whose numbers one flipped bit can confuse.
+fn three_calls() -> (Rig, [Call; 3]) {
+    let mut rig = Rig::new();
+    let status = AdminAsk::Lane(LaneAsk::Status).into();
+    let calls = [
+        deposit(5).into(),
+        Question::Admin(Destination::Keeper(link(0)), status),
+        Invocation::new(alice(), "deposit", "other", &5).unwrap().into(),
+    ];
+    let [payment, operators, other] = calls.map(|question: Question| rig.submit(question));
+    (rig, [payment, other, operators])
+}
+
+fn claims_that_nothing_ran() -> [Reply; 5] {
+    let (refused, message) = (Reply::refused(Refusal::BadRequest, "no".into()), "no".into());
+    [Reply::Overloaded, Reply::Full, Reply::Garbled, refused, Reply::Forbidden { message }]
+}
+
+#[test]
+fn a_damaged_reply_ends_no_call() {
+    let others = [
+        Reply::Moving,
+        Reply::NotLeader(None),
+        Reply::Unavailable { message: "later".into() },
+        Reply::Admin(AdminAnswer::Refused("no".into()).into()),
+    ];
+    for reply in claims_that_nothing_ran().into_iter().chain(others) {
+        for damaged in three_calls().1.iter().flat_map(|it| flips(&it.answer(reply.clone()))) {
+            let (mut rig, _) = three_calls();
+            rig.calls.handle_message(rig.now, link(0), damaged.clone());
+            assert!(rig.result().is_none(), "{reply:?} became {damaged:?}, and was believed");
+        }
+    }
+}
+
+#[test]
+fn the_refusal_of_a_call_whose_number_was_damaged_says_nothing_of_another() {
+    for reply in claims_that_nothing_ran() {
+        let (mut rig, [running, other, _]) = three_calls();
+        rig.reply(0, &Call { number: running.number, ..other }, reply.clone());
+        assert!(rig.result().is_none(), "{reply:?} was believed");
+        rig.wait(SECOND);
+        rig.reply(0, &running, Reply::Overloaded);
+        assert!(matches!(rig.outcome(), Err(Error::Unavailable(_))), "{reply:?} was counted");
+    }
 }
 
 #[test]

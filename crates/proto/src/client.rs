@@ -11,7 +11,7 @@ use crate::proof::{Concluded, Proven, Reading, Underway, Unused};
 use crate::request::{Cancellation, Request};
 use crate::stream::{Receipt, Undelivered};
 use crate::view::View;
-use crate::{Entity, Name, NodeId, Seal, Sealed, ShardId};
+use crate::{Entity, Name, NodeId, Seal, ShardId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Call {
@@ -52,14 +52,13 @@ pub enum ToClient {
     Reply {
         number: u64,
         reply: Reply,
+        /// See [`Reply::seal`].
+        seal: Option<Seal>,
     },
     /// Calls that were sent to an earlier leader should be sent again now.
     Leader(Leadership),
     /// Shows that a send of each of these calls has committed. It may come from any keeper.
-    Receipt {
-        numbers: SmallVec<[u64; 4]>,
-        receipt: Proven<Receipt>,
-    },
+    Receipt { numbers: SmallVec<[u64; 4]>, receipt: Proven<Receipt> },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,7 +76,10 @@ pub enum Reply {
     Unused(Proven<Unused>),
     Underway(Proven<Underway>),
     /// Not run, and the ID is not used up.
-    Refused(Sealed<(Refusal, String)>),
+    Refused {
+        why: Refusal,
+        message: String,
+    },
     /// The request failed its seal on arrival. Send it again.
     Garbled,
     /// Nothing was started.
@@ -88,9 +90,8 @@ pub enum Reply {
     },
     /// Ask the leader, if one is known.
     NotLeader(Option<Leadership>),
-    /// The link's token does not allow this. It ends the call, so no other reply may turn into it.
+    /// The link's token does not allow this.
     Forbidden {
-        #[serde(with = "crate::seal::checked")]
         message: String,
     },
     /// With the seal that the directory's replicas gave it. A client would route by a damaged view for
@@ -103,9 +104,43 @@ pub enum Reply {
     Moving,
 }
 
+impl Ask {
+    /// The seal of the request, if this is an invocation.
+    pub fn request_seal(&self) -> Option<Seal> {
+        let Self::Invoke(request) = self else { return None };
+        Some(request.subject.seal)
+    }
+}
+
+impl Call {
+    pub fn answer(&self, reply: Reply) -> ToClient {
+        ToClient::reply(self.number, self.ask.request_seal(), reply)
+    }
+}
+
+impl ToClient {
+    /// `request` is the seal of the invocation that is answered, if the reply turns one away.
+    pub fn reply(number: u64, request: Option<Seal>, reply: Reply) -> Self {
+        Self::Reply { number, seal: reply.seal(number, request), reply }
+    }
+}
+
 impl Reply {
     pub fn refused(why: Refusal, message: String) -> Self {
-        Self::Refused(Sealed::new((why, message)))
+        Self::Refused { why, message }
+    }
+
+    /// Guards a reply that has no proof, so that damage can neither change it nor give it to another
+    /// call. One that says that nothing ran names the request too: the call's number may have been
+    /// damaged on its way to the keeper, and then be that of a call that is running.
+    pub fn seal(&self, number: u64, request: Option<Seal>) -> Option<Seal> {
+        use Reply::*;
+        let request = match self {
+            Concluded(_) | Read(_) | Unused(_) | Underway(_) | View(..) => return None,
+            Refused { .. } | Garbled | Overloaded | Full | Forbidden { .. } => request,
+            Unavailable { .. } | NotLeader(_) | Admin(_) | Moving => None,
+        };
+        Some(Seal::of(&(number, request, self)))
     }
 }
 

@@ -80,26 +80,6 @@ impl<T: Serialize> Sealed<T> {
     }
 }
 
-/// For `#[serde(with)]`: the field travels [`Sealed`], and does not decode if it is damaged.
-pub(crate) mod checked {
-    use serde::de::Error;
-    use serde::{Deserialize, Deserializer, Serialize, Serializer};
-
-    use super::Sealed;
-
-    pub fn serialize<T: Serialize, S: Serializer>(value: &T, to: S) -> Result<S::Ok, S::Error> {
-        Sealed::new(value).serialize(to)
-    }
-
-    pub fn deserialize<'a, T, D>(from: D) -> Result<T, D::Error>
-    where
-        T: Serialize + Deserialize<'a>,
-        D: Deserializer<'a>,
-    {
-        Sealed::deserialize(from)?.open().ok_or_else(|| D::Error::custom("a value fails its seal"))
-    }
-}
-
 /// A 128-bit name for a value, which nobody can make collide with another's.
 pub(crate) fn unique(value: &impl Serialize) -> [u8; 16] {
     let hash = with_encoded(value, blake3::hash);

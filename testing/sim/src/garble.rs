@@ -2,7 +2,7 @@
 //! the logic behind it.
 
 use rand::Rng;
-use twinrun_proto::client::{Ask, Call, Reply, ToClient};
+use twinrun_proto::client::{Ask, Call};
 use twinrun_proto::codec;
 
 use crate::Dice;
@@ -19,13 +19,9 @@ pub(crate) fn garble(message: Message, dice: &mut Dice) -> Message {
         .unwrap_or(message)
 }
 
-/// Flips one bit. What an operator asks and is told has no seal, so it is spared.
+/// Flips one bit. What an operator asks has no seal, so it is spared.
 pub(crate) fn scribble(message: Message, dice: &mut Dice) -> Message {
-    if matches!(
-        message,
-        Message::Call(Call { ask: Ask::Admin(_), .. })
-            | Message::ToClient(ToClient::Reply { reply: Reply::Admin(_), .. })
-    ) {
+    if matches!(message, Message::Call(Call { ask: Ask::Admin(_), .. })) {
         return message;
     }
     let mut bytes = codec::encode(&message).to_vec();

@@ -150,7 +150,9 @@ impl<T> Calls<T> {
     pub fn handle_message(&mut self, now: Moment, link: NodeId, message: ToClient) {
         match message {
             ToClient::Leader(leadership) => self.follow(now, leadership, link),
-            ToClient::Reply { number, reply } => self.handle_reply(now, link, number, reply),
+            ToClient::Reply { number, reply, seal } => {
+                self.handle_reply(now, link, number, reply, seal)
+            }
             ToClient::Receipt { numbers, receipt } => {
                 self.handle_receipt(now, link, &numbers, &receipt)
             }
@@ -199,7 +201,14 @@ impl<T> Calls<T> {
         self.finished.pop_front()
     }
 
-    fn handle_reply(&mut self, now: Moment, link: NodeId, number: u64, reply: Reply) {
+    fn handle_reply(
+        &mut self,
+        now: Moment,
+        link: NodeId,
+        number: u64,
+        reply: Reply,
+        seal: Option<Seal>,
+    ) {
         if let Reply::View(view, seal) = &reply {
             if view.seal() != *seal {
                 return;
@@ -216,6 +225,10 @@ impl<T> Calls<T> {
         // A proof holds whoever brings it, but a keeper that the call has left has no other say.
         if !is_current && proof_in(&reply).is_none() {
             return;
+        }
+        if proof_in(&reply).is_none() && seal != reply.seal(number, open.call.ask.request_seal()) {
+            open.obstacle = "the call or its reply was damaged on its way".into();
+            return self.retry_later(now, number);
         }
         // A reply to a call that was sent twice does not say which send it answers.
         if let Some(sent_on) = open.sent_on.filter(|_| open.tries == 1) {

@@ -158,11 +158,11 @@ impl<T> Open<T> {
             (Reply::Admin(answer), _) if matches!(ask, Ask::Admin(_)) => {
                 Some(Answer::Admin(answer))
             }
-            (Reply::Refused(refusal), _) => {
-                return match refusal.open().filter(|_| !is_sound_read(ask)) {
-                    Some((why, message)) => self.fail(Error::Refused { why, message }),
-                    None => self.retry("the call or its refusal was damaged on its way"),
-                };
+            (Reply::Refused { .. }, _) if cannot_be_refused(ask) => {
+                return self.retry("the call was damaged on its way");
+            }
+            (Reply::Refused { why, message }, _) => {
+                return self.fail(Error::Refused { why, message });
             }
             (Reply::Forbidden { message }, _) => return self.fail(Error::Forbidden(message)),
             (Reply::Overloaded | Reply::Full, _) => return self.overloaded(),
@@ -259,7 +259,9 @@ impl<T> Open<T> {
     }
 }
 
-/// Only its entity's name can be wrong with a read.
-fn is_sound_read(ask: &Ask) -> bool {
-    matches!(ask, Ask::Read { entity, .. } | Ask::Recall { entity, .. } if entity.check().is_ok())
+/// Only its entity's name can be wrong with a read, a recall or a cancellation.
+fn cannot_be_refused(ask: &Ask) -> bool {
+    use Ask::{Cancel, Read, Recall};
+    matches!(ask, Read { entity, .. } | Recall { entity, .. } | Cancel(Cancellation { entity, .. })
+        if entity.check().is_ok())
 }

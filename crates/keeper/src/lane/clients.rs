@@ -44,8 +44,10 @@ impl Lane {
                 self.env.view.shard_of(ask.entity()),
                 |leader, env, _, tables, out| leader.handle_call(env, (asker, ask), tables, out),
             ),
-            (Err(_), EntityAsk::Invoke(request)) if !request.is_intact() => {
-                self.out.reply(asker, Reply::Garbled)
+            (Err(error), EntityAsk::Invoke(request)) => {
+                let refusal = Reply::refused(Refusal::BadRequest, error.to_string());
+                let reply = if request.is_intact() { refusal } else { Reply::Garbled };
+                self.out.refuse(asker, request.subject.seal, reply)
             }
             (Err(error), _) => {
                 self.out.reply(asker, Reply::refused(Refusal::BadRequest, error.to_string()))

@@ -71,7 +71,7 @@ impl Admission {
         match ask {
             EntityAsk::Invoke(request) => match check(&request) {
                 Ok(()) => self.arrivals.push((asker, request.subject.id(), request)),
-                Err(refusal) => out.reply(asker, *refusal),
+                Err(refusal) => out.refuse(asker, request.subject.seal, *refusal),
             },
             EntityAsk::Read { entity, nonce } => {
                 if proposal.questions.admit(env, asker, tables.state_size(&entity)?, out) {
@@ -150,7 +150,7 @@ impl Admission {
                 } else if let Some(refusal) = refusal(env, limit, queues, &request) {
                     out.counters.overloaded +=
                         u64::from(matches!(refusal, Reply::Full | Reply::Overloaded));
-                    out.reply(asker, refusal);
+                    out.refuse(asker, seal, refusal);
                 } else {
                     let mut call = Invocation::new(request, None, env.now.moment);
                     call.askers.push((asker, seal));

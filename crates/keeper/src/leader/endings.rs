@@ -322,7 +322,7 @@ impl Endings<'_> {
             if request.subject.send_id().is_none() {
                 self.out.counters.unavailable +=
                     u64::from(matches!(reply, Reply::Unavailable { .. }));
-                self.out.counters.refused += u64::from(matches!(reply, Reply::Refused(_)));
+                self.out.counters.refused += u64::from(matches!(reply, Reply::Refused { .. }));
                 self.out.meter.record_error(self.env.now.wall, request, &reason);
             }
             turn_away(id, (reply, reason), self.queues, self.proposal, self.out);
@@ -403,7 +403,7 @@ pub fn turn_away(
     for (asker, seal) in &invocation.askers {
         // Another request under the same ID has not been tried yet, and should come again.
         let is_same = *seal == invocation.request.subject.seal;
-        out.reply(*asker, if is_same { reply.clone() } else { Reply::Garbled });
+        out.refuse(*asker, *seal, if is_same { reply.clone() } else { Reply::Garbled });
     }
 }
 

@@ -156,13 +156,21 @@ impl Out {
     pub fn reply(&mut self, asker: Asker, reply: Reply) {
         match (asker, reply) {
             (Asker::Client(client, number), reply) => {
-                self.outputs.push(Output::Client(client, ToClient::Reply { number, reply }));
+                self.outputs.push(Output::Client(client, ToClient::reply(number, None, reply)));
             }
             (Asker::Keeper(to, number), Reply::Admin(_)) => self.send(to, Peer::Changed { number }),
             (Asker::Keeper(to, _), Reply::NotLeader(Some(hint))) => {
                 self.send(to, Peer::Leader(Sealed::new(hint)))
             }
             (Asker::Keeper(..) | Asker::Nobody, _) => {}
+        }
+    }
+
+    /// Answers an invocation that is turned away. Its client believes that nothing ran only if the
+    /// reply names the seal of its request.
+    pub fn refuse(&mut self, asker: Asker, request: Seal, reply: Reply) {
+        if let Asker::Client(client, number) = asker {
+            self.push(Output::Client(client, ToClient::reply(number, Some(request), reply)));
         }
     }
 

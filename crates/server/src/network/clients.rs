@@ -59,7 +59,7 @@ pub(super) async fn serve(network: Arc<Network>, link: Connection) {
     let route = |view: &_, _, call: Call| {
         let number = call.number;
         if let Err(message) = permission::check(&caller, &call.ask) {
-            replies.send(&ToClient::Reply { number, reply: Reply::Forbidden { message } });
+            replies.send(&call.answer(Reply::Forbidden { message }));
             return None;
         }
         if let Ask::Admin(admin) = &call.ask
@@ -69,7 +69,7 @@ pub(super) async fn serve(network: Arc<Network>, link: Connection) {
             let asking = ask_node(network.clone(), *target, ask.clone());
             network.background.spawn(async move {
                 let reply = if slot.is_ok() { asking.await } else { Reply::Overloaded };
-                replies.send(&ToClient::Reply { number, reply });
+                replies.send(&ToClient::reply(number, None, reply));
                 drop(slot);
             });
             return None;

@@ -168,7 +168,7 @@ async fn a_worker_joins_over_one_link_once_it_has_a_view() {
     let (sender, mut receiver) = eventually(rig.joins.recv()).await.unwrap().split();
     let Call { number, ask } = eventually(receiver.recv()).await.unwrap();
     assert!(matches!(ask, Ask::Admin(_)), "{ask:?}");
-    sender.send(&ToClient::Reply { number, reply: Reply::Admin(Box::new(AdminAnswer::Done)) });
+    sender.send(&ToClient::reply(number, None, Reply::Admin(Box::new(AdminAnswer::Done))));
     assert!(eventually(receiver.recv()).await.is_err(), "the worker hangs up");
     let another = tokio::time::timeout(Duration::from_millis(500), rig.joins.recv());
     assert!(another.await.is_err());

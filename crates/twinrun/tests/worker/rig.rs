@@ -131,7 +131,7 @@ impl Rig {
                 let (sender, mut receiver) = link.split();
                 while let Ok(Call { number, ask }) = receiver.recv().await {
                     let Ask::Admin(ask) = ask else {
-                        sender.send(&ToClient::Reply { number, reply: view.clone() });
+                        sender.send(&ToClient::reply(number, None, view.clone()));
                         continue;
                     };
                     if let AdminAsk::Shard(_, ShardAsk::Report(report)) = *ask {
