@@ -6,10 +6,11 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU16, Ordering};
 use std::sync::{Arc, Mutex};
 
+use serde::Deserialize;
 use twinrun_proto::admin::{AdminAsk, LaneAsk};
 use twinrun_proto::client::Ask;
 use twinrun_proto::view::View;
-use twinrun_proto::{NodeId, ShardId};
+use twinrun_proto::{Entity, NodeId, ShardId, codec};
 
 use crate::peer::{Peer, PeerMessage};
 
@@ -81,21 +82,23 @@ impl Router {
         })
     }
 
+    /// The lane that gets a call about an entity, which is most calls, without decoding the call.
+    /// `None` for any other.
+    pub fn route_encoded_call(&self, view: &View, encoded: &[u8]) -> Option<u16> {
+        /// How the first variants of [`Ask`] begin.
+        #[derive(Deserialize)]
+        enum Start {
+            Invoke(Entity),
+            Read(Entity),
+        }
+        let (_number, Start::Invoke(entity) | Start::Read(entity)) =
+            codec::decode_start::<(u64, Start)>(encoded)?;
+        Some(self.lane_of(view.shard_of(&entity)))
+    }
+
     /// The lanes that get a keeper's message.
-    pub fn route_peer(&self, PeerMessage(message): &PeerMessage) -> Range<u16> {
-        self.route(match message {
-            Peer::Replica(shard, _) => Some(*shard),
-            Peer::Stream(envelope) => Some(envelope.to),
-            Peer::Relayed { envelope, .. } => Some(envelope.to),
-            Peer::Ping => Some(ShardId::DIRECTORY),
-            Peer::Pong => None,
-            Peer::Effects(shard, _) => Some(*shard),
-            Peer::AvoidSender(_) => None,
-            Peer::Change { .. } | Peer::Census(_) | Peer::ViewVersion(_) => {
-                Some(ShardId::DIRECTORY)
-            }
-            Peer::Leader(_) | Peer::Changed { .. } | Peer::View { .. } | Peer::Cut(_) => None,
-        })
+    pub fn route_peer(&self, message: &PeerMessage) -> Range<u16> {
+        self.route(message.shard())
     }
 
     /// What concerns no one shard goes to every lane.
@@ -108,6 +111,25 @@ impl Router {
     }
 }
 
+impl PeerMessage {
+    /// The shard whose lane gets this, or `None` if every lane does.
+    pub fn shard(&self) -> Option<ShardId> {
+        match &self.0 {
+            Peer::Replica(shard, _) => Some(*shard),
+            Peer::Stream(envelope) => Some(envelope.to),
+            Peer::Relayed { envelope, .. } => Some(envelope.to),
+            Peer::Ping => Some(ShardId::DIRECTORY),
+            Peer::Pong => None,
+            Peer::Effects(shard, _) => Some(*shard),
+            Peer::AvoidSender(_) => None,
+            Peer::Change { .. } | Peer::Census(_) | Peer::ViewVersion(_) => {
+                Some(ShardId::DIRECTORY)
+            }
+            Peer::Leader(_) | Peer::Changed { .. } | Peer::View { .. } | Peer::Cut(_) => None,
+        }
+    }
+}
+
 /// The shards that the view gives or promises a keeper, each with whether it is to lead it.
 pub(crate) fn shards_of(view: &View, keeper: NodeId) -> impl Iterator<Item = (ShardId, bool)> {
     view.placement.iter().filter_map(move |(shard, placement)| {
@@ -117,7 +139,43 @@ pub(crate) fn shards_of(view: &View, keeper: NodeId) -> impl Iterator<Item = (Sh
 
 #[cfg(test)]
 mod tests {
+    use twinrun_proto::Seal;
+    use twinrun_proto::client::Call;
+    use twinrun_proto::request::{Origin, Request};
+    use twinrun_proto::view::{Node, Role, Shape};
+
     use super::*;
+
+    #[test]
+    fn an_encoded_call_goes_where_the_decoded_one_would() {
+        let founder = |nth| {
+            let (name, (address, zone, build, versions)) =
+                (format!("k{nth}").into(), Default::default());
+            Node {
+                machine: Clone::clone(&name),
+                name,
+                role: Role::Keeper,
+                address,
+                zone,
+                build,
+                versions,
+            }
+        };
+        let view = View::founding(Shape { copies: 3, shards: 9 }, (0..3).map(founder).collect());
+        let router = Router::new(9);
+        router.place((0..9).map(|shard| (ShardId(shard), true)));
+        let route =
+            |ask| router.route_encoded_call(&view, &codec::encode(&Call { number: 300, ask }));
+        for key in 0..50 {
+            let (entity, nonce) = (Entity::new("account", &key.to_string()).unwrap(), Seal(7));
+            let origin = Origin::Client { key: "k".into() };
+            let request = Request::new(entity.clone(), origin, "deposit".into(), "{}".into());
+            for ask in [Ask::Invoke(request), Ask::Read { entity, nonce }] {
+                assert_eq!(route(ask.clone()), Some(router.route_call(&view, &ask).start));
+            }
+        }
+        assert_eq!(route(Ask::Subscribe), None);
+    }
 
     #[test]
     fn leaders_get_lanes_of_their_own_and_no_shard_changes_lane() {

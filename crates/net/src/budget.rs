@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 
 /// Long enough for a sound caller's handshake, upload or download, even in a crowd.
 const GRACE: Duration = Duration::from_secs(1);
-const RECHECK: Duration = Duration::from_millis(10);
+pub(crate) const RECHECK: Duration = Duration::from_millis(10);
 
 /// Closes the connection that holds a lease. It must not wait, or touch the budget.
 pub type Evict = Arc<dyn Fn() + Send + Sync>;

@@ -1,15 +1,11 @@
 //! Frames: a little-endian `u32` length, and then that many bytes of one encoded message.
 
-use std::io;
-
 use serde::Serialize;
-use tokio::io::{AsyncRead, AsyncReadExt};
 use twinrun_proto::codec;
 
 use crate::LinkError;
 
 pub(crate) const HEADER_BYTES: usize = 4;
-const READ_BYTES: usize = 16 << 10;
 /// A buffer that one large message has stretched is cut back to this.
 pub(crate) const KEPT_BYTES: usize = 1 << 20;
 
@@ -65,18 +61,13 @@ impl Deframer {
         self.buffer[self.taken..].first_chunk().map_or(0, |it| u32::from_le_bytes(*it) as usize)
     }
 
-    /// Reads once, and returns 0 at the end of the stream. Cancelling it loses nothing.
-    pub async fn fill(
-        &mut self,
-        stream: &mut (impl AsyncRead + Unpin),
-        kept_bytes: usize,
-    ) -> io::Result<usize> {
+    /// The buffer that newly arrived bytes are to be appended to.
+    pub fn make_room(&mut self, kept_bytes: usize) -> &mut Vec<u8> {
         self.buffer.drain(..std::mem::take(&mut self.taken));
         if self.next_bytes() <= kept_bytes {
             self.buffer.shrink_to(kept_bytes);
         }
-        self.buffer.reserve(READ_BYTES);
-        stream.read_buf(&mut self.buffer).await
+        &mut self.buffer
     }
 }
 
@@ -89,11 +80,10 @@ mod tests {
 
     /// Feeds `bytes` in pieces, and returns the frames, or `None` if the stream was refused.
     fn deframe(bytes: &[u8], piece: usize) -> Option<Vec<Vec<u8>>> {
-        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
         let (mut deframer, mut frames) = (Deframer::default(), Vec::new());
-        for mut piece in bytes.chunks(piece) {
-            runtime.block_on(deframer.fill(&mut piece, KEPT_BYTES)).unwrap();
-            assert!(deframer.buffer.capacity() <= 2 * (bytes.len() + READ_BYTES));
+        for piece in bytes.chunks(piece) {
+            deframer.make_room(KEPT_BYTES).extend_from_slice(piece);
+            assert!(deframer.buffer.capacity() <= 2 * bytes.len().max(4));
             while let Some(frame) = deframer.next(FRAME_BYTES).ok()? {
                 frames.push(frame.to_vec());
             }

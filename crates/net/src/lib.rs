@@ -2,7 +2,8 @@
 //!
 //! A [`Node`] is a keeper's or a worker's identity and settings. It gives a [`Listener`] and a
 //! [`Dialer`], and a client makes a `Dialer` from a token. Both yield an authenticated
-//! [`Connection`], which splits into a [`Sender`] and a [`Receiver`] of messages.
+//! [`Connection`], which splits into a [`Sender`] and a [`Receiver`] of messages. Threads that do
+//! their own socket work use a [`Batcher`] and a [`Poller`] in their place.
 
 mod access;
 mod authority;
@@ -19,13 +20,18 @@ mod identity;
 mod link;
 mod listen;
 pub mod logging;
+mod message;
 mod node;
 pub mod ops;
 mod pacer;
+mod poller;
 pub mod provision;
+mod reading;
 mod reload;
 mod retries;
+mod sending;
 mod signal;
+mod socket;
 mod throttle;
 mod tls;
 mod token;
@@ -38,15 +44,21 @@ pub use descriptors::allow_many_sockets;
 pub use dial::{DialError, Dialer};
 pub use hello::Purpose;
 pub use identity::Identity;
-pub use link::{LinkError, Message, Outbox, QUEUE_BYTES, Receiver, Sender, outbox};
+pub use link::LinkError;
 pub use listen::{Listener, accept_tcp, bind};
+pub use message::Message;
 pub use node::{Node, NodeArgs};
+pub use pacer::write_due_links;
+pub use poller::{Flow, Poller};
+pub use reading::{Decoder, Frames, Receiver};
 pub use retries::Retries;
+pub use sending::{Batcher, Outbox, Sender, outbox};
 pub use signal::shutdown_signal;
+pub use socket::LINK_FLAGS;
 pub use throttle::Throttle;
 pub use tls::{cluster_named_in, identity_in};
 pub use token::{Scope, Token, TokenDigest};
-pub use writing::{Corked, corked};
+pub use writing::{Due, QUEUE_BYTES};
 
 /// How many cores this process may use, within its affinity mask and its cgroup's quota.
 pub fn cores() -> usize {

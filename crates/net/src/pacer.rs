@@ -1,10 +1,13 @@
-//! Threads that write busy links when their turn comes. Tokio's timers count whole milliseconds,
-//! which is longer than the gap between two writes.
+//! Writes busy links when their gaps are over. Tokio's timers count whole milliseconds, which is
+//! longer than a gap, so this has threads of its own.
+//!
+//! Threads that are awake anyway may do that writing first, with [`write_due_links`]. While they do,
+//! a pacer's thread only makes sure that no link is forgotten.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{LazyLock, Once};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
@@ -12,6 +15,8 @@ use crate::writing::Due;
 
 /// One thread can encrypt and write about what this many cores produce.
 const CORES_PER_PACER: usize = 8;
+/// How long a link that is due is left to the threads that have lately helped.
+const LEFT_TO_HELPERS: Duration = Duration::from_micros(500);
 
 static PACERS: LazyLock<Vec<Pacer>> = LazyLock::new(|| {
     let pacer = |_| Pacer { agenda: Mutex::default(), moved: Condvar::new(), thread: Once::new() };
@@ -30,6 +35,10 @@ struct Agenda {
     /// The number keeps apart two links that are due at one instant.
     due: BTreeMap<(Instant, u64), Due>,
     entered: u64,
+    /// Another thread has looked for due links since the pacer's own last did.
+    is_helped: bool,
+    /// When the pacer's thread will next look by itself.
+    wakes_at: Option<Instant>,
 }
 
 /// Links are dealt to the pacers in turn.
@@ -40,6 +49,15 @@ impl Default for &'static Pacer {
     }
 }
 
+/// Writes every link of this process whose gap is over.
+pub fn write_due_links() {
+    for pacer in PACERS.iter() {
+        let mut agenda = pacer.agenda.lock();
+        agenda.is_helped = true;
+        write_due(&mut agenda);
+    }
+}
+
 impl Pacer {
     pub fn write_at(&'static self, at: Instant, link: Due) {
         self.thread.call_once(|| {
@@ -47,11 +65,10 @@ impl Pacer {
             thread.spawn(|| self.run()).expect("a process can start one more thread");
         });
         let mut agenda = self.agenda.lock();
-        let is_first = agenda.due.first_key_value().is_none_or(|((first, _), _)| at < *first);
         agenda.entered += 1;
         let key = (at, agenda.entered);
         agenda.due.insert(key, link);
-        if is_first {
+        if agenda.wakes_at.is_none_or(|wakes_at| agenda.latest_for(at) < wakes_at) {
             self.moved.notify_one();
         }
     }
@@ -59,17 +76,31 @@ impl Pacer {
     fn run(&self) {
         let mut agenda = self.agenda.lock();
         loop {
-            match agenda.due.first_entry() {
+            write_due(&mut agenda);
+            agenda.wakes_at = agenda.due.keys().next().map(|(at, _)| agenda.latest_for(*at));
+            let was_helped = std::mem::take(&mut agenda.is_helped);
+            // With helpers the agenda is often empty for a moment, and each link would wake this thread.
+            let idle = was_helped.then(|| Instant::now() + 2 * LEFT_TO_HELPERS);
+            agenda.wakes_at = agenda.wakes_at.or(idle);
+            match agenda.wakes_at {
+                Some(at) => _ = self.moved.wait_until(&mut agenda, at),
                 None => self.moved.wait(&mut agenda),
-                Some(first) if first.key().0 > Instant::now() => {
-                    let at = first.key().0;
-                    self.moved.wait_until(&mut agenda, at);
-                }
-                Some(first) => {
-                    let link = first.remove();
-                    MutexGuard::unlocked(&mut agenda, || link.write());
-                }
             }
         }
+    }
+}
+
+impl Agenda {
+    fn latest_for(&self, due: Instant) -> Instant {
+        if self.is_helped { due + LEFT_TO_HELPERS } else { due }
+    }
+}
+
+/// Links that fall due meanwhile are left, so that a caller with other work gets back to it.
+fn write_due(agenda: &mut MutexGuard<Agenda>) {
+    let now = Instant::now();
+    while let Some(first) = agenda.due.first_entry().filter(|first| first.key().0 <= now) {
+        let link = first.remove();
+        MutexGuard::unlocked(agenda, || link.write());
     }
 }

@@ -1,139 +1,198 @@
 //! Moves a link's queue into its socket, and decides when.
 //!
 //! A packet costs far more than the bytes in it. So a link that has been quiet is written at once,
-//! and a busy one once in each gap, with everything that has gathered meanwhile. The writes of
-//! busy links are made by a [`Pacer`](crate::pacer::Pacer) thread, which keeps encryption and system calls off the threads
-//! that send.
+//! and a busy one once in each gap, with everything that has gathered meanwhile.
+//!
+//! While a queue has bytes, exactly one party is to write them: the holder of a [`Due`], the
+//! [`Pacer`](crate::pacer::Pacer) until the gap is over, or the link's task until the socket has room.
 
-use std::cell::RefCell;
-use std::future::poll_fn;
 use std::io;
-use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll, Waker, ready};
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use tokio::io::{AsyncWrite, WriteHalf};
+use tokio::io::Interest;
+use twinrun_proto::limits::FRAME_BYTES;
 
 use crate::Throttle;
-use crate::connection::Stream;
-use crate::link::{Batch, Shared};
+use crate::budget::Lease;
+use crate::link::{Link, UNLEASED_BYTES};
+use crate::socket::Socket;
 
+/// While more than this waits to be written, further messages are lost, as on a congested network.
+///
+/// Closing the link would be worse: the whole burst would be sent again, and overflow again.
+pub const QUEUE_BYTES: usize = 2 * FRAME_BYTES;
 /// The bounds on the time between two writes of a busy link. Between them it is half the link's round
 /// trip, so that waiting for a write never costs much beside the way itself.
 const GAP: (Duration, Duration) = (Duration::from_micros(250), Duration::from_millis(1));
+/// The most that is encrypted for one write.
+const WRITE_BYTES: usize = 256 << 10;
 
-/// A socket, and the bytes that were taken from the queue for it.
-pub(crate) struct Writer {
-    stream: WriteHalf<Stream>,
+#[derive(Default)]
+pub(crate) struct Queue {
     batch: Batch,
-    written: usize,
+    /// Somebody is to write it.
+    is_attended: bool,
+}
+
+/// Frames, and the leases under which they are held.
+#[derive(Default)]
+struct Batch {
+    frames: Vec<u8>,
+    leases: Vec<Lease>,
+}
+
+/// A socket, and what was taken from the queue for it.
+pub(crate) struct Writer {
+    socket: Arc<Socket>,
+    batch: Batch,
+    encrypted: usize,
+    records: Vec<u8>,
+    sent: usize,
     throttle: Throttle,
 }
 
-/// A link that has something to write, with the waker of its task.
-pub(crate) struct Due(Arc<Shared>, Waker);
+/// The duty to write a link that has something queued.
+pub struct Due(Arc<Link>);
 
-thread_local!(static CORKED: RefCell<Option<Vec<Due>>> = const { RefCell::new(None) });
-
-/// The links that [`corked`] has held back. Dropping this writes them on the calling thread, which is
-/// sooner than waking another.
-pub struct Corked(Vec<Due>);
-
-/// Holds back what `send` queues on this thread, so that its messages for one quiet link share a packet.
-pub fn corked(send: impl FnOnce()) -> Corked {
-    CORKED.set(Some(Vec::new()));
-    send();
-    Corked(CORKED.take().unwrap_or_default())
+/// Why writing has stopped.
+enum Stop {
+    Done,
+    GapUntil(Instant),
+    SocketFull,
 }
 
-impl Corked {
-    /// Leaves the writing to the pacers, for a thread that is short of time.
-    pub fn hand_over(mut self) {
-        let now = Instant::now();
-        self.0.drain(..).for_each(|due| due.0.pacer.write_at(now, due));
+impl Queue {
+    pub fn len(&self) -> usize {
+        self.batch.frames.len()
     }
 }
 
-impl Drop for Corked {
-    fn drop(&mut self) {
-        self.0.drain(..).for_each(Due::write);
+impl Link {
+    /// Lets `append` add frames to the queue. They are dropped if there is no room for them.
+    pub(crate) fn enqueue(self: &Arc<Self>, append: impl FnOnce(&mut Vec<u8>)) -> Option<Due> {
+        let Queue { batch: Batch { frames, leases }, is_attended } = &mut *self.queue.lock();
+        let start = frames.len();
+        if start > QUEUE_BYTES || self.ended.initialized() {
+            return None;
+        }
+        append(frames);
+        if let Some((budget, evict)) = self.budget.get().filter(|_| frames.len() > UNLEASED_BYTES) {
+            match budget.try_lease(frames.len() - start, evict) {
+                Some(lease) => leases.push(lease),
+                None => {
+                    frames.truncate(start);
+                    frames.shrink_to(2 * start);
+                }
+            }
+        }
+        (!std::mem::replace(is_attended, true)).then(|| Due(self.clone()))
+    }
+
+    /// Never waits for the socket. A link with no connection yet is written when it gets one.
+    fn write(&self) -> Stop {
+        let written = self.writer.lock().as_mut().map(|writer| writer.write(self));
+        written.unwrap_or(Ok(Stop::Done)).unwrap_or_else(|error| {
+            self.end(error.into());
+            Stop::Done
+        })
     }
 }
 
 impl Due {
-    /// Never waits for a socket. One that is full wakes the link's task later, which carries on.
     pub fn write(self) {
-        let Self(link, task) = self;
-        if poll_queue(&link, &mut Context::from_waker(&task)).is_ready() {
-            task.wake();
+        match self.0.write() {
+            Stop::Done => {}
+            Stop::GapUntil(at) => self.0.pacer.write_at(at, self),
+            Stop::SocketFull => self.leave_to_task(),
         }
+    }
+
+    pub(crate) fn leave_to_task(self) {
+        self.0.bell.notify_one();
     }
 }
 
-/// Sees to it that an idle link's queue is written.
-pub(crate) fn wake(link: &Arc<Shared>, task: Waker) {
-    CORKED.with_borrow_mut(|corked| match corked {
-        Some(held) => held.push(Due(link.clone(), task)),
-        None => task.wake(),
-    });
-}
-
-/// The link's task. The socket is let go when it ends or is aborted.
-pub(crate) async fn write_queue(
-    link: Arc<Shared>,
-    stream: WriteHalf<Stream>,
-    round_trip: Duration,
-) {
-    struct Release<'a>(&'a Shared);
-    impl Drop for Release<'_> {
+/// The link's task. It returns once the link has ended and nothing more can be written. The socket is
+/// let go when this is dropped.
+pub(crate) fn attend(link: Arc<Link>, socket: Arc<Socket>) -> impl Future<Output = ()> {
+    struct Release(Arc<Link>);
+    impl Drop for Release {
         fn drop(&mut self) {
             self.0.writer.lock().take();
         }
     }
-    let throttle = Throttle::new((round_trip / 2).clamp(GAP.0, GAP.1));
-    *link.writer.lock() = Some(Writer { stream, batch: Batch::default(), written: 0, throttle });
-    let _release = Release(&link);
-    poll_fn(|context| poll_queue(&link, context)).await;
+    let throttle = Throttle::new((socket.round_trip() / 2).clamp(GAP.0, GAP.1));
+    let (batch, encrypted, records, sent) = Default::default();
+    *link.writer.lock() =
+        Some(Writer { socket: socket.clone(), batch, encrypted, records, sent, throttle });
+    let release = Release(link);
+    async move {
+        let link = &release.0;
+        loop {
+            let has_ended = link.ended.initialized();
+            match link.write() {
+                Stop::Done if has_ended => return socket.finish(),
+                Stop::Done => link.bell.notified().await,
+                Stop::GapUntil(at) => {
+                    link.pacer.write_at(at, Due(link.clone()));
+                    link.bell.notified().await;
+                }
+                Stop::SocketFull => {
+                    if let Err(error) = has_room(&socket).await {
+                        return link.end(error.into());
+                    }
+                }
+            }
+        }
+    }
 }
 
-/// Ready once the link has ended and nothing more can be written.
-fn poll_queue(link: &Arc<Shared>, context: &mut Context) -> Poll<()> {
-    let mut held = link.writer.lock();
-    if let Some(writer) = &mut *held {
-        ready!(writer.poll(link, context)).unwrap_or_else(|error| link.end(error.into()));
-        *held = None;
-    }
-    Poll::Ready(())
+async fn has_room(socket: &Socket) -> io::Result<()> {
+    socket.watch(Interest::WRITABLE)?.writable().await.map(drop)
 }
 
 impl Writer {
-    fn poll(&mut self, link: &Arc<Shared>, context: &mut Context) -> Poll<io::Result<()>> {
-        let Self { stream, batch, written, throttle } = self;
+    fn write(&mut self, link: &Link) -> io::Result<Stop> {
+        let Self { socket, batch, encrypted, records, sent, throttle } = self;
         loop {
-            while *written < batch.bytes.len() {
-                match ready!(Pin::new(&mut *stream).poll_write(context, &batch.bytes[*written..]))?
-                {
-                    0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
-                    count => *written += count,
+            while *sent < records.len() {
+                match socket.send(&records[*sent..]) {
+                    Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                        return Ok(Stop::SocketFull);
+                    }
+                    count => *sent += count?,
                 }
             }
-            if !batch.bytes.is_empty() {
-                ready!(Pin::new(&mut *stream).poll_flush(context))?;
-                batch.bytes.clear();
-                batch.bytes.shrink_to(link.kept_bytes());
-                batch.leases = Vec::new();
-                *written = 0;
+            *sent = 0;
+            records.clear();
+            let kept_bytes = link.kept_bytes();
+            if let Some(part) =
+                batch.frames[*encrypted..].chunks(WRITE_BYTES.min(kept_bytes)).next()
+            {
+                socket.encrypt(part, records)?;
+                *encrypted += part.len();
+                continue;
             }
-            let now = Instant::now();
-            if let Some(at) = throttle.blocked_until(now) {
-                link.pacer.write_at(at, Due(link.clone(), context.waker().clone()));
-                return Poll::Pending;
+            *encrypted = 0;
+            batch.frames.clear();
+            batch.frames.shrink_to(kept_bytes);
+            batch.leases = Vec::new();
+
+            let mut queue = link.queue.lock();
+            queue.is_attended = queue.len() > 0;
+            if !queue.is_attended {
+                return Ok(Stop::Done);
             }
-            if !ready!(link.poll_batch(context, batch)) {
-                return Pin::new(stream).poll_shutdown(context);
+            if !link.is_unpaced.load(Ordering::Relaxed) && !link.ended.initialized() {
+                let now = Instant::now();
+                if let Some(at) = throttle.blocked_until(now) {
+                    return Ok(Stop::GapUntil(at));
+                }
+                throttle.spend(now);
             }
-            throttle.spend(now);
+            std::mem::swap(&mut queue.batch, batch);
         }
     }
 }

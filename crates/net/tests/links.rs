@@ -1,6 +1,8 @@
 //! Who may open which link, and what a link does when the other end misbehaves.
 
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -118,10 +120,12 @@ async fn another_thread_can_write_and_the_link_carries_on_when_the_socket_is_ful
     for count in [1, 9, 1] {
         tokio::task::yield_now().await;
         let send = || {
-            assert!((0..count).all(|n| near.0.send(&text(n))));
-            assert!(near.0.queued() > count << 20, "a corked link was written");
+            let mut batcher = near.0.batcher();
+            (0..count).for_each(|n| batcher.push(0, &text(n)));
+            assert!(near.0.queued() > count << 20, "the link was written before the batch ended");
+            batcher.finish().unwrap().write();
         };
-        std::thread::scope(|threads| drop(threads.spawn(|| drop(corked(send)))));
+        std::thread::scope(|threads| drop(threads.spawn(send)));
         assert_eq!(near.0.queued(), 0);
         for n in 0..count {
             assert!(far.1.recv().await.unwrap() == text(n));
@@ -131,24 +135,50 @@ async fn another_thread_can_write_and_the_link_carries_on_when_the_socket_is_ful
     assert!(matches!(far.1.recv().await, Err(LinkError::Closed)));
 }
 
+/// Four threads poll at once. They pause the link now and then.
 #[tokio::test]
 async fn a_busy_link_keeps_its_order_and_each_message_its_channel() {
     let cluster = Cluster::new();
     let (_, mut keeper) = cluster.start(Role::Keeper, "keeper").await;
-    let (near, mut far) = link(&cluster.client(), &mut keeper, CLIENT).await;
-    for n in 0..1000 {
-        let held = corked(|| assert!(near.0.on_channel(n % 3).send(&Text(n.to_string()))));
-        if n % 2 == 0 {
-            held.hand_over()
-        } else {
-            drop(held)
+    let near: End = dial(&cluster.client(), &keeper, CLIENT).await.unwrap().split();
+    let (poller, seen) = (Arc::new(Poller::<()>::new().unwrap()), Arc::new(Mutex::new(Vec::new())));
+    let has_ended = Arc::new(AtomicBool::new(false));
+    let readers = [0, 0, 1, 1].map(|patience| {
+        let (poller, seen, has_ended) = (poller.clone(), seen.clone(), has_ended.clone());
+        let take = move |(): &mut (), frames: &mut Frames| {
+            let (decoder, mut seen) = (frames.decoder(), seen.lock().unwrap());
+            while let Some((channel, encoded)) = frames.pop()? {
+                seen.push((channel, decoder.decode::<Text>(encoded).unwrap()));
+            }
+            Ok(if seen.len() % 7 == 0 { Flow::Pause } else { Flow::Continue })
+        };
+        std::thread::spawn(move || {
+            while !has_ended.load(Ordering::Relaxed) {
+                poller.poll(Duration::from_millis(patience), &take);
+            }
+        })
+    });
+    let send = async {
+        for n in 0..1000 {
+            let (sender, text) = (near.0.on_channel(n % 3), Text(n.to_string()));
+            if n % 2 == 0 {
+                assert!(sender.send(&text))
+            } else {
+                sender.send_now(&text)
+            }
+            tokio::task::yield_now().await;
         }
-        tokio::task::yield_now().await;
-    }
-    for n in 0..1000 {
-        assert_eq!(far.1.recv().await.unwrap(), Text(n.to_string()));
-        assert_eq!(far.1.channel(), n % 3);
-    }
+        drop(near);
+    };
+    let receive = async {
+        let frames = keeper.accept().await.attach::<Text, Text>(outbox().1).unwrap();
+        poller.carry(frames, (), || false).await
+    };
+    assert!(matches!(tokio::join!(send, receive).1, LinkError::Closed));
+    has_ended.store(true, Ordering::Relaxed);
+    readers.into_iter().for_each(|reader| reader.join().unwrap());
+    let sent: Vec<_> = (0..1000).map(|n| (n % 3, Text(n.to_string()))).collect();
+    assert_eq!(*seen.lock().unwrap(), sent);
 }
 
 #[tokio::test]

@@ -27,7 +27,7 @@ pub fn replay(app: &App, build: BuildId, file: &Path) -> anyhow::Result<String> 
     let saved = divergence.replay.as_ref().context("this divergence was saved without its tape")?;
     // As in a worker, the handler must not reach the outside by its own means.
     let play_confined = || -> anyhow::Result<Vec<_>> {
-        Boundary::new(&[])?.confine()?;
+        Boundary::new(&Default::default())?.confine()?;
         (1..=REPLAYS).map(|number| Ok((NodeId(number), play(app, saved, salt)?))).collect()
     };
     let replays = std::thread::scope(|scope| {

@@ -2,9 +2,9 @@
 //!
 //! | Threads | Do |
 //! | --- | --- |
-//! | `link-reader-N` | Decrypt and decode what arrives, and put it in the lanes' inboxes. See `network`. |
 //! | `lane-N` | One lane, which runs the keeper's logic for some shards. See `lane`. |
-//! | `link-writer` | Encrypt and write what the lanes have queued on busy links. |
+//! | `link-listener`, `link-writer` | Read and write the links while the lanes do not. See `network`. |
+//! | `link-tasks` | Keepalives, the ends of links, and writes that found a socket full. |
 //! | `http-N` | HTTP connections, each thread with a client of its own. |
 //! | main | Whatever is slow or rare: TLS handshakes, joining, saving the view, signals. |
 //!

@@ -6,7 +6,6 @@
 //! copy repeats it, and if it makes the copies differ, comparing them catches that.
 
 use std::collections::BTreeMap;
-use std::os::fd::RawFd;
 
 use libc::*;
 use seccompiler::SeccompCmpOp::{Eq, MaskedEq, Ne};
@@ -14,6 +13,8 @@ use seccompiler::{
     BackendError, BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition,
     SeccompFilter, SeccompRule,
 };
+
+use super::{Exemptions, Links};
 
 /// The trap passes this as the sixth argument of a read that it has checked. Reads take only three.
 pub(super) const CHECKED: c_int = 0x7477_696e;
@@ -45,7 +46,9 @@ const ON_THIS_ARCHITECTURE: &[c_long] =
 #[cfg(not(target_arch = "x86_64"))]
 const ON_THIS_ARCHITECTURE: &[c_long] = &[];
 
-pub(super) fn compile(wakers: &[RawFd]) -> Result<BpfProgram, BackendError> {
+pub(super) fn compile(
+    Exemptions { wakers, links }: &Exemptions,
+) -> Result<BpfProgram, BackendError> {
     let always = ALWAYS.iter().chain(ON_THIS_ARCHITECTURE);
     let mut rules: BTreeMap<_, _> = always.map(|call| (*call, Vec::new())).collect();
     let mut allow = |call, conditions: &[(u8, SeccompCmpOp, c_int)]| {
@@ -85,6 +88,13 @@ pub(super) fn compile(wakers: &[RawFd]) -> Result<BpfProgram, BackendError> {
     }
     for waker in wakers {
         allow(SYS_write, &[(0, Eq, *waker), (2, Eq, size_of::<u64>() as c_int)])?;
+    }
+    if let Some(Links { poller, flags }) = *links {
+        allow(SYS_sendto, &[(3, Eq, flags)])?;
+        allow(SYS_recvfrom, &[(3, Eq, flags)])?;
+        for call in [SYS_epoll_ctl, SYS_epoll_pwait, SYS_epoll_pwait2] {
+            allow(call, &[(0, Eq, poller)])?;
+        }
     }
     // What `abort` and a stack overflow need to end the process in the usual way.
     allow(SYS_tgkill, &[(0, Eq, std::process::id().cast_signed()), (2, Eq, SIGABRT)])?;

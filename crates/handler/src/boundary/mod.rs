@@ -28,15 +28,31 @@ pub struct Boundary {
     filter: std::sync::Arc<seccompiler::BpfProgram>,
 }
 
+/// What the runtime itself does on a confined thread, between handlers.
+#[derive(Default)]
+pub struct Exemptions {
+    /// The eventfds through which it wakes other threads.
+    pub wakers: Vec<RawFd>,
+    pub links: Option<Links>,
+}
+
+/// How the runtime reads and writes its links to keepers.
+pub struct Links {
+    /// The epoll set that holds them.
+    pub poller: RawFd,
+    /// The flags of its `send` and `recv`. No library passes these, so its calls are refused even on
+    /// the same sockets.
+    pub flags: i32,
+}
+
 #[cfg(target_os = "linux")]
 impl Boundary {
-    /// `wakers` are the eventfds through which a confined thread may wake other threads.
-    pub fn new(wakers: &[RawFd]) -> io::Result<Self> {
+    pub fn new(exemptions: &Exemptions) -> io::Result<Self> {
         // The first backtrace loads the program's symbols, which would hold up a handler's thread.
         static SYMBOLS: std::sync::Once = std::sync::Once::new();
         SYMBOLS.call_once(|| drop(std::backtrace::Backtrace::capture().to_string()));
         trap::install()?;
-        Ok(Self { filter: filter::compile(wakers).map_err(io::Error::other)?.into() })
+        Ok(Self { filter: filter::compile(exemptions).map_err(io::Error::other)?.into() })
     }
 
     /// Confines the calling thread for the rest of its life.
@@ -49,7 +65,7 @@ impl Boundary {
 
 #[cfg(not(target_os = "linux"))]
 impl Boundary {
-    pub fn new(_: &[RawFd]) -> io::Result<Self> {
+    pub fn new(_: &Exemptions) -> io::Result<Self> {
         Ok(Self {})
     }
 

@@ -42,7 +42,8 @@ impl ConfinedCrew {
         let (started, start) = channel();
         let run = move || {
             let crew = Crew::new(app, copies, seed, clock);
-            let confined = Boundary::new(&[]).and_then(|boundary| boundary.confine());
+            let confined =
+                Boundary::new(&Default::default()).and_then(|boundary| boundary.confine());
             drop(started.send(confined.map(|()| crew.faults.clone())));
             serve(crew, inbox, &outbox);
         };

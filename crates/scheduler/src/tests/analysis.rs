@@ -182,7 +182,7 @@ fn copies_that_differ_on_whether_to_look_up_do_not_wait_for_ever() {
 #[cfg(target_os = "linux")]
 fn confined(test: fn()) {
     let thread = std::thread::spawn(move || {
-        twinrun_handler::boundary::Boundary::new(&[]).unwrap().confine().unwrap();
+        twinrun_handler::boundary::Boundary::new(&Default::default()).unwrap().confine().unwrap();
         test();
     });
     thread.join().unwrap();

@@ -4,38 +4,41 @@ use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
 
-/// Reading a thread's processor time is a system call, so cheap runs share one reading.
+/// Reading a thread's processor time is a system call, so it is only done once runs have taken this long.
 const READ_EVERY: Duration = Duration::from_micros(250);
 /// Less than this says too little: one run that finds the caches cold would pass for costly.
 const LEAST_SAMPLE: Duration = Duration::from_micros(900);
 
 /// Belongs to the thread that started it.
+#[derive(Default)]
 pub struct CostMeter {
-    /// The thread's processor time when this sample began, and the runs since then.
-    began: Duration,
+    /// The runs of this sample, and what those that are accounted for have cost.
     runs: u32,
-    /// How long runs have taken by the wall clock since the last reading.
+    used: Duration,
+    /// The thread's processor time at the last reading, and how long runs have taken by the wall
+    /// clock since then.
+    read: Duration,
     unread: Duration,
 }
 
 impl CostMeter {
-    pub fn start() -> Self {
-        Self { began: processor_time(), runs: 0, unread: Duration::ZERO }
+    /// Call this before runs, whenever the thread has done other work, such as on sockets.
+    pub fn resume(&mut self) {
+        // So short a time cannot hide a wait for a core that would matter.
+        self.used += std::mem::take(&mut self.unread);
+        self.read = processor_time();
     }
 
     /// Now and then, returns the mean cost of the latest runs.
     pub fn count_run(&mut self, elapsed: Duration) -> Option<Duration> {
         self.runs += 1;
         self.unread += elapsed;
-        if self.unread < READ_EVERY {
-            return None;
+        if self.unread >= READ_EVERY {
+            let before = std::mem::replace(&mut self.read, processor_time());
+            self.used += self.read.saturating_sub(before).min(std::mem::take(&mut self.unread));
         }
-        self.unread = Duration::ZERO;
-        let used = processor_time().saturating_sub(self.began);
-        (used >= LEAST_SAMPLE).then(|| {
-            self.began += used;
-            used / std::mem::take(&mut self.runs)
-        })
+        (self.used >= LEAST_SAMPLE)
+            .then(|| std::mem::take(&mut self.used) / std::mem::take(&mut self.runs))
     }
 }
 
@@ -44,13 +47,20 @@ fn processor_time() -> Duration {
 }
 
 #[test]
-fn only_time_on_a_processor_counts() {
-    let (mut meter, away) = (CostMeter::start(), Duration::from_millis(200));
+fn only_a_runs_own_time_on_a_processor_counts() {
+    let (mut meter, away) = (CostMeter::default(), Duration::from_millis(200));
+    let compute = || {
+        let began = processor_time();
+        while processor_time() - began < 2 * LEAST_SAMPLE {}
+    };
+    meter.resume();
     std::thread::sleep(away);
     assert!(meter.count_run(away).is_none_or(|cost| cost < away / 4));
 
-    let (mut meter, began) = (CostMeter::start(), processor_time());
-    assert_eq!(meter.count_run(Duration::ZERO), None);
-    while processor_time() - began < 2 * LEAST_SAMPLE {}
+    let mut meter = CostMeter::default();
+    compute();
+    meter.resume();
+    assert_eq!(meter.count_run(away), None, "the work between runs was counted");
+    compute();
     assert!(meter.count_run(away).unwrap() >= LEAST_SAMPLE);
 }

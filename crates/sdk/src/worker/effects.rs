@@ -60,18 +60,18 @@ impl Effects {
     }
 
     /// Deals with a message about claims, and gives back any other.
-    pub fn intercept(&self, link: &Link, message: ToWorker) -> Option<ToWorker> {
+    pub fn intercept(&self, link: &Link, channel: u16, message: ToWorker) -> Option<ToWorker> {
         // Reports are queued under the lock, so a link carries those of one claim in order.
         match message {
             ToWorker::Claim(claim) => {
-                let mut claims = self.claims.lock();
+                let (link, mut claims) = (&link.on_channel(channel), self.claims.lock());
                 match claims.claim(self.node.clock().now().moment, link.clone(), claim) {
                     Claimed::Send(permit) => drop(self.permits.send(permit)),
                     Claimed::Answer(report) => tell(link, report),
                 }
             }
             ToWorker::Inquire { token, key } => {
-                let mut claims = self.claims.lock();
+                let (link, mut claims) = (&link.on_channel(channel), self.claims.lock());
                 tell(link, claims.inquire(link.clone(), token, key));
             }
             ToWorker::Forget(tokens) => {
@@ -163,5 +163,5 @@ impl EffectSender {
 
 /// If the link has ended, the shard's leader asks again on another.
 fn tell(link: &Link, report: ClaimReport) {
-    link.send(&FromWorker::ClaimReport(report));
+    link.send_now(&FromWorker::ClaimReport(report));
 }

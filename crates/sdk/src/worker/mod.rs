@@ -2,8 +2,8 @@
 //!
 //! | Thread | Runs |
 //! | --- | --- |
-//! | main | the keepers' links and lookups (see [`runner`]), joining, signals and the [`watchdog`] |
-//! | handlers | handlers, with no files or sockets: see [`pool`] |
+//! | handlers | the keepers' links and the handlers, which can use no other socket: see [`serving`] |
+//! | main | lookups, and the links while handlers run long (see [`runner`]); joining, signals and the [`watchdog`] |
 //! | work | the closures of `cx.thread`, confined in the same way |
 //! | effects | claimed effects, so that a handler that hangs cannot lose a bank's answer |
 
@@ -11,12 +11,14 @@ mod args;
 mod cost;
 mod crashes;
 mod effects;
+mod front;
 mod join;
 mod pool;
 mod process;
 mod program;
 mod runner;
 mod services_file;
+mod serving;
 mod thread_time;
 mod threads;
 mod turns;

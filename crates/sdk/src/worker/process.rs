@@ -18,7 +18,8 @@ use super::crashes;
 use super::effects::Effects;
 use super::join::{await_another_history, join};
 use super::program::Program;
-use super::runner::{Runner, Setting};
+use super::runner::Runner;
+use super::serving::Setting;
 use super::threads::runtime;
 use super::watchdog::{Alarm, Watchdog};
 use crate::service::Services;
@@ -122,7 +123,7 @@ impl Process {
                 tracing::error!("a handler has crashed or hangs; restarting (see --hang-limit-ms)")
             }
             Some(Alarm::AnotherHistory) => {
-                tracing::error!("the keepers have another history; restarting to join it")
+                tracing::error!("the keepers have another timeline; restarting to join it")
             }
             Some(_) => {
                 tracing::error!("over the memory limit; restarting (see --memory-limit-mib)")

@@ -1,188 +1,166 @@
-//! Does the socket work for the threads that run handlers: the keepers' links, and lookups.
+//! Does what the confined threads cannot: it takes keepers' connections, performs lookups and starts
+//! threads.
 //!
-//! It runs none of the user's handlers, so it answers a ping however long they compute.
+//! It also watches those threads. It runs none of the user's handlers, so it answers a ping and sends
+//! finished reports however long they compute.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use tokio::sync::Notify;
 use tokio::task::{AbortHandle, spawn_local};
 use tokio::time::timeout;
-use twinrun_handler::App;
-use twinrun_handler::engine::{
-    Command, ExecutorId, Frontend, Identity, LinkId, Notice, Output, TaskId, Update,
-};
-use twinrun_net::{Connection, Node, Receiver, Sender};
+use twinrun_handler::boundary::{Boundary, Links};
+use twinrun_handler::engine::{Notice, Output, TaskId};
+use twinrun_net::{Connection, LINK_FLAGS, outbox};
 use twinrun_proto::incident::Harm;
 use twinrun_proto::tape::Observed;
 use twinrun_proto::worker::{FromWorker, ToWorker};
 use twinrun_proto::{Moment, Seal, limits};
 
-use super::effects::Effects;
-use super::pool::{Held, Pool};
-use super::threads::{WorkPool, boundary};
-use super::turns::count_runs;
-use super::watchdog::Watchdog;
-use crate::service::{Call, Services};
+use super::front::{Calls, Front, HELD};
+use super::pool::Pool;
+use super::serving::{KeeperLink, Setting, Shared};
+use super::threads::{WorkPool, boundary, spawn_confined};
+use super::turns::count_lookups;
+use crate::service::Call;
 
-/// How often the pools are looked at while any of their threads is awake.
+/// How often the handler threads are looked at, and how long the links may go unread.
 const TICK: Duration = Duration::from_millis(1);
-/// Runs that wait on a thread which another has held for this long are handed back to their keepers.
-const HELD: Duration = Duration::from_millis(100);
-
-pub struct Setting {
-    pub app: App,
-    pub identity: Identity,
-    pub node: Node,
-    pub services: Services,
-    pub effects: Effects,
-    pub watchdog: Watchdog,
-    pub cores: u16,
-    pub hang_limit: Duration,
-}
+/// Ticks go on for this long after the last work, so that steady work never has to start them.
+const WATCH_AFTER_WORK: Duration = Duration::from_millis(20);
 
 pub struct Runner {
-    setting: Arc<Setting>,
-    frontend: RefCell<Frontend>,
-    /// For crews' runs, and for preludes. A run that waits cannot leave its thread, and nearly every
-    /// prelude waits, so preludes are kept off the threads that a slow turn may hold.
-    pools: [Pool; 2],
-    bell: Arc<Notify>,
+    shared: Arc<Shared>,
+    boundary: Boundary,
     connections: Cell<u64>,
-    links: RefCell<HashMap<LinkId, Sender<FromWorker>>>,
     tasks: RefCell<HashMap<TaskId, AbortHandle>>,
+    /// Tasks that have ended, and whose executors have yet to be told.
+    finished: RefCell<Vec<(TaskId, Observed)>>,
     work: WorkPool,
 }
 
 impl Runner {
     /// Runs on the caller's runtime.
     pub fn start(setting: Setting) -> std::io::Result<Rc<Self>> {
-        let (setting, bell, boundary) = (Arc::new(setting), Arc::new(Notify::new()), boundary()?);
-        let frontend =
-            Frontend::new(setting.identity, setting.cores, setting.node.faults().clone());
-        let pool = |first| Pool::new(setting.clone(), first, bell.clone(), boundary.clone());
-        let (frontend, pools) = (RefCell::new(frontend), [0, Pool::SIZE].map(pool));
-        let (work, (connections, links, tasks)) = (WorkPool::new(boundary)?, Default::default());
-        let runner =
-            Rc::new(Self { setting, frontend, pools, bell, connections, links, tasks, work });
-        spawn_local(or_abort(runner.clone().watch_pools()));
+        let shared = Arc::new(Shared::new(setting)?);
+        let links = Links { poller: shared.links.descriptor(), flags: LINK_FLAGS };
+        let (work, boundary) = (WorkPool::new(boundary(None)?)?, boundary(Some(links))?);
+        let (connections, tasks, finished) = Default::default();
+        let runner = Rc::new(Self { shared, boundary, connections, tasks, finished, work });
+        spawn_local(or_abort(runner.clone().watch()));
         Ok(runner)
     }
 
-    pub fn serve(self: &Rc<Self>, connection: Connection) {
-        let (number, (sender, receiver)) = (self.connections.get(), connection.split());
-        self.connections.set(number + 1);
-        spawn_local(or_abort(self.clone().read(number, sender, receiver)));
+    pub fn serve(self: &Rc<Self>, link: Connection) {
+        let connection = self.connections.replace(self.connections.get() + 1);
+        let (shared, (sender, outbox)) = (self.shared.clone(), outbox());
+        let Ok(frames) = link.attach::<_, ToWorker>(outbox) else { return };
+        sender.leave_no_gaps();
+        shared.front.lock().add_keeper(connection, &sender);
+        spawn_local(or_abort(async move {
+            let link = KeeperLink { connection, sender, decoder: frames.decoder() };
+            let why = shared.links.carry(frames, link, || false).await;
+            tracing::debug!(%why, "a keeper's link has ended");
+            let front = &mut shared.front.lock();
+            front.remove_keeper(connection);
+            shared.flush(front);
+        }));
     }
 
     /// Has pongs say that this request stopped one of the worker's threads.
     pub fn name_culprit(&self, culprit: Option<(Seal, Harm)>) {
         if let Some((request, harm)) = culprit {
-            self.frontend.borrow_mut().report_incident(request, harm);
+            self.shared.front.lock().frontend.report_incident(request, harm);
         }
     }
 
     /// Tells every keeper that this worker wants no more work, and why.
     pub fn drain(&self) {
-        self.name_culprit(self.setting.watchdog.culprit());
-        let mut frontend = self.frontend.borrow_mut();
-        frontend.drain();
-        let pong = FromWorker::Pong(frontend.pong(self.setting.node.clock().now(), 0));
-        self.links.borrow().values().for_each(|link| _ = link.send(&pong));
+        self.name_culprit(self.shared.setting.watchdog.culprit());
+        let front = &mut self.shared.front.lock();
+        front.frontend.drain();
+        let pong = FromWorker::Pong(front.frontend.pong(self.shared.now(), 0));
+        front.announce(&pong);
+        self.shared.flush(front);
     }
 
     pub fn has_links(&self) -> bool {
-        !self.links.borrow().is_empty()
+        self.shared.front.lock().has_links()
     }
 
     pub fn is_idle(&self) -> bool {
-        self.frontend.borrow().is_idle()
+        self.shared.front.lock().frontend.is_idle()
     }
 
-    async fn watch_pools(self: Rc<Self>) {
-        let (mut updates, mut next_inspection) = (Vec::new(), Moment::default());
+    async fn watch(self: Rc<Self>) {
+        let (mut tasks, mut next_inspection, mut busy_at) = (Vec::new(), Moment(0), Moment(0));
         loop {
-            let now = self.setting.node.clock().now().moment;
-            let backlog =
-                self.pools.iter().filter_map(|pool| pool.collect(now, &mut updates)).max();
-            {
-                let mut frontend = self.frontend.borrow_mut();
-                updates.drain(..).for_each(|(from, update)| frontend.update(from, update));
+            let now = self.shared.now().moment;
+            let (calls, is_watched) = {
+                let front = &mut self.shared.front.lock();
+                for (task, observed) in self.finished.borrow_mut().drain(..) {
+                    let executor = task.executor();
+                    front.pool(executor).notify(executor, Notice::Finished(task, observed));
+                }
                 if now >= next_inspection {
                     next_inspection = now + HELD / 4;
-                    self.give_up_on_held_threads(&mut frontend, now);
+                    front.give_up_on_held_threads(now);
                 }
-                frontend.flush(now, backlog.unwrap_or_default());
-            }
-            if self.act(now) {
-                continue;
-            }
-            if backlog.is_some() {
-                let _ = timeout(TICK, self.bell.notified()).await;
+                if front.is_deaf(now, TICK) {
+                    self.shared.read(front, Duration::ZERO);
+                }
+                let calls = front.flush(now);
+                self.start_threads(front, now);
+                std::mem::swap(&mut front.tasks, &mut tasks);
+                let is_at_rest = front.pools.iter().all(Pool::is_at_rest);
+                busy_at = if is_at_rest { busy_at.max(front.read_at) } else { now };
+                front.is_watched = now - busy_at < WATCH_AFTER_WORK;
+                (calls, front.is_watched)
+            };
+            self.shared.make(Calls { wakes_main: false, ..calls });
+            count_lookups(tasks.len());
+            tasks.drain(..).for_each(|task| self.perform(task));
+            if is_watched {
+                let _ = timeout(TICK, self.shared.bell.notified()).await;
             } else {
-                self.bell.notified().await;
+                self.shared.bell.notified().await;
             }
         }
     }
 
-    fn give_up_on_held_threads(&self, frontend: &mut Frontend, now: Moment) {
-        for Held { executor, by, is_hung } in self.pools.iter().flat_map(|it| it.held(now, HELD)) {
-            frontend.give_up_on(executor, by);
-            if let Some(run) = by.filter(|_| is_hung) {
-                frontend.update(executor, Update::Ended(run));
+    fn start_threads(&self, front: &mut Front, now: Moment) {
+        for pool in &mut front.pools {
+            let Some(id) = pool.vacancy(now) else { continue };
+            let (shared, setting) = (self.shared.clone(), &self.shared.setting);
+            let pulse = setting.watchdog.watch(setting.hang_limit);
+            let serve = {
+                let pulse = pulse.clone();
+                move || shared.serve(id, &pulse)
+            };
+            match spawn_confined("handlers", self.boundary.clone(), serve) {
+                Ok(thread) => pool.add(thread, pulse),
+                Err(error) => tracing::warn!(%error, "cannot start another thread for handlers"),
             }
         }
-    }
-
-    /// Does what the frontend asks, and says whether that gave a pool anything to do. The pool starts
-    /// on it when it is next looked at.
-    fn act(self: &Rc<Self>, now: Moment) -> bool {
-        let mut frontend = self.frontend.borrow_mut();
-        while let Some(output) = frontend.poll_output() {
-            self.perform(output);
-        }
-        let mut has_given_work = false;
-        while let Some(command) = frontend.poll_command() {
-            has_given_work = true;
-            match command {
-                Command::Queue(batch) => {
-                    count_runs(batch.len());
-                    self.pools[usize::from(batch.is_preludes())].queue(now, batch);
-                }
-                Command::Withdraw(link, attempt) => {
-                    self.pools.iter().for_each(|pool| pool.withdraw((link, attempt)));
-                }
-                Command::Notify(executor, notice) => self.notify(executor, notice),
-            }
-        }
-        has_given_work
-    }
-
-    fn notify(&self, executor: ExecutorId, notice: Notice) {
-        self.pools[usize::from(executor.0 / Pool::SIZE)].notify(executor, notice);
     }
 
     fn perform(self: &Rc<Self>, output: Output) {
         match output {
-            Output::Send(link, message) => {
-                _ = self.links.borrow().get(&link).map(|link| link.send(&message))
-            }
             Output::Lookup { task, service, request, trace } => {
-                let setting = self.setting.clone();
+                let shared = self.shared.clone();
                 self.start_task(task, async move {
                     let call = Call { traceparent: trace, ..Call::lookup() };
-                    match setting.services.call(&service, &request, &call).await {
+                    match shared.setting.services.call(&service, &request, &call).await {
                         Ok(answer) => Observed::Answer(answer),
                         Err(failure) => Observed::NoAnswer(failure.to_string()),
                     }
                 });
             }
             Output::Thread { task, work, request } => {
-                let pulse = self.setting.watchdog.watch(limits::ATTEMPT_TIME);
+                let pulse = self.shared.setting.watchdog.watch(limits::ATTEMPT_TIME);
                 pulse.work_for(request);
                 let working = self.work.run(move || pulse.during(work));
                 self.start_task(task, async move {
@@ -191,7 +169,7 @@ impl Runner {
                 });
             }
             Output::Cancel(task) => _ = self.tasks.borrow_mut().remove(&task).map(|it| it.abort()),
-            Output::Stall(ms) => std::thread::sleep(Duration::from_millis(ms)),
+            Output::Send(..) | Output::Stall(_) => unreachable!("the front does these itself"),
         }
     }
 
@@ -200,46 +178,10 @@ impl Runner {
         let running = spawn_local(async move {
             let observed = work.await;
             runner.tasks.borrow_mut().remove(&task);
-            runner.notify(task.executor(), Notice::Finished(task, observed));
-            runner.bell.notify_one();
+            runner.finished.borrow_mut().push((task, observed));
+            runner.shared.bell.notify_one();
         });
         self.tasks.borrow_mut().insert(task, running.abort_handle());
-    }
-
-    /// Each channel of a keeper's connection is one of its threads, and a link of its own to the
-    /// frontend.
-    async fn read(
-        self: Rc<Self>,
-        connection: u64,
-        sender: Sender<FromWorker>,
-        mut receiver: Receiver<ToWorker>,
-    ) {
-        let link_of = |channel: u16| LinkId(connection << u16::BITS | u64::from(channel));
-        let (mut channels, clock) = (BTreeSet::new(), self.setting.node.clock());
-        let why = loop {
-            let message = match receiver.recv().await {
-                Ok(message) => message,
-                Err(why) => break why,
-            };
-            let channel = receiver.channel();
-            let (link, sender) = (link_of(channel), sender.on_channel(channel));
-            if channels.insert(channel) {
-                self.links.borrow_mut().insert(link, sender.clone());
-            }
-            if let Some(message) = self.setting.effects.intercept(&sender, message) {
-                let now = clock.now();
-                self.frontend.borrow_mut().handle(now, link, message);
-                if self.act(now.moment) {
-                    self.bell.notify_one();
-                }
-            }
-        };
-        tracing::debug!(%why, "a keeper's link has ended");
-        for link in channels.into_iter().map(link_of) {
-            self.links.borrow_mut().remove(&link);
-            self.frontend.borrow_mut().link_closed(link);
-        }
-        self.bell.notify_one();
     }
 }
 

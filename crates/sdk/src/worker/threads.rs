@@ -7,7 +7,7 @@ use std::thread::Thread;
 
 use tokio::runtime::{Builder, LocalOptions, LocalRuntime, Runtime};
 use tokio::task::JoinHandle;
-use twinrun_handler::boundary::{Boundary, STACK_BYTES};
+use twinrun_handler::boundary::{Boundary, Exemptions, Links, STACK_BYTES};
 
 use super::turns::take_turns;
 
@@ -18,17 +18,19 @@ pub fn runtime() -> io::Result<LocalRuntime> {
     take_turns(&mut Builder::new_current_thread()).enable_all().build_local(LocalOptions::default())
 }
 
-/// Starts a thread that runs its own tasks and sockets.
+/// Starts a thread that runs its own tasks and sockets, and returns once its runtime exists.
 pub fn spawn_thread<F: Future<Output = ()> + 'static>(
     name: &str,
     body: impl FnOnce() -> F + Send + 'static,
 ) -> io::Result<()> {
+    let (built, is_built) = std::sync::mpsc::channel::<()>();
     let run = move || {
         let runtime = runtime().expect("cannot set up a thread");
+        drop(built);
         // As a task, so that other tasks can wake it without a system call.
         runtime.block_on(runtime.spawn_local(body())).expect("the thread's main task failed");
     };
-    spawn(name, run).map(drop)
+    spawn(name, run).map(|_| _ = is_built.recv())
 }
 
 /// Starts a thread that is confined before `body` runs.
@@ -54,9 +56,9 @@ fn or_abort(run: impl FnOnce()) {
     catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|_| std::process::abort());
 }
 
-/// The boundary for threads that must be able to wake the runtimes which exist by now.
-pub fn boundary() -> io::Result<Boundary> {
-    Boundary::new(&if cfg!(target_os = "linux") { eventfds()? } else { Vec::new() })
+/// The boundary for threads that must be able to wake the runtimes and pollers which exist by now.
+pub fn boundary(links: Option<Links>) -> io::Result<Boundary> {
+    Boundary::new(&Exemptions { wakers: eventfds()?, links })
 }
 
 /// A runtime is woken by a write to its eventfd, and tokio does not tell which that is.

@@ -9,29 +9,28 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::watch;
 use twinrun_keeper::{Config, Input, Lane, Output, Tuning};
-use twinrun_net::Throttle;
+use twinrun_net::{Throttle, write_due_links};
 use twinrun_proto::disk::Disk;
 use twinrun_proto::divergence::Divergence;
 use twinrun_proto::view::View;
 
+use super::inbox::Mail;
 use super::{Condition, Delivery, Shared};
-use crate::network::Senders;
+use crate::network::{Senders, Source};
 
 /// The bounds on the time from one turn of a busy lane to the next. Between them it rests for as long as
 /// it worked. Each turn's log entry, dispatch and batches of sends have a fixed cost, here and on every
 /// node that gets them, so a lane that never rested would spend most of its time on that.
 const TURN: (Duration, Duration) = (Duration::from_micros(250), Duration::from_micros(1500));
-/// After a turn this long, a lane leaves encrypting and writing to another thread. For shorter turns
-/// the hand-over costs more than it saves.
-const LONG_TURN: Duration = Duration::from_micros(300);
 
 pub(super) struct Driver<'a> {
     shared: &'a Shared,
     number: u16,
     pub lane: Lane,
     senders: Senders,
-    /// For what this lane sends to its own keeper.
-    local: Delivery<'a>,
+    /// For what this lane reads from the links, and what it sends to its own keeper.
+    delivery: Delivery<'a>,
+    itself: Arc<Source>,
     outputs: Vec<Output>,
     is_draining: bool,
     /// What the other threads were last told.
@@ -67,7 +66,8 @@ impl<'a> Driver<'a> {
             view_version: view.version,
             lane: Lane::new(config, view, disk, node.clock().now()),
             senders: Senders::new(shared.network.clone(), number),
-            local: shared.inboxes.delivery(),
+            delivery: shared.inboxes.delivery(),
+            itself: Source::itself(node.id()),
             outputs: Vec::new(),
             is_draining: false,
             condition: Condition::Recovering,
@@ -77,7 +77,8 @@ impl<'a> Driver<'a> {
 
     pub fn run(mut self) {
         let (clock, inbox) = (self.shared.node.clock(), self.shared.inboxes.of(self.number));
-        let (mut inputs, mut turns) = (Vec::new(), Throttle::new(TURN.0));
+        let (network, mut mail) = (&self.shared.network, Mail::default());
+        let mut turns = Throttle::new(TURN.0);
         loop {
             let began = Instant::now();
             let now = clock.now();
@@ -85,23 +86,26 @@ impl<'a> Driver<'a> {
                 self.is_draining = true;
                 self.lane.drain();
             }
-            inputs.drain(..).for_each(|input| self.lane.handle(now, input));
+            mail.open(network, |input| {
+                if let Input::ClientGone(client) = input {
+                    self.senders.forget_client(client);
+                }
+                self.lane.handle(now, input);
+            });
             self.lane.flush(now, &mut self.outputs);
             self.publish();
-            let links = twinrun_net::corked(|| self.send_outputs());
-            if began.elapsed() > LONG_TURN {
-                links.hand_over()
-            } else {
-                drop(links)
-            }
+            self.send_outputs();
 
             let (wake, ended) = (self.lane.next_wake(), Instant::now());
             turns.spend_for(began, (2 * (ended - began)).clamp(TURN.0, TURN.1));
             // A timer can wait for the next turn, but work that is left over does not.
             if let Some(turn) = turns.blocked_until(ended).filter(|_| wake > now.moment) {
-                std::thread::sleep(turn - ended);
+                write_due_links();
+                std::thread::sleep(turn.saturating_duration_since(Instant::now()));
+                write_due_links();
+                network.read_for_lanes(&mut self.delivery);
             }
-            inbox.take(clock.instant(wake), &mut inputs);
+            inbox.take(clock.instant(wake), &mut mail);
         }
     }
 
@@ -112,13 +116,15 @@ impl<'a> Driver<'a> {
                 Output::Client(client, message) => self.senders.tell_client(client, &message),
                 Output::Worker(worker, message) => self.senders.tell_worker(worker, &message),
                 Output::Keeper(to, message) if to == own => {
-                    self.local.add(router.route_peer(&message), Input::Keeper(own, message));
+                    self.itself.tell_own_lanes(router, message, &mut self.delivery);
                 }
                 Output::Keeper(to, message) => self.senders.tell_keeper(to, message),
-                Output::Lane(to, survey) => self.local.add(to..to + 1, Input::Survey(survey)),
+                Output::Lane(to, survey) => self.delivery.add(to..to + 1, Input::Survey(survey)),
             }
         }
-        self.local.flush();
+        self.delivery.post();
+        self.senders.write();
+        self.delivery.wake();
     }
 
     fn publish(&mut self) {

@@ -1,4 +1,4 @@
-//! Lanes on threads. A lane holds some of the keeper's shards, and touches no socket but to write.
+//! Lanes on threads. A lane holds some of the keeper's shards.
 
 mod driver;
 mod inbox;
@@ -70,7 +70,7 @@ impl Lanes {
         });
         for number in shared.inboxes.router.lanes() {
             let inboxes = shared.inboxes.clone();
-            let disk = Box::new(storage.lane(move || inboxes.of(number).push([])));
+            let disk = Box::new(storage.lane(move || inboxes.of(number).wake()));
             let (shared, view) = (shared.clone(), view.clone());
             let (divergences, to_save) = watch::channel(Vec::new());
             let saved = data_dir.divergences(number, count as u16);

@@ -2,20 +2,18 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::RwLock;
 use tokio::sync::Semaphore;
 use twinrun_keeper::{ClientId, Input};
 use twinrun_net::budget::Budget;
-use twinrun_net::{Connection, Sender, ops};
+use twinrun_net::{Connection, Peer, Sender, ops, outbox};
 use twinrun_proto::NodeId;
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, NodeAsk};
 use twinrun_proto::client::{Ask, Call, Reply, ToClient};
 
-use super::Network;
-use crate::lane::Inboxes;
+use super::{Network, Party, Source};
 use crate::permission;
 
 /// Questions for other nodes that one link may have open. Each holds a socket.
@@ -24,12 +22,18 @@ const RELAYS_PER_CLIENT: usize = 1024;
 const LINKS: usize = 4096;
 /// What all those links together may have half read or waiting to be written.
 const BACKLOG_BYTES: usize = 128 << 20;
-const STALL_CHECK: Duration = Duration::from_millis(5);
 
 pub(super) struct Clients {
     links: RwLock<HashMap<ClientId, Sender<ToClient>>>,
     accepted: AtomicU64,
     backlog: Budget,
+}
+
+pub(super) struct Client {
+    id: ClientId,
+    pub caller: Peer,
+    replies: Sender<ToClient>,
+    relays: Arc<Semaphore>,
 }
 
 impl Default for Clients {
@@ -47,25 +51,35 @@ impl Clients {
 pub(super) async fn serve(network: Arc<Network>, link: Connection) {
     let Network { clients, inboxes, .. } = &*network;
     let id = ClientId(clients.accepted.fetch_add(1, Ordering::Relaxed));
-    let (caller, (replies, calls)) = (link.peer.clone(), link.split());
+    let (caller, (replies, outbox)) = (link.peer.clone(), outbox());
     if caller.id().is_none() {
         if clients.links.read().len() >= LINKS {
             return tracing::debug!("closed a client's link, as there are {LINKS}");
         }
         replies.limit_by(&clients.backlog);
     }
+    let Ok(frames) = link.attach::<_, Call>(outbox) else { return };
     clients.links.write().insert(id, replies.clone());
     let relays = Arc::new(Semaphore::new(RELAYS_PER_CLIENT));
-    let route = |view: &_, _, call: Call| {
+    let client = Client { id, caller: caller.clone(), replies, relays };
+    let source = Source::of_link(Party::Client(client), &frames);
+    network.carry(&caller, frames, source).await;
+    clients.links.write().remove(&id);
+    inboxes.tell_all(&Input::ClientGone(id));
+}
+
+impl Client {
+    /// Gives back a call that is for the lanes, and itself answers any other.
+    pub fn admit(&self, network: &Arc<Network>, call: Call) -> Option<Input> {
         let number = call.number;
-        if let Err(message) = permission::check(&caller, &call.ask) {
-            replies.send(&call.answer(Reply::Forbidden { message }));
+        if let Err(message) = permission::check(&self.caller, &call.ask) {
+            self.replies.send(&call.answer(Reply::Forbidden { message }));
             return None;
         }
         if let Ask::Admin(admin) = &call.ask
             && let AdminAsk::Node(target, ask) = &**admin
         {
-            let (slot, replies) = (relays.clone().try_acquire_owned(), replies.clone());
+            let (slot, replies) = (self.relays.clone().try_acquire_owned(), self.replies.clone());
             let asking = ask_node(network.clone(), *target, ask.clone());
             network.background.spawn(async move {
                 let reply = if slot.is_ok() { asking.await } else { Reply::Overloaded };
@@ -74,17 +88,7 @@ pub(super) async fn serve(network: Arc<Network>, link: Connection) {
             });
             return None;
         }
-        Some((inboxes.router.route_call(view, &call.ask), Input::Client(id, call)))
-    };
-    network.read_all(&caller, calls, route).await;
-    clients.links.write().remove(&id);
-    inboxes.tell_all(&Input::ClientGone(id));
-}
-
-/// Leaves a client's calls in its socket while a lane is not taking them.
-pub(super) async fn wait_for_stalled_lanes(inboxes: &Inboxes) {
-    while inboxes.is_any_stalled() {
-        tokio::time::sleep(STALL_CHECK).await;
+        Some(Input::Client(self.id, call))
     }
 }
 

@@ -1,7 +1,7 @@
 //! Notices a keeper that has gone silent without closing its link, as in a pause or a power cut.
 //!
-//! Keepalives are sent and awaited by the threads that read links, and not by lanes. So a lane that is
-//! merely busy does not make its keeper look dead.
+//! Keepalives are sent and awaited by the links' own tasks, and the listener reads for lanes that do not.
+//! So a lane that is merely busy does not make its keeper look dead.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;

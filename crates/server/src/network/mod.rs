@@ -1,33 +1,38 @@
 //! A keeper's links: one to each client, worker and other keeper, shared by all its lanes.
 //!
-//! A few threads read the links, and sort what arrives into the lanes' inboxes. Lanes encode what they
-//! send straight into the links' queues.
+//! Only bytes cross between threads. Whichever thread reads a link sorts its frames into the lanes'
+//! inboxes, and each lane decodes its own. A busy lane reads the links itself before each turn, and
+//! writes them after it, so that under load no message waits for another thread to wake. One more
+//! thread, the listener, reads them while no lane does.
 
 mod clients;
 mod liveness;
 mod nodes;
 mod senders;
+mod source;
 
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use twinrun_keeper::{Input, PeerMessage};
-use twinrun_net::{Connection, LinkError, Message, Node, Peer, Purpose, Receiver};
+use twinrun_net::{Connection, Flow, Frames, LinkError, Message, Node, Peer, Poller, Purpose};
 use twinrun_proto::view::View;
 
 use self::clients::Clients;
 use self::nodes::Nodes;
 pub(crate) use self::senders::Senders;
-use crate::lane::Inboxes;
+use self::source::Party;
+pub(crate) use self::source::Source;
+use crate::lane::{Delivery, Inboxes};
 use crate::threads;
 
-/// One thread can decrypt and decode about what this many cores consume.
-const CORES_PER_READER: usize = 8;
+/// While lanes read the links, the listener only looks this often, in case they have stopped.
+const LISTENER_NAP: Duration = Duration::from_millis(1);
 
 pub(crate) struct Network {
     node: Node,
@@ -35,9 +40,12 @@ pub(crate) struct Network {
     view: watch::Receiver<Arc<View>>,
     clients: Clients,
     nodes: Nodes,
-    readers: Vec<Handle>,
-    links_dealt: AtomicUsize,
-    /// The main thread's runtime, for handshakes and other work that would hold up a reader.
+    poller: Poller<Arc<Source>>,
+    /// A lane has read the links since the listener last looked.
+    is_read_by_lanes: AtomicBool,
+    /// Has each link's task, which sees to its end, its keepalives, and writes that found no room.
+    link_tasks: Handle,
+    /// The main thread's runtime, for handshakes and other work that would hold up a keepalive.
     background: Handle,
 }
 
@@ -56,25 +64,29 @@ impl Network {
         inboxes: Arc<Inboxes>,
         view: watch::Receiver<Arc<View>>,
     ) -> io::Result<Arc<Self>> {
-        let count = twinrun_net::cores().div_ceil(CORES_PER_READER);
-        let readers = (0..count).map(|nth| threads::spawn_runtime(format!("link-reader-{nth}")));
         let lanes = inboxes.clone();
         crate::stalls::watch(move |span| lanes.tell_all(&Input::Stalled(span)))?;
-        Ok(Arc::new(Self {
+        let network = Arc::new(Self {
             node: node.clone(),
             inboxes,
             view,
             clients: Clients::default(),
             nodes: Nodes::default(),
-            readers: readers.collect::<Result<_, _>>()?,
-            links_dealt: AtomicUsize::new(0),
+            poller: Poller::new()?,
+            is_read_by_lanes: AtomicBool::new(false),
+            link_tasks: threads::spawn_runtime("link-tasks".into())?,
             background: Handle::current(),
-        }))
+        });
+        let listener = network.clone();
+        std::thread::Builder::new()
+            .name("link-listener".into())
+            .spawn(move || listener.listen())?;
+        Ok(network)
     }
 
     pub fn adopt(self: &Arc<Self>, link: Connection) {
         match (link.purpose, link.peer.id()) {
-            (Purpose::Client, _) => self.spawn_reader(clients::serve(self.clone(), link)),
+            (Purpose::Client, _) => _ = self.link_tasks.spawn(clients::serve(self.clone(), link)),
             (Purpose::Peer, Some(keeper)) => nodes::adopt(self, keeper, link),
             _ => {}
         }
@@ -85,43 +97,48 @@ impl Network {
         self.nodes.close_outdated(&self.view());
     }
 
+    /// For a lane that will soon do so again.
+    pub fn read_for_lanes(self: &Arc<Self>, delivery: &mut Delivery) {
+        self.is_read_by_lanes.store(true, Ordering::Relaxed);
+        self.read(Duration::ZERO, delivery);
+    }
+
     fn view(&self) -> Arc<View> {
         self.view.borrow().clone()
     }
 
-    fn spawn_reader(&self, reading: impl Future<Output = ()> + Send + 'static) {
-        let nth = self.links_dealt.fetch_add(1, Ordering::Relaxed);
-        self.readers[nth % self.readers.len()].spawn(reading);
+    fn listen(self: Arc<Self>) {
+        let mut delivery = self.inboxes.delivery();
+        loop {
+            if self.is_read_by_lanes.swap(false, Ordering::Relaxed) {
+                std::thread::sleep(LISTENER_NAP);
+            } else {
+                self.read(Duration::MAX, &mut delivery);
+            }
+        }
     }
 
-    /// Hands each message of a link to the lanes that `route` names for it, until the link ends.
-    async fn read_all<T: Message>(
-        &self,
-        from: &Peer,
-        mut link: Receiver<T>,
-        mut route: impl FnMut(&View, u16, T) -> Option<(Range<u16>, Input)>,
-    ) {
-        let mut delivery = self.inboxes.delivery();
-        let why = loop {
-            let mut next = link.recv().await.map(Some);
-            let view = self.view();
-            while let Ok(Some(message)) = next {
-                if let Some((lanes, input)) = route(&view, link.channel(), message) {
-                    delivery.add(lanes, input);
-                }
-                next = link.try_recv();
+    fn read(self: &Arc<Self>, patience: Duration, delivery: &mut Delivery) {
+        self.poller.poll(patience, |source, frames| {
+            let sorted = source.sort(self, frames, delivery);
+            // Before the link is let go, so that the next thread to read it cannot overtake this one.
+            let is_stalled = delivery.post();
+            sorted.map(
+                |()| if is_stalled && source.is_client() { Flow::Pause } else { Flow::Continue },
+            )
+        });
+        delivery.wake();
+    }
+
+    /// Has a link read until it ends.
+    async fn carry(&self, from: &Peer, frames: Frames, source: Arc<Source>) {
+        let is_client = source.is_client();
+        match self.poller.carry(frames, source, || is_client && self.inboxes.is_any_stalled()).await
+        {
+            why @ (LinkError::Closed | LinkError::Io(_)) => {
+                tracing::debug!(%from, %why, "a link ended")
             }
-            delivery.flush();
-            if let Err(why) = next {
-                break why;
-            }
-            if from.id().is_none() {
-                clients::wait_for_stalled_lanes(&self.inboxes).await;
-            }
-        };
-        match why {
-            LinkError::Closed | LinkError::Io(_) => tracing::debug!(%from, %why, "a link ended"),
-            _ => tracing::warn!(%from, %why, "closed a link"),
+            why => tracing::warn!(%from, %why, "closed a link"),
         }
     }
 }

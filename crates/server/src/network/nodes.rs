@@ -6,20 +6,18 @@
 //! Two keepers share one link, whichever of them dialled it. TCP's acknowledgements then ride on the
 //! answers, where a link for each direction would send a packet for each.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use twinrun_keeper::{Input, Router};
+use twinrun_keeper::Input;
 use twinrun_net::{Connection, DialError, Message, Outbox, Purpose, Retries, Sender, outbox};
 use twinrun_proto::NodeId;
 use twinrun_proto::view::View;
 use twinrun_proto::worker::{FromWorker, ToWorker};
 
-use super::liveness::{self, Hearing};
-use super::{KeeperMessage, Network};
+use super::{KeeperMessage, Network, Party, Source, liveness};
 
 /// A link that broke is dialled again this many times even with nothing to send. A refusal shows
 /// that the process is gone, which the lanes would otherwise learn only from a timeout.
@@ -57,20 +55,18 @@ trait Kind: Message + Send {
     const PURPOSE: Purpose;
 
     fn links(nodes: &Nodes) -> &Links<Self>;
-    fn route(router: &Router, from: NodeId, channel: u16, message: Self::Incoming) -> Routed;
+    fn party(node: NodeId) -> Party;
 
     /// Runs for as long as a link does.
     fn watch(
         _: &Network,
         _: NodeId,
         _: Sender<Self>,
-        _: &Hearing,
+        _: &Source,
     ) -> impl Future<Output = ()> + Send {
         std::future::pending()
     }
 }
-
-type Routed = Option<(Range<u16>, Input)>;
 
 impl Kind for KeeperMessage {
     type Incoming = Self;
@@ -80,13 +76,13 @@ impl Kind for KeeperMessage {
         &nodes.keepers
     }
 
-    fn route(router: &Router, from: NodeId, _: u16, message: Self) -> Routed {
-        let Self::Peer(message) = message else { return None };
-        Some((router.route_peer(&message), Input::Keeper(from, message)))
+    fn party(node: NodeId) -> Party {
+        Party::Keeper(node)
     }
 
-    async fn watch(network: &Network, peer: NodeId, link: Sender<Self>, hearing: &Hearing) {
-        liveness::watch(&link, hearing, || network.inboxes.tell_all(&Input::Silent(peer))).await;
+    async fn watch(network: &Network, peer: NodeId, link: Sender<Self>, source: &Source) {
+        liveness::watch(&link, &source.hearing, || network.inboxes.tell_all(&Input::Silent(peer)))
+            .await;
     }
 }
 
@@ -98,8 +94,8 @@ impl Kind for ToWorker {
         &nodes.workers
     }
 
-    fn route(_: &Router, from: NodeId, lane: u16, message: FromWorker) -> Routed {
-        Some((lane..lane.saturating_add(1), Input::Worker(from, message)))
+    fn party(node: NodeId) -> Party {
+        Party::Worker(node)
     }
 }
 
@@ -131,7 +127,7 @@ pub(super) fn adopt(network: &Arc<Network>, from: NodeId, mut connection: Connec
         link.open.iter().for_each(|(superseded, _)| superseded.close());
         *link = Link { open: Some((sender, address)), ..Link::default() };
     }
-    network.spawn_reader(carry(network.clone(), from, connection, outbox));
+    network.link_tasks.spawn(carry(network.clone(), from, connection, outbox));
 }
 
 impl Nodes {
@@ -167,7 +163,7 @@ async fn dial<K: Kind>(
         tokio::time::sleep(pause).await;
     }
     match network.node.dialer().dial(&address, Some(node), K::PURPOSE).await {
-        Ok(link) => network.spawn_reader(carry(network.clone(), node, link, outbox)),
+        Ok(link) => _ = network.link_tasks.spawn(carry(network.clone(), node, link, outbox)),
         Err(why) => {
             drop(outbox);
             note_ended::<K>(&network, node, &Ending::NotMade(why));
@@ -177,15 +173,13 @@ async fn dial<K: Kind>(
 
 /// Carries messages both ways until the link ends.
 async fn carry<K: Kind>(network: Arc<Network>, node: NodeId, link: Connection, outbox: Outbox<K>) {
-    let (made, peer, router) = (Instant::now(), link.peer.clone(), &network.inboxes.router);
-    let (sender, hearing) = (outbox.sender(), Hearing::default());
-    let route = |_: &_, channel, message| {
-        hearing.note();
-        K::route(router, node, channel, message)
-    };
-    tokio::select! {
-        () = network.read_all(&peer, link.attach(outbox), route) => {}
-        () = K::watch(&network, node, sender, &hearing) => {}
+    let (made, peer, sender) = (Instant::now(), link.peer.clone(), outbox.sender());
+    if let Ok(frames) = link.attach::<_, K::Incoming>(outbox) {
+        let source = Source::of_link(K::party(node), &frames);
+        tokio::select! {
+            () = network.carry(&peer, frames, source.clone()) => {}
+            () = K::watch(&network, node, sender, &source) => {}
+        }
     }
     note_ended::<K>(&network, node, &Ending::Broke { after: made.elapsed() });
 }

@@ -1,14 +1,16 @@
 //! One lane's handles on the keeper's links.
 
+use std::hash::Hash;
 use std::sync::{Arc, Weak};
 
 use foldhash::HashMap;
 use twinrun_keeper::{ClientId, PeerMessage};
-use twinrun_net::{Message, Sender};
+use twinrun_net::{Batcher, Due, Message, Sender};
 use twinrun_proto::client::ToClient;
 use twinrun_proto::worker::{Dispatch, ToWorker};
 use twinrun_proto::{NodeId, codec};
 
+use super::source::channel_of;
 use super::{KeeperMessage, Network, nodes};
 
 /// A message for which there is no link is dropped, as a network might drop it.
@@ -16,38 +18,44 @@ pub(crate) struct Senders {
     network: Arc<Network>,
     /// The channel on which workers answer this lane.
     lane: u16,
-    /// The last client that was answered. Replies come in runs, and clients come and go.
-    client: Option<(ClientId, Sender<ToClient>)>,
-    keepers: HashMap<NodeId, Sender<KeeperMessage>>,
-    workers: HashMap<NodeId, Sender<ToWorker>>,
+    clients: Batchers<ClientId, ToClient>,
+    keepers: Batchers<NodeId, KeeperMessage>,
+    workers: Batchers<NodeId, ToWorker>,
     /// The last dispatch and its encoding, as each goes to a whole crew.
     dispatch: (Weak<Dispatch>, Vec<u8>),
 }
 
+/// The links of one kind.
+struct Batchers<K, T> {
+    open: HashMap<K, Batcher<T>>,
+    /// Those that were given a message in this turn.
+    used: Vec<K>,
+}
+
 impl Senders {
     pub fn new(network: Arc<Network>, lane: u16) -> Self {
-        let (client, keepers, workers, dispatch) = Default::default();
-        Self { network, lane, client, keepers, workers, dispatch }
+        let (clients, keepers, workers) = (Batchers::new(), Batchers::new(), Batchers::new());
+        Self { network, lane, clients, keepers, workers, dispatch: Default::default() }
     }
 
     pub fn tell_client(&mut self, to: ClientId, message: &ToClient) {
-        if self.client.as_ref().is_none_or(|(last, _)| *last != to) {
-            self.client = self.network.clients.sender(to).map(|link| (to, link));
-        }
-        if let Some((_, link)) = &self.client {
-            link.send(message);
+        if let Some(link) = self.clients.get(to, || self.network.clients.sender(to)) {
+            link.push(0, message);
         }
     }
 
+    pub fn forget_client(&mut self, client: ClientId) {
+        self.clients.open.remove(&client);
+    }
+
     pub fn tell_keeper(&mut self, to: NodeId, message: PeerMessage) {
-        if let Some(link) = cached(&mut self.keepers, to, || nodes::keeper(&self.network, to)) {
-            link.send(&KeeperMessage::Peer(message));
+        if let Some(link) = self.keepers.get(to, || nodes::keeper(&self.network, to)) {
+            link.push(channel_of(&message), &KeeperMessage::Peer(message));
         }
     }
 
     pub fn tell_worker(&mut self, to: NodeId, message: &ToWorker) {
-        let open = || Some(nodes::worker(&self.network, to)?.on_channel(self.lane));
-        let Some(link) = cached(&mut self.workers, to, open) else { return };
+        let Some(link) = self.workers.get(to, || nodes::worker(&self.network, to)) else { return };
         if let ToWorker::Dispatch(dispatch) = message {
             let (last, encoded) = &mut self.dispatch;
             if last.as_ptr() != Arc::as_ptr(dispatch) {
@@ -55,21 +63,40 @@ impl Senders {
                 encoded.clear();
                 codec::encode_into(message, encoded);
             }
-            link.send_encoded(message, encoded);
+            link.push_encoded(self.lane, message, encoded);
         } else {
-            link.send(message);
+            link.push(self.lane, message);
         }
+    }
+
+    /// Ends a turn. A link that is busy is written when its gap is over.
+    pub fn write(&mut self) {
+        self.keepers.write();
+        self.workers.write();
+        self.clients.write();
     }
 }
 
-fn cached<T: Message>(
-    links: &mut HashMap<NodeId, Sender<T>>,
-    node: NodeId,
-    open: impl FnOnce() -> Option<Sender<T>>,
-) -> Option<&Sender<T>> {
-    if links.get(&node).is_none_or(Sender::is_closed) {
-        links.remove(&node);
-        links.insert(node, open()?);
+impl<K: Copy + Eq + Hash, T: Message> Batchers<K, T> {
+    fn new() -> Self {
+        Self { open: HashMap::default(), used: Vec::new() }
     }
-    links.get(&node)
+
+    fn get(&mut self, to: K, open: impl FnOnce() -> Option<Sender<T>>) -> Option<&mut Batcher<T>> {
+        let link = self.open.get(&to);
+        if link.is_none_or(Batcher::is_empty) {
+            if link.is_none_or(|link| link.sender().is_closed()) {
+                self.open.remove(&to);
+                self.open.insert(to, open()?.batcher());
+            }
+            self.used.push(to);
+        }
+        self.open.get_mut(&to)
+    }
+
+    fn write(&mut self) {
+        for to in self.used.drain(..) {
+            self.open.get_mut(&to).and_then(Batcher::finish).into_iter().for_each(Due::write);
+        }
+    }
 }

@@ -1,0 +1,165 @@
+//! The loop of a thread that runs handlers.
+//!
+//! One thread reads a dispatch from its socket, runs it and writes the report, so a cheap batch never
+//! moves between cores. The thread is confined: the only sockets that it can use are the keepers'
+//! links, and only in the way that the runtime does. If a handler keeps it from them, the
+//! [`runner`](super::runner) reads and writes in its place.
+
+use std::thread::Thread;
+use std::time::Duration;
+
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::Notify;
+use twinrun_handler::App;
+use twinrun_handler::engine::{Executor, ExecutorId, Frontend, Identity, Notice, Work};
+use twinrun_net::{Decoder, Due, Flow, Node, Poller, Sender};
+use twinrun_proto::Now;
+use twinrun_proto::worker::FromWorker;
+
+use super::cost::CostMeter;
+use super::effects::Effects;
+use super::front::{Calls, Front, runs_turns};
+use super::watchdog::{Pulse, Watchdog};
+use crate::service::Services;
+
+/// A thread with a long queue of cheap runs stops this often to send reports and answer pings.
+const EXCHANGE_EVERY: Duration = Duration::from_micros(500);
+
+pub struct Setting {
+    pub app: App,
+    pub identity: Identity,
+    pub node: Node,
+    pub services: Services,
+    pub effects: Effects,
+    pub watchdog: Watchdog,
+    pub cores: u16,
+    pub hang_limit: Duration,
+}
+
+pub struct Shared {
+    pub setting: Setting,
+    pub front: Mutex<Front>,
+    pub links: Poller<KeeperLink>,
+    /// Wakes the main thread.
+    pub bell: Notify,
+}
+
+pub struct KeeperLink {
+    pub connection: u64,
+    pub sender: Sender<FromWorker>,
+    pub decoder: Decoder,
+}
+
+enum Job {
+    Start(Work),
+    Handle(Notice),
+}
+
+type Locked<'a> = MutexGuard<'a, Front>;
+
+impl Shared {
+    pub fn new(setting: Setting) -> std::io::Result<Self> {
+        let frontend =
+            Frontend::new(setting.identity, setting.cores, setting.node.faults().clone());
+        let front = Mutex::new(Front::new(frontend, setting.cores));
+        Ok(Self { setting, front, links: Poller::new()?, bell: Notify::new() })
+    }
+
+    pub fn now(&self) -> Now {
+        self.setting.node.clock().now()
+    }
+
+    pub fn serve(&self, id: ExecutorId, pulse: &Pulse) {
+        let Setting { app, identity, node, .. } = &self.setting;
+        let mut executor = Executor::new(id, app.clone(), *identity, node.faults().clone());
+        pulse.follow(executor.progress());
+        let (front, mut meter) = (&mut self.front.lock(), CostMeter::default());
+        let mut now = self.now();
+        // `None` until the first run after the thread has used the sockets.
+        let mut running_since = None;
+        loop {
+            let pool = front.pool(id);
+            let (run, job, ends_batch) = match pool.take_notice(id).or_else(|| executor.due(now)) {
+                Some(notice) => (executor.run_of(&notice), Job::Handle(notice), true),
+                None => match pool.take_work(now.moment) {
+                    Some((work, is_last)) => (Some(work.id), Job::Start(work), is_last),
+                    None => {
+                        self.sleep(front, id, executor.next_wake() - now.moment);
+                        (now, running_since) = (self.now(), None);
+                        continue;
+                    }
+                },
+            };
+            let (began, is_costly) = (now, pool.is_costly());
+            pool.note_running(id, began.moment, run);
+            let calls = is_costly.then(|| front.staff(began.moment));
+            let cost = MutexGuard::unlocked(front, || {
+                calls.into_iter().for_each(|calls| self.make(calls));
+                if running_since.is_none() {
+                    meter.resume();
+                }
+                pulse.during(|| match job {
+                    Job::Start(work) => executor.start(began, work),
+                    Job::Handle(notice) => executor.handle(began, notice),
+                });
+                now = self.now();
+                meter.count_run(now.moment - began.moment)
+            });
+            front.pool(id).note_returned(id, cost);
+            front.update(now.moment, id, executor.take_updates(now.moment - began.moment));
+            let running_for = now.moment - *running_since.get_or_insert(began.moment);
+            if is_costly || ends_batch && running_for >= EXCHANGE_EVERY {
+                if runs_turns(id) && front.is_deaf(now.moment, EXCHANGE_EVERY) {
+                    self.read(front, Duration::ZERO);
+                }
+                self.flush(front);
+                (now, running_since) = (self.now(), None);
+            }
+        }
+    }
+
+    /// Gives the frontend what the keepers have sent, waiting so long for anything to come.
+    pub fn read(&self, front: &mut Locked, patience: Duration) {
+        MutexGuard::unlocked(front, || {
+            self.links.poll(patience, |KeeperLink { connection, sender, decoder }, frames| {
+                let now = self.now();
+                while let Some((channel, encoded)) = frames.pop()? {
+                    let Some(message) = decoder.decode(encoded) else { continue };
+                    let message = self.setting.effects.intercept(sender, channel, message);
+                    self.front.lock().handle(now, *connection, channel, message);
+                }
+                Ok(Flow::Continue)
+            });
+        });
+        front.read_at = self.now().moment;
+    }
+
+    pub fn flush(&self, front: &mut Locked) {
+        let calls = front.flush(self.now().moment);
+        MutexGuard::unlocked(front, || self.make(calls));
+    }
+
+    pub fn make(&self, Calls { writes, unparks, wakes_listener, wakes_main }: Calls) {
+        unparks.iter().for_each(Thread::unpark);
+        if wakes_listener {
+            self.links.wake();
+        }
+        if wakes_main {
+            self.bell.notify_one();
+        }
+        writes.into_iter().for_each(Due::write);
+    }
+
+    fn sleep(&self, front: &mut Locked, id: ExecutorId, longest: Duration) {
+        let listens = front.note_asleep(id);
+        // The flush may rouse this very thread. Its bell or its token then ends the wait at once.
+        self.flush(front);
+        match listens {
+            true => self.read(front, longest),
+            false => MutexGuard::unlocked(front, || std::thread::park_timeout(longest)),
+        }
+        front.note_awake(id);
+        // Pongs must not wait for the runs that came with their pings.
+        self.flush(front);
+    }
+}
