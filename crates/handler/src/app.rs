@@ -19,7 +19,7 @@ use twinrun_proto::{BuildId, Name};
 use crate::context::Context;
 use crate::error::refuse;
 use crate::handler::{self, Bounced, Decode, Handler};
-use crate::invocation::Invocation;
+use crate::invocation::{Ended, Invocation};
 use crate::outside::{Effect, Outcome};
 use crate::schemas::{Describe, Schemas};
 use crate::state::State;
@@ -56,7 +56,7 @@ struct Entry {
     start: Arc<Start>,
 }
 
-type Start = dyn Fn(Rc<Invocation>) -> LocalBoxFuture<'static, Ending> + Send + Sync;
+type Start = dyn Fn(Rc<Invocation>) -> LocalBoxFuture<'static, Ended> + Send + Sync;
 
 /// What may invoke a handler, clients aside.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -154,10 +154,7 @@ impl App {
         let start: Arc<Start> = Arc::new(move |invocation| {
             let handler = handler.clone();
             Box::pin(async move {
-                let input = match decode(&invocation) {
-                    Ok(input) => input,
-                    Err(ending) => return *ending,
-                };
+                let input = decode(&invocation)?;
                 let cx = Context::new(invocation);
                 let result = handler.call(cx.clone(), input).await;
                 cx.conclude(result)

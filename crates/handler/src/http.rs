@@ -58,7 +58,7 @@ impl HttpRequest {
     /// Appends one escaped query parameter.
     #[must_use]
     pub fn query(mut self, name: &str, value: impl Display) -> Self {
-        let first = !self.path.contains('?');
+        let first = !self.path.bytes().any(|byte| byte == b'?');
         if first {
             self.path.reserve(USUAL_QUERY_BYTES);
         }
@@ -102,6 +102,10 @@ struct Escaped<'a>(&'a mut String);
 
 impl Escaped<'_> {
     fn push(&mut self, text: &str) {
+        // Most text needs no escape, which this finds out far sooner than the library does.
+        if text.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-') {
+            return self.0.push_str(text);
+        }
         self.0.extend(form_urlencoded::byte_serialize(text.as_bytes()));
     }
 }

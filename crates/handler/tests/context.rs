@@ -371,3 +371,33 @@ fn request_paths_and_digests_follow_their_standards() {
         assert!(http::check_content_digest(field, body.as_bytes()).is_err(), "{field}");
     }
 }
+
+#[test]
+fn nothing_that_a_handler_leaves_behind_reaches_a_later_one() {
+    thread_local!(static HIDDEN: std::cell::RefCell<Vec<Cx>> = Default::default());
+
+    async fn untidy(cx: Cx, hides: bool) -> Result<()> {
+        cx.emit("untidy");
+        cx.send("other", count, "untidy".into());
+        cx.effect(Ring(1), heard);
+        drop(cx.spawn(cx.sleep(HOUR)));
+        HIDDEN.with_borrow_mut(|hidden| hidden.extend(hides.then(|| cx.clone())));
+        Err(Error::decline("no"))
+    }
+    async fn tidy(cx: Cx, _: ()) -> Result<()> {
+        HIDDEN.with_borrow(|hidden| {
+            hidden.iter().for_each(|earlier| _ = earlier.send("other", count, "hidden".into()));
+        });
+        count(cx, "tidy".into()).await
+    }
+
+    let app = App::new().public("untidy", untidy).public("go", tidy).internal("count", count);
+    let mut kit = TestKit::new(app.outcome("heard", heard));
+    kit.service("bell", |Json(n): Json<u64>| Reply::Now(Json(n > 0)));
+    for hides in [false, true, false] {
+        assert!(kit.invoke("tally/t", "untidy", hides).is_err());
+        go(&mut kit).unwrap();
+    }
+    assert_eq!(kit.state::<Tally>("t").counts, [("tidy".to_owned(), 3)].into());
+    assert_eq!(kit.state::<Tally>("other"), Tally::default());
+}

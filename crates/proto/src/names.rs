@@ -113,8 +113,12 @@ impl Entity {
         crate::slots::Slot::of(self, shards).root
     }
 
+    #[inline]
     fn parts(&self) -> (&str, &str) {
-        self.0.split_once('/').unwrap_or((&self.0, ""))
+        // A type's name is short, and `split_once` takes longer to set up than this does to run.
+        let name = self.as_str();
+        let slash = name.bytes().position(|byte| byte == b'/');
+        slash.map_or((name, ""), |slash| (&name[..slash], &name[slash + 1..]))
     }
 }
 

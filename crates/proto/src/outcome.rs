@@ -7,9 +7,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::effect::{Effect, Findings, Ruling};
-use crate::request::{Record, Subject};
+use crate::request::{Record, RecordRef, Subject};
 use crate::tape::Tape;
-use crate::{BuildId, Entity, MachineId, Name, NodeId, Seal, ShardId, Timestamp, codec};
+use crate::{BuildId, Entity, MachineId, Name, NodeId, Seal, ShardId, codec};
 
 /// All that a copy did. Copies agree if their outcomes have the same [digest](Self::digest).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,6 +94,64 @@ pub struct Commit {
     pub findings: Findings,
 }
 
+/// The first byte of an encoded [`Outcome`] whose ending is a commit.
+const COMMIT_TAG: u8 = 0;
+
+/// A [`Commit`] whose parts are still in a handler's buffers.
+pub struct CommitRef<'a> {
+    pub record: RecordRef<'a>,
+    pub handler: &'a str,
+    pub events: &'a [u8],
+    pub result: &'a [u8],
+    pub sends: &'a [Outgoing],
+    pub effects: &'a [Effect],
+    pub findings: &'a Findings,
+}
+
+impl CommitRef<'_> {
+    /// Appends the encoding of the [`Ending::Commit`]. An [`Outcome`] adds the seal of the calls.
+    #[inline]
+    pub fn encode_into(&self, out: &mut Vec<u8>) {
+        let RecordRef { version, schema, at, value, seal } = self.record;
+        let Findings { unknown, refused, settled } = self.findings;
+        out.push(COMMIT_TAG);
+        put_number(version, out);
+        put_number(schema.into(), out);
+        out.extend_from_slice(&at.0.to_le_bytes());
+        put_bytes(value, out);
+        out.extend_from_slice(&seal.0.to_le_bytes());
+        put_bytes(self.handler.as_bytes(), out);
+        put_bytes(self.events, out);
+        put_bytes(self.result, out);
+        put_list(self.sends, out);
+        put_list(self.effects, out);
+        put_list(unknown, out);
+        put_list(refused, out);
+        put_list(settled, out);
+    }
+}
+
+#[inline(always)]
+fn put_number(mut number: u64, out: &mut Vec<u8>) {
+    while number >= 0x80 {
+        out.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    out.push(number as u8);
+}
+
+#[inline(always)]
+fn put_bytes(bytes: &[u8], out: &mut Vec<u8>) {
+    put_number(bytes.len() as u64, out);
+    out.extend_from_slice(bytes);
+}
+
+#[inline(always)]
+fn put_list(items: &[impl Serialize], out: &mut Vec<u8>) {
+    put_number(items.len() as u64, out);
+    items.iter().for_each(|item| codec::encode_into(item, out));
+}
+
 impl Outcome {
     /// The seal of an encoded outcome, which is what copies attest.
     pub fn digest(encoded: &[u8]) -> Seal {
@@ -104,7 +162,6 @@ impl Outcome {
     /// for the caller, and often prints something that differs between machines. Comparing it would
     /// turn "try again" into a final `diverged`.
     pub fn comparable(encoded: &[u8]) -> Cow<'_, [u8]> {
-        const COMMIT_TAG: u8 = 0;
         if encoded.first() != Some(&COMMIT_TAG)
             && let Ok(mut outcome) = codec::decode::<Self>(encoded)
             && let Ending::Retry { message } | Ending::Refuse { message, .. } = &mut outcome.ending
@@ -115,14 +172,17 @@ impl Outcome {
         Cow::Borrowed(encoded)
     }
 
-    /// If `encoded` is a commit, the seal of its record. Far quicker than decoding it.
+    /// If `encoded` is a commit, the seal of its record.
     pub fn written(encoded: &[u8]) -> Option<Seal> {
-        /// How an [`Ending::Commit`] begins: with the fields of its [`Record`].
-        #[derive(Deserialize)]
-        enum Start<'a> {
-            Commit(#[serde(borrow)] (u64, u32, Timestamp, &'a [u8], Seal)),
-        }
-        postcard::from_bytes(encoded).ok().map(|Start::Commit((.., seal))| seal)
+        Self::record(encoded).map(|record| record.seal)
+    }
+
+    /// If `encoded` is a commit, its record. Far quicker than decoding it.
+    #[inline]
+    pub fn record(encoded: &[u8]) -> Option<RecordRef<'_>> {
+        let [COMMIT_TAG, rest @ ..] = encoded else { return None };
+        let (version, schema, at, value, seal) = codec::decode_start(rest)?;
+        Some(RecordRef { version, schema, at, value, seal })
     }
 }
 

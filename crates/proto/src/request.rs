@@ -145,9 +145,8 @@ pub struct Record {
 
 impl Record {
     pub fn new(entity: &Entity, version: u64, schema: u32, at: Timestamp, value: Bytes) -> Self {
-        let mut record = Self { version, schema, at, value, seal: Seal::default() };
-        record.seal = record.borrow().due_seal(Seal::of_bytes(entity.as_str().as_bytes()));
-        record
+        let seal = RecordRef::new(entity, version, schema, at, &value).seal;
+        Self { version, schema, at, value, seal }
     }
 
     pub fn is_intact(&self, entity: &Entity) -> bool {
@@ -175,7 +174,13 @@ pub struct RecordRef<'a> {
     pub seal: Seal,
 }
 
-impl RecordRef<'_> {
+impl<'a> RecordRef<'a> {
+    #[inline]
+    pub fn new(entity: &Entity, version: u64, schema: u32, at: Timestamp, value: &'a [u8]) -> Self {
+        let unsealed = Self { version, schema, at, value, seal: Seal::default() };
+        Self { seal: unsealed.due_seal(Seal::of_bytes(entity.as_str().as_bytes())), ..unsealed }
+    }
+
     /// `entity` is the seal of the bytes of the entity's name.
     #[inline]
     pub fn is_intact(&self, entity: Seal) -> bool {

@@ -144,3 +144,45 @@ fn ambiguous_or_broken_text_is_refused() {
         assert!(canonicalize(text).is_err(), "{}", text.escape_ascii());
     }
 }
+
+#[test]
+fn every_shape_of_serde_is_written_as_serde_json_writes_it() {
+    #[derive(Serialize)]
+    struct Unit;
+    #[derive(Serialize)]
+    struct Empty {}
+    #[derive(Serialize)]
+    struct Pair(u128, i128);
+    #[derive(Serialize, PartialEq, Eq, Hash)]
+    enum Shape {
+        Unit,
+        Newtype(Option<char>),
+        Tuple(bool, i8),
+        NoParts(),
+        NoFields {},
+        // The quote sorts before the `#`, and its escape after it.
+        Escaped {
+            #[serde(rename = "a\"")]
+            quote: u8,
+            #[serde(rename = "a#")]
+            hash: u8,
+        },
+        Unsorted {
+            z: (),
+            a: bytes::Bytes,
+        },
+    }
+    fn check(value: impl Serialize) {
+        let expected = canonicalize(&serde_json::to_vec(&value).unwrap()).unwrap();
+        assert_eq!(encode(&value).unwrap(), expected);
+    }
+    check((Unit, Empty {}, Pair(u128::MAX, i128::MIN), 0.1_f32, -0.0_f64, 1e300, "\u{7f}\n\\é"));
+    check([Shape::Unit, Shape::Newtype(Some('"')), Shape::Newtype(None), Shape::Tuple(true, -1)]);
+    check([Shape::NoParts(), Shape::NoFields {}]);
+    check(Shape::Escaped { quote: 1, hash: 2 });
+    check(Shape::Unsorted { z: (), a: "ab".into() });
+    check(std::collections::BTreeMap::from([(9, HashMap::new()), (10, [(true, 1)].into())]));
+    check(HashMap::from([(Shape::Unit, 1)]));
+    check([serde_json::value::RawValue::from_string(r#"{"b": 1.50, "a": []}"#.into()).unwrap()]);
+    assert!(encode(&HashMap::from([((1, 2), 3)])).is_err());
+}

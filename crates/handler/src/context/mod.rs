@@ -20,7 +20,7 @@ use twinrun_proto::outcome::Ending;
 use twinrun_proto::{Entity, Seal, Timestamp};
 
 use crate::error::Result;
-use crate::invocation::{Call, Invocation, text};
+use crate::invocation::{Call, Ended, Invocation, text};
 use crate::lossless;
 use crate::state::{self, State, StateGuard};
 
@@ -86,6 +86,7 @@ impl<S: State> Context<S> {
 
     /// The recorded clock. It moves on only when a lookup, sleep, thread or effect finishes, and
     /// never runs backwards between an entity's turns.
+    #[inline]
     pub fn now(&self) -> Timestamp {
         let now = self.invocation.clock.get();
         self.invocation.call(Call::Clock, Seal(now.0), || now.0.to_string());
@@ -103,7 +104,7 @@ impl<S: State> Context<S> {
         let record = invocation.record.as_ref();
         let damaged = invocation.chance(FaultKind::FlipRead).map(|damage| match record {
             Some(record) => damage.json(&record.value),
-            None => damage.json(&self.encode_state(&S::default())),
+            None => damage.json(self.encode_state(&S::default(), &mut Vec::new())),
         });
         let Some(stored) = damaged.as_ref().or(record.map(|record| &record.value)) else {
             invocation.call(Call::State, Seal::default(), || "none".into());
@@ -114,24 +115,42 @@ impl<S: State> Context<S> {
         state::decode(schema, stored).unwrap_or_else(|e| invocation.halt(e.into_ending(false)))
     }
 
-    fn encode_state(&self, state: &S) -> bytes::Bytes {
-        self.invocation.encode_checked("the state", state, STATE_BYTES, lossless::check_state)
+    fn encode_state<'a>(&self, state: &S, out: &'a mut Vec<u8>) -> &'a [u8] {
+        let encoded = self.invocation.encode("the state", state, STATE_BYTES, out);
+        self.invocation.require_lossless("the state", lossless::check_state(state, encoded));
+        encoded
     }
 
-    pub(crate) fn conclude(self, result: Result<impl Serialize>) -> Ending {
+    pub(crate) fn conclude(self, result: Result<impl Serialize>) -> Ended {
         let invocation = &*self.invocation;
         // A task that is still running may hold the state.
         invocation.tasks.drop_all();
-        let result = match result {
-            Ok(_) if !invocation.turn.is_granted() => return Ending::NeedsPrelude,
-            Ok(result) => invocation.encode("the result", &result, BODY_BYTES),
-            Err(error) => return error.into_ending(invocation.writes.borrow().after_effect),
+        match result {
+            Ok(_) if !invocation.turn.is_granted() => Err(Ending::NeedsPrelude.into()),
+            Ok(result) => {
+                invocation.with_scratch(|scratch| {
+                    invocation.encode("the result", &result, BODY_BYTES, scratch);
+                    // Its destructor is user code, which may still change the state.
+                    drop(result);
+                    self.commit(scratch);
+                });
+                Ok(())
+            }
+            Err(error) => Err(error.into_ending(invocation.writes.borrow().after_effect).into()),
+        }
+    }
+
+    /// `json` holds the result, and the state is encoded after it.
+    fn commit(&self, json: &mut Vec<u8>) {
+        let (invocation, result_bytes) = (&*self.invocation, json.len());
+        match (&*self.state.borrow(), &invocation.record) {
+            (Some(state), _) => self.encode_state(state, json),
+            (None, None) => self.encode_state(&S::default(), json),
+            (None, Some(untouched)) => {
+                return invocation.commit(untouched.schema, &untouched.value, json);
+            }
         };
-        let (schema, value) = match (&*self.state.borrow(), &invocation.record) {
-            (Some(state), _) => (S::SCHEMA, self.encode_state(state)),
-            (None, Some(untouched)) => (untouched.schema, untouched.value.clone()),
-            (None, None) => (S::SCHEMA, self.encode_state(&S::default())),
-        };
-        Ending::Commit(invocation.commit(schema, value, result))
+        let (result, state) = json.split_at(result_bytes);
+        invocation.commit(S::SCHEMA, state, result);
     }
 }

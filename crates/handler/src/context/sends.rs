@@ -6,7 +6,6 @@ use std::time::Duration;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use twinrun_proto::fault::FaultKind;
-use twinrun_proto::limits::BODY_BYTES;
 use twinrun_proto::outcome::Outgoing;
 use twinrun_proto::{Entity, Seal};
 
@@ -32,8 +31,7 @@ impl<S: State> Context<S> {
         let invocation = &*self.invocation;
         let to = invocation.require(Entity::new(T::TYPE, key));
         let handler = invocation.name_of::<H>(Invoker::Send);
-        let mut body =
-            invocation.encode_checked("a send's input", &input, BODY_BYTES, lossless::check_input);
+        let mut body = invocation.encode_checked("a send's input", &input, lossless::check_input);
         if let Some(damage) = invocation.chance(FaultKind::FlipCall) {
             body = damage.json(&body);
         }
@@ -42,10 +40,6 @@ impl<S: State> Context<S> {
         invocation.hold(to.as_str().len() + body.len());
 
         let sends = &mut invocation.writes.borrow_mut().sends;
-        if sends.is_empty() {
-            // Most handlers that send do so once, and a vector would start with room for four.
-            sends.reserve_exact(1);
-        }
         sends.push(Outgoing { to, handler, body, delay: None, bounce: None });
         Sent { invocation, index: sends.len() - 1, types: PhantomData }
     }

@@ -127,7 +127,7 @@ fn prepare<E: Effect>(
     on_orphan: Option<Name>,
 ) -> effect::Effect {
     let request = encode_request(invocation, E::SERVICE, &effect.request());
-    let memo = invocation.encode_checked("an effect", effect, BODY_BYTES, lossless::check_state);
+    let memo = invocation.encode_checked("an effect", effect, lossless::check_state);
     invocation.hold(request.len() + memo.len());
     let ordinal = invocation.writes.borrow_mut().next_ordinal();
     let (service, timeout) = (E::SERVICE.into(), E::TIMEOUT);

@@ -79,9 +79,11 @@ impl<S: State> Context<S> {
                 Ok(Some((Err(payload), None))) => invocation.halt(panicked(&*payload)),
                 _ => invocation.halt(Ending::Retry { message: "no thread ran the work".into() }),
             };
-            let encoded = invocation.encode("a thread's result", &value, STATE_BYTES);
-            let describe = || format!("the thread computed {}", text(&encoded));
-            invocation.amend(Seal::of_bytes(&encoded), describe);
+            invocation.with_scratch(|scratch| {
+                let encoded = invocation.encode("a thread's result", &value, STATE_BYTES, scratch);
+                let describe = || format!("the thread computed {}", text(encoded));
+                invocation.amend(Seal::of_bytes(encoded), describe);
+            });
             value
         }
     }

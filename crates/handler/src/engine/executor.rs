@@ -1,6 +1,5 @@
 //! Runs handlers on one thread, and keeps those that wait.
 
-use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,14 +15,14 @@ use super::run::RunCopy;
 use super::waits::{Wait, Waits, Window};
 use super::{ExecutorId, Identity, Notice, Output, Progress, RunId, TaskId, Update, Work};
 use crate::App;
-use crate::invocation::Host;
+use crate::invocation::{Host, Stage};
 
 /// How far the two clocks of a machine may drift apart during a sleep.
 const SLEEP_SLACK: Duration = Duration::from_millis(100);
 
 /// Each call of [`Self::start`] or [`Self::handle`] runs the user's code for one run at most.
 pub struct Executor {
-    host: Rc<Host>,
+    stage: Stage,
     identity: Identity,
     /// The runs that did not end at once, each with its deadline's timer.
     waiting: HashMap<RunId, (Box<RunCopy>, TaskId)>,
@@ -33,22 +32,23 @@ pub struct Executor {
 
 impl Executor {
     pub fn new(id: ExecutorId, app: App, identity: Identity, faults: Faults) -> Self {
-        let host = Rc::new(Host { app, faults, pulse: Arc::default() });
+        let stage = Stage::new(Host { app, faults, pulse: Arc::default() });
         let (waiting, updates) = Default::default();
-        Self { host, identity, waiting, waits: Waits::new(id), updates }
+        Self { stage, identity, waiting, waits: Waits::new(id), updates }
     }
 
     pub fn start(&mut self, now: Now, work: Work) {
         let run = work.id;
-        let Some(mut copy) = RunCopy::new(&self.host, work) else {
+        let Some(mut copy) = RunCopy::new(&mut self.stage, work) else {
             return self.updates.push(Update::Ended(run));
         };
         let window = &mut Window::new(now, run, &mut self.waits, &mut self.updates);
-        if !copy.play(&self.host, &self.identity, window) {
-            let deadline = self.waits.start(run, Wait::Deadline, now.moment + ATTEMPT_TIME);
-            self.waiting.insert(run, (Box::new(copy), deadline));
-            self.updates.push(Update::Waiting(run));
+        if copy.play(&mut self.stage, &self.identity, window) {
+            return copy.retire(&mut self.stage);
         }
+        let deadline = self.waits.start(run, Wait::Deadline, now.moment + ATTEMPT_TIME);
+        self.waiting.insert(run, (Box::new(copy), deadline));
+        self.updates.push(Update::Waiting(run));
     }
 
     pub fn handle(&mut self, now: Now, notice: Notice) {
@@ -92,7 +92,7 @@ impl Executor {
     }
 
     pub fn progress(&self) -> Arc<Progress> {
-        self.host.pulse.clone()
+        self.stage.host.pulse.clone()
     }
 
     fn finish(&mut self, now: Now, task: TaskId, observed: Observed) {
@@ -135,9 +135,10 @@ impl Executor {
         let Some((copy, deadline)) = self.waiting.get_mut(&run) else { return };
         input(copy);
         let window = &mut Window::new(now, run, &mut self.waits, &mut self.updates);
-        if copy.play(&self.host, &self.identity, window) {
+        if copy.play(&mut self.stage, &self.identity, window) {
             self.waits.remove(*deadline);
-            self.waiting.remove(&run);
+            let (copy, _) = self.waiting.remove(&run).expect("it was just played");
+            copy.retire(&mut self.stage);
         }
     }
 

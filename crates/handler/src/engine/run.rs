@@ -1,19 +1,18 @@
 //! One copy of a run: its steps in order, each on the state that the one before left.
 
-use std::rc::Rc;
-
+use bytes::Bytes;
+use twinrun_proto::Seal;
 use twinrun_proto::effect::Salt;
 use twinrun_proto::limits::BATCH_BYTES;
-use twinrun_proto::outcome::{AttemptId, Ending, Execution, Outcome, input_seal};
-use twinrun_proto::request::Record;
+use twinrun_proto::outcome::{AttemptId, Execution, Outcome, input_seal};
+use twinrun_proto::request::{Record, RecordRef};
 use twinrun_proto::tape::Observed;
 use twinrun_proto::worker::{Events, FromWorker, Replayed, Report, Reports, RunReport, Step};
-use twinrun_proto::{Seal, codec};
 
 use super::waits::Window;
 use super::work::Steps;
 use super::{Identity, Output, RunId, Update, Work};
-use crate::invocation::{Host, Played, Player, Role};
+use crate::invocation::{Played, Player, Role, Stage};
 
 pub(super) struct RunCopy {
     role: Role,
@@ -30,12 +29,15 @@ pub(super) struct RunCopy {
 
 impl RunCopy {
     /// `None` for a run with no steps.
-    pub fn new(host: &Rc<Host>, Work { role, salt, record, mut steps, .. }: Work) -> Option<Self> {
+    pub fn new(
+        stage: &mut Stage,
+        Work { role, salt, record, mut steps, .. }: Work,
+    ) -> Option<Self> {
         let reports = Reports::with_capacity(steps.size_hint().0);
         Some(Self {
             role,
             salt,
-            player: Player::new(host.clone(), role, salt, steps.next()?, record),
+            player: Player::new(stage, role, salt, steps.next()?, record),
             later_steps: steps,
             reports,
             reported_bytes: 0,
@@ -72,7 +74,7 @@ impl RunCopy {
     }
 
     /// Plays as far as it can, and says whether the run has ended and been reported.
-    pub fn play(&mut self, host: &Rc<Host>, identity: &Identity, window: &mut Window) -> bool {
+    pub fn play(&mut self, stage: &mut Stage, identity: &Identity, window: &mut Window) -> bool {
         let RunId { link, attempt, index } = window.run;
         loop {
             window.step = self.reports.len() as u32;
@@ -80,14 +82,14 @@ impl RunCopy {
             if self.lead_stops_at.is_some_and(|step| step != window.step) {
                 self.player.close_tape();
             }
-            let Some(Played { outcome, added, transcript }) = self.player.play(window) else {
+            let Some(Played { is_suspended, added, transcript }) = self.player.play(window) else {
                 return false;
             };
             if self.role == Role::Prelude {
                 window.updates.push(Update::Recorded(window.run, added));
                 return true;
             }
-            let report = self.attest(attempt, identity, &outcome);
+            let report = self.attest(attempt, identity);
             if self.role == Role::Replay {
                 let replayed = Replayed { attempt, report, calls: transcript };
                 window.output(Output::Send(link, FromWorker::Replayed(Box::new(replayed))));
@@ -97,11 +99,8 @@ impl RunCopy {
             self.reported_bytes += report.outcome.len();
             self.reports.push(report);
 
-            let is_suspended = matches!(outcome.ending, Ending::Suspend { .. });
-            let record = match outcome.ending {
-                Ending::Commit(commit) => Some(commit.record),
-                _ => self.player.record().cloned(),
-            };
+            let written = Outcome::record(&self.player.outcome()).map(RecordRef::to_record);
+            let record = written.or_else(|| self.player.record().cloned());
             let goes_on = added.is_empty() && !is_suspended && self.reported_bytes <= BATCH_BYTES;
             let next = self.later_steps.next();
             let is_whole = next.is_none() && !is_suspended;
@@ -111,19 +110,25 @@ impl RunCopy {
                 window.updates.push(Update::Ran(window.run, report, is_whole.then_some(record)));
                 return true;
             };
-            self.player = Player::new(host.clone(), self.role, self.salt, step, record);
+            let next = Player::new(stage, self.role, self.salt, step, record);
+            std::mem::replace(&mut self.player, next).retire(stage);
             std::mem::take(&mut self.early_events).into_iter().for_each(|early| self.follow(early));
         }
+    }
+
+    #[inline]
+    pub fn retire(self, stage: &mut Stage) {
+        self.player.retire(stage);
     }
 
     pub fn stop(mut self, window: &mut Window) {
         self.player.stop(window);
     }
 
-    fn attest(&self, attempt: AttemptId, identity: &Identity, outcome: &Outcome) -> Report {
+    fn attest(&self, attempt: AttemptId, identity: &Identity) -> Report {
         let Step { request, tape, resumed } = self.player.step();
         let input = input_seal(Record::seal_of(self.player.record()), resumed.then_some(tape));
-        let outcome = codec::encode(outcome);
+        let outcome = Bytes::copy_from_slice(&self.player.outcome());
         let execution = Execution::new(attempt, identity.build, &request.subject, input, &outcome);
         Report { attestation: execution.attestation(identity.member), outcome }
     }

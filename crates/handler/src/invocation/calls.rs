@@ -3,7 +3,6 @@
 use std::cell::{Cell, RefCell};
 
 use twinrun_proto::Seal;
-use xxhash_rust::xxh3::xxh3_64;
 
 /// The length at which a line of a transcript is cut.
 const LINE_BYTES: usize = 240;
@@ -48,6 +47,7 @@ pub(super) struct Calls {
 }
 
 impl Calls {
+    #[inline]
     pub fn new(transcribe: bool) -> Self {
         let transcript = transcribe.then(RefCell::default);
         Self { count: Cell::new(0), digest: Cell::default(), transcript }
@@ -62,6 +62,7 @@ impl Calls {
         number
     }
 
+    #[inline]
     pub fn amend(&self, detail: Seal, describe: impl FnOnce() -> String) {
         self.fold(0, detail);
         self.note(describe);
@@ -71,8 +72,7 @@ impl Calls {
     #[inline]
     pub fn note(&self, describe: impl FnOnce() -> String) {
         if let Some(transcript) = &self.transcript {
-            let line = line(describe());
-            transcript.borrow_mut().push(line);
+            transcribe(transcript, describe);
         }
     }
 
@@ -86,10 +86,15 @@ impl Calls {
 
     #[inline]
     fn fold(&self, tag: u64, detail: Seal) {
-        let words = [self.digest.get().0, tag, detail.0].map(u64::to_le_bytes);
-        // Called directly, so that the hash is compiled for this one length.
-        self.digest.set(Seal(xxh3_64(words.as_flattened())));
+        self.digest.set(Seal::of_words([self.digest.get().0, tag, detail.0]));
     }
+}
+
+#[cold]
+#[inline(never)]
+fn transcribe(transcript: &RefCell<Vec<String>>, describe: impl FnOnce() -> String) {
+    let line = line(describe());
+    transcript.borrow_mut().push(line);
 }
 
 pub(crate) fn text(bytes: &[u8]) -> String {

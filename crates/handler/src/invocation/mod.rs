@@ -6,6 +6,7 @@ mod calls;
 mod damage;
 mod player;
 mod reads;
+mod stage;
 mod tasks;
 mod turn;
 mod writes;
@@ -20,13 +21,14 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 pub(crate) use calls::{Call, text};
-pub(crate) use player::{Outside, Played, Player, Role};
+pub(crate) use player::{Ended, Outside, Played, Player, Role};
 use rand_chacha::ChaCha12Rng;
 pub(crate) use reads::{Question, ShowWire, finding_of};
 use serde::Serialize;
+pub(crate) use stage::Stage;
 use twinrun_proto::effect::Salt;
 use twinrun_proto::fault::{FaultKind, Faults};
-use twinrun_proto::limits::CALLS;
+use twinrun_proto::limits::{BODY_BYTES, CALLS};
 use twinrun_proto::outcome::Ending;
 use twinrun_proto::request::Record;
 use twinrun_proto::worker::Step;
@@ -93,7 +95,7 @@ impl Invocation {
         salt: Salt,
         step: Step,
         record: Option<Record>,
-        transcribe: bool,
+        calls: calls::Calls,
     ) -> Self {
         Self {
             host,
@@ -106,11 +108,37 @@ impl Invocation {
             tasks: tasks::Tasks::default(),
             writes: RefCell::default(),
             reads: RefCell::default(),
-            calls: calls::Calls::new(transcribe),
+            calls,
             halted: Cell::default(),
         }
     }
 
+    /// Forgets all that its handler did, and keeps the buffers.
+    fn clear(&mut self) {
+        // Every field is named, so that a new one cannot carry anything into the next invocation.
+        // Those that are skipped here are set by `Stage::start`.
+        let Self {
+            host: _,
+            salt: _,
+            step: _,
+            clock: _,
+            calls: _,
+            record,
+            generator,
+            turn,
+            tasks,
+            writes,
+            reads,
+            halted,
+        } = self;
+        (*record, *generator.get_mut(), *halted.get_mut()) = (None, None, None);
+        turn.clear();
+        writes.get_mut().clear();
+        reads.get_mut().clear();
+        tasks.clear();
+    }
+
+    #[inline]
     pub fn entity(&self) -> &Entity {
         &self.step.request.subject.entity
     }
@@ -143,33 +171,65 @@ impl Invocation {
         result.unwrap_or_else(|cause| self.halt(fail(cause)))
     }
 
+    #[inline]
     pub fn limit(&self, what: &str, bytes: usize, limit: usize) {
         if bytes > limit {
-            self.halt(fail(format_args!("{what} has {bytes} bytes, over the limit of {limit}")));
+            self.halt_over_limit(what, bytes, limit);
         }
     }
 
-    pub fn encode(&self, what: &str, value: &impl Serialize, limit: usize) -> Bytes {
-        let encoded = json::encode(value).map_err(|why| format!("cannot encode {what}: {why}"));
-        let encoded = self.require(encoded);
-        self.limit(what, encoded.len(), limit);
-        encoded
+    #[cold]
+    fn halt_over_limit(&self, what: &str, bytes: usize, limit: usize) -> ! {
+        self.halt(fail(format_args!("{what} has {bytes} bytes, over the limit of {limit}")))
     }
 
-    /// Encodes a value that a later invocation will decode, and fails this one unless `check` finds
-    /// that it reads back whole.
+    /// Appends a value's JSON to `out`, and gives that part of it.
+    #[inline]
+    pub fn encode<'a>(
+        &self,
+        what: &str,
+        value: &(impl Serialize + ?Sized),
+        limit: usize,
+        out: &'a mut Vec<u8>,
+    ) -> &'a [u8] {
+        let start = out.len();
+        if let Err(why) = json::encode_into(value, out) {
+            self.halt(fail(format_args!("cannot encode {what}: {why}")));
+        }
+        self.limit(what, out.len() - start, limit);
+        &out[start..]
+    }
+
+    /// Fails the invocation if a later one would not read back whole what it has just encoded.
+    #[inline]
+    pub fn require_lossless(&self, what: &str, checked: Result<(), Loss>) {
+        if let Err(loss) = checked {
+            self.halt(fail(format_args!("{what} would not read back whole: {loss}")));
+        }
+    }
+
+    /// Encodes the input of a send or the like, which `check` must find to read back whole.
     pub fn encode_checked<T: Serialize>(
         &self,
         what: &str,
         value: &T,
-        limit: usize,
         check: impl FnOnce(&T, &[u8]) -> Result<(), Loss>,
     ) -> Bytes {
-        let encoded = self.encode(what, value, limit);
-        if let Err(loss) = check(value, &encoded) {
-            self.halt(fail(format_args!("{what} would not read back whole: {loss}")));
-        }
-        encoded
+        self.with_scratch(|scratch| {
+            let encoded = self.encode(what, value, BODY_BYTES, scratch);
+            self.require_lossless(what, check(value, encoded));
+            Bytes::copy_from_slice(encoded)
+        })
+    }
+
+    /// Lends an empty buffer. Nothing stays borrowed, as a user's `Serialize` may make calls.
+    #[inline]
+    pub fn with_scratch<R>(&self, write: impl FnOnce(&mut Vec<u8>) -> R) -> R {
+        let mut scratch = std::mem::take(&mut self.writes.borrow_mut().scratch);
+        scratch.clear();
+        let result = write(&mut scratch);
+        self.writes.borrow_mut().scratch = scratch;
+        result
     }
 
     pub fn name_of<H: 'static>(&self, invoker: Invoker) -> Name {
@@ -186,6 +246,7 @@ impl Invocation {
         self.clock.set(self.clock.get().max(to));
     }
 
+    #[inline]
     fn grant_turn(&self) {
         self.advance_clock(self.step.tape.turn);
         self.advance_clock(self.record.as_ref().map(|record| record.at).unwrap_or_default());

@@ -5,6 +5,7 @@
 //! has taken, and never on when they arrived. The lead copy records a new event only at a
 //! standstill, so a follower that has taken the same events is blocked on the same calls.
 
+use std::cell::Ref;
 use std::collections::VecDeque;
 use std::mem::take;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -13,18 +14,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::LocalBoxFuture;
-use twinrun_proto::Timestamp;
 use twinrun_proto::effect::Salt;
 use twinrun_proto::fault::FaultKind;
 use twinrun_proto::limits::{BODY_BYTES, TAPE_BYTES};
-use twinrun_proto::outcome::{Ending, Outcome};
+use twinrun_proto::outcome::Ending;
 use twinrun_proto::request::Record;
 use twinrun_proto::tape::{Event, Observed, Tape};
 use twinrun_proto::worker::Step;
+use twinrun_proto::{Timestamp, codec};
 
 use super::calls::line;
-use super::reads::{OpenRead, Question};
-use super::{Host, Invocation};
+use super::reads::{OpenRead, Question, Reads};
+use super::{Invocation, Stage};
 use crate::boundary::Forbidden;
 use crate::engine::TaskId;
 use crate::error::{fail, message, panicked};
@@ -58,11 +59,14 @@ pub(crate) trait Outside {
     fn stream(&mut self, index: u32, event: &Event);
 }
 
+/// How a handler ended: with a commit, which its invocation holds, or in this other way.
+pub(crate) type Ended = Result<(), Box<Ending>>;
+
 pub(crate) struct Player {
     invocation: Rc<Invocation>,
     role: Role,
     /// Absent until it starts, and once it has ended.
-    handler: Option<LocalBoxFuture<'static, Ending>>,
+    handler: Option<LocalBoxFuture<'static, Ended>>,
     /// The events that follow those of the dispatch.
     added: Vec<Event>,
     /// No more will be added.
@@ -76,9 +80,9 @@ pub(crate) struct Player {
     finished: VecDeque<(u32, Observed)>,
 }
 
-/// What a handler that has ended leaves behind.
+/// What a handler that has ended leaves behind, besides its [outcome](Player::outcome).
 pub(crate) struct Played {
-    pub outcome: Outcome,
+    pub is_suspended: bool,
     /// The events that it took which were not in its dispatch.
     pub added: Vec<Event>,
     pub transcript: Vec<String>,
@@ -92,9 +96,16 @@ enum Progress {
 }
 
 impl Player {
-    pub fn new(host: Rc<Host>, role: Role, salt: Salt, step: Step, record: Option<Record>) -> Self {
+    #[inline]
+    pub fn new(
+        stage: &mut Stage,
+        role: Role,
+        salt: Salt,
+        step: Step,
+        record: Option<Record>,
+    ) -> Self {
         Self {
-            invocation: Rc::new(Invocation::new(host, salt, step, record, role == Role::Replay)),
+            invocation: stage.start(role, salt, step, record),
             role,
             handler: None,
             added: Vec::new(),
@@ -104,6 +115,19 @@ impl Player {
             taken_bytes: 0,
             finished: VecDeque::new(),
         }
+    }
+
+    /// Gives the invocation of a handler that has ended back to the stage.
+    #[inline]
+    pub fn retire(self, stage: &mut Stage) {
+        let invocation = self.invocation.clone();
+        drop(self);
+        stage.retire(invocation);
+    }
+
+    /// The encoded [`Outcome`](twinrun_proto::outcome::Outcome), once the handler has ended.
+    pub fn outcome(&self) -> Ref<'_, [u8]> {
+        Ref::map(self.invocation.writes.borrow(), |writes| &*writes.outcome)
     }
 
     pub fn step(&self) -> &Step {
@@ -155,26 +179,39 @@ impl Player {
         if let Some(call) = Forbidden::take() {
             self.invocation.halted.set(Some(Box::new(fail(call))));
         }
-        let ending = caught.unwrap_or_else(|payload| Some(panicked(&*payload)));
-        let ending = self.invocation.halted.take().map(|ending| *ending).or(ending)?;
-        if !matches!(ending, Ending::Commit(_)) {
-            self.invocation.calls.note(|| describe(&ending));
-        }
-        let outcome = Outcome { ending, calls: self.invocation.calls.digest() };
+        let ended = caught.unwrap_or_else(|payload| Some(Err(panicked(&*payload).into())));
+        let ended = self.invocation.halted.take().map(Err).or(ended)?;
+        self.encode_outcome(&ended);
         let transcript = self.invocation.calls.take_transcript();
         self.stop(outside);
-        Some(Played { outcome, added: take(&mut self.added), transcript })
+        let is_suspended = ended.is_err_and(|ending| matches!(*ending, Ending::Suspend { .. }));
+        Some(Played { is_suspended, added: take(&mut self.added), transcript })
+    }
+
+    fn encode_outcome(&self, ended: &Ended) {
+        let Invocation { calls, writes, .. } = &*self.invocation;
+        let outcome = &mut writes.borrow_mut().outcome;
+        if let Err(ending) = ended {
+            calls.note(|| describe(ending));
+            outcome.clear();
+            codec::encode_into(ending, outcome);
+        }
+        outcome.extend_from_slice(&calls.digest().0.to_le_bytes());
     }
 
     /// Drops the handler's tasks, and cancels what they wait for.
     pub fn stop(&mut self, outside: &mut impl Outside) {
         self.drop_tasks();
-        let mut reads = self.invocation.reads.borrow_mut();
-        let leaked = reads.open.values().filter_map(|read| read.task).collect::<Vec<_>>();
-        take(&mut reads.abandoned).into_iter().chain(leaked).for_each(|task| outside.cancel(task));
+        let Reads { is_used: true, abandoned, open, .. } = &mut *self.invocation.reads.borrow_mut()
+        else {
+            return;
+        };
+        let leaked = open.values().filter_map(|read| read.task);
+        abandoned.drain(..).chain(leaked).for_each(|task| outside.cancel(task));
     }
 
     /// Destructors are user code too, so they may panic.
+    #[inline]
     fn drop_tasks(&mut self) {
         let mut drop_rest = || {
             drop(self.handler.take());
@@ -183,25 +220,25 @@ impl Player {
         while catch_unwind(AssertUnwindSafe(&mut drop_rest)).is_err() {}
     }
 
-    fn play_on(&mut self, outside: &mut impl Outside) -> Option<Ending> {
+    fn play_on(&mut self, outside: &mut impl Outside) -> Option<Ended> {
         if self.handler.is_none()
             && let Err(ending) = self.start()
         {
-            return Some(*ending);
+            return Some(Err(ending));
         }
         loop {
             let ended = self.invocation.tasks.run(self.handler.as_mut()?);
             // Checked at every standstill, so that all copies stop after the same events.
             if let Some(call) = Forbidden::take() {
-                return Some(fail(call));
+                return Some(Err(fail(call).into()));
             }
-            if let Some(ending) = ended {
-                return Some(self.untaken_event().unwrap_or(ending));
+            if let Some(ended) = ended {
+                return Some(self.untaken_event().map_or(ended, |ending| Err(ending.into())));
             }
             match self.at_standstill(outside) {
                 Progress::Made => {}
                 Progress::Waiting => return None,
-                Progress::Ended(ending) => return Some(ending),
+                Progress::Ended(ending) => return Some(Err(ending.into())),
             }
         }
     }
@@ -241,6 +278,7 @@ impl Player {
 
     /// The events of a prelude, and the answer to an inline effect, come from an earlier run of
     /// this handler. If it now ends without taking them all, it has not repeated that run.
+    #[inline]
     fn untaken_event(&self) -> Option<Ending> {
         let Step { tape, resumed, .. } = self.step();
         let owed = if *resumed { tape.events.len() } else { self.prelude_len() };

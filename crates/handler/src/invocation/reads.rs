@@ -136,9 +136,27 @@ pub(super) struct Reads {
     /// The tasks of calls that the handler no longer waits for.
     pub abandoned: Vec<TaskId>,
     answers: Vec<(u32, Observed)>,
+    /// False for most handlers, and then all of these are empty.
+    pub is_used: bool,
 }
 
 impl Reads {
+    #[inline]
+    pub fn clear(&mut self) {
+        let Self { open, unstarted, unstarted_threads, effects, abandoned, answers, is_used } =
+            self;
+        if !std::mem::take(is_used) {
+            return;
+        }
+        // Unlike `clear`, this keeps the tree's node.
+        while open.pop_first().is_some() {}
+        unstarted.clear();
+        unstarted_threads.clear();
+        effects.clear();
+        abandoned.clear();
+        answers.clear();
+    }
+
     /// The earliest inline effect that has no answer.
     pub fn open_effect(&mut self) -> Option<(u32, &OpenRead)> {
         while !self.open.contains_key(self.effects.front()?) {
@@ -179,6 +197,7 @@ impl Invocation {
         let call = self.call(question.kind(), asked, || question.describe());
         {
             let mut reads = self.reads.borrow_mut();
+            reads.is_used = true;
             match question {
                 Question::Lookup { .. } | Question::Sleep { .. } => reads.unstarted.push(call),
                 Question::Thread { .. } => reads.unstarted_threads.push(call),

@@ -7,8 +7,8 @@ use std::task::{Context, Poll, Wake, Waker};
 
 use futures_util::future::LocalBoxFuture;
 use parking_lot::Mutex;
-use twinrun_proto::outcome::Ending;
 
+use super::Ended;
 use crate::error::fail;
 
 /// Stops a task that keeps waking itself, which no limit on calls would.
@@ -51,6 +51,17 @@ impl Wake for WakeSpawned {
 }
 
 impl Tasks {
+    /// A waker that has outlived its handler must not wake the next one.
+    pub fn clear(&mut self) {
+        let Self { spawned, ready, polls } = self;
+        spawned.get_mut().clear();
+        polls.set(0);
+        match Arc::get_mut(ready) {
+            Some(Ready(woken)) => woken.get_mut().clear(),
+            None => *ready = Arc::default(),
+        }
+    }
+
     pub fn spawn(&self, future: LocalBoxFuture<'static, ()>) {
         let mut spawned = self.spawned.borrow_mut();
         let waker = Waker::from(Arc::new(WakeSpawned(self.ready.clone(), spawned.len())));
@@ -59,12 +70,13 @@ impl Tasks {
     }
 
     /// Runs tasks until the handler ends, or until none can go on without an event.
-    pub fn run(&self, handler: &mut LocalBoxFuture<'static, Ending>) -> Option<Ending> {
+    pub fn run(&self, handler: &mut LocalBoxFuture<'static, Ended>) -> Option<Ended> {
         let waker = Waker::from(self.ready.clone());
         loop {
             let polls = self.polls.replace(self.polls.get() + 1);
             if polls >= POLLS {
-                return Some(fail(format_args!("the handler's tasks woke over {POLLS} times")));
+                let cause = format_args!("the handler's tasks woke over {POLLS} times");
+                return Some(Err(fail(cause).into()));
             }
             let next = if polls == 0 { TaskName::Handler } else { self.next_ready()? };
             match next {
@@ -80,6 +92,7 @@ impl Tasks {
     }
 
     /// Tasks and their invocation refer to each other, so neither is freed until this is called.
+    #[inline]
     pub fn drop_all(&self) {
         // A task's destructor may spawn another.
         while !self.spawned.borrow().is_empty() {

@@ -13,6 +13,12 @@ pub(crate) struct Turn {
 }
 
 impl Turn {
+    pub fn clear(&mut self) {
+        let Self { asked, granted, waiters } = self;
+        (*asked.get_mut(), *granted.get_mut()) = (false, false);
+        waiters.get_mut().clear();
+    }
+
     /// Ends the prelude. Both the state and an inline effect need the turn.
     pub fn ask(&self) {
         self.asked.set(true);
@@ -22,6 +28,7 @@ impl Turn {
         self.asked.get()
     }
 
+    #[inline]
     pub fn grant(&self) {
         self.granted.set(true);
         self.wake_waiters();
@@ -36,7 +43,10 @@ impl Turn {
         Poll::Pending
     }
 
+    #[inline]
     pub fn wake_waiters(&self) {
-        self.waiters.take().into_iter().for_each(Waker::wake);
+        if !self.waiters.borrow().is_empty() {
+            self.waiters.take().into_iter().for_each(Waker::wake);
+        }
     }
 }

@@ -1,17 +1,18 @@
 //! The writes that are held until every copy has asked for them.
 
-use bytes::Bytes;
 use serde::Serialize;
 use twinrun_proto::effect::{Effect, Findings};
 use twinrun_proto::fault::FaultKind;
-use twinrun_proto::json;
 use twinrun_proto::limits::{EVENT_BYTES, OUTCOME_BYTES, SENDS};
-use twinrun_proto::outcome::{Commit, Outgoing};
-use twinrun_proto::request::Record;
+use twinrun_proto::outcome::{CommitRef, Outgoing};
+use twinrun_proto::request::RecordRef;
 
 use super::{Invocation, text};
 use crate::error::fail;
 use crate::outside::Finding;
+
+/// A buffer that has grown past this is not kept for the next invocation.
+const KEPT_BYTES: usize = 64 << 10;
 
 #[derive(Default)]
 pub(crate) struct Writes {
@@ -25,9 +26,46 @@ pub(crate) struct Writes {
     pub ordinals: u16,
     held: usize,
     held_bytes: usize,
+    pub(super) scratch: Vec<u8>,
+    /// The encoding of the commit once the handler has returned, and then of the whole outcome.
+    pub(super) outcome: Vec<u8>,
+}
+
+#[inline]
+fn empty<T>(buffer: &mut Vec<T>) {
+    buffer.clear();
+    if buffer.capacity() * size_of::<T>() > KEPT_BYTES {
+        *buffer = Vec::new();
+    }
 }
 
 impl Writes {
+    #[inline]
+    pub(super) fn clear(&mut self) {
+        let Self {
+            sends,
+            effects,
+            findings,
+            after_effect,
+            events,
+            ordinals,
+            held,
+            held_bytes,
+            scratch,
+            outcome,
+        } = self;
+        let Findings { unknown, refused, settled } = findings;
+        (*after_effect, *ordinals, *held, *held_bytes) = (false, 0, 0, 0);
+        empty(sends);
+        empty(effects);
+        empty(unknown);
+        empty(refused);
+        empty(settled);
+        empty(events);
+        empty(scratch);
+        empty(outcome);
+    }
+
     /// The shard keeps an effect open if the commit reflects only that its outcome is unknown.
     pub fn note_finding(&mut self, ordinal: u16, finding: Finding) {
         match finding {
@@ -60,45 +98,51 @@ impl Invocation {
     /// An event is not a numbered call: nothing comes back from it, and the copies compare it as
     /// part of the commit.
     pub fn emit(&self, event: &(impl Serialize + ?Sized)) {
-        let appended = json::with_encoded(event, |encoded| {
+        let bytes = self.with_scratch(|scratch| {
+            let encoded = self.encode("an event", event, usize::MAX, scratch);
             self.calls.note(|| format!("emit {}", text(encoded)));
             let events = &mut self.writes.borrow_mut().events;
-            // Exact for a first event, so that the vector becomes `Bytes` without an allocation.
-            if events.is_empty() {
-                events.reserve_exact(encoded.len() + 2);
-            }
             events.push(if events.is_empty() { b'[' } else { b',' });
             events.extend_from_slice(encoded);
             events.len() + 1
         });
-        let bytes = self.require(appended.map_err(|why| format!("cannot encode an event: {why}")));
         self.limit("the list of events", bytes, EVENT_BYTES);
     }
 
-    pub fn commit(&self, schema: u32, mut value: Bytes, mut result: Bytes) -> Commit {
-        let Writes { sends, effects, findings, after_effect, mut events, held, held_bytes, .. } =
-            self.writes.take();
+    /// Encodes the commit, with the state and the result that are given as JSON.
+    pub fn commit(&self, schema: u32, value: &[u8], result: &[u8]) {
+        let Writes {
+            sends,
+            effects,
+            findings,
+            after_effect,
+            events,
+            held,
+            held_bytes,
+            outcome,
+            ..
+        } = &mut *self.writes.borrow_mut();
         if !events.is_empty() {
             events.push(b']');
         }
-        let total = held_bytes + events.len() + value.len() + result.len();
+        let total = *held_bytes + events.len() + value.len() + result.len();
         self.limit("what the handler writes", total, OUTCOME_BYTES);
 
         let late = || after_effect.then(|| self.chance(FaultKind::FlipLate)).flatten();
         // A handler with no sends or effects has no call for `FlipCall` to damage, except its write.
-        let only_call = || (held == 0).then(|| self.chance(FaultKind::FlipCall)).flatten();
-        if let Some(damage) = self.chance(FaultKind::FlipWrite).or_else(late).or_else(only_call) {
-            value = damage.json(&value);
-        }
-        if let Some(damage) = self.chance(FaultKind::WrongResult) {
-            result = damage.json(&result);
-        }
-        self.calls.note(|| format!("write {}", text(&value)));
-        self.calls.note(|| format!("return {}", text(&result)));
+        let only_call = || (*held == 0).then(|| self.chance(FaultKind::FlipCall)).flatten();
+        let damage = self.chance(FaultKind::FlipWrite).or_else(late).or_else(only_call);
+        let damaged_value = damage.map(|damage| damage.json(value));
+        let damaged_result = self.chance(FaultKind::WrongResult).map(|damage| damage.json(result));
+        let value = damaged_value.as_deref().unwrap_or(value);
+        let result = damaged_result.as_deref().unwrap_or(result);
+        self.calls.note(|| format!("write {}", text(value)));
+        self.calls.note(|| format!("return {}", text(result)));
 
         let version = self.record.as_ref().map_or(1, |record| record.version.saturating_add(1));
-        let record = Record::new(self.entity(), version, schema, self.clock.get(), value);
-        let (handler, events) = (self.step.request.handler.clone(), events.into());
-        Commit { record, handler, events, result, sends, effects, findings }
+        let record = RecordRef::new(self.entity(), version, schema, self.clock.get(), value);
+        let handler = &self.step.request.handler;
+        CommitRef { record, handler, events, result, sends, effects, findings }
+            .encode_into(outcome);
     }
 }

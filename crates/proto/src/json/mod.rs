@@ -3,17 +3,16 @@
 //! Canonical text has no white space, sorted and distinct keys, and the shortest escapes. Numbers
 //! keep their digits, so that none loses precision.
 
-mod finite;
 mod rewrite;
-mod watch;
+mod write;
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::IgnoredAny;
 
-use self::watch::{Text, Watch};
+use self::write::Writer;
 use crate::limits::{NESTING, STATE_BYTES};
 
 #[derive(Debug, thiserror::Error)]
@@ -43,24 +42,27 @@ pub fn with_encoded<T: Serialize + ?Sized, R>(
     read: impl FnOnce(&[u8]) -> R,
 ) -> Result<R, BadJson> {
     thread_local!(static SCRATCH: Cell<Vec<u8>> = const { Cell::new(Vec::new()) });
-    let text = RefCell::new(SCRATCH.take());
-    let mut watch = Watch::new(&text);
-    let mut serializer = serde_json::Serializer::with_formatter(Text(&text), &mut watch);
-    value.serialize(&mut serializer).map_err(BadJson::new)?;
-    if watch.wrote_null {
-        value.serialize(finite::Check)?;
-    }
-    let mut text = text.take();
-    let canonical = if watch.needs_rewrite {
-        rewrite::rewrite(&text).map(|sorted| read(&sorted))
-    } else {
-        Ok(read(&text))
-    };
+    let mut text = SCRATCH.take();
+    let lent = encode_into(value, &mut text).map(|()| read(&text));
     if text.capacity() <= 2 * STATE_BYTES {
         text.clear();
         SCRATCH.set(text);
     }
-    canonical
+    lent
+}
+
+/// Like [`encode`], but appends the text to `out`. After an error, `out` may hold a part of it.
+#[inline]
+pub fn encode_into<T: Serialize + ?Sized>(value: &T, out: &mut Vec<u8>) -> Result<(), BadJson> {
+    let start = out.len();
+    let mut writer = Writer::new(out);
+    value.serialize(&mut writer).map_err(BadJson::new)?;
+    if writer.needs_rewrite {
+        let sorted = rewrite::rewrite(&out[start..])?;
+        out.truncate(start);
+        out.extend_from_slice(&sorted);
+    }
+    Ok(())
 }
 
 /// Checks JSON text, and rewrites it in canonical form.

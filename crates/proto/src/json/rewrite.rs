@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use super::BadJson;
 use crate::limits::NESTING;
 
-/// `text` must be JSON that `serde_json` has written or accepted.
+/// `text` must be JSON that was just written, or that `serde_json` has accepted.
 pub(super) fn rewrite(text: &[u8]) -> Result<Vec<u8>, BadJson> {
     let mut rewriter = Rewriter { rest: text, out: Vec::with_capacity(text.len()) };
     rewriter.value(0)?;

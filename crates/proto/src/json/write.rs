@@ -1,0 +1,353 @@
+//! Writes a value as the compact JSON that `serde_json` would, and notes whether that is canonical.
+//!
+//! A struct's field names are constants, so with these methods inlined the compiler escapes them
+//! and checks their order. Floats, escapes, the keys of maps and raw text are left to `serde_json`.
+
+use std::ops::Range;
+
+use serde::Serialize;
+use serde::ser::{self, Error as _, Serializer};
+use serde_json::{Error, Result};
+
+use super::BadJson;
+use crate::limits::NESTING;
+
+/// Starts the names of the structs that stand for raw text, such as a `RawValue`.
+const RAW: &str = "$serde_json::private::";
+
+type Name = &'static str;
+
+pub(super) struct Writer<'a> {
+    out: &'a mut Vec<u8>,
+    depth: usize,
+    /// A key was not above the one before it, or the value brought text of its own.
+    pub needs_rewrite: bool,
+}
+
+impl<'a> Writer<'a> {
+    #[inline]
+    pub fn new(out: &'a mut Vec<u8>) -> Self {
+        Self { out, depth: 0, needs_rewrite: false }
+    }
+
+    #[inline(always)]
+    fn put(&mut self, text: &str) -> Result<()> {
+        self.out.extend_from_slice(text.as_bytes());
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn string(&mut self, text: &str) -> Result<()> {
+        if !is_plain(text) {
+            return serde_json::to_writer(&mut *self.out, text);
+        }
+        self.out.push(b'"');
+        self.put(text)?;
+        self.put("\"")
+    }
+
+    fn float(&mut self, number: impl Serialize + Copy + Into<f64>) -> Result<()> {
+        match number.into() {
+            wide if wide.is_finite() => serde_json::to_writer(&mut *self.out, &number),
+            wide => Err(Error::custom(format_args!("{wide} has no JSON form"))),
+        }
+    }
+
+    /// Stops a deep value before it overflows the stack.
+    #[inline(always)]
+    fn enter(&mut self, bracket: &str) -> Result<()> {
+        if self.depth == NESTING {
+            return Err(Error::custom(BadJson::too_deep()));
+        }
+        self.depth += 1;
+        self.put(bracket)
+    }
+
+    #[inline(always)]
+    fn enter_variant(&mut self, name: Name) -> Result<()> {
+        self.enter("{")?;
+        self.string(name)?;
+        self.put(":")
+    }
+
+    #[inline(always)]
+    fn leave(&mut self, brackets: &str) -> Result<()> {
+        self.depth -= brackets.len();
+        self.put(brackets)
+    }
+}
+
+/// Whether it needs no escape. With no early exit, many bytes are checked at a time.
+#[inline(always)]
+fn is_plain(text: &str) -> bool {
+    text.bytes().fold(true, |plain, byte| plain & !matches!(byte, ..b' ' | b'"' | b'\\'))
+}
+
+macro_rules! integers {
+    ($($method:ident($type:ty))*) => {$(
+        #[inline]
+        fn $method(self, number: $type) -> Result<()> {
+            self.put(itoa::Buffer::new().format(number))
+        }
+    )*};
+}
+
+impl<'w, 'a> Serializer for &'w mut Writer<'a> {
+    type Ok = ();
+    type Error = Error;
+    type SerializeSeq = Array<'w, 'a>;
+    type SerializeTuple = Array<'w, 'a>;
+    type SerializeTupleStruct = Array<'w, 'a>;
+    type SerializeTupleVariant = Array<'w, 'a>;
+    type SerializeMap = Map<'w, 'a>;
+    type SerializeStruct = Struct<'w, 'a>;
+    type SerializeStructVariant = Struct<'w, 'a>;
+
+    integers! {
+        serialize_i8(i8) serialize_i16(i16) serialize_i32(i32) serialize_i64(i64) serialize_i128(i128)
+        serialize_u8(u8) serialize_u16(u16) serialize_u32(u32) serialize_u64(u64) serialize_u128(u128)
+    }
+
+    fn serialize_f32(self, number: f32) -> Result<()> {
+        self.float(number)
+    }
+
+    fn serialize_f64(self, number: f64) -> Result<()> {
+        self.float(number)
+    }
+
+    #[inline]
+    fn serialize_bool(self, value: bool) -> Result<()> {
+        if value { self.put("true") } else { self.put("false") }
+    }
+
+    fn serialize_char(self, value: char) -> Result<()> {
+        self.serialize_str(value.encode_utf8(&mut [0; 4]))
+    }
+
+    fn serialize_str(self, text: &str) -> Result<()> {
+        self.string(text)
+    }
+
+    fn serialize_bytes(self, bytes: &[u8]) -> Result<()> {
+        self.collect_seq(bytes)
+    }
+
+    #[inline]
+    fn serialize_none(self) -> Result<()> {
+        self.serialize_unit()
+    }
+
+    #[inline]
+    fn serialize_some<T: Serialize + ?Sized>(self, value: &T) -> Result<()> {
+        value.serialize(self)
+    }
+
+    #[inline]
+    fn serialize_unit(self) -> Result<()> {
+        self.put("null")
+    }
+
+    #[inline]
+    fn serialize_unit_struct(self, _: Name) -> Result<()> {
+        self.serialize_unit()
+    }
+
+    #[inline]
+    fn serialize_unit_variant(self, _: Name, _: u32, name: Name) -> Result<()> {
+        self.string(name)
+    }
+
+    #[inline]
+    fn serialize_newtype_struct<T: Serialize + ?Sized>(self, _: Name, value: &T) -> Result<()> {
+        value.serialize(self)
+    }
+
+    #[inline]
+    fn serialize_newtype_variant<T: Serialize + ?Sized>(
+        self,
+        _: Name,
+        _: u32,
+        name: Name,
+        value: &T,
+    ) -> Result<()> {
+        self.enter_variant(name)?;
+        value.serialize(&mut *self)?;
+        self.leave("}")
+    }
+
+    #[inline]
+    fn serialize_seq(self, _: Option<usize>) -> Result<Array<'w, 'a>> {
+        self.enter("[")?;
+        Ok(Array { writer: self, is_empty: true, end: "]" })
+    }
+
+    #[inline]
+    fn serialize_tuple(self, _: usize) -> Result<Array<'w, 'a>> {
+        self.serialize_seq(None)
+    }
+
+    #[inline]
+    fn serialize_tuple_struct(self, _: Name, _: usize) -> Result<Array<'w, 'a>> {
+        self.serialize_seq(None)
+    }
+
+    #[inline]
+    fn serialize_tuple_variant(
+        self,
+        _: Name,
+        _: u32,
+        name: Name,
+        _: usize,
+    ) -> Result<Array<'w, 'a>> {
+        self.enter_variant(name)?;
+        Ok(Array { end: "]}", ..self.serialize_seq(None)? })
+    }
+
+    #[inline]
+    fn serialize_map(self, _: Option<usize>) -> Result<Map<'w, 'a>> {
+        self.enter("{")?;
+        Ok(Map { writer: self, latest_key: None })
+    }
+
+    #[inline(always)]
+    fn serialize_struct(self, name: Name, _: usize) -> Result<Struct<'w, 'a>> {
+        if name.starts_with(RAW) {
+            return Ok(Struct { writer: self, raw: Some(name), latest_field: None, end: "" });
+        }
+        self.enter("{")?;
+        Ok(Struct { writer: self, raw: None, latest_field: None, end: "}" })
+    }
+
+    #[inline(always)]
+    fn serialize_struct_variant(
+        self,
+        _: Name,
+        _: u32,
+        name: Name,
+        _: usize,
+    ) -> Result<Struct<'w, 'a>> {
+        self.enter_variant(name)?;
+        Ok(Struct { end: "}}", ..self.serialize_struct(name, 0)? })
+    }
+}
+
+pub(super) struct Array<'w, 'a> {
+    writer: &'w mut Writer<'a>,
+    is_empty: bool,
+    end: &'static str,
+}
+
+macro_rules! arrays {
+    ($($trait:ident::$method:ident)*) => {$(
+        impl ser::$trait for Array<'_, '_> {
+            type Ok = ();
+            type Error = Error;
+
+            #[inline]
+            fn $method<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<()> {
+                if !std::mem::take(&mut self.is_empty) {
+                    self.writer.put(",")?;
+                }
+                value.serialize(&mut *self.writer)
+            }
+
+            #[inline]
+            fn end(self) -> Result<()> {
+                self.writer.leave(self.end)
+            }
+        }
+    )*};
+}
+
+arrays! {
+    SerializeSeq::serialize_element SerializeTuple::serialize_element
+    SerializeTupleStruct::serialize_field SerializeTupleVariant::serialize_field
+}
+
+pub(super) struct Map<'w, 'a> {
+    writer: &'w mut Writer<'a>,
+    /// Where it stands in the output, without its quotes.
+    latest_key: Option<Range<usize>>,
+}
+
+impl ser::SerializeMap for Map<'_, '_> {
+    type Ok = ();
+    type Error = Error;
+
+    /// `serde_json` writes a key only after a brace of its own. That takes the place of this map's
+    /// brace before the first key, and becomes the comma before any other.
+    fn serialize_key<T: Serialize + ?Sized>(&mut self, key: &T) -> Result<()> {
+        let out = &mut *self.writer.out;
+        let brace = out.len() - usize::from(self.latest_key.is_none());
+        out.truncate(brace);
+        serde_json::Serializer::new(&mut *out).serialize_map(None)?.serialize_key(key)?;
+        let key = brace + 2..out.len() - 1;
+        if let Some(earlier) = self.latest_key.replace(key.clone()) {
+            out[brace] = b',';
+            self.writer.needs_rewrite |= out[earlier] >= out[key];
+        }
+        Ok(())
+    }
+
+    fn serialize_value<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<()> {
+        self.writer.put(":")?;
+        value.serialize(&mut *self.writer)
+    }
+
+    fn end(self) -> Result<()> {
+        self.writer.leave("}")
+    }
+}
+
+pub(super) struct Struct<'w, 'a> {
+    writer: &'w mut Writer<'a>,
+    /// Its name, if it stands for raw text.
+    raw: Option<Name>,
+    latest_field: Option<Name>,
+    end: &'static str,
+}
+
+impl Struct<'_, '_> {
+    #[inline(always)]
+    fn field(&mut self, name: Name, value: &(impl Serialize + ?Sized)) -> Result<()> {
+        let writer = &mut *self.writer;
+        if let Some(raw) = self.raw {
+            writer.needs_rewrite = true;
+            let mut inner = serde_json::Serializer::new(&mut *writer.out);
+            let mut fields = inner.serialize_struct(raw, 1)?;
+            ser::SerializeStruct::serialize_field(&mut fields, name, value)?;
+            return ser::SerializeStruct::end(fields);
+        }
+        // Keys are sorted with their escapes.
+        writer.needs_rewrite |= !is_plain(name);
+        if let Some(earlier) = self.latest_field.replace(name) {
+            writer.needs_rewrite |= earlier >= name;
+            writer.put(",")?;
+        }
+        writer.string(name)?;
+        writer.put(":")?;
+        value.serialize(writer)
+    }
+}
+
+macro_rules! structs {
+    ($($trait:ident)*) => {$(
+        impl ser::$trait for Struct<'_, '_> {
+            type Ok = ();
+            type Error = Error;
+
+            #[inline(always)]
+            fn serialize_field<T: Serialize + ?Sized>(&mut self, name: Name, value: &T) -> Result<()> {
+                self.field(name, value)
+            }
+
+            #[inline(always)]
+            fn end(self) -> Result<()> {
+                self.writer.leave(self.end)
+            }
+        }
+    )*};
+}
+
+structs!(SerializeStruct SerializeStructVariant);
