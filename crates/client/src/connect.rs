@@ -190,7 +190,7 @@ async fn ask_once(dialer: &Dialer, address: &str, ask: Ask) -> Result<Reply, Dia
                 ToClient::Reply { .. } => {
                     return Err(DialError::Lost("its answer was damaged".into()));
                 }
-                ToClient::Leader(_) | ToClient::Receipt { .. } => {}
+                ToClient::Leader(_) | ToClient::Proven(_) => {}
             }
         }
     };

@@ -6,6 +6,7 @@ use std::time::Duration;
 use twinrun_client::calls::{Calls, Destination, OPEN_CALLS};
 use twinrun_client::{Answer, Entity, Error, Invocation, Outcome, Patience, Question};
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, LaneAsk, NodeAsk};
+use twinrun_proto::bundle::Bundle;
 use twinrun_proto::client::{Ask, Call, Leadership, Reply, Sends, ToClient};
 use twinrun_proto::fault::{Fault, FaultKind};
 use twinrun_proto::outcome::Refusal;
@@ -62,8 +63,25 @@ fn commit(invocation: &Invocation) -> Concluded {
     Concluded { id: subject.id(), conclusion, sends: Sends::Pending }
 }
 
-fn concluded(sends: Sends) -> Reply {
-    Reply::Concluded(prove(Concluded { sends, ..commit(&deposit(5)) }))
+fn concluded(sends: Sends) -> Proven<Concluded> {
+    prove(Concluded { sends, ..commit(&deposit(5)) })
+}
+
+/// What a keeper can tell a call.
+trait Message: std::fmt::Debug {
+    fn to(self, call: &Call) -> ToClient;
+}
+
+impl Message for Reply {
+    fn to(self, call: &Call) -> ToClient {
+        call.answer(self)
+    }
+}
+
+impl<S: Statement + std::fmt::Debug> Message for Proven<S> {
+    fn to(self, call: &Call) -> ToClient {
+        ToClient::Proven(Bundle::of(&[call.number], &self))
+    }
 }
 
 /// All that one flipped bit can make of a message.
@@ -109,8 +127,8 @@ impl Rig {
         self.calls.handle_message(self.now, link(from), ToClient::Leader(leadership));
     }
 
-    fn reply(&mut self, from: usize, call: &Call, reply: Reply) {
-        self.calls.handle_message(self.now, link(from), call.answer(reply));
+    fn reply(&mut self, from: usize, call: &Call, reply: impl Message) {
+        self.calls.handle_message(self.now, link(from), reply.to(call));
     }
 
     fn wait(&mut self, span: Duration) {
@@ -145,7 +163,7 @@ impl Rig {
         })
     }
 
-    fn assert_distrusts(&mut self, call: &Call, reply: Reply) {
+    fn assert_distrusts(&mut self, call: &Call, reply: impl Message) {
         let shown = format!("{reply:?}");
         self.reply(0, call, reply);
         assert!(self.result().is_none(), "accepted {shown}");
@@ -181,7 +199,7 @@ fn no_conclusion_is_believed_without_two_replicas_of_its_shard() {
         prove_at(SHARD, [1, 1], good.clone()),
         prove_at(ShardId(9), [0, 1], good),
     ] {
-        rig.assert_distrusts(&call, Reply::Concluded(outcome));
+        rig.assert_distrusts(&call, outcome);
     }
     rig.reply(0, &call, concluded(Sends::Committed));
     assert!(rig.outcome().is_ok());
@@ -205,8 +223,8 @@ fn a_reading_must_be_fresh_intact_and_of_the_right_entity() {
         let mut rig = Rig::new();
         rig.submit(Question::Read(alice()));
         let call = rig.submit(Question::Read(alice()));
-        rig.assert_distrusts(&call, Reply::Read(reading));
-        rig.reply(0, &call, Reply::Read(prove(good.clone())));
+        rig.assert_distrusts(&call, reading);
+        rig.reply(0, &call, prove(good.clone()));
         assert!(matches!(rig.result(), Some(Ok(Answer::State(Some(read)))) if read == record));
     }
 }
@@ -223,9 +241,9 @@ fn a_sound_proof_from_another_history_is_not_believed() {
     let proof = Proof { quorum, verdicts: ours.proof.verdicts.map(by), ..ours.proof };
     let theirs = Proven { proof, ..ours.clone() };
     assert!(theirs.is_valid(SHARD));
-    rig.reply(0, &call, Reply::Read(theirs));
+    rig.reply(0, &call, theirs);
     assert!(rig.result().is_none());
-    rig.reply(0, &call, Reply::Read(ours));
+    rig.reply(0, &call, ours);
     assert!(matches!(rig.result(), Some(Ok(Answer::State(None)))));
 }
 
@@ -235,8 +253,8 @@ fn an_old_proof_that_a_key_was_unused_is_not_believed() {
     let call = rig.submit(Question::Recall { entity: alice(), key: "key".into() });
     let Ask::Recall { nonce, .. } = call.ask else { panic!() };
     let id = InvocationId::of(&alice(), "key");
-    rig.assert_distrusts(&call, Reply::Unused(prove(Unused { id, nonce: Seal(1) })));
-    rig.reply(0, &call, Reply::Unused(prove(Unused { id, nonce })));
+    rig.assert_distrusts(&call, prove(Unused { id, nonce: Seal(1) }));
+    rig.reply(0, &call, prove(Unused { id, nonce }));
     assert!(matches!(rig.result(), Some(Ok(Answer::Unused))));
 }
 
@@ -393,10 +411,7 @@ fn a_send_is_committed_only_by_its_receivers_proven_receipt() {
         committed.insert(position);
         Receipt { stream: StreamId { from, to: SHARD, epoch: Epoch(5) }, taken: 9, committed }
     };
-    let give = |rig: &mut Rig, call: &Call, receipt| {
-        let numbers = [call.number][..].into();
-        rig.calls.handle_message(rig.now, link(2), ToClient::Receipt { numbers, receipt });
-    };
+    let give = |rig: &mut Rig, call: &Call, receipt: Proven<Receipt>| rig.reply(2, call, receipt);
     let mut rig = Rig::new();
     let call = rig.submit(deposit(5));
     rig.reply(0, &call, concluded(Sends::Pending));

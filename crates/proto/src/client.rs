@@ -3,13 +3,12 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
 use crate::admin::{AdminAnswer, AdminAsk};
+use crate::bundle::Bundle;
 use crate::outcome::Refusal;
-use crate::proof::{Concluded, Proven, Reading, Underway, Unused};
 use crate::request::{Cancellation, Request};
-use crate::stream::{Receipt, Undelivered};
+use crate::stream::Undelivered;
 use crate::view::View;
 use crate::{Entity, Name, NodeId, Seal, ShardId};
 
@@ -34,7 +33,7 @@ pub enum Ask {
         key: Name,
         nonce: Seal,
     },
-    /// Answered with how the key has ended, which may be by this, or with [`Reply::Underway`].
+    /// Answered with how the key has ended, which may be by this, or else with `Underway`.
     Cancel(Cancellation),
     /// Any keeper answers with [`Reply::View`], and from then on sends this link
     /// [`ToClient::Leader`] for each shard, at once and at every change.
@@ -42,23 +41,24 @@ pub enum Ask {
     /// This leader sent a reply whose proof failed, so it should hand over. Not answered.
     Distrust(ShardId),
     Admin(Box<AdminAsk>),
-    /// A client that gives the same random name on all its links gets each [`ToClient::Receipt`]
+    /// A client that gives the same random name on all its links gets each receipt
     /// straight from the keeper that made it, which saves a hop. Not answered.
     Introduce(Seal),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToClient {
+    /// One keeper's word.
     Reply {
         number: u64,
         reply: Reply,
         /// See [`Reply::seal`].
-        seal: Option<Seal>,
+        seal: Seal,
     },
     /// Calls that were sent to an earlier leader should be sent again now.
     Leader(Leadership),
-    /// Shows that a send of each of these calls has committed. It may come from any keeper.
-    Receipt { numbers: SmallVec<[u64; 4]>, receipt: Proven<Receipt> },
+    /// Two replicas' word, as every answer about an entity must be.
+    Proven(Bundle),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,11 +70,6 @@ pub struct Leadership {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Reply {
-    /// If its sends are [`Sends::Pending`], [`ToClient::Receipt`]s or another reply will follow.
-    Concluded(Proven<Concluded>),
-    Read(Proven<Reading>),
-    Unused(Proven<Unused>),
-    Underway(Proven<Underway>),
     /// Not run, and the ID is not used up.
     Refused {
         why: Refusal,
@@ -130,17 +125,17 @@ impl Reply {
         Self::Refused { why, message }
     }
 
-    /// Guards a reply that has no proof, so that damage can neither change it nor give it to another
+    /// Guards a reply, which has no proof, so that damage can neither change it nor give it to another
     /// call. One that says that nothing ran names the request too: the call's number may have been
     /// damaged on its way to the keeper, and then be that of a call that is running.
-    pub fn seal(&self, number: u64, request: Option<Seal>) -> Option<Seal> {
+    pub fn seal(&self, number: u64, request: Option<Seal>) -> Seal {
         use Reply::*;
         let request = match self {
-            Concluded(_) | Read(_) | Unused(_) | Underway(_) | View(..) => return None,
+            View(_, seal) => return Seal(number).then(*seal),
             Refused { .. } | Garbled | Overloaded | Full | Forbidden { .. } => request,
             Unavailable { .. } | NotLeader(_) | Admin(_) | Moving => None,
         };
-        Some(Seal::of(&(number, request, self)))
+        Seal::of(&(number, request, self))
     }
 }
 

@@ -19,6 +19,7 @@
 pub mod activity;
 pub mod admin;
 mod backoff;
+pub mod bundle;
 pub mod catalog;
 pub mod client;
 pub mod codec;

@@ -86,6 +86,20 @@ impl Proof {
     }
 }
 
+/// The proof of all that an entry gave rise to, whose seals add up to `total`.
+#[derive(Clone, Copy, Debug)]
+pub struct EntryProof {
+    pub proof: Proof,
+    pub total: Seal,
+}
+
+impl EntryProof {
+    /// The proof of one statement, or of several whose seals add up to `part`. See [`Proof::narrow`].
+    pub fn of(&self, part: Seal) -> Proof {
+        self.proof.narrow(self.total, part)
+    }
+}
+
 /// Two replicas reached this digest by applying the log up to the proof's index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Agreement {

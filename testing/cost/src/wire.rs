@@ -57,15 +57,12 @@ impl Port {
 
 /// Reads the tags of the enums that a message starts with.
 fn name(kind: Kind, frame: &[u8]) -> &'static str {
-    let after_number = || frame[frame[1..].iter().position(|it| it & 0x80 == 0).unwrap() + 2];
     match (kind, frame) {
         (Kind::Call, _) => match codec::decode::<twinrun_proto::client::Call>(frame).unwrap().ask {
             twinrun_proto::client::Ask::Invoke(_) => "client: invoke",
             _ => "client: read",
         },
-        (Kind::ToClient, [0, ..]) if after_number() == 0 => "to client: concluded",
-        (Kind::ToClient, [0, ..]) if after_number() == 1 => "to client: reading",
-        (Kind::ToClient, [2, ..]) => "to client: receipt",
+        (Kind::ToClient, [2, ..]) => "to client: bundle",
         (Kind::ToWorker, [1, ..]) => "to worker: dispatch",
         (Kind::ToWorker, [4, ..]) => "to worker: preludes",
         (Kind::FromWorker, [1, ..]) => "from worker: reports",
@@ -74,8 +71,8 @@ fn name(kind: Kind, frame: &[u8]) -> &'static str {
         (Kind::Peer, [0, ..]) if frame.len() > 150 => "replica: entries",
         (Kind::Peer, [0, ..]) => "replica: short",
         (Kind::Peer, [1, _, _, 0, ..]) => "stream: announcement",
-        (Kind::Peer, [1, _, _, 1, ..]) => "stream: offer",
-        (Kind::Peer, [1, _, _, 2, ..]) => "stream: receipt",
+        (Kind::Peer, [1, _, _, 1 | 2, ..]) => "stream: offer",
+        (Kind::Peer, [1, _, _, 3, ..]) => "stream: receipt",
         _ => "other",
     }
 }

@@ -12,14 +12,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::fast::FixedState;
+use twinrun_proto::bundle::{Bundle, ClientStatement};
 use twinrun_proto::client::{Ask, Call, Leadership, Reply, ToClient};
-use twinrun_proto::proof::{Proof, Proven, Statement};
-use twinrun_proto::request::{Request, Subject};
+use twinrun_proto::proof::Statement;
 use twinrun_proto::stream::Receipt;
 use twinrun_proto::view::View;
 use twinrun_proto::{Moment, NodeId, Seal, ShardId};
 
-use self::open::{Next, Open, SILENCE};
+use self::open::{FAILED_PROOF, Next, Open, SILENCE};
 use self::progress::Progress;
 pub use self::question::{Answer, Destination, Outcome, Patience, Question};
 use self::routes::Routes;
@@ -44,7 +44,7 @@ pub struct Calls<T> {
     last_number: u64,
     open: HashMap<u64, Box<Open<T>>, FixedState>,
     wakes: BTreeSet<(Moment, u64)>,
-    progress: BTreeMap<NodeId, Progress>,
+    progress: Progress,
     throttle: Throttle,
     subscribed: BTreeMap<NodeId, Moment>,
     /// Why a keeper last refused a link, if none has come up since.
@@ -63,7 +63,7 @@ impl<T> Calls<T> {
             last_number: UNAWAITED,
             open: HashMap::default(),
             wakes: BTreeSet::new(),
-            progress: BTreeMap::new(),
+            progress: Progress::default(),
             throttle: Throttle::default(),
             subscribed: BTreeMap::new(),
             refusal: None,
@@ -98,20 +98,19 @@ impl<T> Calls<T> {
 
     /// The call finishes exactly once, and no later than `patience` allows.
     pub fn submit(&mut self, now: Moment, question: Question, patience: Patience, tag: T) {
-        let is_throttled = match &question {
-            Question::Invoke(Request { subject: Subject { entity, .. }, .. })
-            | Question::Read(entity) => {
-                !self.throttle.admits(self.routes.view().shard_of(entity), now)
+        let number = self.last_number + 1;
+        let nonce = || Seal(self.seed).then(Seal(number));
+        let open = Open::new(now, self.routes.view(), number, nonce, question, patience, tag);
+        let is_throttled = match (&open.call.ask, open.destination) {
+            (Ask::Invoke(_) | Ask::Read { .. }, Destination::Leader(shard)) => {
+                !self.throttle.admits(shard, now)
             }
             _ => false,
         };
         if is_throttled || self.open.len() >= OPEN_CALLS {
-            return self.finished.push_back((tag, Err(Error::Overloaded)));
+            return self.finished.push_back((open.tag, Err(Error::Overloaded)));
         }
-        self.last_number += 1;
-        let number = self.last_number;
-        let nonce = Seal(self.seed).then(Seal(number));
-        let open = Open::new(now, self.routes.view(), (number, nonce), question, patience, tag);
+        self.last_number = number;
         self.open.insert(number, Box::new(open));
         self.send(now, number);
     }
@@ -153,9 +152,7 @@ impl<T> Calls<T> {
             ToClient::Reply { number, reply, seal } => {
                 self.handle_reply(now, link, number, reply, seal)
             }
-            ToClient::Receipt { numbers, receipt } => {
-                self.handle_receipt(now, link, &numbers, &receipt)
-            }
+            ToClient::Proven(bundle) => self.handle_bundle(now, link, &bundle),
         }
     }
 
@@ -167,8 +164,7 @@ impl<T> Calls<T> {
                 self.finish(number, result);
                 continue;
             }
-            let progress = open.sent_on.and_then(|link| self.progress.get(&link));
-            if progress.is_some_and(|progress| progress.is_on_the_way_to(open.sent_at, now)) {
+            if self.progress.is_on_the_way_to(open, now) {
                 self.set_wake(number, now + SILENCE);
                 continue;
             }
@@ -201,98 +197,134 @@ impl<T> Calls<T> {
         self.finished.pop_front()
     }
 
-    fn handle_reply(
-        &mut self,
-        now: Moment,
-        link: NodeId,
-        number: u64,
-        reply: Reply,
-        seal: Option<Seal>,
-    ) {
+    fn handle_reply(&mut self, now: Moment, link: NodeId, number: u64, reply: Reply, seal: Seal) {
         if let Reply::View(view, seal) = &reply {
             if view.seal() != *seal {
                 return;
             }
             self.adopt(now, view);
         }
-        // The proof of another history may be sound, but says nothing of this one.
-        if proof_in(&reply).is_some_and(|proof| proof.quorum.history != self.view().history) {
+        // A keeper that the call has left has no say.
+        let Some(open) = self.open.get_mut(&number).filter(|it| it.sent_on == Some(link)) else {
             return;
-        }
-        let Some(open) = self.open.get_mut(&number) else { return };
-        let destination = open.destination;
-        let is_current = open.sent_on == Some(link);
-        // A proof holds whoever brings it, but a keeper that the call has left has no other say.
-        if !is_current && proof_in(&reply).is_none() {
-            return;
-        }
-        if proof_in(&reply).is_none() && seal != reply.seal(number, open.call.ask.request_seal()) {
+        };
+        if seal != reply.seal(number, open.call.ask.request_seal()) {
             open.obstacle = "the call or its reply was damaged on its way".into();
             return self.retry_later(now, number);
         }
-        // A reply to a call that was sent twice does not say which send it answers.
-        if let Some(sent_on) = open.sent_on.filter(|_| open.tries == 1) {
-            self.progress.entry(sent_on).or_default().note_reply(open.sent_at, now);
-        }
-        match (&reply, destination) {
-            (Reply::Full, Destination::Leader(shard)) => self.throttle.note_full(shard, now),
-            (Reply::Concluded { .. } | Reply::Read(_), Destination::Leader(shard)) => {
-                self.throttle.note_ended(shard)
+        self.progress.note_reply(open, now);
+        match (reply, open.destination) {
+            (Reply::Moving, _) => self.await_split(now, link, number),
+            (Reply::NotLeader(Some(hint)), Destination::Leader(shard))
+                if self.routes.may_be_halves(hint.shard, shard) =>
+            {
+                self.await_split(now, link, number)
             }
-            _ => {}
-        }
-        let redirect = if let Reply::NotLeader(hint) = reply { Some(hint) } else { None };
-        // A keeper whose view differs from this client's has asked the other half of a split.
-        let is_other_half = matches!((answering_shard(&reply), destination),
-            (Some(theirs), Destination::Leader(ours)) if self.routes.may_be_halves(theirs, ours));
-        let reply = if is_other_half { Reply::Moving } else { reply };
-        if matches!(reply, Reply::Moving) {
-            self.subscribe(now, link);
-        }
-        let history = self.view().history;
-        let is_foreign = proof_in(&reply).is_some_and(|proof| proof.quorum.history != history);
-        let open = self.open.get_mut(&number).expect("it was found above");
-        match if is_foreign { Next::Distrust } else { open.judge(now, reply) } {
-            Next::Finish(result) => self.finish(number, result),
-            Next::Wait if open.deadline < open.wake => self.set_wake(number, Moment::NEVER),
-            Next::Wait => {}
-            Next::Retry => self.retry_later(now, number),
-            Next::Distrust => {
-                if let Destination::Leader(shard) = destination {
-                    self.unawaited.push((link, Ask::Distrust(shard)));
+            (reply @ Reply::NotLeader(hint), Destination::Leader(shard)) => {
+                let next = open.judge_reply(reply);
+                self.proceed(now, link, number, next);
+                self.routes.depose(shard, link);
+                if let Some(hint) = hint.filter(|hint| hint.leader != link) {
+                    self.redirect(now, number, hint, link);
                 }
-                self.retry_later(now, number);
             }
-        }
-        if let (Some(hint), Destination::Leader(shard), false) =
-            (redirect, destination, is_other_half)
-        {
-            self.routes.depose(shard, link);
-            if let Some(hint) = hint.filter(|hint| hint.leader != link) {
-                self.redirect(now, number, hint, link);
+            (reply, destination) => {
+                if let (Reply::Full, Destination::Leader(shard)) = (&reply, destination) {
+                    self.throttle.note_full(shard, now);
+                }
+                let next = open.judge_reply(reply);
+                self.proceed(now, link, number, next);
             }
         }
     }
 
-    fn handle_receipt(
-        &mut self,
-        now: Moment,
-        link: NodeId,
-        numbers: &[u64],
-        receipt: &Proven<Receipt>,
-    ) {
-        let shard = receipt.statement.stream.to;
-        let is_valid =
-            receipt.is_valid(shard) && receipt.proof.quorum.history == self.view().history;
+    /// A proof holds whichever keeper brings it.
+    fn handle_bundle(&mut self, now: Moment, link: NodeId, bundle: &Bundle) {
+        // The proof of another history may be sound, but says nothing of this one.
+        if bundle.proof.quorum.history != self.view().history {
+            return;
+        }
+        let (shard, is_valid) = (bundle.proof.place.shard, bundle.is_valid());
         if !is_valid {
             self.unawaited.push((link, Ask::Distrust(shard)));
         }
-        for &number in numbers {
-            let Some(open) = self.open.get_mut(&number) else { continue };
-            if !is_valid {
+        for (numbers, encoded) in bundle.items() {
+            match ClientStatement::decode(encoded).filter(|_| is_valid) {
+                Some(ClientStatement::Receipt(receipt)) if receipt.stream.to == shard => {
+                    numbers.iter().for_each(|number| self.handle_receipt(*number, &receipt));
+                }
+                Some(ClientStatement::Receipt(_)) | None => {
+                    numbers.iter().for_each(|number| self.handle_failed_proof(now, *number));
+                }
+                Some(statement) => {
+                    let copies = std::iter::repeat_n(statement, numbers.len());
+                    for (number, statement) in numbers.iter().zip(copies) {
+                        self.handle_statement(now, link, *number, shard, statement);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Two replicas of `shard` vouch for the statement.
+    fn handle_statement(
+        &mut self,
+        now: Moment,
+        link: NodeId,
+        number: u64,
+        shard: ShardId,
+        statement: ClientStatement,
+    ) {
+        let Some(open) = self.open.get_mut(&number) else { return };
+        self.progress.note_reply(open, now);
+        let next = match open.destination {
+            Destination::Leader(ours) if ours == shard => {
+                if let ClientStatement::Concluded(_) | ClientStatement::Reading(_) = statement {
+                    self.throttle.note_ended(shard);
+                }
+                open.judge_statement(now, statement)
+            }
+            Destination::Leader(ours) if self.routes.may_be_halves(shard, ours) => {
+                return self.await_split(now, link, number);
+            }
+            _ => open.distrust(),
+        };
+        self.proceed(now, link, number, next);
+    }
+
+    fn handle_receipt(&mut self, number: u64, receipt: &Receipt) {
+        if let Some(answer) = self.open.get_mut(&number).and_then(|it| it.take_receipt(receipt)) {
+            self.finish(number, Ok(answer));
+        }
+    }
+
+    fn handle_failed_proof(&mut self, now: Moment, number: u64) {
+        if let Some(open) = self.open.get_mut(&number) {
+            open.obstacle = FAILED_PROOF.into();
+            self.retry_later(now, number);
+        }
+    }
+
+    /// The keeper is handing the entity over, or by its own view has asked the other half of a split.
+    fn await_split(&mut self, now: Moment, link: NodeId, number: u64) {
+        self.subscribe(now, link);
+        let open = self.open.get_mut(&number).expect("only open calls are answered");
+        let next = open.judge_reply(Reply::Moving);
+        self.proceed(now, link, number, next);
+    }
+
+    #[inline]
+    fn proceed(&mut self, now: Moment, link: NodeId, number: u64, next: Next) {
+        match next {
+            Next::Finish(result) => self.finish(number, result),
+            Next::Wait => {}
+            Next::WaitLess => self.set_wake(number, Moment::NEVER),
+            Next::Retry => self.retry_later(now, number),
+            Next::Distrust => {
+                if let Destination::Leader(shard) = self.open[&number].destination {
+                    self.unawaited.push((link, Ask::Distrust(shard)));
+                }
                 self.retry_later(now, number);
-            } else if let Some(answer) = open.take_receipt(&receipt.statement) {
-                self.finish(number, Ok(answer));
             }
         }
     }
@@ -402,22 +434,5 @@ impl<T> Calls<T> {
         let open = self.open.remove(&number).expect("a call finishes once");
         self.wakes.remove(&(open.wake, number));
         self.finished.push_back((open.tag, result));
-    }
-}
-
-fn answering_shard(reply: &Reply) -> Option<ShardId> {
-    match reply {
-        Reply::NotLeader(hint) => hint.map(|hint| hint.shard),
-        _ => proof_in(reply).map(|proof| proof.place.shard),
-    }
-}
-
-fn proof_in(reply: &Reply) -> Option<&Proof> {
-    match reply {
-        Reply::Concluded(Proven { proof, .. })
-        | Reply::Read(Proven { proof, .. })
-        | Reply::Underway(Proven { proof, .. })
-        | Reply::Unused(Proven { proof, .. }) => Some(proof),
-        _ => None,
     }
 }

@@ -6,9 +6,10 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use twinrun_proto::ShardId;
 use twinrun_proto::admin::{AdminAsk, NodeAsk, ShardAsk};
+use twinrun_proto::bundle::ClientStatement;
 use twinrun_proto::client::{Ask, Call, Reply, Sends};
 use twinrun_proto::commits::WATCH_TIME;
-use twinrun_proto::proof::End;
+use twinrun_proto::proof::{Concluded, End};
 use twinrun_proto::request::{Cancellation, Request, Subject};
 use twinrun_proto::stream::Receipt;
 use twinrun_proto::view::View;
@@ -18,6 +19,7 @@ use super::{Answer, Destination, Outcome, Patience, Question, verify};
 use crate::Error;
 
 const UNANSWERED: &str = "no answer came within the wait";
+pub(super) const FAILED_PROOF: &str = "a keeper's reply failed its proof";
 /// How long a call waits in silence before it is sent again. Links do not lose single messages and
 /// new leaders are announced, so this is a last resort, and long enough not to feed an overload.
 pub(super) const SILENCE: Duration = Duration::from_millis(500);
@@ -55,6 +57,8 @@ pub(super) struct Open<T> {
 pub(super) enum Next {
     Finish(Result<Answer, Error>),
     Wait,
+    /// Its deadline has come forward.
+    WaitLess,
     Retry,
     /// The reply failed its proof.
     Distrust,
@@ -64,7 +68,8 @@ impl<T> Open<T> {
     pub fn new(
         now: Moment,
         view: &View,
-        (number, nonce): (u64, Seal),
+        number: u64,
+        nonce: impl FnOnce() -> Seal,
         question: Question,
         patience: Patience,
         tag: T,
@@ -72,9 +77,9 @@ impl<T> Open<T> {
         let leader = |entity| Destination::Leader(view.shard_of(entity));
         let (destination, ask) = match question {
             Question::Invoke(request) => (leader(&request.subject.entity), Ask::Invoke(request)),
-            Question::Read(entity) => (leader(&entity), Ask::Read { entity, nonce }),
+            Question::Read(entity) => (leader(&entity), Ask::Read { entity, nonce: nonce() }),
             Question::Recall { entity, key } => {
-                (leader(&entity), Ask::Recall { entity, key, nonce })
+                (leader(&entity), Ask::Recall { entity, key, nonce: nonce() })
             }
             Question::Cancel { entity, key } => {
                 (leader(&entity), Ask::Cancel(Cancellation::new(entity, key)))
@@ -136,51 +141,50 @@ impl<T> Open<T> {
         RETRY.pause(self.tries)
     }
 
-    pub fn judge(&mut self, now: Moment, reply: Reply) -> Next {
+    /// Takes a statement that two replicas of its shard vouch for.
+    #[inline]
+    pub fn judge_statement(&mut self, now: Moment, statement: ClientStatement) -> Next {
         let ask = &self.call.ask;
-        let answer = match (reply, self.destination) {
-            (Reply::Concluded(proven), Destination::Leader(shard)) => {
-                match verify::conclusion(ask, shard, proven) {
-                    Some(outcome) => return self.conclude(now, outcome),
-                    None => None,
-                }
+        let answer = match statement {
+            ClientStatement::Concluded(it) if verify::conclusion(ask, &it) => {
+                let Concluded { conclusion, sends, .. } = it;
+                return self.conclude(now, Outcome { conclusion, sends });
             }
-            (Reply::Read(proven), Destination::Leader(shard)) => {
-                verify::reading(ask, shard, proven).map(Answer::State)
+            ClientStatement::Reading(it) if verify::reading(ask, &it) => Answer::State(it.record),
+            ClientStatement::Unused(it) if verify::unused(ask, &it) => Answer::Unused,
+            ClientStatement::Underway(it) if verify::underway(ask, &it) => Answer::Underway,
+            _ => return self.distrust(),
+        };
+        Next::Finish(Ok(answer))
+    }
+
+    /// Takes a reply whose seal holds.
+    pub fn judge_reply(&mut self, reply: Reply) -> Next {
+        match (reply, &self.call.ask) {
+            (Reply::View(view, _), Ask::Subscribe) => Next::Finish(Ok(Answer::View(view))),
+            (Reply::Admin(answer), Ask::Admin(_)) => Next::Finish(Ok(Answer::Admin(answer))),
+            (Reply::View(..) | Reply::Admin(_), _) => self.distrust(),
+            (Reply::Refused { .. }, ask) if cannot_be_refused(ask) => {
+                self.retry("the call was damaged on its way")
             }
-            (Reply::Unused(proven), Destination::Leader(shard)) => {
-                verify::unused(ask, shard, &proven).then_some(Answer::Unused)
-            }
-            (Reply::Underway(proven), Destination::Leader(shard)) => {
-                verify::underway(ask, shard, &proven).then_some(Answer::Underway)
-            }
-            (Reply::View(view, _), _) if matches!(ask, Ask::Subscribe) => Some(Answer::View(view)),
-            (Reply::Admin(answer), _) if matches!(ask, Ask::Admin(_)) => {
-                Some(Answer::Admin(answer))
-            }
-            (Reply::Refused { .. }, _) if cannot_be_refused(ask) => {
-                return self.retry("the call was damaged on its way");
-            }
-            (Reply::Refused { why, message }, _) => {
-                return self.fail(Error::Refused { why, message });
-            }
-            (Reply::Forbidden { message }, _) => return self.fail(Error::Forbidden(message)),
-            (Reply::Overloaded | Reply::Full, _) => return self.overloaded(),
-            (Reply::Unavailable { message }, _) if self.insists => return self.retry(message),
-            (Reply::Unavailable { message }, _) => return self.fail(Error::Unavailable(message)),
+            (Reply::Refused { why, message }, _) => self.fail(Error::Refused { why, message }),
+            (Reply::Forbidden { message }, _) => self.fail(Error::Forbidden(message)),
+            (Reply::Overloaded | Reply::Full, _) => self.overloaded(),
+            (Reply::Unavailable { message }, _) if self.insists => self.retry(message),
+            (Reply::Unavailable { message }, _) => self.fail(Error::Unavailable(message)),
             (Reply::Garbled, _) => {
                 self.live_sends = self.live_sends.saturating_sub(1);
-                return self.retry("the request was damaged on its way");
+                self.retry("the request was damaged on its way")
             }
-            (Reply::Moving, _) => return self.retry("its shard is splitting"),
+            (Reply::Moving, _) => self.retry("its shard is splitting"),
             // A deposed leader says this of work that it had started, so the send stays live.
-            (Reply::NotLeader(_), _) => return self.retry("the shard has no leader in reach"),
-            _ => None,
-        };
-        answer.map(|answer| Next::Finish(Ok(answer))).unwrap_or_else(|| {
-            self.obstacle = "a keeper's reply failed its proof".into();
-            Next::Distrust
-        })
+            (Reply::NotLeader(_), _) => self.retry("the shard has no leader in reach"),
+        }
+    }
+
+    pub fn distrust(&mut self) -> Next {
+        self.obstacle = FAILED_PROOF.into();
+        Next::Distrust
     }
 
     /// Takes a receipt whose proof holds. Gives the answer once every send has one.
@@ -231,10 +235,11 @@ impl<T> Open<T> {
                 }
                 self.pending = Some(outcome);
                 let early = std::mem::take(&mut self.early_receipts);
-                early
-                    .iter()
-                    .find_map(|it| self.take_receipt(it))
-                    .map_or(Next::Wait, |it| Next::Finish(Ok(it)))
+                match early.iter().find_map(|it| self.take_receipt(it)) {
+                    Some(answer) => Next::Finish(Ok(answer)),
+                    None if self.deadline < self.wake => Next::WaitLess,
+                    None => Next::Wait,
+                }
             }
             _ => Next::Finish(Ok(Answer::Concluded(outcome))),
         }

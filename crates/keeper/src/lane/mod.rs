@@ -128,7 +128,7 @@ impl Lane {
         }
         self.cuts.drop_abandoned(now.moment);
 
-        self.scheduler.flush(now, |worker, message| outputs.push(Output::Worker(worker, message)));
+        self.scheduler.flush(now, |worker, message| self.out.send_to_worker(worker, message));
         self.out.drain_into(outputs);
         let replicas = self.replicas.values().map(|it| it.next_wake(&self.env, &self.local));
         let own = self.views.next_wake().min(self.balancing.next_census);

@@ -40,7 +40,7 @@ use twinrun_proto::admin::{ServiceQueue, ShardAsk};
 use twinrun_proto::client::{Leadership, Reply};
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::ClaimReport;
-use twinrun_proto::proof::{Concluded, Proof, Proven};
+use twinrun_proto::proof::{Concluded, EntryProof, Proven};
 use twinrun_proto::stream::Epoch;
 use twinrun_proto::time::WitnessedTime;
 use twinrun_proto::view::Change;
@@ -76,7 +76,10 @@ const BACKLOG_FACTOR: usize = 2;
 
 /// What a proven entry gave rise to.
 pub struct Proofs {
-    pub statements: Vec<(AnyStatement, Seal, Proof)>,
+    pub statements: Vec<AnyStatement>,
+    /// Of each statement, as they were made when the entry was applied.
+    pub seals: Vec<Seal>,
+    pub proof: EntryProof,
     pub notes: Vec<Note>,
 }
 
@@ -338,9 +341,10 @@ impl Leader {
         out: &mut Out,
     ) -> Result<(), Damaged> {
         self.proposal.note_proven();
-        for proven in proofs.statements {
-            self.let_out(env, proven, tables, out)?;
+        for sealed in proofs.statements.into_iter().zip(proofs.seals) {
+            self.let_out(env, sealed, &proofs.proof, tables, out)?;
         }
+        self.sends.replies.finish_entry(&proofs.proof, out);
         for note in proofs.notes {
             self.note(env, note, tables, out)?;
         }
@@ -351,20 +355,19 @@ impl Leader {
     fn let_out(
         &mut self,
         env: &Env,
-        (statement, seal, proof): (AnyStatement, Seal, Proof),
+        (statement, seal): (AnyStatement, Seal),
+        entry: &EntryProof,
         tables: &mut Tables,
         out: &mut Out,
     ) -> Result<(), Damaged> {
-        let (now, sends) = (env.now.moment, &mut self.sends);
+        let (now, sends, proof) = (env.now.moment, &mut self.sends, entry.of(seal));
         match statement {
-            AnyStatement::Concluded(statement) => {
-                self.conclude(now, Proven { statement, proof }, out)
-            }
+            AnyStatement::Concluded(statement) => self.conclude(now, (statement, seal), out),
             AnyStatement::Batch(statement) => {
-                sends.offer(now, Proven { statement, proof }, &mut self.proposal)
+                sends.offer(now, Proven { statement, proof }, seal, &mut self.proposal)
             }
             AnyStatement::Receipt(statement) => {
-                sends.inbox.give_receipt(Proven { statement, proof }, &mut sends.outgoing, out)
+                sends.give_receipt(Proven { statement, proof }, seal, out)
             }
             AnyStatement::Report(report) => sends.report(env, Proven { statement: *report, proof }),
             AnyStatement::Claim(statement) => out.send_to_worker(
@@ -378,24 +381,19 @@ impl Leader {
             AnyStatement::Answer(answer) => {
                 let Some(asker) = self.proposal.questions.pop() else { return Ok(()) };
                 match answer {
-                    Answer::Reading(statement) => {
-                        sends.replies.answer_read(asker, Proven { statement, proof }, out)
-                    }
+                    Answer::Reading(statement) => sends.replies.answer_read(asker, statement, seal),
                     Answer::Unused(statement) => {
-                        out.reply(asker, Reply::Unused(Proven { statement, proof }))
+                        sends.replies.answer(asker.call(), &statement, seal)
                     }
                     Answer::Underway(statement) => {
                         self.proposal.ending.remove(&statement.id);
-                        out.reply(asker, Reply::Underway(Proven { statement, proof }))
+                        sends.replies.answer(asker.call(), &statement, seal)
                     }
                     Answer::Admin(answer) => out.reply_admin(asker, *answer),
                     Answer::Concluded(entity, statement) => {
                         self.proposal.ending.remove(&statement.id);
-                        let owed = Owed {
-                            outcome: Proven { statement, proof },
-                            entity,
-                            askers: [asker].into(),
-                        };
+                        let owed =
+                            Owed { outcome: (statement, seal), entity, askers: [asker].into() };
                         sends.repeat(now, owed, tables, &mut self.proposal, out)?;
                     }
                 }
@@ -404,8 +402,8 @@ impl Leader {
         Ok(())
     }
 
-    fn conclude(&mut self, now: Moment, outcome: Proven<Concluded>, out: &mut Out) {
-        let Some(invocation) = self.queues.close(outcome.statement.id) else { return };
+    fn conclude(&mut self, now: Moment, outcome: (Concluded, Seal), out: &mut Out) {
+        let Some(invocation) = self.queues.close(outcome.0.id) else { return };
         if !invocation.is_suspended {
             self.load.note_finished(now - invocation.queued);
         }

@@ -36,12 +36,12 @@ impl Callers {
     }
 
     pub fn name(&self, asker: Asker) -> Option<Caller> {
-        let Asker::Client(client, number) = asker else { return None };
+        let (client, number) = asker.call()?;
         Some(Caller { name: *self.names.get(&client)?, number })
     }
 
     /// `None` if that client has no link to this keeper.
-    pub fn find(&self, caller: Caller) -> Option<Asker> {
-        Some(Asker::Client(*self.links.get(&caller.name)?, caller.number))
+    pub fn find(&self, caller: Caller) -> Option<(ClientId, u64)> {
+        Some((*self.links.get(&caller.name)?, caller.number))
     }
 }

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use twinrun_proto::activity::Meter;
 use twinrun_proto::admin::{AdminAnswer, Counters};
+use twinrun_proto::bundle::{Bundle, Numbers};
 use twinrun_proto::client::{Leadership, Reply, ToClient};
 use twinrun_proto::proof::Proven;
 use twinrun_proto::proof::Statement;
@@ -34,6 +35,13 @@ pub enum Asker {
     Keeper(NodeId, u64),
     /// The balancer, which sees the result in the next view.
     Nobody,
+}
+
+impl Asker {
+    pub fn call(self) -> Option<(ClientId, u64)> {
+        let Self::Client(client, number) = self else { return None };
+        Some((client, number))
+    }
 }
 
 pub struct Out {
@@ -88,6 +96,10 @@ impl Out {
     }
 
     pub fn drain_into(&mut self, outputs: &mut Vec<Output>) {
+        // Outputs are large, so the fewer are moved.
+        if outputs.is_empty() {
+            std::mem::swap(outputs, &mut self.outputs);
+        }
         outputs.append(&mut self.outputs);
     }
 
@@ -174,10 +186,10 @@ impl Out {
         }
     }
 
-    /// One message for each client, however many of its calls the receipt is for.
+    /// Passes on another shard's receipt, in one message for each client, however many calls it is for.
     pub fn give_receipt(&mut self, mut askers: SmallVec<[Asker; 8]>, receipt: &Proven<Receipt>) {
         while let Some(&Asker::Client(client, _)) = askers.first() {
-            let mut numbers = SmallVec::new();
+            let mut numbers = Numbers::new();
             askers.retain(|asker| match *asker {
                 Asker::Client(it, number) if it == client => {
                     numbers.extend(Some(number).filter(|_| numbers.last() != Some(&number)));
@@ -185,10 +197,7 @@ impl Out {
                 }
                 _ => true,
             });
-            self.outputs.push(Output::Client(
-                client,
-                ToClient::Receipt { numbers, receipt: receipt.clone() },
-            ));
+            self.push(Output::Client(client, ToClient::Proven(Bundle::of(&numbers, receipt))));
         }
     }
 

@@ -20,7 +20,7 @@ use rand::Rng;
 use twinrun_proto::client::Leadership;
 use twinrun_proto::disk::{Damaged, LogEntry, LogId};
 use twinrun_proto::fault::FaultKind;
-use twinrun_proto::proof::Agreement;
+use twinrun_proto::proof::{Agreement, EntryProof};
 use twinrun_proto::stream::Epoch;
 use twinrun_proto::version::Versions;
 use twinrun_proto::view::Placement;
@@ -328,18 +328,16 @@ impl Replica {
         while let Some(proof) = self.replicator.prove_next()? {
             let index = proof.place.index;
             let ours = &self.state.pending[(index - self.state.head().index() - 1) as usize];
-            let (whole, digest) = (total(ours), ours.digest());
-            let agreed =
-                self.state.agree(Agreement { digest, proof: proof.narrow(whole, digest) })?;
+            let (proven, digest) = (EntryProof { proof, total: total(ours) }, ours.digest());
+            let agreed = self.state.agree(Agreement { digest, proof: proven.of(digest) })?;
             let Applied { statements, seals, notes, .. } =
                 agreed.ok_or_else(|| Damaged(format!("entry {index} has changed in memory")))?;
             self.replicator.note_committed(index);
             let tables = &mut self.state.tables;
             match &mut self.leader {
                 Some(leader) => {
-                    let prove = |(statement, seal)| (statement, seal, proof.narrow(whole, seal));
-                    let statements = statements.into_iter().zip(seals).map(prove).collect();
-                    leader.act_on(env, Proofs { statements, notes }, tables, out)?;
+                    let proofs = Proofs { statements, seals, proof: proven, notes };
+                    leader.act_on(env, proofs, tables, out)?;
                 }
                 // An entry of this term is proven, so the store holds all that was ever committed.
                 None if self.replicator.may_propose() => {

@@ -19,7 +19,7 @@ use crate::leader::timing::{GUESSING_PAUSE, LONGEST_PROOF_WAIT, PROOF_SLACK};
 
 /// A larger batch is part of a burst, which gains nothing from starting a little sooner.
 pub const LARGEST_GUESS_BYTES: usize = 16 << 10;
-const BATCHES_PER_SENDER: usize = 256;
+pub const BATCHES_PER_SENDER: usize = 256;
 /// The average time of a proof moves by one part in so many towards each new one.
 const AVERAGED_OVER: u32 = 8;
 /// A sender earns one credit for each guess that is proven, up to a limit, and pays this many for

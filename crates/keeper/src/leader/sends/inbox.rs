@@ -3,24 +3,25 @@
 //! A batch is never refused for want of room. Its sends join their entities' queues, where those
 //! that must wait cost a row and a few bytes, so a blocked entity never holds up a stream.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::mem;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::positions::Positions;
-use twinrun_proto::proof::Proven;
+use twinrun_proto::proof::{Proven, Statement};
 use twinrun_proto::stream::{Batch, Content, Epoch, Receipt, SendId, StreamId, TrackedSend};
-use twinrun_proto::{Entity, Moment, ShardId};
+use twinrun_proto::{Entity, Moment, Seal, ShardId};
 use twinrun_shard::Tables;
 use twinrun_shard::entry::Item;
 use twinrun_shard::rows::{Parked, Queued, QueuedKey, Retry};
 use twinrun_shard::sends::{Intake, Receiving, intake, taken_of};
 
 use super::awaited::Awaited;
-use super::guesses::Guesses;
+use super::guesses::{BATCHES_PER_SENDER, Guesses};
 use super::messages::{Outgoing, StreamMessage, Waiters};
+use super::replies::Replies;
 use crate::Map;
 use crate::leader::proposal::Proposal;
 use crate::leader::queues::Queues;
@@ -39,6 +40,8 @@ pub struct Inbox {
     reacknowledged: Vec<StreamId>,
     /// By sender: the calls that wait for the sends of its latest stream, and since when.
     awaited: Map<ShardId, (Epoch, Awaited<(Caller, Moment)>)>,
+    /// By sender: the batches that it has announced and not yet confirmed, each with its seal.
+    announced: Map<ShardId, VecDeque<(Seal, Batch)>>,
     guesses: Guesses,
     /// Roughly how many sends are taken, and neither ended nor parked.
     backlog: usize,
@@ -54,13 +57,14 @@ struct Retrying {
 
 impl Inbox {
     pub fn new() -> Self {
-        let (taken, reacknowledged, awaited, guesses, backlog, parked, retries) =
+        let (taken, reacknowledged, awaited, announced, guesses, backlog, parked, retries) =
             Default::default();
         Self {
             taken,
             loading: Some(Bytes::new()),
             reacknowledged,
             awaited,
+            announced,
             guesses,
             backlog,
             parked,
@@ -68,11 +72,33 @@ impl Inbox {
         }
     }
 
-    pub fn handle_announcement(&mut self, now: Moment, batch: Batch, queues: &mut Queues) {
+    pub fn handle_announcement(
+        &mut self,
+        now: Moment,
+        batch: Batch,
+        seal: Seal,
+        queues: &mut Queues,
+    ) {
+        if batch.seal() != seal {
+            return;
+        }
         // Only a stream that this leader has taken a batch of is guessed, and that is checked to be its own.
         if let Some(&taken) = self.taken.get(&batch.stream) {
-            self.guesses.announce(now, batch, taken, queues);
+            self.guesses.announce(now, batch.clone(), taken, queues);
         }
+        let announced = self.announced.entry(batch.stream.from).or_default();
+        if announced.len() == BATCHES_PER_SENDER {
+            announced.pop_front();
+        }
+        announced.push_back((seal, batch));
+    }
+
+    /// The batch that a confirmation names. Those that were announced before it will get none.
+    pub fn take_announced(&mut self, from: ShardId, seal: Seal) -> Option<Batch> {
+        let announced = self.announced.get_mut(&from)?;
+        let earlier = announced.iter().position(|(it, _)| *it == seal)?;
+        announced.drain(..earlier);
+        announced.pop_front().map(|(_, batch)| batch)
     }
 
     /// When the proof of this send will be late. `None` if it is not a guess.
@@ -84,17 +110,17 @@ impl Inbox {
         self.guesses.give_up(now, from, queues);
     }
 
-    /// An offer that is dropped is made again by its sender.
+    /// `seal` is the batch's, as it arrived. An offer that is dropped is made again by its sender.
     pub fn handle_offer(
         &mut self,
         now: Moment,
-        (offer, waiters): (Proven<Batch>, Waiters),
+        (offer, seal, waiters): (Proven<Batch>, Seal, Waiters),
         (tables, queues): (&mut Tables, &mut Queues),
         proposal: &mut Proposal,
         outgoing: &mut Vec<Outgoing>,
     ) -> Result<(), Damaged> {
         let (batch, stream) = (&offer.statement, offer.statement.stream);
-        if stream.to != proposal.shard || !offer.is_valid(stream.from) {
+        if stream.to != proposal.shard || !offer.proof.proves(stream.from, seal) {
             tracing::warn!(shard = %proposal.shard, "an offered batch fails its proof");
             return Ok(());
         }
@@ -104,8 +130,9 @@ impl Inbox {
         }
         let taken = |id| self.taken.get(&id).map_or_else(|| taken_of(tables, id), |it| Ok(*it));
         match intake(batch, taken)? {
-            Intake::Early => outgoing
-                .push(Outgoing::Answer { to: stream.from, message: StreamMessage::Gap(stream) }),
+            Intake::Early => {
+                outgoing.push(Outgoing::Answer { to: stream.from, message: StreamMessage::Gap })
+            }
             Intake::Duplicate if self.reacknowledged.contains(&stream) => {}
             Intake::Duplicate => {
                 self.reacknowledged.push(stream);
@@ -151,22 +178,27 @@ impl Inbox {
     pub fn give_receipt(
         &mut self,
         receipt: Proven<Receipt>,
+        seal: Seal,
+        replies: &mut Replies,
         outgoing: &mut Vec<Outgoing>,
-        out: &mut Out,
+        out: &Out,
     ) {
         let Receipt { stream, ref committed, .. } = receipt.statement;
-        let (mut askers, mut told) = (SmallVec::new(), Positions::default());
+        let (mut calls, mut told) = (SmallVec::<[_; 8]>::new(), Positions::default());
         if let Some((_, awaited)) =
             self.awaited.get_mut(&stream.from).filter(|(epoch, _)| *epoch == stream.epoch)
         {
             awaited.take(committed, |position, (caller, _)| {
-                if let Some(asker) = out.callers.find(caller) {
-                    askers.push(asker);
+                if let Some(call) = out.callers.find(caller) {
+                    // Several sends of one call may have committed together.
+                    if calls.last() != Some(&call) {
+                        calls.push(call);
+                    }
                     told.insert(position);
                 }
             });
         }
-        out.give_receipt(askers, &receipt);
+        replies.answer(calls, &receipt.statement, seal);
         outgoing.push(Outgoing::Answer {
             to: stream.from,
             message: StreamMessage::Receipt(receipt, told),

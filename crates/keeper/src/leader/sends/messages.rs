@@ -1,11 +1,13 @@
 //! What the leaders of two shards tell each other.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use twinrun_proto::positions::Positions;
-use twinrun_proto::proof::Proven;
-use twinrun_proto::stream::{Batch, Receipt, Report, StreamId, TrackedSend};
-use twinrun_proto::{Sealed, ShardId};
+use twinrun_proto::proof::{Proof, Proven};
+use twinrun_proto::stream::{Batch, Receipt, Report, TrackedSend};
+use twinrun_proto::{Seal, ShardId};
 
 use crate::out::Caller;
 
@@ -15,7 +17,13 @@ pub type Waiters = SmallVec<[(u64, Caller); 2]>;
 pub enum Outgoing {
     Offer {
         silences: u32,
-        batch: Proven<Batch>,
+        batch: Box<Proven<Batch>>,
+    },
+    Confirmation {
+        to: ShardId,
+        positions: Range<u64>,
+        seal: Seal,
+        proof: Proof,
     },
     /// For the leader of a shard. `silences` counts the times that this has gone unanswered.
     Ask {
@@ -40,14 +48,16 @@ pub struct Envelope {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum StreamMessage {
-    /// A batch that is logged and not yet proven.
-    Announcement(Sealed<Batch>),
+    /// A batch that is logged and not yet proven, with the seal that it was given then.
+    Announcement(Batch, Seal),
     /// With the call that waits for each send, by the send's distance from the start of the batch.
-    Offer(Proven<Batch>, Waiters),
+    Offer(Box<Proven<Batch>>, Waiters),
+    /// An offer that does not repeat its batch, which was announced with this seal.
+    Confirmation(Seal, Proof, Waiters),
     /// With the positions whose callers have been given it.
     Receipt(Proven<Receipt>, Positions),
-    /// An offer has come before the one that it follows.
-    Gap(StreamId),
+    /// An offer has come before the one that it follows, or a confirmation without its announcement.
+    Gap,
     /// Asks for reports on those of these sends that have ended.
     Inquiry(Vec<TrackedSend>),
     Report(Box<Proven<Report>>),

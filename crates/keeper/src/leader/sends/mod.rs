@@ -21,9 +21,9 @@ mod tests;
 use std::collections::VecDeque;
 
 use twinrun_proto::disk::Damaged;
-use twinrun_proto::proof::Proven;
-use twinrun_proto::stream::{Batch, Epoch, Report};
-use twinrun_proto::{Moment, NodeId, ShardId};
+use twinrun_proto::proof::{Proven, Statement};
+use twinrun_proto::stream::{Batch, Epoch, Receipt, Report};
+use twinrun_proto::{Moment, NodeId, Seal, ShardId};
 use twinrun_shard::rows::OutstandingKey;
 use twinrun_shard::sends::is_pending;
 use twinrun_shard::{AnyStatement, Applied, Tables};
@@ -52,7 +52,7 @@ pub struct Sends {
     pub replies: Replies,
     pub inbox: Inbox,
     /// What the parts have for other shards, until [`Sends::flush`] addresses it.
-    pub outgoing: Vec<Outgoing>,
+    outgoing: Vec<Outgoing>,
     /// The keeper that last spoke for each shard, and so gets the answers.
     speakers: Map<ShardId, NodeId>,
     /// The last entry whose batches are announced.
@@ -86,19 +86,26 @@ impl Sends {
         (queues, load, brake, proposal): (&mut Queues, &mut Load, &mut Brake, &mut Proposal),
         out: &mut Out,
     ) -> Result<(), Damaged> {
-        use StreamMessage::{Announcement, Flooded, Gap, Inquiry, Offer, Receipt, Report};
+        use StreamMessage::*;
 
         let Self { outbox, inbox, outgoing, .. } = self;
         let now = env.now.moment;
         self.speakers.insert(from, keeper);
         match message {
-            Announcement(_) | Offer(..) | Inquiry(_) if env.is_disk_full => {}
-            Announcement(batch) => {
-                batch.open().into_iter().for_each(|it| inbox.handle_announcement(now, it, queues))
-            }
+            Announcement(..) | Offer(..) | Confirmation(..) | Inquiry(_) if env.is_disk_full => {}
+            Announcement(batch, seal) => inbox.handle_announcement(now, batch, seal, queues),
             Offer(batch, waiters) => {
-                inbox.handle_offer(now, (batch, waiters), (tables, queues), proposal, outgoing)?
+                let seal = batch.statement.seal();
+                let offer = (*batch, seal, waiters);
+                inbox.handle_offer(now, offer, (tables, queues), proposal, outgoing)?
             }
+            Confirmation(seal, proof, waiters) => match inbox.take_announced(from, seal) {
+                Some(statement) => {
+                    let offer = (Proven { statement, proof }, seal, waiters);
+                    inbox.handle_offer(now, offer, (tables, queues), proposal, outgoing)?
+                }
+                None => outgoing.push(Outgoing::Answer { to: from, message: Gap }),
+            },
             Inquiry(sends) => inbox.handle_inquiry(sends, tables, proposal)?,
             Receipt(receipt, told)
                 if receipt.statement.stream.from == self.shard
@@ -121,7 +128,7 @@ impl Sends {
                 outbox.handle_report(report, proposal)
             }
             Flooded => brake.note_flooded_receiver(now),
-            Gap(stream) => outbox.handle_gap(stream, outgoing),
+            Gap => outbox.handle_gap(from, outgoing),
             Receipt(..) | Report(_) => {
                 tracing::warn!(shard = %self.shard, "a receipt fails its proof")
             }
@@ -147,17 +154,27 @@ impl Sends {
     pub fn announce(&mut self, unproven: &VecDeque<Applied>, out: &mut Out) {
         for applied in unproven.range(unproven.partition_point(|it| it.index <= self.announced)..) {
             self.announced = applied.index;
-            for statement in &applied.statements {
+            for (statement, seal) in applied.statements.iter().zip(&applied.seals) {
                 if let AnyStatement::Batch(batch) = statement {
-                    self.outbox.announce(batch, &mut self.outgoing);
+                    self.outbox.announce(batch, *seal, &mut self.outgoing);
                 }
             }
         }
         self.flush(out);
     }
 
-    pub fn offer(&mut self, now: Moment, batch: Proven<Batch>, proposal: &mut Proposal) {
-        self.outbox.offer(now, batch, proposal, &mut self.outgoing);
+    pub fn offer(
+        &mut self,
+        now: Moment,
+        batch: Proven<Batch>,
+        seal: Seal,
+        proposal: &mut Proposal,
+    ) {
+        self.outbox.offer(now, batch, seal, proposal, &mut self.outgoing);
+    }
+
+    pub fn give_receipt(&mut self, receipt: Proven<Receipt>, seal: Seal, out: &Out) {
+        self.inbox.give_receipt(receipt, seal, &mut self.replies, &mut self.outgoing, out);
     }
 
     pub fn report(&mut self, env: &Env, report: Proven<Report>) {
@@ -210,13 +227,24 @@ impl Sends {
         self.inbox.next_wake(now).min(self.outbox.next_wake()).min(self.inquiries.next_wake(now))
     }
 
+    #[inline]
     pub fn flush(&mut self, out: &mut Out) {
+        if !self.outgoing.is_empty() {
+            self.address(out);
+        }
+    }
+
+    fn address(&mut self, out: &mut Out) {
         for outgoing in self.outgoing.drain(..) {
             let (to, keeper, silences, message) = match outgoing {
                 Outgoing::Offer { silences, batch } => {
-                    let (to, waiters) =
-                        (batch.statement.stream.to, self.replies.waiters(&batch.statement));
+                    let to = batch.statement.stream.to;
+                    let waiters = self.replies.waiters(to, batch.statement.positions());
                     (to, None, silences, StreamMessage::Offer(batch, waiters))
+                }
+                Outgoing::Confirmation { to, positions, seal, proof } => {
+                    let waiters = self.replies.waiters(to, positions);
+                    (to, None, 0, StreamMessage::Confirmation(seal, proof, waiters))
                 }
                 Outgoing::Ask { to, silences, message } => (to, None, silences, message),
                 Outgoing::Answer { to, message } => (to, self.speakers.get(&to), 0, message),

@@ -9,8 +9,8 @@ use std::ops::Range;
 
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::proof::Proven;
-use twinrun_proto::stream::{Batch, Content, Epoch, Receipt, Report, StreamId};
-use twinrun_proto::{Moment, Sealed, ShardId, codec, limits};
+use twinrun_proto::stream::{Batch, Content, Epoch, Receipt, Report};
+use twinrun_proto::{Moment, Seal, ShardId, codec, limits};
 use twinrun_shard::Tables;
 use twinrun_shard::entry::Item;
 use twinrun_shard::rows::OutboundKey;
@@ -41,6 +41,8 @@ struct Stream {
     offered: u64,
     window: VecDeque<Proven<Batch>>,
     window_bytes: usize,
+    /// The first position and the seal of each batch that is announced and not yet offered.
+    announced: VecDeque<(u64, Seal)>,
     is_restating: bool,
     /// The latest, which shows the batches in `taken` as taken.
     receipt: Option<Proven<Receipt>>,
@@ -81,18 +83,27 @@ impl Outbox {
         &mut self,
         now: Moment,
         batch: Proven<Batch>,
+        seal: Seal,
         proposal: &mut Proposal,
         outgoing: &mut Vec<Outgoing>,
     ) {
         let (to, first) = (batch.statement.stream.to, batch.statement.first);
         let stream = self.streams.entry(to).or_insert_with(|| Stream::new(to, first));
         stream.next = stream.next.max(batch.statement.end());
+        let announced =
+            std::iter::from_fn(|| stream.announced.pop_front_if(|(it, _)| *it <= first));
+        let was_announced = announced.last() == Some((first, seal));
         if first != stream.offered || !stream.is_restating && stream.is_full() {
             return stream.refill(proposal);
         }
         stream.offered = batch.statement.end();
         stream.window_bytes += batch.statement.bytes();
-        outgoing.push(stream.offer(&batch));
+        outgoing.push(if was_announced && stream.silences == 0 {
+            let (positions, proof) = (batch.statement.positions(), batch.proof);
+            Outgoing::Confirmation { to, positions, seal, proof }
+        } else {
+            stream.offer(&batch)
+        });
         stream.window.push_back(batch);
         if stream.offer_again_at == Moment::NEVER {
             stream.offer_again_at = now + OFFER_AGAIN.pause(stream.silences);
@@ -101,14 +112,15 @@ impl Outbox {
     }
 
     /// Tells a receiver of a batch that is logged and not yet proven, so that it may start on it.
-    pub fn announce(&self, batch: &Batch, outgoing: &mut Vec<Outgoing>) {
+    pub fn announce(&mut self, batch: &Batch, seal: Seal, outgoing: &mut Vec<Outgoing>) {
         let to = batch.stream.to;
         let is_flowing =
-            |it: &Stream| it.silences == 0 && it.offered == it.next && it.next <= batch.first;
+            |it: &&mut Stream| it.silences == 0 && it.offered == it.next && it.next <= batch.first;
         if matches!(&batch.content, Content::Sends(sends) if sends.len() <= LARGEST_GUESS_BYTES)
-            && self.streams.get(&to).is_some_and(is_flowing)
+            && let Some(stream) = self.streams.get_mut(&to).filter(is_flowing)
         {
-            let message = StreamMessage::Announcement(Sealed::new(batch.clone()));
+            stream.announced.push_back((batch.first, seal));
+            let message = StreamMessage::Announcement(batch.clone(), seal);
             outgoing.push(Outgoing::Ask { to, silences: 0, message });
         }
     }
@@ -178,9 +190,11 @@ impl Outbox {
         proposal.push_sized(Item::Sending(Sending::Settle(report)), bytes);
     }
 
-    pub fn handle_gap(&mut self, id: StreamId, outgoing: &mut Vec<Outgoing>) {
-        if let Some(stream) = self.streams.get_mut(&id.to).filter(|it| !it.has_filled_gap) {
-            stream.has_filled_gap = true;
+    pub fn handle_gap(&mut self, to: ShardId, outgoing: &mut Vec<Outgoing>) {
+        let Some(stream) = self.streams.get_mut(&to) else { return };
+        // Whatever lost one message may have lost the announcements that followed it.
+        stream.announced.clear();
+        if !std::mem::replace(&mut stream.has_filled_gap, true) {
             outgoing.extend(stream.window.iter().map(|batch| stream.offer(batch)));
         }
     }
@@ -194,6 +208,7 @@ impl Outbox {
     ) {
         if let Some(stream) = self.streams.get_mut(&to) {
             (stream.silences, stream.has_filled_gap) = (0, false);
+            stream.announced.clear();
             outgoing.extend(stream.window.iter().map(|batch| stream.offer(batch)));
             if stream.window.is_empty() {
                 proposal.push(Item::Sending(Sending::Probe(to)));
@@ -248,6 +263,7 @@ impl Stream {
             offered: first,
             window: VecDeque::new(),
             window_bytes: 0,
+            announced: VecDeque::new(),
             is_restating: false,
             receipt: None,
             taken: VecDeque::new(),
@@ -259,7 +275,7 @@ impl Stream {
     }
 
     fn offer(&self, batch: &Proven<Batch>) -> Outgoing {
-        Outgoing::Offer { silences: self.silences, batch: batch.clone() }
+        Outgoing::Offer { silences: self.silences, batch: Box::new(batch.clone()) }
     }
 
     fn window_sends(&self) -> u64 {

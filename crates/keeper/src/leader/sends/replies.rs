@@ -5,14 +5,16 @@
 //! again once the sending shard's replicas know the answer.
 
 use std::collections::hash_map::Entry;
+use std::ops::Range;
 
 use smallvec::SmallVec;
-use twinrun_proto::client::{Reply, Sends};
+use twinrun_proto::bundle::Bundler;
+use twinrun_proto::client::{Sends, ToClient};
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::fault::{FaultKind, Faults};
 use twinrun_proto::positions::Positions;
-use twinrun_proto::proof::{Concluded, End, Proven, Reading};
-use twinrun_proto::stream::{Batch, Receipt};
+use twinrun_proto::proof::{Concluded, End, EntryProof, Proven, Reading, Statement};
+use twinrun_proto::stream::Receipt;
 use twinrun_proto::{Entity, InvocationId, Moment, Seal, ShardId};
 use twinrun_shard::entry::Item;
 use twinrun_shard::rows::OutstandingKey;
@@ -24,13 +26,14 @@ use crate::leader::load::Load;
 use crate::leader::proposal::Proposal;
 use crate::leader::timing::{FORGET_REPLY_AFTER, SWEEP_REPLIES_EVERY, WAITING_REPLY_COUNTS_FOR};
 use crate::out::{Asker, Caller, Out};
-use crate::{Map, tighten};
+use crate::{ClientId, Map, Output, tighten};
 
 pub type Askers = SmallVec<[Asker; 1]>;
 
 /// A proven outcome, and who is to be given it.
 pub struct Owed {
-    pub outcome: Proven<Concluded>,
+    /// With the seal that it was given when its entry was applied.
+    pub outcome: (Concluded, Seal),
     pub entity: Entity,
     pub askers: Askers,
 }
@@ -62,21 +65,23 @@ pub struct Replies {
     awaited: Map<ShardId, Awaited<(InvocationId, Option<Caller>)>>,
     counted: usize,
     sweep_at: Moment,
+    /// What the entry that is being acted on has to say.
+    bundler: Bundler<ClientId>,
     faults: Faults,
 }
 
 impl Replies {
     pub fn new(faults: Faults) -> Self {
-        let (waiting, awaited, counted, sweep_at) = Default::default();
-        Self { waiting, awaited, counted, sweep_at, faults }
+        let (waiting, awaited, counted, sweep_at, bundler) = Default::default();
+        Self { waiting, awaited, counted, sweep_at, bundler, faults }
     }
 
     /// For an invocation that has just ended.
     pub fn conclude(&mut self, now: Moment, owed: Owed, out: &mut Out) {
         let Owed { outcome, entity, askers } = owed;
-        let Concluded { id, ref conclusion, ref sends } = outcome.statement;
+        let Concluded { id, ref conclusion, ref sends } = outcome.0;
         if *sends != Sends::Pending {
-            return self.give(outcome, &entity, &askers, out);
+            return self.give(outcome, &entity, &askers);
         }
         let caller = askers.first().and_then(|asker| out.callers.name(*asker));
         let mut waiting =
@@ -85,7 +90,7 @@ impl Replies {
             self.awaited.entry(to).or_default().insert(position, (id, caller));
             waiting.sends_left += 1;
         }
-        self.give(outcome, &waiting.entity, &waiting.askers, out);
+        self.give(outcome, &waiting.entity, &waiting.askers);
         self.waiting.insert(id, waiting);
         self.counted += 1;
     }
@@ -99,10 +104,10 @@ impl Replies {
         proposal: &mut Proposal,
         out: &mut Out,
     ) -> Result<(), Damaged> {
-        let Concluded { id, ref conclusion, ref sends } = outcome.statement;
+        let Concluded { id, ref conclusion, ref sends } = outcome.0;
         let (is_pending, sends) =
             (*sends == Sends::Pending, sends_of(conclusion).collect::<Vec<_>>());
-        self.give(outcome, &entity, &askers, out);
+        self.give(outcome, &entity, &askers);
         if !is_pending {
             return Ok(());
         }
@@ -139,12 +144,14 @@ impl Replies {
     }
 
     /// The calls that wait for the sends of a batch.
-    pub fn waiters(&self, batch: &Batch) -> Waiters {
-        let awaited = self.awaited.get(&batch.stream.to).into_iter();
-        let waiter = |(position, (_, caller)): &(u64, (_, Option<Caller>))| {
-            Some((position - batch.first, (*caller)?))
-        };
-        awaited.flat_map(|awaited| awaited.within(batch.positions())).filter_map(waiter).collect()
+    pub fn waiters(&self, to: ShardId, batch: Range<u64>) -> Waiters {
+        let mut waiters = Waiters::new();
+        if let Some(awaited) = self.awaited.get(&to) {
+            for (position, (_, caller)) in awaited.within(batch.clone()) {
+                caller.inspect(|caller| waiters.push((position - batch.start, *caller)));
+            }
+        }
+        waiters
     }
 
     /// These sends to `to` have ended. Either a receipt shows it, which the named callers of some
@@ -212,27 +219,42 @@ impl Replies {
         self.waiting.is_empty()
     }
 
-    pub fn answer_read(&self, asker: Asker, mut reading: Proven<Reading>, out: &mut Out) {
-        if let Some(record) = &mut reading.statement.record
-            && let Some(hit) =
-                self.faults.chance(FaultKind::FlipReply, Some(&reading.statement.entity))
+    /// Gives calls a statement of the entry that is being acted on. Its seal must be the one that was
+    /// made when the entry was applied.
+    pub fn answer(
+        &mut self,
+        calls: impl IntoIterator<Item = (ClientId, u64)>,
+        statement: &impl Statement,
+        seal: Seal,
+    ) {
+        self.bundler.add(calls, statement, seal);
+    }
+
+    pub fn answer_read(&mut self, asker: Asker, mut reading: Reading, seal: Seal) {
+        if let Some(record) = &mut reading.record
+            && let Some(hit) = self.faults.chance(FaultKind::FlipReply, Some(&reading.entity))
         {
             record.value = hit.corrupt(&record.value);
         }
-        out.reply(asker, Reply::Read(reading));
+        self.answer(asker.call(), &reading, seal);
     }
 
-    fn give(&self, outcome: Proven<Concluded>, entity: &Entity, askers: &[Asker], out: &mut Out) {
-        for (asker, mut outcome) in askers.iter().zip(std::iter::repeat_n(outcome, askers.len())) {
-            if let Some(hit) = self.faults.chance(FaultKind::FlipReply, Some(entity)) {
-                let conclusion = &mut outcome.statement.conclusion;
-                match &mut conclusion.end {
-                    End::Committed { result, .. } => *result = hit.corrupt(result),
-                    _ => conclusion.attempts ^= 1,
-                }
+    /// Sends each client all its answers from the entry.
+    pub fn finish_entry(&mut self, proof: &EntryProof, out: &mut Out) {
+        self.bundler.finish(proof, |to, it| out.push(Output::Client(to, ToClient::Proven(it))));
+    }
+
+    #[inline]
+    fn give(&mut self, (mut outcome, seal): (Concluded, Seal), entity: &Entity, askers: &[Asker]) {
+        if !askers.is_empty()
+            && let Some(hit) = self.faults.chance(FaultKind::FlipReply, Some(entity))
+        {
+            match &mut outcome.conclusion.end {
+                End::Committed { result, .. } => *result = hit.corrupt(result),
+                _ => outcome.conclusion.attempts ^= 1,
             }
-            out.reply(*asker, Reply::Concluded(outcome));
         }
+        self.answer(askers.iter().filter_map(|asker| asker.call()), &outcome, seal);
     }
 }
 

@@ -13,7 +13,7 @@ use twinrun_shard::entry::Item;
 use twinrun_shard::sends::Sending;
 
 use super::guesses::{Guesser, Guesses};
-use super::messages::Outgoing;
+use super::messages::{Outgoing, StreamMessage};
 use super::outbox::Outbox;
 use crate::leader::proposal::Proposal;
 
@@ -45,7 +45,10 @@ fn batch(first: u64, length: u64, handler: &str) -> Batch {
     Batch { stream: STREAM, predecessor, first, length, floor: 0, content }
 }
 
+#[derive(Clone, Copy)]
 enum Event {
+    /// A batch of one position is logged.
+    Logged(u64),
     /// A batch of this many positions is proven.
     Proven(u64, u64),
     /// A receipt shows this much taken, and this much committed.
@@ -62,12 +65,15 @@ fn play(events: &[Event]) -> String {
     let (mut now, mut outgoing, mut story) = (Moment::default(), Vec::new(), Vec::new());
     for (index, event) in (0..).zip(events) {
         match *event {
-            Event::Proven(first, length) => outbox.offer(
-                now,
-                prove(index, batch(first, length, "")),
-                &mut proposal,
-                &mut outgoing,
-            ),
+            Event::Logged(first) => {
+                let batch = batch(first, 1, "");
+                outbox.announce(&batch, batch.seal(), &mut outgoing)
+            }
+            Event::Proven(first, length) => {
+                let batch = batch(first, length, "");
+                let seal = batch.seal();
+                outbox.offer(now, prove(index, batch), seal, &mut proposal, &mut outgoing)
+            }
             Event::Receipt(taken, end) => {
                 let mut committed = Positions::default();
                 committed.insert_range(0..end);
@@ -78,7 +84,7 @@ fn play(events: &[Event]) -> String {
                 )
             }
             Event::Restated => outbox.note_restated(STREAM.to, &mut proposal),
-            Event::Gap => outbox.handle_gap(STREAM, &mut outgoing),
+            Event::Gap => outbox.handle_gap(STREAM.to, &mut outgoing),
             Event::NewLeader => outbox.handle_new_leader(STREAM.to, &mut proposal, &mut outgoing),
             Event::Ms(ms) => {
                 now = now + Duration::from_millis(ms);
@@ -89,6 +95,10 @@ fn play(events: &[Event]) -> String {
         story.extend(outgoing.drain(..).map(|it| match it {
             Outgoing::Offer { batch, silences: 0 } => format!("offer {}", batch.statement.first),
             Outgoing::Offer { batch, .. } => format!("offer {} again", batch.statement.first),
+            Outgoing::Confirmation { positions, .. } => format!("confirm {}", positions.start),
+            Outgoing::Ask { message: StreamMessage::Announcement(batch, _), .. } => {
+                format!("announce {}", batch.first)
+            }
             other => format!("{other:?}"),
         }));
         story.extend(proposal.take().into_iter().flat_map(|(entry, _)| entry.items).map(|it| {
@@ -126,6 +136,30 @@ fn an_outbox_paces_repeats_and_acknowledges_its_batches() {
     ];
     for (events, expected) in stories {
         assert_eq!(play(events), expected);
+    }
+}
+
+#[test]
+fn a_batch_is_repeated_only_if_its_announcement_may_have_been_lost() {
+    use Event::*;
+
+    let stories: [(&[Event], &str); 5] = [
+        (&[Proven(1, 1), Proven(2, 1)], "confirm 1, confirm 2"),
+        (&[Proven(1, 1), Gap, Proven(2, 1)], "confirm 1, offer 1, offer 2"),
+        (&[NewLeader, Proven(1, 1), Proven(2, 1)], "probe, offer 1, offer 2"),
+        (
+            &[Gap, Logged(3), Proven(1, 1), Proven(2, 1), Proven(3, 1)],
+            "announce 3, offer 1, offer 2, confirm 3",
+        ),
+        (
+            &[Proven(1, 1), Ms(200), Proven(2, 1), Proven(1, 1), Proven(2, 1)],
+            "confirm 1, 200 ms, ack 1, restate 1, offer 1 again, offer 2 again",
+        ),
+    ];
+    for (events, expected) in stories {
+        let start = [Proven(0, 1), Receipt(1, 1), Logged(1), Logged(2)];
+        let expected = format!("offer 0, announce 1, announce 2, {expected}");
+        assert_eq!(play(&[&start, events].concat()), expected);
     }
 }
 
