@@ -35,10 +35,16 @@ pub fn decode_start<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Option<T> {
 
 /// Lends `value`'s encoding to `read` without allocating. `read` must not encode.
 pub fn with_encoded<R>(value: &impl Serialize, read: impl FnOnce(&[u8]) -> R) -> R {
+    with_written(|buffer| encode_into(value, buffer), read)
+}
+
+/// The same, for whatever `write` appends.
+#[inline]
+pub fn with_written<R>(write: impl FnOnce(&mut Vec<u8>), read: impl FnOnce(&[u8]) -> R) -> R {
     thread_local!(static SCRATCH: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) });
     SCRATCH.with_borrow_mut(|buffer| {
         buffer.clear();
-        encode_into(value, buffer);
+        write(buffer);
         read(buffer)
     })
 }

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::ShardId;
 
@@ -148,19 +149,55 @@ pub struct Row {
     pub value: Bytes,
 }
 
+/// Orders and places a store's rows. Each store has its own seed, so that callers cannot choose
+/// keys that pile up, and so that rows copied from another replica arrive in no special order.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Hasher {
+    pub seed: u64,
+}
+
+impl Hasher {
+    #[inline]
+    pub fn key(self, bytes: &[u8]) -> Key<'_> {
+        Key { hash: xxh3_64_with_seed(bytes, self.seed), bytes }
+    }
+}
+
+/// A row's key, hashed once by its store's [`Hasher`] for all that is done to the row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Key<'a> {
+    pub hash: u64,
+    pub bytes: &'a [u8],
+}
+
 /// One shard's rows. Changes are volatile until the next checkpoint is saved.
 pub trait Store: Send {
-    fn get(&mut self, table: Table, key: &[u8]) -> Result<Option<Cow<'_, [u8]>>, Damaged>;
+    /// It never changes.
+    fn hasher(&self) -> Hasher {
+        Hasher::default()
+    }
 
-    /// A hint that these rows are about to be read. Fetching a batch into the CPU's
-    /// caches at once costs far less than missing them row by row.
-    fn warm(&mut self, _table: Table, _keys: &mut dyn Iterator<Item = &[u8]>) {}
-
-    /// The same, for rows that are about to be written.
-    fn warm_for_put(&mut self, _table: Table, _keys: &mut dyn Iterator<Item = &[u8]>) {}
+    fn read(&mut self, table: Table, key: Key) -> Result<Option<Cow<'_, [u8]>>, Damaged>;
 
     /// Writes a row, or deletes it if `value` is `None`.
-    fn put(&mut self, table: Table, key: &[u8], value: Option<&[u8]>);
+    fn write(&mut self, table: Table, key: Key, value: Option<&[u8]>);
+
+    /// Hashes the key, and reads.
+    fn get(&mut self, table: Table, key: &[u8]) -> Result<Option<Cow<'_, [u8]>>, Damaged> {
+        self.read(table, self.hasher().key(key))
+    }
+
+    /// Hashes the key, and writes.
+    fn put(&mut self, table: Table, key: &[u8], value: Option<&[u8]>) {
+        self.write(table, self.hasher().key(key), value);
+    }
+
+    /// A hint that the rows with these hashes are about to be read. Fetching a batch into the CPU's
+    /// caches at once costs far less than missing them row by row.
+    fn warm(&mut self, _table: Table, _hashes: &[u64]) {}
+
+    /// The same, for rows that are about to be written.
+    fn warm_for_write(&mut self, _table: Table, _hashes: &[u64]) {}
 
     /// Up to `limit` rows of [`Table::Book`] whose keys are in `keys`, in key order.
     fn book(&mut self, keys: Range<&[u8]>, limit: usize) -> Result<Vec<Row>, Damaged>;

@@ -90,6 +90,11 @@ impl Entity {
         Ok(Self([kind, "/", key].concat_compact()))
     }
 
+    /// For a name that was encoded as an entity. Like decoding, this does not validate it.
+    pub fn decoded(name: &str) -> Self {
+        Self(name.into())
+    }
+
     /// Decoding does not validate, so whoever admits an entity from outside calls this.
     pub fn check(&self) -> Result<(), BadName> {
         check_identifier("entity type", self.kind())?;
@@ -146,6 +151,10 @@ pub struct InvocationId(#[serde(with = "crate::word")] pub [u8; 16]);
 
 impl InvocationId {
     pub fn of(entity: &Entity, idempotency_key: &str) -> Self {
+        Self::of_name(entity.as_str(), idempotency_key)
+    }
+
+    pub fn of_name(entity: &str, idempotency_key: &str) -> Self {
         Self(crate::seal::unique(&(0u8, entity, idempotency_key)))
     }
 

@@ -240,8 +240,18 @@ impl Execution {
         input: Seal,
         outcome: Seal,
     ) -> Self {
-        let AttemptId { shard, term, number } = attempt;
-        let subject = Seal::of(subject);
+        Self::of_seals(attempt, build, Seal::of(subject), input, outcome)
+    }
+
+    /// As [`Execution::sealed`], with the seal of the encoded [`Subject`].
+    #[inline]
+    pub fn of_seals(
+        AttemptId { shard, term, number }: AttemptId,
+        build: BuildId,
+        subject: Seal,
+        input: Seal,
+        outcome: Seal,
+    ) -> Self {
         Self(Seal::of_words([shard.0.into(), term, number, build.0, subject.0, input.0, outcome.0]))
     }
 

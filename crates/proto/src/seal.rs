@@ -6,7 +6,7 @@ use std::ops::{Add, Sub};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::codec::with_encoded;
+use crate::codec::{with_encoded, with_written};
 
 /// A hash that travels with a value from the machines that made it to the machines that use it.
 ///
@@ -25,6 +25,13 @@ impl Seal {
     #[inline]
     pub fn of_bytes(bytes: &[u8]) -> Self {
         Self(xxh3_64(bytes))
+    }
+
+    /// The seal of an encoding whose pieces lie apart.
+    #[inline]
+    pub fn of_pieces<const N: usize>(pieces: [&[u8]; N]) -> Self {
+        let join = |whole: &mut Vec<u8>| pieces.iter().for_each(|it| whole.extend_from_slice(it));
+        with_written(join, Self::of_bytes)
     }
 
     /// Folds `next` into a running digest. Order matters.

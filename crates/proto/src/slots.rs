@@ -7,9 +7,8 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Entity, HistoryId, Sealed, ShardId};
+use crate::{Entity, HistoryId, Seal, Sealed, ShardId};
 
 /// The unit in which entities move between shards.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -26,7 +25,12 @@ impl Slot {
     }
 
     pub fn of_name(entity: impl AsRef<[u8]>, roots: u16) -> Self {
-        let hash = xxh3_64(entity.as_ref());
+        Self::of_seal(Seal::of_bytes(entity.as_ref()), roots)
+    }
+
+    /// From the seal of the bytes of an entity's name.
+    #[inline]
+    pub fn of_seal(Seal(hash): Seal, roots: u16) -> Self {
         Self { root: ShardId((hash % u64::from(roots)) as u16), offset: (hash >> 48) as u16 }
     }
 }

@@ -1,256 +1,220 @@
-//! Applies one entry's items, each by the module that knows its kind.
+//! Applies one entry's items, each by the part that knows its kind.
 
-use std::sync::Arc;
-
-use bytes::Bytes;
-use smallvec::SmallVec;
+use bumpalo::Bump;
+use bumpalo::collections::Vec as ArenaVec;
+use twinrun_proto::Seal;
 use twinrun_proto::admin::AdminAnswer;
 use twinrun_proto::disk::{Damaged, Table};
-use twinrun_proto::effect::Salt;
 use twinrun_proto::proof::{Reading, Statement};
-use twinrun_proto::request::Subject;
-use twinrun_proto::version::Version;
-use twinrun_proto::view::{Change, Shape, View};
-use twinrun_proto::{Entity, Seal, ShardId, Timestamp};
 
-use super::entry::{Item, Turn, Witnesses};
-use super::rows::ViewKey;
-use super::sends::Streams;
-use super::split::Layout;
-use super::tables::Slot;
-use super::{Answer, AnyStatement, Note, Tables, WARM_KEYS};
-use crate::{directory, history};
+use crate::address::EntityRef;
+use crate::context::{Context, Halt, ensure};
+use crate::directory::ViewRow;
+use crate::effects::Effects;
+use crate::entry::{Item, Receiving, Witnesses};
+use crate::in_place::{ContentRef, ItemRef, TurnRef};
+use crate::output::{Answer, AnyStatement};
+use crate::sends::{self, Cursors, Inbox, Outbox, Timers};
+use crate::turns::{CommitLogs, Turns, check_crew};
+use crate::{history, keys, split};
 
-pub struct Applying<'a> {
-    pub shard: ShardId,
-    pub shape: Shape,
-    pub salt: Salt,
-    /// Of the entry.
-    pub version: Version,
-    pub index: u64,
-    pub at: Timestamp,
-    pub tables: &'a mut Tables,
-    pub seals: Vec<Seal>,
-    /// `None` on a follower.
-    pub statements: Option<Vec<AnyStatement>>,
-    pub notes: Vec<Note>,
-    pub voided: u64,
-    pub timers_set: u32,
-    pub streams: Streams,
-    pub layout: Arc<Layout>,
-    /// The rows that this entry has listed for a split.
-    pub listed: Vec<(Table, Bytes)>,
-    pub history: history::Writer,
-    /// Decoded once however many changes the entry holds, as when hundreds of workers join.
-    view: Option<Slot<View>>,
+/// Decoded copies of the rows that nearly every entry changes. Each entry writes its changes to them
+/// through, so they can be dropped between any two entries, and must be when one is undone.
+#[derive(Default)]
+pub struct Cached {
+    outbox: Outbox,
+    cursors: Cursors,
+    history: history::Writer,
+    split: split::Parent,
 }
 
-/// Why an item was not applied.
-pub enum Halt {
-    /// It failed a check, and changed nothing. Every healthy replica finds the same.
-    Void(&'static str),
-    Damaged(Damaged),
-}
-
-impl From<Damaged> for Halt {
-    fn from(damage: Damaged) -> Self {
-        Self::Damaged(damage)
+/// Returns how many items were void.
+pub fn apply<'e>(
+    cx: &mut Context<'e>,
+    Cached { outbox, cursors, history, split }: &'e mut Cached,
+    arena: &'e Bump,
+    items: ArenaVec<'e, ItemRef<'e>>,
+) -> Result<u64, Damaged> {
+    warm(cx, arena, &items);
+    let (inbox, view) = (Inbox::new(cursors, arena), ViewRow::default());
+    let logs = CommitLogs { history, timers: Timers::default() };
+    let mut parts = Parts { cx, arena, inbox, outbox, logs, split, view, voided: 0 };
+    for item in items {
+        let result = parts.item(item);
+        parts.tolerate_void(result)?;
     }
+    parts.finish()
 }
 
-pub fn ensure(holds: bool, otherwise: &'static str) -> Result<(), Halt> {
-    if holds { Ok(()) } else { Err(Halt::Void(otherwise)) }
+/// Fetches the rows of the whole entry at once, so that the cache misses overlap.
+fn warm(cx: &mut Context, arena: &Bump, items: &[ItemRef]) {
+    let [mut states, mut ids] = [(); 2].map(|()| ArenaVec::with_capacity_in(64, arena));
+    for item in items {
+        match item {
+            ItemRef::Turns(_, turns) => {
+                for TurnRef { subject, .. } in *turns {
+                    states.push(subject.entity.hash);
+                    subject.idempotency_key().inspect(|_| ids.push(subject.id.hash));
+                }
+            }
+            ItemRef::Read { entity, .. } => states.push(entity.hash),
+            ItemRef::Accept(_) | ItemRef::Decoded(_) => {}
+        }
+    }
+    cx.tables.store.warm(Table::State, &states);
+    cx.tables.store.warm(Table::Ids, &ids);
 }
 
-impl<'a> Applying<'a> {
-    pub fn new(
-        shard: ShardId,
-        shape: Shape,
-        salt: Salt,
-        (index, at): (u64, Timestamp),
-        tables: &'a mut Tables,
-    ) -> Result<Self, Damaged> {
-        let (seals, statements, notes, voided, timers_set, streams, view) = Default::default();
-        let history = history::Writer::new(shard);
-        Ok(Self {
-            layout: tables.layout()?,
-            listed: Vec::new(),
-            shard,
-            shape,
-            salt,
-            version: Version::default(),
-            index,
-            at,
-            tables,
-            history,
-            seals,
-            statements,
-            notes,
-            voided,
-            timers_set,
-            streams,
-            view,
-        })
+struct Parts<'a, 'e> {
+    cx: &'a mut Context<'e>,
+    arena: &'e Bump,
+    inbox: Inbox<'e>,
+    outbox: &'a mut Outbox,
+    logs: CommitLogs<'a>,
+    split: &'a mut split::Parent,
+    view: ViewRow,
+    voided: u64,
+}
+
+impl<'e> Parts<'_, 'e> {
+    fn item(&mut self, item: ItemRef<'e>) -> Result<(), Halt> {
+        match item {
+            ItemRef::Turns(witnesses, turns) => Ok(self.turns(&witnesses, turns)?),
+            ItemRef::Read { entity, encoded, nonce } => read(self.cx, entity, encoded, nonce),
+            ItemRef::Accept(proven) => {
+                self.inbox.accept(self.cx, self.outbox, proven)?;
+                if let ContentRef::Control(message) = proven.batch.content {
+                    split::receive(self.cx, self.outbox, proven.batch.stream.from, message)?;
+                }
+                Ok(())
+            }
+            ItemRef::Decoded(item) => self.decoded_item(*item),
+        }
     }
 
-    pub fn items(&mut self, items: Vec<Item>) -> Result<(), Damaged> {
-        for item in items {
-            let result = self.item(item);
+    fn turns(&mut self, witnesses: &Witnesses, all: &'e [TurnRef<'e>]) -> Result<(), Damaged> {
+        if let Err(Halt::Void(why)) = check_crew(&witnesses.crew, self.cx.entry.shape) {
+            return all.iter().try_for_each(|_| self.tolerate_void(Err(Halt::Void(why))));
+        }
+        for turn in all {
+            let Self { cx, inbox, outbox, arena, logs, .. } = self;
+            let result = Turns { cx, inbox, outbox, arena }.turn(logs, witnesses, turn);
             self.tolerate_void(result)?;
         }
-        self.finish_streams();
-        self.history.finish(self.tables);
-        self.finish_splitting()?;
-        if let Some(view) =
-            self.view.take().inspect(|slot| self.tables.save(slot)).and_then(|slot| slot.row)
-        {
-            self.declare(AnyStatement::View(Box::new(view)));
-        }
         Ok(())
     }
 
-    /// The shard that sends to this entity go to.
-    pub fn shard_of(&self, entity: &Entity) -> ShardId {
-        self.layout.routes.shard_of(entity)
-    }
-
-    pub fn declare(&mut self, statement: AnyStatement) {
-        self.seals.push(statement.seal());
-        if let Some(all) = &mut self.statements {
-            all.push(statement);
-        }
-    }
-
-    fn turns(&mut self, witnesses: &Witnesses, turns: Vec<Turn>) -> Result<(), Damaged> {
-        let mut turns = turns.into_iter();
-        while turns.len() > 0 {
-            let subjects =
-                turns.as_slice().iter().take(WARM_KEYS).map(|turn| &turn.candidate.subject);
-            let ids: SmallVec<[_; WARM_KEYS]> = subjects.clone().map(Subject::id).collect();
-            let of_clients =
-                ids.iter().zip(subjects.clone()).filter(|(_, s)| s.purpose().is_none());
-            self.tables.warm(Table::Ids, of_clients.map(|(id, _)| &id.0[..]));
-            self.tables
-                .warm(Table::State, subjects.map(|subject| subject.entity.as_str().as_bytes()));
-            for (id, turn) in ids.into_iter().zip(&mut turns) {
-                let result = self.turn(witnesses, id, turn);
-                self.tolerate_void(result)?;
-            }
-        }
-        Ok(())
-    }
-
-    fn item(&mut self, item: Item) -> Result<(), Halt> {
+    #[inline(never)]
+    fn decoded_item(&mut self, item: Item) -> Result<(), Halt> {
+        let Self { cx, inbox, outbox, arena, logs: CommitLogs { history, .. }, .. } = self;
         match item {
-            Item::Turns { witnesses, turns } => self.turns(&witnesses, turns)?,
+            Item::Turns { .. } | Item::Read { .. } | Item::Receiving(Receiving::Accept(_)) => {
+                return Err(Halt::Void("an item whose tag no leader writes so"));
+            }
             Item::Diverged { candidate, crew, evidence } => {
-                self.diverged(candidate, crew, &evidence)?
+                Turns { cx, inbox, outbox, arena }.diverged(candidate, crew, &evidence)?
             }
-            Item::Fatal { candidate, incidents } => self.fatal(candidate, &incidents)?,
-            Item::Expired { witnesses, turn, time } => self.expired(&witnesses, *turn, time)?,
-            Item::Read { entity, .. } | Item::Recall { entity, .. }
-                if !self.layout.owns(&entity) =>
-            {
-                return Err(Halt::Void("a question about another shard's entity"));
+            Item::Fatal { candidate, incidents } => {
+                Turns { cx, inbox, outbox, arena }.fatal(candidate, &incidents)?
             }
-            Item::Read { entity, nonce } => {
-                let record = self.tables.record(&entity)?;
-                self.answer(Answer::Reading(Reading { entity, nonce, record }));
+            Item::Expired { witnesses, turn, time } => {
+                Turns { cx, inbox, outbox, arena }.expired(&witnesses, *turn, time)?
             }
-            Item::Recall { entity, id, nonce } => self.recall(entity, id, nonce)?,
-            Item::Cancel(cancellation) => self.cancel(cancellation)?,
-            Item::Unpad { request, padded } => self.unpad(&request, &padded)?,
-            Item::Split(step) => self.split_step(step)?,
-            Item::Sending(item) => self.sending(item)?,
-            Item::Intervene(order) => {
-                let answer = match order.open() {
-                    Some(order) => self.intervene(order)?,
-                    None => AdminAnswer::Refused("the order was damaged on its way".into()),
-                };
-                self.answer(Answer::Admin(Box::new(answer)));
+            Item::Recall { entity, id, nonce } => {
+                ensure(cx.layout().owns(&entity), FOREIGN_QUESTION)?;
+                keys::recall(cx, entity, id, nonce)?
             }
-            Item::Receiving(item) => self.receiving(item)?,
-            Item::Fire { timers, time } => {
-                let now =
-                    time.get().ok_or(Halt::Void("a time that two machines do not bear out"))?;
-                ensure(timers.iter().all(|timer| timer.due <= now.0), "a timer that is not due")?;
-                timers.into_iter().try_for_each(|timer| self.fire(timer))?;
+            Item::Cancel(cancellation) => keys::cancel(cx, cancellation)?,
+            Item::Unpad { request, padded } => keys::unpad(cx, &request, &padded)?,
+            Item::Split(step) => split::step(cx, self.split, outbox, history, step)?,
+
+            Item::Sending(item) => outbox.apply(cx, item)?,
+            Item::Receiving(Receiving::Reacknowledge(stream)) => inbox.reacknowledge(cx, stream)?,
+            Item::Receiving(Receiving::Report(send)) => inbox.report_again(cx, *send)?,
+            Item::Receiving(Receiving::Park { send, reason }) => inbox.park(cx, send, reason)?,
+            Item::Fire { timers, time } => sends::fire(cx, outbox, &timers, time)?,
+            Item::Intervene(order) => answer(cx, |cx| match order.open() {
+                Some(order) => sends::intervene(cx, inbox, outbox, order),
+                None => Ok(AdminAnswer::Refused("the order was damaged on its way".into())),
+            })?,
+
+            Item::Effects { time, steps } => {
+                Effects { cx, outbox }.take_steps(time, steps, |Effects { cx, outbox }, it| {
+                    Turns { cx, inbox, outbox, arena }.withdrawn(it)
+                })?
             }
-            Item::Effects { time, steps } => self.effect_steps(time, steps)?,
-            Item::Barrier => self.answer(Answer::Admin(Box::new(AdminAnswer::Done))),
+            Item::Restored(key) => Effects { cx, outbox }.restored(key)?,
+            Item::Withhold(key) => answer(cx, |cx| Effects { cx, outbox }.withhold(key))?,
+            Item::Settle { key, settlement, seal, time } => {
+                answer(cx, |cx| Effects { cx, outbox }.settle(key, settlement, seal, time))?
+            }
+
             Item::Commits(ask) => {
-                let answer = self.commits_of_protocol_4(ask)?;
-                self.answer(Answer::Admin(Box::new(answer)));
+                history.flush(cx);
+                answer(cx, |cx| history::commits_of_protocol_4(cx, ask))?
             }
             Item::Past(ask) => {
-                let answer = self.past_commits(ask)?;
-                self.answer(Answer::Admin(Box::new(answer)));
+                history.flush(cx);
+                answer(cx, |cx| history::past_commits(cx, ask))?
             }
-            Item::Restored(key) => self.restored(key)?,
-            Item::Withhold(key) => {
-                let answer = self.withhold(key)?;
-                self.answer(Answer::Admin(Box::new(answer)));
-            }
-            Item::Settle { key, settlement, seal, time } => {
-                let answer = self.settle(key, (settlement, seal), time)?;
-                self.answer(Answer::Admin(Box::new(answer)));
-            }
-            Item::Publish(view, seal) => self.publish(*view, seal)?,
-            Item::Change(change) => {
-                let answer = self.change(&change)?;
-                self.answer(Answer::Admin(Box::new(answer)));
-            }
+            Item::Barrier => answer(cx, |_| Ok::<_, Halt>(AdminAnswer::Done))?,
+            Item::Publish(view, seal) => self.view.publish(cx, *view, seal)?,
+            Item::Change(change) => answer(cx, |cx| self.view.change(cx, &change))?,
         }
         Ok(())
     }
 
-    fn publish(&mut self, leaders: View, seal: Seal) -> Result<(), Halt> {
-        ensure(Statement::seal(&leaders) == seal, "a damaged view")?;
-        let (history, beginning) = (leaders.history, leaders.beginning);
-        // Shards have acted on the newer view. Going back could forget a split, and a shard with it.
-        let stored = self.view()?;
-        stored.take_if(|stored| stored.version < leaders.version);
-        let view = stored.get_or_insert(leaders);
-        // A view that the release stored names no history.
-        if view.history == Default::default() {
-            (view.history, view.beginning) = (history, beginning);
-        }
-        Ok(())
+    /// Verdicts depend on this order.
+    fn finish(mut self) -> Result<u64, Damaged> {
+        self.outbox.flush(self.cx);
+        self.inbox.finish_entry(self.cx);
+        self.logs.history.flush(self.cx);
+        self.split.finish_entry(self.cx, self.outbox)?;
+        self.view.finish_entry(self.cx);
+        Ok(self.voided)
     }
 
-    fn change(&mut self, change: &Change) -> Result<AdminAnswer, Halt> {
-        let at = self.at;
-        let view = self.view()?.as_mut().ok_or(Halt::Void("a change before any view"))?;
-        let mut changed = view.clone();
-        if let Err(why) = directory::apply(&mut changed, change, at) {
-            return Ok(AdminAnswer::Refused(why));
-        }
-        if changed != *view {
-            *view = View { version: view.version + 1, ..changed };
-        }
-        Ok(AdminAnswer::Done)
-    }
-
-    fn view(&mut self) -> Result<&mut Option<View>, Damaged> {
-        let slot = self.view.take().map_or_else(|| self.tables.open(&ViewKey), Ok)?;
-        Ok(&mut self.view.insert(slot).row)
-    }
-
-    pub fn answer(&mut self, answer: Answer) {
-        self.declare(AnyStatement::Answer(answer));
-    }
-
+    #[inline]
     fn tolerate_void(&mut self, result: Result<(), Halt>) -> Result<(), Damaged> {
         match result {
             Ok(()) => {}
             Err(Halt::Damaged(damage)) => return Err(damage),
-            Err(Halt::Void(why)) => {
-                if self.voided == 0 {
-                    tracing::warn!(shard = %self.shard, why, "a log item is void");
-                }
-                self.voided += 1;
-            }
+            Err(Halt::Void(why)) => self.count_void(why),
         }
         Ok(())
     }
+
+    #[cold]
+    fn count_void(&mut self, why: &str) {
+        if self.voided == 0 {
+            tracing::warn!(shard = %self.cx.entry.shard, why, "a log item is void");
+        }
+        self.voided += 1;
+    }
+}
+
+const FOREIGN_QUESTION: &str = "a question about another shard's entity";
+
+/// `question` is the encoded entity and nonce, with which a [`Reading`] begins too.
+fn read(cx: &mut Context, entity: EntityRef, question: &[u8], nonce: Seal) -> Result<(), Halt> {
+    ensure(cx.owns(entity), FOREIGN_QUESTION)?;
+    let Context { tables, output, .. } = cx;
+    Ok(tables.with_state_row(entity, |row| {
+        let record = row.as_ref().map_or(&[][..], |row| row.encoded_record);
+        let seal = Seal::of_pieces([&[Reading::TAG], question, &[row.is_some().into()], record]);
+        output.declare_sealed(seal, || {
+            let (entity, record) = (entity.to_entity(), row.map(|row| row.record.to_record()));
+            AnyStatement::Answer(Answer::Reading(Reading { entity, nonce, record }))
+        });
+    })?)
+}
+
+/// States the answer to an operator's item.
+fn answer<'e, E>(
+    cx: &mut Context<'e>,
+    find: impl FnOnce(&mut Context<'e>) -> Result<AdminAnswer, E>,
+) -> Result<(), E> {
+    let answer = find(cx)?;
+    cx.output.answer(Answer::Admin(Box::new(answer)));
+    Ok(())
 }

@@ -7,7 +7,7 @@ use twinrun_proto::proof::{Agreement, Proof};
 use twinrun_proto::{Seal, ShardId, codec};
 use twinrun_released as released;
 
-use crate::Sum;
+use crate::sum::Sum;
 
 /// The version of the head and of every row beneath it.
 const STORE_FORMAT: u8 = 2;

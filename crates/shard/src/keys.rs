@@ -5,9 +5,11 @@ use twinrun_proto::proof::{Concluded, Conclusion, End, Underway, Unused};
 use twinrun_proto::request::{Cancellation, Origin, Request};
 use twinrun_proto::{Entity, InvocationId, Name, Seal};
 
-use crate::apply::{Applying, Halt, ensure};
+use crate::context::{Context, Halt, ensure};
+use crate::output::Answer;
 use crate::rows::{Uncancelled, UncancelledKey};
-use crate::{Answer, Tables, sends};
+use crate::sends;
+use crate::tables::Tables;
 
 /// The spellings under which release 0.1 may have stored a key that now arrives without its spaces.
 ///
@@ -33,60 +35,59 @@ impl Tables {
     }
 }
 
-impl Applying<'_> {
-    pub fn recall(&mut self, entity: Entity, id: InvocationId, nonce: Seal) -> Result<(), Damaged> {
-        let answer = match self.tables.conclusion(&entity, id)? {
-            Some(conclusion) => {
-                let root = entity.shard(self.shape.shards);
-                let sends = sends::progress(self.tables, root, &conclusion)?;
-                Answer::Concluded(entity, Concluded { id, conclusion, sends })
-            }
-            None => Answer::Unused(Unused { id, nonce }),
-        };
-        self.answer(answer);
-        Ok(())
-    }
-
-    /// A cancelled key has an ID row like any other, so whatever keeps an ID from running twice keeps
-    /// this one from running at all: through failovers, splits, backups and restores.
-    pub fn cancel(&mut self, cancellation: Cancellation) -> Result<(), Halt> {
-        ensure(cancellation.is_intact(), "a damaged cancellation")?;
-        let (id, entity) = (cancellation.id(), cancellation.entity);
-        ensure(self.layout.owns(&entity), "another shard's entity")?;
-        if self.is_suspended(&entity, id)? {
-            let slot = self.tables.open(&UncancelledKey(&entity))?;
-            self.tables.replace(&slot, Some(&Uncancelled { entity }));
-            self.answer(Answer::Underway(Underway { id }));
-            return Ok(());
+pub fn recall(
+    cx: &mut Context,
+    entity: Entity,
+    id: InvocationId,
+    nonce: Seal,
+) -> Result<(), Damaged> {
+    let answer = match cx.tables.conclusion(&entity, id)? {
+        Some(conclusion) => {
+            let root = entity.shard(cx.entry.shape.shards);
+            let sends = sends::progress(cx.tables, root, &conclusion)?;
+            Answer::Concluded(entity, Concluded { id, conclusion, sends })
         }
-        if self.tables.conclusion(&entity, id)?.is_none() {
-            let (attempts, (request, orphans)) = (self.clear_strikes(id)?, Default::default());
-            let conclusion = Conclusion { request, attempts, end: End::Cancelled, orphans };
-            self.tables.insert_conclusion(&entity, id, &conclusion);
-        }
-        Ok(self.recall(entity, id, Seal::default())?)
-    }
+        None => Answer::Unused(Unused { id, nonce }),
+    };
+    cx.output.answer(answer);
+    Ok(())
+}
 
-    pub fn unpad(&mut self, request: &Request, padded: &Name) -> Result<(), Halt> {
-        let subject = &request.subject;
-        let is_padding = subject.idempotency_key().is_some_and(|it| it == padded.trim_matches(' '));
-        ensure(request.is_intact() && is_padding, "a damaged request")?;
-        ensure(self.layout.owns(&subject.entity), "another shard's entity")?;
-        let stored = self.tables.conclusion_under(padded, request)?;
-        let stored = stored.ok_or(Halt::Void("a repeat of no invocation"))?;
-        let (entity, id) = (&subject.entity, subject.id());
-        if self.tables.conclusion(entity, id)?.is_none() && !self.is_suspended(entity, id)? {
-            self.tables.insert_conclusion(
-                entity,
-                id,
-                &Conclusion { request: subject.seal, ..stored },
-            );
-        }
-        Ok(())
+/// A cancelled key has an ID row like any other, so whatever keeps an ID from running twice keeps
+/// this one from running at all: through failovers, splits, backups and restores.
+pub fn cancel(cx: &mut Context, cancellation: Cancellation) -> Result<(), Halt> {
+    ensure(cancellation.is_intact(), "a damaged cancellation")?;
+    let (id, entity) = (cancellation.id(), cancellation.entity);
+    ensure(cx.layout().owns(&entity), "another shard's entity")?;
+    if is_suspended(cx, &entity, id)? {
+        let slot = cx.tables.open(&UncancelledKey(&entity))?;
+        cx.tables.replace(&slot, Some(&Uncancelled { entity }));
+        cx.output.answer(Answer::Underway(Underway { id }));
+        return Ok(());
     }
+    if cx.tables.conclusion(&entity, id)?.is_none() {
+        let (attempts, (request, orphans)) = (cx.tables.clear_strikes(id)?, Default::default());
+        let conclusion = Conclusion { request, attempts, end: End::Cancelled, orphans };
+        cx.tables.insert_conclusion(&entity, id, &conclusion);
+    }
+    Ok(recall(cx, entity, id, Seal::default())?)
+}
 
-    fn is_suspended(&mut self, entity: &Entity, id: InvocationId) -> Result<bool, Damaged> {
-        let suspended = self.tables.hold(entity)?.and_then(|hold| hold.suspended);
-        Ok(suspended.is_some_and(|it| it.request.subject.id() == id))
+pub fn unpad(cx: &mut Context, request: &Request, padded: &Name) -> Result<(), Halt> {
+    let subject = &request.subject;
+    let is_padding = subject.idempotency_key().is_some_and(|it| it == padded.trim_matches(' '));
+    ensure(request.is_intact() && is_padding, "a damaged request")?;
+    ensure(cx.layout().owns(&subject.entity), "another shard's entity")?;
+    let stored = cx.tables.conclusion_under(padded, request)?;
+    let stored = stored.ok_or(Halt::Void("a repeat of no invocation"))?;
+    let (entity, id) = (&subject.entity, subject.id());
+    if cx.tables.conclusion(entity, id)?.is_none() && !is_suspended(cx, entity, id)? {
+        cx.tables.insert_conclusion(entity, id, &Conclusion { request: subject.seal, ..stored });
     }
+    Ok(())
+}
+
+fn is_suspended(cx: &mut Context, entity: &Entity, id: InvocationId) -> Result<bool, Damaged> {
+    let suspended = cx.tables.hold(entity)?.and_then(|hold| hold.suspended);
+    Ok(suspended.is_some_and(|it| it.request.subject.id() == id))
 }

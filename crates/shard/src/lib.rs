@@ -5,9 +5,10 @@
 //! The overlay reaches the store only under an [`Agreement`] on that digest, so a store never holds
 //! anything that is uncommitted, or that only its own machine computed.
 
+mod address;
+mod admitted;
 mod apply;
-#[cfg(test)]
-mod cost;
+mod context;
 pub mod directory;
 mod effects;
 pub mod entry;
@@ -16,15 +17,14 @@ pub mod history;
 mod in_place;
 mod keys;
 pub mod migration;
-mod overlay;
-mod packing;
+mod output;
 mod rejections;
 #[cfg(test)]
 mod rig;
 pub mod rows;
 pub mod sends;
 pub mod split;
-mod statements;
+mod sum;
 mod tables;
 #[cfg(test)]
 mod tests;
@@ -32,14 +32,18 @@ mod turns;
 
 use std::collections::VecDeque;
 
-use apply::Applying;
-pub use effects::{AttemptResult, check_settlement};
-use entry::{Decoded, Entry};
+use apply::Cached;
+use bumpalo::Bump;
+use context::{Context, EntryInfo};
+pub use effects::check_settlement;
 use head::Basis;
 pub use head::Head;
+use in_place::{Decoded, EntryRef, ItemRef};
 pub use keys::paddings_of;
-pub use statements::{Answer, AnyStatement, Note};
-pub use tables::{Sum, Tables, WARM_KEYS, decode_state};
+use output::Output;
+pub use output::{Answer, AnyStatement, AttemptResult, Note};
+pub use sum::Sum;
+pub use tables::{Tables, WARM_KEYS, decode_state};
 use twinrun_proto::disk::{Damaged, LogId, Store};
 use twinrun_proto::effect::Salt;
 use twinrun_proto::fault::Faults;
@@ -47,6 +51,9 @@ use twinrun_proto::proof::Agreement;
 use twinrun_proto::view::Shape;
 use twinrun_proto::{Seal, ShardId};
 use twinrun_released as released;
+
+/// An arena that an unusually large entry has grown past this size is not kept.
+const KEPT_ARENA_BYTES: usize = 2 << 20;
 
 /// An entry that is in the overlay.
 pub struct Applied {
@@ -78,6 +85,9 @@ pub struct ShardState {
     head: Head,
     /// The entries after the head, in order.
     pub pending: VecDeque<Applied>,
+    cached: Cached,
+    /// Holds what one entry needs only while it is applied. Each reuses the same warm memory.
+    arena: Bump,
 }
 
 impl ShardState {
@@ -90,7 +100,8 @@ impl ShardState {
     ) -> Self {
         let tables =
             Tables::new(store, head.sum, split::Layout::unsplit(shard, shape.shards), faults);
-        Self { shard, shape, salt: Salt::default(), tables, head, pending: VecDeque::new() }
+        let (salt, pending, cached, arena) = Default::default();
+        Self { shard, shape, salt, tables, head, pending, cached, arena }
     }
 
     /// For a cluster whose effect keys have a salt.
@@ -117,33 +128,20 @@ impl ShardState {
         data: &[u8],
         is_leader: bool,
     ) -> Result<&Applied, Damaged> {
-        let LogId { index, term } = id;
-        assert_eq!(index, self.applied() + 1, "entries are applied in order");
-        let decoded = Entry::decode(index, data)?;
-        let is_converted = self.is_converted();
-        let entry = match decoded {
-            Decoded::Current(entry) => entry,
-            Decoded::Released(entry) if !is_converted => return self.replay(id, seal, entry),
+        assert_eq!(id.index, self.applied() + 1, "entries are applied in order");
+        let mut arena = std::mem::take(&mut self.arena);
+        let applied = match Decoded::read(id.index, data, self.tables.hasher(), &arena)? {
+            Decoded::Current(entry) => self.apply_current(id, seal, entry, &arena, is_leader)?,
+            Decoded::Released(entry) if !self.is_converted() => self.replay(id, seal, entry)?,
             Decoded::Released(_) => {
-                return Err(Damaged(format!("log entry {index} is older than the one before it")));
+                let why = format!("log entry {} is older than the one before it", id.index);
+                return Err(Damaged(why));
             }
         };
-        self.tables.overlay.begin_entry(index);
-        if !is_converted {
-            migration::convert_in_place(self.shard, &mut self.tables)?;
+        if arena.allocated_bytes() <= KEPT_ARENA_BYTES {
+            arena.reset();
+            self.arena = arena;
         }
-        let mut applying =
-            Applying::new(self.shard, self.shape, self.salt, (index, entry.at), &mut self.tables)?;
-        applying.version = entry.version;
-        applying.statements = is_leader.then(|| Vec::with_capacity(data.len() / 128));
-        applying.items(entry.items)?;
-        let Applying { seals, statements, notes, voided, .. } = applying;
-
-        let chain = self.digest().then(seal).then(Seal::of(&(&seals, voided)));
-        let (statements, sum, is_released) =
-            (statements.unwrap_or_default(), self.tables.sum, false);
-        let applied =
-            Applied { index, term, chain, sum, is_released, seals, statements, notes, voided };
         Ok(self.pending.push_back_mut(applied))
     }
 
@@ -163,7 +161,32 @@ impl ShardState {
             self.pending.truncate(index.saturating_sub(self.head.index()) as usize);
             let sum = self.pending.back().map_or(self.head.sum, |applied| applied.sum);
             self.tables.roll_back(self.applied(), sum);
+            self.cached = Cached::default();
         }
+    }
+
+    fn apply_current<'e>(
+        &'e mut self,
+        LogId { index, term }: LogId,
+        seal: Seal,
+        EntryRef { version, at, items }: EntryRef<'e>,
+        arena: &'e Bump,
+        is_leader: bool,
+    ) -> Result<Applied, Damaged> {
+        let Self { shard, shape, salt, .. } = *self;
+        let before = self.digest();
+        self.tables.begin_entry(index);
+        if !self.is_converted() {
+            migration::convert_in_place(shard, &mut self.tables)?;
+        }
+        let entry = EntryInfo { shard, shape, salt, index, version, at };
+        let output = Output::new(is_leader, items.iter().map(ItemRef::likely_statements).sum());
+        let mut cx = Context::new(entry, &mut self.tables, output)?;
+        let voided = apply::apply(&mut cx, &mut self.cached, arena, items)?;
+
+        let (sum, (seals, statements, notes)) = (cx.tables.sum, cx.output.into_parts());
+        let (chain, is_released) = (before.then(seal).then(Seal::of(&(&seals, voided))), false);
+        Ok(Applied { index, term, chain, sum, is_released, seals, statements, notes, voided })
     }
 
     /// Applies an entry of release 0.1. Nobody acts on what it gives rise to: its term is over.
@@ -172,20 +195,18 @@ impl ShardState {
         LogId { index, term }: LogId,
         seal: Seal,
         entry: released::Entry,
-    ) -> Result<&Applied, Damaged> {
+    ) -> Result<Applied, Damaged> {
         if let Some(released::Agreement { digest, proof }) = entry.agreement
             && proof.proves(self.shard, digest)
         {
             self.store_through(proof.place.index, digest, Basis::Released(proof))?;
         }
-        self.tables.overlay.begin_entry(index);
+        self.tables.begin_entry(index);
         let founding = (self.shape.copies, self.shape.shards);
         let results = released::replay((self.shard, index), founding, entry, &mut self.tables)?;
         let (chain, sum) = (self.digest().then(seal).then(results), self.tables.sum);
         let (is_released, (seals, statements, notes, voided)) = (true, Default::default());
-        let applied =
-            Applied { index, term, chain, sum, is_released, seals, statements, notes, voided };
-        Ok(self.pending.push_back_mut(applied))
+        Ok(Applied { index, term, chain, sum, is_released, seals, statements, notes, voided })
     }
 
     fn store_through(
@@ -209,8 +230,7 @@ impl ShardState {
             return Ok(None);
         }
         let agreed = self.pending.drain(..count).next_back().expect("at least one is pending");
-        self.tables.overlay.store_through(index, &mut *self.tables.store);
-        self.tables.stored_sum = agreed.sum;
+        self.tables.store_through(index, agreed.sum);
         self.head = Head { chain: agreed.chain, sum: agreed.sum, basis };
         Ok(Some(agreed))
     }

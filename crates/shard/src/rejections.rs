@@ -3,18 +3,25 @@
 //! A rejection is final and uses up the caller's ID, so the leader's word is not enough. Each one
 //! carries the workers' own statements against the request, and every replica checks them.
 
+use twinrun_proto::disk::Damaged;
 use twinrun_proto::evidence::Disagreement;
 use twinrun_proto::incident::Incident;
 use twinrun_proto::outcome::{Crew, Ending, Outcome};
 use twinrun_proto::proof::End;
+use twinrun_proto::request::Subject;
 use twinrun_proto::time::WitnessedTime;
 use twinrun_proto::{codec, limits};
 
-use crate::apply::{Applying, Halt, ensure};
+use crate::admitted::Admitted;
+use crate::context::{Halt, ensure};
+use crate::effects::Withdrawn;
 use crate::entry::{Candidate, Turn, Witnesses};
-use crate::rows::{Strikes, StrikesKey};
+use crate::in_place::SubjectRef;
+use crate::output::Note;
+use crate::rows::{Strikes, StrikesKey, UncancelledKey};
+use crate::turns::{Turns, check_attestations, check_crew};
 
-impl Applying<'_> {
+impl<'e> Turns<'_, 'e> {
     /// Crews in a row share no machine, so one faulty worker cannot use up the retries.
     pub fn diverged(
         &mut self,
@@ -22,20 +29,21 @@ impl Applying<'_> {
         crew: Crew,
         evidence: &Disagreement,
     ) -> Result<(), Halt> {
-        let mut admitted = self.admit(candidate.subject.id(), candidate)?;
-        let input = admitted.input(&self.tables.state(&admitted.subject.entity)?);
-        ensure(evidence.holds(&admitted.subject, input), "no two copies attest a divergence")?;
+        let mut admitted = self.admit(self.borrow(&candidate.subject), candidate.retried)?;
+        let input = admitted.input(&self.cx.tables.state(admitted.subject.entity)?);
+        ensure(evidence.holds(&candidate.subject, input), "no two copies attest a divergence")?;
         ensure(evidence.copies.iter().all(|copy| crew.contains(&copy.by)), "another crew's word")?;
 
-        let mut slot = self.tables.open(&StrikesKey(admitted.id))?;
-        let strikes = slot.row.get_or_insert(Strikes { id: admitted.id, crews: Vec::new() });
+        let id = admitted.subject.id.id;
+        let mut slot = self.cx.tables.open(&StrikesKey(id))?;
+        let strikes = slot.row.get_or_insert(Strikes { id, crews: Vec::new() });
         let mut last = strikes.crews.last().into_iter().flatten();
         let is_fresh = last.all(|old| crew.iter().all(|new| new.machine != old.machine));
         ensure(is_fresh, "a retry on a machine of the crew before")?;
         strikes.crews.push(crew);
         let crews = strikes.crews.iter().map(|crew| crew.iter().map(|m| m.node).collect());
         let crews: Vec<_> = crews.collect();
-        self.tables.save(&slot);
+        self.cx.tables.save(&slot);
         if crews.len() > limits::RETRIES {
             admitted.retried = true;
             self.reject(&admitted, End::Diverged { crews })?;
@@ -44,12 +52,16 @@ impl Applying<'_> {
     }
 
     pub fn fatal(&mut self, candidate: Candidate, incidents: &[Incident]) -> Result<(), Halt> {
-        let admitted = self.admit(candidate.subject.id(), candidate)?;
-        let message = Incident::verdict(incidents, admitted.subject.seal, self.shape.copies.into());
+        let admitted = self.admit(self.borrow(&candidate.subject), candidate.retried)?;
+        let message =
+            Incident::verdict(incidents, admitted.subject.seal, self.cx.entry.shape.copies.into());
         let message = message.ok_or(Halt::Void("too few machines name the request"))?;
         self.reject(&admitted, End::Failed { message })?;
         // Each further try would cost a crew's worth of workers.
-        Ok(admitted.subject.send_id().map_or(Ok(()), |send| self.stop_retrying(send))?)
+        Ok(admitted
+            .subject
+            .send_id()
+            .map_or(Ok(()), |send| self.inbox.stop_retrying(self.cx, send))?)
     }
 
     pub fn expired(
@@ -58,9 +70,10 @@ impl Applying<'_> {
         turn: Turn,
         time: WitnessedTime,
     ) -> Result<(), Halt> {
-        let admitted = self.admit(turn.candidate.subject.id(), turn.candidate)?;
-        let state = self.tables.state(&admitted.subject.entity)?;
-        self.check_crew(witnesses, &admitted, &state, &turn.outcome, turn.attestations)?;
+        let admitted = self.admit(self.borrow(&turn.candidate.subject), turn.candidate.retried)?;
+        let state = self.cx.tables.state(admitted.subject.entity)?;
+        check_crew(&witnesses.crew, self.cx.entry.shape)?;
+        check_attestations(witnesses, &admitted, &state, &turn.outcome, turn.attestations)?;
         let ending = codec::decode::<Outcome>(&turn.outcome).map(|outcome| outcome.ending);
         let is_unfinished = matches!(
             ending,
@@ -77,6 +90,27 @@ impl Applying<'_> {
             format!("the handler could not go on for {seconds} s after its inline effect");
         Ok(self.reject(&admitted, End::Failed { message })?)
     }
+
+    /// The invocation is forgotten as if it had never arrived, so its caller can repeat it. One that
+    /// a caller could not cancel fails, as that caller waits for its outcome.
+    pub fn withdrawn(&mut self, Withdrawn { subject, reason }: Withdrawn) -> Result<(), Damaged> {
+        let uncancelled = UncancelledKey(&subject.entity);
+        match subject.send_id() {
+            Some(send) => self.inbox.park(self.cx, send, reason)?,
+            None if self.cx.tables.size_of(&uncancelled)? > 0 => {
+                self.cx.tables.remove(&uncancelled)?;
+                let (subject, hold, send) = (self.borrow(&subject), None, None);
+                let admitted = Admitted { subject, hold, retried: true, send };
+                self.reject(&admitted, End::Failed { message: reason })?;
+            }
+            None => self.cx.output.note(Note::Withdrawn { id: subject.id(), reason }),
+        }
+        Ok(())
+    }
+
+    fn borrow(&self, subject: &Subject) -> &'e SubjectRef<'e> {
+        SubjectRef::of(subject, self.cx.tables.hasher(), self.arena)
+    }
 }
 
 #[cfg(test)]
@@ -84,7 +118,6 @@ mod tests {
     use twinrun_proto::evidence::Testimony;
     use twinrun_proto::incident::Harm;
     use twinrun_proto::outcome::Execution;
-    use twinrun_proto::request::Subject;
     use twinrun_proto::{MachineId, Seal};
 
     use super::*;

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use twinrun_proto::disk::{Damaged, LogId, Row, Scan, Store, Table};
+use twinrun_proto::disk::{Damaged, Key, LogId, Row, Scan, Store, Table};
 use twinrun_proto::fault::Faults;
 use twinrun_proto::outcome::{AttemptId, Commit, Crew, Ending, Execution, Member, Outcome};
 use twinrun_proto::proof::{Agreement, Place, Proof};
@@ -142,12 +142,16 @@ impl MemoryStore {
 }
 
 impl Store for MemoryStore {
-    fn get(&mut self, table: Table, key: &[u8]) -> Result<Option<Cow<'_, [u8]>>, Damaged> {
+    fn read(
+        &mut self,
+        table: Table,
+        Key { bytes: key, .. }: Key,
+    ) -> Result<Option<Cow<'_, [u8]>>, Damaged> {
         let key = (table, Bytes::copy_from_slice(key));
         Ok(self.0.lock().unwrap().get(&key).map(|value| value.to_vec().into()))
     }
 
-    fn put(&mut self, table: Table, key: &[u8], value: Option<&[u8]>) {
+    fn write(&mut self, table: Table, Key { bytes: key, .. }: Key, value: Option<&[u8]>) {
         let (mut rows, key) = (self.0.lock().unwrap(), (table, Bytes::copy_from_slice(key)));
         match value {
             Some(value) => rows.insert(key, Bytes::copy_from_slice(value)),

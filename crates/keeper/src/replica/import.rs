@@ -219,7 +219,8 @@ fn continues(log: &Log, head: LogId) -> bool {
 fn put_rows(store: &mut dyn Store, rows: &[Row]) {
     let tables = rows.chunk_by(|one, next| one.table == next.table);
     for rows in tables.flat_map(|rows| rows.chunks(WARM_KEYS)) {
-        store.warm_for_put(rows[0].table, &mut rows.iter().map(|row| &row.key[..]));
+        let hashes: Vec<_> = rows.iter().map(|row| store.hasher().key(&row.key).hash).collect();
+        store.warm_for_write(rows[0].table, &hashes);
         rows.iter().for_each(|row| store.put(row.table, &row.key, Some(&row.value)));
     }
 }

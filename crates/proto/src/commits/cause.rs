@@ -1,8 +1,8 @@
 //! What a commit goes back to.
 
+use crate::Name;
 use crate::stream::PendingSend;
 use crate::version::Version;
-use crate::{Entity, Name};
 
 /// The client's invocation that led to a commit, through any number of sends, timers and effects.
 ///
@@ -23,10 +23,15 @@ impl<'a> Cause<'a> {
         Self { idempotency_key, origin: Some(origin).filter(|_| version >= Version::SECOND) }
     }
 
-    /// A direct send carries only the key, as its sender is the origin.
     pub fn of_send(send: &'a PendingSend, version: Version) -> Option<Self> {
         let (text, from) = (send.cause.as_deref()?, send.from.as_str());
-        Some(if send.is_direct { Self::new(text, from, version) } else { Self::parse(text, from) })
+        Some(Self::carried(text, from, send.is_direct, version))
+    }
+
+    /// Reads the text in a send. A direct one carries only the key, as its sender is the origin.
+    #[inline]
+    pub fn carried(text: &'a str, from: &'a str, is_direct: bool, version: Version) -> Self {
+        if is_direct { Self::new(text, from, version) } else { Self::parse(text, from) }
     }
 
     /// Reads the text in a row of the entity `holder`.
@@ -39,11 +44,12 @@ impl<'a> Cause<'a> {
     }
 
     /// Its text in a row of the entity `holder`. A send's holder is its sender.
-    pub fn text(self, holder: &Entity) -> Name {
-        self.pieces(holder.as_str()).concat().into()
+    pub fn text(self, holder: &str) -> Name {
+        self.pieces(holder).concat().into()
     }
 
     /// The pieces of its text in a row of the entity `holder`, whose own name it leaves out.
+    #[inline]
     pub fn pieces(self, holder: &str) -> [&'a str; 3] {
         match self.origin {
             Some(origin) if origin == holder => [self.idempotency_key, Self::SEPARATOR, ""],

@@ -7,6 +7,7 @@ mod builds;
 mod members;
 mod placement;
 mod quarantine;
+mod row;
 mod splits;
 #[cfg(test)]
 mod tests;
@@ -15,6 +16,8 @@ mod upgrade;
 use twinrun_proto::Timestamp;
 use twinrun_proto::names::{check_handler_name, check_policy_name};
 use twinrun_proto::view::{Change, View};
+
+pub(crate) use self::row::ViewRow;
 
 /// Every call is compared with each of them.
 const PAUSED_HANDLERS: usize = 64;

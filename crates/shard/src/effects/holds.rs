@@ -6,40 +6,26 @@
 
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::{Effect, EffectKey, News, Ruling};
-use twinrun_proto::proof::End;
-use twinrun_proto::request::{Origin, Purpose, Request, Subject};
+use twinrun_proto::request::{Purpose, Request, Subject};
+use twinrun_proto::stream::SendId;
 use twinrun_proto::tape::{Event, Observed, Tape};
 use twinrun_proto::{BuildId, Entity, Seal};
 
-use super::{EffectRow, Row, Stage, start_judging};
-use crate::Note;
-use crate::apply::{Applying, Halt, ensure};
+use super::{EffectRow, Effects, Row, Stage, start_judging};
+use crate::admitted::Admitted;
+use crate::context::{Halt, ensure};
+use crate::in_place::{OriginRef, SubjectRef};
+use crate::output::Note;
 use crate::rows::{Awaited, Hold, Suspended, UncancelledKey};
-use crate::turns::Admitted;
 
-impl Hold {
-    /// Whether this invocation may take a turn.
-    pub fn admits(&self, subject: &Subject) -> bool {
-        match &self.suspended {
-            Some(suspended) => suspended.request.subject == *subject && suspended.awaits.is_none(),
-            None => matches!(subject.purpose(), Some(Purpose::Repair(_))),
-        }
-    }
+/// A suspended invocation whose only effect is proven not to have happened, which is no answer to give
+/// a handler. It holds its entity no longer.
+pub struct Withdrawn {
+    pub subject: Subject,
+    pub reason: String,
 }
 
-impl Admitted {
-    pub fn is_blocked(&self) -> bool {
-        self.hold.as_ref().is_some_and(|hold| !hold.admits(&self.subject))
-    }
-
-    /// What was logged of this invocation, if it has been suspended.
-    pub fn suspended(&self) -> Option<&Suspended> {
-        let suspended = self.hold.as_ref()?.suspended.as_deref();
-        suspended.filter(|suspended| suspended.request.subject == self.subject)
-    }
-}
-
-impl Applying<'_> {
+impl Effects<'_, '_> {
     pub fn suspend(
         &mut self,
         admitted: &Admitted,
@@ -50,12 +36,12 @@ impl Applying<'_> {
         (call, asked): (u32, Seal),
     ) -> Result<(), Halt> {
         let ordinal = effect.ordinal;
-        ensure(request.subject == admitted.subject && request.is_intact(), "a damaged request")?;
+        ensure(admitted.subject.is(&request.subject) && request.is_intact(), "a damaged request")?;
         let is_new = admitted.suspended().is_none_or(|s| u32::from(ordinal) >= s.next_ordinal);
         ensure(is_new, "an inline effect that was already issued")?;
 
         let key = self.issue(admitted, effect, Stage::Inline)?;
-        let entity = &admitted.subject.entity;
+        let entity = &admitted.entity();
         Ok(self.change_hold(entity, |hold| {
             let mut effects = hold.suspended.take().map(|s| s.effects).unwrap_or_default();
             effects.push((ordinal, key));
@@ -80,7 +66,7 @@ impl Applying<'_> {
             suspended.effects.last().filter(|_| is_attempt && last.call == call).map(|it| it.1)
         });
         let key = key.ok_or(Halt::Void("a ruling on no inline effect"))?;
-        self.change_hold(&admitted.subject.entity, |hold| {
+        self.change_hold(&admitted.entity(), |hold| {
             let suspended = hold.suspended.as_mut().expect("it was just found");
             suspended.tape.events.pop();
             suspended.awaits = Some(Awaited { key, call, asked });
@@ -90,40 +76,26 @@ impl Applying<'_> {
 
     /// Frees an entity from an inline effect that has kept it too long. For any other effect this
     /// only moves the row's time on, which applies a deferred settlement that has become due.
-    pub(super) fn time_out(&mut self, row: &mut EffectRow) -> Result<Row, Damaged> {
+    pub(super) fn time_out(&mut self, row: &mut EffectRow) -> Result<Option<Withdrawn>, Damaged> {
         match row.stage {
             Stage::Inline if !row.may_have_happened() => self.withdraw(row),
             Stage::Inline if row.is_in_doubt() && !row.is_judging => {
-                self.tell_unknown(row).map(|()| Row::Keep)
+                self.tell_unknown(row).map(|()| None)
             }
-            _ => Ok(Row::Keep),
+            _ => Ok(None),
         }
     }
 
-    /// The effect is proven not to have happened, which is no answer to give a handler. The
-    /// invocation is forgotten as if it had never arrived, so its caller can repeat it. One that has
-    /// had other effects cannot be forgotten, and goes on waiting. One that a caller could not cancel
-    /// fails, as that caller waits for its outcome.
-    fn withdraw(&mut self, row: &EffectRow) -> Result<Row, Damaged> {
+    /// An invocation that has had other effects cannot be withdrawn, and goes on waiting.
+    fn withdraw(&mut self, row: &EffectRow) -> Result<Option<Withdrawn>, Damaged> {
         let withdrawn = self.change_hold(&row.entity, |hold| {
             hold.suspended.take_if(|it| matches!(it.effects[..], [(_, key)] if key == row.key))
         })?;
-        let Some(suspended) = withdrawn else { return Ok(Row::Keep) };
+        let Some(suspended) = withdrawn else { return Ok(None) };
         let why = if row.detail.is_empty() { "it is paused or at its limit" } else { &row.detail };
         let reason = format!("an effect could not be sent to {}: {why}", row.effect.service);
-        self.notes.push(Note::Notable(row.key, "an inline effect is withdrawn"));
-        let subject = suspended.request.subject;
-        match subject.send_id() {
-            Some(send) => self.park(send, reason)?,
-            None if self.tables.size_of(&UncancelledKey(&row.entity))? > 0 => {
-                self.tables.remove(&UncancelledKey(&row.entity))?;
-                let (id, hold, send) = (subject.id(), None, None);
-                let admitted = Admitted { id, subject, hold, retried: true, send };
-                self.reject(&admitted, End::Failed { message: reason })?;
-            }
-            None => self.notes.push(Note::Withdrawn { id: subject.id(), reason }),
-        }
-        Ok(Row::Close)
+        self.cx.output.note(Note::Notable(row.key, "an inline effect is withdrawn"));
+        Ok(Some(Withdrawn { subject: suspended.request.subject, reason }))
     }
 
     pub(super) fn tell_unknown(&mut self, row: &mut EffectRow) -> Result<(), Damaged> {
@@ -157,8 +129,8 @@ impl Applying<'_> {
         let orphans: Vec<_> =
             self.end_suspension(admitted)?.into_iter().map(|(_, key)| key).collect();
         for &key in &orphans {
-            self.notes.push(Note::Notable(key, "an inline effect is orphaned"));
-            let entity = &admitted.subject.entity;
+            self.cx.output.note(Note::Notable(key, "an inline effect is orphaned"));
+            let entity = &admitted.entity();
             self.change_hold(entity, |hold| hold.orphans.push(key))?;
             self.change_effect(key, |this, row| {
                 (row.stage, row.is_stopped) = (Stage::Orphaned, true);
@@ -176,7 +148,7 @@ impl Applying<'_> {
 
     /// A repair that declines holds its entity only until an operator has settled the effect.
     pub fn repair_declined(&mut self, key: EffectKey) -> Result<(), Damaged> {
-        let settled = self.tables.get(&key)?.filter(|row| row.stage != Stage::Orphaned);
+        let settled = self.cx.tables.get(&key)?.filter(|row| row.stage != Stage::Orphaned);
         settled.map_or(Ok(()), |row| self.release_entity(&row))
     }
 
@@ -186,13 +158,15 @@ impl Applying<'_> {
     }
 
     /// Whether this is the repair of an orphan that has since been settled as not performed.
-    pub fn is_called_off(&mut self, subject: &Subject) -> Result<bool, Damaged> {
-        let Origin::Send { position, purpose: Purpose::Repair(key), .. } = subject.origin else {
+    #[inline]
+    pub fn is_called_off(&mut self, subject: &SubjectRef) -> Result<bool, Damaged> {
+        let OriginRef::Send(SendId { position, .. }, Purpose::Repair(key)) = subject.origin else {
             return Ok(false);
         };
-        Ok(self.tables.get(&key)?.is_none_or(|row| row.repair != Some(position)))
+        Ok(self.cx.tables.get(&key)?.is_none_or(|row| row.repair != Some(position)))
     }
 
+    #[inline]
     pub(super) fn end_suspension(
         &mut self,
         admitted: &Admitted,
@@ -200,8 +174,8 @@ impl Applying<'_> {
         if admitted.suspended().is_none() {
             return Ok(Vec::new());
         }
-        self.tables.remove(&UncancelledKey(&admitted.subject.entity))?;
-        self.change_hold(&admitted.subject.entity, |hold| {
+        self.cx.tables.remove(&UncancelledKey(&admitted.entity()))?;
+        self.change_hold(&admitted.entity(), |hold| {
             hold.suspended.take().map(|suspended| suspended.effects).unwrap_or_default()
         })
     }
@@ -212,12 +186,12 @@ impl Applying<'_> {
         entity: &Entity,
         change: impl FnOnce(&mut Hold) -> T,
     ) -> Result<T, Damaged> {
-        let mut slot = self.tables.open_hold(entity)?;
+        let mut slot = self.cx.tables.open_hold(entity)?;
         let none = || Hold { entity: entity.clone(), suspended: None, orphans: Vec::new() };
         let result = change(slot.row.get_or_insert_with(none));
         slot.row.take_if(|hold| hold.suspended.is_none() && hold.orphans.is_empty());
-        self.tables.save(&slot);
-        self.notes.push(Note::Wake(entity.clone()));
+        self.cx.tables.save(&slot);
+        self.cx.output.note(Note::Wake(entity.clone()));
         Ok(result)
     }
 }

@@ -12,7 +12,6 @@
 //! hear the outcome: a decisive answer ends in that handler's commit, and any other in a [`Ruling`].
 
 mod holds;
-mod row;
 mod settlement;
 #[cfg(test)]
 mod tests;
@@ -26,30 +25,25 @@ use twinrun_proto::effect::{
     Unsent,
 };
 use twinrun_proto::request::Purpose;
+use twinrun_proto::stream::PendingSend;
 use twinrun_proto::tape::Observed;
 use twinrun_proto::time::WitnessedTime;
 use twinrun_proto::{Name, NodeId, codec};
 
-pub use self::row::{EffectRow, OpenClaim, Progress, Received, Stage};
+pub use self::holds::Withdrawn;
 pub use self::settlement::check_settlement;
 use self::timing::{LONGEST_RETRY_AFTER, PERSISTENT_ATTEMPTS, RECLAIM, RESEND};
-use crate::apply::{Applying, Halt, ensure};
+use crate::admitted::Admitted;
+use crate::context::{Context, Halt, ensure};
 use crate::entry::{Deduplication, EffectStep};
-use crate::turns::Admitted;
-use crate::{AnyStatement, Note};
+use crate::output::{AnyStatement, AttemptResult, Note};
+use crate::rows::{EffectRow, OpenClaim, Progress, Received, Stage};
+use crate::sends::Outbox;
 
-/// How an attempt went, for the leader to pace the service and to compare senders by.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum AttemptResult {
-    /// The service performed the effect, or accepted it.
-    Succeeded,
-    Refused,
-    /// The service asked for fewer requests, and for none during this time.
-    Busy(Duration),
-    /// An effect that fails again says more about itself than about its service.
-    Failed {
-        is_repeat: bool,
-    },
+/// Changes effects and holds. Handlers hear of an effect by sends to their own entity.
+pub struct Effects<'a, 'e> {
+    pub cx: &'a mut Context<'e>,
+    pub outbox: &'a mut Outbox,
 }
 
 /// Whether a changed effect's row is still needed.
@@ -59,7 +53,7 @@ enum Row {
     Close,
 }
 
-impl Applying<'_> {
+impl Effects<'_, '_> {
     pub fn issue(
         &mut self,
         by: &Admitted,
@@ -67,24 +61,26 @@ impl Applying<'_> {
         stage: Stage,
     ) -> Result<EffectKey, Damaged> {
         // Of the root, so that a retry has the same key after a split or a restore.
-        let root = by.subject.entity.shard(self.shape.shards);
-        let key = EffectKey::new(root, by.id, effect.ordinal).salted(self.salt);
-        let issuer = (by.subject.entity.clone(), by.subject.idempotency_key().cloned());
-        let mut slot = self.tables.open(&key)?;
-        let row = EffectRow::new(key, issuer, effect, stage, self.at);
+        let root = by.subject.entity.slot(self.cx.entry.shape.shards).root;
+        let key = EffectKey::new(root, by.subject.id.id, effect.ordinal).salted(self.cx.entry.salt);
+        let issuer = (by.entity(), by.subject.idempotency_key().map(Name::from));
+        let mut slot = self.cx.tables.open(&key)?;
+        let row = EffectRow::new(key, issuer, effect, stage, self.cx.entry.at);
         slot.row.get_or_insert(EffectRow {
-            cause: by.cause(self.version).map(|it| it.text(&by.subject.entity)),
+            cause: by.cause(self.cx.entry.version).map(|it| it.text(by.subject.entity.name)),
             ..row
         });
-        self.tables.save(&slot);
-        self.notes.push(Note::Effect(key));
+        self.cx.tables.save(&slot);
+        self.cx.output.note(Note::Effect(key));
         Ok(key)
     }
 
-    pub fn effect_steps(
+    /// `end` is given each invocation that a step withdraws, before the next row is written.
+    pub fn take_steps(
         &mut self,
         time: WitnessedTime,
         steps: Vec<EffectStep>,
+        mut end: impl FnMut(&mut Self, Withdrawn) -> Result<(), Damaged>,
     ) -> Result<(), Halt> {
         let now = time.get().ok_or(Halt::Void("a time that two machines do not bear out"))?;
         let is_damaged = |step: &_| matches!(step, EffectStep::Report(it) if !it.is_intact());
@@ -93,8 +89,8 @@ impl Applying<'_> {
             let key = match &step {
                 EffectStep::Report(ClaimReport { key, token, fate, .. }) => {
                     // After a split the row may be in the other half, which has yet to hear this.
-                    if fate.is_final() && self.tables.get(key)?.is_some() {
-                        self.notes.push(Note::Reported(*token));
+                    if fate.is_final() && self.cx.tables.get(key)?.is_some() {
+                        self.cx.output.note(Note::Reported(*token));
                     }
                     *key
                 }
@@ -112,7 +108,11 @@ impl Applying<'_> {
                         this.record_fate(row, report.token, report.fate);
                     }
                     EffectStep::GiveUp(_) if row.wants_claim() => this.stop_sending(row),
-                    EffectStep::TimeOut(_) => return this.time_out(row),
+                    EffectStep::TimeOut(_) => {
+                        if let Some(withdrawn) = this.time_out(row)? {
+                            return end(this, withdrawn).map(|()| Row::Close);
+                        }
+                    }
                     EffectStep::Report(_) | EffectStep::GiveUp(_) => {}
                 }
                 Ok(Row::Keep)
@@ -130,6 +130,7 @@ impl Applying<'_> {
     }
 
     /// A handler has committed, so its entity now reflects all that it was told about effects.
+    #[inline]
     pub fn apply_findings(
         &mut self,
         admitted: &Admitted,
@@ -138,15 +139,15 @@ impl Applying<'_> {
         for (ordinal, key) in self.end_suspension(admitted)? {
             self.change_effect(key, |this, row| Ok(this.heard(row, findings.performed(ordinal))))?;
         }
-        let performed = findings.performed(Findings::NOTIFIED);
+        let performed = || findings.performed(Findings::NOTIFIED);
         match admitted.subject.purpose() {
             Some(Purpose::Outcome(key)) => self.change_effect(key, |this, row| {
-                Ok(if row.stage == Stage::Open { this.heard(row, performed) } else { Row::Keep })
+                Ok(if row.stage == Stage::Open { this.heard(row, performed()) } else { Row::Keep })
             })?,
             Some(Purpose::Repair(key)) => self.change_effect(key, |this, row| {
                 this.release_entity(row)?;
                 Ok(if row.stage == Stage::Orphaned {
-                    this.heard(row, performed)
+                    this.heard(row, performed())
                 } else {
                     Row::Keep
                 })
@@ -154,8 +155,8 @@ impl Applying<'_> {
             _ => {}
         }
         for &(id, performed) in &findings.settled {
-            let entity = &admitted.subject.entity;
-            let key = EffectKey { shard: entity.shard(self.shape.shards), id };
+            let entity = &admitted.entity();
+            let key = EffectKey { shard: entity.shard(self.cx.entry.shape.shards), id };
             self.settle_from_handler(entity, key, performed)?;
         }
         Ok(())
@@ -167,14 +168,14 @@ impl Applying<'_> {
         key: EffectKey,
         change: impl FnOnce(&mut Self, &mut EffectRow) -> Result<Row, Damaged>,
     ) -> Result<(), Damaged> {
-        let mut slot = self.tables.open(&key)?;
+        let mut slot = self.cx.tables.open(&key)?;
         if let Some(row) = &mut slot.row
             && (change(self, row)? == Row::Close || self.advance_effect(row)? == Row::Close)
         {
             slot.row = None;
         }
-        self.tables.save(&slot);
-        self.notes.push(Note::Effect(key));
+        self.cx.tables.save(&slot);
+        self.cx.output.note(Note::Effect(key));
         Ok(())
     }
 
@@ -221,7 +222,7 @@ impl Applying<'_> {
             (row.attempts, row.last_sender) = (row.attempts + 1, Some(token.worker));
             let Effect { service, request, timeout, trace, .. } = row.effect.clone();
             let (key, entity) = (row.key, row.entity.clone());
-            self.declare(AnyStatement::Claim(Claim {
+            self.cx.output.declare(AnyStatement::Claim(Claim {
                 token,
                 key,
                 service,
@@ -254,7 +255,7 @@ impl Applying<'_> {
             }
             Fate::Answered(answer) => {
                 if !was_on_time {
-                    self.notes.push(Note::Notable(row.key, "an effect is answered late"));
+                    self.cx.output.note(Note::Notable(row.key, "an effect is answered late"));
                 }
                 row.answers.push(Received { sender, answer });
             }
@@ -358,7 +359,7 @@ impl Applying<'_> {
 
     fn stop_sending(&mut self, row: &mut EffectRow) {
         if !std::mem::replace(&mut row.is_stopped, true) && row.may_have_happened() {
-            self.notes.push(Note::Notable(row.key, "an effect's outcome is unknown"));
+            self.cx.output.note(Note::Notable(row.key, "an effect's outcome is unknown"));
         }
     }
 
@@ -370,9 +371,11 @@ impl Applying<'_> {
         purpose: Purpose,
         news: News,
     ) -> Result<u64, Damaged> {
-        let notice = codec::encode(&Notice { memo: row.effect.memo.clone(), news });
+        let body = codec::encode(&Notice { memo: row.effect.memo.clone(), news });
         let cause = row.cause.clone();
-        Ok(self.post_to_self(&row.entity, (handler, notice), purpose, cause)?.position)
+        let (from, to, bounce, is_direct) = (row.entity.clone(), row.entity.clone(), None, false);
+        let send = PendingSend { from, to, handler, body, purpose, bounce, cause, is_direct };
+        Ok(self.outbox.post(self.cx, &send)?.position)
     }
 
     fn notify_outcome(&mut self, row: &EffectRow, news: News) -> Result<(), Damaged> {
@@ -380,7 +383,11 @@ impl Applying<'_> {
     }
 
     fn note_attempt(&mut self, row: &EffectRow, sender: NodeId, result: AttemptResult) {
-        self.notes.push(Note::Attempted { service: row.effect.service.clone(), sender, result });
+        self.cx.output.note(Note::Attempted {
+            service: row.effect.service.clone(),
+            sender,
+            result,
+        });
     }
 }
 

@@ -10,14 +10,13 @@ use twinrun_proto::effect::{EffectKey, News, Settlement};
 use twinrun_proto::time::WitnessedTime;
 use twinrun_proto::{Entity, Seal};
 
-use super::{EffectRow, Row, Stage, start_judging};
-use crate::Note;
-use crate::apply::Applying;
+use super::{EffectRow, Effects, Row, Stage, start_judging};
+use crate::output::{Note, SendNote};
 
 /// Stands for the operator's name in a settlement that a handler made.
 const BY_HANDLER: &str = "(a handler of its entity)";
 
-impl Applying<'_> {
+impl Effects<'_, '_> {
     /// The cluster that was backed up may since have sent this effect, and none of its workers will
     /// ever report here.
     pub fn restored(&mut self, key: EffectKey) -> Result<(), Damaged> {
@@ -57,7 +56,8 @@ impl Applying<'_> {
     pub fn settle(
         &mut self,
         key: EffectKey,
-        (settlement, seal): (Settlement, Seal),
+        settlement: Settlement,
+        seal: Seal,
         time: Option<WitnessedTime>,
     ) -> Result<AdminAnswer, Damaged> {
         if seal != settlement.seal_for(key) {
@@ -65,7 +65,7 @@ impl Applying<'_> {
                 "the settlement was damaged on its way; try again".into(),
             ));
         }
-        let row = self.tables.get(&key)?;
+        let row = self.cx.tables.get(&key)?;
         if let Some(answer) = check_settlement(row.as_ref(), settlement.performed, time) {
             // Settling an orphan again, with a new note, frees its entity from a repair that cannot run.
             if let (AdminAnswer::Done, Some(row)) = (&answer, row)
@@ -75,7 +75,7 @@ impl Applying<'_> {
             }
             return Ok(answer);
         }
-        self.notes.push(Note::Notable(key, "an effect is settled"));
+        self.cx.output.note(Note::Notable(key, "an effect is settled"));
         self.change_effect(key, |this, row| {
             this.record_settlement(row, settlement).map(|()| Row::Keep)
         })?;
@@ -90,8 +90,12 @@ impl Applying<'_> {
         key: EffectKey,
         performed: bool,
     ) -> Result<(), Damaged> {
-        let settlement =
-            Settlement { performed, by: BY_HANDLER.into(), note: String::new(), at: self.at };
+        let settlement = Settlement {
+            performed,
+            by: BY_HANDLER.into(),
+            note: String::new(),
+            at: self.cx.entry.at,
+        };
         self.change_effect(key, |this, row| {
             match row.stage.clone() {
                 _ if row.entity != *entity => {}
@@ -147,7 +151,7 @@ impl Applying<'_> {
     }
 
     pub(super) fn list_conflict(&mut self, row: &mut EffectRow, settlement: Settlement, why: &str) {
-        self.notes.push(Note::Notable(row.key, "an effect contradicts its settlement"));
+        self.cx.output.note(Note::Notable(row.key, "an effect contradicts its settlement"));
         (row.stage, row.detail) = (Stage::Conflict(settlement), why.into());
     }
 
@@ -167,7 +171,7 @@ impl Applying<'_> {
                 row.is_judging = false;
                 if performed && row.repair.is_some() {
                     // The money is gone, so the repair goes before anything that could spend it again.
-                    self.retry_parked(&row.entity);
+                    self.cx.output.note(SendNote::Retry(row.entity.clone()));
                     return Ok(());
                 }
                 row.repair = None;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bumpalo::Bump;
 use twinrun_proto::admin::AdminAnswer;
 use twinrun_proto::admin::EffectState::{self, Conflict, Orphaned, Pending, Settled, Unknown};
 use twinrun_proto::effect::Settlement;
@@ -11,6 +12,9 @@ use twinrun_proto::{BuildId, Incarnation, Seal, Timestamp};
 
 use self::Event::*;
 use super::*;
+use crate::context::EntryInfo;
+use crate::in_place::SubjectRef;
+use crate::output::Output;
 use crate::rig::{Rig, SHAPE, SHARD, account, request};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
@@ -78,7 +82,8 @@ impl Case {
             memo: "{}".into(),
             trace: None,
         };
-        let (admitted, now) = (case.admit(request.subject.clone()), case.rig.now);
+        let arena = &Bump::new();
+        let (admitted, now) = (case.admit(request.subject.clone(), arena), case.rig.now);
         let tape = Tape { began: now, turn: now, seed: [0; 16], prelude: None, events: Vec::new() };
         case.with(|it| match is_inline {
             true => assert!(
@@ -100,7 +105,9 @@ impl Case {
             number,
         };
         let declared = Some(Deduplication { service: "bank".into(), window_s: 3600 });
-        let (issuer, teller) = (self.admit(request(&account("ann"), "k").subject), self.teller());
+        let arena = &Bump::new();
+        let issuer = self.admit(request(&account("ann"), "k").subject, arena);
+        let teller = self.teller(arena);
         let is_suspended = issuer.suspended().is_some();
         let step = match event {
             Claimed(number) => EffectStep::Claim { key, token: token(number), deduplication: None },
@@ -136,44 +143,48 @@ impl Case {
             Operator(performed) => {
                 let settlement = settlement(performed);
                 let seal = settlement.seal_for(key);
-                return self.ask(|it| it.settle(key, (settlement, seal), Some(time)));
+                return self.ask(|it| it.settle(key, settlement, seal, Some(time)));
             }
             Withheld => return self.ask(|it| it.withhold(key)),
             Restored => return self.with(|it| it.restored(key)).unwrap(),
             Rejected => return drop(self.with(|it| it.orphan_inline_effects(&issuer)).unwrap()),
         };
-        assert!(self.with(|it| it.effect_steps(time, vec![step])).is_ok());
+        assert!(self.with(|it| it.take_steps(time, vec![step], |_, _| Ok(()))).is_ok());
     }
 
-    fn with<T>(&mut self, act: impl FnOnce(&mut Applying) -> T) -> T {
-        let tables = &mut self.rig.state.tables;
+    fn with<T>(&mut self, act: impl FnOnce(&mut Effects) -> T) -> T {
+        let (tables, at) = (&mut self.rig.state.tables, self.rig.now);
         self.index += 1;
-        tables.overlay.begin_entry(self.index);
-        let mut applying =
-            Applying::new(SHARD, SHAPE, Default::default(), (self.index, self.rig.now), tables)
-                .unwrap();
-        applying.statements = Some(Vec::new());
-        let result = act(&mut applying);
-        self.claims += applying
-            .statements
-            .iter()
-            .flatten()
-            .filter(|it| matches!(it, AnyStatement::Claim(_)))
-            .count();
+        tables.begin_entry(self.index);
+        let (salt, version, outbox) = &mut Default::default();
+        let entry = EntryInfo {
+            shard: SHARD,
+            shape: SHAPE,
+            salt: *salt,
+            index: self.index,
+            version: *version,
+            at,
+        };
+        let mut cx = Context::new(entry, tables, Output::new(true, 0)).unwrap();
+        let result = act(&mut Effects { cx: &mut cx, outbox });
+        let (_, statements, _) = cx.output.into_parts();
+        self.claims += statements.iter().filter(|it| matches!(it, AnyStatement::Claim(_))).count();
         result
     }
 
-    fn ask(&mut self, ask: impl FnOnce(&mut Applying) -> Result<AdminAnswer, Damaged>) {
+    fn ask(&mut self, ask: impl FnOnce(&mut Effects) -> Result<AdminAnswer, Damaged>) {
         self.refusals += usize::from(!matches!(self.with(ask), Ok(AdminAnswer::Done)));
     }
 
-    fn admit(&mut self, subject: Subject) -> Admitted {
-        let hold = self.rig.state.tables.hold(&subject.entity).unwrap();
-        Admitted { id: subject.id(), subject, hold: hold.map(Box::new), retried: false, send: None }
+    fn admit<'e>(&mut self, subject: Subject, arena: &'e Bump) -> Admitted<'e> {
+        let tables = &mut self.rig.state.tables;
+        let hold = tables.hold(&subject.entity).unwrap().map(Box::new);
+        let subject = SubjectRef::of(&subject, tables.hasher(), arena);
+        Admitted { subject, hold, retried: false, send: None }
     }
 
     /// The outcome handler or the repair handler, whichever is to hear next.
-    fn teller(&mut self) -> Admitted {
+    fn teller<'e>(&mut self, arena: &'e Bump) -> Admitted<'e> {
         let is_orphan = self.state() == Some(Orphaned);
         let purpose =
             if is_orphan { Purpose::Repair(self.key) } else { Purpose::Outcome(self.key) };
@@ -184,7 +195,7 @@ impl Case {
             position: 0,
             purpose,
         };
-        self.admit(Subject { entity: account("ann"), origin, seal: Seal(0) })
+        self.admit(Subject { entity: account("ann"), origin, seal: Seal(0) }, arena)
     }
 
     fn row(&mut self) -> Option<EffectRow> {
@@ -336,8 +347,10 @@ fn an_inline_effect_resumes_its_invocation_or_withdraws_it() {
 fn what_one_machine_has_damaged_changes_nothing() {
     let mut case = Case::play(false, &[Claimed(0), broke(0), GaveUp]);
     let (key, before, mut time) = (case.key, case.row(), WitnessedTime::agreed(case.rig.now));
-    case.ask(|it| it.settle(key, (settlement(false), settlement(true).seal_for(key)), Some(time)));
+    case.ask(|it| it.settle(key, settlement(false), settlement(true).seal_for(key), Some(time)));
     time.at = time.at + TIMEOUT;
-    assert!(case.with(|it| it.effect_steps(time, vec![EffectStep::TimeOut(key)])).is_err());
+    assert!(
+        case.with(|it| it.take_steps(time, vec![EffectStep::TimeOut(key)], |_, _| Ok(()))).is_err()
+    );
     assert_eq!((case.refusals, case.row()), (1, before));
 }

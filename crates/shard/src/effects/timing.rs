@@ -4,9 +4,6 @@ use std::time::Duration;
 
 use twinrun_proto::Backoff;
 
-/// How long after its timeout an effect whose sender is alive cannot be settled as not performed.
-/// Most answers that come at all come within it, and then no operator is needed.
-pub const LATE_ANSWER: Duration = Duration::from_secs(30);
 /// The pause before an effect that was not sent is claimed again. The service saw nothing, and an
 /// outage opens the circuit breaker, so it need not grow.
 pub const RECLAIM: Duration = Duration::from_millis(50);

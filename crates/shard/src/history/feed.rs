@@ -10,11 +10,11 @@ use twinrun_proto::commits::{FeedFilter, FeedPosition};
 use twinrun_proto::disk::{Damaged, Row, Table};
 use twinrun_proto::{Seal, ShardId, Timestamp};
 
-use super::answers::Gathered;
+use super::gathered::Gathered;
+use super::page::Commit;
 use super::reader::{page, page_bytes, parse};
-use super::{Commit, OpenPage, PageId};
-use crate::Tables;
-use crate::rows::{Key, OpenPageKey};
+use crate::rows::{Key, OpenPage, OpenPageKey, PageId};
+use crate::tables::Tables;
 
 /// Pages are only roughly in the order of time: clocks differ, and a commit is dated before it waits
 /// for its crew. So the search for a time starts this much earlier.

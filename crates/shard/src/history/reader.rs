@@ -6,9 +6,9 @@ use serde::{Deserialize, Serialize};
 use twinrun_proto::Entity;
 use twinrun_proto::disk::{Damaged, Table};
 
-use super::{Commit, LEVEL_BITS, Links, PageId};
-use crate::Tables;
-use crate::rows::OpenPageKey;
+use super::page::{Commit, LEVEL_BITS};
+use crate::rows::{Links, OpenPageKey, PageId};
+use crate::tables::Tables;
 
 /// Where one of an entity's commits is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,7 +24,7 @@ pub fn latest(
     entity: &Entity,
     is_early_enough: impl Fn(&Commit) -> bool,
 ) -> Result<Result<Position, u64>, Damaged> {
-    let state = tables.state(entity)?;
+    let state = tables.state(tables.locate(entity))?;
     // Every commit after `version` is too late, and `links` lead to the rest.
     let (mut version, mut links) = (state.version, state.links);
     let mut level = links.len().saturating_sub(1);

@@ -5,6 +5,7 @@ use twinrun_proto::outcome::Ending;
 use twinrun_proto::request::Record;
 use twinrun_proto::{Entity, Timestamp, codec};
 
+use super::page::PAGE_BYTES;
 use super::reader::{latest, page, walk};
 use super::*;
 use crate::entry::Item;

@@ -1,22 +1,29 @@
 //! The few pieces of the codec's encoding that the hot path reads and writes by hand.
 
 use serde::Deserialize;
+use twinrun_proto::ShardId;
+use twinrun_proto::disk::Damaged;
 
 /// What is left to read. Every method gives `None` if the bytes are malformed.
 #[derive(Clone, Copy)]
 pub struct Cursor<'a>(pub &'a [u8]);
 
 impl<'a> Cursor<'a> {
-    #[inline]
+    #[inline(always)]
     pub fn varint(&mut self) -> Option<u64> {
-        let mut value = 0;
-        for shift in (0..64).step_by(7) {
+        let first = *self.0.split_off_first()?;
+        if first < 0x80 {
+            return Some(first.into());
+        }
+        let (mut value, mut shift) = (u64::from(first & 0x7f), 7);
+        while shift < 64 {
             let byte = *self.0.split_off_first()?;
             value |= u64::from(byte & 0x7f) << shift;
             if byte < 0x80 {
                 // The tenth byte has room for one bit.
                 return (shift < 63 || byte <= 1).then_some(value);
             }
+            shift += 7;
         }
         None
     }
@@ -28,27 +35,55 @@ impl<'a> Cursor<'a> {
         Some(u64::from_le_bytes(*word))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn bytes(&mut self) -> Option<&'a [u8]> {
         let length = self.varint()?.try_into().ok()?;
         self.0.split_off(..length)
     }
 
-    /// A string, checked but left as bytes. Short ASCII is far quicker to check than to convert.
+    /// The length of a sequence whose items each take a byte or more.
     #[inline]
-    pub fn text(&mut self) -> Option<&'a [u8]> {
-        self.bytes().filter(|text| text.is_ascii() || str::from_utf8(text).is_ok())
+    pub fn count(&mut self) -> Option<usize> {
+        self.varint()?.try_into().ok().filter(|count| *count <= self.0.len())
     }
 
-    /// Reads by the codec a value that is encoded as `ZEROS` zeros when it is the default.
-    #[inline]
-    pub fn or_default<T: Default + Deserialize<'a>, const ZEROS: usize>(&mut self) -> Option<T> {
+    #[inline(always)]
+    pub fn shard(&mut self) -> Option<ShardId> {
+        self.varint()?.try_into().ok().map(ShardId)
+    }
+
+    #[inline(always)]
+    pub fn flag(&mut self) -> Option<bool> {
+        (*self.0.split_off_first()?).try_into().ok()
+    }
+
+    #[inline(always)]
+    pub fn text(&mut self) -> Option<&'a str> {
+        as_text(self.bytes()?)
+    }
+
+    #[inline(always)]
+    pub fn optional_text(&mut self) -> Option<Option<&'a str>> {
+        if self.flag()? { self.text().map(Some) } else { Some(None) }
+    }
+
+    /// Passes these bytes if they come next.
+    #[inline(always)]
+    pub fn skip<const N: usize>(&mut self, bytes: [u8; N]) -> bool {
+        self.0.strip_prefix(&bytes).map(|rest| self.0 = rest).is_some()
+    }
+
+    /// Reads any value, by the codec.
+    pub fn decode<T: Deserialize<'a>>(&mut self) -> Option<T> {
         let value;
-        (value, self.0) = match self.0.strip_prefix(&[0; ZEROS]) {
-            Some(rest) => (T::default(), rest),
-            None => postcard::take_from_bytes(self.0).ok()?,
-        };
+        (value, self.0) = postcard::take_from_bytes(self.0).ok()?;
         Some(value)
+    }
+
+    /// The same, for a value that is encoded as `ZEROS` zeros when it is the default.
+    #[inline(always)]
+    pub fn or_default<T: Default + Deserialize<'a>, const ZEROS: usize>(&mut self) -> Option<T> {
+        if self.skip([0; ZEROS]) { Some(T::default()) } else { self.decode() }
     }
 
     /// What has been read since `start`.
@@ -58,13 +93,44 @@ impl<'a> Cursor<'a> {
     }
 }
 
+pub fn malformed(what: &str) -> Damaged {
+    Damaged(format!("{what} is malformed"))
+}
+
+/// Names are short and nearly always ASCII. The standard checks take those a byte at a time, at five
+/// times the cost of this one, and a commit has seven of them.
+#[inline]
+#[allow(unsafe_code)]
+fn as_text(bytes: &[u8]) -> Option<&str> {
+    const HIGH_BITS: u64 = u64::from_le_bytes([0x80; 8]);
+    let suspect = match (bytes.last_chunk(), bytes.first_chunk().zip(bytes.last_chunk())) {
+        (Some(last), _) => {
+            let mut words = bytes.as_chunks().0.iter().map(|word| u64::from_le_bytes(*word));
+            words.find(|word| word & HIGH_BITS != 0).unwrap_or(u64::from_le_bytes(*last))
+        }
+        (_, Some((first, last))) => (u32::from_le_bytes(*first) | u32::from_le_bytes(*last)).into(),
+        _ => return str::from_utf8(bytes).ok(),
+    };
+    match suspect & HIGH_BITS {
+        // SAFETY: the words cover every byte and none has its high bit set, so the bytes are ASCII.
+        0 => Some(unsafe { str::from_utf8_unchecked(bytes) }),
+        _ => str::from_utf8(bytes).ok(),
+    }
+}
+
 pub trait Put {
+    fn put_word(&mut self, word: u64);
     fn put_varint(&mut self, value: u64);
     fn put_bytes(&mut self, bytes: &[u8]);
-    fn put_optional(&mut self, bytes: Option<&[u8]>);
+    fn put_optional(&mut self, text: Option<&str>);
 }
 
 impl Put for Vec<u8> {
+    #[inline]
+    fn put_word(&mut self, word: u64) {
+        self.extend_from_slice(&word.to_le_bytes());
+    }
+
     #[inline]
     fn put_varint(&mut self, mut value: u64) {
         while value >= 0x80 {
@@ -81,8 +147,8 @@ impl Put for Vec<u8> {
     }
 
     #[inline]
-    fn put_optional(&mut self, bytes: Option<&[u8]>) {
-        self.push(bytes.is_some().into());
-        bytes.into_iter().for_each(|bytes| self.put_bytes(bytes));
+    fn put_optional(&mut self, text: Option<&str>) {
+        self.push(text.is_some().into());
+        text.inspect(|text| self.put_bytes(text.as_bytes()));
     }
 }

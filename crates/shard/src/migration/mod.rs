@@ -27,8 +27,8 @@ use twinrun_proto::{ShardId, codec};
 use twinrun_released as released;
 use twinrun_released::rows::BookRow;
 
-use crate::Tables;
 use crate::rows::{BookKey, HoldKey, Key, Strikes, StrikesKey, ViewKey};
+use crate::tables::Tables;
 
 /// The current form of a released shard's whole book, in key order.
 pub fn convert(shard: ShardId, rows: &[Row]) -> Result<Vec<Row>, Damaged> {

@@ -5,10 +5,11 @@
 //! by a receiver that has that position. So no position is skipped, and none is taken for another.
 
 use twinrun_proto::disk::Damaged;
-use twinrun_proto::stream::{Batch, Predecessor, StreamId};
+use twinrun_proto::stream::{Predecessor, StreamId};
 
-use super::rows::{InboundKey, PastStreamKey};
-use crate::Tables;
+use crate::in_place::BatchRef;
+use crate::rows::{InboundKey, PastStreamKey};
+use crate::tables::Tables;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Intake {
@@ -22,10 +23,11 @@ pub enum Intake {
 }
 
 /// `taken` gives the position up to which a stream has been taken.
-pub fn intake(
-    batch: &Batch,
+pub fn intake<'a>(
+    batch: impl Into<BatchRef<'a>>,
     mut taken: impl FnMut(StreamId) -> Result<u64, Damaged>,
 ) -> Result<Intake, Damaged> {
+    let batch = batch.into();
     let own = taken(batch.stream)?;
     let before = match batch.predecessor {
         _ if own > batch.first => return Ok(Intake::Duplicate),

@@ -5,81 +5,93 @@ use twinrun_proto::admin::{AdminAnswer, Intervention, InterventionRecord, SendAc
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::proof::{Conclusion, End};
 use twinrun_proto::request::Purpose;
-use twinrun_proto::stream::PendingSend;
 
-use super::SendNote;
-use super::receiving::Received;
-use super::rows::{InterventionKey, LossesKey, Parked, Retry};
-use crate::apply::Applying;
+use super::inbox::Inbox;
+use super::outbox::Outbox;
+use super::queue::Received;
+use crate::context::Context;
+use crate::in_place::SendRef;
+use crate::output::SendNote;
+use crate::rows::{InterventionKey, LossesKey, Parked, Retry};
 
-impl Applying<'_> {
-    pub fn intervene(&mut self, order: Intervention) -> Result<AdminAnswer, Damaged> {
-        let key = InterventionKey::new(order.id, order.action);
-        let mut record = self.tables.open(&key)?;
-        let (send, reason) = if let Some(received) = self.queued(order.id)? {
-            if let Some(why) = objection(&received, order.action) {
-                return Ok(AdminAnswer::Refused(why.into()));
-            }
-            self.carry_out(&received, &order)?;
-            let reason = received.parked().map_or("it had not run yet", |parked| &parked.reason);
-            (Some(received.send().clone()), reason.into())
-        } else if let Some(loss) = self.dismiss_loss(&order)? {
-            (None, loss)
-        } else if record.row.is_some() {
-            return Ok(AdminAnswer::Done);
-        } else {
-            return Ok(AdminAnswer::NotFound(format!(
-                "no shard has the send {} in its queue",
-                order.id
-            )));
-        };
-        record.row = Some(InterventionRecord { order, send, reason, at: self.at });
-        self.tables.save(&record);
-        Ok(AdminAnswer::Done)
-    }
-
-    fn carry_out(&mut self, received: &Received, order: &Intervention) -> Result<(), Damaged> {
-        let id = received.id();
-        let reason = match (order.action, received.parked()) {
-            (SendAction::Retry, None) => return Ok(()),
-            (SendAction::Retry, Some(parked)) => {
-                self.mark_parked(received, Parked { retry: Retry::Automatic, ..parked.clone() });
-                self.note(SendNote::RetryOne(id));
-                return Ok(());
-            }
-            (SendAction::Bounce, _) => "an operator bounced it",
-            (SendAction::Discard, _) => "an operator discarded it",
-        };
-        let (request, end) = (Seal::default(), End::Declined { reason: reason.into() });
-        let slot = self.tables.open(&id.invocation())?;
-        self.tables
-            .replace(&slot, Some(&Conclusion { request, attempts: 0, end, orphans: Vec::new() }));
-        match order.action {
-            SendAction::Bounce => self.bounce_or_strand(received, reason.into()),
-            _ => {
-                self.end_undelivered(received, reason.into());
-                Ok(())
-            }
+pub fn intervene(
+    cx: &mut Context,
+    inbox: &mut Inbox,
+    outbox: &mut Outbox,
+    order: Intervention,
+) -> Result<AdminAnswer, Damaged> {
+    let key = InterventionKey::new(order.id, order.action);
+    let mut record = cx.tables.open(&key)?;
+    let (send, reason) = if let Some(received) = inbox.queue.find(cx, order.id)? {
+        if let Some(why) = objection(&received, order.action) {
+            return Ok(AdminAnswer::Refused(why.into()));
         }
-    }
+        carry_out(cx, inbox, outbox, &received, &order)?;
+        let reason = received.parked().map_or("it had not run yet", |parked| &parked.reason);
+        (Some(received.send.to_pending()), reason.into())
+    } else if let Some(loss) = dismiss_loss(cx, &order)? {
+        (None, loss)
+    } else if record.row.is_some() {
+        return Ok(AdminAnswer::Done);
+    } else {
+        return Ok(AdminAnswer::NotFound(format!(
+            "no shard has the send {} in its queue",
+            order.id
+        )));
+    };
+    record.row = Some(InterventionRecord { order, send, reason, at: cx.entry.at });
+    cx.tables.save(&record);
+    Ok(AdminAnswer::Done)
+}
 
-    /// Takes a range of lost sends off the list, and describes it.
-    fn dismiss_loss(&mut self, order: &Intervention) -> Result<Option<String>, Damaged> {
-        let mut slot = self.tables.open(&LossesKey(order.id.stream.from))?;
-        let mut listed =
-            slot.row.iter_mut().flat_map(|losses| &mut losses.0).filter(|it| it.is_listed);
-        let found =
-            listed.find(|loss| loss.id() == order.id && order.action == SendAction::Discard);
-        let Some(loss) = found else { return Ok(None) };
-        loss.is_listed = false;
-        let description = loss.describe();
-        self.tables.save(&slot);
-        Ok(Some(description))
+fn carry_out(
+    cx: &mut Context,
+    inbox: &mut Inbox,
+    outbox: &mut Outbox,
+    received: &Received,
+    order: &Intervention,
+) -> Result<(), Damaged> {
+    let id = received.id;
+    let reason = match (order.action, received.parked()) {
+        (SendAction::Retry, None) => return Ok(()),
+        (SendAction::Retry, Some(parked)) => {
+            inbox.queue.mark_parked(
+                cx,
+                received,
+                Parked { retry: Retry::Automatic, ..parked.clone() },
+            );
+            cx.output.note(SendNote::RetryOne(id));
+            return Ok(());
+        }
+        (SendAction::Bounce, _) => "an operator bounced it",
+        (SendAction::Discard, _) => "an operator discarded it",
+    };
+    let (request, end) = (Seal::default(), End::Declined { reason: reason.into() });
+    let slot = cx.tables.open(&id.invocation())?;
+    cx.tables.replace(&slot, Some(&Conclusion { request, attempts: 0, end, orphans: Vec::new() }));
+    match order.action {
+        SendAction::Bounce => inbox.bounce_or_strand(cx, outbox, received, reason.into()),
+        _ => {
+            inbox.end_undelivered(cx, received, reason.into());
+            Ok(())
+        }
     }
 }
 
+/// Takes a range of lost sends off the list, and describes it.
+fn dismiss_loss(cx: &mut Context, order: &Intervention) -> Result<Option<String>, Damaged> {
+    let mut slot = cx.tables.open(&LossesKey(order.id.stream.from))?;
+    let mut listed = slot.row.iter_mut().flat_map(|losses| &mut losses.0).filter(|it| it.is_listed);
+    let found = listed.find(|loss| loss.id() == order.id && order.action == SendAction::Discard);
+    let Some(loss) = found else { return Ok(None) };
+    loss.is_listed = false;
+    let description = loss.describe();
+    cx.tables.save(&slot);
+    Ok(Some(description))
+}
+
 fn objection(received: &Received, action: SendAction) -> Option<&'static str> {
-    let PendingSend { purpose, bounce, .. } = received.send();
+    let SendRef { purpose, bounce, .. } = received.send;
     match action {
         SendAction::Retry if received.parked().is_some_and(|it| it.retry == Retry::Never) => {
             Some("this send may have had effects, which another run could repeat")

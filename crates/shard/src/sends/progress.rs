@@ -6,9 +6,8 @@ use twinrun_proto::proof::{Conclusion, End};
 use twinrun_proto::stream::Undelivered;
 use twinrun_proto::{InvocationId, ShardId};
 
-use super::rows::{OutboundKey, OutstandingKey, UndeliveredKey, UndeliveredRow};
-use crate::Tables;
-use crate::turns::refusal;
+use crate::rows::{OutboundKey, OutstandingKey, UndeliveredKey, UndeliveredRow};
+use crate::tables::Tables;
 
 pub fn sends_of(conclusion: &Conclusion) -> impl Iterator<Item = OutstandingKey> {
     let sends: &[(ShardId, u64)] = match &conclusion.end {
@@ -24,10 +23,6 @@ pub fn is_pending(tables: &mut Tables, send: OutstandingKey) -> Result<bool, Dam
     let is_on_its_way =
         stream.is_some_and(|it| (it.acknowledged..it.next).contains(&send.position));
     Ok(is_on_its_way || tables.size_of(&send)? > 0)
-}
-
-pub(crate) fn progress_at_commit(conclusion: &Conclusion) -> Sends {
-    if sends_of(conclusion).next().is_some() { Sends::Pending } else { Sends::Committed }
 }
 
 /// `root` is the shard that held the invocation's entity when the cluster was founded.
@@ -52,4 +47,15 @@ pub(crate) fn progress(
         }
     }
     Ok(if undelivered.is_empty() { Sends::Committed } else { Sends::Bounced(undelivered) })
+}
+
+/// Why an invocation did not commit, for its sender.
+pub(crate) fn refusal(end: &End) -> Option<String> {
+    match end {
+        End::Committed { .. } => None,
+        End::Declined { reason } => Some(reason.clone()),
+        End::Cancelled => Some("cancelled".into()),
+        End::Diverged { .. } => Some("diverged".into()),
+        End::Failed { message } => Some(format!("handler_failed: {message}")),
+    }
 }

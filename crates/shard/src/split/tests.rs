@@ -3,10 +3,13 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use twinrun_proto::disk::{Row, Table};
 use twinrun_proto::outcome::{Ending, Outgoing};
 use twinrun_proto::proof::{Place, Proof, Proven, Statement};
+use twinrun_proto::slots::{Cancellation, SlotMap, Split};
 use twinrun_proto::stream::{Batch, Epoch};
 use twinrun_proto::view::Shape;
+use twinrun_proto::{Entity, Sealed};
 use twinrun_proto::{InvocationId, NodeId};
 
 use super::*;

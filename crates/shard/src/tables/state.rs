@@ -8,10 +8,11 @@ use twinrun_proto::fault::FaultKind;
 use twinrun_proto::request::{Record, RecordRef};
 use twinrun_proto::{Entity, Seal};
 
-use super::{Tables, row_digest};
-use crate::history::Links;
+use super::Tables;
+use crate::address::EntityRef;
 use crate::in_place::{self, Cursor};
-use crate::overlay::Address;
+use crate::rows::Links;
+use crate::sum::row_digest;
 
 /// How many earlier rows the `stale_state` fault remembers.
 const EARLIER_ROWS: usize = 10_000;
@@ -24,72 +25,80 @@ pub struct State {
     /// The record's, or the default if there is none.
     pub seal: Seal,
     pub links: Links,
-    /// The seal of the entity's name, which is also the hash of the row's address.
-    pub name: Seal,
     digest: u64,
 }
 
 /// Decodes a state row, and checks its seal.
 pub fn decode_state(entity: &Entity, value: &[u8]) -> Result<Record, Damaged> {
-    parse(address(entity), value).map(|(record, _)| record.to_record())
+    let entity = EntityRef::new(entity.as_str(), Default::default());
+    parse(entity, value).map(|row| row.record.to_record())
+}
+
+/// A state row whose record's seal has been checked.
+pub struct StateRow<'a> {
+    pub record: RecordRef<'a>,
+    pub encoded_record: &'a [u8],
+    links: &'a [u8],
 }
 
 impl Tables {
     /// An entity's record, with its seal checked.
     pub fn record(&mut self, entity: &Entity) -> Result<Option<Record>, Damaged> {
-        let address = address(entity);
-        let record = self.read_state(entity, address, |value| {
-            value.map(|value| Ok(parse(address, value)?.0.to_record()))
-        })?;
-        record.transpose()
+        self.with_state_row(self.locate(entity), |row| row.map(|row| row.record.to_record()))
     }
 
-    /// As [`Tables::record`], but the value is checked where it lies and is not copied.
-    pub fn state(&mut self, entity: &Entity) -> Result<State, Damaged> {
-        let address = address(entity);
-        self.read_state(entity, address, |value| {
-            let (name, digest) = (address.hash, row_digest(address.hash, value));
-            let Some(value) = value else { return Ok(State { name, ..State::default() }) };
-            let (RecordRef { version, seal, .. }, links) = parse(address, value)?;
+    /// Lends an entity's row where it lies.
+    #[inline]
+    pub(crate) fn with_state_row<T>(
+        &mut self,
+        entity: EntityRef,
+        look: impl FnOnce(Option<StateRow>) -> T,
+    ) -> Result<T, Damaged> {
+        self.read_state(entity, |value| Ok(look(value.map(|it| parse(entity, it)).transpose()?)))?
+    }
+
+    #[inline]
+    pub(crate) fn state(&mut self, entity: EntityRef) -> Result<State, Damaged> {
+        self.read_state(entity, |value| {
+            let Some(value) = value else { return Ok(State::default()) };
+            let StateRow { record: RecordRef { version, seal, .. }, links, .. } =
+                parse(entity, value)?;
             let links =
                 if links.is_empty() { Some(Links::new()) } else { in_place::links(Cursor(links)) };
             let links = links.ok_or_else(|| Damaged("a state row's links are malformed".into()))?;
-            Ok(State { version, seal, links, name, digest })
+            Ok(State { version, seal, links, digest: row_digest(entity.seal, Some(value)) })
         })?
     }
 
     /// The length of an entity's row, or 0 if it has none.
     pub fn state_size(&mut self, entity: &Entity) -> Result<usize, Damaged> {
-        self.read(address(entity), |value| value.map_or(0, <[u8]>::len))
+        self.read_bytes(Table::State, entity.as_str().as_bytes(), |it| it.map_or(0, <[u8]>::len))
     }
 
     /// Writes this encoded record, and `state`'s links, over the row that `state` was read from.
-    pub fn replace_state(&mut self, entity: &Entity, state: &State, record: &[u8]) {
-        let key = entity.as_str().as_bytes();
-        let write = |row: &mut Vec<u8>| {
+    #[inline]
+    pub(crate) fn replace_state(&mut self, entity: EntityRef, state: &State, record: &[u8]) {
+        self.write(entity.address(), state.digest, |row| {
             row.extend_from_slice(record);
             in_place::put_links(&state.links, row);
-        };
-        let row =
-            self.overlay.put(Address { table: Table::State, key, hash: state.name }, Some(write));
-        self.sum.replace(state.digest, row_digest(state.name, row));
+        });
     }
 
     #[inline]
     fn read_state<T>(
         &mut self,
-        entity: &Entity,
-        address: Address,
+        entity: EntityRef,
         look: impl FnOnce(Option<&[u8]>) -> T,
     ) -> Result<T, Damaged> {
+        let key = entity.address().key;
         if [FaultKind::FlipState, FaultKind::StaleState].iter().any(|it| self.faults.is_armed(*it))
-            && let Some(row) = self.read(address, |value| value.map(Bytes::copy_from_slice))?
-            && let Some(damaged) = self.expose_to_faults(entity, row)?
+            && let Some(row) = self.get_raw(Table::State, key.bytes)?
+            && let Some(damaged) = self.expose_to_faults(&entity.to_entity(), row)?
         {
-            self.store.put(Table::State, address.key, damaged.as_deref());
+            self.store.write(Table::State, key, damaged.as_deref());
             return Ok(look(damaged.as_deref()));
         }
-        self.read(address, look)
+        self.read(Table::State, key, look)
     }
 
     /// What an injected fault turns the stored row into. It stays so until it is repaired.
@@ -99,7 +108,7 @@ impl Tables {
         entity: &Entity,
         row: Bytes,
     ) -> Result<Option<Option<Bytes>>, Damaged> {
-        let (_, links) = parse(address(entity), &row)?;
+        let links = parse(self.locate(entity), &row)?.links;
         if let Some(hit) = self.faults.chance(FaultKind::FlipState, Some(entity)) {
             let record = hit.corrupt(&row[..row.len() - links.len()]);
             return Ok(Some(Some([&record, links].concat().into())));
@@ -115,17 +124,13 @@ impl Tables {
     }
 }
 
-/// A row's record, with its seal checked, and its encoded links.
 #[inline]
-fn parse<'a>(address: Address, row: &'a [u8]) -> Result<(RecordRef<'a>, &'a [u8]), Damaged> {
+fn parse<'a>(entity: EntityRef, row: &'a [u8]) -> Result<StateRow<'a>, Damaged> {
     let mut rest = Cursor(row);
-    let record = in_place::record(&mut rest).filter(|record| record.is_intact(address.hash));
-    record.map(|record| (record, rest.0)).ok_or_else(|| {
-        Damaged(format!("the record of {:?} fails its seal", String::from_utf8_lossy(address.key)))
-    })
-}
-
-fn address(entity: &Entity) -> Address<'_> {
-    const { assert!(Table::State as u64 == 0, "so its addresses' hashes are their keys' seals") };
-    Address::new(Table::State, entity.as_str().as_bytes())
+    match in_place::record(&mut rest).filter(|record| record.is_intact(entity.seal)) {
+        Some(record) => {
+            Ok(StateRow { record, encoded_record: rest.since(Cursor(row)), links: rest.0 })
+        }
+        None => Err(Damaged(format!("the record of {:?} fails its seal", entity.name))),
+    }
 }

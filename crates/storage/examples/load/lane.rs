@@ -49,7 +49,8 @@ fn value<const BYTES: usize>() -> [u8; BYTES] {
 }
 
 fn warm(store: &mut dyn Store, table: Table, keys: &[impl AsRef<[u8]>]) {
-    store.warm(table, &mut keys.iter().map(AsRef::as_ref));
+    let hashes: Vec<_> = keys.iter().map(|key| store.hasher().key(key.as_ref()).hash).collect();
+    store.warm(table, &hashes);
 }
 
 impl<'a> Lane<'a> {

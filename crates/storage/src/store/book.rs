@@ -10,10 +10,9 @@ use std::ops::{Bound, Range};
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 use smallvec::SmallVec;
-use twinrun_proto::disk::{Row, Table};
+use twinrun_proto::disk::{Key, Row, Table};
 
 use super::changes::Changes;
-use super::row::Key;
 
 /// These two bound the memory of the recent rows, and the time to settle them.
 const RECENT_ROWS_MAX: usize = if cfg!(test) { 8 } else { 2048 };

@@ -8,10 +8,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
-use twinrun_proto::disk::Damaged;
+use twinrun_proto::disk::{Damaged, Key};
 
 use super::locator::Locator;
-use super::row::Key;
 use super::run::{BlockStart, Run, RunInfo};
 use super::run_writer::{MERGED_MARGIN_BITS, SPILLED_PREFIX_BITS};
 

@@ -7,8 +7,9 @@ use std::hint::black_box;
 
 use bytes::Bytes;
 use hashbrown::HashTable;
+use twinrun_proto::disk::Key;
 
-use super::row::{self, Decoded, Key};
+use super::row::{self, Decoded};
 
 const CHUNK_BYTES: usize = if cfg!(test) { 512 } else { 64 << 10 };
 const ROWS_PER_BLOCK: usize = 256;

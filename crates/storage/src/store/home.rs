@@ -8,13 +8,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twinrun_proto::ShardId;
-use twinrun_proto::disk::{Damaged, Table};
+use twinrun_proto::disk::{Damaged, Hasher, Table};
 
 use super::bundle::{Bundle, Footprint};
 use super::index_cache::IndexCache;
 use super::layers::{Layer, Layers, PerTable, is_resident};
 use super::recycler::Recycler;
-use super::row::Hasher;
 use super::run::{self, Run, RunFile, RunInfo};
 use super::tables::Tables;
 use crate::damage;
@@ -59,7 +58,7 @@ pub struct Loaded {
 
 impl Loaded {
     pub fn empty(shard: ShardId) -> Self {
-        let hasher = Hasher::random();
+        let hasher = Hasher { seed: rand::random() };
         let layers = Arc::new(Layers::new(shard, hasher, Default::default()));
         Self { layers, tables: Tables::new(hasher), head: None }
     }

@@ -5,12 +5,11 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use twinrun_proto::ShardId;
-use twinrun_proto::disk::{Damaged, Table};
+use twinrun_proto::disk::{Damaged, Hasher, Key, Table};
 
 use super::bundle::Bundle;
 use super::changes::Changes;
 use super::merge::Source;
-use super::row::{Hasher, Key};
 use super::run::Run;
 use crate::damage;
 

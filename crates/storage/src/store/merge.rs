@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use twinrun_proto::disk::Damaged;
+use twinrun_proto::disk::{Damaged, Hasher, Key};
 
 use super::changes::Changes;
-use super::row::{self, Hasher, Key};
+use super::row;
 use super::run::Run;
 use super::tournament::Tournament;
 
@@ -121,7 +121,7 @@ impl<'a> Cursor<'a> {
 fn each_of_several_keys_with_one_hash_is_visited_once_with_its_newest_value() {
     // With a seed of 0, XXH3 multiplies by zero the eight bytes that follow these.
     const VOIDING: [u8; 8] = [0xb8, 0xfe, 0x6c, 0x39, 0x23, 0xa4, 0x4b, 0xbe];
-    let hasher: Hasher = postcard::from_bytes(&[0]).unwrap();
+    let hasher = Hasher { seed: 0 };
     let [a, b, c] = [b'a', b'b', b'c'].map(|name| [VOIDING, [name; 8], [0; 8], [0; 8]].concat());
     assert!([&b, &c].iter().all(|other| hasher.key(other).hash == hasher.key(&a).hash));
 

@@ -147,7 +147,8 @@ fn is_stale(layers: &Layers, table: Table, bundles: &[Arc<Bundle>]) -> bool {
     };
     let stored: u64 = bundles.iter().map(|bundle| bundle.row_bytes()).sum();
     let Range { start, end } = STORED_PER_LIVE;
-    let limit = start + (end - start) * layers.hasher.jitter();
+    // The seed differs on each replica.
+    let limit = start + (end - start) * (layers.hasher.seed as f64 / u64::MAX as f64);
     bundles.len() >= RUNS_PER_REWRITE_MIN && stored as f64 >= limit * live as f64
 }
 

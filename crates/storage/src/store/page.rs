@@ -5,8 +5,9 @@ use std::mem;
 
 use bytes::Bytes;
 use hashbrown::HashTable;
+use twinrun_proto::disk::{Hasher, Key};
 
-use super::row::{self, Decoded, Hasher, Key};
+use super::row::{self, Decoded};
 
 /// Longer values get an allocation of their own, so that repacking a page never copies much.
 const INLINE_BYTES_MAX: usize = 256;

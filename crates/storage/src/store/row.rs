@@ -6,37 +6,6 @@
 //!
 //! The tag is 0 for a deletion, and otherwise the value's length plus one.
 
-use xxhash_rust::xxh3::xxh3_64_with_seed;
-
-/// Orders and places a store's rows. Each store has its own seed, so that callers cannot choose
-/// keys that pile up, and so that rows copied from another replica arrive in no special order.
-#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
-pub struct Hasher {
-    seed: u64,
-}
-
-impl Hasher {
-    pub fn random() -> Self {
-        Self { seed: rand::random() }
-    }
-
-    /// From 0 to 1, and different on each replica.
-    pub fn jitter(self) -> f64 {
-        self.seed as f64 / u64::MAX as f64
-    }
-
-    pub fn key(self, bytes: &[u8]) -> Key<'_> {
-        Key { hash: xxh3_64_with_seed(bytes, self.seed), bytes }
-    }
-}
-
-/// A key with its hash, by which files are sorted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Key<'a> {
-    pub hash: u64,
-    pub bytes: &'a [u8],
-}
-
 #[derive(Debug, PartialEq)]
 pub struct Decoded<'a> {
     pub key: &'a [u8],

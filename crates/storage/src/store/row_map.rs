@@ -6,9 +6,9 @@
 use std::ops::Range;
 
 use smallvec::SmallVec;
+use twinrun_proto::disk::{Hasher, Key};
 
 use super::page::Page;
-use super::row::{Hasher, Key};
 
 /// What a `hashbrown` table of 2,048 slots holds.
 const PAGE_ROWS_MAX: usize = if cfg!(test) { 14 } else { 1792 };
@@ -111,7 +111,7 @@ impl RowMap {
 
 #[test]
 fn row_bytes_follow_puts_and_removals() {
-    let hasher = Hasher::random();
+    let hasher = Hasher { seed: rand::random() };
     let (mut map, key) = (RowMap::for_rows(hasher, 0), hasher.key(b"key"));
     map.put(hasher.key(b"other"), b"stays");
     for bytes in [Some(9), Some(9), Some(20), Some(1000), Some(2000), None, None, Some(0), None] {

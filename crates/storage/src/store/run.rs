@@ -20,12 +20,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use bytes::Bytes;
 use rustix::fs::{Advice, fadvise};
 use serde::{Deserialize, Serialize};
-use twinrun_proto::disk::Damaged;
+use twinrun_proto::disk::{Damaged, Key};
 
 use super::bundle::{Bundle, Guide};
 use super::index_cache::note_vain_read;
 use super::recycler::Recycler;
-use super::row::{self, Key};
+use super::row;
 use crate::directory::numbered_file;
 use crate::frame::{self, Place};
 use crate::volume;

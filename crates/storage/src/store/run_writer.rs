@@ -4,14 +4,14 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use twinrun_proto::disk::Damaged;
+use twinrun_proto::disk::{Damaged, Hasher, Key};
 
 use super::bundle::{Bundle, Guide};
 use super::layers::Layer;
 use super::locator;
 use super::merge::{Source, merge};
 use super::recycler::Recycler;
-use super::row::{self, Hasher, Key};
+use super::row;
 use super::run::{BlockStart, Footer, Run, RunFile, RunInfo, Trailer};
 use crate::directory::FORMAT;
 use crate::frame;

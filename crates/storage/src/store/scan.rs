@@ -7,11 +7,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{Receiver, SyncSender, TryRecvError, sync_channel};
 
 use bytes::BytesMut;
-use twinrun_proto::disk::{Damaged, Row, Scan, Table};
+use twinrun_proto::disk::{Damaged, Hasher, Row, Scan, Table};
 
 use super::layers::{Layer, Layers};
 use super::merge::{Source, merge};
-use super::row::Hasher;
 use crate::Wake;
 use crate::threads::Starter;
 

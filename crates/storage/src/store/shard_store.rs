@@ -8,11 +8,10 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use twinrun_proto::ShardId;
-use twinrun_proto::disk::{Damaged, Row, Scan, Store, Table};
+use twinrun_proto::disk::{Damaged, Hasher, Key, Row, Scan, Store, Table};
 
 use super::home::Loaded;
 use super::layers::{Layers, is_resident};
-use super::row_map::Batch;
 use super::saver::Job;
 use super::scan::LayerScan;
 use super::tables::Tables;
@@ -45,10 +44,6 @@ impl ShardStore {
         Self { layers, tables, is_staged: true, wake, shared }
     }
 
-    fn hashes(&self, keys: &mut dyn Iterator<Item = &[u8]>) -> Batch<u64> {
-        keys.map(|key| self.layers.hasher.key(key).hash).collect()
-    }
-
     fn queue(&self, job: Job) {
         self.shared.stores.queue(self.layers.shard, job);
     }
@@ -68,29 +63,31 @@ impl ShardStore {
 }
 
 impl Store for ShardStore {
-    fn get(&mut self, table: Table, key: &[u8]) -> Result<Option<Cow<'_, [u8]>>, Damaged> {
+    fn hasher(&self) -> Hasher {
+        self.layers.hasher
+    }
+
+    fn read(&mut self, table: Table, key: Key) -> Result<Option<Cow<'_, [u8]>>, Damaged> {
         self.layers.check()?;
-        let key = self.layers.hasher.key(key);
         Ok(match self.tables.get(table, key) {
             Some(value) => value.map(Cow::Borrowed),
             None => self.layers.get(table, key)?.map(Cow::Owned),
         })
     }
 
-    fn warm(&mut self, table: Table, keys: &mut dyn Iterator<Item = &[u8]>) {
-        let hashes = self.hashes(keys);
-        self.tables.warm(table, &hashes);
+    fn warm(&mut self, table: Table, hashes: &[u64]) {
+        self.tables.warm(table, hashes);
         if !is_resident(table) {
-            self.layers.warm(table, &hashes);
+            self.layers.warm(table, hashes);
         }
     }
 
-    fn warm_for_put(&mut self, table: Table, keys: &mut dyn Iterator<Item = &[u8]>) {
-        self.tables.warm(table, &self.hashes(keys));
+    fn warm_for_write(&mut self, table: Table, hashes: &[u64]) {
+        self.tables.warm(table, hashes);
     }
 
-    fn put(&mut self, table: Table, key: &[u8], value: Option<&[u8]>) {
-        self.tables.put(table, self.layers.hasher.key(key), value);
+    fn write(&mut self, table: Table, key: Key, value: Option<&[u8]>) {
+        self.tables.put(table, key, value);
         if self.tables.changed_bytes(table) >= self.shared.stores.spill_bytes {
             self.freeze(table);
         }

@@ -3,13 +3,12 @@
 use std::mem;
 use std::ops::Range;
 
-use twinrun_proto::disk::{Damaged, Row, Table};
+use twinrun_proto::disk::{Damaged, Hasher, Key, Row, Table};
 
 use super::book::Book;
 use super::changes::Changes;
 use super::layers::{Layer, Layers, PerTable, is_resident};
 use super::merge::{Source, merge};
-use super::row::{Hasher, Key};
 use super::row_map::RowMap;
 
 pub struct Tables {

@@ -83,7 +83,7 @@ fn fill(store: &mut dyn Store, keys: Range<u64>, rows: &mut Rows) {
 #[track_caller]
 fn assert_rows(store: &mut dyn Store, rows: &Rows) {
     for ((table, key), value) in rows {
-        store.warm(*table, &mut [&key[..]].into_iter());
+        store.warm(*table, &[store.hasher().key(&key[..]).hash]);
         assert_eq!(store.get(*table, key).unwrap().as_deref(), Some(&value[..]));
     }
     assert!(drain(store.scan()).unwrap() == *rows);

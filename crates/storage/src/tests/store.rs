@@ -35,7 +35,7 @@ fn step() -> impl Strategy<Value = Step> {
 
 fn assert_holds(store: &mut dyn Store, model: &Rows) {
     for (table, key) in Table::ALL.into_iter().flat_map(|t| (0..KEYS).map(move |k| (t, key(k)))) {
-        store.warm(table, &mut [&key[..]].into_iter());
+        store.warm(table, &[store.hasher().key(&key[..]).hash]);
         assert_eq!(
             store.get(table, &key).unwrap().as_deref(),
             model.get(&(table, key)).map(|v| &v[..])

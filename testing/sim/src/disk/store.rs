@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use twinrun_proto::disk::{Damaged, Row, Scan, Store, Table};
+use twinrun_proto::disk::{Damaged, Key, Row, Scan, Store, Table};
 use twinrun_proto::fault::{Hit, Pattern};
 use twinrun_proto::{Seal, ShardId};
 
@@ -75,13 +75,17 @@ fn row(table: Table, (key, value): (&Bytes, &Result<Bytes, Damaged>)) -> Result<
 }
 
 impl Store for VirtualStore {
-    fn get(&mut self, table: Table, key: &[u8]) -> Result<Option<Cow<'_, [u8]>>, Damaged> {
+    fn read(
+        &mut self,
+        table: Table,
+        Key { bytes: key, .. }: Key,
+    ) -> Result<Option<Cow<'_, [u8]>>, Damaged> {
         self.check()?;
         let row = self.rows.0[table as usize].get(key);
         row.map(|row| row.as_deref().map(Cow::Borrowed).map_err(Clone::clone)).transpose()
     }
 
-    fn put(&mut self, table: Table, key: &[u8], value: Option<&[u8]>) {
+    fn write(&mut self, table: Table, Key { bytes: key, .. }: Key, value: Option<&[u8]>) {
         let rows = &mut self.rows.0[table as usize];
         match value {
             Some(value) => {

@@ -1,9 +1,12 @@
 //! The format of a log entry.
 
+pub(crate) mod packing;
+mod sends;
+pub(crate) mod split;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twinrun_proto::admin::Intervention;
-use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::{ClaimReport, EffectKey, Settlement, Token};
 use twinrun_proto::evidence::Disagreement;
 use twinrun_proto::incident::Incident;
@@ -14,9 +17,8 @@ use twinrun_proto::version::Version;
 use twinrun_proto::view::{Change, View};
 use twinrun_proto::{BuildId, Entity, InvocationId, Name, Seal, Timestamp, codec};
 
-use super::rows::TimerKey;
-use super::sends::{Receiving, Sending};
-use crate::packing;
+pub use self::sends::{Receiving, Sending};
+use crate::rows::TimerKey;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Entry {
@@ -66,7 +68,7 @@ pub enum Item {
     Sending(Sending),
     Receiving(Receiving),
     Intervene(Box<twinrun_proto::Sealed<Intervention>>),
-    Split(crate::split::Step),
+    Split(split::Step),
     /// Fires timers that are due by `time`.
     Fire {
         timers: Vec<TimerKey>,
@@ -168,11 +170,6 @@ pub struct Turn {
     pub request: Option<Box<Request>>,
 }
 
-pub enum Decoded {
-    Current(Entry),
-    Released(twinrun_released::Entry),
-}
-
 impl Entry {
     /// The log adds the seal.
     pub fn encode_into(&self, data: &mut Vec<u8>) {
@@ -183,21 +180,5 @@ impl Entry {
     /// Reads nothing else, so it works on an entry of a newer build too.
     pub fn version_of(content: &[u8]) -> Option<Version> {
         postcard::from_bytes(content).ok()
-    }
-
-    pub fn decode(index: u64, content: &[u8]) -> Result<Decoded, Damaged> {
-        let damaged = |why| Damaged(format!("log entry {index}: {why}"));
-        let decoded = match content {
-            // The release began each term with an empty entry.
-            [] => Ok(Decoded::Released(Default::default())),
-            [twinrun_released::FORMAT, rest @ ..] => codec::decode(rest).map(Decoded::Released),
-            _ => {
-                let (version, packed) =
-                    postcard::take_from_bytes(content).map_err(|it| damaged(it.to_string()))?;
-                codec::decode(&packing::unpack(packed).map_err(damaged)?)
-                    .map(|(at, items)| Decoded::Current(Self { version, at, items }))
-            }
-        };
-        decoded.map_err(|error| damaged(error.to_string()))
     }
 }

@@ -1,82 +1,36 @@
 //! The rows that a shard stores, and their keys. Their format is versioned with the store's head.
 
-use serde::de::DeserializeOwned;
+mod effects;
+mod history;
+mod home;
+mod ids;
+mod key;
+mod sends;
+mod split;
+
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 use twinrun_proto::disk::{Damaged, Table};
 use twinrun_proto::effect::EffectKey;
 use twinrun_proto::outcome::{Crew, Outgoing};
 use twinrun_proto::positions::Positions;
-use twinrun_proto::proof::Conclusion;
-use twinrun_proto::request::Request;
+use twinrun_proto::request::{Purpose, Request, Subject};
+use twinrun_proto::slots::Slot;
 use twinrun_proto::stream::Epoch;
 use twinrun_proto::tape::Tape;
 use twinrun_proto::view::View;
-use twinrun_proto::{BuildId, Entity, InvocationId, Name, Seal, codec};
+use twinrun_proto::{BuildId, Entity, InvocationId, Name, Seal};
 
-pub use super::sends::rows::*;
-use crate::split::{
-    CancellationKey, Home, IdRow, Inheritance, InheritanceKey, Layout, LayoutKey, Splitting,
+pub use self::effects::{EffectRow, OpenClaim, Progress, Received, Stage};
+pub use self::history::{Links, OpenPage, PageId};
+pub use self::home::Home;
+pub use self::ids::IdRow;
+pub(crate) use self::key::decode;
+pub use self::key::{BookKey, Key, RawKey};
+pub use self::sends::*;
+pub use self::split::{
+    Attempt, CancellationKey, Inheritance, InheritanceKey, Layout, LayoutKey, Phase, Splitting,
     SplittingKey,
 };
-
-pub use crate::effects::{EffectRow, OpenClaim, Progress, Received, Stage};
-
-pub type RawKey = SmallVec<[u8; 32]>;
-
-/// A key, which also says what kind of row it finds.
-pub trait Key {
-    type Row: Serialize + DeserializeOwned;
-    const TABLE: Table;
-
-    fn raw(&self) -> RawKey;
-
-    /// The entity that a row of the book moves with in a split.
-    fn entity(_: &Self::Row) -> Option<&Entity> {
-        None
-    }
-
-    fn decode(value: &[u8]) -> Result<Self::Row, Damaged> {
-        crate::tables::decode(value)
-    }
-}
-
-/// Of sends, only those that ended without a commit have a row.
-impl Key for InvocationId {
-    type Row = Conclusion;
-    const TABLE: Table = Table::Ids;
-
-    fn raw(&self) -> RawKey {
-        RawKey::from_slice(&self.0)
-    }
-
-    fn decode(value: &[u8]) -> Result<Conclusion, Damaged> {
-        IdRow::conclusion(value)
-    }
-}
-
-/// A key in the book: one byte for its kind, then its encoding.
-pub trait BookKey: Serialize {
-    type Row: Serialize + DeserializeOwned;
-    const PREFIX: u8;
-
-    fn entity(_: &Self::Row) -> Option<&Entity> {
-        None
-    }
-}
-
-impl<K: BookKey> Key for K {
-    type Row = K::Row;
-    const TABLE: Table = Table::Book;
-
-    fn raw(&self) -> RawKey {
-        codec::with_encoded(&(K::PREFIX, self), RawKey::from_slice)
-    }
-
-    fn entity(row: &K::Row) -> Option<&Entity> {
-        <K as BookKey>::entity(row)
-    }
-}
 
 /// Each kind of row must say what a split does with it.
 macro_rules! book {
@@ -96,10 +50,10 @@ macro_rules! book {
             }
         })*
 
-        pub(crate) fn home_in_book(key: &[u8], value: Option<&[u8]>, roots: u16) -> Result<Home, Damaged> {
+        fn home_in_book(key: &[u8], value: Option<&[u8]>, roots: u16) -> Result<Home, Damaged> {
             Ok(match (key.first(), value) {
                 $((Some($moved), Some(value)) => {
-                    Home::of_entity(&crate::tables::decode::<$moved_row>(value)?.$($entity).+, roots)
+                    Home::of_entity(&decode::<$moved_row>(value)?.$($entity).+, roots)
                 })*
                 (Some($($moved)|* | $($copied)|*), _) => Home::Both,
                 $((Some($prefix), _))|* => Home::Shard,
@@ -113,7 +67,7 @@ book! {
     stays {
         b'D' InterventionKey => twinrun_proto::admin::InterventionRecord,
         b'E' EpochKey => Epoch,
-        b'H' OpenPageKey => crate::history::OpenPage,
+        b'H' OpenPageKey => OpenPage,
         b'I' InboundKey => Inbound,
         b'L' LossesKey => Losses,
         b'M' LayoutKey => Layout,
@@ -136,6 +90,23 @@ book! {
         b'e' EffectKey => EffectRow: entity,
         b'h' HoldKey<'_> => Hold: entity,
         b't' TimerKey => Timer: from,
+    }
+}
+
+impl Home {
+    /// `value` is `None` for a row that has been deleted.
+    pub fn of(table: Table, key: &[u8], value: Option<&[u8]>, roots: u16) -> Result<Self, Damaged> {
+        Ok(match table {
+            Table::State => {
+                let entity = str::from_utf8(key).map_err(|error| Damaged(error.to_string()))?;
+                Self::Slot(Slot::of_name(entity, roots).offset)
+            }
+            Table::Ids => {
+                value.and_then(|it| IdRow::offset(key, it)).map_or(Self::Both, Self::Slot)
+            }
+            Table::History => Self::Both,
+            Table::Book => home_in_book(key, value, roots)?,
+        })
     }
 }
 
@@ -184,6 +155,16 @@ pub struct Hold {
     pub suspended: Option<Box<Suspended>>,
     /// While there are any, only repair handlers run.
     pub orphans: Vec<EffectKey>,
+}
+
+impl Hold {
+    /// Whether this invocation may take a turn.
+    pub fn admits(&self, subject: &Subject) -> bool {
+        match &self.suspended {
+            Some(suspended) => suspended.request.subject == *subject && suspended.awaits.is_none(),
+            None => matches!(subject.purpose(), Some(Purpose::Repair(_))),
+        }
+    }
 }
 
 /// An invocation that has issued inline effects and has not ended.

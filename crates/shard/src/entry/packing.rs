@@ -4,8 +4,7 @@
 //! entities and handlers, the keys of JSON objects, and times. Compressing it once costs less than
 //! moving those.
 
-use std::borrow::Cow;
-
+use bumpalo::Bump;
 use twinrun_proto::limits::FRAME_BYTES;
 
 const PLAIN: u8 = 0;
@@ -30,14 +29,14 @@ pub fn pack(content: &[u8], data: &mut Vec<u8>) {
     data.extend_from_slice(bytes);
 }
 
-pub fn unpack(data: &[u8]) -> Result<Cow<'_, [u8]>, String> {
+pub fn unpack<'a>(data: &'a [u8], arena: &'a Bump) -> Result<&'a [u8], String> {
     match data {
-        [PLAIN, content @ ..] => Ok(content.into()),
+        [PLAIN, content @ ..] => Ok(content),
         [LZ4, packed @ ..] => match lz4_flex::block::uncompressed_size(packed) {
             Ok((length, block)) if length <= FRAME_BYTES => {
-                lz4_flex::block::decompress(block, length)
-                    .map(Cow::from)
-                    .map_err(|it| it.to_string())
+                let content = arena.alloc_slice_fill_copy(length, 0);
+                let length = lz4_flex::block::decompress_into(block, content);
+                Ok(&content[..length.map_err(|it| it.to_string())?])
             }
             _ => Err("its length is impossible".into()),
         },
@@ -54,7 +53,7 @@ mod tests {
     fn packed_length(content: &[u8]) -> usize {
         let mut data = Vec::new();
         pack(content, &mut data);
-        assert_eq!(unpack(&data).unwrap(), content);
+        assert_eq!(unpack(&data, &Bump::new()).unwrap(), content);
         data.len() - 1
     }
 
@@ -71,6 +70,9 @@ mod tests {
 
     #[test]
     fn a_damaged_length_allocates_nothing() {
-        assert_eq!(unpack(&[LZ4, 255, 255, 255, 255, 0]), Err("its length is impossible".into()));
+        assert_eq!(
+            unpack(&[LZ4, 255, 255, 255, 255, 0], &Bump::new()),
+            Err("its length is impossible".into())
+        );
     }
 }

@@ -11,7 +11,9 @@ use twinrun_proto::effect::{
 use twinrun_proto::limits::CLOCK_SKEW;
 use twinrun_proto::{Entity, Name, NodeId, Timestamp};
 
-use super::timing::LATE_ANSWER;
+/// How long after its timeout an effect whose sender is alive cannot be settled as not performed.
+/// Most answers that come at all come within it, and then no operator is needed.
+const LATE_ANSWER: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EffectRow {

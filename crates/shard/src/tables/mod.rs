@@ -1,22 +1,26 @@
 //! A shard's rows: a store that holds only what two replicas agree on, and an overlay above it.
 
+mod overlay;
 mod state;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
-use twinrun_proto::disk::{Damaged, Row, Store, Table};
+use serde::Serialize;
+use smallvec::SmallVec;
+use twinrun_proto::disk::{self, Damaged, Hasher, Row, Store, Table};
 use twinrun_proto::fault::{FaultKind, Faults};
 use twinrun_proto::proof::Conclusion;
 use twinrun_proto::{Entity, InvocationId, Seal, codec};
 
+use self::overlay::Overlay;
 pub use self::state::{State, decode_state};
-use super::overlay::{Address, Overlay};
-use super::rows::{BookKey, Hold, HoldKey, Key, RawKey};
-use super::split::{IdRow, Layout, LayoutKey};
+use crate::address::{Address, EntityRef, IdRef};
+use crate::rows::{
+    BookKey, Hold, HoldKey, IdRow, Key, Layout, LayoutKey, RawKey, StrikesKey, decode,
+};
+use crate::sum::{Sum, row_digest};
 
 // Seeded alike in every process, so that a simulation replays exactly.
 type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
@@ -24,60 +28,28 @@ type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
 /// How many keys to [`Tables::warm`] at a time: about as many cache misses as a core overlaps.
 pub const WARM_KEYS: usize = 32;
 
-/// An order-free checksum of a set of rows. It is kept up from the values as they were written, so
-/// a pass over the stored rows that gives another sum has found damage.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Sum(pub(crate) u64);
-
-impl Sum {
-    pub fn add_rows(&mut self, rows: &[Row]) {
-        for row in rows {
-            self.replace(0, row_digest(Address::new(row.table, &row.key).hash, Some(&row.value)));
-        }
-    }
-
-    /// Adds a row of which only the value's seal is known.
-    pub(crate) fn add_sealed(&mut self, table: Table, key: &[u8], value: Seal) {
-        self.replace(0, Address::new(table, key).hash.then(value).0);
-    }
-
-    pub fn seal(self) -> Seal {
-        Seal(self.0)
-    }
-
-    fn replace(&mut self, old: u64, new: u64) {
-        self.0 = self.0.wrapping_sub(old).wrapping_add(new);
-    }
-}
-
-/// An absent row counts for nothing.
-fn row_digest(address: Seal, value: Option<&[u8]>) -> u64 {
-    value.map_or(0, |value| address.then(Seal::of_bytes(value)).0)
-}
-
 /// A row that was read in order to be changed. Write it back before opening the same key again.
-pub struct Slot<R> {
+pub(crate) struct Slot<R> {
     table: Table,
     key: RawKey,
-    hash: Seal,
+    hash: u64,
+    seal: Seal,
     /// Of the row as it was read.
     digest: u64,
     pub row: Option<R>,
 }
 
 impl<R> Slot<R> {
-    fn vacant(table: Table, key: RawKey) -> Self {
-        Self { table, hash: Address::new(table, &key).hash, key, digest: 0, row: None }
-    }
-
     fn address(&self) -> Address<'_> {
-        Address { table: self.table, key: &self.key, hash: self.hash }
+        let key = disk::Key { hash: self.hash, bytes: &self.key };
+        Address { table: self.table, key, seal: self.seal }
     }
 }
 
 pub struct Tables {
     pub store: Box<dyn Store>,
-    pub overlay: Overlay,
+    hasher: Hasher,
+    overlay: Overlay,
     /// Of the rows as the overlay shows them.
     pub sum: Sum,
     /// Of the store alone.
@@ -96,6 +68,7 @@ pub struct Tables {
 impl Tables {
     pub fn new(store: Box<dyn Store>, sum: Sum, unsplit: Layout, faults: Faults) -> Self {
         Self {
+            hasher: store.hasher(),
             store,
             overlay: Overlay::default(),
             sum,
@@ -122,71 +95,133 @@ impl Tables {
         Ok(())
     }
 
+    pub(crate) fn begin_entry(&mut self, index: u64) {
+        self.overlay.begin_entry(index);
+    }
+
+    /// Stores the changes of entries up to `index`, which left the rows with this sum.
+    pub(crate) fn store_through(&mut self, index: u64, sum: Sum) {
+        self.overlay.store_through(index, &mut *self.store);
+        self.stored_sum = sum;
+    }
+
     /// Forgets the changes of entries after `index`, which left the rows with this sum.
     pub(crate) fn roll_back(&mut self, index: u64, sum: Sum) {
         self.overlay.roll_back(index);
         (self.sum, self.layout) = (sum, None);
     }
 
+    /// The rows that the entry being applied has changed so far, in the order of their last changes.
+    pub(crate) fn changed_by_last_entry(&self) -> impl Iterator<Item = (Table, Bytes)> {
+        self.overlay.changed_by_last_entry()
+    }
+
+    pub(crate) fn hasher(&self) -> Hasher {
+        self.hasher
+    }
+
+    pub(crate) fn locate<'a>(&self, entity: &'a Entity) -> EntityRef<'a> {
+        EntityRef::new(entity.as_str(), self.hasher)
+    }
+
     /// This, `open` and `list` take a row of the book for absent if its entity is in the other half
     /// of a split. So no timer, effect or send is ever acted on by both halves.
     pub fn get<K: Key>(&mut self, key: &K) -> Result<Option<K::Row>, Damaged> {
-        let row = self
-            .read(Address::new(K::TABLE, &key.raw()), |value| value.map(K::decode).transpose())??;
-        self.unless_foreign::<K>(row)
+        let row =
+            self.read_bytes(K::TABLE, &key.raw(), |value| value.map(K::decode).transpose())?;
+        self.unless_foreign::<K>(row?)
     }
 
     /// The length of a row's encoding, or 0 if it is absent.
     pub fn size_of<K: Key>(&mut self, key: &K) -> Result<usize, Damaged> {
-        self.read(Address::new(K::TABLE, &key.raw()), |value| value.map_or(0, <[u8]>::len))
+        self.read_bytes(K::TABLE, &key.raw(), |value| value.map_or(0, <[u8]>::len))
     }
 
-    pub fn open<K: Key>(&mut self, key: &K) -> Result<Slot<K::Row>, Damaged> {
-        let mut slot = Slot::vacant(K::TABLE, key.raw());
-        let (digest, row) = self.read(slot.address(), |value| {
-            (row_digest(slot.hash, value), value.map(K::decode).transpose())
-        })?;
-        slot.row = self.unless_foreign::<K>(row?)?;
+    pub(crate) fn open<K: Key>(&mut self, key: &K) -> Result<Slot<K::Row>, Damaged> {
+        let mut slot = self.open_with(key, K::decode)?;
+        slot.row = self.unless_foreign::<K>(slot.row)?;
         // A foreign row gets no digest, so that saving the slot as it is deletes nothing.
-        slot.digest = if slot.row.is_some() { digest } else { 0 };
+        slot.digest = if slot.row.is_some() { slot.digest } else { 0 };
         Ok(slot)
     }
 
+    /// Opens a row, whoever it belongs to, with only what `read` takes from its encoding.
+    #[inline]
+    pub(crate) fn open_with<K: Key, R>(
+        &mut self,
+        key: &K,
+        read: impl FnOnce(&[u8]) -> Result<R, Damaged>,
+    ) -> Result<Slot<R>, Damaged> {
+        let raw = key.raw();
+        let Address { table, key, seal } = self.address(K::TABLE, &raw);
+        let (digest, row) =
+            self.read(table, key, |value| (row_digest(seal, value), value.map(read)))?;
+        Ok(Slot { table, hash: key.hash, key: raw, seal, digest, row: row.transpose()? })
+    }
+
     /// Writes the slot's row back, or deletes it if it is now `None`.
-    pub fn save<R: Serialize>(&mut self, slot: &Slot<R>) {
+    pub(crate) fn save<R: Serialize>(&mut self, slot: &Slot<R>) {
         self.replace(slot, slot.row.as_ref());
     }
 
+    /// The same, and the slot can be saved again for as long as nothing else writes its row.
+    pub(crate) fn save_and_keep<R: Serialize>(&mut self, slot: &mut Slot<R>) {
+        slot.digest = self.write_row(slot.address(), slot.digest, slot.row.as_ref());
+    }
+
     /// Writes another row in place of the slot's.
-    pub fn replace<R: Serialize>(&mut self, slot: &Slot<R>, row: Option<&R>) {
-        self.write(slot.address(), slot.digest, row);
+    pub(crate) fn replace<R: Serialize>(&mut self, slot: &Slot<R>, row: Option<&R>) {
+        self.write_row(slot.address(), slot.digest, row);
+    }
+
+    pub(crate) fn delete<R>(&mut self, slot: &Slot<R>) {
+        self.write_row(slot.address(), slot.digest, None::<&()>);
     }
 
     /// Writes a row whose key has never been used, without looking first.
-    pub fn insert<K: Key>(&mut self, key: &K, row: &K::Row) {
-        self.write(Address::new(K::TABLE, &key.raw()), 0, Some(row));
+    pub(crate) fn insert<K: Key>(&mut self, key: &K, row: &K::Row) {
+        self.insert_with(key, |out| codec::encode_into(row, out));
+    }
+
+    /// The same, for a row whose encoding `write` appends. Returns that encoding.
+    #[inline]
+    pub(crate) fn insert_with<K: Key>(
+        &mut self,
+        key: &K,
+        write: impl FnOnce(&mut Vec<u8>),
+    ) -> &[u8] {
+        self.write(self.address(K::TABLE, &key.raw()), 0, write).0
     }
 
     /// Deletes a row without decoding it.
-    pub fn remove<K: Key>(&mut self, key: &K) -> Result<(), Damaged> {
-        let key = key.raw();
-        let address = Address::new(K::TABLE, &key);
-        let digest = self.read(address, |value| row_digest(address.hash, value))?;
-        self.write(address, digest, None::<&()>);
+    pub(crate) fn remove<K: Key>(&mut self, key: &K) -> Result<(), Damaged> {
+        let slot = self.open_with(key, |_| Ok(()))?;
+        self.delete(&slot);
         Ok(())
     }
 
-    /// Every turn asks, and in most shards no entity is ever held.
-    pub fn hold(&mut self, entity: &Entity) -> Result<Option<Hold>, Damaged> {
-        if self.may_have_holds.is_none() {
-            self.may_have_holds = Some(
-                !self.store.book(&[HoldKey::PREFIX][..]..&[HoldKey::PREFIX + 1][..], 1)?.is_empty(),
-            );
-        }
-        if self.may_have_holds == Some(true) { self.get(&HoldKey(entity)) } else { Ok(None) }
+    /// Forgets an invocation's divergences, and returns how many there were.
+    pub(crate) fn clear_strikes(&mut self, id: InvocationId) -> Result<u8, Damaged> {
+        let slot = self.open(&StrikesKey(id))?;
+        self.delete(&slot);
+        Ok(slot.row.map_or(0, |strikes| strikes.crews.len()) as u8)
     }
 
-    pub fn open_hold(&mut self, entity: &Entity) -> Result<Slot<Hold>, Damaged> {
+    pub fn hold(&mut self, entity: &Entity) -> Result<Option<Hold>, Damaged> {
+        if self.may_have_holds()? { self.get(&HoldKey(entity)) } else { Ok(None) }
+    }
+
+    /// Every turn asks, and in most shards no entity is ever held.
+    #[inline]
+    pub(crate) fn may_have_holds(&mut self) -> Result<bool, Damaged> {
+        if let Some(known) = self.may_have_holds {
+            return Ok(known);
+        }
+        let holds = self.store.book(&[HoldKey::PREFIX][..]..&[HoldKey::PREFIX + 1][..], 1)?;
+        Ok(*self.may_have_holds.insert(!holds.is_empty()))
+    }
+
+    pub(crate) fn open_hold(&mut self, entity: &Entity) -> Result<Slot<Hold>, Damaged> {
         self.may_have_holds = Some(true);
         self.open(&HoldKey(entity))
     }
@@ -200,9 +235,16 @@ impl Tables {
         Ok(found.filter(|_| self.faults.chance(FaultKind::ForgetId, Some(entity)).is_none()))
     }
 
+    #[inline]
+    pub(crate) fn is_concluded(&mut self, entity: EntityRef, id: &IdRef) -> Result<bool, Damaged> {
+        Ok(self.read(Table::Ids, id.key(), |value| value.is_some())?
+            && self.conclusion(&entity.to_entity(), id.id)?.is_some())
+    }
+
     /// Fetches rows into the processor's cache together, which is far quicker than one by one.
-    pub fn warm<'a>(&mut self, table: Table, mut keys: impl Iterator<Item = &'a [u8]>) {
-        self.store.warm(table, &mut keys);
+    pub fn warm<'a>(&mut self, table: Table, keys: impl Iterator<Item = &'a [u8]>) {
+        let hashes: SmallVec<[_; WARM_KEYS]> = keys.map(|key| self.hasher.key(key).hash).collect();
+        self.store.warm(table, &hashes);
     }
 
     /// Agreed rows of one kind whose raw keys come after `after`, in key order, with those keys.
@@ -251,7 +293,7 @@ impl Tables {
         key: &[u8],
         look: impl FnOnce(Option<&[u8]>) -> T,
     ) -> Result<T, Damaged> {
-        self.read(Address::new(table, key), look)
+        self.read(table, self.hasher.key(key), look)
     }
 
     /// Changes a row from `old` to `new`. `None` is an absent row.
@@ -266,11 +308,11 @@ impl Tables {
         if table == Table::Book && key.first() == Some(&HoldKey::PREFIX) {
             self.may_have_holds = Some(true);
         }
-        if old.is_some() || new.is_some() {
-            let address = Address::new(table, key);
-            self.overlay
-                .put(address, new.map(|new| move |buffer: &mut Vec<u8>| buffer.extend(new)));
-            self.sum.replace(row_digest(address.hash, old), row_digest(address.hash, new));
+        let address = self.address(table, key);
+        let old = row_digest(address.seal, old);
+        match new {
+            Some(new) => _ = self.write(address, old, |out| out.extend_from_slice(new)),
+            None => _ = self.write_row(address, old, None::<&()>),
         }
     }
 
@@ -299,8 +341,26 @@ impl Tables {
         id: InvocationId,
         conclusion: &Conclusion,
     ) {
-        let row = IdRow::of(conclusion, self.unsplit.routes.slot_of(entity));
-        self.write(Address::new(Table::Ids, &id.0), 0, Some(&row));
+        let id = IdRef::new(id, self.hasher);
+        self.insert_conclusion_with(self.locate(entity), &id, |out| {
+            codec::encode_into(conclusion, out)
+        });
+    }
+
+    /// The same, for a conclusion whose encoding `write` appends. Returns that encoding.
+    #[inline]
+    pub(crate) fn insert_conclusion_with(
+        &mut self,
+        entity: EntityRef,
+        id: &IdRef,
+        write: impl FnOnce(&mut Vec<u8>),
+    ) -> &[u8] {
+        let tail = IdRow::tail(entity.slot(self.unsplit.routes.roots()));
+        let (row, _) = self.write(Address::new(Table::Ids, id.key()), 0, |out| {
+            write(out);
+            out.extend_from_slice(&tail);
+        });
+        &row[..row.len() - tail.len()]
     }
 
     fn unless_foreign<K: Key>(&mut self, row: Option<K::Row>) -> Result<Option<K::Row>, Damaged> {
@@ -311,23 +371,56 @@ impl Tables {
         Ok(row.filter(|_| !is_foreign))
     }
 
-    fn write<R: Serialize>(&mut self, address: Address, old_digest: u64, row: Option<&R>) {
-        if row.is_some() || old_digest != 0 {
-            let write = row.map(|row| |buffer: &mut _| codec::encode_into(row, buffer));
-            let value = self.overlay.put(address, write);
-            self.sum.replace(old_digest, row_digest(address.hash, value));
-        }
+    fn address<'a>(&self, table: Table, key: &'a [u8]) -> Address<'a> {
+        Address::new(table, self.hasher.key(key))
     }
 
-    fn read<T>(
+    /// Returns the new digest.
+    fn write_row<R: Serialize>(
         &mut self,
         address: Address,
+        old_digest: u64,
+        row: Option<&R>,
+    ) -> u64 {
+        if let Some(row) = row {
+            return self.write(address, old_digest, |out| codec::encode_into(row, out)).1;
+        }
+        if old_digest != 0 {
+            self.overlay.delete(address.table, address.key);
+            self.sum.replace(old_digest, 0);
+        }
+        0
+    }
+
+    /// Returns the value that `write` has appended, and the new digest.
+    #[inline]
+    fn write(
+        &mut self,
+        address: Address,
+        old_digest: u64,
+        write: impl FnOnce(&mut Vec<u8>),
+    ) -> (&[u8], u64) {
+        let value = self.overlay.put(address.table, address.key, write);
+        let digest = row_digest(address.seal, Some(value));
+        self.sum.replace(old_digest, digest);
+        (value, digest)
+    }
+
+    #[inline]
+    fn read<T>(
+        &mut self,
+        table: Table,
+        key: disk::Key,
         look: impl FnOnce(Option<&[u8]>) -> T,
     ) -> Result<T, Damaged> {
-        Ok(match self.overlay.get(address) {
-            Some(value) => look(value),
-            None => look(self.store.get(address.table, address.key)?.as_deref()),
-        })
+        let stored;
+        Ok(look(match self.overlay.get(table, key) {
+            Some(value) => value,
+            None => {
+                stored = self.store.read(table, key)?;
+                stored.as_deref()
+            }
+        }))
     }
 }
 
@@ -339,8 +432,4 @@ impl twinrun_released::Rows for Tables {
     fn replace(&mut self, table: Table, key: &[u8], old: Option<&[u8]>, new: Option<&[u8]>) {
         self.replace_bytes(table, key, old, new);
     }
-}
-
-pub(crate) fn decode<R: DeserializeOwned>(value: &[u8]) -> Result<R, Damaged> {
-    codec::decode(value).map_err(|error| Damaged(format!("a stored row: {error}")))
 }

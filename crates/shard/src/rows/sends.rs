@@ -9,7 +9,7 @@ use twinrun_proto::positions::Positions;
 use twinrun_proto::stream::{Batch, Epoch, PendingSend, SendId, StreamId, TrackedSend};
 use twinrun_proto::{Entity, InvocationId, Name, ShardId, Timestamp};
 
-use crate::rows::{Key, RawKey};
+use super::key::{Key, RawKey};
 
 /// The epoch of the sends that this shard makes from now on.
 #[derive(Serialize)]
@@ -215,7 +215,7 @@ fn interventions_sort_by_position_whatever_the_epoch() {
     let key = |epoch, position| {
         let epoch = twinrun_proto::stream::Epoch(epoch);
         let stream = StreamId { from: ShardId(0), to: ShardId(1), epoch };
-        crate::rows::Key::raw(&InterventionKey::new(stream.at(position), SendAction::Retry))
+        Key::raw(&InterventionKey::new(stream.at(position), SendAction::Retry))
     };
     assert!([key(9, 0), key(1, 1), key(5, 255), key(5, 256)].is_sorted_by(|a, b| a[..] < b[..]));
 }

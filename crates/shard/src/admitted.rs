@@ -1,0 +1,53 @@
+//! An invocation that a log item may end.
+
+use twinrun_proto::commits::Cause;
+use twinrun_proto::outcome::input_seal;
+use twinrun_proto::version::Version;
+use twinrun_proto::{Entity, Seal};
+
+use crate::in_place::SubjectRef;
+use crate::rows::{Hold, Suspended};
+use crate::sends::Received;
+use crate::tables::State;
+
+/// An invocation that belongs to this shard and has not ended.
+pub struct Admitted<'e> {
+    pub subject: &'e SubjectRef<'e>,
+    /// As it was before this item.
+    pub hold: Option<Box<Hold>>,
+    pub retried: bool,
+    pub send: Option<Received<'e>>,
+}
+
+impl<'e> Admitted<'e> {
+    pub fn entity(&self) -> Entity {
+        self.subject.entity.to_entity()
+    }
+
+    /// The client's invocation that led to this one, or that this one is.
+    #[inline]
+    pub fn cause(&self, version: Version) -> Option<Cause<'e>> {
+        match self.subject.idempotency_key() {
+            Some(key) => Some(Cause::new(key, self.subject.entity.name, version)),
+            None => self.send.as_ref()?.send.cause(version),
+        }
+    }
+
+    /// The input seal that its copies attest.
+    #[inline]
+    pub fn input(&self, state: &State) -> Seal {
+        input_seal(state.seal, self.suspended().map(|suspended| &suspended.tape))
+    }
+
+    #[inline]
+    pub fn is_blocked(&self) -> bool {
+        self.hold.as_ref().is_some_and(|hold| !hold.admits(&self.subject.to_subject()))
+    }
+
+    /// What was logged of this invocation, if it has been suspended.
+    #[inline]
+    pub fn suspended(&self) -> Option<&Suspended> {
+        let suspended = self.hold.as_ref()?.suspended.as_deref();
+        suspended.filter(|suspended| self.subject.is(&suspended.request.subject))
+    }
+}

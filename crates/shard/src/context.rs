@@ -1,0 +1,71 @@
+//! What every kind of item is applied with.
+
+use std::sync::Arc;
+
+use twinrun_proto::disk::Damaged;
+use twinrun_proto::effect::Salt;
+use twinrun_proto::version::Version;
+use twinrun_proto::view::Shape;
+use twinrun_proto::{ShardId, Timestamp};
+
+use crate::address::EntityRef;
+use crate::output::Output;
+use crate::rows::Layout;
+use crate::tables::Tables;
+
+/// The facts about an entry and its shard that hold for all of its items.
+#[derive(Clone, Copy)]
+pub struct EntryInfo {
+    pub shard: ShardId,
+    pub shape: Shape,
+    pub salt: Salt,
+    pub index: u64,
+    pub version: Version,
+    pub at: Timestamp,
+}
+
+/// An item learns of its entry, changes rows, and gives rise to statements and notes.
+pub struct Context<'e> {
+    pub entry: EntryInfo,
+    pub tables: &'e mut Tables,
+    pub output: Output,
+    layout: Arc<Layout>,
+}
+
+impl<'e> Context<'e> {
+    pub fn new(entry: EntryInfo, tables: &'e mut Tables, output: Output) -> Result<Self, Damaged> {
+        Ok(Self { entry, layout: tables.layout()?, tables, output })
+    }
+
+    pub fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    pub fn set_layout(&mut self, layout: Layout) -> Result<(), Damaged> {
+        self.tables.set_layout(layout)?;
+        self.layout = self.tables.layout()?;
+        Ok(())
+    }
+
+    pub fn owns(&self, entity: EntityRef) -> bool {
+        self.layout.owns_slot(entity.slot(self.entry.shape.shards))
+    }
+}
+
+/// Why an item was not applied.
+pub enum Halt {
+    /// It failed a check, and changed nothing. Every healthy replica finds the same.
+    Void(&'static str),
+    Damaged(Damaged),
+}
+
+impl From<Damaged> for Halt {
+    fn from(damage: Damaged) -> Self {
+        Self::Damaged(damage)
+    }
+}
+
+#[inline]
+pub fn ensure(holds: bool, otherwise: &'static str) -> Result<(), Halt> {
+    if holds { Ok(()) } else { Err(Halt::Void(otherwise)) }
+}

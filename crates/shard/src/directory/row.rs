@@ -1,0 +1,56 @@
+//! The directory's one row, while an entry is applied.
+
+use twinrun_proto::Seal;
+use twinrun_proto::admin::AdminAnswer;
+use twinrun_proto::disk::Damaged;
+use twinrun_proto::proof::Statement;
+use twinrun_proto::view::{Change, View};
+
+use crate::context::{Context, Halt, ensure};
+use crate::output::AnyStatement;
+use crate::rows::ViewKey;
+use crate::tables::Slot;
+
+/// The view is decoded once however many changes the entry holds, as when hundreds of workers join.
+#[derive(Default)]
+pub struct ViewRow(Option<Box<Slot<View>>>);
+
+impl ViewRow {
+    pub fn publish(&mut self, cx: &mut Context, leaders: View, seal: Seal) -> Result<(), Halt> {
+        ensure(Statement::seal(&leaders) == seal, "a damaged view")?;
+        let (history, beginning) = (leaders.history, leaders.beginning);
+        // Shards have acted on the newer view. Going back could forget a split, and a shard with it.
+        let stored = self.view(cx)?;
+        stored.take_if(|stored| stored.version < leaders.version);
+        let view = stored.get_or_insert(leaders);
+        // A view that the release stored names no history.
+        if view.history == Default::default() {
+            (view.history, view.beginning) = (history, beginning);
+        }
+        Ok(())
+    }
+
+    pub fn change(&mut self, cx: &mut Context, change: &Change) -> Result<AdminAnswer, Halt> {
+        let view = self.view(cx)?.as_mut().ok_or(Halt::Void("a change before any view"))?;
+        let mut changed = view.clone();
+        if let Err(why) = super::apply(&mut changed, change, cx.entry.at) {
+            return Ok(AdminAnswer::Refused(why));
+        }
+        if changed != *view {
+            *view = View { version: view.version + 1, ..changed };
+        }
+        Ok(AdminAnswer::Done)
+    }
+
+    /// Writes and states the view, if an item has used it.
+    pub fn finish_entry(self, cx: &mut Context) {
+        if let Some(view) = self.0.inspect(|slot| cx.tables.save(slot)).and_then(|slot| slot.row) {
+            cx.output.declare(AnyStatement::View(Box::new(view)));
+        }
+    }
+
+    fn view(&mut self, cx: &mut Context) -> Result<&mut Option<View>, Damaged> {
+        let slot = self.0.take().map_or_else(|| cx.tables.open(&ViewKey).map(Box::new), Ok)?;
+        Ok(&mut self.0.insert(slot).row)
+    }
+}

@@ -1,0 +1,27 @@
+//! What a page of history holds.
+
+use serde::Deserialize;
+use twinrun_proto::Timestamp;
+
+use crate::rows::Links;
+
+/// A page is full at this size. Each entry writes the open page again, and finding one commit reads
+/// a whole page, while each page costs a row.
+pub const PAGE_BYTES: usize = 2 << 10;
+/// Each level of the skip list spans 2^5 times as many versions as the one below.
+pub const LEVEL_BITS: u32 = 5;
+
+/// One commit, as it lies in a page.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct Commit<'a> {
+    pub entity: &'a str,
+    pub version: u64,
+    pub at: Timestamp,
+    pub handler: &'a str,
+    /// The text of a [`Cause`](twinrun_proto::commits::Cause).
+    pub cause: Option<&'a str>,
+    /// A canonical JSON array, or empty.
+    pub events: &'a [u8],
+    /// As they were before this commit, for as many levels as it is on.
+    pub links: Links,
+}

@@ -1,0 +1,88 @@
+//! Adds commits to the history.
+
+use twinrun_proto::commits::Cause;
+use twinrun_proto::disk::{Damaged, Table};
+use twinrun_proto::request::RecordRef;
+
+use super::page::{LEVEL_BITS, PAGE_BYTES};
+use crate::context::Context;
+use crate::in_place::{CommitRef, Put, put_links};
+use crate::rows::{Links, OpenPage, OpenPageKey, PageId};
+use crate::tables::Slot;
+
+/// Keeps the open page from one entry to the next.
+#[derive(Default)]
+pub struct Writer {
+    open: Option<Slot<OpenPage>>,
+    is_changed: bool,
+}
+
+impl Writer {
+    /// Adds a [`Commit`](super::Commit). `links` are those of the entity's state row, and are moved
+    /// on to it.
+    pub fn append(
+        &mut self,
+        cx: &mut Context,
+        entity: &str,
+        cause: Option<Cause>,
+        commit: &CommitRef,
+        links: &mut Links,
+    ) -> Result<(), Damaged> {
+        let page = self.open_page(cx)?;
+        let (out, RecordRef { version, at, .. }) = (&mut page.commits, commit.record);
+        let levels = 1 + (version.trailing_zeros() / LEVEL_BITS) as usize;
+        out.put_bytes(entity.as_bytes());
+        out.put_varint(version);
+        out.put_word(at.0);
+        out.put_bytes(commit.handler.as_bytes());
+        out.push(cause.is_some().into());
+        if let Some([key, separator, origin]) = cause.map(|it| it.pieces(entity)) {
+            out.put_varint((key.len() + separator.len() + origin.len()) as u64);
+            out.extend_from_slice(key.as_bytes());
+            out.extend(separator.bytes());
+            out.extend_from_slice(origin.as_bytes());
+        }
+        out.put_bytes(commit.events);
+        put_links(&links[..levels.min(links.len())], out);
+        for level in 0..levels {
+            match links.get_mut(level) {
+                Some(link) => *link = page.id,
+                None => links.push(page.id),
+            }
+        }
+        if page.commits.len() >= PAGE_BYTES {
+            self.close_page(cx)?;
+        }
+        Ok(())
+    }
+
+    /// Moves the open page to the history's table, unless it is empty.
+    pub fn close_page(&mut self, cx: &mut Context) -> Result<(), Damaged> {
+        let page = self.open_page(cx)?;
+        if !page.commits.is_empty() {
+            cx.tables.replace_bytes(Table::History, &page.id.key(), None, Some(&page.commits));
+            page.commits.clear();
+            page.commits.shrink_to(4 * PAGE_BYTES);
+            page.id.number += 1;
+        }
+        Ok(())
+    }
+
+    /// Writes the open page to its row, before anything reads the history and at the entry's end.
+    pub fn flush(&mut self, cx: &mut Context) {
+        if let Some(slot) = self.open.as_mut().filter(|_| std::mem::take(&mut self.is_changed)) {
+            cx.tables.save_and_keep(slot);
+        }
+    }
+
+    #[inline]
+    fn open_page(&mut self, cx: &mut Context) -> Result<&mut OpenPage, Damaged> {
+        let slot = match &mut self.open {
+            Some(slot) => slot,
+            closed => closed.insert(cx.tables.open(&OpenPageKey)?),
+        };
+        self.is_changed = true;
+        let id = PageId { shard: cx.entry.shard, number: 0 };
+        Ok(slot.row.get_or_insert_with(|| OpenPage { id, commits: Vec::new() }))
+    }
+}

@@ -1,0 +1,159 @@
+//! A commit, the state row that it writes, and the conclusion that it leaves.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+use twinrun_proto::client::Sends;
+use twinrun_proto::effect::{Effect, Findings};
+use twinrun_proto::outcome::Member;
+use twinrun_proto::proof::{Concluded, Conclusion, End, Statement};
+use twinrun_proto::request::RecordRef;
+use twinrun_proto::{InvocationId, Seal, ShardId, Timestamp};
+
+use super::cursor::{Cursor, Put};
+use crate::rows::{Links, PageId};
+
+/// A [`Commit`](twinrun_proto::outcome::Commit) that borrows from its encoded outcome.
+pub struct CommitRef<'a> {
+    pub record: RecordRef<'a>,
+    /// The record's encoding, which is how its state row begins.
+    pub encoded_record: &'a [u8],
+    pub handler: &'a str,
+    pub events: &'a [u8],
+    pub result: &'a [u8],
+    pub sends: SmallVec<[OutgoingRef<'a>; 1]>,
+    pub effects: Vec<Effect>,
+    pub findings: Findings,
+}
+
+/// An [`Outgoing`](twinrun_proto::outcome::Outgoing) that borrows from its encoding.
+pub struct OutgoingRef<'a> {
+    pub encoded: &'a [u8],
+    pub to: &'a str,
+    /// The encodings of its receiver, handler and body.
+    call: &'a [u8],
+    pub delay: Option<Duration>,
+    bounce: Option<&'a str>,
+}
+
+impl<'a> CommitRef<'a> {
+    /// `None` unless this is the encoded outcome of a commit.
+    #[inline(always)]
+    pub fn of(outcome: &'a [u8]) -> Option<Self> {
+        let start = Cursor(outcome.strip_prefix(&[0])?);
+        let mut rest = start;
+        let (record, encoded_record) = (record(&mut rest)?, rest.since(start));
+        let (handler, events, result) = (rest.text()?, rest.bytes()?, rest.bytes()?);
+        let mut sends = SmallVec::new();
+        for _ in 0..rest.varint()? {
+            sends.push(OutgoingRef::read(&mut rest)?);
+        }
+        let (effects, findings) = (rest.or_default::<_, 1>()?, rest.or_default::<_, 3>()?);
+        let _calls = rest.word()?;
+        if !rest.0.is_empty() {
+            return None;
+        }
+        Some(Self { record, encoded_record, handler, events, result, sends, effects, findings })
+    }
+}
+
+impl<'a> OutgoingRef<'a> {
+    #[inline(always)]
+    fn read(rest: &mut Cursor<'a>) -> Option<Self> {
+        let start = *rest;
+        let (to, _handler, _body) = (rest.text()?, rest.text()?, rest.bytes()?);
+        let (call, delay) = (rest.since(start), rest.or_default::<_, 1>()?);
+        let bounce = rest.optional_text()?;
+        Some(Self { encoded: rest.since(start), to, call, delay, bounce })
+    }
+
+    /// Appends the [`PendingSend`](twinrun_proto::stream::PendingSend) that this becomes.
+    #[inline]
+    pub fn put_pending(&self, from: &str, cause: Option<&str>, is_direct: bool, out: &mut Vec<u8>) {
+        out.put_bytes(from.as_bytes());
+        out.extend_from_slice(self.call);
+        // Its purpose is `Plain` or `Bouncing`.
+        out.push(self.bounce.is_some().into());
+        out.put_optional(self.bounce);
+        out.put_optional(cause);
+        out.push(is_direct.into());
+    }
+}
+
+/// The [`Conclusion`] of a client's invocation that has just committed.
+pub struct Committed<'a> {
+    pub request: Seal,
+    pub attempts: u8,
+    pub result: &'a [u8],
+    pub version: u64,
+    pub crew: &'a [Member],
+    pub sends: &'a [(ShardId, u64)],
+}
+
+impl Committed<'_> {
+    #[inline]
+    pub fn put(&self, out: &mut Vec<u8>) {
+        const COMMITTED: u8 = 0;
+        out.put_word(self.request.0);
+        out.extend_from_slice(&[self.attempts, COMMITTED]);
+        out.put_bytes(self.result);
+        out.put_varint(self.version);
+        out.put_varint(self.crew.len() as u64);
+        self.crew.iter().for_each(|member| out.extend_from_slice(&member.node.0.to_le_bytes()));
+        out.put_varint(self.sends.len() as u64);
+        for (to, position) in self.sends {
+            out.put_varint(to.0.into());
+            out.put_varint(*position);
+        }
+        // A commit leaves no orphans.
+        out.push(0);
+    }
+
+    /// The seal of [`Committed::to_concluded`], from what [`Committed::put`] wrote.
+    #[inline]
+    pub fn seal_concluded(&self, id: InvocationId, encoded: &[u8]) -> Seal {
+        let are_sends_pending = !self.sends.is_empty();
+        Seal::of_pieces([&[Concluded::TAG], &id.0, encoded, &[are_sends_pending.into()]])
+    }
+
+    #[inline]
+    pub fn to_concluded(&self, id: InvocationId) -> Concluded {
+        let Self { request, attempts, result, version, crew, sends } = *self;
+        let (result, mut copies) = (Bytes::copy_from_slice(result), SmallVec::new());
+        crew.iter().for_each(|member| copies.push(member.node));
+        let end = End::Committed { result, version, copies, sends: SmallVec::from_slice(sends) };
+        let conclusion = Conclusion { request, attempts, end, orphans: Vec::new() };
+        let sends = if sends.is_empty() { Sends::Committed } else { Sends::Pending };
+        Concluded { id, conclusion, sends }
+    }
+}
+
+#[inline(always)]
+pub fn record<'a>(rest: &mut Cursor<'a>) -> Option<RecordRef<'a>> {
+    Some(RecordRef {
+        version: rest.varint()?,
+        schema: rest.varint()?.try_into().ok()?,
+        at: Timestamp(rest.word()?),
+        value: rest.bytes()?,
+        seal: Seal(rest.word()?),
+    })
+}
+
+#[inline]
+pub fn links(mut rest: Cursor) -> Option<Links> {
+    let mut links = Links::new();
+    for _ in 0..rest.varint()? {
+        links.push(PageId { shard: rest.shard()?, number: rest.varint()? });
+    }
+    rest.0.is_empty().then_some(links)
+}
+
+#[inline]
+pub fn put_links(links: &[PageId], out: &mut Vec<u8>) {
+    out.put_varint(links.len() as u64);
+    for PageId { shard, number } in links {
+        out.put_varint(shard.0.into());
+        out.put_varint(*number);
+    }
+}

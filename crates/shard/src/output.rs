@@ -1,0 +1,169 @@
+//! What applying an entry gives rise to. A leader acts on these once the entry is proven.
+
+use std::time::Duration;
+
+use twinrun_proto::admin::AdminAnswer;
+use twinrun_proto::effect::{Claim, EffectKey, Token};
+use twinrun_proto::positions::Positions;
+use twinrun_proto::proof::{Concluded, Reading, Statement, Underway, Unused};
+use twinrun_proto::stream::{Batch, Receipt, Report, SendId};
+use twinrun_proto::view::View;
+use twinrun_proto::{Entity, InvocationId, Name, NodeId, Seal, ShardId, Timestamp};
+
+use crate::rows::OutstandingKey;
+
+/// Gathers what one entry gives rise to. A follower keeps only the seals.
+pub(crate) struct Output {
+    is_leader: bool,
+    seals: Vec<Seal>,
+    statements: Vec<AnyStatement>,
+    notes: Vec<Note>,
+}
+
+impl Output {
+    /// `expected` is about how many statements there will be.
+    pub fn new(is_leader: bool, expected: usize) -> Self {
+        let kept = if is_leader { expected } else { 0 };
+        let (statements, notes) = (Vec::with_capacity(kept), Vec::with_capacity(kept));
+        Self { is_leader, seals: Vec::with_capacity(expected), statements, notes }
+    }
+
+    pub fn declare(&mut self, statement: AnyStatement) {
+        self.declare_sealed(statement.seal(), || statement);
+    }
+
+    /// For a statement whose seal was made from bytes that exist already. Only a leader builds it.
+    #[inline]
+    pub fn declare_sealed(&mut self, seal: Seal, build: impl FnOnce() -> AnyStatement) {
+        self.seals.push(seal);
+        if self.is_leader {
+            let statement = self.statements.push_mut(build());
+            debug_assert_eq!(statement.seal(), seal, "{statement:?}");
+        }
+    }
+
+    pub fn answer(&mut self, answer: Answer) {
+        self.declare(AnyStatement::Answer(answer));
+    }
+
+    #[inline]
+    pub fn note(&mut self, note: impl Into<Note>) {
+        if self.is_leader {
+            self.notes.push(note.into());
+        }
+    }
+
+    pub fn into_parts(self) -> (Vec<Seal>, Vec<AnyStatement>, Vec<Note>) {
+        (self.seals, self.statements, self.notes)
+    }
+}
+
+/// Something that leaves the shard, and so needs a proof.
+#[derive(Debug)]
+pub enum AnyStatement {
+    /// A client's invocation has just ended.
+    Concluded(Concluded),
+    Batch(Batch),
+    Receipt(Receipt),
+    Report(Box<Report>),
+    Claim(Claim),
+    View(Box<View>),
+    /// Each question in the log gets exactly one answer, so a leader pairs them up in order.
+    Answer(Answer),
+}
+
+#[derive(Debug)]
+pub enum Answer {
+    Reading(Reading),
+    Concluded(Entity, Concluded),
+    Unused(Unused),
+    Underway(Underway),
+    Admin(Box<AdminAnswer>),
+}
+
+/// Something that only the leader needs to know.
+#[derive(Debug)]
+pub enum Note {
+    Send(SendNote),
+    TimerSet(Timestamp),
+    TimerFired,
+    /// The entity's hold has changed, so something may be able to run.
+    Wake(Entity),
+    /// The effect's row has changed.
+    Effect(EffectKey),
+    /// For the process's log: once, when it is committed, and not again at each replay.
+    Notable(EffectKey, &'static str),
+    /// The final report on this claim is committed, so its worker may forget it.
+    Reported(Token),
+    /// How one attempt at an effect went.
+    Attempted {
+        service: Name,
+        sender: NodeId,
+        result: AttemptResult,
+    },
+    /// A suspended invocation's effect could not be sent, so it ended without using up its ID.
+    Withdrawn {
+        id: InvocationId,
+        reason: String,
+    },
+}
+
+/// What a leader learns of sends from a proven entry.
+#[derive(Debug, PartialEq, Eq)]
+pub enum SendNote {
+    /// The log now knows how these sends to that shard have ended.
+    Settled { to: ShardId, positions: Positions },
+    /// A direct send is acknowledged, and may still be in its receiver's queue.
+    Outstanding(OutstandingKey),
+    /// The entry has stated the batches that [`Sending::Restate`](crate::entry::Sending::Restate) asked for.
+    Restated(ShardId),
+    /// A send to this shard has committed or bounced.
+    Ended(SendId),
+    /// A send to this shard has stepped aside.
+    Parked(SendId),
+    /// A send that no client waits for has made this many more.
+    Relayed(usize),
+    /// This entity's parked sends should be tried at once.
+    Retry(Entity),
+    /// An operator wants this parked send tried at once.
+    RetryOne(SendId),
+}
+
+impl From<SendNote> for Note {
+    fn from(note: SendNote) -> Self {
+        Self::Send(note)
+    }
+}
+
+/// How an attempt went, for the leader to pace the service and to compare senders by.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AttemptResult {
+    /// The service performed the effect, or accepted it.
+    Succeeded,
+    Refused,
+    /// The service asked for fewer requests, and for none during this time.
+    Busy(Duration),
+    /// An effect that fails again says more about itself than about its service.
+    Failed {
+        is_repeat: bool,
+    },
+}
+
+impl AnyStatement {
+    pub fn seal(&self) -> Seal {
+        match self {
+            Self::Concluded(concluded) | Self::Answer(Answer::Concluded(_, concluded)) => {
+                concluded.seal()
+            }
+            Self::Batch(batch) => batch.seal(),
+            Self::Report(report) => report.seal(),
+            Self::Receipt(receipt) => receipt.seal(),
+            Self::Claim(claim) => claim.seal(),
+            Self::View(view) => view.seal(),
+            Self::Answer(Answer::Reading(reading)) => reading.seal(),
+            Self::Answer(Answer::Unused(unused)) => unused.seal(),
+            Self::Answer(Answer::Underway(underway)) => underway.seal(),
+            Self::Answer(Answer::Admin(answer)) => Seal::of(answer),
+        }
+    }
+}

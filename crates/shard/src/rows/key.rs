@@ -1,0 +1,53 @@
+//! How a typed key finds its row.
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use smallvec::SmallVec;
+use twinrun_proto::disk::{Damaged, Table};
+use twinrun_proto::{Entity, codec};
+
+pub type RawKey = SmallVec<[u8; 32]>;
+
+/// A key, which also says what kind of row it finds.
+pub trait Key {
+    type Row: Serialize + DeserializeOwned;
+    const TABLE: Table;
+
+    fn raw(&self) -> RawKey;
+
+    /// The entity that a row of the book moves with in a split.
+    fn entity(_: &Self::Row) -> Option<&Entity> {
+        None
+    }
+
+    fn decode(value: &[u8]) -> Result<Self::Row, Damaged> {
+        decode(value)
+    }
+}
+
+/// A key in the book: one byte for its kind, then its encoding.
+pub trait BookKey: Serialize {
+    type Row: Serialize + DeserializeOwned;
+    const PREFIX: u8;
+
+    fn entity(_: &Self::Row) -> Option<&Entity> {
+        None
+    }
+}
+
+impl<K: BookKey> Key for K {
+    type Row = K::Row;
+    const TABLE: Table = Table::Book;
+
+    fn raw(&self) -> RawKey {
+        codec::with_encoded(&(K::PREFIX, self), RawKey::from_slice)
+    }
+
+    fn entity(row: &K::Row) -> Option<&Entity> {
+        <K as BookKey>::entity(row)
+    }
+}
+
+pub(crate) fn decode<R: DeserializeOwned>(value: &[u8]) -> Result<R, Damaged> {
+    codec::decode(value).map_err(|error| Damaged(format!("a stored row: {error}")))
+}

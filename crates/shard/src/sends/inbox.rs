@@ -1,0 +1,366 @@
+//! The receiver's side of a stream: it takes batches in order, and keeps each send until it ends.
+
+use bumpalo::Bump;
+use twinrun_proto::disk::Damaged;
+use twinrun_proto::positions::Positions;
+use twinrun_proto::proof::{Conclusion, Statement};
+use twinrun_proto::request::{Bounce, Purpose};
+use twinrun_proto::stream::{Epoch, PendingSend, Receipt, Report, SendId, StreamId, TrackedSend};
+use twinrun_proto::{Entity, Seal, ShardId, codec};
+
+use super::by_shard::ByShard;
+use super::intake::{Intake, intake};
+use super::outbox::{Outbox, first_position};
+use super::progress::refusal;
+use super::queue::{Queue, Received};
+use crate::context::{Context, Halt, ensure};
+use crate::in_place::{BatchRef, ContentRef, ProvenBatchRef, SubjectRef};
+use crate::output::{AnyStatement, Note, SendNote};
+use crate::rows::{
+    Inbound, InboundKey, Loss, Losses, LossesKey, Parked, PastStreamKey, ReleasedKey, Retry, Side,
+    StrikesKey,
+};
+use crate::tables::Slot;
+
+/// How many ranges of committed positions a stream's row keeps. A sender that misses the receipts
+/// for the others asks about those sends one by one.
+const COMMITTED_RANGES: usize = 64;
+
+/// How far the streams from each shard have been taken. It is kept from one entry to the next.
+#[derive(Default)]
+pub struct Cursors(ByShard<Open>);
+
+/// The streams from one shard.
+struct Open {
+    from: ShardId,
+    slot: Slot<Inbound>,
+    is_changed: bool,
+}
+
+/// The sends to this shard, while one entry is applied.
+pub struct Inbox<'e> {
+    cursors: &'e mut ByShard<Open>,
+    pub(super) queue: Queue<'e>,
+    /// Stated last, as the sender can use a report only after the receipt for its batch.
+    reports: Vec<Report>,
+}
+
+impl<'e> Inbox<'e> {
+    pub fn new(Cursors(cursors): &'e mut Cursors, arena: &'e Bump) -> Self {
+        Self { cursors, queue: Queue::new(arena), reports: Vec::new() }
+    }
+
+    /// The queued send that a turn claims to have run.
+    #[inline]
+    pub fn find_send(
+        &mut self,
+        cx: &mut Context,
+        id: SendId,
+        subject: &SubjectRef,
+    ) -> Result<Received<'e>, Halt> {
+        let received =
+            self.queue.find(cx, id)?.ok_or(Halt::Void("the send is not in the queue"))?;
+        ensure(subject.is_request_of(received.send), "another request than the send")?;
+        let may_run = received.parked().is_none_or(|parked| parked.retry != Retry::Never);
+        ensure(may_run, "a send that may have had effects")?;
+        Ok(received)
+    }
+
+    /// Ends a send that has committed, or that had nothing to do.
+    #[inline]
+    pub fn end_committed(&mut self, cx: &mut Context, received: &Received) -> Result<(), Damaged> {
+        let id = received.id;
+        self.queue.remove(cx, received);
+        cx.output.note(SendNote::Ended(id));
+        let open = self.cursor(cx, id.stream.from)?;
+        let is_own = id.stream.to == cx.entry.shard;
+        match open.slot.row.as_mut().filter(|row| is_own && row.epoch == id.stream.epoch) {
+            Some(row) => {
+                row.committed.insert(id.position);
+                open.is_changed = true;
+            }
+            // No more receipts are made for its stream.
+            None => self.report(received, None),
+        }
+        Ok(())
+    }
+
+    /// Ends a send for good, without a commit.
+    pub fn end_rejected(
+        &mut self,
+        cx: &mut Context,
+        outbox: &mut Outbox,
+        received: &Received,
+        conclusion: &Conclusion,
+    ) -> Result<(), Damaged> {
+        if received.send.bounce.is_some() {
+            cx.tables.insert(&received.id.invocation(), conclusion);
+        }
+        self.bounce_or_strand(cx, outbox, received, refusal(&conclusion.end).unwrap_or_default())
+    }
+
+    /// If this send has just been parked, only an operator will have it tried again.
+    pub fn stop_retrying(&mut self, cx: &mut Context, id: SendId) -> Result<(), Damaged> {
+        if let Some(received) = self.queue.find(cx, id)?
+            && let Some(parked) = received.parked().filter(|it| it.retry == Retry::Automatic)
+        {
+            self.queue.mark_parked(
+                cx,
+                &received,
+                Parked { retry: Retry::OnRequest, ..parked.clone() },
+            );
+        }
+        Ok(())
+    }
+
+    /// Lets later sends pass this one, which is tried again from time to time.
+    pub fn park(&mut self, cx: &mut Context, id: SendId, reason: String) -> Result<(), Damaged> {
+        if let Some(received) = self.queue.find(cx, id)? {
+            // Each later try has its own count of divergences.
+            cx.tables.remove(&StrikesKey(id.invocation()))?;
+            self.set_aside(cx, &received, Parked { reason, retry: Retry::Automatic });
+        }
+        Ok(())
+    }
+
+    /// Writes and states what the entry's items have gathered.
+    pub fn finish_entry(&mut self, cx: &mut Context) {
+        self.queue.finish_entry(cx);
+        self.cursors.take_touched(|Open { from, slot, is_changed }| {
+            if let Some(row) = slot.row.as_mut().filter(|_| std::mem::take(is_changed)) {
+                state_receipt(cx, *from, row);
+                row.committed.trim(row.floor, COMMITTED_RANGES);
+                cx.tables.save_and_keep(slot);
+            }
+        });
+        for report in self.reports.drain(..) {
+            cx.output.declare(AnyStatement::Report(Box::new(report)));
+        }
+    }
+
+    /// Takes a batch. If it holds a message for the shard itself, the caller must act on that.
+    pub fn accept(
+        &mut self,
+        cx: &mut Context,
+        outbox: &mut Outbox,
+        proven: &ProvenBatchRef<'e>,
+    ) -> Result<(), Halt> {
+        let batch = &proven.batch;
+        let stream = batch.stream;
+        ensure(stream.to == cx.entry.shard && proven.is_valid(), "an unproven batch")?;
+        let intake = intake(*batch, |stream| self.taken(cx, stream))?;
+        ensure(matches!(intake, Intake::Next | Intake::AfterLoss), "a batch out of turn")?;
+        self.advance(cx, batch, intake)?;
+
+        let used = match stream.epoch {
+            Epoch::RELEASED => Some(cx.tables.get(&ReleasedKey(stream.from))?.unwrap_or_default()),
+            _ => None,
+        };
+        for send in batch.sends() {
+            let (id, send) = send?;
+            if used.is_some() {
+                // The release may have suspended it on an inline effect, and it can now resume.
+                cx.output.note(Note::Wake(Entity::decoded(send.to)));
+            }
+            // Its sender has lost commits, and with them the news of a split.
+            let layout = cx.layout();
+            if layout.owned.is_some() && !layout.owns_name(send.to) {
+                outbox.post(cx, &PendingSend { is_direct: false, ..send.to_pending() })?;
+                continue;
+            }
+            self.queue.push(id, send);
+            if used.as_ref().is_some_and(|used| used.contains(id.position)) {
+                self.end_as_released(cx, outbox, id)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Moves the cursor past a batch, and lists any positions on which the two shards disagree.
+    fn advance(
+        &mut self,
+        cx: &mut Context,
+        batch: &BatchRef,
+        intake: Intake,
+    ) -> Result<(), Damaged> {
+        let BatchRef { stream, first, floor, .. } = *batch;
+        let open = self.cursor(cx, stream.from)?;
+        let reached = match &open.slot.row {
+            Some(before) => before.taken,
+            None => reached_without_a_batch(cx, stream.from)?.min(first),
+        };
+        if reached > first {
+            list_loss(cx, batch, first..reached, Side::Sender)?;
+        } else if intake == Intake::AfterLoss && (reached < first || open.slot.row.is_some()) {
+            list_loss(cx, batch, reached..first, Side::Receiver)?;
+        }
+        if let Some(past) = open.slot.row.take_if(|before| before.epoch != stream.epoch) {
+            // Sends of this entry may have committed in it, and its sender must learn that it is taken.
+            state_receipt(cx, stream.from, &past);
+            let slot = cx.tables.open(&PastStreamKey(StreamId { epoch: past.epoch, ..stream }))?;
+            cx.tables.replace(&slot, Some(&past.taken));
+        }
+        let (epoch, taken) = (stream.epoch, batch.end());
+        let new = || Inbound { epoch, taken, floor, committed: Positions::default() };
+        let row = open.slot.row.get_or_insert_with(new);
+        (row.taken, row.floor, open.is_changed) = (taken, floor, true);
+        if !matches!(batch.content, ContentRef::Sends(_)) {
+            row.committed.insert_range(first..taken);
+        }
+        Ok(())
+    }
+
+    /// Release 0.1 ran this send, and stopped before its sender had acted on the receipt.
+    fn end_as_released(
+        &mut self,
+        cx: &mut Context,
+        outbox: &mut Outbox,
+        id: SendId,
+    ) -> Result<(), Damaged> {
+        let Some(received) = self.queue.find(cx, id)? else { return Ok(()) };
+        match refusal_of(cx, id)? {
+            Some(reason) => self.bounce_or_strand(cx, outbox, &received, reason),
+            None => self.end_committed(cx, &received),
+        }
+    }
+
+    /// For a send that will never run again.
+    pub(super) fn bounce_or_strand(
+        &mut self,
+        cx: &mut Context,
+        outbox: &mut Outbox,
+        received: &Received,
+        reason: String,
+    ) -> Result<(), Damaged> {
+        let PendingSend { from, to, handler, body, bounce: Some(bounce), .. } =
+            received.send.to_pending()
+        else {
+            self.set_aside(cx, received, Parked { reason, retry: Retry::Never });
+            return Ok(());
+        };
+        self.end_undelivered(cx, received, reason.clone());
+        let cause = received.send.cause(cx.entry.version).map(|it| it.text(to.as_str()));
+        outbox.post(
+            cx,
+            &PendingSend {
+                body: codec::encode(&Bounce { to: to.clone(), handler, body, reason }),
+                from: to,
+                to: from,
+                handler: bounce,
+                purpose: Purpose::Bounce,
+                bounce: None,
+                cause,
+                is_direct: false,
+            },
+        )?;
+        Ok(())
+    }
+
+    pub(super) fn end_undelivered(
+        &mut self,
+        cx: &mut Context,
+        received: &Received,
+        reason: String,
+    ) {
+        self.queue.remove(cx, received);
+        cx.output.note(SendNote::Ended(received.id));
+        self.report(received, Some(reason));
+    }
+
+    fn set_aside(&mut self, cx: &mut Context, received: &Received, parked: Parked) {
+        self.queue.mark_parked(cx, received, parked);
+        cx.output.note(SendNote::Parked(received.id));
+    }
+
+    fn report(&mut self, Received { id, send, .. }: &Received, refusal: Option<String>) {
+        if send.is_direct {
+            let (from, to) = (Entity::decoded(send.from), Entity::decoded(send.to));
+            self.reports.push(Report { send: TrackedSend { id: *id, from, to }, refusal });
+        }
+    }
+
+    /// A sender asks only about a send that was taken. So one that is neither queued nor on record
+    /// as refused or lost has committed.
+    pub fn report_again(&mut self, cx: &mut Context, send: TrackedSend) -> Result<(), Damaged> {
+        let SendId { stream, position } = send.id;
+        if cx.layout().routes.shard_of(&send.to) != cx.entry.shard
+            || self.queue.find(cx, send.id)?.is_some()
+        {
+            return Ok(());
+        }
+        let mut refusal = refusal_of(cx, send.id)?;
+        if stream.to == cx.entry.shard && refusal.is_none() {
+            let Losses(losses) = cx.tables.get(&LossesKey(stream.from))?.unwrap_or_default();
+            let has_it = |it: &&Loss| it.side == Side::Receiver && it.positions.contains(&position);
+            refusal = losses.iter().find(has_it).map(Loss::describe);
+            if refusal.is_none() && position >= self.taken(cx, stream)? {
+                return Ok(());
+            }
+        }
+        self.reports.push(Report { send, refusal });
+        Ok(())
+    }
+
+    pub fn reacknowledge(&mut self, cx: &mut Context, stream: StreamId) -> Result<(), Halt> {
+        ensure(stream.to == cx.entry.shard, "another shard's stream")?;
+        let open = self.cursor(cx, stream.from)?;
+        if open.slot.row.as_ref().is_some_and(|row| row.epoch == stream.epoch) {
+            open.is_changed = true;
+        } else {
+            let (taken, committed) = (self.taken(cx, stream)?, Positions::default());
+            cx.output.declare(AnyStatement::Receipt(Receipt { stream, taken, committed }));
+        }
+        Ok(())
+    }
+
+    fn taken(&mut self, cx: &mut Context, stream: StreamId) -> Result<u64, Damaged> {
+        match &self.cursor(cx, stream.from)?.slot.row {
+            Some(latest) if latest.epoch == stream.epoch => Ok(latest.taken),
+            _ => Ok(cx.tables.get(&PastStreamKey(stream))?.unwrap_or(0)),
+        }
+    }
+
+    #[inline]
+    fn cursor(&mut self, cx: &mut Context, from: ShardId) -> Result<&mut Open, Damaged> {
+        self.cursors.touch(from, || {
+            Ok(Open { from, slot: cx.tables.open(&InboundKey(from))?, is_changed: false })
+        })
+    }
+}
+
+fn state_receipt(
+    cx: &mut Context,
+    from: ShardId,
+    Inbound { epoch, taken, committed, .. }: &Inbound,
+) {
+    let stream = StreamId { from, to: cx.entry.shard, epoch: *epoch };
+    cx.output.declare_sealed(Seal::of(&(Receipt::TAG, stream, taken, committed)), || {
+        AnyStatement::Receipt(Receipt { stream, taken: *taken, committed: committed.clone() })
+    });
+}
+
+/// The first position that this shard has not used, of a sender that it has taken no batch from.
+fn reached_without_a_batch(cx: &mut Context, from: ShardId) -> Result<u64, Damaged> {
+    let used = cx.tables.get(&ReleasedKey(from))?.unwrap_or_default();
+    let start = first_position(from, cx.entry.shape.shards);
+    Ok(used.ranges().first().filter(|it| it.start == start).map_or(start, |it| it.end))
+}
+
+fn list_loss(
+    cx: &mut Context,
+    found_in: &BatchRef,
+    positions: std::ops::Range<u64>,
+    side: Side,
+) -> Result<(), Damaged> {
+    let found_at = found_in.stream.at(found_in.first);
+    let loss = Loss { found_at, positions, side, is_listed: true, since: cx.entry.at };
+    tracing::error!(loss = loss.describe(), "sends are lost");
+    let mut slot = cx.tables.open(&LossesKey(found_at.stream.from))?;
+    slot.row.get_or_insert_default().0.push(loss);
+    cx.tables.save(&slot);
+    Ok(())
+}
+
+fn refusal_of(cx: &mut Context, id: SendId) -> Result<Option<String>, Damaged> {
+    Ok(cx.tables.get(&id.invocation())?.and_then(|conclusion| refusal(&conclusion.end)))
+}

@@ -1,0 +1,29 @@
+//! Sends, from the commit that makes one to the turn that ends it.
+//!
+//! The sender's side is the `Outbox` and the receiver's is the `Inbox`. Between them, every send
+//! is in exactly one place: the sender keeps its batch until it has logged a proven receipt, and the
+//! receiver issues that receipt only for batches whose sends have all ended or been queued as rows.
+//!
+//! Both sides gather their work over a whole log entry. So a batch costs the sender one row and one
+//! statement, and a send that runs in the entry that takes it costs the receiver no row at all.
+
+mod by_shard;
+mod inbox;
+mod intake;
+mod interventions;
+mod outbox;
+mod progress;
+mod queue;
+mod timers;
+
+pub(crate) use self::inbox::{Cursors, Inbox};
+pub use self::intake::{Intake, intake, taken_of};
+pub(crate) use self::interventions::intervene;
+pub(crate) use self::outbox::Outbox;
+pub use self::outbox::first_position;
+pub use self::progress::{is_pending, sends_of};
+pub(crate) use self::progress::{progress, refusal};
+pub(crate) use self::queue::Received;
+pub(crate) use self::timers::{Timers, fire};
+pub use crate::entry::{Receiving, Sending};
+pub use crate::output::SendNote;
