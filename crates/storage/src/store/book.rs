@@ -16,7 +16,7 @@ use super::changes::Changes;
 
 /// These two bound the memory of the recent rows, and the time to settle them.
 const RECENT_ROWS_MAX: usize = if cfg!(test) { 8 } else { 2048 };
-const RECENT_VALUE_BYTES_MAX: usize = if cfg!(test) { 100 } else { 2048 };
+const RECENT_VALUE_BYTES_MAX: usize = if cfg!(test) { 100 } else { 4096 };
 
 type OwnedKey = SmallVec<[u8; 24]>;
 

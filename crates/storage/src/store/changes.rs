@@ -3,41 +3,45 @@
 //! Appending touches no cold memory. Sorting, and dropping what was overwritten, is left to the
 //! background threads.
 
+use std::cmp::Reverse;
 use std::hint::black_box;
 
 use bytes::Bytes;
 use hashbrown::HashTable;
-use twinrun_proto::disk::Key;
+use twinrun_proto::disk::{Damaged, Hasher, Key};
 
 use super::row::{self, Decoded};
 
 const CHUNK_BYTES: usize = if cfg!(test) { 512 } else { 64 << 10 };
+/// About what the saver needs to sort one row.
+const SORTING_BYTES: usize = 24;
 const ROWS_PER_BLOCK: usize = 256;
 
 #[derive(Default)]
 pub struct Changes {
     /// Encoded rows. A chunk never grows, so nothing is ever copied twice.
     chunks: Vec<Vec<u8>>,
-    entries: Vec<Entry>,
-    /// Each key's latest entry. Only for a table that is not resident.
+    /// Each key's latest row. Only for a table that is not resident.
     latest: Option<HashTable<Slot>>,
+    rows: usize,
+    /// Of the keys as they were written, so that one that is damaged in memory is never saved.
+    hash_sum: u64,
     bytes: usize,
     expected_rows: usize,
 }
 
-#[derive(Clone, Copy)]
-struct Entry {
-    hash: u64,
-    chunk: u32,
-    offset: u32,
-    bytes: u32,
+/// Where a row starts. Later rows have greater places. A row that is longer than [`CHUNK_BYTES`] has
+/// a chunk to itself, so every offset is below that.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Place {
+    chunk: u16,
+    offset: u16,
 }
 
 /// Holds part of the hash, so that the table can grow without visiting the rows.
 struct Slot {
     short_hash: u32,
-    /// In `entries`.
-    position: u32,
+    place: Place,
 }
 
 impl Changes {
@@ -55,16 +59,18 @@ impl Changes {
 
     /// Counts overwritten rows too.
     pub fn rows(&self) -> usize {
-        self.entries.len()
+        self.rows
     }
 
     pub fn bytes(&self) -> usize {
         self.bytes
     }
 
+    #[inline]
     pub fn push(&mut self, key: Key, value: Option<&[u8]>) {
         let needed = row::OVERHEAD_BYTES_MAX + key.bytes.len() + value.map_or(0, <[u8]>::len);
-        if self.chunks.last().is_none_or(|chunk| chunk.capacity() - chunk.len() < needed) {
+        let has_room = |chunk: &Vec<u8>| chunk.len() + needed <= chunk.capacity().min(CHUNK_BYTES);
+        if !self.chunks.last().is_some_and(has_room) {
             // Chunks start small, for the sake of the many shards that are nearly idle.
             self.chunks.push(Vec::with_capacity(needed.max(self.bytes.min(CHUNK_BYTES))));
         }
@@ -72,26 +78,22 @@ impl Changes {
         let chunk = &mut self.chunks[last];
         let offset = chunk.len();
         row::append(chunk, key.bytes, value);
-        let bytes = chunk.len() - offset;
-        self.bytes += bytes + size_of::<Entry>();
+        self.bytes += chunk.len() - offset + SORTING_BYTES;
+        (self.rows, self.hash_sum) = (self.rows + 1, self.hash_sum.wrapping_add(key.hash));
 
-        let position = self.entries.len() as u32;
-        let (chunk, offset, bytes) = (last as u32, offset as u32, bytes as u32);
-        self.entries.push(Entry { hash: key.hash, chunk, offset, bytes });
-        if let Some(mut latest) = self.latest.take() {
-            let short_hash = key.hash as u32;
+        if let Some(latest) = &mut self.latest {
+            let (short_hash, place) = (key.hash as u32, Place::new(last, offset));
             let rehash = |slot: &Slot| widen(slot.short_hash);
-            let entry = latest.entry(widen(short_hash), |slot| self.holds(slot, key), rehash);
-            entry.insert(Slot { short_hash, position });
-            self.latest = Some(latest);
+            let entry = latest.entry(widen(short_hash), |it| it.holds(key, &self.chunks), rehash);
+            entry.insert(Slot { short_hash, place });
         }
     }
 
     /// `Some(None)` is a deletion.
     pub fn get(&self, key: Key) -> Option<Option<&[u8]>> {
         let latest = self.latest.as_ref().expect("a resident table's changes are never searched");
-        let slot = latest.find(widen(key.hash as u32), |slot| self.holds(slot, key))?;
-        Some(self.row(&self.entries[slot.position as usize]).value)
+        let slot = latest.find(widen(key.hash as u32), |slot| slot.holds(key, &self.chunks))?;
+        Some(slot.place.row(&self.chunks).value)
     }
 
     pub fn warm(&self, hashes: &[u64]) {
@@ -101,30 +103,57 @@ impl Changes {
         }
     }
 
-    fn holds(&self, slot: &Slot, key: Key) -> bool {
-        slot.short_hash == key.hash as u32
-            && self.row(&self.entries[slot.position as usize]).key == key.bytes
-    }
-
-    fn encoded(&self, entry: &Entry) -> &[u8] {
-        &self.chunks[entry.chunk as usize][entry.offset as usize..][..entry.bytes as usize]
-    }
-
-    fn row(&self, entry: &Entry) -> Decoded<'_> {
-        row::decode(self.encoded(entry)).expect("an entry points at a row")
-    }
-
     /// Every change, encoded and in hash order. Among equal hashes the latest comes first.
     ///
     /// Dropping the overwritten ones here would miss the cache for one row after another, where
     /// copying a block's rows lets the misses overlap.
-    pub fn sorted_blocks(&self) -> impl Iterator<Item = Bytes> {
-        let mut entries: Vec<Entry> = self.entries.iter().rev().copied().collect();
-        entries.sort_by_key(|entry| entry.hash);
-        (0..entries.len()).step_by(ROWS_PER_BLOCK).map(move |start| {
-            let block = entries[start..].iter().take(ROWS_PER_BLOCK);
-            block.map(|entry| self.encoded(entry)).collect::<Vec<_>>().concat().into()
-        })
+    pub fn sorted_blocks(&self, hasher: Hasher) -> Result<impl Iterator<Item = Bytes>, Damaged> {
+        let mut rows = Vec::with_capacity(self.rows);
+        for (number, chunk) in self.chunks.iter().enumerate() {
+            let mut offset = 0;
+            while let Some(Decoded { key, encoded_bytes, .. }) = row::decode(&chunk[offset..]) {
+                rows.push((hasher.key(key).hash, Place::new(number, offset), encoded_bytes as u32));
+                offset += encoded_bytes;
+            }
+        }
+        if rows.iter().fold(0, |sum, (hash, ..)| hash.wrapping_add(sum)) != self.hash_sum {
+            return Err(Damaged("a store's keys have changed in memory".into()));
+        }
+        rows.sort_unstable_by_key(|(hash, ..)| *hash);
+        for same in rows.chunk_by_mut(|one, next| one.0 == next.0) {
+            same.sort_unstable_by_key(|(_, place, _)| Reverse(*place));
+        }
+        Ok((0..rows.len()).step_by(ROWS_PER_BLOCK).map(move |start| {
+            let block = rows[start..].iter().take(ROWS_PER_BLOCK);
+            let encoded =
+                block.map(|(_, place, bytes)| &place.onwards(&self.chunks)[..*bytes as usize]);
+            // Copying is too long a loop for the processor to run far ahead in.
+            let warm = |row: &&[u8]| _ = black_box([row[0], row[row.len() - 1]]);
+            encoded.inspect(warm).collect::<Vec<_>>().concat().into()
+        }))
+    }
+}
+
+impl Place {
+    #[inline]
+    fn new(chunk: usize, offset: usize) -> Self {
+        let chunk = chunk.try_into().expect("changes are frozen long before they reach 2 GiB");
+        Self { chunk, offset: offset as u16 }
+    }
+
+    fn onwards(self, chunks: &[Vec<u8>]) -> &[u8] {
+        &chunks[usize::from(self.chunk)][self.offset.into()..]
+    }
+
+    fn row(self, chunks: &[Vec<u8>]) -> Decoded<'_> {
+        row::decode(self.onwards(chunks)).expect("a slot points at a row")
+    }
+}
+
+impl Slot {
+    #[inline]
+    fn holds(&self, key: Key, chunks: &[Vec<u8>]) -> bool {
+        self.short_hash == key.hash as u32 && self.place.row(chunks).key == key.bytes
     }
 }
 
@@ -141,6 +170,19 @@ fn keys_with_one_hash_stay_apart() {
     }
     let found = ["a", "b", "c"].map(|name| changes.get(key(name)));
     assert_eq!(found, [Some(Some(&b"only"[..])), Some(Some(b"new")), None]);
-    let latest_first = "\x01\x04bnew\x01\x05aonly\x01\x04bold";
-    assert_eq!(changes.sorted_blocks().collect::<Vec<_>>(), [latest_first]);
+}
+
+#[test]
+fn a_keys_latest_change_is_sorted_first_whichever_chunk_it_is_in() {
+    let (mut changes, hasher) = (Changes::searchable(), Hasher { seed: 1 });
+    let values = [1, CHUNK_BYTES, 2, 3, CHUNK_BYTES / 2, CHUNK_BYTES / 2, 0].map(|it| vec![7; it]);
+    for value in &values {
+        changes.push(hasher.key(b"key"), Some(value));
+        assert_eq!(changes.get(hasher.key(b"key")), Some(Some(&value[..])));
+    }
+    let mut latest_first = Vec::new();
+    values.iter().rev().for_each(|value| row::append(&mut latest_first, b"key", Some(value)));
+    assert_eq!(changes.sorted_blocks(hasher).unwrap().collect::<Vec<_>>(), [latest_first]);
+    changes.chunks[0][3] ^= 1;
+    assert!(changes.sorted_blocks(hasher).is_err());
 }

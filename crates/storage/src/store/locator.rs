@@ -13,7 +13,6 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::bits::{BitWriter, Bits};
-use super::row_map::Batch;
 
 /// An entry in transit is one word, with the prefix at the top and this much for the run.
 const RUN_BITS_MAX: u32 = 18;
@@ -120,7 +119,7 @@ impl Locator {
             let (start, end) = (self.start(group), self.start(group + 1));
             (bucket, start + (end - start) * (bucket % BUCKETS_PER_GROUP) / BUCKETS_PER_GROUP)
         };
-        for (bucket, entry) in hashes.iter().map(guess).collect::<Batch<_>>() {
+        for (bucket, entry) in hashes.iter().map(guess).collect::<smallvec::SmallVec<[_; 64]>>() {
             // The guess is a few entries out, so either of two cache lines may be the one.
             for entry in [entry.saturating_sub(GUESS_ERROR), self.entries.min(entry + GUESS_ERROR)]
             {

@@ -41,9 +41,12 @@ impl Source {
         }
     }
 
-    fn blocks(&self, ahead_bytes: u64) -> Blocks<'_> {
+    fn blocks(&self, hasher: Hasher, ahead_bytes: u64) -> Blocks<'_> {
         match self {
-            Self::Frozen(changes) => Box::new(changes.sorted_blocks().map(Ok)),
+            Self::Frozen(changes) => match changes.sorted_blocks(hasher) {
+                Ok(blocks) => Box::new(blocks.map(Ok)),
+                Err(damage) => Box::new(std::iter::once(Err(damage))),
+            },
             Self::Run(run) => Box::new(run.read_blocks(ahead_bytes)),
         }
     }
@@ -57,7 +60,8 @@ pub fn merge<E: From<Damaged>>(
 ) -> Result<(), E> {
     let ahead_bytes = READ_BYTES_MAX.min(READ_AHEAD_BYTES / sources.len().max(1) as u64);
     // The newest comes first, and so wins among equal hashes.
-    let cursors = sources.iter().rev().map(|source| Cursor::new(source.blocks(ahead_bytes)));
+    let cursors =
+        sources.iter().rev().map(|source| Cursor::new(source.blocks(hasher, ahead_bytes)));
     let mut cursors: Vec<_> = cursors.collect();
     let hashes = cursors.iter_mut().map(|cursor| cursor.advance(hasher));
     let mut heads = Tournament::new(hashes.collect::<Result<Vec<_>, _>>()?);

@@ -17,15 +17,33 @@ pub struct Decoded<'a> {
 /// The most that the two lengths can take.
 pub const OVERHEAD_BYTES_MAX: usize = 10;
 
+#[inline]
 pub fn append(buffer: &mut Vec<u8>, key: &[u8], value: Option<&[u8]>) {
-    append_length(buffer, key.len());
-    append_length(buffer, value.map_or(0, |value| value.len() + 1));
+    let (header, length) = header(key, value);
+    // Copying a fixed size needs no call.
+    buffer.extend_from_slice(&header);
+    buffer.truncate(buffer.len() - header.len() + length);
     buffer.extend_from_slice(key);
     buffer.extend_from_slice(value.unwrap_or_default());
 }
 
-/// The row that `bytes` starts with.
+/// Writes a row at the start of `room`, which has at least its [`encoded_bytes`].
 #[inline]
+pub fn overwrite(room: &mut [u8], key: &[u8], value: &[u8]) {
+    let (header, length) = header(key, Some(value));
+    let (lengths, rest) = room.split_at_mut(length);
+    lengths.iter_mut().zip(header).for_each(|(to, byte)| *to = byte);
+    rest[..key.len()].copy_from_slice(key);
+    rest[key.len()..][..value.len()].copy_from_slice(value);
+}
+
+#[inline]
+pub fn encoded_bytes(key: &[u8], value: &[u8]) -> usize {
+    header(key, Some(value)).1 + key.len() + value.len()
+}
+
+/// The row that `bytes` starts with.
+#[inline(always)]
 pub fn decode(bytes: &[u8]) -> Option<Decoded<'_>> {
     let (key_bytes, rest) = take_length(bytes)?;
     let (tag, rest) = take_length(rest)?;
@@ -38,22 +56,27 @@ pub fn decode(bytes: &[u8]) -> Option<Decoded<'_>> {
     })
 }
 
-#[inline]
-fn append_length(buffer: &mut Vec<u8>, length: usize) {
-    let length = u32::try_from(length).expect("a key or value is under 4 GiB");
-    let mut scratch = [0; OVERHEAD_BYTES_MAX / 2];
-    match length {
-        0..0x80 => buffer.push(length as u8),
-        _ => {
-            buffer.extend_from_slice(postcard::to_slice(&length, &mut scratch).expect("a u32 fits"))
+/// The two lengths, and how many bytes they take.
+#[inline(always)]
+fn header(key: &[u8], value: Option<&[u8]>) -> ([u8; OVERHEAD_BYTES_MAX], usize) {
+    let (mut header, mut at) = ([0; OVERHEAD_BYTES_MAX], 0);
+    for length in [key.len(), value.map_or(0, |value| value.len() + 1)] {
+        let mut length = u32::try_from(length).expect("a key or value is under 4 GiB");
+        while length >= 0x80 {
+            (header[at], at, length) = (length as u8 | 0x80, at + 1, length >> 7);
         }
+        (header[at], at) = (length as u8, at + 1);
     }
+    (header, at)
 }
 
-#[inline]
+#[inline(always)]
 fn take_length(bytes: &[u8]) -> Option<(usize, &[u8])> {
     match bytes {
         [length @ 0..0x80, rest @ ..] => Some((usize::from(*length), rest)),
+        [low, high @ 0..0x80, rest @ ..] => {
+            Some((usize::from(low & 0x7f) | usize::from(*high) << 7, rest))
+        }
         _ => postcard::take_from_bytes::<u32>(bytes).ok().map(|(n, rest)| (n as usize, rest)),
     }
 }
@@ -74,6 +97,13 @@ mod tests {
         ) {
             let mut bytes = Vec::new();
             append(&mut bytes, &key, value.as_deref());
+            let lengths = (key.len(), value.as_ref().map_or(0, |it| it.len() + 1));
+            prop_assert!(bytes.starts_with(&twinrun_proto::codec::encode(&lengths)));
+            if let Some(value) = &value {
+                let mut room = vec![0; encoded_bytes(&key, value)];
+                overwrite(&mut room, &key, value);
+                prop_assert_eq!(&room, &bytes);
+            }
             let row = Decoded { key: &key, value: value.as_deref(), encoded_bytes: bytes.len() };
             prop_assert_eq!(decode(&bytes), Some(row));
             prop_assert_eq!(decode(&bytes[..bytes.len() - 1]), None);

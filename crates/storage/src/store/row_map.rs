@@ -5,7 +5,6 @@
 
 use std::ops::Range;
 
-use smallvec::SmallVec;
 use twinrun_proto::disk::{Hasher, Key};
 
 use super::page::Page;
@@ -14,8 +13,8 @@ use super::page::Page;
 const PAGE_ROWS_MAX: usize = if cfg!(test) { 14 } else { 1792 };
 /// If hashes pile up, pages grow past their limit rather than the directory past this.
 const DIRECTORY_SLOTS_PER_PAGE_MAX: usize = 64;
-
-pub type Batch<T> = SmallVec<[T; 64]>;
+/// About as many cache misses as a core overlaps.
+const WARMED_TOGETHER: usize = 32;
 
 pub struct RowMap {
     hasher: Hasher,
@@ -47,6 +46,7 @@ impl RowMap {
         self.directory[self.slot(hash)] as usize
     }
 
+    #[inline]
     pub fn get(&self, key: Key) -> Option<&[u8]> {
         self.pages[self.page(key.hash)].get(key)
     }
@@ -54,19 +54,27 @@ impl RowMap {
     /// Finding a row takes a chain of cache misses. This follows all the chains a link at a time,
     /// so that the misses overlap.
     pub fn warm(&self, hashes: &[u64]) {
-        let pages: Batch<_> = hashes.iter().map(|&hash| &self.pages[self.page(hash)]).collect();
-        let likely_slots: Batch<_> =
-            pages.iter().zip(hashes).map(|(page, &hash)| page.likely_slot(hash)).collect();
-        for (page, slot) in pages.iter().zip(likely_slots) {
-            slot.inspect(|&&slot| page.warm(slot));
+        for hashes in hashes.chunks(WARMED_TOGETHER) {
+            let mut chains = [(&self.pages[0], None); WARMED_TOGETHER];
+            let chains = &mut chains[..hashes.len()];
+            for ((page, _), &hash) in chains.iter_mut().zip(hashes) {
+                *page = &self.pages[self.page(hash)];
+            }
+            for ((page, slot), &hash) in chains.iter_mut().zip(hashes) {
+                *slot = page.likely_slot(hash);
+            }
+            for (page, slot) in chains {
+                slot.inspect(|&&slot| page.warm(slot));
+            }
         }
     }
 
     pub fn put(&mut self, key: Key, value: &[u8]) {
-        if self.pages[self.page(key.hash)].rows() >= PAGE_ROWS_MAX {
+        let mut page = self.page(key.hash);
+        if self.pages[page].rows() >= PAGE_ROWS_MAX {
             self.split(key.hash);
+            page = self.page(key.hash);
         }
-        let page = self.page(key.hash);
         let replaced = self.pages[page].put(key, value, self.hasher);
         self.row_bytes += key.bytes.len() + value.len();
         self.row_bytes -= replaced.map_or(0, |bytes| key.bytes.len() + bytes);
