@@ -221,7 +221,8 @@ mod tests {
         for roots in [1, 7, 12, 4096] {
             let map = SlotMap::unsplit(roots);
             for entity in accounts() {
-                let stored = xxh3_64(entity.as_str().as_bytes()) % u64::from(roots);
+                let stored =
+                    xxhash_rust::xxh3::xxh3_64(entity.as_str().as_bytes()) % u64::from(roots);
                 assert_eq!(map.shard_of(&entity), ShardId(stored as u16));
             }
         }
