@@ -136,7 +136,7 @@ impl Worker {
         while let Some(output) = self.engine.poll_output() {
             match output {
                 Output::Send(_, FromWorker::Reports { runs, .. }) => {
-                    self.reports.extend(runs.into_iter().flat_map(|run| run.steps));
+                    self.reports.extend(runs.steps());
                 }
                 Output::Send(_, FromWorker::Events(events)) => self.streamed.push(events),
                 Output::Send(_, message) => self.messages.push(message),

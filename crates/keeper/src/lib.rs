@@ -36,7 +36,12 @@ type Set<T> = std::collections::HashSet<T, foldhash::fast::FixedState>;
 
 /// Shrinks a map that a burst has left nearly empty, or each use of it would miss the cache.
 fn tighten<K: Eq + std::hash::Hash, V>(map: &mut Map<K, V>) {
-    if map.capacity() > 8 * map.len().max(256) {
-        map.shrink_to(2 * map.len().max(256));
+    if let Some(size) = tighter(map.capacity(), map.len()) {
+        map.shrink_to(size);
     }
+}
+
+/// The size to shrink a table to, if it is nearly empty.
+fn tighter(capacity: usize, used: usize) -> Option<usize> {
+    (capacity > 8 * used.max(256)).then(|| 2 * used.max(256))
 }

@@ -29,6 +29,8 @@ pub mod digest;
 pub mod disk;
 pub mod divergence;
 pub mod effect;
+pub mod encoded_record;
+pub mod encoded_request;
 pub mod evidence;
 pub mod fault;
 pub mod history;

@@ -2,12 +2,17 @@
 //!
 //! The keeper dials the worker, and the worker answers on the link that the question came by.
 
+mod reports;
+mod runs;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+pub use self::reports::{ReportHead, ReportPlace, RunReports};
+pub use self::runs::Runs;
 use crate::effect::{Claim, ClaimReport, EffectKey, Salt, Token};
 use crate::incident::Incident;
 use crate::limits::CLOCK_SKEW;
@@ -57,7 +62,7 @@ pub enum FromWorker {
     /// Runs that have ended. Runs that compute for long or wait on the outside follow in later messages.
     Reports {
         attempt: AttemptId,
-        runs: Vec<RunReport>,
+        runs: RunReports,
         /// How long the oldest work that has not started has waited here, in microseconds.
         backlog_us: u32,
     },
@@ -125,13 +130,13 @@ pub struct Dispatch {
     pub lead: NodeId,
     /// The copies that report only their attestations. One copy's outcomes are enough to check those.
     pub brief: SmallVec<[NodeId; 2]>,
-    pub runs: Vec<Run>,
+    pub runs: Runs,
     /// Empty, or for each run the earlier one of this crew whose state it starts from, in place of a
     /// record. A copy that did not finish that one drops it. Each copy attests the state that it
     /// read, so a wrong name can void a run and do no more.
     pub predecessors: Vec<Predecessor>,
-    /// Covers the build that is to run it, and whatever has no seal of its own. A worker that was
-    /// handed another tape than the rest of its crew would otherwise be blamed for the difference.
+    /// Covers the build that is to run it, the stamp, the lead and the runs. A worker that was handed
+    /// another tape than the rest of its crew would otherwise be blamed for the difference.
     seal: Seal,
 }
 
@@ -141,8 +146,9 @@ impl Dispatch {
         build: BuildId,
         stamp: Stamp,
         lead: NodeId,
-        runs: Vec<Run>,
+        runs: impl Into<Runs>,
     ) -> Self {
+        let runs = runs.into();
         let (ping, brief, predecessors, seal) = Default::default();
         let unsealed = Self { attempt, ping, stamp, lead, brief, runs, predecessors, seal };
         Self { seal: unsealed.seal_for(build), ..unsealed }
@@ -153,16 +159,8 @@ impl Dispatch {
     }
 
     fn seal_for(&self, build: BuildId) -> Seal {
-        let steps = (0..).zip(self.runs.iter().flat_map(|run| &run.steps));
-        let taped = steps.filter_map(|(at, step)| Some((at, step.tape.as_ref()?, step.resumed)));
-        let header = Seal::of(&(build, self.attempt, self.stamp, self.lead));
-        taped.fold(header, |seal, (at, tape, resumed)| {
-            let Tape { began, turn, seed, prelude, events } = &**tape;
-            let (seed, prelude) = (u128::from_le_bytes(*seed), prelude.map_or(u64::MAX, u64::from));
-            let counts = (events.len() as u64) << 1 | u64::from(resumed);
-            let (low, high) = (seed as u64, (seed >> 64) as u64);
-            Seal::of_words([seal.0, at, began.0, turn.0, low, high, prelude, counts])
-        })
+        let header = Seal::of(&(build, self.attempt, self.stamp, self.lead, self.runs.count));
+        header.then(Seal::of_bytes(&self.runs.encoded))
     }
 }
 
@@ -230,15 +228,6 @@ pub struct StepSpec {
 impl StepSpec {
     pub fn fresh(request: Request) -> Self {
         Self { request, tape: None, resumed: false }
-    }
-
-    pub fn events(&self) -> &[Event] {
-        self.tape.as_ref().map_or(&[], |tape| &tape.events)
-    }
-
-    /// The tape that is part of its input seal.
-    pub fn resumed_on(&self) -> Option<&Tape> {
-        self.tape.as_deref().filter(|_| self.resumed)
     }
 }
 

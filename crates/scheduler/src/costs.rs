@@ -4,9 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use twinrun_proto::Seal;
-use twinrun_proto::worker::StepSpec;
 
-use crate::job::handler_of;
+use crate::JobStep;
 
 /// Below this many microseconds a step, a handler costs less than carrying it does, and is forgotten.
 const NEGLIGIBLE_US: f64 = 20.0;
@@ -20,13 +19,13 @@ const WEIGHT: f64 = 1.0 / 512.0;
 pub struct Costs(BTreeMap<Seal, f64>);
 
 impl Costs {
-    pub fn estimate(&self, steps: &[StepSpec]) -> Duration {
+    pub fn estimate(&self, steps: &[JobStep]) -> Duration {
         let total = if self.0.is_empty() { 0.0 } else { steps.iter().map(|it| self.of(it)).sum() };
         Duration::from_micros(total as u64)
     }
 
     /// `busy` is how long a copy took for all these steps. It is shared out as the estimates are.
-    pub fn learn(&mut self, steps: &[StepSpec], busy: Duration) {
+    pub fn learn(&mut self, steps: &[JobStep], busy: Duration) {
         let busy = busy.as_micros() as f64;
         let is_cheap = busy < NEGLIGIBLE_US * steps.len() as f64;
         if is_cheap && self.0.is_empty() {
@@ -34,7 +33,7 @@ impl Costs {
         }
         let scale = busy / steps.iter().map(|step| self.of(step) + 1.0).sum::<f64>();
         for step in steps {
-            let handler = handler_of(&step.request);
+            let handler = step.request.kind();
             let mean = self.0.get(&handler).copied().unwrap_or(0.0);
             let sample = (mean + 1.0) * scale;
             let mean = mean + WEIGHT * (sample - mean);
@@ -46,7 +45,7 @@ impl Costs {
         }
     }
 
-    fn of(&self, step: &StepSpec) -> f64 {
-        self.0.get(&handler_of(&step.request)).copied().unwrap_or(0.0)
+    fn of(&self, step: &JobStep) -> f64 {
+        self.0.get(&step.request.kind()).copied().unwrap_or(0.0)
     }
 }

@@ -1,15 +1,17 @@
 //! What leaders hand to the scheduler, and what they get back.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use smallvec::SmallVec;
+use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::evidence::Disagreement;
 use twinrun_proto::incident::Incident;
 pub use twinrun_proto::outcome::Crew;
-use twinrun_proto::outcome::{AttemptId, Ending, Member, Outcome};
-use twinrun_proto::request::{Record, Request};
-use twinrun_proto::tape::Tape;
-use twinrun_proto::worker::{Predecessor, Run};
-use twinrun_proto::{BuildId, InvocationId, MachineId, Moment, Seal, ShardId, codec};
+use twinrun_proto::outcome::{AttemptId, Ending, Member};
+use twinrun_proto::tape::{Event, Tape};
+use twinrun_proto::worker::{Predecessor, StepSpec};
+use twinrun_proto::{BuildId, InvocationId, MachineId, Moment, Seal, ShardId, encoded_record};
 
 /// Names a job or a prelude. The leader of `shard` in `term` chooses `number`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -19,22 +21,88 @@ pub struct Ticket {
     pub number: u64,
 }
 
-pub struct Job {
+/// Invocations on one entity, each to start from the state that the one before it leaves.
+pub struct Job<'a> {
     pub ticket: Ticket,
-    pub run: Run,
-    /// From [`Scheduler::predecessor`](crate::Scheduler::predecessor). The run then has no record,
-    /// and starts from whatever state that one leaves. It is abandoned if that one stops early.
-    pub after: Option<Predecessor>,
+    pub input: Input<'a>,
+    /// The scheduler empties this.
+    pub steps: &'a mut Vec<JobStep>,
     /// Of the first step. Steps share a run only if they have no past, or one casualty each.
-    pub past: Past,
-    /// Who recorded the prelude of each step that has one, by the step's index.
-    pub recorders: SmallVec<[(u32, Member); 1]>,
+    pub past: &'a Past,
 }
 
-pub struct Prelude {
+/// The state that a job starts from.
+#[derive(Clone, Copy)]
+pub enum Input<'a> {
+    /// An encoded record, which is empty if the entity has none.
+    Record(&'a [u8]),
+    /// Whatever this run leaves, from [`Scheduler::predecessor`](crate::Scheduler::predecessor).
+    /// The job is abandoned if that one stops early.
+    After(Predecessor),
+}
+
+#[derive(Clone)]
+pub struct JobStep {
+    pub request: EncodedRequest,
+    pub recording: Option<Arc<Recording>>,
+}
+
+/// The tape that a step starts with.
+pub enum Recording {
+    Prelude {
+        tape: Tape,
+        by: Member,
+    },
+    /// The logged one of a suspended invocation.
+    Resumed(Tape),
+}
+
+impl Recording {
+    pub fn tape(&self) -> &Tape {
+        let (Self::Prelude { tape, .. } | Self::Resumed(tape)) = self;
+        tape
+    }
+}
+
+impl JobStep {
+    #[inline]
+    pub fn tape(&self) -> Option<&Tape> {
+        self.recording.as_deref().map(Recording::tape)
+    }
+
+    #[inline]
+    pub fn events(&self) -> &[Event] {
+        self.tape().map_or(&[], |tape| &tape.events)
+    }
+
+    /// Roughly what it adds to a dispatch.
+    #[inline]
+    pub fn bytes(&self) -> usize {
+        self.request.bytes().len() + self.events().iter().map(Event::size).sum::<usize>()
+    }
+
+    /// The tape that is part of its input seal.
+    pub(crate) fn resumed_on(&self) -> Option<&Tape> {
+        let Recording::Resumed(tape) = self.recording.as_deref()? else { return None };
+        Some(tape)
+    }
+
+    pub(crate) fn recorder(&self) -> Option<Member> {
+        let Recording::Prelude { by, .. } = self.recording.as_deref()? else { return None };
+        Some(*by)
+    }
+
+    /// As a worker reads it.
+    pub(crate) fn decode(&self) -> StepSpec {
+        let (tape, resumed) = (self.tape().cloned().map(Box::new), self.resumed_on().is_some());
+        StepSpec { request: self.request.decode(), tape, resumed }
+    }
+}
+
+pub struct Prelude<'a> {
     pub ticket: Ticket,
-    pub request: Request,
-    pub past: Past,
+    pub request: EncodedRequest,
+    pub past: &'a Past,
 }
 
 /// What has already happened to an invocation.
@@ -77,31 +145,33 @@ pub struct Retry {
 
 pub struct RunEnded {
     pub ticket: Ticket,
-    pub attempt: AttemptId,
-    pub build: BuildId,
-    pub crew: Crew,
-    /// The state that the run started from, unless an agreed step has replaced it.
-    pub input: Option<Record>,
+    /// Runs that the same crew ended in one attempt share these.
+    pub witnesses: Arc<Witnesses>,
+    /// The encoded record that the run started from, unless an agreed step has replaced it.
+    pub input: Bytes,
     /// The first steps of the run, on which every copy agreed.
-    pub agreed: Vec<Agreed>,
+    pub agreed: SmallVec<[Agreed; 1]>,
     /// What stopped the run after those.
     pub stop: Stop,
 }
 
+/// The crew that has reported a run.
+#[derive(PartialEq, Eq)]
+pub struct Witnesses {
+    pub attempt: AttemptId,
+    pub build: BuildId,
+    pub crew: Crew,
+}
+
 impl RunEnded {
-    /// The state after the agreed steps.
-    pub fn output(&self) -> Option<Record> {
-        state_after(self.input.as_ref(), &self.agreed)
+    /// The encoded record after the agreed steps, which is empty if there is none.
+    pub fn output(&self) -> &[u8] {
+        state_after(&self.input, &self.agreed)
     }
 }
 
-pub(crate) fn state_after(input: Option<&Record>, agreed: &[Agreed]) -> Option<Record> {
-    let commits = agreed.iter().rev().filter(|step| step.uncommitted.is_none());
-    let mut written = commits.filter_map(|step| match codec::decode(&step.outcome).ok()? {
-        Outcome { ending: Ending::Commit(commit), .. } => Some(commit.record),
-        _ => None,
-    });
-    written.next().or_else(|| input.cloned())
+pub(crate) fn state_after<'a>(input: &'a [u8], agreed: &'a [Agreed]) -> &'a [u8] {
+    agreed.iter().rev().find_map(|step| encoded_record::written_by(&step.outcome)).unwrap_or(input)
 }
 
 impl Agreed {
@@ -112,7 +182,7 @@ impl Agreed {
 
 /// A step whose outcomes are equal and whose attestations are valid. Never [`Ending::OffTape`].
 pub struct Agreed {
-    /// The encoded outcome, as attested.
+    /// The encoded outcome, as attested. It shares the bytes of the message that brought it.
     pub outcome: Bytes,
     /// `None` for a commit, which only the replicas need to decode.
     pub uncommitted: Option<Box<Ending>>,
@@ -154,9 +224,4 @@ pub enum PreludeEnd {
     Casualty,
     Fatal(Vec<Incident>),
     Withheld(&'static str),
-}
-
-/// Names a request's handler, whatever the build.
-pub(crate) fn handler_of(request: &Request) -> Seal {
-    Seal::of(&(request.subject.entity.kind(), &request.handler))
 }

@@ -7,6 +7,7 @@
 //! | Part | Job |
 //! | --- | --- |
 //! | `queue` | gathers waiting work into batches |
+//! | `draft` | encodes jobs into a dispatch as they come |
 //! | `costs` | learns what each handler costs |
 //! | `pool` | knows which workers are well, and draws crews |
 //! | `attempt` | follows one batch: relays events, compares reports, makes up for stalls |
@@ -21,6 +22,7 @@ mod budget;
 mod clock;
 mod config;
 mod costs;
+mod draft;
 mod hazard;
 mod job;
 mod pool;
@@ -35,9 +37,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use analysis::Analyses;
-use attempt::{CrewAttempt, Handover, PreludeAttempt};
+use attempt::{CrewAttempt, Handover, PreludeAttempt, PreludeBatch};
 pub use config::Config;
 use costs::Costs;
+use draft::Draft;
 use hazard::{Hazards, PROBE_STEPS};
 pub use job::*;
 pub use pool::Bookings;
@@ -48,21 +51,21 @@ use rand_chacha::ChaCha12Rng;
 use retries::Retries;
 use timing::{PER_PRELUDE, PER_STEP};
 use twinrun_proto::admin::{AdminAnswer, Health, LaneAsk};
+use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::fault::Faults;
 use twinrun_proto::outcome::AttemptId;
-use twinrun_proto::request::Request;
 use twinrun_proto::time::WitnessedTime;
 use twinrun_proto::view::{Change, View};
-use twinrun_proto::worker::{FromWorker, Predecessor, Stamp, StepSpec, ToWorker};
+use twinrun_proto::worker::{FromWorker, Predecessor, Stamp, ToWorker};
 use twinrun_proto::{BuildId, Incarnation, Moment, NodeId, Now, ShardId};
 
 pub struct Scheduler {
     cx: Context,
-    jobs: Queue<Job>,
-    preludes: Queue<Prelude>,
+    jobs: Queue<Draft>,
+    preludes: Queue<PreludeBatch>,
     retries: Retries,
     /// Both by the number of the attempt.
-    crews: BTreeMap<u64, CrewAttempt>,
+    crews: BTreeMap<u64, Box<CrewAttempt>>,
     recorders: BTreeMap<u64, PreludeAttempt>,
     /// Work was handed in since the last flush.
     has_news: bool,
@@ -124,82 +127,94 @@ impl Scheduler {
     }
 
     /// Queues a run. It waits here for as long as no crew can be drawn.
-    pub fn run(&mut self, mut job: Job) {
-        let Context { pool, hazards, costs, ended, .. } = &mut self.cx;
-        let steps = &mut job.run.steps;
-        let is_shed = |step: &StepSpec| job.past.diverged.is_empty() && self.retries.sheds(step);
-        match steps.iter().position(is_shed) {
-            Some(0) => {
-                let count = steps.iter().take_while(|step| is_shed(step)).count();
-                return ended.push(unrun(&job, Stop::Shed(count)));
+    pub fn run(&mut self, Job { ticket, input, steps, past }: Job) {
+        let (demand, is_probe) = match self.plan(input, steps, past) {
+            Ok(plan) => plan,
+            Err(stop) => {
+                steps.clear();
+                return self.cx.ended.push(unrun(ticket, stop));
             }
-            Some(at) => steps.truncate(at),
-            None => {}
-        }
-        let is_hazard = |step: &StepSpec| hazards.is_known(step.request.subject.seal);
-        let is_probe = job.past.casualties > 0 || steps.first().is_some_and(is_hazard);
-        let unscored = steps.iter().take_while(|step| !is_hazard(step)).count();
-        let safe = if is_probe { unscored.clamp(1, PROBE_STEPS) } else { unscored };
-        steps.truncate(safe.min(queue::steps_that_fit(steps)));
-
-        let Some(first) = job.run.steps.first() else {
-            return ended.push(unrun(&job, Stop::Together));
         };
-        if let Some(setback) = hazards.ban(pool, job.request()) {
-            return ended.push(unrun(&job, setback.into()));
-        }
-        let recorder = job.recorders.first().map(|(_, recorder)| *recorder);
-        let mut demand = pool.demand(&first.request.subject.entity, &job.past, recorder);
-        if let Some(Predecessor { attempt, .. }) = job.after {
-            let build = demand.build.or(pool.view().builds.active);
-            let chained =
-                self.crews.get(&attempt.number).and_then(|it| it.demand_of_successor(pool));
-            let fits = |it: &Demand| it.crew.as_ref().map(|(build, _)| *build) == build;
-            match chained.filter(|it| fits(it) && !is_probe && job.past.diverged.is_empty()) {
-                Some(chained) => demand = chained,
-                None => return ended.push(unrun(&job, Stop::Abandoned)),
-            }
-        }
-        let (carrying, computing) = (PER_STEP * job.steps() as u32, costs.estimate(&job.run.steps));
-        match is_probe {
-            true => self.jobs.push_probe(pool, hazards, demand, job),
-            false => self.jobs.push(demand, Cost { carrying, computing }, job),
+        let Context { pool, hazards, costs, .. } = &mut self.cx;
+        if is_probe {
+            let mut probe = Draft::default();
+            probe.add(ticket, input, steps.drain(..));
+            self.jobs.push_probe(pool, hazards, demand, probe);
+        } else {
+            let (carrying, computing) = (PER_STEP * steps.len() as u32, costs.estimate(steps));
+            let draft = self.jobs.batch_for(demand, Cost { carrying, computing }, steps.len());
+            draft.add(ticket, input, steps.drain(..));
         }
         self.has_news = true;
     }
 
-    pub fn run_prelude(&mut self, prelude: Prelude) {
-        let Context { pool, hazards, ended, .. } = &mut self.cx;
-        if let Some(setback) = hazards.ban(pool, prelude.request()) {
-            return ended.push(Ended::Prelude(prelude.ticket, setback.into()));
+    /// Cuts a job down to the steps that may run together now. Returns what they ask of their crew
+    /// and whether they are a probe, or else why none may run.
+    fn plan(
+        &mut self,
+        input: Input,
+        steps: &mut Vec<JobStep>,
+        past: &Past,
+    ) -> Result<(Demand, bool), Stop> {
+        let Context { pool, hazards, .. } = &mut self.cx;
+        let is_shed = |step: &JobStep| past.diverged.is_empty() && self.retries.sheds(step);
+        match steps.iter().position(is_shed) {
+            Some(0) => return Err(Stop::Shed(steps.iter().take_while(|it| is_shed(it)).count())),
+            Some(at) => steps.truncate(at),
+            None => {}
         }
-        let demand = pool.demand(&prelude.request.subject.entity, &prelude.past, None);
-        let demand = Demand { away_from_keeper: true, ..demand };
-        match prelude.past.casualties > 0 || hazards.is_known(prelude.request()) {
-            true => self.preludes.push_probe(pool, hazards, demand, prelude),
-            false => self.preludes.push(
-                demand,
-                Cost { carrying: PER_PRELUDE, ..Cost::default() },
-                prelude,
-            ),
+        let is_hazard = |step: &JobStep| hazards.is_known(step.request.seal());
+        let is_probe = past.casualties > 0 || steps.first().is_some_and(is_hazard);
+        let unscored = steps.iter().take_while(|step| !is_hazard(step)).count();
+        let safe = if is_probe { unscored.clamp(1, PROBE_STEPS) } else { unscored };
+        steps.truncate(safe.min(queue::steps_that_fit(steps)));
+
+        let first = &steps.first().ok_or(Stop::Together)?.request;
+        if let Some(setback) = hazards.ban(pool, first.seal()) {
+            return Err(setback.into());
+        }
+        let demand = pool.demand(first.entity(), past, steps.iter().find_map(JobStep::recorder));
+        let Input::After(Predecessor { attempt, .. }) = input else {
+            return Ok((demand, is_probe));
+        };
+        let build = demand.build.or(pool.view().builds.active);
+        let chained = self.crews.get(&attempt.number).and_then(|it| it.demand_of_successor(pool));
+        let fits = |it: &Demand| it.crew.as_ref().map(|(build, _)| *build) == build;
+        let chained = chained.filter(|it| fits(it) && !is_probe && past.diverged.is_empty());
+        Ok((chained.ok_or(Stop::Abandoned)?, false))
+    }
+
+    pub fn run_prelude(&mut self, Prelude { ticket, request, past }: Prelude) {
+        let Context { pool, hazards, ended, .. } = &mut self.cx;
+        if let Some(setback) = hazards.ban(pool, request.seal()) {
+            return ended.push(Ended::Prelude(ticket, setback.into()));
+        }
+        let demand = Demand { away_from_keeper: true, ..pool.demand(request.entity(), past, None) };
+        if past.casualties > 0 || hazards.is_known(request.seal()) {
+            let mut probe = PreludeBatch::default();
+            probe.add(ticket, request);
+            self.preludes.push_probe(pool, hazards, demand, probe);
+        } else {
+            let cost = Cost { carrying: PER_PRELUDE, ..Cost::default() };
+            self.preludes.batch_for(demand, cost, 1).add(ticket, request);
         }
         self.has_news = true;
     }
 
     /// Returns whether a retry may start now. If not, it comes back as an [`Ended::Waited`].
-    pub fn may_retry(&mut self, request: &Request, retry: Retry) -> bool {
+    pub fn may_retry(&mut self, request: &EncodedRequest, retry: Retry) -> bool {
         self.cx.pool.clock.wake_now();
         self.retries.ask(self.cx.pool.now(), request, retry)
     }
 
-    pub fn note_agreed(&mut self, request: &Request) {
+    pub fn note_agreed(&mut self, request: &EncodedRequest) {
         self.retries.note_agreed(request);
     }
 
     /// The shard's leader has stepped down. Nothing more is returned for it.
     pub fn cancel(&mut self, shard: ShardId) {
-        self.jobs.retain(|ticket| ticket.shard != shard);
-        self.preludes.retain(|ticket| ticket.shard != shard);
+        self.jobs.cancel(shard);
+        self.preludes.cancel(shard);
         self.each_attempt(|crew, cx| crew.cancel(cx, shard), |batch, cx| batch.cancel(cx, shard));
         self.retries.cancel(shard);
         self.cx.ended.retain(|ended| ended.ticket().shard != shard);
@@ -271,18 +286,18 @@ impl Scheduler {
         cx.pool.clock.advance(now);
         let copies = cx.pool.copies();
         while let Some(batch) = self.jobs.next(&mut cx.pool, copies) {
-            let id = cx.pool.new_attempt(batch.work[0].ticket.shard, batch.work[0].ticket.term);
+            let id = cx.pool.new_attempt(batch.work.ticket().shard, batch.work.ticket().term);
             cx.pool.patience.count_dispatch();
-            for (index, after) in batch.work.iter().filter_map(|job| job.after).enumerate() {
+            for (index, after) in batch.work.predecessors.iter().enumerate() {
                 let earlier = self.crews.get_mut(&after.attempt.number);
                 if !earlier.is_some_and(|it| it.set_successor(after.run, (id.number, index))) {
                     cx.handovers.push(Handover { to: (id.number, index), state: None });
                 }
             }
-            self.crews.insert(id.number, CrewAttempt::start(cx, id, batch));
+            self.crews.insert(id.number, Box::new(CrewAttempt::start(cx, id, batch)));
         }
         while let Some(batch) = self.preludes.next(&mut cx.pool, 1) {
-            let id = cx.pool.new_attempt(batch.work[0].ticket.shard, batch.work[0].ticket.term);
+            let id = cx.pool.new_attempt(batch.work.ticket().shard, batch.work.ticket().term);
             self.recorders.insert(id.number, PreludeAttempt::start(cx, id, batch));
         }
         cx.pool.note_backlog(!(self.jobs.is_empty() && self.preludes.is_empty()));
@@ -388,9 +403,9 @@ impl Scheduler {
 }
 
 /// The end of a job that no worker was given.
-fn unrun(job: &Job, stop: Stop) -> Ended {
-    let ticket = job.ticket;
+fn unrun(ticket: Ticket, stop: Stop) -> Ended {
     let attempt = AttemptId { shard: ticket.shard, term: ticket.term, number: 0 };
-    let (build, crew, agreed) = (BuildId(0), Crew::new(), Vec::new());
-    Ended::Run(RunEnded { ticket, attempt, build, crew, input: None, agreed, stop })
+    let witnesses = Arc::new(Witnesses { attempt, build: BuildId(0), crew: Crew::new() });
+    let (input, agreed) = Default::default();
+    Ended::Run(RunEnded { ticket, witnesses, input, agreed, stop })
 }

@@ -3,30 +3,28 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use twinrun_proto::limits::BATCH_BYTES;
-use twinrun_proto::request::Request;
-use twinrun_proto::tape::Event;
-use twinrun_proto::worker::StepSpec;
-use twinrun_proto::{BuildId, Moment, Seal};
+use twinrun_proto::{BuildId, Moment, Seal, ShardId};
 
 use super::hazard::Hazards;
 use super::pool::{Cost, Demand, Pool};
-use super::{Crew, Job, Prelude, Ticket};
+use super::{Crew, JobStep, Ticket};
 use crate::timing::{BATCH_COMPUTING, COSTLY_STEP};
 
 /// A batch is closed at this size, as a larger flush ends sooner when crews share it.
 const BATCH_STEPS: usize = 256;
-/// More than the encoding of a step or a record adds to the sizes of its parts.
-const FRAMING_BYTES: usize = 256;
 /// So many probes in a row that find no worker show that the rest will not either.
 const PROBE_MISSES: usize = 8;
 
-/// A job or a prelude.
-pub trait Work {
+/// Jobs or preludes that will share a message.
+pub trait Work: Default {
+    /// The first one's.
     fn ticket(&self) -> Ticket;
     fn steps(&self) -> usize;
     fn bytes(&self) -> usize;
     /// The seal of its first request.
     fn request(&self) -> Seal;
+    /// Leaves out those of a shard.
+    fn cancel(&mut self, shard: ShardId);
 }
 
 pub struct Batch<W> {
@@ -34,7 +32,7 @@ pub struct Batch<W> {
     pub build: BuildId,
     pub crew: Crew,
     pub cost: Cost,
-    pub work: Vec<W>,
+    pub work: W,
 }
 
 pub struct Queue<W> {
@@ -48,9 +46,21 @@ impl<W: Work> Queue<W> {
         Self { by_demand: BTreeMap::new(), probes: VecDeque::new() }
     }
 
-    pub fn push(&mut self, mut demand: Demand, cost: Cost, work: W) {
-        demand.is_costly = cost.computing >= COSTLY_STEP * work.steps() as u32;
-        self.by_demand.entry(demand).or_default().push_back((cost, work));
+    /// The batch to which so many `steps` of this cost are to be added.
+    pub fn batch_for(&mut self, mut demand: Demand, cost: Cost, steps: usize) -> &mut W {
+        demand.is_costly = cost.computing >= COSTLY_STEP * steps as u32;
+        let batches = self.by_demand.entry(demand).or_insert_with(|| VecDeque::with_capacity(1));
+        let has_room = |(so_far, work): &(Cost, W)| {
+            work.steps() < BATCH_STEPS
+                && work.bytes() < BATCH_BYTES
+                && so_far.computing + cost.computing <= BATCH_COMPUTING
+        };
+        if !batches.back().is_some_and(has_room) {
+            batches.push_back(Default::default());
+        }
+        let (so_far, work) = batches.back_mut().expect("one has room");
+        *so_far += cost;
+        work
     }
 
     pub fn push_probe(&mut self, pool: &Pool, hazards: &Hazards, mut demand: Demand, work: W) {
@@ -63,10 +73,16 @@ impl<W: Work> Queue<W> {
         self.by_demand.is_empty() && self.probes.is_empty()
     }
 
-    pub fn retain(&mut self, keep: impl Fn(Ticket) -> bool) {
-        self.by_demand.values_mut().for_each(|queue| queue.retain(|(_, work)| keep(work.ticket())));
-        self.by_demand.retain(|_, queue| !queue.is_empty());
-        self.probes.retain(|(.., work)| keep(work.ticket()));
+    pub fn cancel(&mut self, shard: ShardId) {
+        let is_left = |work: &mut W| {
+            work.cancel(shard);
+            work.steps() > 0
+        };
+        self.by_demand.retain(|_, batches| {
+            batches.retain_mut(|(_, work)| is_left(work));
+            !batches.is_empty()
+        });
+        self.probes.retain_mut(|(.., work)| is_left(work));
     }
 
     /// The next batch for which `workers` can be drawn, or the next probe.
@@ -81,18 +97,8 @@ impl<W: Work> Queue<W> {
             .iter_mut()
             .rev()
             .find_map(|(d, queue)| Some((d.clone(), queue, pool.draw(d, workers).ok()?)))?;
-        let (mut steps, mut bytes, mut cost, mut work) = (0, 0, Cost::default(), Vec::new());
-        while steps < BATCH_STEPS
-            && bytes < BATCH_BYTES
-            && let Some((more, next)) = queue.pop_front_if(|(more, _)| {
-                work.is_empty() || cost.computing + more.computing <= BATCH_COMPUTING
-            })
-        {
-            (steps, bytes) = (steps + next.steps(), bytes + next.bytes());
-            cost += more;
-            work.push(next);
-        }
-        pool.count_steps(steps);
+        let (cost, work) = queue.pop_front()?;
+        pool.count_steps(work.steps());
         if queue.is_empty() {
             self.by_demand.remove(&demand);
         }
@@ -109,13 +115,7 @@ impl<W: Work> Queue<W> {
             demand.probe_since = Some(*since);
             if let Ok((build, crew)) = pool.draw(demand, 1) {
                 let (demand, _, work) = self.probes.remove(at)?;
-                return Some(Batch {
-                    demand,
-                    build,
-                    crew,
-                    cost: Cost::default(),
-                    work: vec![work],
-                });
+                return Some(Batch { demand, build, crew, cost: Cost::default(), work });
             }
             misses += 1;
             if misses == PROBE_MISSES {
@@ -126,58 +126,13 @@ impl<W: Work> Queue<W> {
     }
 }
 
-impl Work for Job {
-    fn ticket(&self) -> Ticket {
-        self.ticket
-    }
-
-    fn steps(&self) -> usize {
-        self.run.steps.len()
-    }
-
-    fn bytes(&self) -> usize {
-        let record = self.run.record.as_ref().map_or(0, |record| record.value.len());
-        record + self.run.steps.iter().map(step_bytes).sum::<usize>()
-    }
-
-    fn request(&self) -> Seal {
-        self.run.steps.first().map(|step| step.request.subject.seal).unwrap_or_default()
-    }
-}
-
-impl Work for Prelude {
-    fn ticket(&self) -> Ticket {
-        self.ticket
-    }
-
-    fn steps(&self) -> usize {
-        1
-    }
-
-    fn bytes(&self) -> usize {
-        request_bytes(&self.request)
-    }
-
-    fn request(&self) -> Seal {
-        self.request.subject.seal
-    }
-}
-
 /// How many of a run's first steps fit in one dispatch. It is never less than one.
-pub fn steps_that_fit(steps: &[StepSpec]) -> usize {
+pub fn steps_that_fit(steps: &[JobStep]) -> usize {
     let mut bytes = 0;
-    let has_room = |step: &&StepSpec| {
+    let has_room = |step: &&JobStep| {
         let room = bytes < BATCH_BYTES;
-        bytes += step_bytes(step);
+        bytes += step.bytes();
         room
     };
     steps.iter().take_while(has_room).count()
-}
-
-fn step_bytes(step: &StepSpec) -> usize {
-    request_bytes(&step.request) + step.events().iter().map(Event::size).sum::<usize>()
-}
-
-fn request_bytes(request: &Request) -> usize {
-    FRAMING_BYTES + request.subject.entity.as_str().len() + request.body.len()
 }

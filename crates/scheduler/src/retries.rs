@@ -6,14 +6,12 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use twinrun_proto::request::{Origin, Request};
-use twinrun_proto::worker::StepSpec;
+use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::{Moment, Seal, ShardId};
 
 use super::budget::Budget;
 use super::clock::Clock;
-use super::job::handler_of;
-use super::{Ended, Retry};
+use super::{Ended, JobStep, Retry};
 use crate::timing::POLL_RETRIES;
 
 /// Enough for the work that a machine has in hand when it goes wrong.
@@ -35,9 +33,9 @@ struct Account {
 
 impl Retries {
     /// Returns whether the retry may start now. If not, it comes back as an [`Ended::Waited`].
-    pub fn ask(&mut self, now: Moment, request: &Request, retry: Retry) -> bool {
+    pub fn ask(&mut self, now: Moment, request: &EncodedRequest, retry: Retry) -> bool {
         let new = || Account { budget: Budget::new(BURST, PER_SECOND), waiting: VecDeque::new() };
-        let account = self.0.entry(handler_of(request)).or_insert_with(new);
+        let account = self.0.entry(request.kind()).or_insert_with(new);
         let may_start = account.waiting.is_empty() && account.budget.spend(now);
         if !may_start {
             tracing::debug!("a retry waits for its handler's budget");
@@ -47,20 +45,20 @@ impl Retries {
     }
 
     /// This also refunds a retry that agrees, so a faulty machine costs a sound handler nothing.
-    pub fn note_agreed(&mut self, request: &Request) {
+    pub fn note_agreed(&mut self, request: &EncodedRequest) {
         if !self.0.is_empty()
-            && let Some(account) = self.0.get_mut(&handler_of(request))
+            && let Some(account) = self.0.get_mut(&request.kind())
         {
             account.budget.earn(1.0);
         }
     }
 
     /// Whether a step that has no past is to be refused.
-    pub fn sheds(&self, StepSpec { request, resumed, .. }: &StepSpec) -> bool {
+    pub fn sheds(&self, step @ JobStep { request, .. }: &JobStep) -> bool {
         !self.0.is_empty()
-            && !resumed
-            && !matches!(request.subject.origin, Origin::Send { .. })
-            && self.0.get(&handler_of(request)).is_some_and(|it| it.waiting.len() >= SHED_AT)
+            && step.resumed_on().is_none()
+            && request.send_id().is_none()
+            && self.0.get(&request.kind()).is_some_and(|it| it.waiting.len() >= SHED_AT)
     }
 
     pub fn poll(&mut self, clock: &mut Clock, ended: &mut Vec<Ended>) {

@@ -95,7 +95,7 @@ fn time_commit(engine: &mut Engine, step: Step, notes: usize) -> f64 {
         ToWorker::Dispatch(Arc::new(Dispatch::new(ATTEMPT, BuildId(0), stamp, ME.node, runs)));
 
     let FromWorker::Reports { runs, .. } = serve(engine, dispatch.clone()) else { unreachable!() };
-    let outcome = codec::decode(&runs[0].steps[0].outcome);
+    let outcome = codec::decode(&runs.steps().next().expect("a step is reported").outcome);
     assert!(matches!(outcome, Ok(Outcome { ending: Ending::Commit(_), .. })), "{outcome:?}");
     time(engine, &dispatch)
 }

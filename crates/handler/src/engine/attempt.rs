@@ -5,7 +5,7 @@ use std::mem::take;
 use twinrun_proto::Moment;
 use twinrun_proto::outcome::AttemptId;
 use twinrun_proto::tape::Event;
-use twinrun_proto::worker::{Events, FromWorker, RunReport};
+use twinrun_proto::worker::{Events, FromWorker, RunReport, RunReports};
 
 use super::ExecutorId;
 use crate::invocation::Role;
@@ -119,8 +119,9 @@ impl Attempt {
         backlog_us: u32,
     ) -> impl Iterator<Item = FromWorker> + use<> {
         let Unsent { reports, recordings, waiting, .. } = take(&mut self.unsent);
+        let runs: RunReports = reports.into_iter().collect();
         let messages = [
-            (!reports.is_empty(), FromWorker::Reports { attempt, runs: reports, backlog_us }),
+            (!runs.heads.is_empty(), FromWorker::Reports { attempt, runs, backlog_us }),
             (!recordings.is_empty(), FromWorker::Preludes { attempt, ended: recordings }),
             (!waiting.is_empty(), FromWorker::Waiting { attempt, runs: waiting }),
         ];

@@ -208,9 +208,9 @@ impl Frontend {
         }
         let is_intact = dispatch.is_intact_for(self.identity.build);
         let Dispatch { attempt, stamp, lead, brief, runs, predecessors, .. } = dispatch;
-        if !is_intact {
+        let Some(runs) = is_intact.then(|| runs.decode()).flatten() else {
             return self.send(link, FromWorker::Holding { attempt, runs: Vec::new() });
-        }
+        };
         if !stamp.clock.is_near(now.wall) {
             return self.send(link, FromWorker::Skewed(attempt));
         }
@@ -286,7 +286,7 @@ impl Frontend {
         let Some(report) = self.recent.get(run).and_then(|it| it.undisclosed.as_ref()) else {
             return self.answer_roll_call((link, attempt));
         };
-        let (runs, backlog_us) = (vec![report.clone()], self.backlog_us);
+        let (runs, backlog_us) = ([report.clone()].into_iter().collect(), self.backlog_us);
         self.send(link, FromWorker::Reports { attempt, runs, backlog_us });
     }
 

@@ -114,7 +114,10 @@ impl Crew {
             return Attempted::TimedOut;
         };
         let outcomes = answers.iter().map(|answer| match answer {
-            FromWorker::Reports { runs, .. } => &*runs[0].steps[0].outcome,
+            FromWorker::Reports { runs, .. } => runs
+                .places()
+                .find_map(|(_, place)| runs.outcomes_at(place).next())
+                .unwrap_or_default(),
             _ => unreachable!("a dispatch is answered with reports"),
         });
         let outcomes: Vec<_> = (0..).map(NodeId).zip(outcomes).collect();

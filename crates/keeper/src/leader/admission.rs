@@ -4,8 +4,10 @@
 
 use std::time::Duration;
 
+use smallvec::SmallVec;
 use twinrun_proto::client::Reply;
 use twinrun_proto::disk::{Damaged, Table};
+use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::outcome::Refusal;
 use twinrun_proto::request::{Cancellation, Request};
 use twinrun_proto::{Entity, InvocationId, Moment, Name, Seal, limits, names};
@@ -48,7 +50,7 @@ impl EntityAsk {
 pub struct Admission {
     took_office: Moment,
     /// Requests that are yet to be admitted or refused.
-    arrivals: Vec<(Asker, InvocationId, Request)>,
+    arrivals: Vec<(Asker, EncodedRequest)>,
 }
 
 impl Admission {
@@ -70,7 +72,7 @@ impl Admission {
     ) -> Result<(), Damaged> {
         match ask {
             EntityAsk::Invoke(request) => match check(&request) {
-                Ok(()) => self.arrivals.push((asker, request.subject.id(), request)),
+                Ok(request) => self.arrivals.push((asker, request)),
                 Err(refusal) => out.refuse(asker, request.subject.seal, *refusal),
             },
             EntityAsk::Read { entity, nonce } => {
@@ -81,7 +83,7 @@ impl Admission {
             }
             EntityAsk::Recall { entity, key, nonce } => {
                 let id = InvocationId::of(&entity, &key);
-                if queues.open.contains(id) || self.arrivals.iter().any(|arrival| arrival.1 == id) {
+                if queues.open.contains(id) || self.arrivals.iter().any(|(_, it)| it.id() == id) {
                     out.reply(asker, still_running());
                 } else {
                     proposal.ask(
@@ -121,30 +123,30 @@ impl Admission {
         let count = portion(env.now.moment - self.took_office, self.arrivals.len());
         let mut rest = self.arrivals.drain(..count);
         while rest.len() > 0 {
-            tables.warm(
-                Table::Ids,
-                rest.as_slice().iter().take(WARM_KEYS).map(|(_, id, _)| &id.0[..]),
-            );
-            for (asker, id, request) in rest.by_ref().take(WARM_KEYS) {
-                let seal = request.subject.seal;
-                if let Some(open) = queues.open.get_mut(id) {
+            let chunk = rest.as_slice().iter().take(WARM_KEYS);
+            let ids: SmallVec<[_; WARM_KEYS]> = chunk.map(|(_, request)| request.id()).collect();
+            tables.warm(Table::Ids, ids.iter().map(|id| &id.0[..]));
+            for (asker, request) in rest.by_ref().take(WARM_KEYS) {
+                let (id, seal) = (request.id(), request.seal());
+                if let Some(slot) = queues.open.find(id) {
+                    let open = &mut queues.open[slot];
                     if open.askers.len() >= ASKERS {
                         out.reply(asker, still_running());
                     } else if !open.askers.contains(&(asker, seal)) {
                         open.askers.push((asker, seal));
                     }
                 } else if proposal.ending.contains(&id)
-                    || tables.conclusion(&request.subject.entity, id)?.is_some()
+                    || tables.conclusion(request.entity(), id)?.is_some()
                 {
-                    repeat(env, asker, (request.subject.entity, id), tables, proposal, out)?;
+                    repeat(env, asker, (request.entity().clone(), id), tables, proposal, out)?;
                 } else if let Some(padded) = padded_key(env, &request, queues, tables)? {
-                    let entity = request.subject.entity.clone();
+                    let entity = request.entity().clone();
                     if queues.open.contains(InvocationId::of(&entity, &padded)) {
                         out.reply(asker, still_running());
                         continue;
                     }
-                    let bytes = request.body.len();
-                    proposal.push_sized(Item::Unpad { request: request.into(), padded }, bytes);
+                    let (bytes, request) = (request.body_bytes(), request.decode().into());
+                    proposal.push_sized(Item::Unpad { request, padded }, bytes);
                     proposal.ending.insert(id);
                     repeat(env, asker, (entity, id), tables, proposal, out)?;
                 } else if let Some(refusal) = refusal(env, limit, queues, &request) {
@@ -154,7 +156,7 @@ impl Admission {
                 } else {
                     let mut call = Invocation::new(request, None, env.now.moment);
                     call.askers.push((asker, seal));
-                    queues.admit(scheduler, id, call);
+                    queues.admit(scheduler, call);
                 }
             }
         }
@@ -179,16 +181,18 @@ fn repeat(
 /// The key with spaces round it under which release 0.1 began this request, if it did.
 fn padded_key(
     env: &Env,
-    request: &Request,
+    request: &EncodedRequest,
     queues: &Queues,
     tables: &mut Tables,
 ) -> Result<Option<Name>, Damaged> {
-    let key = request.subject.idempotency_key();
-    let key = key.filter(|_| env.view.beginning.may_be_from_release_0_1());
-    for padded in key.into_iter().flat_map(|key| paddings_of(key)) {
-        let id = InvocationId::of(&request.subject.entity, &padded);
+    if !env.view.beginning.may_be_from_release_0_1() {
+        return Ok(None);
+    }
+    for padded in request.idempotency_key().into_iter().flat_map(paddings_of) {
+        let id = InvocationId::of(request.entity(), &padded);
         if queues.open.contains(id)
-            || tables.size_of(&id)? > 0 && tables.conclusion_under(&padded, request)?.is_some()
+            || tables.size_of(&id)? > 0
+                && tables.conclusion_under(&padded, &request.decode())?.is_some()
         {
             return Ok(Some(padded));
         }
@@ -197,19 +201,19 @@ fn padded_key(
 }
 
 /// Why a new call is not started, if it is not.
-fn refusal(env: &Env, limit: usize, queues: &Queues, request: &Request) -> Option<Reply> {
+fn refusal(env: &Env, limit: usize, queues: &Queues, request: &EncodedRequest) -> Option<Reply> {
     // No entity, and no slow lookup, gets more than is left over for all the others.
-    let beside =
-        queues.calls_waiting_for(&request.subject.entity).max(queues.preludes_beside(request));
+    let beside = queues.waiting_beside(request);
+    let has_paused = !env.view.paused_handlers.is_empty();
     match limit.saturating_sub(queues.open.calls()) {
         _ if env.is_disk_full => Some(disk_is_full(env)),
-        _ if env.view.is_paused(&request.subject.entity, &request.handler) => {
+        _ if has_paused && env.view.is_paused(request.entity(), request.handler()) => {
             Some(Reply::Unavailable { message: "an operator has paused this handler".into() })
         }
         0 => Some(Reply::Full),
         // Small calls are bounded by their number, so that large ones cannot crowd them out.
         _ if is_large(request)
-            && queues.open.large_bytes() + request.body.len() > env.config.tuning.open_bytes =>
+            && queues.open.large_bytes() + request.body_bytes() > env.config.tuning.open_bytes =>
         {
             Some(Reply::Overloaded)
         }
@@ -230,9 +234,10 @@ fn still_running() -> Reply {
     Reply::Unavailable { message: "this invocation is still running".into() }
 }
 
-fn check(request: &Request) -> Result<(), Box<Reply>> {
+fn check(request: &Request) -> Result<EncodedRequest, Box<Reply>> {
     let bad = |message| Box::new(Reply::refused(Refusal::BadRequest, message));
-    if !request.is_intact() {
+    let encoded = EncodedRequest::new(request);
+    if !encoded.is_intact() {
         return Err(Box::new(Reply::Garbled));
     }
     let key =
@@ -247,7 +252,7 @@ fn check(request: &Request) -> Result<(), Box<Reply>> {
         let message = format!("the body is over {} bytes", limits::BODY_BYTES);
         return Err(Box::new(Reply::refused(Refusal::TooLarge, message)));
     }
-    Ok(())
+    Ok(encoded)
 }
 
 #[test]

@@ -1,19 +1,21 @@
 //! An invocation that a leader has open.
 
+use std::sync::Arc;
+
 use smallvec::SmallVec;
 use twinrun_proto::activity::Meter;
-use twinrun_proto::outcome::Member;
-use twinrun_proto::request::{Purpose, Request};
-use twinrun_proto::stream::PendingSend;
-use twinrun_proto::tape::{Event, Tape};
-use twinrun_proto::{Entity, Moment, Name, Seal, Timestamp};
-use twinrun_scheduler::Past;
+use twinrun_proto::encoded_request::EncodedRequest;
+use twinrun_proto::request::Purpose;
+use twinrun_proto::stream::{PendingSend, SendId};
+use twinrun_proto::tape::Event;
+use twinrun_proto::{Moment, Seal, Timestamp};
+use twinrun_scheduler::{Past, Recording};
 use twinrun_shard::entry::Candidate;
 
 use crate::out::Asker;
 
 pub struct Invocation {
-    pub request: Request,
+    pub request: EncodedRequest,
     /// The clients that wait for it, each with the seal of the request that it sent.
     pub askers: SmallVec<[(Asker, Seal); 1]>,
     /// For a send that runs in order.
@@ -24,18 +26,23 @@ pub struct Invocation {
     /// When its last run was handed to the scheduler, and when the copies agreed on it.
     pub started: Moment,
     pub agreed: Moment,
-    pub past: Past,
-    /// The tape of its prelude, and who recorded that.
-    pub prelude: Option<(Tape, Member)>,
+    pub prelude: Option<Arc<Recording>>,
+    pub rare: Option<Box<Rare>>,
     /// It has issued an inline effect. From then on its entity's hold schedules it, not the queue.
     pub is_suspended: bool,
-    /// The time of the last event on the logged tape that it was last resumed on.
-    pub resumable_since: Option<Timestamp>,
     /// It is a send that is in its prelude or waits to be retried. It keeps its place meanwhile, and
     /// its sender's later sends wait.
     pub is_away: bool,
     /// It is a send that was queued before it had a proof.
     pub is_guess: bool,
+}
+
+/// What few invocations have.
+#[derive(Default)]
+pub struct Rare {
+    pub past: Past,
+    /// The time of the last event on the logged tape that it was last resumed on.
+    pub resumable_since: Option<Timestamp>,
 }
 
 /// What a queue needs to know of where a send comes from.
@@ -56,10 +63,16 @@ pub enum Class {
     Background,
 }
 
+impl Class {
+    pub fn of(send: &PendingSend) -> Self {
+        if send.is_direct { Self::Direct } else { Self::Background }
+    }
+}
+
 impl Sender {
     pub fn of(send: &PendingSend) -> Self {
         let entity = Seal::of_bytes(send.from.as_str().as_bytes()).0 as u32;
-        let class = if send.is_direct { Class::Direct } else { Class::Background };
+        let class = Class::of(send);
         Self { entity, class, is_repair: matches!(send.purpose, Purpose::Repair(_)) }
     }
 }
@@ -67,17 +80,13 @@ impl Sender {
 /// A body or a state of more than this is limited by its bytes, and a smaller one only by its count.
 pub const LARGE_BYTES: usize = 2048;
 
-pub fn is_large(request: &Request) -> bool {
-    request.body.len() > LARGE_BYTES
-}
-
-/// Names a handler, together with its entity's type.
-pub fn kind(entity: &Entity, handler: &Name) -> Seal {
-    Seal::of(&(entity.kind(), handler))
+pub fn is_large(request: &EncodedRequest) -> bool {
+    request.body_bytes() > LARGE_BYTES
 }
 
 impl Invocation {
-    pub fn new(request: Request, sender: Option<Sender>, arrived: Moment) -> Self {
+    #[inline]
+    pub fn new(request: EncodedRequest, sender: Option<Sender>, arrived: Moment) -> Self {
         Self {
             request,
             askers: SmallVec::new(),
@@ -86,13 +95,34 @@ impl Invocation {
             queued: arrived,
             started: arrived,
             agreed: arrived,
-            past: Past::default(),
+            rare: None,
             prelude: None,
             is_suspended: false,
-            resumable_since: None,
             is_away: false,
             is_guess: false,
         }
+    }
+
+    #[inline]
+    pub fn of_send(id: SendId, send: PendingSend, arrived: Moment) -> Self {
+        let (sender, PendingSend { to, handler, body, purpose, .. }) = (Sender::of(&send), send);
+        Self::new(EncodedRequest::of_send(id, purpose, to, &handler, &body), Some(sender), arrived)
+    }
+
+    #[inline]
+    pub fn past(&self) -> &Past {
+        static NONE: Past =
+            Past { diverged: Vec::new(), recorder: None, casualties: 0, build: None };
+        self.rare.as_ref().map_or(&NONE, |rare| &rare.past)
+    }
+
+    pub fn rare(&mut self) -> &mut Rare {
+        self.rare.get_or_insert_default()
+    }
+
+    #[inline]
+    pub fn has_diverged(&self) -> bool {
+        !self.past().diverged.is_empty()
     }
 
     /// Notes where its time went, once its end is proven.
@@ -102,29 +132,23 @@ impl Invocation {
     }
 
     pub fn candidate(&self) -> Candidate {
-        Candidate { subject: self.request.subject.clone(), retried: !self.past.diverged.is_empty() }
+        Candidate { subject: self.request.decode().subject, retried: self.has_diverged() }
     }
 
     /// A retry needs a crew chosen for it, and only a first probe is shared. A repair may be called
     /// off, which would void any steps after it.
     pub fn runs_alone(&self) -> bool {
-        !self.past.diverged.is_empty()
-            || self.past.casualties > 1
-            || matches!(self.request.subject.purpose(), Some(Purpose::Repair(_)))
-    }
-
-    pub fn kind(&self) -> Seal {
-        kind(&self.request.subject.entity, &self.request.handler)
+        self.has_diverged() || self.past().casualties > 1 || self.request.is_repair()
     }
 
     /// What it counts for against the limit on the bytes of open calls.
     pub fn large_bytes(&self) -> usize {
-        if self.sender.is_none() && is_large(&self.request) { self.request.body.len() } else { 0 }
+        if self.sender.is_none() && is_large(&self.request) { self.request.body_bytes() } else { 0 }
     }
 
     /// What it adds to a dispatch.
     pub fn bytes(&self) -> usize {
-        let events = self.prelude.iter().flat_map(|(tape, _)| &tape.events);
-        self.request.body.len() + events.map(Event::size).sum::<usize>()
+        let events = self.prelude.iter().flat_map(|prelude| &prelude.tape().events);
+        self.request.body_bytes() + events.map(Event::size).sum::<usize>()
     }
 }

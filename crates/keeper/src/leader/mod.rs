@@ -26,9 +26,7 @@ mod load;
 mod operator;
 mod proposal;
 mod questions;
-mod queue;
 mod queues;
-mod runs;
 mod sends;
 mod splitter;
 mod timers;
@@ -47,7 +45,7 @@ use twinrun_proto::view::Change;
 use twinrun_proto::worker::ToWorker;
 use twinrun_proto::{Moment, NodeId, Seal, ShardId, codec};
 use twinrun_scheduler::{Ended, Scheduler};
-use twinrun_shard::entry::{Entry, Item};
+use twinrun_shard::entry::{EntryWriter, Item};
 use twinrun_shard::sends::SendNote;
 use twinrun_shard::{Answer, AnyStatement, Applied, AttemptResult, Note, Tables};
 
@@ -63,7 +61,7 @@ use self::load::Load;
 use self::proposal::Proposal;
 use self::queues::Queues;
 pub use self::sends::Envelope;
-use self::sends::{Owed, Sends};
+use self::sends::{Inbox, Owed, Sends};
 use self::splitter::{Splitter, Surroundings};
 use self::timers::Timers;
 use crate::env::Env;
@@ -288,7 +286,7 @@ impl Leader {
     }
 
     /// What is to be logged, each entry with roughly its size.
-    pub fn take_entries(&mut self) -> Vec<(Entry, usize)> {
+    pub fn take_entries(&mut self) -> Vec<(EntryWriter, usize)> {
         if self.splitter.is_ending() {
             // Whoever waits for these asks the next leader.
             drop(self.proposal.take());
@@ -409,7 +407,7 @@ impl Leader {
         }
         invocation.record_stages(&mut out.meter, now);
         let askers = invocation.askers.iter().map(|(asker, _)| *asker).collect();
-        let entity = invocation.request.subject.entity;
+        let entity = invocation.request.entity().clone();
         self.splitter.note_invocation(&entity);
         out.meter.record(now, &entity, now - invocation.arrived);
         self.sends.replies.conclude(now, Owed { outcome, entity, askers }, out);
@@ -464,7 +462,7 @@ impl Leader {
                     if ended.sender.is_some_and(|it| it.class == Class::Background) {
                         self.brake.note_ended();
                     }
-                    self.splitter.note_invocation(&ended.request.subject.entity);
+                    self.splitter.note_invocation(ended.request.entity());
                     ended.record_stages(&mut out.meter, now);
                 }
                 sends.inbox.note_ended(send);
@@ -485,9 +483,9 @@ impl Leader {
         env: &'a Env,
         scheduler: &'a mut Scheduler,
         out: &'a mut Out,
-    ) -> Endings<'a> {
+    ) -> Endings<'a, Inbox> {
         let Self { queues, waits, proposal, sends, .. } = self;
-        Endings { env, scheduler, queues, inbox: &mut sends.inbox, waits, proposal, out }
+        Endings { env, scheduler, queues, guesses: &mut sends.inbox, waits, proposal, out }
     }
 
     /// `None` while the shard is busy, so that a backlog of timers does not swamp it.

@@ -1,16 +1,19 @@
 //! Gathers a leader's items into log entries.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
 
 use twinrun_proto::proof::Proven;
-use twinrun_proto::stream::{Batch, SendId};
+use twinrun_proto::stream::{Batch, SendId, StreamId};
 use twinrun_proto::{InvocationId, Moment, ShardId, limits};
+use twinrun_scheduler::Witnesses;
+use twinrun_shard::entry::{self, EncodedTurn, EntryWriter, Item};
 use twinrun_shard::sends::Receiving;
 
 use super::questions::Questions;
 use crate::env::Env;
 use crate::out::{Asker, Out};
-use twinrun_shard::entry::{Entry, Item, Turn, Witnesses};
 
 /// What an item is taken to need, besides the bytes that its maker counts.
 const ITEM_BYTES: usize = 128;
@@ -19,9 +22,11 @@ pub struct Proposal {
     pub shard: ShardId,
     pub term: u64,
     /// Each with roughly its encoded size.
-    entries: Vec<(Entry, usize)>,
-    /// How many items the last entry has that must come before all its others.
-    first_items: usize,
+    entries: Vec<(EntryWriter, usize)>,
+    /// Those of the last turn.
+    witnesses: Option<Arc<Witnesses>>,
+    /// The batches that those entries take.
+    accepted: Vec<(StreamId, Range<u64>)>,
     /// By sender: batches whose sends may be running, each with when it must be logged at the latest.
     unlogged: BTreeMap<ShardId, VecDeque<(Moment, Proven<Batch>)>>,
     /// None of them must be logged before this.
@@ -36,12 +41,13 @@ pub struct Proposal {
 
 impl Proposal {
     pub fn new(shard: ShardId, term: u64) -> Self {
-        let (entries, first_items, unlogged, unproven, questions) = Default::default();
+        let (entries, witnesses, accepted, unlogged, unproven, questions) = Default::default();
         Self {
             shard,
             term,
             entries,
-            first_items,
+            witnesses,
+            accepted,
             unlogged,
             accept_at: Moment::NEVER,
             unproven,
@@ -60,15 +66,12 @@ impl Proposal {
             item => item.candidate().and_then(|candidate| candidate.subject.send_id()),
         };
         send.into_iter().for_each(|send| self.accept_through(send));
-        self.room_for(bytes).push(item);
+        self.room_for(bytes).push(&item);
     }
 
     /// Puts an item ahead of those that were pushed, so that it parts no turns from their witnesses.
     pub fn push_first(&mut self, item: Item, bytes: usize) {
-        self.room_for(bytes);
-        let (entry, _) = self.entries.last_mut().expect("one has room");
-        entry.items.insert(self.first_items, item);
-        self.first_items += 1;
+        self.room_for(bytes).push_first(&item);
     }
 
     /// Logs a batch with the first item that needs it, or else at the deadline. So taking a batch
@@ -98,16 +101,11 @@ impl Proposal {
 
     /// Whether the batch that holds this send may be taken and not yet applied.
     pub fn is_unlogged(&self, send: SendId) -> bool {
-        let holds_it = |batch: &Proven<Batch>| {
-            batch.statement.stream == send.stream
-                && batch.statement.positions().contains(&send.position)
-        };
         let waiting = self.unlogged.get(&send.stream.from).into_iter().flatten();
-        let mut items = self.entries.iter().flat_map(|(entry, _)| &entry.items);
-        waiting.map(|(_, batch)| batch).any(holds_it)
-            || items.any(
-                |it| matches!(it, Item::Receiving(Receiving::Accept(batch)) if holds_it(batch)),
-            )
+        let waiting = waiting.map(|(_, it)| (it.statement.stream, it.statement.positions()));
+        let mut batches = waiting.chain(self.accepted.iter().cloned());
+        batches
+            .any(|(stream, positions)| stream == send.stream && positions.contains(&send.position))
     }
 
     /// Roughly how large the entries are that were taken and are not yet proven.
@@ -137,19 +135,25 @@ impl Proposal {
         }
     }
 
-    /// Turns of one attempt share their witnesses.
-    pub fn push_turn(&mut self, by: &Witnesses, turn: Turn) {
-        turn.candidate.subject.send_id().into_iter().for_each(|send| self.accept_through(send));
-        let request_bytes = turn.request.as_ref().map_or(0, |request| request.body.len());
-        let items = self.room_for(turn.outcome.len() + request_bytes);
-        match items.last_mut() {
-            Some(Item::Turns { witnesses, turns }) if witnesses == by => turns.push(turn),
-            _ => items.push(Item::Turns { witnesses: by.clone(), turns: vec![turn] }),
+    /// Turns of one attempt share their witnesses. `send` is the turn's invocation, if it is one.
+    #[inline]
+    pub fn push_turn(&mut self, by: &Arc<Witnesses>, send: Option<SendId>, turn: EncodedTurn) {
+        send.into_iter().for_each(|send| self.accept_through(send));
+        let is_same_crew = self.witnesses.as_ref() == Some(by);
+        if !is_same_crew {
+            self.witnesses = Some(by.clone());
         }
+        let request_bytes = turn.request.map_or(0, |request| request.body.len());
+        let entry = self.room_for(turn.outcome.len() + request_bytes);
+        if !(is_same_crew && entry.takes_turns()) {
+            entry.start_turns(&logged(by));
+        }
+        entry.push_turn(turn);
     }
 
-    pub fn take(&mut self) -> Vec<(Entry, usize)> {
+    pub fn take(&mut self) -> Vec<(EntryWriter, usize)> {
         self.unproven.extend(self.entries.iter().map(|(_, bytes)| bytes));
+        self.accepted.clear();
         std::mem::take(&mut self.entries)
     }
 
@@ -169,18 +173,23 @@ impl Proposal {
             else {
                 return;
             };
+            self.accepted.push((batch.statement.stream, batch.statement.positions()));
             let bytes = batch.statement.bytes();
             self.push_first(Item::Receiving(Receiving::Accept(batch)), bytes);
         }
     }
 
-    fn room_for(&mut self, bytes: usize) -> &mut Vec<Item> {
+    fn room_for(&mut self, bytes: usize) -> &mut EntryWriter {
         if self.entries.last().is_none_or(|(_, size)| *size >= limits::BATCH_BYTES / 4) {
             self.entries.push(Default::default());
-            self.first_items = 0;
         }
         let (entry, size) = self.entries.last_mut().expect("one was just made");
         *size += bytes + ITEM_BYTES;
-        &mut entry.items
+        entry
     }
+}
+
+/// A crew, as the log names it.
+pub fn logged(Witnesses { attempt, build, crew }: &Witnesses) -> entry::Witnesses {
+    entry::Witnesses { attempt: *attempt, build: *build, crew: crew.clone() }
 }

@@ -1,88 +1,66 @@
 //! Compares what the copies of one run did. There is no vote: two against one is a divergence.
 
-use bytes::Bytes;
+use smallvec::SmallVec;
+use twinrun_proto::codec;
+use twinrun_proto::encoded_record;
 use twinrun_proto::fault::{FaultKind, Faults};
-use twinrun_proto::outcome::{AttemptId, Ending, Execution, Member, Outcome, input_seal, sum_of};
-use twinrun_proto::request::Record;
-use twinrun_proto::worker::{Reports, StepSpec};
-use twinrun_proto::{BuildId, codec};
+use twinrun_proto::outcome::{Ending, Execution, Member, Outcome, input_seal, sum_of};
 
+use super::CrewAttempt;
+use super::open_run::{OpenRun, Reported};
 use crate::Agreed;
-
-/// One copy's reports on the first steps of a run.
-pub struct Reported {
-    pub copy: usize,
-    pub member: Member,
-    pub steps: Reports,
-}
-
-impl Reported {
-    /// Whether it has only attestations.
-    pub fn is_brief(&self) -> bool {
-        self.steps[0].outcome.is_empty()
-    }
-}
 
 #[derive(Default)]
 pub struct Comparison {
-    /// Without their outcomes, until [`take_outcomes`].
-    pub agreed: Vec<Agreed>,
+    pub agreed: SmallVec<[Agreed; 1]>,
     /// Every copy reported the step after those, and they do not agree on it.
     pub diverged: bool,
 }
 
-impl Comparison {
-    pub fn new(
-        attempt: AttemptId,
-        build: BuildId,
-        (input, steps): (Option<&Record>, &[StepSpec]),
-        copies: &[Reported],
-        faults: &Faults,
-    ) -> Self {
-        let Some(full) = copies.iter().find(|copy| !copy.is_brief()) else {
-            return Self { agreed: Vec::new(), diverged: true };
+impl CrewAttempt {
+    /// Checks every copy's attestations against one copy's outcomes. `input` is an encoded record.
+    pub(super) fn compare(&self, run: &OpenRun, input: &[u8], faults: &Faults) -> Comparison {
+        let (attempt, copies, mut agreed) = (self.id(), &run.reports[..], SmallVec::new());
+        let Some(full) = copies.iter().find(|copy| !copy.is_brief) else {
+            return Comparison { agreed, diverged: true };
         };
-        let reported = copies.iter().map(|copy| copy.steps.len()).min().unwrap_or(0);
-        let mut agreed = Vec::with_capacity(reported.min(steps.len()));
-        let mut record = Record::seal_of(input);
-        for (at, step) in steps.iter().enumerate().take(reported) {
-            let subject = &step.request.subject;
-            let outcome = &full.steps[at].outcome;
-            let input = input_seal(record, step.resumed_on());
-            let execution = Execution::new(attempt, build, subject, input, outcome);
-            let concurs = |copy: &Reported| {
-                let report = &copy.steps[at];
-                report.attestation == execution.attestation(copy.member)
-            };
-            let written = Outcome::written(outcome);
+        let message = &self.messages[full.message as usize];
+        let reported = copies.iter().map(Reported::steps).min().unwrap_or(0);
+        let steps = self.steps[run.steps()].iter().zip(message.outcomes_at(full.place));
+        let mut record = encoded_record::seal_of(input);
+        for (at, (step, outcome)) in steps.take(reported).enumerate() {
+            let written = encoded_record::written_by(outcome);
             let uncommitted = match written.is_none().then(|| decode(outcome)) {
                 None => None,
                 Some(None | Some(Ending::OffTape { .. })) => {
-                    return Self { agreed, diverged: true };
+                    return Comparison { agreed, diverged: true };
                 }
                 Some(Some(ending)) => Some(Box::new(ending)),
             };
-            if !copies.iter().all(concurs)
-                && faults.chance(FaultKind::FalseMatch, Some(&subject.entity)).is_none()
+            let (subject, input) =
+                (step.request.subject_seal(), input_seal(record, step.resumed_on()));
+            let execution =
+                Execution::of_seals(attempt, self.build, subject, input, Outcome::digest(outcome));
+            let sent = |copy: &Reported| {
+                self.messages[copy.message as usize].attestations_at(copy.place)[at]
+            };
+            let due = |copy: &Reported| execution.attestation(self.member(copy));
+            if !copies.iter().all(|copy| sent(copy) == due(copy))
+                && faults.chance(FaultKind::FalseMatch, Some(step.request.entity())).is_none()
             {
-                return Self { agreed, diverged: true };
+                return Comparison { agreed, diverged: true };
             }
-            record = written.unwrap_or(record);
-            let attestations = sum_of(copies.iter().map(|copy| copy.steps[at].attestation));
-            agreed.push(Agreed { outcome: Bytes::new(), uncommitted, attestations });
+            record = written.map_or(record, encoded_record::seal_of);
+            let attestations = sum_of(copies.iter().map(sent));
+            let outcome = message.outcomes.slice_ref(outcome);
+            agreed.push(Agreed { outcome, uncommitted, attestations });
         }
-        Self { agreed, diverged: false }
+        Comparison { agreed, diverged: false }
     }
-}
 
-/// Moves the agreed steps' outcomes out of the report that they were compared by.
-pub fn take_outcomes(agreed: &mut [Agreed], copies: &mut [Reported]) {
-    let steps =
-        copies.iter_mut().find(|copy| !copy.is_brief()).into_iter().flat_map(|it| &mut it.steps);
-    agreed
-        .iter_mut()
-        .zip(steps)
-        .for_each(|(to, from)| to.outcome = std::mem::take(&mut from.outcome));
+    pub(super) fn member(&self, reported: &Reported) -> Member {
+        self.copies[usize::from(reported.copy)].member
+    }
 }
 
 fn decode(outcome: &[u8]) -> Option<Ending> {

@@ -1,12 +1,18 @@
 //! Ends the runs of a crew's attempt, and says what a difference between copies costs.
 
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use twinrun_proto::codec;
+use twinrun_proto::encoded_record;
 use twinrun_proto::outcome::input_seal;
-use twinrun_proto::request::Record;
 use twinrun_proto::worker::ToWorker;
 
-use super::compare::{Comparison, Reported, take_outcomes};
-use super::open_run::{Input, OpenRun};
+use super::compare::Comparison;
+use super::open_run::{OpenRun, Reported};
 use super::{CrewAttempt, Setback};
+use crate::Witnesses;
 use crate::analysis::Dispute;
 use crate::job::state_after;
 use crate::{Agreed, Context, Crew, Ended, RunEnded, Stop};
@@ -15,29 +21,30 @@ use crate::{Agreed, Context, Crew, Ended, RunEnded, Stop};
 pub struct Handover {
     /// The number of that one's attempt, and its index.
     pub to: (u64, usize),
-    /// `None` if it stopped early.
-    pub state: Option<Option<Record>>,
+    /// An encoded record, or `None` if it stopped early.
+    pub state: Option<Bytes>,
 }
 
 impl CrewAttempt {
     /// Ends a run if a full crew has reported it, or asks for the outcomes that it takes to tell how
     /// the copies differ.
     pub(super) fn conclude(&mut self, cx: &mut Context, index: usize) {
-        let Some(run) = self.runs[index].as_mut() else { return };
-        let (attempt, work) = (self.dispatch.attempt, &self.dispatch.runs[index]);
+        let Some(run) = &self.runs[index] else { return };
         let is_full = run.reports.len() >= cx.pool.copies();
-        let Some(input) = run.input.get(work).filter(|_| is_full) else { return };
-        let comparison =
-            Comparison::new(attempt, self.build, (input, &work.steps), &run.reports, &cx.faults);
-        if !(comparison.diverged && run.reports.iter().any(Reported::is_brief)) {
-            cx.costs.learn(&work.steps[..comparison.agreed.len()], run.least_busy);
+        let Some(input) = is_full.then(|| self.input_of(run)).flatten() else { return };
+        let comparison = self.compare(run, input, &cx.faults);
+        if !(comparison.diverged && run.reports.iter().any(|it| it.is_brief)) {
+            let busy = Duration::from_micros(run.least_busy_us.into());
+            cx.costs.learn(&self.steps[run.steps()][..comparison.agreed.len()], busy);
             return self.hand_back(cx, index, comparison, None);
         }
-        for Reported { copy, member, .. } in run.reports.iter().filter(|it| it.is_brief()) {
-            self.reported[*copy] -= 1;
-            cx.pool.send(member.node, ToWorker::Disclose { attempt, run: index as u32 });
+        let disclose = ToWorker::Disclose { attempt: self.id(), run: index as u32 };
+        let Some(run) = &mut self.runs[index] else { return };
+        for copy in run.reports.iter().filter(|it| it.is_brief).map(|it| usize::from(it.copy)) {
+            self.reported[copy] -= 1;
+            cx.pool.send(self.copies[copy].node(), disclose.clone());
         }
-        run.reports.retain(|it| !it.is_brief());
+        run.reports.retain(|it| !it.is_brief);
         run.needs_outcomes = true;
         // The answers are not late for having been asked for only now.
         let due = cx.pool.now() + cx.pool.patience.for_answers();
@@ -45,22 +52,24 @@ impl CrewAttempt {
     }
 
     /// A run's predecessor has ended, and has left this state unless it stopped early.
-    pub fn start_from(&mut self, cx: &mut Context, index: usize, state: Option<Option<Record>>) {
+    pub fn start_from(&mut self, cx: &mut Context, index: usize, state: Option<Bytes>) {
         let Some(run) = self.runs[index].as_mut() else { return };
         let Some(record) = state else { return self.give_up(cx, index, Setback::Abandoned) };
-        run.input = Input::Inherited(record.map(Box::new));
+        run.rare().inherited = Some(record);
         self.conclude(cx, index);
     }
 
     /// Ends a run that no full crew will report.
     pub(super) fn give_up(&mut self, cx: &mut Context, index: usize, setback: Setback) {
-        let Some(run) = self.runs[index].as_mut() else { return };
-        let (attempt, work) = (self.dispatch.attempt, &self.dispatch.runs[index]);
-        let can_differ = run.reports.len() >= 2 && !run.reports.iter().any(Reported::is_brief);
-        let comparison = run.input.get(work).filter(|_| can_differ).map(|input| {
-            Comparison::new(attempt, self.build, (input, &work.steps), &run.reports, &cx.faults)
-        });
+        let Some(run) = &self.runs[index] else { return };
+        let can_differ = run.reports.len() >= 2 && !run.reports.iter().any(|it| it.is_brief);
+        let input = self.input_of(run).filter(|_| can_differ);
+        let comparison = input.map(|input| self.compare(run, input, &cx.faults));
         self.hand_back(cx, index, comparison.unwrap_or_default(), Some(setback));
+    }
+
+    fn input_of<'a>(&'a self, run: &'a OpenRun) -> Option<&'a [u8]> {
+        run.record(&self.dispatch.runs.encoded)
     }
 
     fn hand_back(
@@ -70,55 +79,71 @@ impl CrewAttempt {
         Comparison { mut agreed, diverged }: Comparison,
         setback: Option<Setback>,
     ) {
-        let Some(mut run) = self.close(cx, index) else { return };
-        let (attempt, build) = (self.id(), self.build);
-        take_outcomes(&mut agreed, &mut run.reports);
-        run.reports.sort_unstable_by_key(|reported| reported.copy);
-        let silent = self.copies.iter().enumerate().filter(|(at, _)| run.report_of(*at).is_none());
-        let members = run.reports.iter().map(|r| r.member).chain(silent.map(|(_, c)| c.member));
-        let crew: Crew = members.take(cx.pool.copies()).collect();
+        let Some(run) = &self.runs[index] else { return };
+        let witnesses = self.witnesses_of(run, cx.pool.copies());
+        let dispute = diverged.then(|| Box::new(self.dispute(index, run, &agreed)));
         let is_full = setback.is_none();
-        let mut stop = setback.map_or(Stop::Together, Stop::from);
-        if diverged {
-            let dispute = self.dispute(index, &run, &agreed);
-            // Without a full crew the steps before it are not agreed, so only a first is charged.
-            if is_full || agreed.is_empty() {
-                stop = self.charge(cx, &dispute, &crew);
-            }
-            cx.analyses.add(&mut cx.pool, dispute);
-        }
+        // Without a full crew the steps before a divergence are not agreed, so only a first is charged.
+        let is_charged = is_full || agreed.is_empty();
         if !is_full {
             agreed.clear();
         }
         let is_unchanged = agreed.iter().all(|step| step.uncommitted.is_some());
-        let input =
-            run.input.get(&self.dispatch.runs[index]).flatten().filter(|_| is_unchanged).cloned();
-        let ticket = self.tickets[index];
-        let ended = RunEnded { ticket, attempt, build, crew, input, agreed, stop };
-        if let Some(successor) = run.successor {
-            let is_whole = ended.agreed.len() == self.dispatch.runs[index].steps.len()
-                && !ended.agreed.last().is_some_and(Agreed::is_suspension);
-            cx.handovers.push(Handover { to: successor, state: is_whole.then(|| ended.output()) });
+        let input = self.input_of(run).filter(|_| is_unchanged);
+        if let Some(to) = run.rare.as_ref().and_then(|rare| rare.successor) {
+            let is_whole = agreed.len() == run.steps().len()
+                && !agreed.last().is_some_and(Agreed::is_suspension);
+            let left = || Bytes::copy_from_slice(state_after(input.unwrap_or_default(), &agreed));
+            cx.handovers.push(Handover { to, state: is_whole.then(left) });
         }
-        cx.ended.push(Ended::Run(ended));
+        let input = input.map(Bytes::copy_from_slice).unwrap_or_default();
+        self.close(cx, index);
+        let mut stop = setback.map_or(Stop::Together, Stop::from);
+        if let Some(dispute) = dispute {
+            if is_charged {
+                stop = self.charge(cx, &dispute, &witnesses.crew);
+            }
+            cx.analyses.add(&mut cx.pool, *dispute);
+        }
+        let ticket = self.tickets[index];
+        cx.ended.push(Ended::Run(RunEnded { ticket, witnesses, input, agreed, stop }));
+    }
+
+    /// The first `count` of the copies that have reported a run, and then of those that have not.
+    fn witnesses_of(&self, run: &OpenRun, count: usize) -> Arc<Witnesses> {
+        if run.reports.len() == count
+            && self.drawn.crew.len() == count
+            && self.copies.len() == count
+        {
+            return self.drawn.clone();
+        }
+        let mut copies: Vec<_> = self.copies.iter().enumerate().collect();
+        copies.sort_by_key(|(at, _)| run.report_of(*at).is_none());
+        let crew = copies.iter().take(count).map(|(_, copy)| copy.member).collect();
+        Arc::new(Witnesses { attempt: self.id(), build: self.build, crew })
     }
 
     /// The step after `agreed`, as its copies saw it.
     fn dispute(&self, index: usize, run: &OpenRun, agreed: &[Agreed]) -> Dispute {
-        let (work, at) = (&self.dispatch.runs[index], agreed.len());
-        let mut step =
-            self.dispatch.stamp.complete(index as u32, at as u32, work.steps[at].clone());
+        let at = agreed.len();
+        let disputed = &self.steps[run.steps()][at];
+        let mut step = self.dispatch.stamp.complete(index as u32, at as u32, disputed.decode());
         step.tape.events.extend(run.events_of(at).cloned());
-        let record = state_after(run.input.get(work).flatten(), agreed);
+        let record = state_after(self.input_of(run).unwrap_or_default(), agreed);
+        let mut reports = run.reports.clone();
+        reports.sort_unstable_by_key(|reported| reported.copy);
+        let report = |it: &Reported| {
+            Some((self.member(it), self.messages[it.message as usize].steps_at(it.place).nth(at)?))
+        };
         Dispute {
             attempt: self.id(),
             build: self.build,
-            input: input_seal(Record::seal_of(record.as_ref()), work.steps[at].resumed_on()),
-            record,
+            input: input_seal(encoded_record::seal_of(record), disputed.resumed_on()),
+            record: codec::decode(record).ok(),
             step,
-            copies: run.reports.iter().map(|r| (r.member, r.steps[at].clone())).collect(),
-            relayed_from: (!run.events.is_empty()).then_some(self.dispatch.lead),
-            recorder: run.recorders.iter().find(|(i, _)| *i as usize == at).map(|(_, by)| *by),
+            copies: reports.iter().filter_map(report).collect(),
+            relayed_from: (!run.events().is_empty()).then_some(self.dispatch.lead),
+            recorder: disputed.recorder(),
         }
     }
 

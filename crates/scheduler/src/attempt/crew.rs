@@ -10,15 +10,15 @@ use smallvec::SmallVec;
 use twinrun_proto::limits::TAPE_BYTES;
 use twinrun_proto::outcome::{AttemptId, Member};
 use twinrun_proto::tape::Event;
-use twinrun_proto::worker::{Dispatch, Events, FromWorker, RunReport, ToWorker};
+use twinrun_proto::worker::{Dispatch, Events, FromWorker, ReportHead, RunReports, Runs, ToWorker};
 use twinrun_proto::{BuildId, NodeId, Seal, Sealed, ShardId};
 
-use super::compare::Reported;
-use super::open_run::{FirstReport, OpenRun};
+use super::open_run::{FirstReport, OpenRun, Reported};
 use super::{Age, Assignment, Presence, Setback};
+use crate::draft::Draft;
 use crate::pool::{Cost, Demand, Pool};
 use crate::queue::Batch;
-use crate::{Context, Job, Ticket};
+use crate::{Context, JobStep, Ticket, Witnesses};
 
 /// The lead's place among the copies.
 pub(super) const LEAD: usize = 0;
@@ -35,6 +35,12 @@ pub struct CrewAttempt {
     pub(super) runs: Vec<Option<OpenRun>>,
     /// Apart from the runs, as they are searched.
     pub(super) tickets: Vec<Ticket>,
+    /// The steps of all the runs, in order.
+    pub(super) steps: Vec<JobStep>,
+    /// The messages that hold the runs' reports.
+    pub(super) messages: SmallVec<[RunReports; 3]>,
+    /// The crew as drawn.
+    pub(super) drawn: Arc<Witnesses>,
     /// It began on the lead alone.
     pub(super) probe: bool,
     pub(super) age: Age,
@@ -46,14 +52,12 @@ pub struct CrewAttempt {
 
 impl CrewAttempt {
     /// A crew of one starts a probe.
-    pub fn start(cx: &mut Context, attempt: AttemptId, batch: Batch<Job>) -> Self {
-        let Batch { demand, build, crew, cost, work: jobs } = batch;
-        let (open, fed) = (jobs.len(), cx.pool.now());
-        let runs = jobs.iter().map(|job| Some(OpenRun::new(job, fed))).collect();
-        let tickets = jobs.iter().map(|job| job.ticket).collect();
-        let predecessors = jobs.iter().filter_map(|job| job.after).collect();
-        let work = jobs.into_iter().map(|job| job.run).collect();
-        let mut dispatch = Dispatch::new(attempt, build, cx.stamp(), crew[LEAD].node, work);
+    pub fn start(cx: &mut Context, attempt: AttemptId, batch: Batch<Draft>) -> Self {
+        let Batch { demand, build, crew, cost, work } = batch;
+        let Draft { encoded, tickets, runs, steps, predecessors } = work;
+        let open = runs.len();
+        let encoded = Runs { count: open as u32, encoded: encoded.into() };
+        let mut dispatch = Dispatch::new(attempt, build, cx.stamp(), crew[LEAD].node, encoded);
         dispatch.predecessors = predecessors;
         // A retry is likely to diverge again, and then every outcome is needed.
         if demand.last_crew.is_empty() {
@@ -62,7 +66,8 @@ impl CrewAttempt {
         let (probe, age) = (crew.len() == 1, Age::new(&mut cx.pool, cost));
         dispatch.ping = probe.then(|| cx.pool.number_ping(dispatch.lead)).flatten();
         let dispatch = Arc::new(dispatch);
-        let (copies, reported) = Default::default();
+        let (copies, reported, messages) = Default::default();
+        let drawn = Arc::new(Witnesses { attempt, build, crew: crew.clone() });
         let mut this = Self {
             dispatch,
             build,
@@ -71,6 +76,9 @@ impl CrewAttempt {
             copies,
             runs,
             tickets,
+            steps,
+            messages,
+            drawn,
             probe,
             age,
             open,
@@ -115,17 +123,17 @@ impl CrewAttempt {
 
     /// Returns false if the run has ended.
     pub fn set_successor(&mut self, run: u32, successor: (u64, usize)) -> bool {
-        self.runs[run as usize].as_mut().map(|run| run.successor = Some(successor)).is_some()
+        self.runs[run as usize].as_mut().map(|run| run.rare().successor = Some(successor)).is_some()
     }
 
-    /// The requests that a probe tries.
+    /// The requests that a probe tries. It has only one run.
     pub(super) fn suspects(&self) -> Vec<Seal> {
-        self.dispatch.runs[0].steps.iter().map(|step| step.request.subject.seal).collect()
+        self.steps.iter().map(|step| step.request.seal()).collect()
     }
 
     /// The clock, the seeds and the events are all a copy needs, so one may join at any time.
     pub(super) fn enlist(&mut self, cx: &mut Context, member: Member) {
-        let steps = self.dispatch.runs.iter().map(|run| run.steps.len()).sum();
+        let steps = self.steps.len();
         cx.executions += steps as u64;
         self.copies.push(Assignment::new(&mut cx.pool, member, steps, self.cost));
         self.reported.push(0);
@@ -133,7 +141,7 @@ impl CrewAttempt {
             Arc::make_mut(&mut self.dispatch).ping = None;
         }
         cx.pool.send(member.node, ToWorker::Dispatch(self.dispatch.clone()));
-        for events in self.runs.iter().flatten().flat_map(|run| &run.events) {
+        for events in self.runs.iter().flatten().flat_map(OpenRun::events) {
             cx.pool.send(member.node, ToWorker::Events(Sealed::new(events.clone())));
         }
     }
@@ -181,46 +189,66 @@ impl CrewAttempt {
         self.runs.iter().enumerate().filter_map(|(index, run)| Some((index, run.as_ref()?)))
     }
 
-    fn handle_reports(&mut self, cx: &mut Context, copy: usize, reports: Vec<RunReport>) {
+    fn handle_reports(&mut self, cx: &mut Context, copy: usize, reports: RunReports) {
         let (now, Assignment { member, since, .. }) = (cx.pool.now(), self.copies[copy]);
-        let (mut finished, mut lag) = (0, Duration::ZERO);
+        let (mut finished, mut due) = (0, now);
         if self.reported.iter().all(|count| *count == 0)
             && self.open_runs().all(|(_, it)| it.waiting == 0)
         {
-            let busy = reports.iter().map(|report| u64::from(report.busy_us)).sum();
+            let busy = reports.heads.iter().map(|head| u64::from(head.busy_us)).sum();
             cx.pool
                 .patience
                 .note_round_trip((now - since).saturating_sub(Duration::from_micros(busy)));
         }
-        for RunReport { run: index, steps, added, busy_us } in reports {
+        let (message, is_brief) = (self.messages.len() as u32, reports.is_brief());
+        let (mut is_needed, mut lost) = (false, Vec::new());
+        let mut complete = SmallVec::<[u32; 32]>::new();
+        for (ReportHead { run: index, steps, added, busy_us }, place) in reports.places() {
             let index = index as usize;
-            let Some(work) = self.dispatch.runs.get(index) else { continue };
-            finished += work.steps.len();
-            let Some(run) = &mut self.runs[index] else { continue };
-            if steps.is_empty() || run.report_of(copy).is_some() {
+            let Some(run) = self.runs.get_mut(index) else { continue };
+            finished += run.as_ref().map_or(steps as usize, |run| run.steps().len());
+            let Some(run) = run.as_mut().filter(|run| steps > 0 && run.report_of(copy).is_none())
+            else {
                 continue;
-            }
-            if copy == LEAD && run.events_of(steps.len() - 1).count() < added as usize {
+            };
+            if copy == LEAD
+                && added > 0
+                && run.events_of(steps as usize - 1).count() < added as usize
+            {
                 // Some of its events were lost, so no follower can finish.
-                self.give_up(cx, index, Setback::Abandoned);
+                lost.push(index);
                 continue;
             }
-            if run.needs_outcomes && steps[0].outcome.is_empty() {
+            if run.needs_outcomes && is_brief {
                 let attempt = self.dispatch.attempt;
                 cx.pool.send(member.node, ToWorker::Disclose { attempt, run: index as u32 });
                 continue;
             }
-            let took = now - run.fed.max(since);
-            let busy = Duration::from_micros(busy_us.into()).min(took);
-            let first = *run.first_report.get_or_insert(FirstReport { at: now, took, busy });
-            lag = lag.max(now - (first.at + first.busy).max(since));
-            run.least_busy = run.least_busy.min(busy);
-            run.reports.push(Reported { copy, member, steps });
+            // These are in microseconds, as arithmetic on durations would be a third of this loop.
+            let fed = run.rare.as_ref().map_or(since, |rare| rare.fed.max(since));
+            let took_us = now.0.saturating_sub(fed.0);
+            let busy_us = u64::from(busy_us).min(took_us);
+            let first = run.first_report.get_or_insert_with(|| FirstReport {
+                at: now,
+                took: Duration::from_micros(took_us),
+                busy: Duration::from_micros(busy_us),
+            });
+            due = due.min((first.at + first.busy).max(since));
+            run.least_busy_us = run.least_busy_us.min(busy_us as u32);
+            run.reports.push(Reported { message, place, copy: copy as u8, is_brief });
             self.reported[copy] += 1;
-            self.conclude(cx, index);
+            is_needed = true;
+            if run.reports.len() >= cx.pool.copies() {
+                complete.push(index as u32);
+            }
         }
+        if is_needed {
+            self.messages.push(reports);
+        }
+        lost.into_iter().for_each(|index| self.give_up(cx, index, Setback::Abandoned));
+        complete.into_iter().for_each(|index| self.conclude(cx, index as usize));
         self.copies[copy].unload(&mut cx.pool, finished);
-        cx.pool.update(member.node, |worker| worker.record_lag(now, lag));
+        cx.pool.update(member.node, |worker| worker.record_lag(now, now - due));
         if self.probe && self.reported[LEAD] > 0 {
             cx.hazards.finish(&mut cx.pool, self.id().number);
             cx.pool.clock.wake_now();
@@ -232,7 +260,7 @@ impl CrewAttempt {
     fn handle_events(&mut self, cx: &mut Context, mut new: Events) {
         let (index, step) = (new.run as usize, new.step as usize);
         let Some(Some(run)) = self.runs.get_mut(index) else { return };
-        let Some(work) = self.dispatch.runs[index].steps.get(step) else { return };
+        let Some(work) = self.steps[run.steps()].get(step) else { return };
         let expected = work.events().len() + run.events_of(step).count();
         let Some(repeated) = expected.checked_sub(new.first as usize) else {
             return self.give_up(cx, index, Setback::Abandoned);
@@ -242,10 +270,11 @@ impl CrewAttempt {
         }
         new.events.drain(..repeated);
         new.first = expected as u32;
-        run.event_bytes += new.events.iter().map(Event::size).sum::<usize>();
-        run.fed = cx.pool.now();
+        let rare = run.rare();
+        rare.event_bytes += new.events.iter().map(Event::size).sum::<usize>();
+        rare.fed = cx.pool.now();
         let lead = self.copies[LEAD].node();
-        if run.event_bytes > RELAYED_BYTES || !self.age.accepts(&mut cx.pool, lead, &new.events) {
+        if rare.event_bytes > RELAYED_BYTES || !self.age.accepts(&mut cx.pool, lead, &new.events) {
             return self.give_up(cx, index, Setback::Abandoned);
         }
         self.relay(cx, new);
@@ -256,12 +285,15 @@ impl CrewAttempt {
             cx.pool.send(follower.node(), ToWorker::Events(Sealed::new(events.clone())));
         }
         if let Some(run) = &mut self.runs[events.run as usize] {
-            run.events.push(events);
+            run.rare().events.push(events);
         }
     }
 
-    pub(super) fn close(&mut self, cx: &mut Context, index: usize) -> Option<OpenRun> {
-        let run = self.runs[index].take()?;
+    pub(super) fn close(&mut self, cx: &mut Context, index: usize) {
+        if self.runs[index].is_none() {
+            return;
+        }
+        self.runs[index] = None;
         self.open -= 1;
         if self.open == 0 {
             let id = self.id();
@@ -270,6 +302,5 @@ impl CrewAttempt {
             }
             cx.hazards.finish(&mut cx.pool, id.number);
         }
-        Some(run)
     }
 }

@@ -11,7 +11,8 @@ use std::time::Duration;
 
 pub use conclude::Handover;
 pub use crew::CrewAttempt;
-pub use prelude::PreludeAttempt;
+pub use open_run::OpenRun;
+pub use prelude::{PreludeAttempt, PreludeBatch};
 use twinrun_proto::incident::Incident;
 use twinrun_proto::limits::ATTEMPT_TIME;
 use twinrun_proto::outcome::{AttemptId, Member};

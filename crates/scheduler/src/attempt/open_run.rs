@@ -1,53 +1,58 @@
 //! What has been heard of one run of an attempt.
 
+use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
 use smallvec::SmallVec;
 use twinrun_proto::Moment;
-use twinrun_proto::outcome::Member;
-use twinrun_proto::request::Record;
 use twinrun_proto::tape::Event;
-use twinrun_proto::worker::{Events, Report, Run};
+use twinrun_proto::worker::{Events, ReportPlace};
 
-use super::compare::Reported;
-use crate::Job;
+/// It holds only places in its attempt's columns. What few runs need is behind one pointer.
+pub struct OpenRun {
+    steps: Range<u32>,
+    /// Where its record lies among the dispatch's runs. `None` if it starts from its predecessor's.
+    record: Option<Range<u32>>,
+    pub(super) reports: SmallVec<[Reported; 3]>,
+    /// The copies that have said that they wait, as bits.
+    pub(super) waiting: u16,
+    /// The copies differed, so from now on only reports with outcomes count.
+    pub(super) needs_outcomes: bool,
+    /// The other copies may have been interrupted, so the quickest says most about the handlers.
+    pub(super) least_busy_us: u32,
+    pub(super) first_report: Option<FirstReport>,
+    pub(super) rare: Option<Box<Rare>>,
+}
 
-pub(super) struct OpenRun {
-    pub recorders: SmallVec<[(u32, Member); 1]>,
-    pub input: Input,
+/// For a run that looks something up, or that is one of a chain.
+#[derive(Default)]
+pub(super) struct Rare {
+    /// The encoded record that its predecessor left.
+    pub inherited: Option<Bytes>,
     /// The run that starts from the state which this one leaves: its attempt's number and its index.
     pub successor: Option<(u64, usize)>,
-    pub reports: SmallVec<[Reported; 3]>,
-    /// The copies that have said that they wait, as bits.
-    pub waiting: u16,
     /// As relayed, for spares and replays.
     pub events: Vec<Events>,
     pub event_bytes: usize,
-    /// When the copies were last given something to work on.
+    /// When the lead last gave the other copies something to work on.
     pub fed: Moment,
-    pub first_report: Option<FirstReport>,
-    /// The other copies may have been interrupted, so the quickest says most about the handlers.
-    pub least_busy: Duration,
-    /// The copies differed, so from now on only reports with outcomes count.
-    pub needs_outcomes: bool,
 }
 
-/// Where the state is that a run starts from.
-pub(super) enum Input {
-    Dispatched,
-    /// Its predecessor has not ended.
-    Awaited,
-    Inherited(Option<Box<Record>>),
+/// One copy's reports on the first steps of a run.
+#[derive(Clone, Copy)]
+pub(super) struct Reported {
+    /// The index of the message that holds them, among those that the attempt has kept.
+    pub message: u32,
+    pub place: ReportPlace,
+    pub copy: u8,
+    /// It has only attestations.
+    pub is_brief: bool,
 }
 
-impl Input {
-    /// `None` while it is awaited.
-    pub fn get<'a>(&'a self, run: &'a Run) -> Option<Option<&'a Record>> {
-        match self {
-            Self::Dispatched => Some(run.record.as_ref()),
-            Self::Awaited => None,
-            Self::Inherited(record) => Some(record.as_deref()),
-        }
+impl Reported {
+    pub fn steps(&self) -> usize {
+        self.place.steps as usize
     }
 }
 
@@ -62,42 +67,60 @@ pub(super) struct FirstReport {
 }
 
 impl OpenRun {
-    pub fn new(job: &Job, fed: Moment) -> Self {
-        let (reports, waiting, events, event_bytes, first_report, needs_outcomes) =
-            Default::default();
+    pub fn new(steps: Range<usize>, record: Option<Range<usize>>) -> Self {
+        let narrow = |range: Range<usize>| range.start as u32..range.end as u32;
         Self {
-            recorders: job.recorders.clone(),
-            input: if job.after.is_none() { Input::Dispatched } else { Input::Awaited },
-            successor: None,
-            reports,
-            waiting,
-            events,
-            event_bytes,
-            fed,
-            first_report,
-            least_busy: Duration::MAX,
-            needs_outcomes,
+            steps: narrow(steps),
+            record: record.map(narrow),
+            reports: SmallVec::new(),
+            waiting: 0,
+            needs_outcomes: false,
+            least_busy_us: u32::MAX,
+            first_report: None,
+            rare: None,
         }
     }
 
-    pub fn is_waiting(&self, copy: usize) -> bool {
+    /// Its place among the attempt's steps.
+    pub fn steps(&self) -> Range<usize> {
+        self.steps.start as usize..self.steps.end as usize
+    }
+
+    /// The encoded record that it starts from, given the dispatch's encoded runs. `None` while its
+    /// predecessor has not ended.
+    pub fn record<'a>(&'a self, runs: &'a [u8]) -> Option<&'a [u8]> {
+        match &self.record {
+            Some(place) => Some(&runs[place.start as usize..place.end as usize]),
+            None => self.rare.as_ref()?.inherited.as_deref(),
+        }
+    }
+
+    pub(super) fn rare(&mut self) -> &mut Rare {
+        self.rare.get_or_insert_default()
+    }
+
+    pub(super) fn is_waiting(&self, copy: usize) -> bool {
         self.waiting & 1 << copy != 0 && self.report_of(copy).is_none()
     }
 
-    pub fn report_of(&self, copy: usize) -> Option<&[Report]> {
-        self.reports.iter().find(|reported| reported.copy == copy).map(|r| r.steps.as_slice())
+    pub(super) fn report_of(&self, copy: usize) -> Option<&Reported> {
+        self.reports.iter().find(|reported| usize::from(reported.copy) == copy)
     }
 
     /// No copy has finished it, or has said that it waits.
-    pub fn is_unheard(&self) -> bool {
+    pub(super) fn is_unheard(&self) -> bool {
         self.reports.is_empty() && self.waiting == 0
     }
 
-    pub fn is_tape_closed(&self) -> bool {
-        self.events.last().is_some_and(|last| last.events.is_empty())
+    pub(super) fn events(&self) -> &[Events] {
+        self.rare.as_ref().map_or(&[], |rare| &rare.events)
     }
 
-    pub fn events_of(&self, step: usize) -> impl Iterator<Item = &Event> {
-        self.events.iter().filter(move |e| e.step as usize == step).flat_map(|e| &e.events)
+    pub(super) fn is_tape_closed(&self) -> bool {
+        self.events().last().is_some_and(|last| last.events.is_empty())
+    }
+
+    pub(super) fn events_of(&self, step: usize) -> impl Iterator<Item = &Event> {
+        self.events().iter().filter(move |e| e.step as usize == step).flat_map(|e| &e.events)
     }
 }

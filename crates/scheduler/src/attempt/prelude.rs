@@ -1,13 +1,50 @@
 //! A batch of preludes on one worker.
 
+use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::outcome::AttemptId;
 use twinrun_proto::tape::{Event, Tape};
 use twinrun_proto::worker::{FromWorker, Preludes, Stamp, Step, ToWorker};
-use twinrun_proto::{NodeId, ShardId};
+use twinrun_proto::{NodeId, Seal, ShardId};
 
 use super::{Age, Assignment, Presence, Setback};
-use crate::queue::Batch;
-use crate::{Context, Ended, Prelude, PreludeEnd, Ticket};
+use crate::queue::{Batch, Work};
+use crate::{Context, Ended, PreludeEnd, Ticket};
+
+/// Preludes that wait for a worker.
+#[derive(Default)]
+pub struct PreludeBatch {
+    preludes: Vec<(Ticket, EncodedRequest)>,
+    bytes: usize,
+}
+
+impl PreludeBatch {
+    pub fn add(&mut self, ticket: Ticket, request: EncodedRequest) {
+        self.bytes += request.bytes().len();
+        self.preludes.push((ticket, request));
+    }
+}
+
+impl Work for PreludeBatch {
+    fn ticket(&self) -> Ticket {
+        self.preludes[0].0
+    }
+
+    fn steps(&self) -> usize {
+        self.preludes.len()
+    }
+
+    fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    fn request(&self) -> Seal {
+        self.preludes[0].1.seal()
+    }
+
+    fn cancel(&mut self, shard: ShardId) {
+        self.preludes.retain(|(ticket, _)| ticket.shard != shard);
+    }
+}
 
 pub struct PreludeAttempt {
     id: AttemptId,
@@ -22,14 +59,15 @@ pub struct PreludeAttempt {
 }
 
 impl PreludeAttempt {
-    pub fn start(cx: &mut Context, id: AttemptId, batch: Batch<Prelude>) -> Self {
+    pub fn start(cx: &mut Context, id: AttemptId, batch: Batch<PreludeBatch>) -> Self {
         let Batch { demand, crew, cost, work: batch, .. } = batch;
         let (by, probe) = (crew[0], demand.probe_since.is_some());
-        let (open, request) = (batch.len(), batch[0].request.subject.seal);
+        let (open, request) = (batch.steps(), batch.request());
         let stamp = cx.stamp();
         let (tickets, steps) = (0..)
-            .zip(batch)
-            .map(|(index, Prelude { ticket, request, .. })| {
+            .zip(batch.preludes)
+            .map(|(index, (ticket, request))| {
+                let request = request.decode();
                 (Some(ticket), Step { request, tape: stamp.tape(index, 0), resumed: false })
             })
             .unzip();

@@ -216,12 +216,12 @@ impl CrewAttempt {
     /// Tells followers that the lead has finished, so that one which waits for more has diverged.
     fn close_tape(&mut self, cx: &mut Context, index: usize) {
         let Some(run) = &self.runs[index] else { return };
-        let Some(reports) = run.report_of(LEAD) else { return };
+        let Some(report) = run.report_of(LEAD) else { return };
         if run.is_tape_closed() || !(0..self.copies.len()).any(|copy| run.is_waiting(copy)) {
             return;
         }
-        let steps = &self.dispatch.runs[index].steps;
-        let step = reports.len().min(steps.len()) - 1;
+        let steps = &self.steps[run.steps()];
+        let step = report.steps().min(steps.len()) - 1;
         let first = (steps[step].events().len() + run.events_of(step).count()) as u32;
         let (attempt, run, step) = (self.id(), index as u32, step as u32);
         self.relay(cx, Events { attempt, run, step, first, events: Vec::new() });

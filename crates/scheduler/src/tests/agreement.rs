@@ -8,29 +8,23 @@ use twinrun_proto::fault::{Fault, FaultKind};
 use twinrun_proto::limits::{BATCH_BYTES, BODY_BYTES};
 use twinrun_proto::outcome::{AttemptId, Ending, Outcome};
 use twinrun_proto::tape::{Event, Observed};
-use twinrun_proto::worker::{Events, FromWorker, Report, Run, RunReport};
+use twinrun_proto::worker::{Events, FromWorker, Report, RunReport};
 use twinrun_proto::{Incarnation, Seal, ShardId};
 
 use super::leader::{End, step};
 use super::ms;
 use super::rig::Rig;
-use crate::{Ended, Job, Past, RunEnded, Stop, Ticket};
+use crate::{Ended, Input, Job, Past, RunEnded, Stop, Ticket};
 
 const MIX: &[&str] = &["add", "ask_first", "ask_in_turn"];
 
 /// Hands in one run of `add`s, and returns how it ended.
 fn run_of(rig: &mut Rig, bodies: &[&str]) -> RunEnded {
     let steps = bodies.iter().enumerate().map(|(id, body)| step("a", "add", body, id));
-    let run = Run { record: None, steps: steps.collect() };
+    let steps = &mut steps.collect();
     let ticket = Ticket { shard: ShardId(0), term: 1, number: 1 };
     rig.captured = Some(Vec::new());
-    rig.scheduler.run(Job {
-        ticket,
-        run,
-        after: None,
-        past: Past::default(),
-        recorders: Default::default(),
-    });
+    rig.scheduler.run(Job { ticket, input: Input::Record(&[]), steps, past: &Past::default() });
     rig.run_for(ms(2));
     match rig.captured.take().unwrap().pop() {
         Some(Ended::Run(ended)) => ended,
@@ -300,7 +294,9 @@ fn nonsense_from_workers_is_survived() {
         let message = match kind {
             0 => FromWorker::Reports {
                 attempt,
-                runs: vec![RunReport { run, steps: steps.into(), added: step, busy_us: step }; 2],
+                runs: vec![RunReport { run, steps: steps.into(), added: step, busy_us: step }; 2]
+                    .into_iter()
+                    .collect(),
                 backlog_us: step,
             },
             1 => FromWorker::Events(Events { attempt, run, step, first: index(count + 1), events }),

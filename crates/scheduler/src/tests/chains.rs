@@ -3,32 +3,32 @@
 use std::time::Duration;
 
 use twinrun_proto::ShardId;
+use twinrun_proto::codec;
 use twinrun_proto::fault::FaultKind;
-use twinrun_proto::worker::Run;
+use twinrun_proto::request::Record;
 
 use super::leader::step;
 use super::ms;
 use super::rig::Rig;
-use crate::{Ended, Job, Past, Stop, Ticket};
+use crate::{Ended, Input, Job, Past, Stop, Ticket};
 
 /// Hands in each run a moment after the one before. Returns how each ended, with the entity's total.
 fn chain(rig: &mut Rig, runs: &[&[(&str, &str)]], wait: Duration) -> Vec<(Stop, Option<String>)> {
     let ticket = |number| Ticket { shard: ShardId(0), term: 1, number };
     rig.captured = Some(Vec::new());
     for (number, steps) in (1..).zip(runs) {
-        let steps = steps.iter().map(|(handler, body)| step("a", handler, body, 0)).collect();
+        let steps = &mut steps.iter().map(|(handler, body)| step("a", handler, body, 0)).collect();
         let after = rig.scheduler.predecessor(ticket(number - 1));
         assert_eq!(after.is_some(), number > 1);
-        let (run, past, recorders) =
-            (Run { record: None, steps }, Past::default(), [].as_slice().into());
-        rig.scheduler.run(Job { ticket: ticket(number), run, after, past, recorders });
+        let input = after.map_or(Input::Record(&[]), Input::After);
+        rig.scheduler.run(Job { ticket: ticket(number), input, steps, past: &Past::default() });
         rig.run_for(Duration::from_micros(20));
     }
     rig.run_for(wait);
     rig.captured.as_mut().unwrap().sort_by_key(Ended::ticket);
     let describe = |ended| {
         let Ended::Run(run) = ended else { panic!("not a run") };
-        let state = run.output().filter(|_| !run.agreed.is_empty());
+        let state = codec::decode::<Record>(run.output()).ok().filter(|_| !run.agreed.is_empty());
         (run.stop, state.map(|record| String::from_utf8(record.value.into()).unwrap()))
     };
     rig.captured.take().unwrap().into_iter().map(describe).collect()

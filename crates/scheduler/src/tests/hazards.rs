@@ -54,9 +54,8 @@ fn a_request_that_hung_a_crew_under_another_leader_is_not_run_again() {
     for (named_by, end) in [(2, End::Committed), (3, End::Failed)] {
         let mut rig = Rig::new(3, 15);
         let (now, step) = (rig.now(), step("a", "add", "1", 0));
-        (0..named_by).for_each(|at| {
-            rig.hosts[at].engine.report_incident(step.request.subject.seal, Harm::Hung)
-        });
+        (0..named_by)
+            .for_each(|at| rig.hosts[at].engine.report_incident(step.request.seal(), Harm::Hung));
         rig.run_for(ms(10_000));
         rig.leader.invoke(&mut rig.scheduler, now, step);
         rig.settle();

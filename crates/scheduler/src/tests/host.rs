@@ -126,12 +126,13 @@ impl Host {
     }
 
     fn receive(&mut self, now: Now, message: ToWorker) {
-        let steps: Vec<&Request> = match &message {
+        let steps: Vec<Request> = match &message {
             ToWorker::Dispatch(dispatch) => {
-                dispatch.runs.iter().flat_map(|run| &run.steps).map(|step| &step.request).collect()
+                let runs = dispatch.runs.decode().unwrap();
+                runs.into_iter().flat_map(|run| run.steps).map(|step| step.request).collect()
             }
             ToWorker::Preludes(preludes) => {
-                preludes.steps.iter().map(|step| &step.request).collect()
+                preludes.steps.iter().map(|step| step.request.clone()).collect()
             }
             _ => Vec::new(),
         };
@@ -160,11 +161,9 @@ impl Host {
             match output {
                 Output::Send(_, mut message) => {
                     if let FromWorker::Reports { runs, .. } = &mut message {
-                        for run in runs {
-                            self.outcomes +=
-                                run.steps.iter().filter(|it| !it.outcome.is_empty()).count();
-                            run.busy_us =
-                                (self.step_time * run.steps.len() as u32).as_micros() as u32;
+                        self.outcomes += runs.steps().filter(|it| !it.outcome.is_empty()).count();
+                        for run in &mut runs.heads {
+                            run.busy_us = (self.step_time * run.steps).as_micros() as u32;
                         }
                     }
                     self.outbox.push(message);

@@ -2,15 +2,16 @@
 //! the only step of its run, on an entity that has no state.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use crate::Agreed;
 use twinrun_proto::codec;
+use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::limits::RETRIES;
 use twinrun_proto::outcome::Outcome;
-use twinrun_proto::outcome::{Ending, Execution, Member};
+use twinrun_proto::outcome::{Ending, Execution};
 use twinrun_proto::request::{Origin, Request};
-use twinrun_proto::worker::{Run, StepSpec};
 use twinrun_proto::{BuildId, Entity, Moment, Now, Seal, ShardId};
 
 use crate::*;
@@ -33,8 +34,7 @@ pub struct Invocation {
     pub crew: Crew,
     pub build: BuildId,
     pub setbacks: usize,
-    step: StepSpec,
-    recorder: Option<Member>,
+    step: JobStep,
     began: Moment,
 }
 
@@ -49,16 +49,16 @@ pub struct Leader {
     issued: u64,
 }
 
-pub fn step(key: &str, handler: &str, body: &str, id: usize) -> StepSpec {
+pub fn step(key: &str, handler: &str, body: &str, id: usize) -> JobStep {
     let (entity, origin) =
         (Entity::new("counter", key).unwrap(), Origin::Client { key: id.to_string().into() });
     let request = Request::new(entity, origin, handler.into(), body.to_owned().into());
-    StepSpec::fresh(request)
+    JobStep { request: EncodedRequest::new(&request), recording: None }
 }
 
 impl Leader {
-    pub fn invoke(&mut self, scheduler: &mut Scheduler, now: Now, step: StepSpec) -> usize {
-        let (end, past, latency, crew, setbacks, recorder) = Default::default();
+    pub fn invoke(&mut self, scheduler: &mut Scheduler, now: Now, step: JobStep) -> usize {
+        let (end, past, latency, crew, setbacks) = Default::default();
         let (build, began, id) = (BuildId(0), now.moment, self.invocations.len());
         self.invocations.push(Invocation {
             end,
@@ -68,7 +68,6 @@ impl Leader {
             build,
             setbacks,
             step,
-            recorder,
             began,
         });
         self.open += 1;
@@ -83,7 +82,7 @@ impl Leader {
         let mut needs_prelude = matches!(ended, Ended::Prelude(..));
         let stop = match ended {
             Ended::Prelude(_, PreludeEnd::Recorded { by, tape }) => {
-                (invocation.step.tape, invocation.recorder) = (Some(Box::new(tape)), Some(by));
+                invocation.step.recording = Some(Arc::new(Recording::Prelude { tape, by }));
                 return self.hand_in(scheduler, id, false);
             }
             Ended::Prelude(_, PreludeEnd::Abandoned) => Stop::Abandoned,
@@ -100,18 +99,19 @@ impl Leader {
                     }
                     // The client sends the request again.
                     Some(Ending::Retry { message }) if self.expects_timeouts => {
-                        assert!(invocation.step.request.handler.starts_with("ask"), "{message}");
+                        assert!(invocation.step.request.handler().starts_with("ask"), "{message}");
                         invocation.forget_prelude();
                     }
                     Some(Ending::Retry { .. } | Ending::Refuse { .. })
-                        if invocation.step.request.handler == "excuse" =>
+                        if invocation.step.request.handler() == "excuse" =>
                     {
                         invocation.end = Some(End::Withheld)
                     }
                     Some(_) => invocation.end = Some(End::Other),
                     None => {}
                 }
-                (invocation.crew, invocation.build) = (run.crew, run.build);
+                (invocation.crew, invocation.build) =
+                    (run.witnesses.crew.clone(), run.witnesses.build);
                 run.stop
             }
         };
@@ -127,19 +127,12 @@ impl Leader {
         self.issued += 1;
         self.tickets.insert(self.issued, id);
         let ticket = Ticket { shard: ShardId(0), term: 1, number: self.issued };
-        let Invocation { step, past, recorder, .. } = &self.invocations[id];
-        let (step, past) = (step.clone(), past.clone());
+        let Invocation { step, past, .. } = &self.invocations[id];
         if as_prelude {
-            return scheduler.run_prelude(Prelude { ticket, request: step.request, past });
+            return scheduler.run_prelude(Prelude { ticket, request: step.request.clone(), past });
         }
-        let recorders = recorder.iter().map(|by| (0, *by)).collect();
-        scheduler.run(Job {
-            ticket,
-            run: Run { record: None, steps: vec![step] },
-            after: None,
-            past,
-            recorders,
-        });
+        let steps = &mut vec![step.clone()];
+        scheduler.run(Job { ticket, input: Input::Record(&[]), steps, past });
     }
 }
 
@@ -162,14 +155,14 @@ impl Invocation {
     }
 
     fn forget_prelude(&mut self) {
-        (self.step.tape, self.recorder) = Default::default();
+        self.step.recording = None;
     }
 
     /// What the replicas check.
     fn is_attested(&self, run: &RunEnded) -> bool {
-        let (agreed, subject) = (&run.agreed[0], &self.step.request.subject);
-        let execution =
-            Execution::new(run.attempt, run.build, subject, Seal::default(), &agreed.outcome);
-        execution.attested_by(&run.crew) == agreed.attestations
+        let (agreed, subject) = (&run.agreed[0], &self.step.request.decode().subject);
+        let Witnesses { attempt, build, crew } = &*run.witnesses;
+        let execution = Execution::new(*attempt, *build, subject, Seal::default(), &agreed.outcome);
+        execution.attested_by(crew) == agreed.attestations
     }
 }

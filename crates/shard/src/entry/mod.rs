@@ -3,6 +3,7 @@
 pub(crate) mod packing;
 mod sends;
 pub(crate) mod split;
+mod writer;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -18,6 +19,7 @@ use twinrun_proto::view::{Change, View};
 use twinrun_proto::{BuildId, Entity, InvocationId, Name, Seal, Timestamp, codec};
 
 pub use self::sends::{Receiving, Sending};
+pub use self::writer::{EncodedTurn, EntryWriter};
 use crate::rows::TimerKey;
 
 #[derive(Debug, Default, Serialize, Deserialize)]

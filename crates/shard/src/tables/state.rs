@@ -47,6 +47,18 @@ impl Tables {
         self.with_state_row(self.locate(entity), |row| row.map(|row| row.record.to_record()))
     }
 
+    /// Lends an entity's [encoded record](twinrun_proto::encoded_record), with its seal checked.
+    #[inline]
+    pub fn with_record<T>(
+        &mut self,
+        entity: &Entity,
+        look: impl FnOnce(&[u8]) -> T,
+    ) -> Result<T, Damaged> {
+        self.with_state_row(self.locate(entity), |row| {
+            look(row.map_or(&[], |it| it.encoded_record))
+        })
+    }
+
     /// Lends an entity's row where it lies.
     #[inline]
     pub(crate) fn with_state_row<T>(

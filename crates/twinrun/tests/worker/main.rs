@@ -131,7 +131,7 @@ async fn a_handler_that_computes_for_long_holds_up_neither_its_batch_nor_a_ping(
     let mut reported = Vec::new();
     while reported.len() < 2 {
         let FromWorker::Reports { runs, .. } = link.next().await else { panic!("not a report") };
-        reported.extend(runs.iter().map(|report| report.run));
+        reported.extend(runs.heads.iter().map(|head| head.run));
     }
     assert_eq!(reported, [0, 2]);
     link.sender.send(&ToWorker::Ping(7));

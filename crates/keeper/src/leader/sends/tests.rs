@@ -101,7 +101,7 @@ fn play(events: &[Event]) -> String {
             }
             other => format!("{other:?}"),
         }));
-        story.extend(proposal.take().into_iter().flat_map(|(entry, _)| entry.items).map(|it| {
+        story.extend(proposal.take().into_iter().flat_map(|(entry, _)| entry.items()).map(|it| {
             match it {
                 Item::Sending(Sending::Acknowledge { through, .. }) => format!("ack {through}"),
                 Item::Sending(Sending::Restate { first, .. }) => format!("restate {first}"),

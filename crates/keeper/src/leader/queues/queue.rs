@@ -5,25 +5,31 @@ use std::collections::VecDeque;
 use smallvec::SmallVec;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::stream::SendId;
-use twinrun_proto::{InvocationId, limits};
+use twinrun_proto::{Entity, Seal, limits};
 
-use super::invocation::{Class, Invocation, Sender};
+use super::{RunId, Slot};
 use crate::Set;
+use crate::leader::invocation::{Class, Invocation, Sender};
 
 /// The most steps in one run. It bounds how long a run keeps a worker's thread.
 pub const LONGEST_RUN: usize = 1024;
 /// How many waiting sends a run may pass over in search of one that can go.
 const LOOKAHEAD: usize = 256;
+/// A queue that goes to another entity keeps buffers of up to this many invocations.
+const KEPT_CAPACITY: usize = 8;
 
-pub type Ids = SmallVec<[InvocationId; 2]>;
+pub type Slots = SmallVec<[Slot; 2]>;
 
 pub struct Queue {
+    pub entity: Entity,
+    /// The seal of the bytes of its name.
+    pub hash: Seal,
     /// Clients' calls, which are open and have no order to keep.
-    pub calls: VecDeque<InvocationId>,
+    pub calls: VecDeque<Slot>,
     /// In the order in which they arrived.
     pub sends: VecDeque<(Sender, WaitingSend)>,
-    /// The numbers of its runs' tickets, in order.
-    pub running: SmallVec<[u64; 2]>,
+    /// In the order in which they started.
+    pub running: SmallVec<[RunId; 2]>,
     /// It is listed as perhaps able to start a run.
     pub is_ready: bool,
     /// It waits in line for the shard to have room for its next send.
@@ -45,20 +51,21 @@ pub struct Paused {
     senders: Set<u32>,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum WaitingSend {
     /// Straight from its batch, which may not be logged yet.
-    Fresh(Box<Invocation>),
+    Fresh(Slot),
     /// It is read from its row when its turn comes.
     Stored(SendId),
-    Open(InvocationId),
+    Open(Slot),
 }
 
 /// The open invocations, as a queue sees them.
 pub trait Opener {
-    fn get(&self, id: InvocationId) -> &Invocation;
+    fn get(&self, slot: Slot) -> &Invocation;
 
     /// Opens a send whose turn has come, and starts any prelude. `None` if it is not to run.
-    fn open(&mut self, sender: Sender, send: WaitingSend) -> Result<Option<InvocationId>, Damaged>;
+    fn open(&mut self, send: WaitingSend) -> Result<Option<Slot>, Damaged>;
 
     /// Whether a send that is not open is for a handler that an operator has paused.
     fn is_paused(&mut self, send: &WaitingSend) -> Result<bool, Damaged>;
@@ -70,9 +77,9 @@ pub trait Opener {
 /// A run as it is put together.
 #[derive(Default)]
 pub struct Steps {
-    pub ids: Ids,
+    pub slots: Slots,
     /// How many are sends, by class.
-    pub sends: [usize; 2],
+    pub sends: [u16; 2],
     /// The class of a send that the shard had no room for.
     pub starved: Option<Class>,
     /// How many sends were set aside as paused. At [`LONGEST_RUN`], there may be more.
@@ -83,9 +90,11 @@ pub struct Steps {
     pub is_closed: bool,
 }
 
-impl Default for Queue {
-    fn default() -> Self {
+impl Queue {
+    pub fn new(entity: Entity, hash: Seal) -> Self {
         Self {
+            entity,
+            hash,
             calls: VecDeque::new(),
             sends: VecDeque::new(),
             running: SmallVec::new(),
@@ -98,9 +107,22 @@ impl Default for Queue {
             sends_go_first: false,
         }
     }
-}
 
-impl Queue {
+    /// Gives an idle queue to another entity.
+    #[inline]
+    pub fn reuse(&mut self, entity: Entity, hash: Seal) {
+        (self.entity, self.hash) = (entity, hash);
+        (self.stride, self.state_bytes, self.sends_go_first) = (LONGEST_RUN, 0, false);
+        self.calls.shrink_to(KEPT_CAPACITY);
+        self.sends.shrink_to(KEPT_CAPACITY);
+    }
+
+    /// Nothing waits or runs, and no list names it.
+    pub fn is_idle(&self) -> bool {
+        let is_listed = self.is_ready || self.is_starved || self.awaits_bytes;
+        self.is_empty() && self.running.is_empty() && !is_listed
+    }
+
     pub fn is_empty(&self) -> bool {
         self.calls.is_empty() && self.sends.is_empty() && self.paused.is_none()
     }
@@ -136,8 +158,8 @@ impl Queue {
     }
 
     fn take_calls(&mut self, steps: &mut Steps, most: usize, open: &impl Opener) {
-        while steps.ids.len() < most
-            && self.calls.pop_front_if(|id| steps.add(*id, open.get(*id))).is_some()
+        while steps.slots.len() < most
+            && self.calls.pop_front_if(|slot| steps.add(*slot, open.get(*slot))).is_some()
         {}
     }
 
@@ -149,7 +171,7 @@ impl Queue {
         open: &mut impl Opener,
     ) -> Result<(), Damaged> {
         let (mut passed, mut blocked) = (Vec::new(), Vec::new());
-        while steps.ids.len() < most
+        while steps.slots.len() < most
             && passed.len() < LOOKAHEAD
             && !steps.is_closed
             && steps.paused < LONGEST_RUN
@@ -169,23 +191,23 @@ impl Queue {
             }
             // A run leaves half of the room to others, so that a few slow entities cannot use it up.
             let class = sender.class;
-            if steps.sends[class as usize] >= open.room(class).div_ceil(2) {
+            if usize::from(steps.sends[class as usize]) >= open.room(class).div_ceil(2) {
                 steps.starved = Some(class);
                 passed.push((sender, send));
                 break;
             }
-            let Some(id) = open.open(sender, send)? else { continue };
-            let invocation = open.get(id);
+            let Some(slot) = open.open(send)? else { continue };
+            let invocation = open.get(slot);
             let is_blocked = blocked.contains(&sender.entity);
             if invocation.is_away && !is_blocked {
                 blocked.push(sender.entity);
             }
             if invocation.is_away || is_blocked {
-                passed.push((sender, WaitingSend::Open(id)));
-            } else if steps.add(id, invocation) {
+                passed.push((sender, WaitingSend::Open(slot)));
+            } else if steps.add(slot, invocation) {
                 steps.sends[class as usize] += 1;
             } else {
-                passed.push((sender, WaitingSend::Open(id)));
+                passed.push((sender, WaitingSend::Open(slot)));
                 break;
             }
         }
@@ -196,20 +218,20 @@ impl Queue {
 
 impl Steps {
     /// A run of one step that its entity's hold has chosen.
-    pub fn only(id: Option<InvocationId>) -> Self {
-        Self { ids: id.into_iter().collect(), is_closed: true, ..Self::default() }
+    pub fn only(slot: Option<Slot>) -> Self {
+        Self { slots: slot.into_iter().collect(), is_closed: true, ..Self::default() }
     }
 
     /// Returns false if the invocation cannot share this run.
-    fn add(&mut self, id: InvocationId, invocation: &Invocation) -> bool {
+    fn add(&mut self, slot: Slot, invocation: &Invocation) -> bool {
         let is_alone = invocation.runs_alone();
-        let differs = is_alone || invocation.past.casualties != self.casualties;
-        if self.is_closed || differs && !self.ids.is_empty() {
+        let differs = is_alone || invocation.past().casualties != self.casualties;
+        if self.is_closed || differs && !self.slots.is_empty() {
             return false;
         }
-        self.ids.push(id);
+        self.slots.push(slot);
         self.bytes += invocation.bytes();
-        self.casualties = invocation.past.casualties;
+        self.casualties = invocation.past().casualties;
         self.is_closed = is_alone || self.bytes >= limits::BATCH_BYTES;
         true
     }
@@ -217,9 +239,9 @@ impl Steps {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeMap;
-
+    use slotmap::SlotMap;
     use twinrun_proto::Moment;
+    use twinrun_proto::encoded_request::EncodedRequest;
     use twinrun_proto::request::{Origin, Request};
 
     use super::*;
@@ -228,34 +250,30 @@ mod tests {
     /// makes it wait for a prelude, and `!` is for a paused handler.
     #[derive(Default)]
     struct Script {
-        open: BTreeMap<InvocationId, Invocation>,
+        open: SlotMap<Slot, Invocation>,
         is_resumed: bool,
         room: usize,
     }
 
     impl Opener for Script {
-        fn get(&self, id: InvocationId) -> &Invocation {
-            &self.open[&id]
+        fn get(&self, slot: Slot) -> &Invocation {
+            &self.open[slot]
         }
 
-        fn open(&mut self, _: Sender, send: WaitingSend) -> Result<Option<InvocationId>, Damaged> {
+        fn open(&mut self, send: WaitingSend) -> Result<Option<Slot>, Damaged> {
             Ok(match send {
-                WaitingSend::Fresh(step) => {
-                    let id = step.request.subject.id();
-                    self.open.insert(
-                        id,
-                        Invocation { is_away: step.request.handler.ends_with('?'), ..*step },
-                    );
-                    Some(id)
+                WaitingSend::Fresh(slot) => {
+                    self.open[slot].is_away = self.open[slot].request.handler().ends_with('?');
+                    Some(slot)
                 }
-                WaitingSend::Open(id) => Some(id),
+                WaitingSend::Open(slot) => Some(slot),
                 WaitingSend::Stored(_) => None,
             })
         }
 
         fn is_paused(&mut self, send: &WaitingSend) -> Result<bool, Damaged> {
             Ok(!self.is_resumed
-                && matches!(send, WaitingSend::Fresh(it) if it.request.handler.ends_with('!')))
+                && matches!(send, WaitingSend::Fresh(it) if self.open[*it].request.handler().ends_with('!')))
         }
 
         fn room(&self, _: Class) -> usize {
@@ -275,32 +293,31 @@ mod tests {
             ("a1 a2 a3", 8, 4, ["a1 a2", "a3"]),
             ("a1 c1", 8, 0, ["c1", ""]),
         ] {
-            let (mut queue, mut script) =
-                (Queue { stride, ..Queue::default() }, Script { room, ..Script::default() });
+            let (mut queue, mut script) = (
+                Queue { stride, ..Queue::new("account/ann".parse().unwrap(), Seal(0)) },
+                Script { room, ..Script::default() },
+            );
             for name in waiting.split(' ') {
                 let (entity, origin) =
                     ("account/ann".parse().unwrap(), Origin::Client { key: name.into() });
-                let step = Invocation::new(
-                    Request::new(entity, origin, name.into(), "".into()),
-                    None,
-                    Moment(0),
-                );
+                let request = Request::new(entity, origin, name.into(), "".into());
+                let step = Invocation::new(EncodedRequest::new(&request), None, Moment(0));
+                let step = script.open.insert(step);
                 if name.starts_with('c') {
-                    queue.calls.push_back(step.request.subject.id());
-                    script.open.insert(step.request.subject.id(), step);
+                    queue.calls.push_back(step);
                 } else {
                     let sender = Sender {
                         entity: name.as_bytes()[0].into(),
                         class: Class::Direct,
                         is_repair: false,
                     };
-                    queue.sends.push_back((sender, WaitingSend::Fresh(Box::new(step))));
+                    queue.sends.push_back((sender, WaitingSend::Fresh(step)));
                 }
             }
             for expected in runs {
-                let ids = queue.take_run(&mut script).unwrap().ids;
+                let slots = queue.take_run(&mut script).unwrap().slots;
                 let names: Vec<_> =
-                    ids.iter().map(|id| &*script.open[id].request.handler).collect();
+                    slots.iter().map(|slot| script.open[*slot].request.handler()).collect();
                 assert_eq!(names.join(" "), expected, "{waiting}");
                 script.open.values_mut().for_each(|step| step.is_away = false);
                 script.is_resumed = true;

@@ -1,0 +1,373 @@
+//! What a leader does when a run or a prelude comes back from the scheduler.
+
+#[cfg(test)]
+mod tests;
+mod waits;
+
+use std::sync::Arc;
+
+use twinrun_proto::client::Reply;
+use twinrun_proto::disk::Damaged;
+use twinrun_proto::evidence::Disagreement;
+use twinrun_proto::fault::FaultKind;
+use twinrun_proto::incident::Incident;
+use twinrun_proto::outcome::Ending;
+use twinrun_proto::time::WitnessedTime;
+use twinrun_proto::{InvocationId, limits};
+use twinrun_scheduler::{
+    Agreed, Crew, Ended, PreludeEnd, Retry, RunEnded, Scheduler, Stop, Ticket, Witnesses,
+};
+use twinrun_shard::entry::{EncodedTurn, Item, Turn};
+use twinrun_shard::sends::Receiving;
+
+use self::waits::Guessed;
+pub use self::waits::Waits;
+use super::invocation::Invocation;
+use super::proposal::{Proposal, logged};
+use super::queues::{Dependency, Queues, Remainder, RunId, Running, Slot};
+use super::timing::RESUME_AFTER;
+use crate::env::Env;
+use crate::out::Out;
+
+const CANNOT_RESUME: &str = "this build cannot resume the invocation";
+
+pub struct Endings<'a, G> {
+    pub env: &'a Env,
+    pub scheduler: &'a mut Scheduler,
+    pub queues: &'a mut Queues,
+    pub guesses: &'a mut G,
+    pub waits: &'a mut Waits,
+    pub proposal: &'a mut Proposal,
+    pub out: &'a mut Out,
+}
+
+impl<G: Guessed> Endings<'_, G> {
+    pub fn handle(&mut self, ended: Ended) -> Result<(), Damaged> {
+        match ended {
+            _ if ended.ticket().term != self.proposal.term => {}
+            Ended::Run(run) => self.run_returned(run)?,
+            Ended::Prelude(ticket, end) => {
+                if let Some(slot) = self.queues.take_prelude(ticket) {
+                    self.prelude_ended(slot, end);
+                }
+            }
+            Ended::Waited(retry) => self.requeue(retry),
+        }
+        Ok(())
+    }
+
+    pub fn poll(&mut self) -> Result<(), Damaged> {
+        let now = self.env.now.moment;
+        while let Some((_, entity)) = self.waits.resumptions.pop_front_if(|(at, _)| *at <= now) {
+            self.queues.wake(entity);
+        }
+        self.waits.release(now, self.guesses).into_iter().try_for_each(|run| self.settle(run))
+    }
+
+    fn requeue(&mut self, Retry { id, arrived, .. }: Retry) {
+        let open = &self.queues.open;
+        if let Some(slot) = open.find(id).filter(|slot| open[*slot].arrived == arrived) {
+            self.queues.requeue(self.scheduler, self.env.now.moment, slot);
+        }
+    }
+
+    fn prelude_ended(&mut self, slot: Slot, end: PreludeEnd) {
+        match end {
+            PreludeEnd::Recorded { by, tape } => {
+                self.queues.finish_prelude(self.env.now.moment, slot, by, tape)
+            }
+            PreludeEnd::Fatal(incidents) => self.fail(slot, incidents),
+            PreludeEnd::Withheld(why) => self.put_off(slot, &unavailable(why), why.into()),
+            PreludeEnd::Abandoned | PreludeEnd::Casualty => {
+                self.count_abandoned(&[slot], matches!(end, PreludeEnd::Casualty));
+                self.queues.start_prelude(self.scheduler, slot);
+            }
+        }
+    }
+
+    fn run_returned(&mut self, ended: RunEnded) -> Result<(), Damaged> {
+        let id = RunId::of(ended.ticket);
+        // It is unknown if it became void while it was at its crew.
+        let Some(run) = self.queues.runs.get_mut(id) else { return Ok(()) };
+        run.back = Some(Box::new(ended));
+        self.settle(id)?;
+        self.queues.note_held(id);
+        Ok(())
+    }
+
+    /// Ends a run that is back if it depends on nothing, and then any that this confirms.
+    fn settle(&mut self, id: RunId) -> Result<(), Damaged> {
+        let (now, mut next) = (self.env.now.moment, Some(id));
+        while let Some(id) = next
+            && self.queues.runs.get(id).is_some_and(|run| run.back.is_some())
+        {
+            match self.queues.dependency_of(id, |send| self.guesses.deadline(send)) {
+                None => next = self.end_run(id)?,
+                Some(Dependency::EarlierRun) => break,
+                Some(Dependency::Proof { send, deadline, .. }) if now >= deadline => {
+                    self.out.counters.late_proofs += 1;
+                    self.guesses.withdraw(now, send.stream.from, self.queues);
+                }
+                Some(Dependency::Proof { step, send, deadline }) => {
+                    self.waits.hold(id, send, deadline);
+                    return self.log_commits_before(id, step);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The first steps of a held run need not wait for a guess that comes after them.
+    fn log_commits_before(&mut self, id: RunId, guess: usize) -> Result<(), Damaged> {
+        let Some(ended) = self.queues.runs[id].back.take() else { return Ok(()) };
+        let steps = ended.agreed.iter().enumerate().take(guess).skip(self.queues.runs[id].logged);
+        for (at, step) in steps.take_while(|(_, step)| step.uncommitted.is_none()) {
+            self.queues.runs[id].logged += 1;
+            self.step_agreed(self.queues.runs[id].steps[at], &ended.witnesses, step)?;
+        }
+        self.queues.runs[id].back = Some(ended);
+        Ok(())
+    }
+
+    /// Logs what is left of a run, and returns its entity's next run unless that is now void.
+    fn end_run(&mut self, id: RunId) -> Result<Option<RunId>, Damaged> {
+        let Some(Running { queue, steps, logged, void_from, back: Some(mut ended), .. }) =
+            self.queues.take_run(id)
+        else {
+            return Ok(None);
+        };
+        let mut stop = std::mem::replace(&mut ended.stop, Stop::Together);
+        let RunEnded { ticket, ref witnesses, ref agreed, .. } = *ended;
+        let (slots, mut agreed) = (&steps[logged..], &agreed[logged..]);
+        if let Some(step) = void_from {
+            (agreed, stop) = (&agreed[..agreed.len().min(step - logged)], Stop::Together);
+        }
+        // The steps after a send that turns out to need a prelude may have passed it, so they run again.
+        let is_passed = |(slot, step): (&Slot, &Agreed)| {
+            matches!(step.uncommitted.as_deref(), Some(Ending::NeedsPrelude))
+                && self.queues.open[*slot].sender.is_some()
+        };
+        let passed = slots.iter().zip(agreed).position(is_passed);
+        let is_whole = agreed.len() == slots.len()
+            && void_from.or(passed).is_none()
+            && !agreed.last().is_some_and(Agreed::is_suspension);
+        if let Some(at) = passed {
+            (agreed, stop) = (&agreed[..=at], Stop::Together);
+        }
+        let (done, mut untried) = slots.split_at(agreed.len());
+        for (slot, agreed) in done.iter().zip(agreed) {
+            self.step_agreed(*slot, witnesses, agreed)?;
+        }
+        let mut stopped_after =
+            (stop == Stop::Together && !untried.is_empty() && void_from.is_none())
+                .then_some(logged + done.len());
+        match (stop, untried.split_first()) {
+            (Stop::Diverged { evidence, recorder }, Some((slot, rest))) => {
+                // The prelude's recorder may be the machine at fault.
+                let invocation = &mut self.queues.open[*slot];
+                (invocation.prelude, invocation.rare().past.recorder) = (None, recorder);
+                let has_retry =
+                    evidence.is_none_or(|it| self.charge_retry(*slot, witnesses.crew.clone(), it));
+                let goes_next = has_retry && self.may_retry(ticket, *slot);
+                untried = if goes_next { untried } else { rest };
+                // The steps behind a divergence are run for nothing, so runs shrink where it recurs.
+                stopped_after = (!goes_next).then_some(done.len());
+            }
+            (Stop::Shed(count), _) => {
+                for slot in untried.split_off(..count).unwrap_or_default() {
+                    self.shed(*slot);
+                }
+            }
+            (Stop::Fatal(incidents), Some((slot, rest))) => {
+                self.fail(*slot, incidents);
+                untried = rest;
+            }
+            (Stop::Withheld(why), Some((slot, rest))) => {
+                self.put_off(*slot, &unavailable(why), why.into());
+                untried = rest;
+            }
+            (stop @ (Stop::Abandoned | Stop::Casualty), _) => {
+                self.count_abandoned(untried, stop == Stop::Casualty);
+            }
+            _ => {}
+        }
+        Ok(self.queues.end_run(queue, Remainder { untried, stopped_after, is_whole }))
+    }
+
+    fn step_agreed(
+        &mut self,
+        slot: Slot,
+        witnesses: &Arc<Witnesses>,
+        agreed: &Agreed,
+    ) -> Result<(), Damaged> {
+        let invocation = &mut self.queues.open[slot];
+        invocation.agreed = self.env.now.moment;
+        self.out.counters.early_sends += u64::from(invocation.is_guess);
+        self.scheduler.note_agreed(&invocation.request);
+        let mut suspended = None;
+        match agreed.uncommitted.as_deref() {
+            None => self.out.counters.committed += 1,
+            Some(Ending::Decline { .. }) => self.out.counters.declined += 1,
+            Some(Ending::Fail { message }) => {
+                self.out.counters.failed += 1;
+                self.out.meter.record_error(
+                    self.env.now.wall,
+                    &invocation.request.decode(),
+                    message,
+                );
+            }
+            Some(Ending::Rule(_)) => {}
+            Some(Ending::Suspend { .. }) => {
+                (invocation.is_suspended, invocation.prelude) = (true, None);
+                suspended = Some(Box::new(invocation.request.decode()));
+            }
+            Some(Ending::BadInput { what }) => {
+                return Err(Damaged(format!("every copy was given a bad {what}")));
+            }
+            Some(unlogged) => {
+                match self.expiry(slot) {
+                    Some(time) => self.expire(slot, witnesses, agreed, time),
+                    None => self.end_without_outcome(slot, unlogged.clone()),
+                }
+                return Ok(());
+            }
+        }
+        let request = &invocation.request;
+        let hit = self.env.config.faults.chance(FaultKind::FlipEntry, Some(request.entity()));
+        let corrupted = hit.map(|hit| hit.corrupt(&agreed.outcome));
+        let turn = EncodedTurn {
+            subject: request.subject(),
+            retried: invocation.has_diverged(),
+            outcome: corrupted.as_ref().unwrap_or(&agreed.outcome),
+            attestations: agreed.attestations,
+            request: suspended.as_deref(),
+        };
+        self.proposal.push_turn(witnesses, request.send_id(), turn);
+        Ok(())
+    }
+
+    fn expire(&mut self, slot: Slot, by: &Witnesses, agreed: &Agreed, time: WitnessedTime) {
+        self.out.counters.failed += 1;
+        let turn = Box::new(Turn {
+            candidate: self.queues.open[slot].candidate(),
+            outcome: agreed.outcome.clone(),
+            attestations: agreed.attestations,
+            request: None,
+        });
+        self.proposal.push(Item::Expired { witnesses: logged(by), turn, time });
+    }
+
+    fn end_without_outcome(&mut self, slot: Slot, ending: Ending) {
+        let invocation = &self.queues.open[slot];
+        let (reply, reason) = match ending {
+            Ending::NeedsPrelude if !invocation.is_suspended => {
+                self.queues.learn_of_prelude(slot);
+                self.queues.keep_place(slot);
+                return self.queues.start_prelude(self.scheduler, slot);
+            }
+            Ending::Refuse { why, message } => (Reply::refused(why, message.clone()), message),
+            Ending::Retry { message } => (unavailable(&message), message),
+            _ => (unavailable(CANNOT_RESUME), CANNOT_RESUME.into()),
+        };
+        self.put_off(slot, &reply, reason);
+    }
+
+    /// Gives an answer that is not final or, if the invocation is suspended, runs it again later.
+    fn put_off(&mut self, slot: Slot, reply: &Reply, reason: String) {
+        let invocation = &self.queues.open[slot];
+        if invocation.is_suspended {
+            let entity = invocation.request.entity().clone();
+            self.waits.resumptions.push_back((self.env.now.moment + RESUME_AFTER, entity));
+        } else {
+            let request = &invocation.request;
+            if request.send_id().is_none() {
+                self.out.counters.unavailable +=
+                    u64::from(matches!(reply, Reply::Unavailable { .. }));
+                self.out.counters.refused += u64::from(matches!(reply, Reply::Refused { .. }));
+                self.out.meter.record_error(self.env.now.wall, &request.decode(), &reason);
+            }
+            turn_away(request.id(), (reply, reason), self.queues, self.proposal, self.out);
+        }
+    }
+
+    /// The time, if a suspended invocation has now been unable to go on for too long.
+    fn expiry(&mut self, slot: Slot) -> Option<WitnessedTime> {
+        let Invocation { ref rare, arrived, .. } = self.queues.open[slot];
+        let (since, time) = (rare.as_ref()?.resumable_since?, self.env.witnessed?);
+        ((time.at - since).min(self.env.now.moment - arrived) > limits::RESUME_TIME).then_some(time)
+    }
+
+    /// Returns whether it has a retry left.
+    fn charge_retry(&mut self, slot: Slot, crew: Crew, evidence: Box<Disagreement>) -> bool {
+        let invocation = &mut self.queues.open[slot];
+        let candidate = invocation.candidate();
+        invocation.rare().past.diverged.push(crew.clone());
+        let has_retry = invocation.past().diverged.len() <= limits::RETRIES;
+        self.out.counters.divergences += 1;
+        self.out.counters.retries += u64::from(has_retry);
+        self.out.counters.rejected += u64::from(!has_retry);
+        self.proposal.push(Item::Diverged { candidate, crew, evidence });
+        has_retry
+    }
+
+    /// One that is suspended holds its entity, so making it wait would hold up others.
+    fn may_retry(&mut self, ticket: Ticket, slot: Slot) -> bool {
+        let Invocation { request, arrived, is_suspended, .. } = &self.queues.open[slot];
+        let retry = Retry { ticket, id: request.id(), arrived: *arrived };
+        let may_retry = *is_suspended || self.scheduler.may_retry(request, retry);
+        if !may_retry {
+            self.queues.keep_place(slot);
+        }
+        may_retry
+    }
+
+    fn shed(&mut self, slot: Slot) {
+        self.out.counters.overloaded += 1;
+        turn_away(
+            self.queues.open[slot].request.id(),
+            (&Reply::Overloaded, "its handler's retries are over budget".into()),
+            self.queues,
+            self.proposal,
+            self.out,
+        );
+    }
+
+    fn fail(&mut self, slot: Slot, incidents: Vec<Incident>) {
+        self.out.counters.failed += 1;
+        let candidate = self.queues.open[slot].candidate();
+        self.proposal.push(Item::Fatal { candidate, incidents });
+    }
+
+    fn count_abandoned(&mut self, slots: &[Slot], is_casualty: bool) {
+        self.out.counters.abandoned += slots.len() as u64;
+        for slot in slots.iter().filter(|_| is_casualty) {
+            let past = &mut self.queues.open[*slot].rare().past;
+            past.casualties = past.casualties.saturating_add(1);
+        }
+    }
+}
+
+/// Ends an invocation with no outcome. A send is parked for this reason, and a client gets the reply.
+pub fn turn_away(
+    id: InvocationId,
+    (reply, mut reason): (&Reply, String),
+    queues: &mut Queues,
+    proposal: &mut Proposal,
+    out: &mut Out,
+) {
+    if let Some(send) = queues.open.find(id).and_then(|slot| queues.open[slot].request.send_id()) {
+        reason.truncate(reason.floor_char_boundary(limits::MESSAGE_BYTES));
+        let park = Item::Receiving(Receiving::Park { send, reason });
+        return proposal.push_sized(park, limits::MESSAGE_BYTES);
+    }
+    let Some(invocation) = queues.dismiss(id) else { return };
+    for (asker, seal) in &invocation.askers {
+        // Another request under the same ID has not been tried yet, and should come again.
+        let is_same = *seal == invocation.request.seal();
+        out.refuse(*asker, *seal, if is_same { reply.clone() } else { Reply::Garbled });
+    }
+}
+
+fn unavailable(why: &str) -> Reply {
+    Reply::Unavailable { message: why.into() }
+}

@@ -1,0 +1,316 @@
+//! One entity's queue and the endings of its runs, with a script in place of crews and other shards.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use twinrun_proto::disk::{Key, Row, Scan, Store, Table};
+use twinrun_proto::encoded_request::EncodedRequest;
+use twinrun_proto::fault::Faults;
+use twinrun_proto::outcome::{AttemptId, Member};
+use twinrun_proto::request::{Origin, Purpose, Request, Subject};
+use twinrun_proto::stream::{Epoch, PendingSend, SendId, StreamId};
+use twinrun_proto::tape::Tape;
+use twinrun_proto::version::Versions;
+use twinrun_proto::view::{Node, Role, Shape, View};
+use twinrun_proto::{BuildId, Entity, Incarnation, MachineId, Moment, NodeId, Now, Seal, ShardId};
+use twinrun_shard::{Head, ShardState};
+
+use super::*;
+use crate::leader::sends::Guesser;
+use crate::{Config, Router};
+
+const OFFICE: (ShardId, u64) = (ShardId(0), 1);
+const STREAM: StreamId = StreamId { from: ShardId(1), to: OFFICE.0, epoch: Epoch(7) };
+const PROOFS_DUE: Duration = Duration::from_millis(5);
+
+/// A script's words are:
+///
+/// | Word | What happens |
+/// | --- | --- |
+/// | `call:1`, `send:1`, `guess:1` | Invocation 1 comes. All sends have one sender. |
+/// | `go` | Runs start. They are named `a`, `b` and so on. |
+/// | `a:cd` | Run `a` is back. Its steps **c**ommit, **d**ecline, ask for a **r**etry or need a **p**relude. A final `!` is a divergence, and `?` a crew that was given up. |
+/// | `prove:1`, `late` | A guess is proven, or the deadline of all guesses passes. |
+/// | `prelude`, `cancel:1` | The first prelude is recorded, or a call is cancelled. |
+#[test]
+fn runs_are_logged_in_order_once_confirmed_and_void_steps_run_again() {
+    for (script, story) in [
+        ("call:1 call:2 go a:cd go", "a=1,2 log:1 log:2"),
+        // Steps that were not tried keep their place.
+        ("call:1 call:2 go call:3 a:c go", "a=1,2 log:1 b=2,3"),
+        ("call:1 call:2 go a:? go", "a=1,2 b=1,2"),
+        ("call:1 call:2 call:3 go a:c! go", "a=1,2,3 log:1 b=2,3"),
+        // A call that ends with no outcome is closed, and a send is parked.
+        ("call:1 call:2 go a:rc go", "a=1,2 log:2"),
+        ("send:1 go a:r go", "a=1 park:1"),
+        // A guess holds up the steps from itself on, and a step before it that is not a commit.
+        ("guess:1 go prove:1 a:c", "a=1 log:1"),
+        ("send:1 guess:2 send:3 go a:ccc", "a=1,2,3 log:1"),
+        ("send:1 guess:2 go a:dc", "a=1,2"),
+        ("guess:1 guess:2 go a:cc prove:1", "a=1,2 log:1"),
+        ("send:1 guess:2 call:3 go a:ccc prove:2", "a=1,2,3 log:1 log:2 log:3"),
+        // A guess that is withdrawn voids the steps after it.
+        ("send:1 guess:2 call:3 go a:ccc late go", "a=1,2,3 log:1 b=3"),
+        ("guess:1 call:2 go late a:cc go", "a=1,2 b=2"),
+        // A later run starts from one that is held, and shares its fate.
+        ("guess:1 go a:c call:2 go b:c", "a=1 b=2"),
+        ("guess:1 go a:c call:2 go b:c prove:1", "a=1 b=2 log:1 log:2"),
+        ("guess:1 go a:c call:2 go prove:1 b:c", "a=1 b=2 log:1 log:2"),
+        ("guess:1 go a:c call:2 go b:c late go", "a=1 b=2 c=2"),
+        ("guess:1 go a:c call:2 go late b:c go c:c", "a=1 b=2 c=2 log:2"),
+        ("guess:1 guess:2 go a:c call:3 go", "a=1,2"),
+        // A cancelled call is never logged, wherever it is.
+        ("call:1 call:2 cancel:1 go", "a=2"),
+        ("call:1 call:2 call:3 go cancel:2 a:ccc go", "a=1,2,3 log:1 b=3"),
+        ("guess:1 go a:c call:2 call:3 go b:cc cancel:2 prove:1 go", "a=1 b=2,3 log:1 c=3"),
+        ("call:1 go a:p cancel:1 prelude go", "a=1"),
+        // Calls pass one that is in its prelude, and its sender's later sends do not.
+        ("call:1 call:2 go a:pc go prelude go", "a=1,2 log:2 b=1"),
+        ("send:1 send:2 go a:pc go prelude go", "a=1,2 b=1,2"),
+    ] {
+        let mut rig = Rig::new();
+        script.split(' ').for_each(|word| rig.play(word));
+        assert_eq!(rig.story.join(" "), story, "{script}");
+    }
+}
+
+#[test]
+fn a_leader_holds_nothing_once_every_invocation_is_closed() {
+    for script in [
+        "call:1 send:2 go a:cc",
+        "guess:1 guess:2 go a:cc guess:3 call:4 late go b:c",
+        "guess:1 go a:c guess:2 late",
+        "call:1 go a:p cancel:1",
+        "call:1 go cancel:1 a:c",
+    ] {
+        let mut rig = Rig::new();
+        script.split(' ').for_each(|word| rig.play(word));
+        std::mem::take(&mut rig.logged).into_iter().for_each(|id| drop(rig.queues.close(id)));
+        rig.play("go");
+        assert!(rig.queues.is_vacant(), "{script}");
+    }
+}
+
+struct Rig {
+    env: Env,
+    state: ShardState,
+    scheduler: Scheduler,
+    queues: Queues,
+    guesses: Unproven,
+    waits: Waits,
+    proposal: Proposal,
+    out: Out,
+    runs: Vec<RunId>,
+    logged: Vec<InvocationId>,
+    story: Vec<String>,
+}
+
+/// The deadline of each send that is still a guess.
+#[derive(Default)]
+struct Unproven(BTreeMap<SendId, Moment>);
+
+impl Guessed for Unproven {
+    fn deadline(&self, send: SendId) -> Option<Moment> {
+        self.0.get(&send).copied()
+    }
+
+    fn withdraw(&mut self, _: Moment, _: ShardId, queues: &mut Queues) {
+        std::mem::take(&mut self.0).into_keys().for_each(|it| queues.withdraw_guess(it, &entity()));
+    }
+}
+
+fn entity() -> Entity {
+    "account/ann".parse().unwrap()
+}
+
+fn number_of(Subject { origin, .. }: &Subject) -> String {
+    match origin {
+        Origin::Client { key } => key.to_string(),
+        Origin::Send { position, .. } => position.to_string(),
+    }
+}
+
+impl Rig {
+    fn new() -> Self {
+        let (shape, now, faults) = (Shape { copies: 2, shards: 1 }, Now::default(), Faults::new(0));
+        let keeper = Node {
+            name: "k0".into(),
+            role: Role::Keeper,
+            address: "127.0.0.1:1".into(),
+            machine: "m0".into(),
+            zone: None,
+            build: None,
+            versions: Default::default(),
+        };
+        let view = Arc::new(View::founding(shape, vec![keeper]));
+        let (node, incarnation, seed) = (NodeId(1), Incarnation(1), [0; 32]);
+        let config = Config {
+            node,
+            lane: 0,
+            router: Router::new(1),
+            bookings: Default::default(),
+            forked: Default::default(),
+            versions: Versions::OF_THIS_BUILD,
+            incarnation,
+            seed,
+            faults: faults.clone(),
+            tuning: Default::default(),
+        };
+        let scheduling = twinrun_scheduler::Config {
+            keeper: node,
+            thread: 0,
+            incarnation,
+            seed,
+            bookings: Default::default(),
+            faults: faults.clone(),
+        };
+        let mut state = ShardState::new(OFFICE.0, shape, Box::new(NoRows), Head::default(), faults);
+        let (guesses, waits, runs, logged, story) = Default::default();
+        Self {
+            scheduler: Scheduler::new(&scheduling, view.clone(), now),
+            queues: Queues::load(now.moment, &mut state.tables, OFFICE, 1000).unwrap(),
+            proposal: Proposal::new(OFFICE.0, OFFICE.1),
+            out: Out::new(&config, view.clone()),
+            env: Env::new(config, view, now),
+            state,
+            guesses,
+            waits,
+            runs,
+            logged,
+            story,
+        }
+    }
+
+    fn play(&mut self, word: &str) {
+        let (verb, object) = word.split_once(':').unwrap_or((word, ""));
+        let (now, send) = (self.env.now.moment, STREAM.at(object.parse().unwrap_or(0)));
+        match verb {
+            "call" => {
+                let origin = Origin::Client { key: object.into() };
+                let request =
+                    EncodedRequest::new(&Request::new(entity(), origin, word.into(), "".into()));
+                self.queues.admit(&mut self.scheduler, Invocation::new(request, None, now));
+            }
+            "send" => assert!(self.queues.add_fresh_send(now, send, pending(word))),
+            "guess" => {
+                self.guesses.0.insert(send, now + PROOFS_DUE);
+                self.queues.add_guess(now, send, pending(word));
+            }
+            "prove" => drop(self.guesses.0.remove(&send)),
+            "late" => self.env.now.moment = now + PROOFS_DUE,
+            "cancel" => drop(self.queues.withdraw_call(InvocationId::of(&entity(), object))),
+            "go" => self.start_runs(),
+            "prelude" => {
+                let by = Member { node: NodeId(2), machine: MachineId(2) };
+                let tape = Tape::blank(self.env.now.wall, [0; 16]);
+                let ticket = Ticket { shard: OFFICE.0, term: OFFICE.1, number: 1 };
+                let ended = Ended::Prelude(ticket, PreludeEnd::Recorded { by, tape });
+                self.endings().handle(ended).unwrap();
+            }
+            run => {
+                let ticket = self.runs[usize::from(run.as_bytes()[0] - b'a')].ticket(OFFICE);
+                self.endings().handle(Ended::Run(ended(ticket, object))).unwrap();
+            }
+        }
+        self.endings().poll().unwrap();
+        for item in self.proposal.take().into_iter().flat_map(|(entry, _)| entry.items()) {
+            match item {
+                Item::Turns { turns, .. } => {
+                    for Turn { candidate, .. } in turns {
+                        self.story.push(format!("log:{}", number_of(&candidate.subject)));
+                        self.logged.push(candidate.subject.id());
+                    }
+                }
+                Item::Receiving(Receiving::Park { send, .. }) => {
+                    self.story.push(format!("park:{}", send.position));
+                }
+                other => panic!("{other:?}"),
+            }
+        }
+    }
+
+    fn start_runs(&mut self) {
+        self.queues.dispatch(&self.env, 0, &mut self.scheduler, &mut self.state.tables).unwrap();
+        for (id, run) in &self.queues.runs {
+            if !self.runs.contains(&id) {
+                let number =
+                    |slot: &Slot| number_of(&self.queues.open[*slot].request.decode().subject);
+                let steps: Vec<_> = run.steps.iter().map(number).collect();
+                let name = char::from(b'a' + self.runs.len() as u8);
+                self.story.push(format!("{name}={}", steps.join(",")));
+                self.runs.push(id);
+            }
+        }
+    }
+
+    fn endings(&mut self) -> Endings<'_, Unproven> {
+        let Self { env, scheduler, queues, guesses, waits, proposal, out, .. } = self;
+        Endings { env, scheduler, queues, guesses, waits, proposal, out }
+    }
+}
+
+fn pending(handler: &str) -> PendingSend {
+    let (from, to, handler, purpose) = (entity(), entity(), handler.into(), Purpose::Plain);
+    let (body, bounce, cause) = Default::default();
+    PendingSend { from, to, handler, body, purpose, bounce, cause, is_direct: true }
+}
+
+fn ended(ticket: Ticket, endings: &str) -> RunEnded {
+    let agreed = endings.trim_end_matches(['!', '?']).chars().map(|ending| {
+        let uncommitted = match ending {
+            'c' => None,
+            'd' => Some(Ending::Decline { reason: "no".into() }),
+            'r' => Some(Ending::Retry { message: "later".into() }),
+            _ => Some(Ending::NeedsPrelude),
+        };
+        Agreed {
+            outcome: Bytes::new(),
+            uncommitted: uncommitted.map(Box::new),
+            attestations: Seal(0),
+        }
+    });
+    let stop = match endings.chars().last() {
+        Some('!') => Stop::Diverged { evidence: None, recorder: None },
+        Some('?') => Stop::Abandoned,
+        _ => Stop::Together,
+    };
+    let attempt = AttemptId { shard: ticket.shard, term: ticket.term, number: 1 };
+    let witnesses = Arc::new(Witnesses { attempt, build: BuildId(1), crew: Crew::new() });
+    RunEnded { ticket, witnesses, input: Bytes::new(), agreed: agreed.collect(), stop }
+}
+
+/// Nothing is applied here, so the store stays empty.
+struct NoRows;
+
+impl Store for NoRows {
+    fn read(&mut self, _: Table, _: Key) -> Result<Option<Cow<'_, [u8]>>, Damaged> {
+        Ok(None)
+    }
+
+    fn write(&mut self, _: Table, _: Key, _: Option<&[u8]>) {}
+
+    fn book(&mut self, _: Range<&[u8]>, _: usize) -> Result<Vec<Row>, Damaged> {
+        Ok(Vec::new())
+    }
+
+    fn checkpoint(&mut self, _: Bytes) {}
+
+    fn is_saving(&self) -> bool {
+        false
+    }
+
+    fn check(&self) -> Result<(), Damaged> {
+        Ok(())
+    }
+
+    fn is_congested(&self) -> bool {
+        false
+    }
+
+    fn scan(&mut self) -> Box<dyn Scan> {
+        unreachable!("queues scan nothing")
+    }
+}

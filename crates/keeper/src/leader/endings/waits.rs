@@ -1,0 +1,72 @@
+//! Work that has come back and cannot go on yet, by what will wake it.
+
+use std::collections::VecDeque;
+
+use twinrun_proto::stream::SendId;
+use twinrun_proto::{Entity, Moment, ShardId};
+
+use crate::leader::queues::{Queues, RunId};
+use crate::leader::sends::Inbox;
+
+/// Knows which sends are still guesses.
+pub trait Guessed {
+    /// When the proof of this send will be late. `None` if it is not a guess.
+    fn deadline(&self, send: SendId) -> Option<Moment>;
+
+    /// Withdraws all of a sender's guesses.
+    fn withdraw(&mut self, now: Moment, from: ShardId, queues: &mut Queues);
+}
+
+impl Guessed for Inbox {
+    fn deadline(&self, send: SendId) -> Option<Moment> {
+        self.deadline_of_guess(send)
+    }
+
+    fn withdraw(&mut self, now: Moment, from: ShardId, queues: &mut Queues) {
+        self.withdraw_guesses(now, from, queues);
+    }
+}
+
+#[derive(Default)]
+pub struct Waits {
+    /// Entities whose suspended invocation is to be tried again.
+    pub(super) resumptions: VecDeque<(Moment, Entity)>,
+    /// By sender: runs that are held for the proof of a guess, in the order of those sends.
+    for_proofs: Vec<(ShardId, VecDeque<Held>)>,
+}
+
+struct Held {
+    guess: SendId,
+    deadline: Moment,
+    run: RunId,
+}
+
+impl Waits {
+    pub fn next_wake(&self) -> Moment {
+        let resumption = self.resumptions.front().map_or(Moment::NEVER, |(at, _)| *at);
+        let first_held = self.for_proofs.iter().filter_map(|(_, held)| held.front());
+        first_held.fold(resumption, |wake, held| wake.min(held.deadline))
+    }
+
+    pub(super) fn hold(&mut self, run: RunId, guess: SendId, deadline: Moment) {
+        let (senders, from) = (&mut self.for_proofs, guess.stream.from);
+        let at = senders.iter().position(|(sender, _)| *sender == from).unwrap_or_else(|| {
+            senders.push((from, VecDeque::new()));
+            senders.len() - 1
+        });
+        let line = &mut senders[at].1;
+        let place = line.partition_point(|it| it.guess.position <= guess.position);
+        line.insert(place, Held { guess, deadline, run });
+    }
+
+    /// The held runs whose guess has been proven or withdrawn, or is late.
+    pub(super) fn release(&mut self, now: Moment, guesses: &impl Guessed) -> Vec<RunId> {
+        let is_over = |it: &mut Held| it.deadline <= now || guesses.deadline(it.guess).is_none();
+        let mut released = Vec::new();
+        // A sender's proofs come in order, so only its first runs can have stopped waiting.
+        for (_, line) in &mut self.for_proofs {
+            released.extend(std::iter::from_fn(|| line.pop_front_if(is_over)).map(|it| it.run));
+        }
+        released
+    }
+}

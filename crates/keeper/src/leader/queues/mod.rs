@@ -1,0 +1,198 @@
+//! The invocations that a leader has open, and whose turn it is on each entity.
+//!
+//! A client's call is open from its admission. A send is opened only when its turn comes, and only so
+//! many are at the workers at once, so no number of sends can swamp a shard or take clients' room.
+//!
+//! | Module | Job |
+//! | --- | --- |
+//! | `open` | Holds each invocation, in a slot by which all the others name it. |
+//! | `entities`, `queue` | What waits for each entity, and which of it goes into its next run. |
+//! | `arrivals` | Queues sends, proven or guessed. |
+//! | `preludes` | Follows the invocations that look something up before their turn. |
+//! | `starting` | Hands runs to the scheduler, as far as the shard has room. |
+//! | `runs` | Follows each run until it is confirmed or void. |
+
+mod arrivals;
+mod entities;
+mod open;
+mod preludes;
+mod queue;
+mod runs;
+mod starting;
+
+use std::collections::{BTreeSet, VecDeque};
+
+use slotmap::SlotMap;
+use twinrun_proto::disk::Damaged;
+use twinrun_proto::encoded_request::EncodedRequest;
+use twinrun_proto::{Entity, InvocationId, Moment, Name, ShardId};
+use twinrun_scheduler::{JobStep, Scheduler};
+use twinrun_shard::Tables;
+use twinrun_shard::rows::{HoldKey, StrikesKey};
+use twinrun_shard::split::Layout;
+
+use self::entities::{Entities, Named, QueueId};
+use self::open::Open;
+pub use self::open::Slot;
+use self::preludes::Preludes;
+use self::queue::{LONGEST_RUN, WaitingSend};
+pub use self::runs::{Dependency, Remainder, RunId, Running};
+use super::invocation::Invocation;
+
+/// Direct sends may have one in so many of the limit on open calls at the workers.
+const DIRECT_SHARE: usize = 4;
+
+pub struct Queues {
+    pub open: Open,
+    pub runs: SlotMap<RunId, Running>,
+    entities: Entities,
+    preludes: Preludes,
+    /// The shard, and this leader's term.
+    office: (ShardId, u64),
+    /// As it was when this leader took office. A change of the shard's slots ends its term.
+    layout: Layout,
+    room: Room,
+    /// By class: entities whose next send waits for room, longest first.
+    starved: [VecDeque<QueueId>; 2],
+    background_limit: usize,
+    /// Entities with a large state that wait for the shard to have room, longest first.
+    awaiting_bytes: VecDeque<QueueId>,
+    /// What the runs on large states may write, and what is logged and not yet proven.
+    running_bytes: usize,
+    unproven_bytes: usize,
+    /// As of the last dispatch.
+    paused_handlers: BTreeSet<Name>,
+    with_paused_sends: Vec<QueueId>,
+    /// The sends of the run that is ending which will run again before any others.
+    keeping_place: Vec<Slot>,
+    /// Empty, except while a run is handed to the scheduler.
+    job_steps: Vec<JobStep>,
+}
+
+/// By class: how many more sends may be in runs and preludes. A retried prelude may overdraw it.
+struct Room([isize; 2]);
+
+impl Queues {
+    /// Resumes every suspended invocation, whether or not its client comes back. `limit` is how many
+    /// of clients' calls the shard may have open.
+    pub fn load(
+        now: Moment,
+        tables: &mut Tables,
+        office: (ShardId, u64),
+        limit: usize,
+    ) -> Result<Self, Damaged> {
+        let mut this = Self {
+            open: Open::default(),
+            runs: SlotMap::default(),
+            entities: Entities::default(),
+            preludes: Preludes::default(),
+            office,
+            layout: Layout::clone(&*tables.layout()?),
+            room: Room([limit.div_ceil(DIRECT_SHARE) as isize, 0]),
+            starved: Default::default(),
+            background_limit: 0,
+            awaiting_bytes: VecDeque::new(),
+            running_bytes: 0,
+            unproven_bytes: 0,
+            paused_handlers: BTreeSet::new(),
+            with_paused_sends: Vec::new(),
+            keeping_place: Vec::new(),
+            job_steps: Vec::new(),
+        };
+        this.open.strikes = tables.all::<StrikesKey>()?.map(|row| (row.id, row.crews)).collect();
+        for hold in tables.all::<HoldKey>()? {
+            let Some(suspended) = hold.suspended else { continue };
+            let invocation = Invocation::new(EncodedRequest::new(&suspended.request), None, now);
+            this.open.insert(Invocation { is_suspended: true, ..invocation });
+            this.wake(hold.entity);
+        }
+        Ok(this)
+    }
+
+    /// How many invocations a new call would wait among: in its entity's queue, or in their preludes.
+    pub fn waiting_beside(&self, request: &EncodedRequest) -> usize {
+        let queue = self.entities.find(Named(request.entity(), request.entity_hash()));
+        let calls = queue.map_or(0, |queue| self.entities[queue].calls.len());
+        let preludes = self.preludes.running.len();
+        let is_among_them = preludes > LONGEST_RUN && self.preludes.is_expected(|| request.kind());
+        if is_among_them { calls.max(preludes) } else { calls }
+    }
+
+    /// Opens a client's call.
+    #[inline]
+    pub fn admit(&mut self, scheduler: &mut Scheduler, call: Invocation) {
+        let slot = self.open.insert(call);
+        self.go_on(scheduler, slot);
+    }
+
+    /// Closes an invocation whose end is logged.
+    #[inline]
+    pub fn close(&mut self, id: InvocationId) -> Option<Invocation> {
+        let (slot, invocation) = self.open.remove(id)?;
+        if invocation.is_away {
+            let sends = &mut self.entities.wake(name_of(&invocation)).sends;
+            sends.retain(|(_, send)| *send != WaitingSend::Open(slot));
+        }
+        Some(invocation)
+    }
+
+    /// Closes an invocation that has no outcome, so that it may come again.
+    pub fn dismiss(&mut self, id: InvocationId) -> Option<Invocation> {
+        let invocation = self.close(id)?;
+        if invocation.has_diverged() {
+            self.open.strikes.insert(id, invocation.past().diverged.clone());
+        }
+        Some(invocation)
+    }
+
+    /// Closes a client's call wherever it is, so that nothing more of it is logged. One that has issued
+    /// an inline effect must go on, and stays.
+    pub fn withdraw_call(&mut self, id: InvocationId) -> Option<Invocation> {
+        self.open.strikes.remove(&id);
+        let slot = self.open.find(id).filter(|slot| !self.open[*slot].is_suspended)?;
+        let call = self.close(id)?;
+        self.preludes.running.retain(|_, (prelude, _)| *prelude != slot);
+        self.entities.wake(name_of(&call)).calls.retain(|waiting| *waiting != slot);
+        self.void_step(self.entities.find(name_of(&call))?, slot);
+        Some(call)
+    }
+
+    /// A retry that had to wait may start.
+    pub fn requeue(&mut self, scheduler: &mut Scheduler, now: Moment, slot: Slot) {
+        // Its wait says nothing of how loaded the shard is.
+        self.open[slot].queued = now;
+        self.go_on(scheduler, slot);
+    }
+
+    pub fn wake(&mut self, entity: Entity) {
+        self.entities.wake((&entity).into());
+    }
+
+    #[cfg(test)]
+    pub fn is_vacant(&self) -> bool {
+        self.open.is_vacant() && self.entities.is_vacant() && self.runs.is_empty()
+    }
+
+    /// Starts an invocation's prelude if it has one, and otherwise puts it in line.
+    fn go_on(&mut self, scheduler: &mut Scheduler, slot: Slot) {
+        match self.preludes.is_expected(|| self.open[slot].request.kind()) {
+            true => self.start_prelude(scheduler, slot),
+            false => self.come_back(slot),
+        }
+    }
+
+    /// Puts an invocation in line, unless it has kept its place.
+    fn come_back(&mut self, slot: Slot) {
+        let invocation = &mut self.open[slot];
+        let has_place = std::mem::take(&mut invocation.is_away);
+        let queue = self.entities.wake(name_of(invocation));
+        if !has_place {
+            queue.calls.push_back(slot);
+        }
+    }
+}
+
+#[inline]
+fn name_of(Invocation { request, .. }: &Invocation) -> Named<'_> {
+    Named(request.entity(), request.entity_hash())
+}

@@ -1,0 +1,313 @@
+//! Starts a run on each entity that can have one, as far as the shard has room.
+
+use std::sync::Arc;
+
+use twinrun_proto::disk::{Damaged, Table};
+use twinrun_proto::limits::BATCH_BYTES;
+use twinrun_proto::{Moment, ShardId};
+use twinrun_scheduler::{Input, Job, JobStep, Past, Recording, Scheduler};
+use twinrun_shard::rows::{Parked, Queued, QueuedKey, Retry, Suspended};
+use twinrun_shard::{Tables, WARM_KEYS};
+
+use super::entities::QueueId;
+use super::open::Open;
+use super::preludes::Preludes;
+use super::queue::{LONGEST_RUN, Opener, Queue, Steps, WaitingSend};
+use super::runs::{RunId, Running, Start};
+use super::{Queues, Room, Slot};
+use crate::env::Env;
+use crate::leader::invocation::{Class, Invocation, LARGE_BYTES};
+
+/// No run on a large state starts while this much is at the workers or on its way to the replicas, so
+/// that small calls never queue behind more.
+const BYTES_IN_FLIGHT: usize = 2 * BATCH_BYTES;
+/// How many waiting entities one flush looks at, which bounds how long it keeps the lane.
+const STARVED_AT_A_TIME: usize = 4096;
+
+impl Queues {
+    pub fn has_ready(&self) -> bool {
+        let can_go_on = |class: usize| self.room.0[class] > 0 && !self.starved[class].is_empty();
+        !self.entities.ready.is_empty() || can_go_on(0) || can_go_on(1)
+    }
+
+    /// Lets this many background sends be at the workers.
+    pub fn limit_background(&mut self, limit: usize) {
+        let before = std::mem::replace(&mut self.background_limit, limit);
+        self.room.0[Class::Background as usize] += limit as isize - before as isize;
+    }
+
+    /// `unproven_bytes` is how much of the log is on its way to the replicas.
+    pub fn dispatch(
+        &mut self,
+        env: &Env,
+        unproven_bytes: usize,
+        scheduler: &mut Scheduler,
+        tables: &mut Tables,
+    ) -> Result<(), Damaged> {
+        self.unproven_bytes = unproven_bytes;
+        if self.paused_handlers != env.view.paused_handlers {
+            self.paused_handlers = env.view.paused_handlers.clone();
+            self.resume_all();
+        }
+        while self.has_room_for_bytes()
+            && let Some(queue) = self.awaiting_bytes.pop_front()
+        {
+            self.entities[queue].awaits_bytes = false;
+            self.start_run(env, scheduler, tables, queue)?;
+        }
+        for class in [Class::Direct, Class::Background].map(|class| class as usize) {
+            for _ in 0..STARVED_AT_A_TIME {
+                let has_room = self.room.0[class] > 0;
+                let Some(queue) = self.starved[class].pop_front_if(|_| has_room) else { break };
+                self.entities[queue].is_starved = false;
+                self.start_run(env, scheduler, tables, queue)?;
+            }
+        }
+        let count = self.entities.ready.len();
+        for first in (0..count).step_by(WARM_KEYS) {
+            let (entities, chunk) = (&self.entities, first..count.min(first + WARM_KEYS));
+            let queues = entities.ready[chunk.clone()].iter().map(|queue| &entities[*queue]);
+            tables.warm(Table::State, queues.map(|queue| queue.entity.as_str().as_bytes()));
+            for at in chunk {
+                let queue = self.entities.ready[at];
+                self.entities[queue].is_ready = false;
+                self.start_run(env, scheduler, tables, queue)?;
+            }
+        }
+        self.entities.ready.drain(..count);
+        self.entities.tighten();
+        self.open.tighten();
+        crate::tighten(&mut self.preludes.running);
+        Ok(())
+    }
+
+    /// Every paused send is looked at again. Their entities get in line, as there may be millions.
+    fn resume_all(&mut self) {
+        for queue in std::mem::take(&mut self.with_paused_sends) {
+            self.entities[queue].resume();
+            self.starve(queue, Class::Background);
+        }
+    }
+
+    fn starve(&mut self, queue: QueueId, class: Class) {
+        if !std::mem::replace(&mut self.entities[queue].is_starved, true) {
+            self.starved[class as usize].push_back(queue);
+        }
+    }
+
+    fn has_room_for_bytes(&self) -> bool {
+        self.running_bytes + self.unproven_bytes < BYTES_IN_FLIGHT
+    }
+
+    fn start_run(
+        &mut self,
+        env: &Env,
+        scheduler: &mut Scheduler,
+        tables: &mut Tables,
+        id: QueueId,
+    ) -> Result<(), Damaged> {
+        let has_room_for_bytes = self.has_room_for_bytes();
+        let queue = &mut self.entities[id];
+        if !queue.awaits_bytes
+            && !has_room_for_bytes
+            && tables.state_size(&queue.entity)? > LARGE_BYTES
+        {
+            queue.awaits_bytes = true;
+            self.awaiting_bytes.push_back(id);
+        }
+        if queue.awaits_bytes {
+            return Ok(());
+        }
+        let Some(start) = self.start_of_next(id, scheduler) else { return Ok(()) };
+        let Self { open, preludes, room, entities, office, .. } = self;
+        let queue = &mut entities[id];
+        let hold = tables.hold(&queue.entity)?;
+        if hold.is_some() && !queue.running.is_empty() {
+            return Ok(());
+        }
+        let mut opener = Opening { open, preludes, room, office: *office, scheduler, env, tables };
+        let (had_paused, mut resumed) = (queue.paused.is_some(), None);
+        let Steps { slots, sends, starved, paused, is_closed, .. } = match hold {
+            None => queue.take_run(&mut opener)?,
+            Some(hold) => Steps::only(match hold.suspended {
+                None => opener.take_repair(queue)?,
+                Some(suspended) => opener.resume(resumed.insert(suspended))?,
+            }),
+        };
+        if paused > 0 && !had_paused {
+            self.with_paused_sends.push(id);
+        }
+        if slots.is_empty() {
+            match starved {
+                _ if paused == LONGEST_RUN => self.entities.list_as_ready(id),
+                Some(class) => self.starve(id, class),
+                None => self.entities.release_if_idle(id),
+            }
+            return Ok(());
+        }
+        self.room.0.iter_mut().zip(sends).for_each(|(room, sends)| *room -= sends as isize);
+        let (logged, void_from, bytes, back) = Default::default();
+        let run = self.runs.insert(Running {
+            queue: id,
+            steps: slots,
+            logged,
+            void_from,
+            sends,
+            bytes,
+            is_closed,
+            back,
+        });
+        self.entities[id].running.push(run);
+        let state_bytes = self.hand_in(env.now.moment, run, start, resumed, scheduler, tables)?;
+        self.charge_bytes(env.now.moment, run, state_bytes);
+        Ok(())
+    }
+
+    /// Has the scheduler encode a run. Returns the size of its record, unless only its crew has that.
+    fn hand_in(
+        &mut self,
+        now: Moment,
+        id: RunId,
+        start: Start,
+        resumed: Option<Box<Suspended>>,
+        scheduler: &mut Scheduler,
+        tables: &mut Tables,
+    ) -> Result<Option<usize>, Damaged> {
+        let (run, steps) = (&self.runs[id], &mut self.job_steps);
+        for slot in &run.steps {
+            let Invocation { request, prelude, started, .. } = &mut self.open[*slot];
+            *started = now;
+            steps.push(JobStep { request: request.clone(), recording: prelude.clone() });
+        }
+        let mut past = self.open[run.steps[0]].past();
+        let resuming;
+        if let Some(suspended) = resumed {
+            resuming = Past { build: Some(suspended.build), ..past.clone() };
+            steps[0].recording = Some(Arc::new(Recording::Resumed(suspended.tape)));
+            past = &resuming;
+        }
+        let ticket = id.ticket(self.office);
+        let mut run_on = |input: Input| {
+            scheduler.run(Job { ticket, input, steps, past });
+            if let Input::Record(record) = input { Some(record.len()) } else { None }
+        };
+        Ok(match start {
+            Start::Stored => {
+                let entity = &self.entities[run.queue].entity;
+                tables.with_record(entity, |record| run_on(Input::Record(record)))?
+            }
+            Start::Back(last) => {
+                let last = self.runs[last].back.as_ref().expect("it is back");
+                run_on(Input::Record(last.output()))
+            }
+            Start::AtCrew(predecessor) => run_on(Input::After(predecessor)),
+        })
+    }
+
+    /// Counts what a run on a large state may write.
+    fn charge_bytes(&mut self, now: Moment, id: RunId, state_bytes: Option<usize>) {
+        let run = &mut self.runs[id];
+        let queue = &mut self.entities[run.queue];
+        queue.state_bytes = state_bytes.unwrap_or(queue.state_bytes);
+        if queue.state_bytes > LARGE_BYTES {
+            // Each step writes the whole state, and copies stop a run once its outcomes fill a batch.
+            run.bytes = (queue.state_bytes * run.steps.len()).min(queue.state_bytes + BATCH_BYTES);
+            self.running_bytes += run.bytes;
+            // They have waited for bytes and not for the shard, so they must not lower others' limit.
+            run.steps.iter().for_each(|slot| self.open[*slot].queued = now);
+        }
+    }
+}
+
+/// What it takes to open sends while a run is put together.
+struct Opening<'a> {
+    open: &'a mut Open,
+    preludes: &'a mut Preludes,
+    room: &'a mut Room,
+    office: (ShardId, u64),
+    scheduler: &'a mut Scheduler,
+    env: &'a Env,
+    tables: &'a mut Tables,
+}
+
+impl Opening<'_> {
+    /// While an entity has orphans, only repairs run. They are put at the front of its queue.
+    fn take_repair(&mut self, queue: &mut Queue) -> Result<Option<Slot>, Damaged> {
+        let mut at = 0;
+        while queue.sends.get(at).is_some_and(|(sender, _)| sender.is_repair)
+            && let Some((sender, send)) = queue.sends.remove(at)
+        {
+            let Some(slot) = self.open(send)? else { continue };
+            if !self.get(slot).is_away {
+                return Ok(Some(slot));
+            }
+            queue.sends.insert(at, (sender, WaitingSend::Open(slot)));
+            at += 1;
+        }
+        Ok(None)
+    }
+
+    /// The invocation that holds its entity, if it can go on.
+    fn resume(&mut self, suspended: &Suspended) -> Result<Option<Slot>, Damaged> {
+        let subject = &suspended.request.subject;
+        // A send that release 0.1 suspended has no row until its batch has come.
+        let row = subject.send_id().map(|id| self.tables.size_of(&QueuedKey(id)));
+        let is_ready = suspended.awaits.is_none() && row.transpose()? != Some(0);
+        let Some(slot) = self.open.find(subject.id()).filter(|_| is_ready) else { return Ok(None) };
+        self.open[slot].rare().resumable_since = Some(suspended.tape.latest_reading());
+        Ok(Some(slot))
+    }
+}
+
+impl Opener for Opening<'_> {
+    fn get(&self, slot: Slot) -> &Invocation {
+        &self.open[slot]
+    }
+
+    fn open(&mut self, send: WaitingSend) -> Result<Option<Slot>, Damaged> {
+        let slot = match send {
+            WaitingSend::Open(slot) => return Ok(Some(slot)),
+            WaitingSend::Fresh(slot) => slot,
+            // It was suspended when this leader took office, or it was queued for a retry twice.
+            WaitingSend::Stored(id) if self.open.contains(id.invocation()) => return Ok(None),
+            WaitingSend::Stored(id) => match self.tables.get(&QueuedKey(id))? {
+                None
+                | Some(Queued {
+                    parked: Some(Parked { retry: Retry::Never | Retry::OnRequest, .. }),
+                    ..
+                }) => {
+                    return Ok(None);
+                }
+                Some(Queued { send, .. }) => {
+                    self.open.keep(Invocation::of_send(id, send, self.env.now.moment))
+                }
+            },
+        };
+        self.open.enter(slot);
+        let invocation = &mut self.open[slot];
+        if !invocation.is_guess && self.preludes.is_expected(|| invocation.request.kind()) {
+            self.preludes.start(self.office, slot, invocation, self.room, self.scheduler);
+        }
+        Ok(Some(slot))
+    }
+
+    fn is_paused(&mut self, send: &WaitingSend) -> Result<bool, Damaged> {
+        let view = &self.env.view;
+        Ok(match *send {
+            _ if view.paused_handlers.is_empty() => false,
+            WaitingSend::Fresh(slot) => {
+                let request = &self.open[slot].request;
+                view.is_paused(request.entity(), request.handler())
+            }
+            WaitingSend::Stored(id) => self
+                .tables
+                .get(&QueuedKey(id))?
+                .is_some_and(|it| view.is_paused(&it.send.to, &it.send.handler)),
+            WaitingSend::Open(_) => false,
+        })
+    }
+
+    fn room(&self, class: Class) -> usize {
+        self.room.0[class as usize].max(0) as usize
+    }
+}

@@ -1,0 +1,37 @@
+//! A [`Record`](crate::request::Record) that stays in its encoding.
+//!
+//! A state row, an outcome and a dispatch all hold the same bytes for it, so a leader passes it on as
+//! a slice. An empty slice stands for an entity that was never written.
+
+use crate::{Seal, Timestamp};
+
+/// As [`Record::seal_of`](crate::request::Record::seal_of).
+#[inline]
+pub fn seal_of(record: &[u8]) -> Seal {
+    record.last_chunk().map_or(Seal::default(), |seal| Seal(u64::from_le_bytes(*seal)))
+}
+
+/// The record in an encoded [`Outcome`](crate::outcome::Outcome), if that is a commit.
+#[inline]
+pub fn written_by(outcome: &[u8]) -> Option<&[u8]> {
+    let commit = outcome.strip_prefix(&[0])?;
+    let (_, rest) = postcard::take_from_bytes::<(u64, u32, Timestamp, &[u8], Seal)>(commit).ok()?;
+    Some(&commit[..commit.len() - rest.len()])
+}
+
+#[test]
+fn only_a_commit_has_a_record() {
+    use crate::codec::encode;
+    use crate::outcome::{Commit, Ending, Outcome};
+    use crate::request::Record;
+
+    let record = Record::new(&"account/ann".parse().unwrap(), 300, 1, Timestamp(5), "{}".into());
+    let (handler, events, result, sends, effects, findings) = Default::default();
+    let commit =
+        Commit { record: record.clone(), handler, events, result, sends, effects, findings };
+    let [committed, declined] =
+        [Ending::Commit(commit), Ending::Decline { reason: "no".repeat(50) }]
+            .map(|ending| encode(&Outcome { ending, calls: Seal(1) }));
+    assert_eq!([written_by(&committed), written_by(&declined)], [Some(&encode(&record)[..]), None]);
+    assert_eq!([seal_of(&encode(&record)), seal_of(&[])], [record.seal, Record::seal_of(None)]);
+}

@@ -1,0 +1,95 @@
+//! A dispatch while it is being written.
+//!
+//! Each job is encoded as it is handed in, straight from the leader's requests and rows. Beside those
+//! bytes the scheduler keeps only what it needs to judge the reports.
+
+use twinrun_proto::worker::{Predecessor, Runs};
+use twinrun_proto::{Seal, ShardId};
+
+use crate::attempt::OpenRun;
+use crate::queue::Work;
+use crate::{Input, JobStep, Ticket};
+
+/// Room for a usual dispatch, so that its columns seldom move as they grow.
+const USUAL_RUNS: usize = 8;
+const USUAL_BYTES: usize = 2048;
+
+pub struct Draft {
+    pub encoded: Vec<u8>,
+    pub tickets: Vec<Ticket>,
+    /// Never `None` before it is dispatched.
+    pub runs: Vec<Option<OpenRun>>,
+    pub steps: Vec<JobStep>,
+    /// Empty, or one for each run.
+    pub predecessors: Vec<Predecessor>,
+}
+
+impl Default for Draft {
+    fn default() -> Self {
+        Self {
+            encoded: Vec::with_capacity(USUAL_BYTES),
+            tickets: Vec::with_capacity(USUAL_RUNS),
+            runs: Vec::with_capacity(USUAL_RUNS),
+            steps: Vec::with_capacity(USUAL_RUNS),
+            predecessors: Vec::new(),
+        }
+    }
+}
+
+impl Draft {
+    pub fn add(
+        &mut self,
+        ticket: Ticket,
+        input: Input,
+        steps: impl ExactSizeIterator<Item = JobStep>,
+    ) {
+        let record = match input {
+            Input::Record(record) => Some(record),
+            Input::After(predecessor) => {
+                self.predecessors.push(predecessor);
+                None
+            }
+        };
+        let first = self.steps.len();
+        let place = Runs::put_start(record.unwrap_or_default(), steps.len(), &mut self.encoded);
+        for step in steps {
+            let resumed = step.resumed_on().is_some();
+            Runs::put_step(step.request.bytes(), step.tape(), resumed, &mut self.encoded);
+            self.steps.push(step);
+        }
+        self.runs.push(Some(OpenRun::new(first..self.steps.len(), record.map(|_| place))));
+        self.tickets.push(ticket);
+    }
+}
+
+impl Work for Draft {
+    fn ticket(&self) -> Ticket {
+        self.tickets[0]
+    }
+
+    fn steps(&self) -> usize {
+        self.steps.len()
+    }
+
+    fn bytes(&self) -> usize {
+        self.encoded.len()
+    }
+
+    fn request(&self) -> Seal {
+        self.steps[0].request.seal()
+    }
+
+    fn cancel(&mut self, shard: ShardId) {
+        if self.tickets.iter().all(|ticket| ticket.shard != shard) {
+            return;
+        }
+        let Self { encoded, tickets, runs, steps, predecessors } = std::mem::take(self);
+        for (index, (ticket, run)) in tickets.into_iter().zip(runs.iter().flatten()).enumerate() {
+            let record = || Input::Record(run.record(&encoded).unwrap_or_default());
+            let input = predecessors.get(index).map_or_else(record, |it| Input::After(*it));
+            if ticket.shard != shard {
+                self.add(ticket, input, steps[run.steps()].iter().cloned());
+            }
+        }
+    }
+}
