@@ -9,9 +9,6 @@ use twinrun_proto::client::ToClient;
 
 use crate::driver::Driver;
 
-/// Bounds how long one link holds the driver's lock.
-const MESSAGES_PER_STEP: usize = 64;
-
 pub(crate) async fn keep_up(driver: Arc<Driver>, link: NodeId) {
     let mut retries = Retries::default();
     loop {
@@ -51,16 +48,8 @@ async fn receive(
     link: NodeId,
     mut receiver: Receiver<ToClient>,
 ) -> Result<Infallible, LinkError> {
-    let mut batch = Vec::new();
     loop {
-        batch.push(receiver.recv().await?);
-        while batch.len() < MESSAGES_PER_STEP
-            && let Some(message) = receiver.try_recv()?
-        {
-            batch.push(message);
-        }
-        driver.step(|calls, now| {
-            batch.drain(..).for_each(|message| calls.handle_message(now, link, message));
-        });
+        let message = receiver.recv().await?;
+        driver.step(|calls, now| calls.handle_message(now, link, message));
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::request::Request;
-use crate::{Entity, Moment, Timestamp, limits};
+use crate::{Entity, Moment, Seal, Timestamp, limits};
 
 /// The upper bound of each latency bucket. One more bucket holds all that is slower.
 pub const LATENCY_BOUNDS_US: [u64; 15] = [
@@ -70,7 +70,8 @@ impl Latency {
 pub struct Meter {
     activity: Activity,
     window: u64,
-    counting: Vec<(Entity, u64)>,
+    /// Each entity after the hash of its name, which is quicker to compare.
+    counting: Vec<(Seal, Entity, u64)>,
 }
 
 impl Meter {
@@ -79,12 +80,13 @@ impl Meter {
 
         // Misra and Gries: an entity with more than one part in `HOT_SLOTS` always keeps a slot.
         self.turn_window(now);
-        if let Some((_, count)) = self.counting.iter_mut().find(|(held, _)| held == entity) {
+        let hash = Seal::of_bytes(entity.as_str().as_bytes());
+        if let Some((.., count)) = self.counting.iter_mut().find(|(held, ..)| *held == hash) {
             *count += 1;
         } else if self.counting.len() < HOT_SLOTS {
-            self.counting.push((entity.clone(), 1));
+            self.counting.push((hash, entity.clone(), 1));
         } else {
-            self.counting.retain_mut(|(_, count)| {
+            self.counting.retain_mut(|(.., count)| {
                 *count -= 1;
                 *count > 0
             });
@@ -115,8 +117,9 @@ impl Meter {
     fn turn_window(&mut self, now: Moment) {
         let window = now.0 / HOT_WINDOW.as_micros() as u64;
         if window != self.window {
-            let counted = std::mem::take(&mut self.counting);
-            self.activity.hot = if window == self.window + 1 { counted } else { Vec::new() };
+            let counted = self.counting.drain(..).map(|(_, entity, count)| (entity, count));
+            self.activity.hot =
+                if window == self.window + 1 { counted.collect() } else { Vec::new() };
             self.window = window;
         }
     }

@@ -8,7 +8,6 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
 use crate::proof::{Concluded, EntryProof, Proof, Proven, Reading, Statement, Underway, Unused};
 use crate::stream::Receipt;
@@ -20,12 +19,10 @@ const FULL_BYTES: usize = 64 << 10;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Bundle {
     pub proof: Proof,
-    /// Each statement's [`Numbers`], and then its encoding as a string of bytes.
+    /// For each statement: its length and the count of its calls as `u32`s, the calls' numbers as
+    /// `u64`s, and the statement. Fixed widths let a client find the statements without decoding.
     items: Bytes,
 }
-
-/// The calls that a statement is for.
-pub type Numbers = SmallVec<[u64; 4]>;
 
 /// The statements that clients are given.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -43,7 +40,8 @@ impl Bundle {
     /// For a statement that has a proof of its own.
     pub fn of<S: Statement>(numbers: &[u64], proven: &Proven<S>) -> Self {
         let mut items = Vec::new();
-        codec::with_encoded(&(S::TAG, &proven.statement), |it| put_item(numbers, it, &mut items));
+        let put = |it: &[u8]| put_item(numbers.iter().copied(), it, &mut items);
+        codec::with_encoded(&(S::TAG, &proven.statement), put);
         Self { proof: proven.proof, items: items.into() }
     }
 
@@ -53,13 +51,17 @@ impl Bundle {
         self.proof.proves(self.proof.place.shard, sum)
     }
 
-    /// Each statement is for [`ClientStatement::decode`]. They end where the bundle is malformed.
-    pub fn items(&self) -> impl Iterator<Item = (Numbers, &[u8])> {
+    /// Each statement, for [`ClientStatement::decode`], after the numbers of the calls that it is for.
+    /// They end where the bundle is malformed.
+    #[inline]
+    pub fn items(&self) -> impl Iterator<Item = (impl Iterator<Item = u64>, &[u8])> {
         let mut rest = &self.items[..];
         std::iter::from_fn(move || {
-            let item;
-            (item, rest) = postcard::take_from_bytes(rest).ok()?;
-            Some(item)
+            let mut size =
+                || Some(u32::from_le_bytes(*rest.split_off(..4)?.first_chunk()?) as usize);
+            let (length, calls) = (size()?, size()?);
+            let numbers = rest.split_off(..calls.checked_mul(size_of::<u64>())?)?.as_chunks().0;
+            Some((numbers.iter().map(|it| u64::from_le_bytes(*it)), rest.split_off(..length)?))
         })
     }
 }
@@ -128,8 +130,7 @@ impl<C: Copy + Ord> Bundler<C> {
         let (mut groups, mut sum) = (recipients.chunk_by(is_same).peekable(), Seal::default());
         while let Some(group) = groups.next() {
             let Recipient { client, seal, ref statement, .. } = group[0];
-            let numbers: Numbers = group.iter().map(|it| it.number).collect();
-            put_item(&numbers, &statements[statement.clone()], items);
+            put_item(group.iter().map(|it| it.number), &statements[statement.clone()], items);
             sum = sum + seal;
             if items.len() >= FULL_BYTES || groups.peek().is_none_or(|it| it[0].client != client) {
                 let proof = proof.of(std::mem::take(&mut sum));
@@ -144,8 +145,11 @@ impl<C: Copy + Ord> Bundler<C> {
     }
 }
 
-fn put_item(numbers: &[u64], statement: &[u8], items: &mut Vec<u8>) {
-    codec::encode_into(&(numbers, statement.len()), items);
+#[inline]
+fn put_item(numbers: impl ExactSizeIterator<Item = u64>, statement: &[u8], items: &mut Vec<u8>) {
+    let sizes = [statement.len(), numbers.len()].map(|it| (it as u32).to_le_bytes());
+    items.extend_from_slice(sizes.as_flattened());
+    numbers.for_each(|number| items.extend_from_slice(&number.to_le_bytes()));
     items.extend_from_slice(statement);
 }
 
@@ -194,7 +198,9 @@ mod tests {
         let show = |(client, bundle): &(char, Bundle)| {
             assert!(bundle.is_valid());
             let items = bundle.items().map(|(numbers, it)| match ClientStatement::decode(it) {
-                Some(ClientStatement::Reading(it)) => format!(" {}{numbers:?}", it.nonce.0),
+                Some(ClientStatement::Reading(it)) => {
+                    format!(" {}{:?}", it.nonce.0, Vec::from_iter(numbers))
+                }
                 other => panic!("{other:?}"),
             });
             format!("{client}:{}", items.collect::<String>())

@@ -26,7 +26,7 @@ pub mod replicator;
 pub mod timing;
 
 pub use lineage::Lineage;
-pub use log::{Checkpoint, Log};
+pub use log::{Checkpoint, Log, Reader};
 pub use membership::Membership;
 pub use message::{Fitness, Health, Packet};
 pub use replicator::{Action, Fork, Host, Replicator, Standing};

@@ -6,6 +6,7 @@ mod question;
 mod routes;
 mod throttle;
 mod verify;
+mod wakes;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
@@ -24,12 +25,15 @@ use self::progress::Progress;
 pub use self::question::{Answer, Destination, Outcome, Patience, Question};
 use self::routes::Routes;
 use self::throttle::Throttle;
+use self::wakes::Wakes;
 use crate::Error;
 
 /// Calls past this many are refused as overloaded.
 pub const OPEN_CALLS: usize = 1 << 18;
 /// The least time between two requests to one keeper for its view and its leaders.
 const SUBSCRIBE_INTERVAL: Duration = Duration::from_millis(250);
+/// Resends fall on multiples of this, so that the calls of a busy client share their timers.
+const WAKE_GRID_US: u64 = 1000;
 /// The number of calls that no caller waits for.
 const UNAWAITED: u64 = 0;
 
@@ -43,7 +47,7 @@ pub struct Calls<T> {
     seed: u64,
     last_number: u64,
     open: HashMap<u64, Box<Open<T>>, FixedState>,
-    wakes: BTreeSet<(Moment, u64)>,
+    wakes: Wakes,
     progress: Progress,
     throttle: Throttle,
     subscribed: BTreeMap<NodeId, Moment>,
@@ -62,7 +66,7 @@ impl<T> Calls<T> {
             seed,
             last_number: UNAWAITED,
             open: HashMap::default(),
-            wakes: BTreeSet::new(),
+            wakes: Wakes::default(),
             progress: Progress::default(),
             throttle: Throttle::default(),
             subscribed: BTreeMap::new(),
@@ -157,29 +161,13 @@ impl<T> Calls<T> {
     }
 
     pub fn handle_timeout(&mut self, now: Moment) {
-        while let Some(&(_, number)) = self.wakes.first().filter(|(wake, _)| *wake <= now) {
-            let open = self.open.get_mut(&number).expect("each wake has its call");
-            if open.deadline <= now {
-                let result = open.give_up();
-                self.finish(number, result);
-                continue;
-            }
-            if self.progress.is_on_the_way_to(open, now) {
-                self.set_wake(number, now + SILENCE);
-                continue;
-            }
-            // The announcement of a new leader may have been lost.
-            if let Destination::Leader(shard) = open.destination {
-                for link in self.routes.replicas(shard).collect::<Vec<_>>() {
-                    self.subscribe(now, link);
-                }
-            }
-            self.send(now, number);
+        while let Some((at, numbers)) = self.wakes.take_due(now) {
+            numbers.into_iter().for_each(|number| self.wake(now, at, number));
         }
     }
 
     pub fn next_wake(&self) -> Moment {
-        self.wakes.first().map_or(Moment::NEVER, |(wake, _)| *wake)
+        self.wakes.next()
     }
 
     pub fn drain_sends(&mut self, mut send: impl FnMut(NodeId, &Call)) {
@@ -195,6 +183,28 @@ impl<T> Calls<T> {
 
     pub fn poll_finished(&mut self) -> Option<(T, Result<Answer, Error>)> {
         self.finished.pop_front()
+    }
+
+    /// Does nothing unless the call is still set to wake `at` that moment.
+    fn wake(&mut self, now: Moment, at: Moment, number: u64) {
+        let Some(open) = self.open.get_mut(&number).filter(|it| it.wake == Some(at)) else {
+            return;
+        };
+        open.wake = None;
+        if open.deadline <= now {
+            let result = open.give_up();
+            return self.finish(number, result);
+        }
+        if self.progress.is_on_the_way_to(open, now) {
+            return self.set_wake(number, now + SILENCE);
+        }
+        // The announcement of a new leader may have been lost.
+        if let Destination::Leader(shard) = open.destination {
+            for link in self.routes.replicas(shard).collect::<Vec<_>>() {
+                self.subscribe(now, link);
+            }
+        }
+        self.send(now, number);
     }
 
     fn handle_reply(&mut self, now: Moment, link: NodeId, number: u64, reply: Reply, seal: Seal) {
@@ -249,21 +259,30 @@ impl<T> Calls<T> {
             self.unawaited.push((link, Ask::Distrust(shard)));
         }
         for (numbers, encoded) in bundle.items() {
-            match ClientStatement::decode(encoded).filter(|_| is_valid) {
+            match if is_valid { ClientStatement::decode(encoded) } else { None } {
                 Some(ClientStatement::Receipt(receipt)) if receipt.stream.to == shard => {
-                    numbers.iter().for_each(|number| self.handle_receipt(*number, &receipt));
+                    numbers.for_each(|number| self.handle_receipt(number, &receipt));
                 }
                 Some(ClientStatement::Receipt(_)) | None => {
-                    numbers.iter().for_each(|number| self.handle_failed_proof(now, *number));
+                    numbers.for_each(|number| self.handle_failed_proof(now, number));
                 }
-                Some(statement) => {
-                    let copies = std::iter::repeat_n(statement, numbers.len());
-                    for (number, statement) in numbers.iter().zip(copies) {
-                        self.handle_statement(now, link, *number, shard, statement);
-                    }
-                }
+                Some(statement) => self.hand_out(now, link, numbers, shard, statement),
             }
         }
+    }
+
+    #[inline]
+    fn hand_out(
+        &mut self,
+        now: Moment,
+        link: NodeId,
+        mut numbers: impl Iterator<Item = u64>,
+        shard: ShardId,
+        statement: ClientStatement,
+    ) {
+        let Some(first) = numbers.next() else { return };
+        numbers.for_each(|other| self.handle_statement(now, link, other, shard, statement.clone()));
+        self.handle_statement(now, link, first, shard, statement);
     }
 
     /// Two replicas of `shard` vouch for the statement.
@@ -423,16 +442,15 @@ impl<T> Calls<T> {
 
     fn set_wake(&mut self, number: u64, wake: Moment) {
         let open = self.open.get_mut(&number).expect("only open calls wake");
-        if open.wake != Moment::NEVER {
-            self.wakes.remove(&(open.wake, number));
-        }
-        open.wake = wake.min(open.deadline);
-        self.wakes.insert((open.wake, number));
+        let on_grid = Moment(wake.0 - wake.0 % WAKE_GRID_US);
+        let wake = if wake < open.deadline { on_grid } else { open.deadline };
+        open.wake.replace(wake).inspect(|earlier| self.wakes.clear(*earlier));
+        self.wakes.set(wake, number);
     }
 
     fn finish(&mut self, number: u64, result: Result<Answer, Error>) {
         let open = self.open.remove(&number).expect("a call finishes once");
-        self.wakes.remove(&(open.wake, number));
+        open.wake.inspect(|wake| self.wakes.clear(*wake));
         self.finished.push_back((open.tag, result));
     }
 }

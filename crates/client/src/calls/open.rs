@@ -37,7 +37,7 @@ pub(super) struct Open<T> {
     pub deadline: Moment,
     pub insists: bool,
     /// When it is next sent again, or given up.
-    pub wake: Moment,
+    pub wake: Option<Moment>,
     /// The link whose reply it waits for.
     pub sent_on: Option<NodeId>,
     pub sent_at: Moment,
@@ -93,7 +93,7 @@ impl<T> Open<T> {
             destination,
             deadline: now + patience.wait,
             insists: patience.insists,
-            wake: Moment::NEVER,
+            wake: None,
             sent_on: None,
             sent_at: now,
             tries: 0,
@@ -237,7 +237,7 @@ impl<T> Open<T> {
                 let early = std::mem::take(&mut self.early_receipts);
                 match early.iter().find_map(|it| self.take_receipt(it)) {
                     Some(answer) => Next::Finish(Ok(answer)),
-                    None if self.deadline < self.wake => Next::WaitLess,
+                    None if Some(self.deadline) < self.wake => Next::WaitLess,
                     None => Next::Wait,
                 }
             }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use twinrun_proto::activity::Meter;
 use twinrun_proto::admin::{AdminAnswer, Counters};
-use twinrun_proto::bundle::{Bundle, Numbers};
+use twinrun_proto::bundle::Bundle;
 use twinrun_proto::client::{Leadership, Reply, ToClient};
 use twinrun_proto::proof::Proven;
 use twinrun_proto::proof::Statement;
@@ -189,7 +189,7 @@ impl Out {
     /// Passes on another shard's receipt, in one message for each client, however many calls it is for.
     pub fn give_receipt(&mut self, mut askers: SmallVec<[Asker; 8]>, receipt: &Proven<Receipt>) {
         while let Some(&Asker::Client(client, _)) = askers.first() {
-            let mut numbers = Numbers::new();
+            let mut numbers = SmallVec::<[_; 8]>::new();
             askers.retain(|asker| match *asker {
                 Asker::Client(it, number) if it == client => {
                     numbers.extend(Some(number).filter(|_| numbers.last() != Some(&number)));

@@ -25,7 +25,9 @@ use twinrun_proto::stream::Epoch;
 use twinrun_proto::version::Versions;
 use twinrun_proto::view::Placement;
 use twinrun_proto::{Moment, NodeId, Seal, ShardId, limits};
-use twinrun_replication::{Action, Checkpoint, Host, Lineage, Log, Membership, Replicator, entry};
+use twinrun_replication::{
+    Action, Checkpoint, Host, Lineage, Log, Membership, Reader, Replicator, entry,
+};
 use twinrun_scheduler::Scheduler;
 use twinrun_shard::entry::Entry;
 use twinrun_shard::{Applied, Head, ShardState, Tables};
@@ -128,11 +130,11 @@ impl Replica {
         match (message, &mut self.import) {
             (ReplicaMessage::Log(packet), _) => {
                 if packet.is_of_an_election() {
-                    self.draw_fault(env);
+                    draw_fault(env, &mut self.replicator);
                 }
-                self.replicator.handle(&self.host(env, local), from, packet);
+                self.replicate(env, local, out, |it, host, _| it.handle(host, from, packet));
             }
-            (ReplicaMessage::Recheck, _) => self.recheck(env, local),
+            (ReplicaMessage::Recheck, _) => self.recheck(env, local, out),
             (ReplicaMessage::Pull(pull), _) => {
                 let feed = self.feeds.get_mut(&from).filter(|feed| feed.session() == pull.session);
                 if let Some(feed) = feed {
@@ -155,7 +157,6 @@ impl Replica {
             }
             (ReplicaMessage::Chunk(_) | ReplicaMessage::NoSnapshot { .. }, None) => {}
         }
-        self.act(env, local, out);
     }
 
     pub fn handle_link_lost(&mut self, now: Moment, node: NodeId) {
@@ -172,6 +173,8 @@ impl Replica {
         Some((self.leader.as_deref_mut()?, &mut self.state.tables))
     }
 
+    /// One pass, after the messages at hand have been handled. The order of its stages is only here
+    /// and in [`Replica::advance`].
     pub fn flush(
         &mut self,
         env: &Env,
@@ -180,23 +183,20 @@ impl Replica {
         scheduler: &mut Scheduler,
     ) {
         self.time_disk(env, local);
-        let (shard, host) = (self.shard, self.host(env, local));
-        if !self.replicator.is_leader() && host.now >= self.replicator.next_wake(host.health) {
-            self.draw_fault(env);
-        }
-        self.replicator
-            .poll(&host, env.synced, &|range, bytes| local.disk.read(shard, range, bytes));
-        self.act(env, local, out);
+        self.replicate(env, local, out, |it, host, read| {
+            if !it.is_leader() && host.now >= it.next_wake(host.health) {
+                draw_fault(env, it);
+            }
+            it.poll(host, env.synced, read)
+        });
         self.poll_import(env, local, out);
         if !self.is_copying()
             && let Err(damage) = self.advance(env, local, out, scheduler)
         {
             self.rebuild(env, local, out, &damage);
         }
-        let host = self.host(env, local);
-        self.replicator.flush(&host, &|range, bytes| local.disk.read(shard, range, bytes));
+        self.replicate(env, local, out, Replicator::flush);
         self.submit(env, local);
-        self.act(env, local, out);
     }
 
     pub fn next_wake(&self, env: &Env, local: &Local) -> Moment {
@@ -223,8 +223,7 @@ impl Replica {
         out.counters.rebuilds += 1;
         local.fitness.blame_self(env.now.moment);
         self.discard_store();
-        self.replicator.start_over(&self.host(env, local), self.state.head().index());
-        self.act(env, local, out);
+        self.start_over(env, local, out);
     }
 
     /// Proves what it can, logs what the leader has gathered, and applies new entries.
@@ -235,39 +234,13 @@ impl Replica {
         out: &mut Out,
         scheduler: &mut Scheduler,
     ) -> Result<(), Damaged> {
-        let now = env.now.moment;
-        self.feeds.retain(|_, feed| !feed.is_abandoned(now));
-        for (to, feed) in &mut self.feeds {
-            if let Some(chunk) = feed.poll(env, self.state.head().index())? {
-                send(out, *to, self.shard, ReplicaMessage::Chunk(Box::new(chunk)));
-            }
-        }
+        self.serve_snapshots(env, out)?;
         self.prove(env, local, out)?;
-        if let Some(leader) = &mut self.leader {
-            leader.poll(env, scheduler, &mut self.state.tables, out)?;
-            if leader.is_busy() {
-                self.replicator.note_busy(now);
-            }
-            for (mut entry, size) in leader.take_entries() {
-                entry.at = env.wall();
-                entry.version = env.config.versions.nearest(env.view.protocol);
-                let agreement = self.state.head().agreement();
-                self.replicator.propose(agreement, size, |data| entry.encode_into(data));
-            }
-        }
+        self.propose(env, out, scheduler)?;
         // The disk works while the entries are applied.
         self.submit(env, local);
         let voided = self.apply_log(env, local, out)?;
-        if let Some(leader) = &mut self.leader
-            && (voided > 0 || leader.is_outdated(&mut self.state.tables)?)
-        {
-            if voided > 0 {
-                out.counters.voided += voided;
-                local.fitness.blame_self(now);
-            }
-            self.replicator.relinquish();
-            self.act(env, local, out);
-        }
+        self.review_leader(env, local, out, voided)?;
         self.prove(env, local, out)?;
         // A run starts from the state that the run before it left, so that must be applied.
         if let Some(leader) = &mut self.leader
@@ -277,6 +250,59 @@ impl Replica {
         }
         self.upkeep.checkpoint(env, local, &mut self.state, &mut self.replicator);
         self.upkeep.scrub(env, &mut self.state)
+    }
+
+    fn serve_snapshots(&mut self, env: &Env, out: &mut Out) -> Result<(), Damaged> {
+        if self.feeds.is_empty() {
+            return Ok(());
+        }
+        self.feeds.retain(|_, feed| !feed.is_abandoned(env.now.moment));
+        for (to, feed) in &mut self.feeds {
+            if let Some(chunk) = feed.poll(env, self.state.head().index())? {
+                send(out, *to, self.shard, ReplicaMessage::Chunk(Box::new(chunk)));
+            }
+        }
+        Ok(())
+    }
+
+    /// As the leader, logs all that has gathered.
+    fn propose(
+        &mut self,
+        env: &Env,
+        out: &mut Out,
+        scheduler: &mut Scheduler,
+    ) -> Result<(), Damaged> {
+        let Some(leader) = &mut self.leader else { return Ok(()) };
+        leader.poll(env, scheduler, &mut self.state.tables, out)?;
+        if leader.is_busy() {
+            self.replicator.note_busy(env.now.moment);
+        }
+        for (mut entry, size) in leader.take_entries() {
+            entry.at = env.wall();
+            entry.version = env.config.versions.nearest(env.view.protocol);
+            let agreement = self.state.head().agreement();
+            self.replicator.propose(agreement, size, |data| entry.encode_into(data));
+        }
+        Ok(())
+    }
+
+    /// A leader makes way if it has logged void items, or if a split has changed its slots.
+    fn review_leader(
+        &mut self,
+        env: &Env,
+        local: &mut Local,
+        out: &mut Out,
+        voided: u64,
+    ) -> Result<(), Damaged> {
+        let Some(leader) = &mut self.leader else { return Ok(()) };
+        if voided > 0 {
+            out.counters.voided += voided;
+            local.fitness.blame_self(env.now.moment);
+        } else if !leader.is_outdated(&mut self.state.tables)? {
+            return Ok(());
+        }
+        self.replicate(env, local, out, |it, _, _| it.relinquish());
+        Ok(())
     }
 
     /// Returns how many items were void.
@@ -292,8 +318,7 @@ impl Replica {
             if is_of_a_newer_version(shard, logged, env.config.versions) {
                 tracing::error!(%shard, "a replica stops at an entry of a newer version");
                 self.stopped_at = Some(entry::id(logged));
-                self.replicator.relinquish();
-                self.act(env, local, out);
+                self.replicate(env, local, out, |it, _, _| it.relinquish());
                 break;
             }
             match self.apply(logged) {
@@ -307,9 +332,8 @@ impl Replica {
             }
         }
         if let Some(index) = damaged {
-            self.replicator.repair(&self.host(env, local), index);
+            self.replicate(env, local, out, |it, host, _| it.repair(host, index));
             self.is_damaged |= self.state.head().index() < self.replicator.log().base().index;
-            self.act(env, local, out);
         }
         Ok(voided)
     }
@@ -356,7 +380,21 @@ impl Replica {
         Ok(())
     }
 
-    /// Carries out what the replicator asks for. It must follow every call that can end a term.
+    /// Gives the replicator an input, and carries out what it then asks for. Whatever can end a term
+    /// or cut the log goes through here, so a [`Leader`] never outlives its term.
+    #[inline]
+    fn replicate(
+        &mut self,
+        env: &Env,
+        local: &mut Local,
+        out: &mut Out,
+        input: impl FnOnce(&mut Replicator, &Host, Reader),
+    ) {
+        let (shard, host) = (self.shard, self.host(env, local));
+        input(&mut self.replicator, &host, &|range, bytes| local.disk.read(shard, range, bytes));
+        self.act(env, local, out);
+    }
+
     fn act(&mut self, env: &Env, local: &mut Local, out: &mut Out) {
         if self.leader.take_if(|_| !self.replicator.may_propose()).is_some() {
             out.resign(self.shard);
@@ -380,8 +418,7 @@ impl Replica {
                     for peer in self.replicator.peers() {
                         send(out, peer, shard, ReplicaMessage::Recheck);
                     }
-                    self.recheck(env, local);
-                    self.act(env, local, out);
+                    self.recheck(env, local, out);
                 }
                 Action::LeaderServes(leader, term) => {
                     out.learn_leader(Leadership { shard, term, leader });
@@ -391,10 +428,15 @@ impl Replica {
     }
 
     /// Applies the overlay again, which cures a passing fault, and looks for a lasting one.
-    fn recheck(&mut self, env: &Env, local: &Local) {
+    fn recheck(&mut self, env: &Env, local: &mut Local, out: &mut Out) {
         tracing::warn!(shard = %self.shard, "a replica rechecks itself");
-        self.replicator.start_over(&self.host(env, local), self.state.head().index());
+        self.start_over(env, local, out);
         self.upkeep.scrub_now();
+    }
+
+    fn start_over(&mut self, env: &Env, local: &mut Local, out: &mut Out) {
+        let stored = self.state.head().index();
+        self.replicate(env, local, out, |it, host, _| it.start_over(host, stored));
     }
 
     fn discard_store(&mut self) {
@@ -403,6 +445,9 @@ impl Replica {
     }
 
     fn poll_import(&mut self, env: &Env, local: &mut Local, out: &mut Out) {
+        if !self.is_copying() {
+            return;
+        }
         let (now, log) = (env.now.moment, self.replicator.log());
         // Another leader's log has reached this one after all.
         self.import.take_if(|it| !self.is_damaged && it.began_at != log.last() && !it.is_saving());
@@ -430,8 +475,7 @@ impl Replica {
         self.is_damaged = head.index() < log.base().index;
         if !self.is_damaged {
             let snapshot = Checkpoint { id: head.last_entry(), membership };
-            self.replicator.install(&self.host(env, local), snapshot, lineage);
-            self.act(env, local, out);
+            self.replicate(env, local, out, |it, host, _| it.install(host, snapshot, lineage));
         }
     }
 
@@ -461,11 +505,6 @@ impl Replica {
         local.fitness.note_disk(now, took, self.unsynced.front().map(|(_, since)| *since));
     }
 
-    fn draw_fault(&mut self, env: &Env) {
-        let misjudges = env.config.faults.chance(FaultKind::MisjudgeLog, None).is_some();
-        self.replicator.set_misjudges_logs(misjudges);
-    }
-
     fn host(&self, env: &Env, local: &Local) -> Host {
         let health = local.fitness.health(env.now.moment, local.is_fit(env), !self.can_apply());
         Host { now: env.now.moment, resumed_at: env.resumed_at, health }
@@ -488,6 +527,10 @@ impl Replica {
         let is_next = |id: LogId| id.index == self.state.applied() + 1;
         self.stopped_at.is_some_and(|id| is_next(id) && self.replicator.log().holds(id))
     }
+}
+
+fn draw_fault(env: &Env, replicator: &mut Replicator) {
+    replicator.set_misjudges_logs(env.config.faults.chance(FaultKind::MisjudgeLog, None).is_some());
 }
 
 fn is_of_a_newer_version(shard: ShardId, logged: &LogEntry, ours: Versions) -> bool {
