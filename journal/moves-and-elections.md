@@ -53,11 +53,24 @@ good. A joiner or leaver was *ready* for its first second, and as soon as it hea
 simulator, like an operator, then replaced the next disk. The leader now says when no earlier process of that node is listed.
 Three of 3,000 such seeds had failed, and none of 8,000 did afterwards.
 
-## Open: a keeper that misjudges logs can believe that it leads
+## A keeper that misjudges logs can believe that it leads
 
 With 5,000 random runs from each start in place of 400, the model broke "a term has one leader". A keeper that overstates its log, and whose
 membership is two steps old, gets the vote of one old voter, while the real leader is elected by the new one. A script shows the same on `9782f52`:
 demote the faulty keeper, promote D, elect A by D, and elect the faulty keeper by the third. Its votes do not bear out its first entry, so followers refuse that.
 
-No voter can tell that a candidate lies about its log, so we found no fix. The property is unchanged, and the ignored test `deeper` reaches this run.
-In a scratch copy that counted only leaders that judge logs rightly, all three properties held for 55,000 runs.
+The first guess was that this is harmless. It is not, because a follower refused that entry only if it was sent it. If the first appends are lost, a later one
+follows an ID that the real leader has used too. In a script, the sound voter then took the faulty keeper's entry, skipped the real leader's entry
+of that ID as one that it had, and acknowledged it. The model had missed that: it never loses an append, and it had no property for log matching.
+
+| Option | Why not, or why |
+| --- | --- |
+| The voter refuses | It cannot tell that a candidate lies about its log. |
+| The candidate checks its votes once more | That trusts the faulty machine, and would leave the followers' check untested. |
+| Follow one leader in a term | A follower that restarts forgets which. And the faulty keeper can win the next term by the same IDs. |
+| Give each node terms of its own | IDs could not collide, but terms are stored, and forks and recoveries are reckoned by them. |
+| **Each append shows the uncommitted elections** | It needs no state, and is one byte while a leader serves. |
+
+"A term has one leader" cannot hold as it was written, since no protocol controls what a faulty node believes. It now counts such a keeper if its votes bear it
+out, or as soon as anyone follows it. "Later leaders hold what is proven" had excused that keeper always, and now counts it by the same rule. That fails on
+`9782f52` within five steps. "Equal IDs mean equal logs" is new.

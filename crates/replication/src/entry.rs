@@ -42,6 +42,20 @@ impl Vote {
     }
 }
 
+/// The entry that begins a term, and the one before it, with which its leader's log ended.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Election {
+    pub before: LogId,
+    pub first: LogEntry,
+}
+
+impl Election {
+    /// Whether the entry is intact, and its votes bear it out.
+    pub fn is_sound(&self, shard: ShardId) -> bool {
+        check(shard, self.before, std::slice::from_ref(&self.first), self.first.term).is_ok()
+    }
+}
+
 /// An entry, taken apart.
 pub struct Parts<'a> {
     /// `None` for an entry of the first release.

@@ -7,7 +7,8 @@ use bytes::Bytes;
 use twinrun_proto::disk::{Ballot, Damaged, LogEntry, LogId, LogWrite, Tombstone};
 use twinrun_proto::{Seal, ShardId, codec};
 
-use crate::{Membership, entry};
+use crate::Membership;
+use crate::entry::{self, Election};
 
 /// Reads durable entries from the start of a range: at least one, and about so many bytes.
 pub type Reader<'a> = &'a dyn Fn(Range<u64>, usize) -> Result<Vec<LogEntry>, Damaged>;
@@ -159,8 +160,20 @@ impl Log {
 
     /// Each entry that begins a term and is not known to be committed, after the entry before it.
     pub fn uncommitted_term_changes(&self) -> impl Iterator<Item = (LogId, LogId)> {
-        let pair = |index| self.id(index).zip(self.id(index + 1));
-        (self.committed..).map_while(pair).filter(|(before, next)| before.term != next.term)
+        let next_change = |from: LogId| {
+            let before = self.last_not_after(LogId { index: u64::MAX, ..from })?;
+            Some((before, self.id(before.index + 1)?))
+        };
+        std::iter::successors(next_change(self.committed()), move |(_, first)| next_change(*first))
+    }
+
+    /// The same, with the entries themselves. Fails with the index of one that cannot be read.
+    pub fn uncommitted_elections(&self, read: Reader) -> Result<Vec<Election>, u64> {
+        let election = |(before, LogId { index, .. })| {
+            let first = self.read(index, 0, read).ok().and_then(|it| it.into_iter().next());
+            Ok(Election { before, first: first.ok_or(index)? })
+        };
+        self.uncommitted_term_changes().map(election).collect()
     }
 
     /// The last index that is on disk.

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use twinrun_proto::disk::{LogEntry, LogId};
 use twinrun_proto::{Incarnation, NodeId, Seal, ShardId};
 
-use crate::entry::Vote;
+use crate::entry::{Election, Vote};
 use crate::membership::{DiskId, ReplicaId};
 use crate::{Lineage, Membership};
 
@@ -87,6 +87,8 @@ pub enum Body {
     Append {
         after: LogId,
         round: u8,
+        /// Every one in the leader's log that it does not know to be committed, so none while it serves.
+        elections: Vec<Election>,
     },
     Ack(ReplicaId, Ack),
     /// The leader cannot continue a log from `hint`, and its own starts after `base`.

@@ -20,7 +20,7 @@ use self::change::Knowledge;
 use self::election::Campaign;
 use self::follower::Follower;
 pub use self::progress::Progress;
-use crate::entry::{self, Flaw, Header, Vote};
+use crate::entry::{self, Election, Header, Vote};
 use crate::log::Reader;
 use crate::membership::{DiskId, ReplicaId};
 use crate::message::{Ack, Body, Candidacy, Message};
@@ -179,8 +179,9 @@ impl Consensus {
         }
         let is_current = term == self.term();
         match body {
-            Body::Append { after, round } if is_current && !self.is_leader() => {
-                return self.handle_append(from, after, round, entries);
+            Body::Append { after, round, elections } if is_current && !self.is_leader() => {
+                return self.accepts_elections(from, &elections)
+                    && self.handle_append(from, after, round, entries);
             }
             // The term of the answer deposes the sender.
             Body::Append { .. } => {
@@ -277,12 +278,13 @@ impl Consensus {
         let Some(progress) = self.leader.as_mut().and_then(|it| it.progress.get_mut(&to)) else {
             return Ok(&[]);
         };
+        let elections = self.log.uncommitted_elections(read)?;
         let (after, mut entries) = (progress.next_after(&self.log), Vec::new());
         if max_bytes > 0 && progress.has_more_to_send(&self.log) {
             entries = self.log.read(after.index + 1, max_bytes, read).or(Err(after.index + 1))?;
             progress.sent += entries.len() as u64;
         }
-        let body = Body::Append { after, round: progress.round };
+        let body = Body::Append { after, round: progress.round, elections };
         let message = Message { term: self.term(), body, entries };
         match self.outputs.push_mut(Output::Send(to, message)) {
             Output::Send(_, message) => Ok(&message.entries),
@@ -339,6 +341,18 @@ impl Consensus {
         }
     }
 
+    /// A node that misjudges logs can win under an outdated membership, in a term that has a real leader
+    /// too. Their entries then have the same IDs, so a matching ID does not show that this log has ever
+    /// been sent the sender's votes. They are checked with every append, until they are committed.
+    fn accepts_elections(&mut self, from: NodeId, elections: &[Election]) -> bool {
+        let shard = self.log.shard();
+        let Some(unsound) = elections.iter().find(|it| !it.is_sound(shard)) else { return true };
+        let first = entry::id(&unsound.first);
+        tracing::warn!(%shard, ?first, "a leader's votes do not bear it out, and it is refused");
+        self.send(from, Body::Unelected(first));
+        false
+    }
+
     fn handle_append(
         &mut self,
         from: NodeId,
@@ -348,9 +362,6 @@ impl Consensus {
     ) -> bool {
         if let Err(flaw) = entry::check(self.log.shard(), after, &entries, self.term()) {
             tracing::warn!(shard = %self.log.shard(), ?flaw, "an append is refused");
-            if let Flaw::Unelected(first) = flaw {
-                self.send(from, Body::Unelected(first));
-            }
             return false;
         }
         (self.follower.leader, self.campaign) = (Some(from), None);

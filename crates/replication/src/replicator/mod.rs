@@ -30,7 +30,7 @@ use crate::log::Reader;
 use crate::membership::DiskId;
 use crate::message::{Body, Descent, Fitness, Health, Message, Packet, Rider};
 use crate::timing::*;
-use crate::{Checkpoint, Lineage, Log, Membership, entry};
+use crate::{Checkpoint, Lineage, Log, Membership};
 
 /// The machine that a replica runs on, at one moment.
 #[derive(Clone, Copy, Debug)]
@@ -148,7 +148,7 @@ impl Replicator {
             ack_at: Moment::NEVER,
             acked: 0,
             is_forced: false,
-            doubted: None,
+            doubted: Some(u64::MAX),
             rng,
             actions: Vec::new(),
         }
@@ -656,14 +656,11 @@ impl Replicator {
     /// bear it out. No follower has taken that entry, so nothing from there on is committed.
     fn check_elections(&mut self, host: &Host, through: u64, read: Reader) {
         let log = self.log();
-        let is_unelected = |(before, first): &(LogId, LogId)| {
-            let check = |it: Vec<_>| entry::check(log.shard(), *before, &it, first.term);
-            first.index <= through
-                && log.read(first.index, 0, read).map(check).is_ok_and(|it| it.is_err())
-        };
-        let unelected = log.uncommitted_term_changes().find(is_unelected);
-        if let Some((_, first)) = unelected {
-            self.repair(host, first.index);
+        let elections = log.uncommitted_elections(read).unwrap_or_default();
+        let unsound =
+            elections.iter().find(|it| it.first.index <= through && !it.is_sound(log.shard()));
+        if let Some(index) = unsound.map(|it| it.first.index) {
+            self.repair(host, index);
             self.forks.forget_conflicts();
         }
     }
@@ -680,6 +677,9 @@ impl Replicator {
             (self.term, self.leading, self.acked) = (self.consensus.term(), None, 0);
             self.results.repeat_after(0);
             self.timer.note_new_term(now, &mut self.rng);
+            // An unelected entry makes a stale log look the newest, and those after it may have the IDs
+            // of a real leader's. Nobody may have refused it yet, so each new term or start checks.
+            self.doubt_elections(self.log().last().index);
         }
         if self.log().is_term_durable() {
             self.timer.note_term_durable(now);
@@ -687,17 +687,10 @@ impl Replicator {
         if leads && self.leading.is_none() {
             self.leading = Some(Leading::new(now, self.log().last().index));
             self.is_forced = false;
-            // An unelected entry of an earlier term makes a stale log look the newest. Nobody may
-            // have refused it yet, and one that was dropped but not overwritten is back after a restart.
-            self.doubt_elections(self.log().last().index - 1);
         }
         for output in self.consensus.take_outputs() {
             match output {
                 Output::Send(to, message) => {
-                    // This follower is sent no entries, so it cannot point out an unelected one.
-                    if matches!(message.body, Body::TakeSnapshot { .. }) {
-                        self.doubt_elections(self.log().last().index);
-                    }
                     let rider = match (&message.body, &self.leading) {
                         (Body::Append { .. }, Some(leading)) => {
                             leading.rider(to, &self.consensus, &self.placement)

@@ -1,10 +1,12 @@
 //! A group of real [`Consensus`] instances, and the steps that the checker may take with them.
 //!
-//! A step delivers a request and its answer together. That loses no behaviour: a leader or
-//! candidate that gets an answer late, or never, can only do less than one that has it at once, and
-//! the checker is always free to have it do nothing yet.
+//! A step delivers a request and its answer together. A leader or candidate that gets an answer late,
+//! or never, can only do less than one that has it at once, and the checker is always free to have it
+//! do nothing yet. The exception is a leader that sends on past a lost append. That is safe wherever
+//! equal IDs mean equal logs, which is one of the properties checked.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use twinrun_proto::disk::{Ballot, LogEntry, LogId, LogWrite, Tombstone};
 use twinrun_proto::view::Placement;
@@ -22,6 +24,11 @@ pub struct Disk {
 }
 
 impl Disk {
+    /// The first entry in this range.
+    fn read(&self, range: Range<u64>) -> Vec<LogEntry> {
+        vec![self.entries[range.start as usize - 1].clone()]
+    }
+
     /// As it was when it had only so many entries.
     pub fn rolled_back(&self, count: usize) -> Self {
         let entries = self.entries[..count].to_vec();
@@ -63,6 +70,21 @@ impl Process {
             1
         });
         consensus.note_synced(1);
+    }
+
+    /// Whether it misjudges logs, and has logged an election whose votes do not bear it out.
+    fn is_pretender(&self) -> bool {
+        let log = self.consensus.log();
+        let elections =
+            || log.uncommitted_elections(&|range, _| Ok(self.disk.read(range))).unwrap();
+        self.consensus.misjudges_logs && elections().iter().any(|it| !it.is_sound(log.shard()))
+    }
+
+    /// As a leader, takes one more entry for sent to this node.
+    pub fn next_append(&mut self, to: NodeId) -> Vec<(NodeId, Message)> {
+        let read = |range, _| Ok(self.disk.read(range));
+        self.consensus.replicate(to, 1, &read).expect("nothing is damaged");
+        self.take_messages()
     }
 
     fn take_messages(&mut self) -> Vec<(NodeId, Message)> {
@@ -120,9 +142,7 @@ impl Group {
     pub fn start(&mut self, slot: usize, node: NodeId, disk: Disk) {
         self.starts += 1;
         let held = (disk.ballot, 1..disk.entries.len() as u64 + 1);
-        let read = |range: std::ops::Range<u64>, _| {
-            Ok(disk.entries[range.start as usize - 1..range.end as usize - 1].to_vec())
-        };
+        let read = |range, _| Ok(disk.read(range));
         let log = Log::open(ShardId(0), held, Checkpoint::default(), usize::MAX, &read)
             .succeeding(disk.tombstone);
         let (incarnation, new_disk) = (Incarnation(self.starts), DiskId(100 + self.starts));
@@ -172,13 +192,8 @@ impl Group {
         let before = outcome(self);
         let node = self.processes[follower].node();
         for _ in 0..4 {
-            let Process { consensus, disk } = &mut self.processes[leader];
-            let read = |range: std::ops::Range<u64>, _| {
-                Ok(vec![disk.entries[range.start as usize - 1].clone()])
-            };
-            let round = consensus.progress(node).map(|it| it.round);
-            consensus.replicate(node, 1, &read).expect("nothing is damaged");
-            let appends = self.processes[leader].take_messages();
+            let round = self.processes[leader].consensus.progress(node).map(|it| it.round);
+            let appends = self.processes[leader].next_append(node);
             self.exchange(leader, follower, &appends);
             if self.processes[leader].consensus.progress(node).map(|it| it.round) == round {
                 break;
@@ -215,14 +230,34 @@ impl Group {
     /// Whether every leader of a later term than the last proven entry's holds that entry.
     pub fn leaders_hold_what_is_proven(&self) -> bool {
         let (_, id) = self.proven;
-        let all = self.processes.iter().map(|process| &process.consensus);
-        all.filter(|it| it.is_leader() && it.term() > id.term && !it.misjudges_logs)
-            .all(|leader| leader.log().holds(id))
+        self.leaders().filter(|it| it.term() > id.term).all(|leader| leader.log().holds(id))
     }
 
     pub fn has_two_leaders_in_a_term(&self) -> bool {
-        let leaders = self.processes.iter().map(|it| &it.consensus).filter(|it| it.is_leader());
-        leaders.clone().map(Consensus::term).collect::<BTreeSet<_>>().len() < leaders.count()
+        self.leaders().map(Consensus::term).collect::<BTreeSet<_>>().len() < self.leaders().count()
+    }
+
+    /// Nothing can keep a node that misjudges logs from believing that it leads. So it counts as a leader
+    /// if its votes bear that out, or as soon as any process follows it.
+    fn leaders(&self) -> impl Iterator<Item = &Consensus> {
+        let counts = |it: &&Process| !it.is_pretender() || self.is_followed(it);
+        let claimants = self.processes.iter().filter(|it| it.consensus.is_leader());
+        claimants.filter(counts).map(|it| &it.consensus)
+    }
+
+    fn is_followed(&self, leader: &Process) -> bool {
+        let others = self.processes.iter().filter(|it| it.node() != leader.node());
+        let mut reigns = others.map(|it| (it.consensus.term(), it.consensus.leader()));
+        reigns.any(|it| it == (leader.consensus.term(), Some(leader.node())))
+    }
+
+    /// Raft's log matching: two logs with an entry of one ID are the same up to there.
+    pub fn logs_match(&self) -> bool {
+        let logs = || self.processes.iter().filter(|it| !it.is_pretender());
+        let agree = |ours: &[LogEntry], theirs: &[LogEntry]| {
+            ours.iter().zip(theirs).skip_while(|(a, b)| a == b).all(|(a, b)| a.term != b.term)
+        };
+        logs().all(|one| logs().all(|other| agree(&one.disk.entries, &other.disk.entries)))
     }
 
     pub fn proven_term(&self) -> u64 {

@@ -36,6 +36,8 @@ enum Start {
     },
     /// The third has been logged out, and is still running.
     TwoVoters,
+    /// The third has been demoted, and then the leader alone has logged it out. The faulty node runs twice.
+    Dropped,
     /// A fourth node has caught up as a learner.
     Moving,
     /// The leader has made the third node and the fourth standbys, and all four hold that entry.
@@ -61,15 +63,20 @@ impl Start {
     ];
 
     fn nodes(self) -> u32 {
-        if matches!(self, Self::ThreeVoters | Self::Cloned { .. } | Self::TwoVoters) {
-            3
-        } else {
-            4
+        match self {
+            Self::ThreeVoters | Self::Cloned { .. } | Self::TwoVoters | Self::Dropped => 3,
+            _ => 4,
         }
     }
 
     fn has_twin(self) -> bool {
-        matches!(self, Self::Cloned { .. } | Self::Demoted { has_twin: true } | Self::Abandoned)
+        matches!(
+            self,
+            Self::Cloned { .. }
+                | Self::Demoted { has_twin: true }
+                | Self::Abandoned
+                | Self::Dropped
+        )
     }
 }
 
@@ -134,6 +141,13 @@ impl Model for Rules {
                     group.settle(&[1]);
                 }
             }
+            Start::Dropped => {
+                let voter = group.processes[2].consensus.me();
+                assert!(group.change(0, &Change::Demote { voter, successor: None }));
+                group.settle(&[1, 2]);
+                assert!(group.change(0, &Change::Nominate(None)));
+                group.processes[0].sync();
+            }
             Start::Moving => group.settle(&[3]),
             Start::Demoted { .. } | Start::ElectedByThree | Start::Abandoned => {
                 let [voter, successor] = [2, 3].map(|it| group.processes[it].consensus.me());
@@ -163,7 +177,7 @@ impl Model for Rules {
             // With three voters, the two followers are alike.
             Start::ThreeVoters | Start::Cloned { .. } => 0..2,
             // Only this voter is in both elections. `deeper` tries each node, from `Demoted`.
-            Start::Abandoned => 1..2,
+            Start::Abandoned | Start::Dropped => 1..2,
             _ => 0..group.processes.len(),
         };
         suspects.map(with_faulty).collect()
@@ -254,6 +268,7 @@ impl Model for Rules {
             Property::always("a term has one leader", |_, it: &State| {
                 !it.group.has_two_leaders_in_a_term()
             }),
+            Property::always("equal IDs mean equal logs", |_, it: &State| it.group.logs_match()),
             // Without this, a model in which nothing could happen would pass.
             Property::sometimes(PROGRESS, |_, it: &State| it.group.proven_term() > 1),
         ]
@@ -314,7 +329,7 @@ fn search(rules: Rules) {
 /// Long random runs, which reach what the budgets of a full search cannot.
 fn wander(start: Start, misjudges: bool, runs: u64) {
     let rules = Rules { misjudges, has_slow_leaders: true, ..rules(start, [6, 14, 4]) };
-    let invariants = &rules.properties()[..3];
+    let invariants = &rules.properties()[..4];
     // Few elections can be won once replicas have been deleted, so half of the runs delete none.
     let starts = [rules, rules.with_deletions(2)].map(|it| it.init_states()).concat();
     for (seed, mut state) in (0..runs).zip(starts.into_iter().cycle()) {
@@ -369,6 +384,7 @@ fn two_voters_and_one_that_returns() {
 fn a_clone() {
     search(rules(Start::Cloned { has_restart: true }, [2, 1, 0]));
     search(rules(Start::Cloned { has_restart: false }, [2, 0, 1]));
+    search(rules(Start::Dropped, [2, 0, 0]));
 }
 
 #[test]
@@ -409,6 +425,43 @@ fn the_middle_of_a_move() {
 #[test]
 fn a_node_that_misjudges_logs() {
     search(Rules { misjudges: true, ..rules(Start::ThreeVoters, [2, 1, 0]) });
+}
+
+/// Its membership is two steps old, so its voters and the real leader's do not overlap.
+#[test]
+fn a_node_that_misjudges_logs_adds_nothing_to_the_real_leaders_term() {
+    let (leader, old_voter, faulty, newcomer) = (0, 1, 2, 3);
+    let mut group = Group::founded(4);
+    let [voter, successor] = [faulty, newcomer].map(|it| group.processes[it].consensus.me());
+    let demotion = Change::Demote { voter, successor: Some(successor) };
+    for change in [demotion, Change::Promote(vec![successor])] {
+        assert!(group.change(leader, &change));
+        group.settle(&[old_voter, newcomer]);
+    }
+    group.processes[faulty].consensus.misjudges_logs = true;
+    assert!(group.elect(leader, &[newcomer]) && group.elect(faulty, &[old_voter]));
+    group.settle(&[old_voter, newcomer]);
+
+    // Its first appends are lost. The next follows an ID that the real leader has used too.
+    let (node, end) =
+        (group.processes[old_voter].node(), group.processes[leader].consensus.log().last());
+    let pretender = &mut group.processes[faulty];
+    while pretender.consensus.log().last() < end {
+        pretender.consensus.propose(None, 0, |data| data.extend(b"stale"));
+    }
+    while pretender.consensus.progress(node).is_some_and(|it| it.sent < end.index) {
+        pretender.next_append(node);
+    }
+    for (at, payload) in [(faulty, b"stale"), (leader, b"sound")] {
+        group.processes[at].consensus.propose(None, 0, |data| data.extend(payload));
+        group.replicate(at, old_voter);
+    }
+    group.settle(&[old_voter, newcomer]);
+    assert_eq!(
+        group.processes[old_voter].disk.entries.last(),
+        group.processes[leader].disk.entries.last()
+    );
+    assert!(group.logs_match() && !group.has_two_leaders_in_a_term());
 }
 
 #[test]
