@@ -54,7 +54,7 @@ fn contradicts(call: &Call, first: &Call) -> bool {
     match (&call.answer, &first.answer) {
         (Answer::NotRun | Answer::Unknown, _) => false,
         (Answer::Unused, _) => call.sent > first.answered,
-        (Answer::Underway, outcome) => *outcome == Answer::Cancelled,
+        (Answer::Underway, outcome) => *outcome == Answer::Cancelled || call.sent > first.answered,
         // No request has used a cancelled key, so all get the same answer.
         (answer, Answer::Cancelled) => *answer != Answer::Cancelled,
         (Answer::KeyReused, _) => same_request,

@@ -126,6 +126,8 @@ fn a_cancelled_key_never_runs_and_one_that_ran_is_never_cancelled() {
     fails(Check::Repeats, with([Answer::Cancelled, Answer::Unused]));
     fails(Check::Repeats, with([Answer::Underway, Answer::Cancelled]));
     fails(Check::Finished, with([Answer::Underway, Answer::Unused]));
+    fails(Check::Repeats, with([Answer::Failed, Answer::Underway]));
+    passes(with([Answer::Underway, Answer::Failed]));
     fails(Check::Repeats, |h| h.calls[6].answer = Answer::Cancelled);
     fails(Check::Payouts, |h| h.calls[PAYOUT].answer = Answer::Cancelled);
 }

@@ -84,3 +84,15 @@ fn libraries_may_read_files_to_set_themselves_up() {
         kit.invoke("specimen/a", "trespass", (&act, on_thread)).unwrap();
     }
 }
+
+#[test]
+#[should_panic(expected = "not deterministic")]
+fn a_file_that_each_copy_reads_differently_is_caught_by_comparing_them() {
+    let draw = |_: Context<Specimen>, (): ()| async move {
+        let mut bytes = [0; 16];
+        File::open("/dev/urandom").and_then(|mut it| it.read_exact(&mut bytes)).unwrap();
+        Ok(bytes)
+    };
+    let mut kit = TestKit::new(App::new().public("draw", draw));
+    drop::<Result<serde_json::Value, _>>(kit.invoke("specimen/a", "draw", ()));
+}

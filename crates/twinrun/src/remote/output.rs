@@ -61,7 +61,7 @@ pub fn side_by_side<'a>(columns: impl Iterator<Item = (&'a str, &'a str)>) -> St
 /// A label and a value on each line. Empty values are left out.
 pub fn fields<'a>(fields: impl IntoIterator<Item = (&'a str, String)>) -> String {
     let filled = fields.into_iter().filter(|(_, value)| !value.is_empty());
-    let lines = filled.map(|(label, value)| format!("{label:<12}{}", one_line(&value)));
+    let lines = filled.map(|(label, value)| format!("{label:<11} {}", one_line(&value)));
     lines.collect::<Vec<_>>().join("\n")
 }
 
