@@ -119,17 +119,20 @@ impl<'a> Request<'a> {
         fields.next().filter(|_| fields.next().is_none())?.to_str().ok()
     }
 
-    /// Ignoring a misspelt or repeated parameter would answer another question than the caller's.
+    /// Ignoring a misspelt, repeated or empty parameter would answer another question than the caller's.
     pub fn check_parameters(&self, known: &[&str]) -> Result<(), Problem> {
         let Some(query) = self.head.uri.query() else { return Ok(()) };
         let mut seen = Vec::new();
-        for (name, _) in form_urlencoded::parse(query.as_bytes()) {
+        for (name, value) in form_urlencoded::parse(query.as_bytes()) {
             if !known.contains(&&*name) {
                 let known = if known.is_empty() { "none".into() } else { known.join(", ") };
                 let why = format!("there is no parameter `{name}`; this request takes {known}");
                 return Err(Problem::bad_request(why));
             } else if seen.contains(&name) {
                 return Err(Problem::bad_request(format!("`{name}` is given twice")));
+            } else if value.is_empty() && name != "cursor" {
+                // A script's loop over pages starts with an empty cursor, which does mean none.
+                return Err(Problem::bad_request(format!("`{name}` has no value")));
             }
             seen.push(name);
         }

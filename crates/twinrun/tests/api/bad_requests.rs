@@ -160,3 +160,12 @@ fn a_byte_order_mark_is_no_part_of_a_token_or_an_authority() {
     let output = status.output().unwrap();
     assert!(output.status.success(), "{output:?}");
 }
+
+#[test]
+fn a_filter_with_no_value_is_not_taken_for_no_filter() {
+    let rig = Rig::start(|_| {});
+    for path in ["entities/account/a/history?before=", "changes?since=", "changes?type"] {
+        rig.get(&format!("/v1/{path}")).problem(400, "bad_request", "has no value");
+    }
+    assert_eq!(rig.get("/v1/changes?cursor=").ok()["commits"], json!([]));
+}
