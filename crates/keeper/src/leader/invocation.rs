@@ -6,12 +6,12 @@ use smallvec::SmallVec;
 use twinrun_proto::activity::Meter;
 use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::request::Purpose;
-use twinrun_proto::stream::{PendingSend, SendId};
 use twinrun_proto::tape::Event;
 use twinrun_proto::{Moment, Seal, Timestamp};
 use twinrun_scheduler::{Past, Recording};
 use twinrun_shard::entry::Candidate;
 
+use super::sends::ArrivingSend;
 use crate::out::Asker;
 
 pub struct Invocation {
@@ -63,17 +63,12 @@ pub enum Class {
     Background,
 }
 
-impl Class {
-    pub fn of(send: &PendingSend) -> Self {
-        if send.is_direct { Self::Direct } else { Self::Background }
-    }
-}
-
 impl Sender {
-    pub fn of(send: &PendingSend) -> Self {
-        let entity = Seal::of_bytes(send.from.as_str().as_bytes()).0 as u32;
-        let class = Class::of(send);
-        Self { entity, class, is_repair: matches!(send.purpose, Purpose::Repair(_)) }
+    #[inline]
+    pub fn new(entity: &str, is_direct: bool, purpose: Purpose) -> Self {
+        let entity = Seal::of_bytes(entity.as_bytes()).0 as u32;
+        let class = if is_direct { Class::Direct } else { Class::Background };
+        Self { entity, class, is_repair: matches!(purpose, Purpose::Repair(_)) }
     }
 }
 
@@ -104,9 +99,9 @@ impl Invocation {
     }
 
     #[inline]
-    pub fn of_send(id: SendId, send: PendingSend, arrived: Moment) -> Self {
-        let (sender, PendingSend { to, handler, body, purpose, .. }) = (Sender::of(&send), send);
-        Self::new(EncodedRequest::of_send(id, purpose, to, &handler, &body), Some(sender), arrived)
+    pub fn of_send(send: ArrivingSend, arrived: Moment) -> Self {
+        let ArrivingSend { id, sender, to, handler, body, purpose } = send;
+        Self::new(EncodedRequest::of_send(id, purpose, to, handler, body), Some(sender), arrived)
     }
 
     #[inline]

@@ -20,6 +20,7 @@ pub struct SendRef<'a> {
     pub from: &'a str,
     pub to: &'a str,
     pub handler: &'a str,
+    pub body: &'a [u8],
     /// Both encoded, as they end the sealed request.
     pub(super) handler_and_body: &'a [u8],
     pub purpose: Purpose,
@@ -33,7 +34,7 @@ impl<'a> SendRef<'a> {
     pub fn read(rest: &mut Cursor<'a>) -> Option<Self> {
         let start = *rest;
         let (from, to, call) = (rest.text()?, rest.text()?, *rest);
-        let (handler, _body, handler_and_body) = (rest.text()?, rest.bytes()?, rest.since(call));
+        let (handler, body, handler_and_body) = (rest.text()?, rest.bytes()?, rest.since(call));
         let (purpose, bounce, cause) =
             (purpose(rest)?, rest.optional_text()?, rest.optional_text()?);
         let (is_direct, encoded) = (rest.flag()?, rest.since(start));
@@ -42,6 +43,7 @@ impl<'a> SendRef<'a> {
             from,
             to,
             handler,
+            body,
             handler_and_body,
             purpose,
             bounce,

@@ -19,7 +19,7 @@ use twinrun_proto::{BuildId, Entity, Incarnation, MachineId, Moment, NodeId, Now
 use twinrun_shard::{Head, ShardState};
 
 use super::*;
-use crate::leader::sends::Guesser;
+use crate::leader::sends::{ArrivingSend, Guesser};
 use crate::{Config, Router};
 
 const OFFICE: (ShardId, u64) = (ShardId(0), 1);
@@ -194,10 +194,12 @@ impl Rig {
                     EncodedRequest::new(&Request::new(entity(), origin, word.into(), "".into()));
                 self.queues.admit(&mut self.scheduler, Invocation::new(request, None, now));
             }
-            "send" => assert!(self.queues.add_fresh_send(now, send, pending(word))),
+            "send" => {
+                assert!(self.queues.add_fresh_send(now, ArrivingSend::new(send, &pending(word))))
+            }
             "guess" => {
                 self.guesses.0.insert(send, now + PROOFS_DUE);
-                self.queues.add_guess(now, send, pending(word));
+                self.queues.add_guess(now, ArrivingSend::new(send, &pending(word)));
             }
             "prove" => drop(self.guesses.0.remove(&send)),
             "late" => self.env.now.moment = now + PROOFS_DUE,

@@ -1,15 +1,14 @@
 //! How sends join their entities' queues, and how a guess leaves again.
 
 use twinrun_proto::encoded_request::EncodedRequest;
-use twinrun_proto::request::Purpose;
-use twinrun_proto::stream::{Epoch, PendingSend, SendId};
+use twinrun_proto::stream::{Epoch, SendId};
 use twinrun_proto::{Entity, Moment};
 use twinrun_shard::rows::Queued;
 
 use super::queue::{LONGEST_RUN, WaitingSend};
 use super::{Queues, name_of};
-use crate::leader::invocation::{Class, Invocation, LARGE_BYTES, Sender};
-use crate::leader::sends::Guesser;
+use crate::leader::invocation::{Invocation, LARGE_BYTES, Sender};
+use crate::leader::sends::{ArrivingSend, Guesser};
 
 /// A send is kept in memory only if it is small and will run soon. Any other is read from its row.
 const FRESH_SENDS: usize = 2 * LONGEST_RUN;
@@ -17,24 +16,24 @@ const FRESH_SENDS: usize = 2 * LONGEST_RUN;
 impl Queues {
     /// Queues a send whose batch has just come. Returns false if it will be read from its row, for
     /// which the batch must be logged at once.
-    pub fn add_fresh_send(&mut self, now: Moment, id: SendId, send: PendingSend) -> bool {
+    pub fn add_fresh_send(&mut self, now: Moment, send: ArrivingSend) -> bool {
         // A new shard queues sends before it has the entities that they are for.
         if !self.layout.owns(&send.to) {
             return false;
         }
         let is_kept = send.body.len() <= LARGE_BYTES
             // Release 0.1 may have run it already, which the replicas find when they take the batch.
-            && id.stream.epoch != Epoch::RELEASED
+            && send.id.stream.epoch != Epoch::RELEASED
             && self.would_run_soon(&send);
         match is_kept {
-            true => self.add_in_memory(Invocation::of_send(id, send, now)),
-            false => self.add_row(id, &send),
+            true => self.add_in_memory(Invocation::of_send(send, now)),
+            false => self.add_row(&send),
         }
         is_kept
     }
 
     pub fn add_stored_send(&mut self, Queued { id, send, .. }: Queued) {
-        self.add_row(id, &send);
+        self.add_row(&ArrivingSend::new(id, &send));
     }
 
     /// An operator may end this send, so it must run only if its row is still there.
@@ -50,10 +49,10 @@ impl Queues {
         }
     }
 
-    fn would_run_soon(&self, send: &PendingSend) -> bool {
+    fn would_run_soon(&self, send: &ArrivingSend) -> bool {
         let queue = || self.entities.find((&send.to).into());
-        !matches!(send.purpose, Purpose::Repair(_))
-            && self.starved[Class::of(send) as usize].is_empty()
+        !send.sender.is_repair
+            && self.starved[send.sender.class as usize].is_empty()
             && queue().is_none_or(|queue| self.entities[queue].sends.len() < FRESH_SENDS)
     }
 
@@ -64,8 +63,9 @@ impl Queues {
         queue.sends.push_back((sender, WaitingSend::Fresh(self.open.keep(send))));
     }
 
-    fn add_row(&mut self, id: SendId, send: &PendingSend) {
-        let (sender, sends) = (Sender::of(send), &mut self.entities.wake((&send.to).into()).sends);
+    fn add_row(&mut self, send: &ArrivingSend) {
+        let ArrivingSend { id, sender, ref to, .. } = *send;
+        let sends = &mut self.entities.wake(to.into()).sends;
         match sender.is_repair {
             true => sends.push_front((sender, WaitingSend::Stored(id))),
             false => sends.push_back((sender, WaitingSend::Stored(id))),
@@ -75,14 +75,14 @@ impl Queues {
 
 impl Guesser for Queues {
     /// A prelude would ask an outside service on behalf of a send that may never exist.
-    fn may_guess(&self, send: &PendingSend) -> bool {
+    fn may_guess(&self, send: &ArrivingSend) -> bool {
         self.layout.owns(&send.to)
             && self.would_run_soon(send)
-            && !self.preludes.is_expected(|| EncodedRequest::kind_of(&send.to, &send.handler))
+            && !self.preludes.is_expected(|| EncodedRequest::kind_of(&send.to, send.handler))
     }
 
-    fn add_guess(&mut self, now: Moment, id: SendId, send: PendingSend) {
-        self.add_in_memory(Invocation { is_guess: true, ..Invocation::of_send(id, send, now) });
+    fn add_guess(&mut self, now: Moment, send: ArrivingSend) {
+        self.add_in_memory(Invocation { is_guess: true, ..Invocation::of_send(send, now) });
     }
 
     fn withdraw_guess(&mut self, send: SendId, to: &Entity) {

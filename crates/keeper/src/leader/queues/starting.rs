@@ -17,6 +17,7 @@ use super::runs::{RunId, Running, Start};
 use super::{Queues, Room, Slot};
 use crate::env::Env;
 use crate::leader::invocation::{Class, Invocation, LARGE_BYTES};
+use crate::leader::sends::ArrivingSend;
 
 /// No run on a large state starts while this much is at the workers or on its way to the replicas, so
 /// that small calls never queue behind more.
@@ -278,9 +279,9 @@ impl Opener for Opening<'_> {
                 }) => {
                     return Ok(None);
                 }
-                Some(Queued { send, .. }) => {
-                    self.open.keep(Invocation::of_send(id, send, self.env.now.moment))
-                }
+                Some(Queued { send, .. }) => self
+                    .open
+                    .keep(Invocation::of_send(ArrivingSend::new(id, &send), self.env.now.moment)),
             },
         };
         self.open.enter(slot);

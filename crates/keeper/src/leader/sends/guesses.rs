@@ -11,9 +11,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use twinrun_proto::stream::{Batch, PendingSend, SendId};
+use smallvec::SmallVec;
+use twinrun_proto::stream::{Batch, SendId};
 use twinrun_proto::{Entity, Moment, ShardId};
 
+use super::ArrivingSend;
 use crate::Map;
 use crate::leader::timing::{GUESSING_PAUSE, LONGEST_PROOF_WAIT, PROOF_SLACK};
 
@@ -29,8 +31,8 @@ const MOST_CREDIT: i32 = 4 * WITHDRAWAL_COST;
 
 /// Where guesses go.
 pub trait Guesser {
-    fn may_guess(&self, send: &PendingSend) -> bool;
-    fn add_guess(&mut self, now: Moment, id: SendId, send: PendingSend);
+    fn may_guess(&self, send: &ArrivingSend) -> bool;
+    fn add_guess(&mut self, now: Moment, send: ArrivingSend);
     fn withdraw_guess(&mut self, id: SendId, to: &Entity);
 }
 
@@ -143,20 +145,32 @@ impl Announced {
     fn queue(&mut self, now: Moment, taken: u64, queues: &mut impl Guesser) {
         let mut end = self.queued.checked_sub(1).map_or(taken, |last| self.batches[last].end());
         while let Some(batch) = self.batches.get(self.queued).filter(|it| it.first == end) {
-            let sends =
-                batch.sends().map(|send| send.ok().filter(|(_, send)| queues.may_guess(send)));
-            let Some(sends) = sends.collect::<Option<Vec<_>>>() else {
+            if !guess_all(now, batch, queues) {
                 self.batches.remove(self.queued);
                 return;
-            };
-            sends.into_iter().for_each(|(id, send)| queues.add_guess(now, id, send));
+            }
             (end, self.queued) = (batch.end(), self.queued + 1);
         }
     }
 
     fn withdraw(&mut self, queues: &mut impl Guesser) {
         for batch in self.batches.drain(..std::mem::take(&mut self.queued)) {
-            batch.sends().flatten().for_each(|(id, send)| queues.withdraw_guess(id, &send.to));
+            ArrivingSend::all_in(&batch)
+                .flatten()
+                .for_each(|it| queues.withdraw_guess(it.id, &it.to));
         }
     }
+}
+
+/// Queues every send of a batch, or else none.
+fn guess_all(now: Moment, batch: &Batch, queues: &mut impl Guesser) -> bool {
+    let mut sends = SmallVec::<[_; 4]>::new();
+    for send in ArrivingSend::all_in(batch) {
+        match send {
+            Ok(send) if queues.may_guess(&send) => sends.push(send),
+            _ => return false,
+        }
+    }
+    sends.drain(..).for_each(|send| queues.add_guess(now, send));
+    true
 }

@@ -18,6 +18,7 @@ use twinrun_shard::entry::Item;
 use twinrun_shard::rows::{Parked, Queued, QueuedKey, Retry};
 use twinrun_shard::sends::{Intake, Receiving, intake, taken_of};
 
+use super::ArrivingSend;
 use super::awaited::Awaited;
 use super::guesses::{BATCHES_PER_SENDER, Guesses};
 use super::messages::{Outgoing, StreamMessage, Waiters};
@@ -157,10 +158,8 @@ impl Inbox {
                 }
                 let mut needs_rows = matches!(batch.content, Content::Control(_));
                 if !self.guesses.confirm(now, batch, queues) {
-                    for send in batch.sends() {
-                        let (id, send) =
-                            send.map_err(|it| Damaged(format!("a proven batch: {it}")))?;
-                        needs_rows |= !queues.add_fresh_send(now, id, send);
+                    for send in ArrivingSend::all_in(batch) {
+                        needs_rows |= !queues.add_fresh_send(now, send?);
                     }
                 }
                 self.guesses.go_on_after(now, batch, queues);

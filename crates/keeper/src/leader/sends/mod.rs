@@ -8,6 +8,7 @@
 //! | `inbox` | Takes other shards' batches, and retries parked sends. |
 //! | `guesses` | Starts on a batch before it is proven. |
 
+mod arriving;
 mod awaited;
 mod guesses;
 mod inbox;
@@ -28,6 +29,7 @@ use twinrun_shard::rows::OutstandingKey;
 use twinrun_shard::sends::is_pending;
 use twinrun_shard::{AnyStatement, Applied, Tables};
 
+pub use self::arriving::ArrivingSend;
 pub use self::guesses::Guesser;
 pub use self::inbox::Inbox;
 use self::inquiries::Inquiries;

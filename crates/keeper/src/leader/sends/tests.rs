@@ -12,6 +12,7 @@ use twinrun_proto::{Entity, Moment, NodeId, ShardId};
 use twinrun_shard::entry::Item;
 use twinrun_shard::sends::Sending;
 
+use super::ArrivingSend;
 use super::guesses::{Guesser, Guesses};
 use super::messages::{Outgoing, StreamMessage};
 use super::outbox::Outbox;
@@ -168,12 +169,12 @@ fn a_batch_is_repeated_only_if_its_announcement_may_have_been_lost() {
 struct Guessed(Vec<u64>);
 
 impl Guesser for Guessed {
-    fn may_guess(&self, send: &PendingSend) -> bool {
+    fn may_guess(&self, send: &ArrivingSend) -> bool {
         send.handler != "prelude"
     }
 
-    fn add_guess(&mut self, _: Moment, id: SendId, _: PendingSend) {
-        self.0.push(id.position);
+    fn add_guess(&mut self, _: Moment, send: ArrivingSend) {
+        self.0.push(send.id.position);
     }
 
     fn withdraw_guess(&mut self, id: SendId, _: &Entity) {

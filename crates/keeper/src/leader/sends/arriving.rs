@@ -1,0 +1,37 @@
+//! A send on its way into its entity's queue.
+
+use twinrun_proto::Entity;
+use twinrun_proto::disk::Damaged;
+use twinrun_proto::request::Purpose;
+use twinrun_proto::stream::{Batch, PendingSend, SendId};
+use twinrun_shard::sends::BatchRef;
+
+use crate::leader::invocation::Sender;
+
+/// What a leader needs of a send, borrowed from its batch or its row.
+pub struct ArrivingSend<'a> {
+    pub id: SendId,
+    pub sender: Sender,
+    pub to: Entity,
+    pub handler: &'a str,
+    pub body: &'a [u8],
+    pub purpose: Purpose,
+}
+
+impl<'a> ArrivingSend<'a> {
+    pub fn new(id: SendId, send: &'a PendingSend) -> Self {
+        let PendingSend { from, to, handler, body, purpose, is_direct, .. } = send;
+        let sender = Sender::new(from.as_str(), *is_direct, *purpose);
+        Self { id, sender, to: to.clone(), handler, body, purpose: *purpose }
+    }
+
+    #[inline]
+    pub fn all_in(batch: &'a Batch) -> impl Iterator<Item = Result<Self, Damaged>> {
+        BatchRef::from(batch).sends().map(|send| {
+            let (id, send) = send?;
+            let sender = Sender::new(send.from, send.is_direct, send.purpose);
+            let (to, handler, body) = (Entity::decoded(send.to), send.handler, send.body);
+            Ok(Self { id, sender, to, handler, body, purpose: send.purpose })
+        })
+    }
+}
