@@ -31,16 +31,16 @@ EVENTS = {
 # The leader's and the follower's counts go to the first stage that matches a frame.
 STAGES = [
     ("decode (reader thread)", r"role_\w+_reader"),
-    ("guess and accept", r"Leader::handle_stream|Sends::announce|Proposal::accept|await_proofs"),
+    ("guess and accept", r"Leader::handle_stream|Sends::announce|Proposal::accept"),
     ("send and reply", r"Leader::act_on|Sends::poll"),
     ("encode outputs", r"send_outputs"),
     ("prove and store", r"Replica::prove|ShardState::agree"),
     ("apply", r"Replica::apply|ShardState::apply"),
     ("propose and encode", r"Replicator::propose|take_entries|step_agreed"),
-    ("dispatch", r"start_run|Queues::dispatch|Scheduler::flush|start_prelude"),
-    ("queue", r"Queues::(admit|end_run|take_run|chain_of|finish_prelude|note_back)"),
+    ("dispatch", r"start_run|Queues>::dispatch|Scheduler::flush|start_prelude"),
+    ("queue", r"Queues>?::(admit|end_run|take_run|dependency_of|finish_prelude|note_held)"),
     ("admit", r"Lane>::handle_call|Admission::poll"),
-    ("report and compare", r"Lane::handle_worker|Leader::handle_ended|Scheduler::poll"),
+    ("report and compare", r"Lane::handle_worker|Leader::handle_ended|Endings<G>::poll|Scheduler::poll"),
     ("replication", r"twinrun_replication::|Replica::(act|handle|submit)"),
     ("rest of the pass", r""),
 ]

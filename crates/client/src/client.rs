@@ -45,7 +45,7 @@ impl Client {
         &self,
         invocation: Invocation,
     ) -> Result<Ended<R>, Error> {
-        let shard = self.shard_of(&invocation.request().subject.entity);
+        let shard = self.shard_of(invocation.request().entity());
         self.decode(shard, self.invoke_raw(invocation).await?).await
     }
 

@@ -2,16 +2,16 @@
 
 use bytes::Bytes;
 use serde::Serialize;
+use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::names::{check_identifier, check_key};
 use twinrun_proto::outcome::Refusal;
-use twinrun_proto::request::{Origin, Request};
 use twinrun_proto::{Entity, json, limits};
 
 use crate::{Error, Question};
 
 /// A sealed request to run a handler. However often it is sent, it commits at most once.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Invocation(Request);
+pub struct Invocation(EncodedRequest);
 
 impl Invocation {
     /// `key` is the idempotency key, which names this invocation among all those of `entity`.
@@ -40,18 +40,17 @@ impl Invocation {
         check_identifier("handler name", handler)?;
         check_key("idempotency key", key)?;
         check_size(&body)?;
-        Ok(Self(Request::new(entity, Origin::Client { key: key.into() }, handler.into(), body)))
+        Ok(Self(EncodedRequest::of_call(entity, key, handler, &body)))
     }
 
     /// Passes a W3C `traceparent` on to the services that the handler calls. One that is malformed
     /// is dropped, as that standard asks.
     #[must_use]
-    pub fn traced(mut self, traceparent: &str) -> Self {
-        self.0.trace = crate::traceparent::is_valid(traceparent).then(|| traceparent.into());
-        self
+    pub fn traced(self, traceparent: &str) -> Self {
+        Self(self.0.traced(Some(traceparent).filter(|it| crate::traceparent::is_valid(it))))
     }
 
-    pub fn request(&self) -> &Request {
+    pub fn request(&self) -> &EncodedRequest {
         &self.0
     }
 }

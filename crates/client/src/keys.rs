@@ -7,8 +7,9 @@
 
 use std::sync::Arc;
 
+use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::names::{is_portable_key, portable_key};
-use twinrun_proto::request::{Origin, Request};
+use twinrun_proto::request::Request;
 
 use crate::driver::{Callback, Driver};
 use crate::{Answer, Error, Patience, Question};
@@ -29,20 +30,21 @@ pub(crate) fn submit(driver: &Arc<Driver>, question: Question, patience: Patienc
 /// What to ask first, if the question's key is one of those.
 fn lookup_for(question: &Question) -> Option<Question> {
     let (entity, key) = match question {
-        Question::Invoke(Request { subject, .. }) => (&subject.entity, subject.idempotency_key()?),
-        Question::Recall { entity, key } | Question::Cancel { entity, key } => (entity, key),
+        Question::Invoke(request) => (request.entity(), request.idempotency_key()?),
+        Question::Recall { entity, key } | Question::Cancel { entity, key } => (entity, &**key),
         _ => return None,
     };
-    (!is_portable_key(key)).then(|| Question::Recall { entity: entity.clone(), key: key.clone() })
+    (!is_portable_key(key)).then(|| Question::Recall { entity: entity.clone(), key: key.into() })
 }
 
 /// The question to put, given the answer to its lookup.
 fn resolve(question: Question, stored: &Answer) -> Result<Question, Error> {
     Ok(match (question, stored) {
-        (Question::Invoke(Request { subject, handler, body, trace }), Answer::Unused) => {
-            let key = portable_key(subject.idempotency_key().map_or("", |key| key))?.into();
-            let request = Request::new(subject.entity, Origin::Client { key }, handler, body);
-            Question::Invoke(Request { trace, ..request })
+        (Question::Invoke(request), Answer::Unused) => {
+            let key = portable_key(request.idempotency_key().unwrap_or_default())?;
+            let Request { subject, handler, body, trace } = request.decode();
+            let request = EncodedRequest::of_call(subject.entity, key, &handler, &body);
+            Question::Invoke(request.traced(trace.as_deref()))
         }
         (Question::Recall { entity, key }, Answer::Unused) => {
             Question::Recall { entity, key: portable_key(&key)?.into() }
@@ -65,7 +67,7 @@ fn a_key_keeps_its_spelling_only_if_an_invocation_is_stored_under_it() {
     let conclusion = Conclusion { request, attempts: 1, end, orphans: Vec::new() };
     let stored = Answer::Concluded(crate::Outcome { conclusion, sends: Sends::Committed });
     let sent = |key, answer| match resolve(invoke(key), answer) {
-        Ok(Question::Invoke(it)) if it.is_intact() => it.subject.idempotency_key().cloned(),
+        Ok(Question::Invoke(it)) if it.is_intact() => it.idempotency_key().map(String::from),
         _ => None,
     };
     for (key, if_unused) in [("k ", Some("k")), ("  a b", Some("a b")), (" ", None), ("..", None)] {

@@ -56,7 +56,7 @@ fn prove<S: Statement>(statement: S) -> Proven<S> {
 
 /// A commit with one send.
 fn commit(invocation: &Invocation) -> Concluded {
-    let subject = &invocation.request().subject;
+    let subject = &invocation.request().decode().subject;
     let (copies, sends) = (Default::default(), [(SHARD, 1)].into());
     let end = End::Committed { result: "5".into(), version: 1, copies, sends };
     let conclusion = Conclusion { request: subject.seal, attempts: 1, end, orphans: Vec::new() };

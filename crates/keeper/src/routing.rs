@@ -67,7 +67,7 @@ impl Router {
     /// The lanes that get a client's call.
     pub fn route_call(&self, view: &View, ask: &Ask) -> Range<u16> {
         self.route(match ask {
-            Ask::Invoke(request) => Some(view.shard_of(&request.subject.entity)),
+            Ask::Invoke(request) => Some(view.shard_of(request.entity())),
             Ask::Read { entity, .. } | Ask::Recall { entity, .. } => Some(view.shard_of(entity)),
             Ask::Cancel(cancellation) => Some(view.shard_of(&cancellation.entity)),
             Ask::Distrust(shard) => Some(*shard),
@@ -88,10 +88,11 @@ impl Router {
         /// How the first variants of [`Ask`] begin.
         #[derive(Deserialize)]
         enum Start {
-            Invoke(Entity),
+            /// Its encoding has its length in front.
+            Invoke((usize, Entity)),
             Read(Entity),
         }
-        let (_number, Start::Invoke(entity) | Start::Read(entity)) =
+        let (_number, Start::Invoke((_, entity)) | Start::Read(entity)) =
             codec::decode_start::<(u64, Start)>(encoded)?;
         Some(self.lane_of(view.shard_of(&entity)))
     }
@@ -141,7 +142,7 @@ pub(crate) fn shards_of(view: &View, keeper: NodeId) -> impl Iterator<Item = (Sh
 mod tests {
     use twinrun_proto::Seal;
     use twinrun_proto::client::Call;
-    use twinrun_proto::request::{Origin, Request};
+    use twinrun_proto::encoded_request::EncodedRequest;
     use twinrun_proto::view::{Node, Role, Shape};
 
     use super::*;
@@ -168,8 +169,7 @@ mod tests {
             |ask| router.route_encoded_call(&view, &codec::encode(&Call { number: 300, ask }));
         for key in 0..50 {
             let (entity, nonce) = (Entity::new("account", &key.to_string()).unwrap(), Seal(7));
-            let origin = Origin::Client { key: "k".into() };
-            let request = Request::new(entity.clone(), origin, "deposit".into(), "{}".into());
+            let request = EncodedRequest::of_call(entity.clone(), "k", "deposit", b"{}");
             for ask in [Ask::Invoke(request), Ask::Read { entity, nonce }] {
                 assert_eq!(route(ask.clone()), Some(router.route_call(&view, &ask).start));
             }

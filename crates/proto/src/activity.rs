@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::request::Request;
+use crate::encoded_request::EncodedRequest;
 use crate::{Entity, Moment, Seal, Timestamp, limits};
 
 /// The upper bound of each latency bucket. One more bucket holds all that is slower.
@@ -93,8 +93,8 @@ impl Meter {
         }
     }
 
-    pub fn record_error(&mut self, at: Timestamp, request: &Request, message: &str) {
-        let handler = format!("{}.{}", request.subject.entity.kind(), request.handler);
+    pub fn record_error(&mut self, at: Timestamp, request: &EncodedRequest, message: &str) {
+        let handler = format!("{}.{}", request.entity().kind(), request.handler());
         let message = message[..message.floor_char_boundary(limits::MESSAGE_BYTES)].into();
         self.activity.last_error = Some(LastError { at, handler, message });
     }

@@ -6,8 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::admin::{AdminAnswer, AdminAsk};
 use crate::bundle::Bundle;
+use crate::encoded_request::EncodedRequest;
 use crate::outcome::Refusal;
-use crate::request::{Cancellation, Request};
+use crate::request::Cancellation;
 use crate::stream::Undelivered;
 use crate::view::View;
 use crate::{Entity, Name, NodeId, Seal, ShardId};
@@ -22,7 +23,7 @@ pub struct Call {
 /// Asks about an entity go to the leader of its shard.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Ask {
-    Invoke(Request),
+    Invoke(EncodedRequest),
     Read {
         entity: Entity,
         nonce: Seal,
@@ -103,7 +104,7 @@ impl Ask {
     /// The seal of the request, if this is an invocation.
     pub fn request_seal(&self) -> Option<Seal> {
         let Self::Invoke(request) = self else { return None };
-        Some(request.subject.seal)
+        Some(request.seal())
     }
 }
 

@@ -3,7 +3,8 @@
 //! A state row, an outcome and a dispatch all hold the same bytes for it, so a leader passes it on as
 //! a slice. An empty slice stands for an entity that was never written.
 
-use crate::{Seal, Timestamp};
+use crate::Seal;
+use crate::cursor::Cursor;
 
 /// As [`Record::seal_of`](crate::request::Record::seal_of).
 #[inline]
@@ -14,13 +15,16 @@ pub fn seal_of(record: &[u8]) -> Seal {
 /// The record in an encoded [`Outcome`](crate::outcome::Outcome), if that is a commit.
 #[inline]
 pub fn written_by(outcome: &[u8]) -> Option<&[u8]> {
-    let commit = outcome.strip_prefix(&[0])?;
-    let (_, rest) = postcard::take_from_bytes::<(u64, u32, Timestamp, &[u8], Seal)>(commit).ok()?;
-    Some(&commit[..commit.len() - rest.len()])
+    let start = Cursor(outcome.strip_prefix(&[0])?);
+    let mut rest = start;
+    let (_version, _schema, _at) = (rest.varint()?, rest.varint()?, rest.word()?);
+    let (_value, _seal) = (rest.bytes()?, rest.word()?);
+    Some(rest.since(start))
 }
 
 #[test]
 fn only_a_commit_has_a_record() {
+    use crate::Timestamp;
     use crate::codec::encode;
     use crate::outcome::{Commit, Ending, Outcome};
     use crate::request::Record;

@@ -1,18 +1,22 @@
-//! A request as a leader holds it: encoded once, and from then on only copied.
+//! A request that stays in its encoding, from the client that makes it to the worker that runs it.
 
 use std::sync::Arc;
 
-use serde::{Serialize, Serializer};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
-use crate::request::{Origin, Purpose, Request, Subject};
-use crate::stream::SendId;
+use crate::cursor::{Cursor, Put};
+use crate::request::{Origin, Purpose, Request};
+use crate::stream::{SendId, StreamId};
 use crate::{Entity, InvocationId, Seal, codec};
+
+/// A payment's request fits, and so takes one allocation in all.
+const INLINE_BYTES: usize = 128;
 
 /// A shared handle on the encoding of a [`Request`], and on every hash that is taken of it.
 ///
 /// A dispatch copies all of those bytes, and a log entry copies the first ones, which are its
-/// [`Subject`]'s.
+/// [`Subject`](crate::request::Subject)'s.
 #[derive(Clone, Debug)]
 pub struct EncodedRequest(Arc<Parts>);
 
@@ -29,76 +33,141 @@ struct Parts {
     body_bytes: u32,
     is_repair: bool,
     is_intact: bool,
-    /// A payment's request fits, and so takes one allocation in all.
-    bytes: SmallVec<[u8; 128]>,
+    bytes: SmallVec<[u8; INLINE_BYTES]>,
 }
 
-/// Encodes as `Bytes` does, in one piece.
-struct Body<'a>(&'a [u8]);
+/// What an [`Origin`] says of its invocation.
+struct Source {
+    id: InvocationId,
+    send: Option<SendId>,
+    is_repair: bool,
+}
 
-impl Serialize for Body<'_> {
-    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        to.serialize_bytes(self.0)
+impl Source {
+    #[inline]
+    fn of_call(entity: &str, key: &str) -> Self {
+        Self { id: InvocationId::of_name(entity, key), send: None, is_repair: false }
+    }
+
+    #[inline]
+    fn of_send(send: SendId, purpose: Purpose) -> Self {
+        let is_repair = matches!(purpose, Purpose::Repair(_));
+        Self { id: send.invocation(), send: Some(send), is_repair }
     }
 }
 
+/// How an [`Origin::Client`] begins.
+const CLIENT: [u8; 1] = [0];
+
 impl EncodedRequest {
-    pub fn new(Request { subject, handler, body, trace }: &Request) -> Self {
-        let Subject { entity, origin, seal } = subject;
-        let ids = (subject.id(), subject.send_id());
-        Self::encode(ids, entity.clone(), origin, handler, body, trace.as_deref(), Some(*seal))
+    pub fn new(request: &Request) -> Self {
+        Self::read(&codec::encode(request)).expect("it was just encoded")
+    }
+
+    /// A client's request, newly sealed.
+    pub fn of_call(entity: Entity, key: &str, handler: &str, body: &[u8]) -> Self {
+        let source = Source::of_call(entity.as_str(), key);
+        Self::seal_new(entity, source, (handler, body), |out| {
+            out.extend(CLIENT);
+            out.put_bytes(key.as_bytes());
+        })
     }
 
     /// The request that a send becomes.
     pub fn of_send(id: SendId, purpose: Purpose, to: Entity, handler: &str, body: &[u8]) -> Self {
-        Self::encode(
-            (id.invocation(), Some(id)),
-            to,
-            &id.origin(purpose),
-            handler,
-            body,
-            None,
-            None,
-        )
+        Self::seal_new(to, Source::of_send(id, purpose), (handler, body), |out| {
+            codec::encode_into(&id.origin(purpose), out);
+        })
     }
 
-    fn encode(
-        (id, send): (InvocationId, Option<SendId>),
+    #[inline]
+    fn seal_new(
         entity: Entity,
-        origin: &Origin,
-        handler: &str,
-        body: &[u8],
-        trace: Option<&str>,
-        stated_seal: Option<Seal>,
+        source: Source,
+        (handler, body): (&str, &[u8]),
+        put_origin: impl FnOnce(&mut Vec<u8>),
     ) -> Self {
-        let mut bytes = SmallVec::new();
-        // The seal covers all of these but the trace, and then goes between the origin and the handler.
-        let fields = (&entity, origin, handler, Body(body), trace);
-        let (due_seal, subject_bytes) = codec::with_encoded(&fields, |fields| {
-            let sealed = fields.len() - 1 - trace.map_or(0, |it| encoded_length(it.len()));
-            let due_seal = Seal::of_bytes(&fields[..sealed]);
-            let origin_end = sealed - encoded_length(handler.len()) - encoded_length(body.len());
-            bytes.reserve_exact(fields.len() + size_of::<Seal>());
-            bytes.extend_from_slice(&fields[..origin_end]);
-            bytes.extend_from_slice(&stated_seal.unwrap_or(due_seal).0.to_le_bytes());
-            bytes.extend_from_slice(&fields[origin_end..]);
-            (due_seal, origin_end + size_of::<Seal>())
+        let put_sealed = |out: &mut Vec<u8>| {
+            out.put_bytes(entity.as_str().as_bytes());
+            put_origin(out);
+            out.put_bytes(handler.as_bytes());
+            out.put_bytes(body);
+        };
+        let (mut bytes, call_bytes) =
+            (SmallVec::new(), encoded_length(handler.len()) + encoded_length(body.len()));
+        let subject_bytes = codec::with_written(put_sealed, |sealed| {
+            let (entity_and_origin, call) = sealed.split_at(sealed.len() - call_bytes);
+            let (seal, no_trace) = (Seal::of_bytes(sealed).0.to_le_bytes(), [0]);
+            bytes.reserve_exact(sealed.len() + seal.len() + no_trace.len());
+            for piece in [entity_and_origin, &seal, call, &no_trace] {
+                bytes.extend_from_slice(piece);
+            }
+            entity_and_origin.len() + seal.len()
         });
-        let seal = stated_seal.unwrap_or(due_seal);
+        Self::with_hashes(bytes, subject_bytes, entity, source, (handler, body), true)
+    }
+
+    /// `None` unless these are exactly the bytes that the codec writes for some request. It would
+    /// also read a number that is spelled at needless length, but the copies would then encode the
+    /// request otherwise, and find that it fails its seal.
+    fn read(encoded: &[u8]) -> Option<Self> {
+        let (start, mut rest) = (Cursor(encoded), Cursor(encoded));
+        let entity = rest.text()?;
+        let (source, origin_bytes) = if rest.skip(CLIENT) {
+            let key = rest.text()?;
+            (Source::of_call(entity, key), CLIENT.len() + encoded_length(key.len()))
+        } else {
+            let origin = rest.decode()?;
+            let Origin::Send { from, to, epoch, position, purpose } = origin else { return None };
+            let send = StreamId { from, to, epoch }.at(position);
+            (Source::of_send(send, purpose), codec::with_encoded(&origin, <[u8]>::len))
+        };
+        let (entity_and_origin, seal) = (rest.since(start), Seal(rest.word()?));
+        let (subject_bytes, after_subject) = (rest.since(start).len(), rest);
+        let (handler, body) = (rest.text()?, rest.bytes()?);
+        let (call, trace) = (rest.since(after_subject), rest.optional_text()?);
+
+        let strings = [entity.len(), handler.len(), body.len()].map(encoded_length);
+        let trace_bytes = 1 + trace.map_or(0, |trace| encoded_length(trace.len()));
+        let due_bytes =
+            strings.iter().sum::<usize>() + origin_bytes + size_of::<Seal>() + trace_bytes;
+        (encoded.len() == due_bytes).then(|| {
+            let is_intact = seal == Seal::of_pieces([entity_and_origin, call]);
+            let (bytes, entity) = (SmallVec::from_slice(encoded), Entity::decoded(entity));
+            Self::with_hashes(bytes, subject_bytes, entity, source, (handler, body), is_intact)
+        })
+    }
+
+    #[inline(always)]
+    fn with_hashes(
+        bytes: SmallVec<[u8; INLINE_BYTES]>,
+        subject_bytes: usize,
+        entity: Entity,
+        Source { id, send, is_repair }: Source,
+        (handler, body): (&str, &[u8]),
+        is_intact: bool,
+    ) -> Self {
+        let subject = &bytes[..subject_bytes];
         Self(Arc::new(Parts {
             id,
             send,
-            seal,
-            subject_seal: Seal::of_bytes(&bytes[..subject_bytes]),
+            seal: Seal(u64::from_le_bytes(*subject.last_chunk().expect("it ends with the seal"))),
+            subject_seal: Seal::of_bytes(subject),
             entity_hash: Seal::of_bytes(entity.as_str().as_bytes()),
             kind: Self::kind_of(&entity, handler),
             subject_bytes: subject_bytes as u32,
             body_bytes: body.len() as u32,
-            is_repair: matches!(origin, Origin::Send { purpose: Purpose::Repair(_), .. }),
-            is_intact: seal == due_seal,
+            is_repair,
+            is_intact,
             entity,
             bytes,
         }))
+    }
+
+    /// The same with another `traceparent`, which no seal covers.
+    #[must_use]
+    pub fn traced(&self, trace: Option<&str>) -> Self {
+        Self::new(&Request { trace: trace.map(Into::into), ..self.decode() })
     }
 
     /// Names a handler together with its entity's type, whatever the build.
@@ -108,7 +177,7 @@ impl EncodedRequest {
 
     /// For whatever is rare, such as a suspension or a divergence.
     pub fn decode(&self) -> Request {
-        codec::decode(self.bytes()).expect("it was encoded here")
+        codec::decode(self.bytes()).expect("it was checked on arrival")
     }
 
     #[inline]
@@ -116,13 +185,13 @@ impl EncodedRequest {
         &self.0.bytes
     }
 
-    /// The encoding of its [`Subject`].
+    /// The encoding of its subject.
     #[inline]
     pub fn subject(&self) -> &[u8] {
         &self.0.bytes[..self.0.subject_bytes as usize]
     }
 
-    /// Whether it matched its seal when it was encoded. Each copy checks that again.
+    /// Whether it matched its seal when it arrived. Each copy checks that again.
     pub fn is_intact(&self) -> bool {
         self.0.is_intact
     }
@@ -153,7 +222,7 @@ impl EncodedRequest {
         self.0.seal
     }
 
-    /// The seal of its [`Subject`], which its copies attest.
+    /// The seal of its subject, which its copies attest.
     #[inline]
     pub fn subject_seal(&self) -> Seal {
         self.0.subject_seal
@@ -166,13 +235,23 @@ impl EncodedRequest {
     }
 
     pub fn idempotency_key(&self) -> Option<&str> {
-        let (_entity, _origin, key): (&[u8], u8, _) =
-            self.0.send.is_none().then(|| postcard::from_bytes(self.subject()).ok())??;
-        Some(key)
+        let mut rest = Cursor(self.subject());
+        let _entity = rest.bytes()?;
+        rest.skip(CLIENT).then(|| rest.text())?
     }
 
     pub fn handler(&self) -> &str {
-        postcard::from_bytes(&self.bytes()[self.subject().len()..]).expect("it was encoded here")
+        self.after_subject().text().expect("it was checked on arrival")
+    }
+
+    pub fn trace(&self) -> Option<&str> {
+        let mut rest = self.after_subject();
+        let (_handler, _body) = (rest.bytes()?, rest.bytes()?);
+        rest.optional_text()?
+    }
+
+    fn after_subject(&self) -> Cursor<'_> {
+        Cursor(&self.bytes()[self.subject().len()..])
     }
 
     #[inline]
@@ -186,6 +265,28 @@ impl EncodedRequest {
     }
 }
 
+impl PartialEq for EncodedRequest {
+    fn eq(&self, other: &Self) -> bool {
+        self.bytes() == other.bytes()
+    }
+}
+
+impl Eq for EncodedRequest {}
+
+/// On a link it has its length in front, so that it can be taken in one piece.
+impl Serialize for EncodedRequest {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_bytes(self.bytes())
+    }
+}
+
+impl<'a> Deserialize<'a> for EncodedRequest {
+    fn deserialize<D: Deserializer<'a>>(from: D) -> Result<Self, D::Error> {
+        let read = Self::read(Deserialize::deserialize(from)?);
+        read.ok_or_else(|| serde::de::Error::custom("a request is malformed"))
+    }
+}
+
 /// How long a string of this many bytes is once it is encoded, with its length in front.
 fn encoded_length(bytes: usize) -> usize {
     bytes + (bytes | 1).ilog2() as usize / 7 + 1
@@ -195,7 +296,7 @@ fn encoded_length(bytes: usize) -> usize {
 mod tests {
     use super::*;
     use crate::ShardId;
-    use crate::stream::{Epoch, StreamId};
+    use crate::stream::Epoch;
 
     #[test]
     fn its_bytes_and_hashes_are_those_of_the_derived_encoding() {
@@ -207,12 +308,12 @@ mod tests {
         }) {
             let mut request =
                 Request::new(entity.clone(), origin, "pay".into(), vec![b'1'; length].into());
-            if request.subject.send_id().is_some() {
-                let to = entity.clone();
-                let made =
-                    EncodedRequest::of_send(send, Purpose::Bouncing, to, "pay", &request.body);
-                assert_eq!(made.decode(), request);
-            }
+            let (to, body) = (entity.clone(), &request.body);
+            let made = match request.subject.send_id() {
+                Some(_) => EncodedRequest::of_send(send, Purpose::Bouncing, to, "pay", body),
+                None => EncodedRequest::of_call(to, "key", "pay", body),
+            };
+            assert_eq!(format!("{made:?}"), format!("{:?}", EncodedRequest::new(&request)));
             request.trace = (length % 2 == 0).then(|| "t".repeat(length).into());
             let (encoded, subject) = (EncodedRequest::new(&request), &request.subject);
             assert_eq!(encoded.bytes(), codec::encode(&request));
@@ -221,11 +322,31 @@ mod tests {
             assert_eq!((encoded.seal(), encoded.subject_seal()), (subject.seal, Seal::of(subject)));
             assert_eq!((encoded.handler(), encoded.body_bytes()), ("pay", length));
             assert_eq!(encoded.idempotency_key(), subject.idempotency_key().map(|key| &**key));
+            assert_eq!(encoded.trace(), request.trace.as_deref());
+            assert_eq!(made.traced(encoded.trace()).bytes(), encoded.bytes());
             assert!(encoded.is_intact());
 
             request.handler = "pax".into();
             let damaged = EncodedRequest::new(&request);
             assert!(!damaged.is_intact() && !damaged.decode().is_intact());
+        }
+    }
+
+    #[test]
+    fn it_is_read_only_if_the_copies_would_judge_its_seal_alike() {
+        let entity = Entity::new("account", "ann").unwrap();
+        let sound = EncodedRequest::of_call(entity, "key", "pay", b"1").traced(Some("00"));
+        let bytes = sound.bytes();
+        assert_eq!(codec::decode::<EncodedRequest>(&codec::encode(&sound)).unwrap().bytes(), bytes);
+        for at in 0..bytes.len() {
+            let flipped = (0..8).map(|bit| vec![bytes[at] ^ 1 << bit]);
+            let (removed, lengthened) = (vec![], vec![bytes[at] | 0x80, 0]);
+            for replacement in flipped.chain([removed, lengthened, vec![bytes[at], 0]]) {
+                let damaged = [&bytes[..at], &replacement, &bytes[at + 1..]].concat();
+                let Some(read) = EncodedRequest::read(&damaged) else { continue };
+                assert_eq!(codec::encode(&read.decode()), damaged);
+                assert_eq!(read.is_intact(), read.decode().is_intact());
+            }
         }
     }
 }

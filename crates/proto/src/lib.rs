@@ -24,6 +24,7 @@ pub mod catalog;
 pub mod client;
 pub mod codec;
 pub mod commits;
+pub mod cursor;
 pub mod difference;
 pub mod digest;
 pub mod disk;

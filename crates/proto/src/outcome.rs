@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::cursor::Put;
 use crate::effect::{Effect, Findings, Ruling};
 use crate::request::{Record, RecordRef, Subject};
 use crate::tape::Tape;
@@ -115,14 +116,14 @@ impl CommitRef<'_> {
         let RecordRef { version, schema, at, value, seal } = self.record;
         let Findings { unknown, refused, settled } = self.findings;
         out.push(COMMIT_TAG);
-        put_number(version, out);
-        put_number(schema.into(), out);
+        out.put_varint(version);
+        out.put_varint(schema.into());
         out.extend_from_slice(&at.0.to_le_bytes());
-        put_bytes(value, out);
+        out.put_bytes(value);
         out.extend_from_slice(&seal.0.to_le_bytes());
-        put_bytes(self.handler.as_bytes(), out);
-        put_bytes(self.events, out);
-        put_bytes(self.result, out);
+        out.put_bytes(self.handler.as_bytes());
+        out.put_bytes(self.events);
+        out.put_bytes(self.result);
         put_list(self.sends, out);
         put_list(self.effects, out);
         put_list(unknown, out);
@@ -132,23 +133,8 @@ impl CommitRef<'_> {
 }
 
 #[inline(always)]
-fn put_number(mut number: u64, out: &mut Vec<u8>) {
-    while number >= 0x80 {
-        out.push(number as u8 | 0x80);
-        number >>= 7;
-    }
-    out.push(number as u8);
-}
-
-#[inline(always)]
-fn put_bytes(bytes: &[u8], out: &mut Vec<u8>) {
-    put_number(bytes.len() as u64, out);
-    out.extend_from_slice(bytes);
-}
-
-#[inline(always)]
 fn put_list(items: &[impl Serialize], out: &mut Vec<u8>) {
-    put_number(items.len() as u64, out);
+    out.put_varint(items.len() as u64);
     items.iter().for_each(|item| codec::encode_into(item, out));
 }
 

@@ -24,9 +24,9 @@ impl Costs {
         Duration::from_micros(total as u64)
     }
 
-    /// `busy` is how long a copy took for all these steps. It is shared out as the estimates are.
-    pub fn learn(&mut self, steps: &[JobStep], busy: Duration) {
-        let busy = busy.as_micros() as f64;
+    /// `busy_us` is how long a copy took for all these steps. It is shared out as the estimates are.
+    pub fn learn(&mut self, steps: &[JobStep], busy_us: u32) {
+        let busy = f64::from(busy_us);
         let is_cheap = busy < NEGLIGIBLE_US * steps.len() as f64;
         if is_cheap && self.0.is_empty() {
             return;

@@ -65,7 +65,7 @@ fn require(allowed: bool, why_not: impl FnOnce() -> String) -> Result<(), String
 #[cfg(test)]
 mod tests {
     use twinrun_net::Identity;
-    use twinrun_proto::request::{Origin, Request};
+    use twinrun_proto::encoded_request::EncodedRequest;
     use twinrun_proto::view::Node;
     use twinrun_proto::{Entity, NodeId, Seal, ShardId};
 
@@ -92,8 +92,7 @@ mod tests {
             admin(AdminAsk::Directory(Change::Join(node)))
         };
         let entity: Entity = "account/alice".parse().unwrap();
-        let origin = Origin::Client { key: "1".into() };
-        let deposit = Request::new(entity.clone(), origin, "deposit".into(), "{}".into());
+        let deposit = EncodedRequest::of_call(entity.clone(), "k", "deposit", b"{}");
         let pause = Change::SetService("bank".into(), Default::default());
         for (ask, expected) in [
             (Ask::Subscribe, "friawk"),

@@ -10,7 +10,7 @@ use twinrun_proto::bundle::ClientStatement;
 use twinrun_proto::client::{Ask, Call, Reply, Sends};
 use twinrun_proto::commits::WATCH_TIME;
 use twinrun_proto::proof::{Concluded, End};
-use twinrun_proto::request::{Cancellation, Request, Subject};
+use twinrun_proto::request::Cancellation;
 use twinrun_proto::stream::Receipt;
 use twinrun_proto::view::View;
 use twinrun_proto::{Backoff, Moment, NodeId, Seal};
@@ -76,7 +76,7 @@ impl<T> Open<T> {
     ) -> Self {
         let leader = |entity| Destination::Leader(view.shard_of(entity));
         let (destination, ask) = match question {
-            Question::Invoke(request) => (leader(&request.subject.entity), Ask::Invoke(request)),
+            Question::Invoke(request) => (leader(request.entity()), Ask::Invoke(request)),
             Question::Read(entity) => (leader(&entity), Ask::Read { entity, nonce: nonce() }),
             Question::Recall { entity, key } => {
                 (leader(&entity), Ask::Recall { entity, key, nonce: nonce() })
@@ -108,8 +108,8 @@ impl<T> Open<T> {
     /// Where it must go by this view. A split changes that.
     pub fn destination_in(&self, view: &View) -> Destination {
         match &self.call.ask {
-            Ask::Invoke(Request { subject: Subject { entity, .. }, .. })
-            | Ask::Read { entity, .. }
+            Ask::Invoke(request) => Destination::Leader(view.shard_of(request.entity())),
+            Ask::Read { entity, .. }
             | Ask::Cancel(Cancellation { entity, .. })
             | Ask::Recall { entity, .. } => Destination::Leader(view.shard_of(entity)),
             _ => self.destination,
@@ -219,7 +219,7 @@ impl<T> Open<T> {
     fn conclude(&mut self, now: Moment, outcome: Outcome) -> Next {
         match &self.call.ask {
             Ask::Invoke(request)
-                if request.subject.seal != outcome.conclusion.request
+                if request.seal() != outcome.conclusion.request
                     && outcome.conclusion.end != End::Cancelled =>
             {
                 Next::Finish(Err(Error::KeyReused))

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use twinrun_proto::admin::{AdminAnswer, AdminAsk};
 use twinrun_proto::client::Sends;
+use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::proof::Conclusion;
-use twinrun_proto::request::{Record, Request};
+use twinrun_proto::request::Record;
 use twinrun_proto::view::View;
 use twinrun_proto::{Entity, Name, NodeId, ShardId};
 
@@ -20,7 +21,7 @@ pub enum Destination {
 #[derive(Clone, Debug)]
 pub enum Question {
     /// Answered with [`Answer::Concluded`].
-    Invoke(Request),
+    Invoke(EncodedRequest),
     /// Answered with [`Answer::State`].
     Read(Entity),
     /// Answered with [`Answer::Concluded`] or [`Answer::Unused`].

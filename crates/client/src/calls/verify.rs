@@ -6,7 +6,7 @@ use twinrun_proto::proof::{Concluded, Reading, Underway, Unused};
 
 pub(super) fn conclusion(ask: &Ask, concluded: &Concluded) -> bool {
     match ask {
-        Ask::Invoke(request) => concluded.id == request.subject.id(),
+        Ask::Invoke(request) => concluded.id == request.id(),
         Ask::Recall { entity, key, .. } => concluded.id == InvocationId::of(entity, key),
         Ask::Cancel(cancellation) => concluded.id == cancellation.id(),
         _ => false,

@@ -47,7 +47,7 @@ impl Lane {
             (Err(error), EntityAsk::Invoke(request)) => {
                 let refusal = Reply::refused(Refusal::BadRequest, error.to_string());
                 let reply = if request.is_intact() { refusal } else { Reply::Garbled };
-                self.out.refuse(asker, request.subject.seal, reply)
+                self.out.refuse(asker, request.seal(), reply)
             }
             (Err(error), _) => {
                 self.out.reply(asker, Reply::refused(Refusal::BadRequest, error.to_string()))

@@ -9,7 +9,7 @@ use twinrun_proto::client::Reply;
 use twinrun_proto::disk::{Damaged, Table};
 use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::outcome::Refusal;
-use twinrun_proto::request::{Cancellation, Request};
+use twinrun_proto::request::Cancellation;
 use twinrun_proto::{Entity, InvocationId, Moment, Name, Seal, limits, names};
 use twinrun_scheduler::Scheduler;
 use twinrun_shard::entry::Item;
@@ -31,7 +31,7 @@ const PORTIONS: usize = 32;
 
 /// A client's question about one entity.
 pub enum EntityAsk {
-    Invoke(Request),
+    Invoke(EncodedRequest),
     Read { entity: Entity, nonce: Seal },
     Recall { entity: Entity, key: Name, nonce: Seal },
     Cancel(Cancellation),
@@ -40,7 +40,7 @@ pub enum EntityAsk {
 impl EntityAsk {
     pub fn entity(&self) -> &Entity {
         match self {
-            Self::Invoke(request) => &request.subject.entity,
+            Self::Invoke(request) => request.entity(),
             Self::Read { entity, .. } | Self::Recall { entity, .. } => entity,
             Self::Cancel(cancellation) => &cancellation.entity,
         }
@@ -72,8 +72,8 @@ impl Admission {
     ) -> Result<(), Damaged> {
         match ask {
             EntityAsk::Invoke(request) => match check(&request) {
-                Ok(request) => self.arrivals.push((asker, request)),
-                Err(refusal) => out.refuse(asker, request.subject.seal, *refusal),
+                Ok(()) => self.arrivals.push((asker, request)),
+                Err(refusal) => out.refuse(asker, request.seal(), *refusal),
             },
             EntityAsk::Read { entity, nonce } => {
                 if proposal.questions.admit(env, asker, tables.state_size(&entity)?, out) {
@@ -234,25 +234,23 @@ fn still_running() -> Reply {
     Reply::Unavailable { message: "this invocation is still running".into() }
 }
 
-fn check(request: &Request) -> Result<EncodedRequest, Box<Reply>> {
+fn check(request: &EncodedRequest) -> Result<(), Box<Reply>> {
     let bad = |message| Box::new(Reply::refused(Refusal::BadRequest, message));
-    let encoded = EncodedRequest::new(request);
-    if !encoded.is_intact() {
+    if !request.is_intact() {
         return Err(Box::new(Reply::Garbled));
     }
-    let key =
-        request.subject.idempotency_key().ok_or_else(|| bad("a client cannot send".into()))?;
+    let key = request.idempotency_key().ok_or_else(|| bad("a client cannot send".into()))?;
     names::check_key("idempotency key", key)
-        .and_then(|()| names::check_identifier("handler", &request.handler))
+        .and_then(|()| names::check_identifier("handler", request.handler()))
         .map_err(|error| bad(error.to_string()))?;
-    if request.trace.as_ref().is_some_and(|trace| trace.len() > limits::TRACE_BYTES) {
+    if request.trace().is_some_and(|trace| trace.len() > limits::TRACE_BYTES) {
         return Err(bad(format!("the traceparent is over {} bytes", limits::TRACE_BYTES)));
     }
-    if request.body.len() > limits::BODY_BYTES {
+    if request.body_bytes() > limits::BODY_BYTES {
         let message = format!("the body is over {} bytes", limits::BODY_BYTES);
         return Err(Box::new(Reply::refused(Refusal::TooLarge, message)));
     }
-    Ok(encoded)
+    Ok(())
 }
 
 #[test]

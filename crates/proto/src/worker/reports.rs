@@ -4,7 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Report, RunReport};
-use crate::{Seal, codec};
+use crate::Seal;
+use crate::cursor::{Cursor, Put};
 
 /// It takes the same three allocations to decode however many runs it holds, and the keeper reads
 /// it in place.
@@ -44,16 +45,16 @@ impl RunReports {
     /// Stops at the first run that the columns are too short for.
     #[inline]
     pub fn places(&self) -> impl Iterator<Item = (ReportHead, ReportPlace)> {
-        let (mut attestations, mut outcomes) = (&self.attestations[..], &self.outcomes[..]);
+        let (mut attestations, mut outcomes) = (&self.attestations[..], Cursor(&self.outcomes));
         self.heads.iter().map_while(move |head| {
             let place = ReportPlace {
                 steps: head.steps,
                 first_step: (self.attestations.len() - attestations.len()) as u32,
-                first_byte: (self.outcomes.len() - outcomes.len()) as u32,
+                first_byte: (self.outcomes.len() - outcomes.0.len()) as u32,
             };
             attestations = attestations.get(head.steps as usize..)?;
             if !self.is_brief() {
-                (0..head.steps).try_for_each(|_| take_outcome(&mut outcomes).map(drop))?;
+                (0..head.steps).try_for_each(|_| outcomes.bytes().map(drop))?;
             }
             Some((*head, place))
         })
@@ -67,8 +68,8 @@ impl RunReports {
     /// They are empty if it is brief.
     #[inline]
     pub fn outcomes_at(&self, place: ReportPlace) -> impl Iterator<Item = &[u8]> {
-        let mut rest = &self.outcomes[place.first_byte as usize..];
-        (0..place.steps).map(move |_| take_outcome(&mut rest).unwrap_or_default())
+        let mut rest = Cursor(&self.outcomes[place.first_byte as usize..]);
+        (0..place.steps).map(move |_| rest.bytes().unwrap_or_default())
     }
 
     pub fn steps_at(&self, place: ReportPlace) -> impl Iterator<Item = Report> {
@@ -96,19 +97,12 @@ impl FromIterator<RunReport> for RunReports {
             for Report { outcome, attestation } in &steps {
                 attestations.push(*attestation);
                 if !outcome.is_empty() {
-                    codec::encode_into(outcome, &mut outcomes);
+                    outcomes.put_bytes(outcome);
                 }
             }
         }
         Self { heads, attestations, outcomes: outcomes.into() }
     }
-}
-
-#[inline]
-fn take_outcome<'a>(rest: &mut &'a [u8]) -> Option<&'a [u8]> {
-    let outcome;
-    (outcome, *rest) = postcard::take_from_bytes(rest).ok()?;
-    Some(outcome)
 }
 
 #[cfg(test)]

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Run;
 use crate::codec;
+use crate::cursor::Put;
 use crate::tape::Tape;
 
 /// The encodings of some [`Run`]s, end to end. A keeper writes them once for all the copies.
@@ -36,7 +37,7 @@ impl Runs {
         out.push(u8::from(!record.is_empty()));
         let place = out.len()..out.len() + record.len();
         out.extend_from_slice(record);
-        codec::encode_into(&steps, out);
+        out.put_varint(steps as u64);
         place
     }
 
@@ -44,7 +45,9 @@ impl Runs {
     #[inline]
     pub fn put_step(request: &[u8], tape: Option<&Tape>, resumed: bool, out: &mut Vec<u8>) {
         out.extend_from_slice(request);
-        codec::encode_into(&(tape, resumed), out);
+        out.push(tape.is_some().into());
+        tape.inspect(|tape| codec::encode_into(tape, out));
+        out.push(resumed.into());
     }
 }
 

@@ -1,10 +1,9 @@
 //! Compares what the copies of one run did. There is no vote: two against one is a divergence.
 
 use smallvec::SmallVec;
-use twinrun_proto::codec;
-use twinrun_proto::encoded_record;
 use twinrun_proto::fault::{FaultKind, Faults};
-use twinrun_proto::outcome::{Ending, Execution, Member, Outcome, input_seal, sum_of};
+use twinrun_proto::outcome::{Ending, Execution, Member, Outcome, input_seal};
+use twinrun_proto::{Seal, codec, encoded_record};
 
 use super::CrewAttempt;
 use super::open_run::{OpenRun, Reported};
@@ -41,17 +40,18 @@ impl CrewAttempt {
                 (step.request.subject_seal(), input_seal(record, step.resumed_on()));
             let execution =
                 Execution::of_seals(attempt, self.build, subject, input, Outcome::digest(outcome));
-            let sent = |copy: &Reported| {
-                self.messages[copy.message as usize].attestations_at(copy.place)[at]
-            };
-            let due = |copy: &Reported| execution.attestation(self.member(copy));
-            if !copies.iter().all(|copy| sent(copy) == due(copy))
+            let (mut attestations, mut all_concur) = (Seal::default(), true);
+            for copy in copies {
+                let sent = self.messages[copy.message as usize].attestations_at(copy.place)[at];
+                all_concur &= sent == execution.attestation(self.member(copy));
+                attestations = attestations + sent;
+            }
+            if !all_concur
                 && faults.chance(FaultKind::FalseMatch, Some(step.request.entity())).is_none()
             {
                 return Comparison { agreed, diverged: true };
             }
             record = written.map_or(record, encoded_record::seal_of);
-            let attestations = sum_of(copies.iter().map(sent));
             let outcome = message.outcomes.slice_ref(outcome);
             agreed.push(Agreed { outcome, uncommitted, attestations });
         }

@@ -1,7 +1,6 @@
 //! Ends the runs of a crew's attempt, and says what a difference between copies costs.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use twinrun_proto::codec;
@@ -34,8 +33,7 @@ impl CrewAttempt {
         let Some(input) = is_full.then(|| self.input_of(run)).flatten() else { return };
         let comparison = self.compare(run, input, &cx.faults);
         if !(comparison.diverged && run.reports.iter().any(|it| it.is_brief)) {
-            let busy = Duration::from_micros(run.least_busy_us.into());
-            cx.costs.learn(&self.steps[run.steps()][..comparison.agreed.len()], busy);
+            cx.costs.learn(&self.steps[run.steps()][..comparison.agreed.len()], run.least_busy_us);
             return self.hand_back(cx, index, comparison, None);
         }
         let disclose = ToWorker::Disclose { attempt: self.id(), run: index as u32 };

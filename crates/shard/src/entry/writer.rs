@@ -4,6 +4,7 @@
 //! The derived encoding of [`Entry`](crate::entry::Entry) remains the definition, and the test holds
 //! this module to it.
 
+use twinrun_proto::cursor::Put;
 use twinrun_proto::request::Request;
 use twinrun_proto::version::Version;
 use twinrun_proto::{Seal, Timestamp, codec};
@@ -38,8 +39,9 @@ pub struct EncodedTurn<'a> {
 
 impl Default for EntryWriter {
     fn default() -> Self {
-        let (version, at, items, first, turns) = Default::default();
-        Self { version, at, items, first, rest: Vec::with_capacity(USUAL_BYTES), turns }
+        let (version, at, items, turns) = Default::default();
+        let [first, rest] = [USUAL_BYTES / 4, USUAL_BYTES].map(Vec::with_capacity);
+        Self { version, at, items, first, rest, turns }
     }
 }
 
@@ -80,28 +82,35 @@ impl EntryWriter {
         }
         let EncodedTurn { subject, retried, outcome, attestations, request } = turn;
         self.rest.extend_from_slice(subject);
-        codec::encode_into(&(retried, outcome.len()), &mut self.rest);
-        self.rest.extend_from_slice(outcome);
-        codec::encode_into(&(attestations, request), &mut self.rest);
+        self.rest.push(retried.into());
+        self.rest.put_bytes(outcome);
+        self.rest.put_word(attestations.0);
+        self.rest.push(request.is_some().into());
+        request.inspect(|request| codec::encode_into(request, &mut self.rest));
     }
 
     /// The log adds the seal.
-    pub fn encode_into(&self, data: &mut Vec<u8>) {
+    pub fn encode_into(self, data: &mut Vec<u8>) {
         codec::encode_into(&self.version, data);
-        packing::pack(&self.content(), data);
+        packing::pack(&self.into_content(), data);
     }
 
     /// Decodes what has been pushed.
-    pub fn items(&self) -> Vec<Item> {
-        codec::decode::<(Timestamp, _)>(&self.content()).expect("it was encoded here").1
+    pub fn items(self) -> Vec<Item> {
+        codec::decode::<(Timestamp, _)>(&self.into_content()).expect("it was encoded here").1
     }
 
-    fn content(&self) -> Vec<u8> {
-        let mut content = Vec::with_capacity(32 + self.first.len() + self.rest.len());
-        codec::encode_into(&(self.at, self.items), &mut content);
-        content.extend_from_slice(&self.first);
-        content.extend_from_slice(&self.rest);
-        content
+    /// The turns move up within their own buffer, whose cache lines are warm.
+    fn into_content(self) -> Vec<u8> {
+        let Self { at, items, first, mut rest, .. } = self;
+        codec::with_encoded(&(at, items), |header| {
+            let (front, length) = (header.len() + first.len(), rest.len());
+            rest.resize(front + length, 0);
+            rest.copy_within(..length, front);
+            rest[..header.len()].copy_from_slice(header);
+            rest[header.len()..front].copy_from_slice(&first);
+        });
+        rest
     }
 }
 

@@ -210,11 +210,7 @@ impl<G: Guessed> Endings<'_, G> {
             Some(Ending::Decline { .. }) => self.out.counters.declined += 1,
             Some(Ending::Fail { message }) => {
                 self.out.counters.failed += 1;
-                self.out.meter.record_error(
-                    self.env.now.wall,
-                    &invocation.request.decode(),
-                    message,
-                );
+                self.out.meter.record_error(self.env.now.wall, &invocation.request, message);
             }
             Some(Ending::Rule(_)) => {}
             Some(Ending::Suspend { .. }) => {
@@ -284,7 +280,7 @@ impl<G: Guessed> Endings<'_, G> {
                 self.out.counters.unavailable +=
                     u64::from(matches!(reply, Reply::Unavailable { .. }));
                 self.out.counters.refused += u64::from(matches!(reply, Reply::Refused { .. }));
-                self.out.meter.record_error(self.env.now.wall, &request.decode(), &reason);
+                self.out.meter.record_error(self.env.now.wall, request, &reason);
             }
             turn_away(request.id(), (reply, reason), self.queues, self.proposal, self.out);
         }
