@@ -1,6 +1,7 @@
 //! What the replicas of a group say to each other. Any message may be lost, delayed or repeated.
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use twinrun_proto::disk::{LogEntry, LogId};
 use twinrun_proto::{Incarnation, NodeId, Seal, ShardId};
 
@@ -175,13 +176,16 @@ pub enum Rider {
     },
     /// With each acknowledgement.
     Follower {
-        verdicts: Vec<EntryVerdict>,
+        verdicts: Verdicts,
         applied: u64,
         health: Health,
     },
     /// With the vote of a keeper whose disk has forked, and which votes as an empty disk would.
     Abstention,
 }
+
+/// A follower that keeps up gives one at a time.
+pub type Verdicts = SmallVec<[EntryVerdict; 1]>;
 
 /// One voter's word on one entry, however many statements the entry gave rise to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

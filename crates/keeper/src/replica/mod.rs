@@ -184,7 +184,7 @@ impl Replica {
     ) {
         self.time_disk(env, local);
         self.replicate(env, local, out, |it, host, read| {
-            if !it.is_leader() && host.now >= it.next_wake(host.health) {
+            if it.is_due_to_campaign(host) {
                 draw_fault(env, it);
             }
             it.poll(host, env.synced, read)
@@ -400,7 +400,7 @@ impl Replica {
             out.resign(self.shard);
         }
         let shard = self.shard;
-        for action in self.replicator.take_actions() {
+        while let Some(action) = self.replicator.poll_action() {
             match action {
                 Action::Send(to, packet) => send(out, to, shard, ReplicaMessage::Log(packet)),
                 Action::RollBack(index) => self.state.roll_back(index),

@@ -8,8 +8,9 @@ mod election;
 mod follower;
 mod progress;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
+use smallvec::SmallVec;
 use twinrun_proto::disk::{Ballot, LogEntry, LogId, Tombstone};
 use twinrun_proto::proof::{Agreement, Place};
 use twinrun_proto::view::{Placement, REPLICAS};
@@ -30,6 +31,8 @@ use crate::{Checkpoint, Log, Membership};
 pub const TERMS_PER_RECOVERY: u64 = 1 << 32;
 /// The first release kept a vote from 0 to 3 where a ballot now has its disk's ID.
 const FIRST_DISK_ID: u64 = 4;
+
+pub type Peers = SmallVec<[NodeId; 4]>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Output {
@@ -72,7 +75,7 @@ pub struct Consensus {
     leader: Option<Leader>,
     /// An injected fault: in elections, this replica takes any candidate's log for the better one.
     pub misjudges_logs: bool,
-    outputs: Vec<Output>,
+    outputs: VecDeque<Output>,
 }
 
 impl Consensus {
@@ -92,7 +95,7 @@ impl Consensus {
             campaign: None,
             leader: None,
             misjudges_logs: false,
-            outputs: Vec::new(),
+            outputs: VecDeque::new(),
         };
         if ballot.disk < FIRST_DISK_ID {
             consensus.reincarnate(incarnation, Some(new_disk));
@@ -142,11 +145,15 @@ impl Consensus {
     }
 
     /// The other nodes that hold the shard, or that the membership needs.
-    pub fn peers(&self) -> Vec<NodeId> {
-        let electors = self.log.membership().into_iter().flat_map(Membership::electors);
-        let mut peers = self.holders.clone();
-        peers.extend(electors.map(|it| it.node).filter(|node| !self.holders.contains(node)));
-        peers.retain(|node| *node != self.me.node);
+    pub fn peers(&self) -> Peers {
+        let (mut peers, me) = (Peers::new(), self.me.node);
+        let mut add = |node| {
+            if node != me && !peers.contains(&node) {
+                peers.push(node);
+            }
+        };
+        self.holders.iter().copied().for_each(&mut add);
+        self.log.membership().inspect(|it| it.electors().for_each(|elector| add(elector.node)));
         peers
     }
 
@@ -163,13 +170,13 @@ impl Consensus {
         self.track_peers(self.log.last().index);
     }
 
-    pub fn take_outputs(&mut self) -> Vec<Output> {
-        std::mem::take(&mut self.outputs)
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
     }
 
     pub fn send(&mut self, to: NodeId, body: Body) {
         let message = Message { term: self.term(), body, entries: Vec::new() };
-        self.outputs.push(Output::Send(to, message));
+        self.outputs.push_back(Output::Send(to, message));
     }
 
     /// Returns whether the message is an append that shows its sender to be the leader.
@@ -286,7 +293,7 @@ impl Consensus {
         }
         let body = Body::Append { after, round: progress.round, elections };
         let message = Message { term: self.term(), body, entries };
-        match self.outputs.push_mut(Output::Send(to, message)) {
+        match self.outputs.push_back_mut(Output::Send(to, message)) {
             Output::Send(_, message) => Ok(&message.entries),
             _ => unreachable!("that was just pushed"),
         }
@@ -327,7 +334,7 @@ impl Consensus {
     pub fn drop_from(&mut self, index: u64, incarnation: Incarnation) {
         self.reincarnate(incarnation, None);
         self.log.cut_from(index);
-        self.outputs.push(Output::Cut(index));
+        self.outputs.push_back(Output::Cut(index));
     }
 
     /// Gives up whatever role the membership has for this replica.
@@ -391,9 +398,9 @@ impl Consensus {
         if hint == committed && base <= hint.index && was_forced {
             self.stand_aside();
             self.log.discard();
-            self.outputs.push(Output::Diverged);
+            self.outputs.push_back(Output::Diverged);
         } else if base >= committed.index {
-            self.outputs.push(Output::NeedSnapshot(base));
+            self.outputs.push_back(Output::NeedSnapshot(base));
         }
     }
 

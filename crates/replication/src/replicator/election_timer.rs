@@ -103,6 +103,11 @@ impl ElectionTimer {
         }
     }
 
+    /// Until it has, no replica's turn has come.
+    pub fn has_expired(&self, now: Moment) -> bool {
+        now >= self.campaign_at(Duration::ZERO, Duration::ZERO)
+    }
+
     /// While this holds, pre-votes are ignored.
     pub fn trusts_leader(&self, now: Moment) -> bool {
         self.leader_heard.is_some_and(|heard| now - heard < LEADER_TIMEOUT * 2 / 3)

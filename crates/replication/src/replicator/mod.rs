@@ -10,7 +10,7 @@ mod reconcile;
 mod results;
 mod tally;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
@@ -25,10 +25,10 @@ pub use self::forks::Fork;
 use self::forks::Forks;
 use self::leading::{Exit, Leading};
 use self::results::Results;
-use crate::consensus::{Consensus, Output};
+use crate::consensus::{Consensus, Output, Peers};
 use crate::log::Reader;
 use crate::membership::DiskId;
-use crate::message::{Body, Descent, Fitness, Health, Message, Packet, Rider};
+use crate::message::{Body, Descent, Fitness, Health, Message, Packet, Rider, Verdicts};
 use crate::timing::*;
 use crate::{Checkpoint, Lineage, Log, Membership};
 
@@ -103,7 +103,7 @@ pub struct Replicator {
     /// A term that begins at or before this index may have been logged without an election.
     doubted: Option<u64>,
     rng: ChaCha8Rng,
-    actions: Vec<Action>,
+    actions: VecDeque<Action>,
 }
 
 impl Replicator {
@@ -150,7 +150,7 @@ impl Replicator {
             is_forced: false,
             doubted: Some(u64::MAX),
             rng,
-            actions: Vec::new(),
+            actions: VecDeque::new(),
         }
     }
 
@@ -173,7 +173,7 @@ impl Replicator {
     }
 
     /// The other nodes that hold the shard, or that the membership needs.
-    pub fn peers(&self) -> Vec<NodeId> {
+    pub fn peers(&self) -> Peers {
         self.consensus.peers()
     }
 
@@ -303,7 +303,7 @@ impl Replicator {
                 let ack_at = if is_heartbeat { now } else { now + ACK_EVERY };
                 self.ack_at = self.ack_at.min(ack_at);
                 if is_serving && self.served_at.replace(now) != Some(now) {
-                    self.actions.push(Action::LeaderServes(from, term));
+                    self.actions.push_back(Action::LeaderServes(from, term));
                 }
             }
             (rider, Some(leading), Some(sender)) if term == self.term => {
@@ -340,7 +340,7 @@ impl Replicator {
         } else {
             // A thread that was itself paused has not given the leader a chance to be heard.
             self.timer.postpone(host.resumed_at + BUSY_BEAT * 2);
-            if host.now >= self.campaign_at(host.health) {
+            if self.is_due_to_campaign(host) {
                 self.campaign(host);
             }
         }
@@ -390,7 +390,8 @@ impl Replicator {
         // Nothing waits for a term's first entries, and some have no voters to prove them.
         let candidates = if tally.has_proven() { 1 } else { usize::MAX };
         for (id, total) in results.of_term(consensus.term()).take(candidates) {
-            if let Some(members) = consensus.log().membership_at(id.index)
+            if tally.has_two_verdicts(id.index)
+                && let Some(members) = consensus.log().membership_at(id.index)
                 && let Some(proof) = tally.prove(results.scope(consensus, id, members), total)?
             {
                 return Ok(Some(proof));
@@ -418,8 +419,16 @@ impl Replicator {
         }
     }
 
-    pub fn take_actions(&mut self) -> Vec<Action> {
-        std::mem::take(&mut self.actions)
+    #[inline]
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    /// Whether the next [`poll`](Self::poll) may start an election.
+    pub fn is_due_to_campaign(&self, host: &Host) -> bool {
+        !self.is_leader()
+            && self.timer.has_expired(host.now)
+            && host.now >= self.campaign_at(host.health)
     }
 
     pub fn next_wake(&self, health: Health) -> Moment {
@@ -465,7 +474,7 @@ impl Replicator {
         self.consensus.step_down();
         self.follow_consensus(host);
         self.results = Results::new(self.history, stored);
-        self.actions.push(Action::RollBack(stored));
+        self.actions.push_back(Action::RollBack(stored));
     }
 
     /// Proposes no more. Once the next flush has sent what it has logged, it hands over if some voter
@@ -491,7 +500,7 @@ impl Replicator {
     fn silent_peers(&self, now: Moment, span: Duration) -> Vec<NodeId> {
         let mut peers = self.consensus.peers();
         peers.retain(|peer| self.heard.get(peer).is_none_or(|heard| now - *heard > span));
-        peers
+        peers.into_vec()
     }
 
     /// False if the sender's log has forked from this one, or may have.
@@ -580,7 +589,7 @@ impl Replicator {
             if waited > RECHECK_AFTER {
                 let mut awaited = self.results.of_term(self.term);
                 if awaited.any(|(id, total)| leading.tally.is_disputed(id.index, total)) {
-                    self.actions.push(Action::Recheck);
+                    self.actions.push_back(Action::Recheck);
                 } else if leading.tally.is_overtaken(next.index) {
                     review = Err(Exit::Campaign);
                 }
@@ -688,7 +697,7 @@ impl Replicator {
             self.leading = Some(Leading::new(now, self.log().last().index));
             self.is_forced = false;
         }
-        for output in self.consensus.take_outputs() {
+        while let Some(output) = self.consensus.poll_output() {
             match output {
                 Output::Send(to, message) => {
                     let rider = match (&message.body, &self.leading) {
@@ -697,7 +706,7 @@ impl Replicator {
                         }
                         (Body::Ack(..), _) => {
                             let (applied, health) = (self.results.applied, host.health);
-                            Rider::Follower { verdicts: Vec::new(), applied, health }
+                            Rider::Follower { verdicts: Verdicts::new(), applied, health }
                         }
                         _ => Rider::None,
                     };
@@ -705,14 +714,14 @@ impl Replicator {
                 }
                 Output::Cut(index) => {
                     self.results.roll_back(index - 1);
-                    self.actions.push(Action::RollBack(index - 1));
+                    self.actions.push_back(Action::RollBack(index - 1));
                 }
                 Output::NeedSnapshot(min_index) => {
-                    self.actions.push(Action::FetchSnapshot { min_index });
+                    self.actions.push_back(Action::FetchSnapshot { min_index });
                 }
                 Output::Diverged => {
                     self.results = Results::new(self.history, 0);
-                    self.actions.push(Action::DiscardStore);
+                    self.actions.push_back(Action::DiscardStore);
                 }
             }
         }
@@ -721,6 +730,6 @@ impl Replicator {
     fn send(&mut self, to: NodeId, message: Message, rider: Rider) {
         let (shard, descent) = (self.log().shard(), self.forks.descent_for(to, &message.body));
         let packet = Packet::new(shard, self.consensus.me().node, message, rider, descent);
-        self.actions.push(Action::Send(to, packet));
+        self.actions.push_back(Action::Send(to, packet));
     }
 }

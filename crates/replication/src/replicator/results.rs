@@ -8,7 +8,7 @@ use twinrun_proto::{HistoryId, Seal};
 
 use crate::Membership;
 use crate::consensus::Consensus;
-use crate::message::EntryVerdict;
+use crate::message::{EntryVerdict, Verdicts};
 
 /// Keeps an acknowledgement small. The rest go with the next.
 const VERDICTS_PER_MESSAGE: usize = 4096;
@@ -60,11 +60,14 @@ impl Results {
     }
 
     /// This replica's verdicts on the entries that it has applied and synced since the last call.
-    pub fn take_verdicts(&mut self, consensus: &Consensus) -> Vec<EntryVerdict> {
+    pub fn take_verdicts(&mut self, consensus: &Consensus) -> Verdicts {
+        let mut verdicts = Verdicts::new();
+        if self.vouched >= self.applied.min(consensus.durable()) {
+            return verdicts;
+        }
         let first = self.totals.partition_point(|(id, _)| id.index <= self.vouched);
         let synced =
             self.totals.range(first..).take_while(|(id, _)| id.index <= consensus.durable());
-        let mut verdicts = Vec::new();
         for &(id, total) in synced {
             if let Some(members) = consensus.may_vouch(id) {
                 let (place, quorum) = self.scope(consensus, id, members);

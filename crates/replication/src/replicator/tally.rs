@@ -1,19 +1,20 @@
 //! A leader's count of verdicts. Two that match its own result prove an entry.
 
-use std::collections::VecDeque;
-use std::ops::Range;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use smallvec::SmallVec;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::proof::{Place, Proof, Quorum, Verdict};
+use twinrun_proto::view::REPLICAS;
 use twinrun_proto::{Moment, NodeId, Seal};
 
 use crate::message::EntryVerdict;
 
 #[derive(Default)]
 pub struct Tally {
-    /// In order of index, for the entries that are not yet proven.
-    verdicts: VecDeque<(NodeId, EntryVerdict)>,
+    /// By index, for the entries that are not yet proven.
+    verdicts: BTreeMap<u64, SmallVec<[(NodeId, EntryVerdict); REPLICAS]>>,
     proven: u64,
     /// Since when the next entry has waited.
     waiting_since: Option<Moment>,
@@ -26,14 +27,18 @@ impl Tally {
 
     /// A repeat replaces what it repeats.
     pub fn record(&mut self, voter: NodeId, verdict: EntryVerdict) {
-        if verdict.index <= self.proven {
-            return;
+        if verdict.index > self.proven {
+            let given = self.verdicts.entry(verdict.index).or_default();
+            match given.iter_mut().find(|(other, _)| *other == voter) {
+                Some((_, earlier)) => *earlier = verdict,
+                None => given.push((voter, verdict)),
+            }
         }
-        let Range { start, end } = self.places_of(verdict.index);
-        match self.verdicts.range_mut(start..end).find(|(other, _)| *other == voter) {
-            Some((_, earlier)) => *earlier = verdict,
-            None => self.verdicts.insert(end, (voter, verdict)),
-        }
+    }
+
+    /// Until it has, [`Tally::prove`] can neither prove the entry nor fail.
+    pub fn has_two_verdicts(&self, index: u64) -> bool {
+        self.verdicts.get(&index).is_some_and(|given| given.len() >= 2)
     }
 
     /// Proves that the entry at `place` gave rise to statements whose seals add up to `total`.
@@ -43,18 +48,19 @@ impl Tally {
         (place, quorum): (Place, Quorum),
         total: Seal,
     ) -> Result<Option<Proof>, Damaged> {
-        let places = self.places_of(place.index);
-        let given = self.verdicts.range(places.clone());
+        let given = self.verdicts.get(&place.index).map_or(&[][..], SmallVec::as_slice);
         // A damaged verdict would make a proof that its receiver refuses for the rest of the term.
         let mut agreeing =
-            (given.clone().map(|(keeper, it)| Verdict { keeper: *keeper, seal: it.seal }))
+            (given.iter().map(|(keeper, it)| Verdict { keeper: *keeper, seal: it.seal }))
                 .filter(|verdict| *verdict == Verdict::new(verdict.keeper, place, quorum, total));
         if let Some(verdicts) = agreeing.next().zip(agreeing.next()).map(<[_; 2]>::from) {
             (self.proven, self.waiting_since) = (place.index, None);
-            self.verdicts.drain(..places.end);
+            while self.verdicts.first_key_value().is_some_and(|(index, _)| *index <= place.index) {
+                self.verdicts.pop_first();
+            }
             return Ok(Some(Proof { place, quorum, rest: Seal::default(), verdicts }));
         }
-        let mut dissent = given.map(|(_, it)| it.total).filter(|other| *other != total);
+        let mut dissent = given.iter().map(|(_, it)| it.total).filter(|other| *other != total);
         match dissent.next().zip(dissent.next()) {
             Some((one, other)) if one == other => {
                 Err(Damaged(format!("both followers disagree at entry {}", place.index)))
@@ -69,18 +75,12 @@ impl Tally {
     }
 
     pub fn is_disputed(&self, index: u64, total: Seal) -> bool {
-        self.verdicts.range(self.places_of(index)).any(|(_, it)| it.total != total)
+        self.verdicts.get(&index).is_some_and(|given| given.iter().any(|(_, it)| it.total != total))
     }
 
     /// Whether a later entry has two verdicts, as when a voter died just after it was replaced.
     pub fn is_overtaken(&self, index: u64) -> bool {
-        let later = self.verdicts.range(self.places_of(index).end..).map(|(_, it)| it.index);
-        later.clone().zip(later.skip(1)).any(|(one, next)| one == next)
-    }
-
-    fn places_of(&self, index: u64) -> Range<usize> {
-        let start = self.verdicts.partition_point(|(_, it)| it.index < index);
-        start..start + self.verdicts.range(start..).take_while(|(_, it)| it.index == index).count()
+        self.verdicts.range(index + 1..).any(|(_, given)| given.len() >= 2)
     }
 }
 

@@ -89,7 +89,7 @@ impl Process {
 
     fn take_messages(&mut self) -> Vec<(NodeId, Message)> {
         let sent = |output| if let Output::Send(to, it) = output { Some((to, it)) } else { None };
-        self.consensus.take_outputs().into_iter().filter_map(sent).collect()
+        std::iter::from_fn(|| self.consensus.poll_output()).filter_map(sent).collect()
     }
 
     /// Names each entry up to `index` that is on its disk.
