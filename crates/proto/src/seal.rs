@@ -4,9 +4,14 @@ use std::fmt;
 use std::ops::{Add, Sub};
 
 use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::codec::{with_encoded, with_written};
+
+/// Two libraries compute the same XXH3. One is quicker up to this length. The other takes nearly half
+/// as many instructions beyond it, where it uses the widest vectors that the processor has.
+const SHORT_BYTES: usize = 128;
 
 /// A hash that travels with a value from the machines that made it to the machines that use it.
 ///
@@ -24,7 +29,12 @@ impl Seal {
 
     #[inline]
     pub fn of_bytes(bytes: &[u8]) -> Self {
-        Self(xxh3_64(bytes))
+        if bytes.len() <= SHORT_BYTES { Self(xxh3_64(bytes)) } else { Self::of_long(bytes) }
+    }
+
+    #[inline(never)]
+    fn of_long(bytes: &[u8]) -> Self {
+        Self(XxHash3_64::oneshot(bytes))
     }
 
     /// The seal of an encoding whose pieces lie apart.
@@ -91,4 +101,12 @@ impl<T: Serialize> Sealed<T> {
 pub(crate) fn unique(value: &impl Serialize) -> [u8; 16] {
     let hash = with_encoded(value, blake3::hash);
     *hash.as_bytes().first_chunk().expect("a BLAKE3 hash has 32 bytes")
+}
+
+#[test]
+fn both_libraries_give_the_same_seal_at_every_length() {
+    let noise: Vec<u8> = (0..400).flat_map(|n| Seal::of_words([n]).0.to_le_bytes()).collect();
+    for bytes in (0..3000).map(|length| &noise[length % 7..][..length]) {
+        assert_eq!(Seal::of_bytes(bytes).0, xxh3_64(bytes));
+    }
 }

@@ -8,6 +8,7 @@
 mod address;
 mod admitted;
 mod apply;
+mod arena;
 mod context;
 pub mod directory;
 mod effects;
@@ -33,6 +34,7 @@ mod turns;
 use std::collections::VecDeque;
 
 use apply::Cached;
+use arena::with_arena;
 use bumpalo::Bump;
 use context::{Context, EntryInfo};
 pub use effects::check_settlement;
@@ -51,9 +53,6 @@ use twinrun_proto::proof::Agreement;
 use twinrun_proto::view::Shape;
 use twinrun_proto::{Seal, ShardId};
 use twinrun_released as released;
-
-/// An arena that an unusually large entry has grown past this size is not kept.
-const KEPT_ARENA_BYTES: usize = 2 << 20;
 
 /// An entry that is in the overlay.
 pub struct Applied {
@@ -86,8 +85,6 @@ pub struct ShardState {
     /// The entries after the head, in order.
     pub pending: VecDeque<Applied>,
     cached: Cached,
-    /// Holds what one entry needs only while it is applied. Each reuses the same warm memory.
-    arena: Bump,
 }
 
 impl ShardState {
@@ -100,8 +97,8 @@ impl ShardState {
     ) -> Self {
         let tables =
             Tables::new(store, head.sum, split::Layout::unsplit(shard, shape.shards), faults);
-        let (salt, pending, cached, arena) = Default::default();
-        Self { shard, shape, salt, tables, head, pending, cached, arena }
+        let (salt, pending, cached) = Default::default();
+        Self { shard, shape, salt, tables, head, pending, cached }
     }
 
     /// For a cluster whose effect keys have a salt.
@@ -129,19 +126,15 @@ impl ShardState {
         is_leader: bool,
     ) -> Result<&Applied, Damaged> {
         assert_eq!(id.index, self.applied() + 1, "entries are applied in order");
-        let mut arena = std::mem::take(&mut self.arena);
-        let applied = match Decoded::read(id.index, data, self.tables.hasher(), &arena)? {
-            Decoded::Current(entry) => self.apply_current(id, seal, entry, &arena, is_leader)?,
-            Decoded::Released(entry) if !self.is_converted() => self.replay(id, seal, entry)?,
-            Decoded::Released(_) => {
-                let why = format!("log entry {} is older than the one before it", id.index);
-                return Err(Damaged(why));
+        let applied = with_arena(|arena| {
+            match Decoded::read(id.index, data, self.tables.hasher(), arena)? {
+                Decoded::Current(entry) => self.apply_current(id, seal, entry, arena, is_leader),
+                Decoded::Released(entry) if !self.is_converted() => self.replay(id, seal, entry),
+                Decoded::Released(_) => {
+                    Err(Damaged(format!("log entry {} is older than the one before it", id.index)))
+                }
             }
-        };
-        if arena.allocated_bytes() <= KEPT_ARENA_BYTES {
-            arena.reset();
-            self.arena = arena;
-        }
+        })?;
         Ok(self.pending.push_back_mut(applied))
     }
 

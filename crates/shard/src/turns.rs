@@ -22,7 +22,6 @@ use crate::entry::Witnesses;
 use crate::history;
 use crate::in_place::{CommitRef, Committed, SubjectRef, TurnRef};
 use crate::output::{AnyStatement, SendNote};
-use crate::rows::Stage;
 use crate::sends::{Inbox, Outbox, Timers, refusal};
 use crate::tables::State;
 
@@ -53,13 +52,14 @@ impl<'e> Turns<'_, 'e> {
     ) -> Result<(), Halt> {
         let admitted = &self.admit(&turn.subject, turn.retried)?;
         ensure(!admitted.is_blocked(), "the entity is held by another invocation")?;
-        let state = &mut self.cx.tables.state(admitted.subject.entity)?;
+        let state = &mut State::default();
+        self.cx.tables.fill_state(admitted.subject.entity, state)?;
         check_attestations(witnesses, admitted, state, turn.outcome, turn.attestations)?;
 
         if self.effects().is_called_off(admitted.subject)? {
             return Ok(self.end_send(admitted)?);
         }
-        match &mut CommitRef::of(turn.outcome) {
+        match &mut CommitRef::of(turn.outcome, self.arena) {
             Some(commit) => self.commit(logs, admitted, state, commit, &witnesses.crew),
             None => self.end_without_commit(admitted, witnesses, turn),
         }
@@ -119,10 +119,7 @@ impl<'e> Turns<'_, 'e> {
         self.cx.tables.replace_state(subject.entity, state, commit.encoded_record);
 
         let sends = &self.post_sends(&mut logs.timers, admitted, cause, commit)?;
-        for effect in std::mem::take(&mut commit.effects) {
-            self.effects().issue(admitted, effect, Stage::Open)?;
-        }
-        self.effects().apply_findings(admitted, &commit.findings)?;
+        self.effects().committed(admitted, commit.effects_and_findings.take())?;
         // A send that commits leaves no conclusion.
         if admitted.send.is_some() {
             return Ok(self.end_send(admitted)?);
@@ -148,7 +145,7 @@ impl<'e> Turns<'_, 'e> {
     ) -> Result<Undelayed, Damaged> {
         let (from, is_direct, mut undelayed) =
             (by.subject.entity.name, by.send.is_none(), Undelayed::new());
-        for send in &commit.sends {
+        for send in commit.sends {
             if let Some(delay) = send.delay {
                 timers.set(self.cx, by.entity(), cause, send, commit.record.at + delay)?;
                 continue;

@@ -166,7 +166,6 @@ impl Effects<'_, '_> {
         Ok(self.cx.tables.get(&key)?.is_none_or(|row| row.repair != Some(position)))
     }
 
-    #[inline]
     pub(super) fn end_suspension(
         &mut self,
         admitted: &Admitted,

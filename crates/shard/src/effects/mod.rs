@@ -54,12 +54,7 @@ enum Row {
 }
 
 impl Effects<'_, '_> {
-    pub fn issue(
-        &mut self,
-        by: &Admitted,
-        effect: Effect,
-        stage: Stage,
-    ) -> Result<EffectKey, Damaged> {
+    fn issue(&mut self, by: &Admitted, effect: Effect, stage: Stage) -> Result<EffectKey, Damaged> {
         // Of the root, so that a retry has the same key after a split or a restore.
         let root = by.subject.entity.slot(self.cx.entry.shape.shards).root;
         let key = EffectKey::new(root, by.subject.id.id, effect.ordinal).salted(self.cx.entry.salt);
@@ -86,20 +81,18 @@ impl Effects<'_, '_> {
         let is_damaged = |step: &_| matches!(step, EffectStep::Report(it) if !it.is_intact());
         ensure(!steps.iter().any(is_damaged), "a report on a claim fails its seal")?;
         for step in steps {
-            let key = match &step {
-                EffectStep::Report(ClaimReport { key, token, fate, .. }) => {
-                    // After a split the row may be in the other half, which has yet to hear this.
-                    if fate.is_final() && self.cx.tables.get(key)?.is_some() {
-                        self.cx.output.note(Note::Reported(*token));
-                    }
-                    *key
-                }
-                EffectStep::Claim { key, .. }
-                | EffectStep::GiveUp(key)
-                | EffectStep::TimeOut(key) => *key,
-            };
+            let (EffectStep::Report(ClaimReport { key, .. })
+            | EffectStep::Claim { key, .. }
+            | EffectStep::GiveUp(key)
+            | EffectStep::TimeOut(key)) = step;
             self.change_effect(key, |this, row| {
                 row.witnessed = now;
+                // After a split the row may be in the other half, which has yet to hear this.
+                if let EffectStep::Report(report) = &step
+                    && report.fate.is_final()
+                {
+                    this.cx.output.note(Note::Reported(report.token));
+                }
                 match step {
                     EffectStep::Claim { token, deduplication, .. } => {
                         this.claim(row, token, deduplication)
@@ -129,25 +122,39 @@ impl Effects<'_, '_> {
         })
     }
 
-    /// A handler has committed, so its entity now reflects all that it was told about effects.
+    /// Issues a commit's effects, and applies what its handler found of earlier ones.
     #[inline]
-    pub fn apply_findings(
+    pub fn committed(
         &mut self,
-        admitted: &Admitted,
-        findings: &Findings,
+        by: &Admitted,
+        effects_and_findings: Option<Box<(Vec<Effect>, Findings)>>,
     ) -> Result<(), Damaged> {
+        let was_told = by.hold.is_some()
+            || matches!(by.subject.purpose(), Some(Purpose::Outcome(_) | Purpose::Repair(_)));
+        if effects_and_findings.is_none() && !was_told {
+            return Ok(());
+        }
+        let (effects, findings) = effects_and_findings.map(|it| *it).unwrap_or_default();
+        for effect in effects {
+            self.issue(by, effect, Stage::Open)?;
+        }
+        self.apply_findings(by, &findings)
+    }
+
+    /// A handler has committed, so its entity now reflects all that it was told about effects.
+    fn apply_findings(&mut self, admitted: &Admitted, findings: &Findings) -> Result<(), Damaged> {
         for (ordinal, key) in self.end_suspension(admitted)? {
             self.change_effect(key, |this, row| Ok(this.heard(row, findings.performed(ordinal))))?;
         }
-        let performed = || findings.performed(Findings::NOTIFIED);
+        let performed = findings.performed(Findings::NOTIFIED);
         match admitted.subject.purpose() {
             Some(Purpose::Outcome(key)) => self.change_effect(key, |this, row| {
-                Ok(if row.stage == Stage::Open { this.heard(row, performed()) } else { Row::Keep })
+                Ok(if row.stage == Stage::Open { this.heard(row, performed) } else { Row::Keep })
             })?,
             Some(Purpose::Repair(key)) => self.change_effect(key, |this, row| {
                 this.release_entity(row)?;
                 Ok(if row.stage == Stage::Orphaned {
-                    this.heard(row, performed())
+                    this.heard(row, performed)
                 } else {
                     Row::Keep
                 })

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use bumpalo::Bump;
+use bumpalo::collections::Vec as ArenaVec;
 use bytes::Bytes;
 use smallvec::SmallVec;
 use twinrun_proto::client::Sends;
@@ -22,9 +24,9 @@ pub struct CommitRef<'a> {
     pub handler: &'a str,
     pub events: &'a [u8],
     pub result: &'a [u8],
-    pub sends: SmallVec<[OutgoingRef<'a>; 1]>,
-    pub effects: Vec<Effect>,
-    pub findings: Findings,
+    pub sends: &'a [OutgoingRef<'a>],
+    /// `None` if both are empty, as they usually are.
+    pub effects_and_findings: Option<Box<(Vec<Effect>, Findings)>>,
 }
 
 /// An [`Outgoing`](twinrun_proto::outcome::Outgoing) that borrows from its encoding.
@@ -40,21 +42,23 @@ pub struct OutgoingRef<'a> {
 impl<'a> CommitRef<'a> {
     /// `None` unless this is the encoded outcome of a commit.
     #[inline(always)]
-    pub fn of(outcome: &'a [u8]) -> Option<Self> {
+    pub fn of(outcome: &'a [u8], arena: &'a Bump) -> Option<Self> {
         let start = Cursor(outcome.strip_prefix(&[0])?);
         let mut rest = start;
         let (record, encoded_record) = (record(&mut rest)?, rest.since(start));
         let (handler, events, result) = (rest.text()?, rest.bytes()?, rest.bytes()?);
-        let mut sends = SmallVec::new();
-        for _ in 0..rest.varint()? {
+        let count = rest.count()?;
+        let mut sends = ArenaVec::with_capacity_in(count.min(16), arena);
+        for _ in 0..count {
             sends.push(OutgoingRef::read(&mut rest)?);
         }
-        let (effects, findings) = (rest.or_default::<_, 1>()?, rest.or_default::<_, 3>()?);
+        let effects_and_findings = if rest.skip([0; 4]) { None } else { Some(rest.decode()?) };
         let _calls = rest.word()?;
         if !rest.0.is_empty() {
             return None;
         }
-        Some(Self { record, encoded_record, handler, events, result, sends, effects, findings })
+        let sends = sends.into_bump_slice();
+        Some(Self { record, encoded_record, handler, events, result, sends, effects_and_findings })
     }
 }
 
@@ -140,13 +144,13 @@ pub fn record<'a>(rest: &mut Cursor<'a>) -> Option<RecordRef<'a>> {
     })
 }
 
-#[inline]
-pub fn links(mut rest: Cursor) -> Option<Links> {
-    let mut links = Links::new();
+/// Adds those that end a state row to `links`.
+#[inline(always)]
+pub fn read_links(mut rest: Cursor, links: &mut Links) -> Option<()> {
     for _ in 0..rest.varint()? {
         links.push(PageId { shard: rest.shard()?, number: rest.varint()? });
     }
-    rest.0.is_empty().then_some(links)
+    rest.0.is_empty().then_some(())
 }
 
 #[inline]

@@ -133,11 +133,14 @@ impl Put for Vec<u8> {
 
     #[inline]
     fn put_varint(&mut self, mut value: u64) {
-        while value >= 0x80 {
-            self.push(value as u8 | 0x80);
-            value >>= 7;
+        while value >= 1 << 14 {
+            self.extend_from_slice(&[value as u8 | 0x80, (value >> 7) as u8 | 0x80]);
+            value >>= 14;
         }
-        self.push(value as u8);
+        match value {
+            0..0x80 => self.push(value as u8),
+            _ => self.extend_from_slice(&[value as u8 | 0x80, (value >> 7) as u8]),
+        }
     }
 
     #[inline]

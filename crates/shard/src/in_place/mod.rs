@@ -13,7 +13,7 @@ mod subject;
 #[cfg(test)]
 mod tests;
 
-pub use self::commit::{CommitRef, Committed, OutgoingRef, links, put_links, record};
+pub use self::commit::{CommitRef, Committed, OutgoingRef, put_links, read_links, record};
 pub use self::cursor::{Cursor, Put, malformed};
 pub use self::items::{Decoded, EntryRef, ItemRef, TurnRef};
 pub use self::sends::{BatchRef, ContentRef, ProvenBatchRef, QueuedRef, SendRef, put_queued};

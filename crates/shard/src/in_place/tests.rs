@@ -162,14 +162,15 @@ proptest! {
 
     #[test]
     fn a_commit_is_read_and_copied_as_the_codec_would(outcome in outcome(), cause: Option<String>) {
-        let encoded = codec::encode(&outcome);
-        let (read, Ending::Commit(commit)) = (CommitRef::of(&encoded).unwrap(), outcome.ending) else {
+        let (encoded, arena) = (codec::encode(&outcome), &Bump::new());
+        let (read, Ending::Commit(commit)) = (CommitRef::of(&encoded, arena).unwrap(), outcome.ending) else {
             unreachable!()
         };
         let Commit { record, handler, events, result, sends, effects, findings } = commit;
         assert_eq!((read.encoded_record, read.record.to_record()), (&*codec::encode(&record), record));
         assert_eq!((read.handler, read.events, read.result), (&*handler, &*events, &*result));
-        assert_eq!((read.effects, read.findings, read.sends.len()), (effects, findings, sends.len()));
+        assert_eq!(*read.effects_and_findings.unwrap_or_default(), (effects, findings));
+        assert_eq!(read.sends.len(), sends.len());
         for (read, send) in read.sends.iter().zip(sends) {
             assert_eq!((read.encoded, read.delay), (&*codec::encode(&send), send.delay));
             let (mut copied, is_direct) = (Vec::new(), cause.is_some());
@@ -184,11 +185,11 @@ proptest! {
 
     #[test]
     fn nothing_is_read_that_the_codec_refuses(outcome in outcome(), at: prop::sample::Index, byte: u8) {
-        let mut encoded = codec::encode(&outcome).to_vec();
+        let (mut encoded, arena) = (codec::encode(&outcome).to_vec(), &Bump::new());
         let at = at.index(encoded.len());
-        assert!(CommitRef::of(&encoded[..at]).is_none());
+        assert!(CommitRef::of(&encoded[..at], arena).is_none());
         encoded[at] = byte;
-        assert!(CommitRef::of(&encoded).is_none() || codec::decode::<Outcome>(&encoded).is_ok());
+        assert!(CommitRef::of(&encoded, arena).is_none() || codec::decode::<Outcome>(&encoded).is_ok());
     }
 
     #[test]
@@ -259,6 +260,8 @@ proptest! {
         let page = |(shard, number)| PageId { shard: ShardId(shard), number };
         let (pages, mut encoded): (Links, _) = (pages.into_iter().map(page).collect(), Vec::new());
         put_links(&pages, &mut encoded);
-        assert_eq!((&*codec::encode(&pages), links(Cursor(&encoded))), (&*encoded, Some(pages)));
+        let mut read = Links::new();
+        read_links(Cursor(&encoded), &mut read).unwrap();
+        assert_eq!((&*codec::encode(&pages), read), (&*encoded, pages));
     }
 }

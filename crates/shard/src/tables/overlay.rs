@@ -22,6 +22,11 @@ const WARMED_CHANGES: usize = 64;
 type Number = u64;
 const NEVER: Number = Number::MAX;
 
+/// The newest change in a bucket, and in the top bits a Bloom filter of the hashes in its chain. Most
+/// searches are for a row that is not here, and so end without visiting a change.
+#[derive(Clone, Copy, Default)]
+struct Bucket(u64);
+
 struct Change {
     hash: u64,
     /// The change before this one in its bucket.
@@ -49,15 +54,15 @@ pub struct Overlay {
     layers: VecDeque<Layer>,
     /// The changes that the layers hold.
     held: Range<Number>,
-    /// The newest change in each bucket. There is a power of two of them.
-    buckets: Vec<Number>,
+    /// There is a power of two of them.
+    buckets: Vec<Bucket>,
     /// Stored and emptied, newest last. Their memory is still in the processor's cache.
     spares: Vec<Layer>,
 }
 
 impl Default for Overlay {
     fn default() -> Self {
-        let buckets = vec![0; FEWEST_BUCKETS];
+        let buckets = vec![Bucket::default(); FEWEST_BUCKETS];
         Self { layers: VecDeque::new(), held: 1..1, buckets, spares: Vec::new() }
     }
 }
@@ -66,7 +71,7 @@ impl Overlay {
     pub fn begin_entry(&mut self, index: u64) {
         let spare = self.spares.pop().unwrap_or_default();
         self.layers.push_back(Layer { index, first: self.held.end, ..spare });
-        if self.buckets.len() > FEWEST_BUCKETS && self.count() < self.buckets.len() / 32 {
+        if self.buckets.len() > FEWEST_BUCKETS && self.count() < self.buckets.len() / 16 {
             self.reindex();
         }
     }
@@ -147,14 +152,14 @@ impl Overlay {
             self.layers[layer].changes[change].replaced_by = number;
         }
         let bucket = bucket_of(key.hash, &self.buckets);
-        let earlier = std::mem::replace(&mut self.buckets[bucket], number);
+        let earlier = self.buckets[bucket].push(number, key.hash, &self.held);
         let Layer { buffer, changes, .. } = self.open_layer();
         let end = u32::try_from(buffer.len()).expect("an entry changes under 4 GiB");
         let (key_start, value) = (start as u32, (start + key.bytes.len()) as u32..end);
         let (hash, replaced_by) = (key.hash, NEVER);
         changes.push(Change { hash, earlier, replaced_by, key_start, value, table, is_deletion });
         self.held.end += 1;
-        if self.count() > self.buckets.len() / 2 {
+        if self.count() > self.buckets.len() {
             self.reindex();
         }
     }
@@ -162,11 +167,19 @@ impl Overlay {
     /// The latest change to a row, as places among the layers and among that layer's changes.
     #[inline]
     fn find(&self, table: Table, key: Key) -> Option<(usize, usize)> {
-        let mut number = self.buckets[bucket_of(key.hash, &self.buckets)];
+        let bucket = self.buckets[bucket_of(key.hash, &self.buckets)];
+        let may_hold = bucket.may_hold(key.hash) && bucket.newest() >= self.held.start;
+        if may_hold { self.follow_chain(bucket.newest(), table, key) } else { None }
+    }
+
+    #[inline(never)]
+    fn follow_chain(&self, mut number: Number, table: Table, key: Key) -> Option<(usize, usize)> {
         let mut layers = self.layers.len();
         while number >= self.held.start {
             // Most rows that are found at all are hot, and were changed in the last entry or two.
-            layers = 1 + self.layers.range(..layers).rposition(|layer| layer.first <= number)?;
+            while self.layers[layers - 1].first > number {
+                layers -= 1;
+            }
             let layer = &self.layers[layers - 1];
             let at = (number - layer.first) as usize;
             let change = &layer.changes[at];
@@ -180,11 +193,12 @@ impl Overlay {
 
     #[cold]
     fn reindex(&mut self) {
-        self.buckets = vec![0; (3 * self.count()).next_power_of_two().max(FEWEST_BUCKETS)];
+        self.buckets =
+            vec![Bucket::default(); (self.count() + 1).next_power_of_two().max(FEWEST_BUCKETS)];
         let changes = self.layers.iter_mut().flat_map(|layer| &mut layer.changes);
         for (number, change) in self.held.clone().zip(changes) {
             let bucket = bucket_of(change.hash, &self.buckets);
-            change.earlier = std::mem::replace(&mut self.buckets[bucket], number);
+            change.earlier = self.buckets[bucket].push(number, change.hash, &self.held);
         }
     }
 
@@ -195,6 +209,36 @@ impl Overlay {
     #[inline]
     fn open_layer(&mut self) -> &mut Layer {
         self.layers.back_mut().expect("an entry has begun")
+    }
+}
+
+impl Bucket {
+    /// A thousand changes a millisecond would take 140 years to outgrow these.
+    const NUMBER_BITS: u32 = 52;
+
+    #[inline]
+    fn newest(self) -> Number {
+        self.0 & ((1 << Self::NUMBER_BITS) - 1)
+    }
+
+    #[inline]
+    fn may_hold(self, hash: u64) -> bool {
+        self.0 & Self::filter_bit(hash) != 0
+    }
+
+    /// Starts the chain with this change, and returns the one that it started with.
+    #[inline]
+    fn push(&mut self, number: Number, hash: u64, held: &Range<Number>) -> Number {
+        let earlier = self.newest();
+        let filter = if earlier >= held.start { self.0 - earlier } else { 0 };
+        self.0 = filter | Self::filter_bit(hash) | number;
+        earlier
+    }
+
+    #[inline]
+    fn filter_bit(hash: u64) -> u64 {
+        let bits = u64::from(u64::BITS - Self::NUMBER_BITS);
+        1 << Self::NUMBER_BITS << (((hash >> 32) * bits) >> 32)
     }
 }
 
@@ -228,7 +272,7 @@ impl Layer {
 }
 
 #[inline]
-fn bucket_of(hash: u64, buckets: &[Number]) -> usize {
+fn bucket_of(hash: u64, buckets: &[Bucket]) -> usize {
     hash as usize & (buckets.len() - 1)
 }
 
@@ -261,7 +305,7 @@ mod tests {
 
     /// Several keys share each hash.
     fn key(byte: &u8) -> Key<'_> {
-        Key { hash: u64::from(byte % 5), bytes: std::slice::from_ref(byte) }
+        Key { hash: u64::from(byte % 5) * 0x3333_3333_3333_3333, bytes: std::slice::from_ref(byte) }
     }
 
     proptest! {

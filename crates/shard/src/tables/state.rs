@@ -69,16 +69,28 @@ impl Tables {
         self.read_state(entity, |value| Ok(look(value.map(|it| parse(entity, it)).transpose()?)))?
     }
 
-    #[inline]
     pub(crate) fn state(&mut self, entity: EntityRef) -> Result<State, Damaged> {
+        let mut state = State::default();
+        self.fill_state(entity, &mut state).map(|()| state)
+    }
+
+    /// The same, without moving the result. `state` starts as the default.
+    #[inline]
+    pub(crate) fn fill_state(
+        &mut self,
+        entity: EntityRef,
+        state: &mut State,
+    ) -> Result<(), Damaged> {
         self.read_state(entity, |value| {
-            let Some(value) = value else { return Ok(State::default()) };
-            let StateRow { record: RecordRef { version, seal, .. }, links, .. } =
-                parse(entity, value)?;
-            let links =
-                if links.is_empty() { Some(Links::new()) } else { in_place::links(Cursor(links)) };
-            let links = links.ok_or_else(|| Damaged("a state row's links are malformed".into()))?;
-            Ok(State { version, seal, links, digest: row_digest(entity.seal, Some(value)) })
+            let Some(value) = value else { return Ok(()) };
+            let StateRow { record, links, .. } = parse(entity, value)?;
+            (state.version, state.seal) = (record.version, record.seal);
+            state.digest = row_digest(entity.seal, Some(value));
+            if !links.is_empty() && in_place::read_links(Cursor(links), &mut state.links).is_none()
+            {
+                return Err(Damaged("a state row's links are malformed".into()));
+            }
+            Ok(())
         })?
     }
 
@@ -136,7 +148,7 @@ impl Tables {
     }
 }
 
-#[inline]
+#[inline(always)]
 fn parse<'a>(entity: EntityRef, row: &'a [u8]) -> Result<StateRow<'a>, Damaged> {
     let mut rest = Cursor(row);
     match in_place::record(&mut rest).filter(|record| record.is_intact(entity.seal)) {
