@@ -48,8 +48,8 @@ STAGES = [
 KINDS = [
     ("allocator", r"__rust_(alloc|dealloc|realloc)|Counting as|alloc::alloc::"),
     ("memcpy, memmove", r"^__mem(cpy|move|set)"),
-    ("hashing", r"xxhash_rust|blake3|sha2::"),
-    ("LZ4", r"lz4_flex"),
+    ("hashing", r"xxhash_rust|twox_hash|blake3|sha2::"),
+    ("LZ4", r"LZ4_|lz4::"),
     ("UTF-8 checks", r"from_utf8|run_utf8_validation"),
     ("postcard, encoding", r"codec::encode_into"),
     ("postcard, decoding", r"codec::decode|postcard::de::"),

@@ -7,6 +7,8 @@
 use bumpalo::Bump;
 use twinrun_proto::limits::FRAME_BYTES;
 
+use crate::arena::with_arena;
+
 const PLAIN: u8 = 0;
 /// The length of the content as a little-endian `u32`, and then one LZ4 block.
 const LZ4: u8 = 1;
@@ -18,30 +20,41 @@ const SHORTEST: usize = 512;
 const GREATEST_RATIO: usize = 8;
 
 pub fn pack(content: &[u8], data: &mut Vec<u8>) {
-    let packed =
-        (content.len() >= SHORTEST).then(|| lz4_flex::block::compress_prepend_size(content));
-    let worthwhile = content.len() / GREATEST_RATIO..content.len();
-    let (kind, bytes) = match &packed {
-        Some(packed) if worthwhile.contains(&packed.len()) => (LZ4, &packed[..]),
-        _ => (PLAIN, content),
-    };
-    data.push(kind);
-    data.extend_from_slice(bytes);
+    with_arena(|arena| {
+        let worthwhile = content.len() / GREATEST_RATIO..content.len();
+        let (kind, bytes) = match compress(content, arena) {
+            Some(packed) if worthwhile.contains(&packed.len()) => (LZ4, packed),
+            _ => (PLAIN, content),
+        };
+        data.push(kind);
+        data.extend_from_slice(bytes);
+    });
 }
 
 pub fn unpack<'a>(data: &'a [u8], arena: &'a Bump) -> Result<&'a [u8], String> {
     match data {
         [PLAIN, content @ ..] => Ok(content),
-        [LZ4, packed @ ..] => match lz4_flex::block::uncompressed_size(packed) {
-            Ok((length, block)) if length <= FRAME_BYTES => {
-                let content = arena.alloc_slice_fill_copy(length, 0);
-                let length = lz4_flex::block::decompress_into(block, content);
-                Ok(&content[..length.map_err(|it| it.to_string())?])
-            }
-            _ => Err("its length is impossible".into()),
-        },
+        [LZ4, packed @ ..] => {
+            let length = packed.first_chunk().map(|it| u32::from_le_bytes(*it) as usize);
+            let length =
+                length.filter(|it| *it <= FRAME_BYTES).ok_or("its length is impossible")?;
+            let content = arena.alloc_slice_fill_copy(length, 0);
+            let length = lz4::block::decompress_to_buffer(packed, None, content);
+            Ok(&content[..length.map_err(|it| it.to_string())?])
+        }
         _ => Err("it is packed in an unknown way".into()),
     }
+}
+
+fn compress<'a>(content: &[u8], arena: &'a Bump) -> Option<&'a [u8]> {
+    if content.len() < SHORTEST {
+        return None;
+    }
+    // With less room than the worst case, the library checks for room at every step.
+    let room = size_of::<u32>() + lz4::block::compress_bound(content.len()).ok()?;
+    let packed = arena.alloc_slice_fill_copy(room, 0);
+    let length = lz4::block::compress_to_buffer(content, None, true, packed).ok()?;
+    Some(&packed[..length])
 }
 
 #[cfg(test)]
@@ -66,6 +79,18 @@ mod tests {
         assert_eq!(packed_length(&[7; 100_000]), 100_000);
         let noise: Vec<u8> = (0..1000_u64).flat_map(|n| Seal::of(&n).0.to_le_bytes()).collect();
         assert_eq!(packed_length(&noise), noise.len());
+    }
+
+    /// The reference library is strict about how a block ends, so this tries many endings.
+    #[test]
+    fn what_release_0_2_compressed_with_another_library_is_read() {
+        for case in 0..30_000 {
+            let draw = |n: u64| Seal::of_words([case, n]).0;
+            let (length, letters, run) = (1 + draw(0) % 300, 1 + draw(1) % 4, 1 + draw(2) % 9);
+            let content: Vec<_> = (0..length).map(|at| (draw(at / run) % letters) as u8).collect();
+            let data = [&[LZ4], &lz4_flex::block::compress_prepend_size(&content)[..]].concat();
+            assert_eq!(unpack(&data, &Bump::new()).unwrap(), content);
+        }
     }
 
     #[test]

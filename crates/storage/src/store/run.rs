@@ -181,7 +181,7 @@ impl Run {
         while at < span.len() {
             let body = self.file.body(&span.slice(at..), offset + at as u64)?;
             at += frame::HEADER_BYTES + body.len();
-            let block = lz4_flex::block::decompress_size_prepended(&body);
+            let block = lz4::block::decompress(&body, None);
             let block = block.map_err(|error| self.file.damaged(error))?;
             if rows.is_empty() { rows = block } else { rows.extend(block) }
         }

@@ -146,7 +146,7 @@ impl RunWriter<'_> {
     }
 
     fn end_block(&mut self) {
-        let packed = lz4_flex::block::compress_prepend_size(&self.block);
+        let packed = lz4::block::compress(&self.block, None, true).expect("a block is under 2 GB");
         frame::append(&mut self.unwritten, self.file.place(self.written), &(), &packed);
         self.block.clear();
     }
