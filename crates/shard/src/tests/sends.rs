@@ -3,6 +3,7 @@
 use twinrun_proto::NodeId;
 use twinrun_proto::client::Sends;
 use twinrun_proto::commits::Cause;
+use twinrun_proto::fault::Faults;
 use twinrun_proto::outcome::{Commit, Ending, Outgoing};
 use twinrun_proto::proof::{Place, Proof, Proven, Statement};
 use twinrun_proto::request::Subject;
@@ -10,10 +11,10 @@ use twinrun_proto::stream::{Batch, Content, Epoch, Predecessor, StreamId};
 use twinrun_proto::version::Version;
 
 use crate::entry::Item;
-use crate::rig::{Rig, SHARD, account, request};
+use crate::rig::{Rig, SHAPE, SHARD, account, request};
 use crate::rows::{BatchKey, LossesKey, OutstandingKey, Side};
 use crate::sends::{Receiving, Sending};
-use crate::{Answer, AnyStatement};
+use crate::{Answer, AnyStatement, ShardState};
 
 fn prove<S: Statement>(statement: S) -> Proven<S> {
     let place = Place { shard: SHARD, term: 1, index: 1 };
@@ -67,6 +68,35 @@ fn batches_are_taken_in_order_and_each_send_runs_once() {
         assert_eq!(rig.apply(vec![item]).voided, voided, "{what}");
     }
     assert_eq!(rig.record(&account("bob")).unwrap().version, 1);
+}
+
+#[test]
+fn what_a_replica_keeps_between_entries_changes_no_verdict() {
+    type Detour = fn(&mut Rig, &Batch);
+    let detours: [(&str, Detour); 3] = [
+        ("nothing", |_, _| {}),
+        ("a restart", |rig, _| {
+            let (store, head) = (Box::new(rig.store.clone()), *rig.state.head());
+            rig.state = ShardState::new(SHARD, SHAPE, store, head, Faults::new(0));
+        }),
+        ("an entry that is replaced", |rig, batch| {
+            let deposit = credit(rig, &request(&account("cy"), "lost").subject);
+            let probe = Item::Sending(Sending::Probe(SHARD));
+            assert_eq!(rig.propose(vec![accept(prove(batch.clone())), deposit, probe]).voided, 0);
+            rig.state.roll_back(rig.state.head().index());
+        }),
+    ];
+    let ends = detours.map(|(what, detour)| {
+        let mut rig = Rig::new();
+        for key in ["one", "two", "three"] {
+            let (batch, subject) = pay(&mut rig, key);
+            detour(&mut rig, &batch);
+            let items = vec![accept(prove(batch)), credit(&mut rig, &subject)];
+            assert_eq!(rig.apply(items).voided, 0, "after {what}");
+        }
+        (*rig.state.head(), rig.store.rows())
+    });
+    assert!(ends.iter().all(|end| *end == ends[0]));
 }
 
 #[test]
