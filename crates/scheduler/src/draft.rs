@@ -11,8 +11,8 @@ use crate::queue::Work;
 use crate::{Input, JobStep, Ticket};
 
 /// Room for a usual dispatch, so that its columns seldom move as they grow.
-const USUAL_RUNS: usize = 8;
-const USUAL_BYTES: usize = 2048;
+const USUAL_RUNS: usize = 24;
+const USUAL_BYTES: usize = 4096;
 
 pub struct Draft {
     pub encoded: Vec<u8>,
@@ -90,6 +90,46 @@ impl Work for Draft {
             if ticket.shard != shard {
                 self.add(ticket, input, steps[run.steps()].iter().cloned());
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use twinrun_proto::encoded_request::EncodedRequest;
+    use twinrun_proto::outcome::AttemptId;
+
+    use super::*;
+
+    #[test]
+    fn a_cancelled_shard_leaves_the_draft_that_the_others_would_have_written() {
+        let draft = |shards: &[u16], is_chained: bool| {
+            let mut draft = Draft::default();
+            for &number in shards {
+                let (shard, term, run) = (ShardId(number), 1, number.into());
+                let entity = "account/ann".parse().unwrap();
+                let request = EncodedRequest::of_call(entity, &number.to_string(), "pay", b"1");
+                let steps = vec![JobStep { request, recording: None }; usize::from(number) + 1];
+                let record = vec![7; 10 * usize::from(number)];
+                let attempt = AttemptId { shard, term, number: 1 };
+                let input = match is_chained {
+                    true => Input::After(Predecessor { attempt, run }),
+                    false => Input::Record(&record),
+                };
+                draft.add(Ticket { shard, term, number: 1 }, input, steps.into_iter());
+            }
+            draft
+        };
+        let columns = |Draft { encoded, tickets, runs, steps, predecessors }| {
+            let places = |run: &OpenRun| (run.steps(), run.record(&encoded).map(<[u8]>::to_vec));
+            let places: Vec<_> = runs.iter().flatten().map(places).collect();
+            let requests: Vec<_> = steps.into_iter().map(|step| step.request).collect();
+            (encoded, tickets, places, requests, predecessors)
+        };
+        for is_chained in [false, true] {
+            let mut cancelled = draft(&[1, 0, 1, 2], is_chained);
+            cancelled.cancel(ShardId(1));
+            assert_eq!(columns(cancelled), columns(draft(&[0, 2], is_chained)));
         }
     }
 }
