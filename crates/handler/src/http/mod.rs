@@ -3,6 +3,8 @@
 //! The copies compute a request's `Content-Digest` (RFC 9530) and check an answer's, so the one
 //! worker that holds the socket cannot change either body unnoticed.
 
+mod packed;
+
 use std::fmt::{self, Display, Write};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -182,23 +184,23 @@ impl Wire for HttpRequest {
     }
 
     fn describe(bytes: &Bytes) -> String {
-        describe::<Self>(bytes)
+        describe(bytes, codec::decode::<Self>(bytes))
     }
 }
 
 impl Wire for HttpResponse {
     fn to_bytes(&self) -> Result<Bytes, BadWire> {
-        Ok(codec::encode(self))
+        Ok(packed::encode(self))
     }
 
     /// Fails if the body does not match its `Content-Digest`.
     fn from_bytes(bytes: &Bytes) -> Result<Self, BadWire> {
-        let answer: Self = codec::decode(bytes).map_err(BadWire::new)?;
+        let answer = packed::decode(bytes).map_err(BadWire::new)?;
         check_digests(&answer.headers, &answer.body).map(|()| answer)
     }
 
     fn describe(bytes: &Bytes) -> String {
-        describe::<Self>(bytes)
+        describe(bytes, packed::decode(bytes))
     }
 
     fn setback(&self, received: Timestamp) -> Setback {
@@ -214,8 +216,8 @@ impl Wire for HttpResponse {
     }
 }
 
-fn describe<M: DeserializeOwned + Display>(bytes: &Bytes) -> String {
-    codec::decode::<M>(bytes).map_or_else(|_| format!("{bytes:?}"), |message| message.to_string())
+fn describe(bytes: &Bytes, decoded: Result<impl Display, codec::Malformed>) -> String {
+    decoded.map_or_else(|_| format!("{bytes:?}"), |message| message.to_string())
 }
 
 fn check_digests(headers: &[(Name, String)], body: &[u8]) -> Result<(), BadWire> {

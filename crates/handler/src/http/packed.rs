@@ -1,0 +1,112 @@
+//! How an HTTP answer is encoded on a tape, where it travels to every copy.
+//!
+//! The usual headers of a small answer are several times as long as its body, so they have short
+//! forms. An answer reads back with the very headers that it had, in their order.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use twinrun_proto::codec::{self, Malformed};
+use twinrun_proto::digest::{CONTENT_DIGEST, Sha256Field};
+
+use super::HttpResponse;
+
+/// Logs also hold answers as plain [`HttpResponse`]s. Those start with their status, and no number
+/// is encoded as these bytes.
+const MARK: (u8, u8) = (0x80, 0);
+const CONTENT_TYPE: &str = "content-type";
+const JSON: &str = "application/json";
+
+#[derive(Serialize, Deserialize)]
+struct Packed<'a> {
+    status: u16,
+    #[serde(borrow)]
+    headers: SmallVec<[Header<'a>; 4]>,
+    body: Bytes,
+}
+
+/// Tapes are logged, so add variants only at the end.
+#[derive(Serialize, Deserialize)]
+enum Header<'a> {
+    Other(&'a str, &'a str),
+    Json,
+    Sha256(Sha256Field),
+}
+
+impl<'a> Header<'a> {
+    fn of(name: &'a str, value: &'a str) -> Self {
+        let short = match name {
+            CONTENT_TYPE if value == JSON => Some(Self::Json),
+            CONTENT_DIGEST => Sha256Field::parse(value).map(Self::Sha256),
+            _ => None,
+        };
+        short.unwrap_or(Self::Other(name, value))
+    }
+}
+
+pub(super) fn encode(HttpResponse { status, headers, body }: &HttpResponse) -> Bytes {
+    let headers = headers.iter().map(|(name, value)| Header::of(name, value)).collect();
+    codec::encode(&(MARK, Packed { status: *status, headers, body: body.clone() }))
+}
+
+pub(super) fn decode(bytes: &[u8]) -> Result<HttpResponse, Malformed> {
+    let Some(packed) = bytes.strip_prefix(&<[u8; 2]>::from(MARK)) else {
+        return codec::decode(bytes);
+    };
+    let Packed { status, headers, body } = codec::decode(packed)?;
+    let unpack = |header: &Header| match *header {
+        Header::Other(name, value) => (name.into(), value.into()),
+        Header::Json => (CONTENT_TYPE.into(), JSON.into()),
+        Header::Sha256(digest) => (CONTENT_DIGEST.into(), digest.text().as_str().into()),
+    };
+    Ok(HttpResponse { status, headers: headers.iter().map(unpack).collect(), body })
+}
+
+#[cfg(test)]
+mod tests {
+    use twinrun_proto::digest::content_digest;
+
+    use super::*;
+    use crate::Wire;
+
+    const BODY: &str = r#"{"score":10}"#;
+
+    fn answer(status: u16, headers: &[(&str, &str)]) -> HttpResponse {
+        let headers = headers.iter().map(|&(name, value)| (name.into(), value.into())).collect();
+        HttpResponse { status, headers, body: BODY.into() }
+    }
+
+    #[test]
+    fn an_answer_reads_back_as_it_was_in_either_encoding() {
+        let digest = content_digest(BODY.as_bytes());
+        let (spaced, unpadded) = (format!("{digest} "), digest.replace("=:", ":"));
+        // This differs from some digest's own text only in bits that base64 does not use.
+        let loose = format!("sha-256=:{}B=:", "A".repeat(42));
+        let headers = [
+            (CONTENT_DIGEST, &*digest),
+            (CONTENT_TYPE, JSON),
+            ("Content-Type", JSON),
+            (CONTENT_TYPE, "text/plain"),
+            (CONTENT_DIGEST, &spaced),
+            (CONTENT_DIGEST, &unpadded),
+            (CONTENT_DIGEST, &loose),
+            ("etag", &digest),
+        ];
+        for (count, status) in (0..=headers.len()).zip([0, 128, 200, 256, u16::MAX].iter().cycle())
+        {
+            let answer = answer(*status, &headers[..count]);
+            assert_eq!(decode(&encode(&answer)).as_ref(), Ok(&answer));
+            assert_eq!(decode(&codec::encode(&answer)), Ok(answer));
+        }
+    }
+
+    #[test]
+    fn the_usual_answer_is_short_and_its_digest_is_still_checked() {
+        let digest = content_digest(BODY.as_bytes());
+        let usual = answer(200, &[(CONTENT_TYPE, JSON), (CONTENT_DIGEST, &digest)]);
+        let mut bytes = usual.to_bytes().unwrap().to_vec();
+        assert_eq!((bytes.len(), codec::encode(&usual).len()), (52, 116));
+        *bytes.last_mut().unwrap() ^= 1;
+        assert!(HttpResponse::from_bytes(&bytes.into()).is_err());
+    }
+}
