@@ -2,19 +2,23 @@
 
 use std::mem::take;
 
-use twinrun_proto::Moment;
 use twinrun_proto::outcome::AttemptId;
 use twinrun_proto::tape::Event;
-use twinrun_proto::worker::{Events, FromWorker, RunReport, RunReports};
+use twinrun_proto::worker::{Events, FromWorker, ReportHead, RunReports};
+use twinrun_proto::{Moment, Seal};
 
-use super::ExecutorId;
+use super::recent::Finished;
+use super::{ExecutorId, Ran};
 use crate::invocation::Role;
 
 pub(super) struct Attempt {
     pub role: Role,
     /// Its reports leave out their outcomes.
-    pub is_brief: bool,
+    is_brief: bool,
     pub arrived: Moment,
+    /// It has had an update since it was last flushed.
+    pub is_updated: bool,
+    pub finished: Finished,
     runs: Vec<RunState>,
     /// How many runs are queued, and how many have not ended.
     queued: usize,
@@ -32,10 +36,13 @@ pub(super) enum RunState {
 /// News that is held back, so that it shares a message.
 #[derive(Default)]
 struct Unsent {
-    reports: Vec<RunReport>,
+    /// These three are the columns of [`RunReports`].
+    heads: Vec<ReportHead>,
+    attestations: Vec<Seal>,
+    outcomes: Vec<u8>,
     recordings: Vec<(u32, Vec<Event>)>,
     waiting: Vec<u32>,
-    bytes: usize,
+    recorded_bytes: usize,
 }
 
 impl Attempt {
@@ -45,6 +52,8 @@ impl Attempt {
             role,
             is_brief,
             arrived,
+            is_updated: false,
+            finished: Finished::default(),
             runs,
             queued: count,
             open: count,
@@ -95,22 +104,32 @@ impl Attempt {
         is_news
     }
 
-    pub fn note_report(&mut self, report: RunReport) {
-        if self.note_ended(report.run) {
-            self.unsent.bytes += report.steps.iter().map(|it| it.outcome.len()).sum::<usize>();
-            self.unsent.reports.push(report);
+    pub fn note_report(&mut self, index: u32, ran: &Ran) {
+        if !self.note_ended(index) {
+            return;
         }
+        let Unsent { heads, attestations, outcomes, .. } = &mut self.unsent;
+        let sent = if self.is_brief { &[] } else { &ran.bytes[..ran.outcome_bytes] };
+        if heads.is_empty() {
+            heads.reserve(1 + self.queued);
+            attestations.reserve(ran.attestations.len() + self.queued);
+            outcomes.reserve(Ran::room_for(sent.len(), self.queued));
+        }
+        heads.push(ran.head(index));
+        attestations.extend(ran.attestations.iter());
+        outcomes.extend_from_slice(sent);
+        self.finished.push(ran.head(index), ran, !self.is_brief, self.open);
     }
 
     pub fn note_recording(&mut self, index: u32, events: Vec<Event>) {
         if self.note_ended(index) {
-            self.unsent.bytes += events.iter().map(Event::size).sum::<usize>();
+            self.unsent.recorded_bytes += events.iter().map(Event::size).sum::<usize>();
             self.unsent.recordings.push((index, events));
         }
     }
 
     pub fn unsent_bytes(&self) -> usize {
-        self.unsent.bytes
+        self.unsent.outcomes.len() + self.unsent.recorded_bytes
     }
 
     pub fn take_messages(
@@ -118,8 +137,9 @@ impl Attempt {
         attempt: AttemptId,
         backlog_us: u32,
     ) -> impl Iterator<Item = FromWorker> + use<> {
-        let Unsent { reports, recordings, waiting, .. } = take(&mut self.unsent);
-        let runs: RunReports = reports.into_iter().collect();
+        let Unsent { heads, attestations, outcomes, recordings, waiting, .. } =
+            take(&mut self.unsent);
+        let runs = RunReports { heads, attestations, outcomes: outcomes.into() };
         let messages = [
             (!runs.heads.is_empty(), FromWorker::Reports { attempt, runs, backlog_us }),
             (!recordings.is_empty(), FromWorker::Preludes { attempt, ended: recordings }),

@@ -84,8 +84,8 @@ impl Executor {
     /// What has happened since the last call, for which the thread was `busy` so long.
     pub fn take_updates(&mut self, busy: Duration) -> impl Iterator<Item = Update> {
         self.updates.drain(..).map(move |mut update| {
-            if let Update::Ran(_, report, _) = &mut update {
-                report.busy_us = busy.as_micros().try_into().unwrap_or(u32::MAX);
+            if let Update::Ran(_, ran) = &mut update {
+                ran.busy_us = busy.as_micros().try_into().unwrap_or(u32::MAX);
             }
             update
         })
@@ -145,8 +145,8 @@ impl Executor {
     fn report_overdue(&mut self, run: RunId) {
         if let Some(request) = self.waiting.get(&run).and_then(|(copy, _)| copy.witnessed_wait()) {
             let incident = Incident::new(request, Harm::OutOfTime, self.identity.member.machine);
-            self.updates
-                .push(Update::Output(Output::Send(run.link, FromWorker::Overdue(incident))));
+            let overdue = Output::Send(run.link, FromWorker::Overdue(incident));
+            self.updates.push(Update::Output(overdue.into()));
         }
     }
 

@@ -1,6 +1,6 @@
 //! Speaks with keepers for all of a worker's executors.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,14 +10,17 @@ use twinrun_proto::limits::BATCH_BYTES;
 use twinrun_proto::outcome::AttemptId;
 use twinrun_proto::time::ClockReading;
 use twinrun_proto::worker::{
-    Dispatch, Events, FromWorker, Pong, Predecessor, Preludes, Replay, RunReport, ToWorker,
+    Dispatch, Events, FromWorker, Pong, Predecessor, Preludes, Replay, ToWorker,
 };
 use twinrun_proto::{Entity, Moment, Now, Seal};
 
 use super::attempt::{Attempt, RunState};
+use super::dispatched;
 use super::recent::{Finished, Recent};
-use super::work::Left;
-use super::{Batch, Command, ExecutorId, Identity, LinkId, Notice, Output, RunId, Update, Work};
+use super::work::Input;
+use super::{
+    Batch, Command, ExecutorId, Identity, LinkId, Notice, Output, Ran, RunId, Update, Work,
+};
 use crate::invocation::Role;
 
 /// An attempt's reports wait this long for the rest of it, so that they share a packet.
@@ -34,9 +37,9 @@ pub struct Frontend {
     faults: Faults,
     draining: bool,
     incident: Option<Incident>,
-    attempts: BTreeMap<Key, Attempt>,
+    attempts: BTreeMap<Key, Box<Attempt>>,
     /// The attempts that have had an update since they were last flushed.
-    updated: BTreeSet<Key>,
+    updated: Vec<Key>,
     /// The latest attempts in which this copy performed reads.
     led: VecDeque<Key>,
     recent: Recent,
@@ -82,13 +85,13 @@ impl Frontend {
     pub fn handle(&mut self, now: Now, link: LinkId, message: ToWorker) {
         match message {
             ToWorker::Ping(number) => self.send(link, FromWorker::Pong(self.pong(now, number))),
-            ToWorker::Dispatch(it) => self.handle_dispatch(now, link, Arc::unwrap_or_clone(it)),
+            ToWorker::Dispatch(it) => self.handle_dispatch(now, link, &it),
             ToWorker::Events(it) => _ = it.open().map(|it| self.handle_events(now, link, it)),
             ToWorker::Preludes(Preludes { attempt, salt, steps }) => {
                 if !steps.iter().all(|step| step.tape.began.is_near(now.wall)) {
                     return self.send(link, FromWorker::Skewed(attempt));
                 }
-                self.maybe_stall(steps.iter().map(|step| &step.request.subject.entity));
+                self.maybe_stall(steps.iter().map(|step| step.request.subject.entity.clone()));
                 if self.begin(now, (link, attempt), Role::Prelude, false, steps.len()) {
                     let work = |(index, step)| {
                         Work::single(
@@ -104,7 +107,7 @@ impl Frontend {
             }
             ToWorker::Replay(replay, salt) => {
                 let Replay { attempt, record, step } = *replay;
-                self.maybe_stall([&step.request.subject.entity].into_iter());
+                self.maybe_stall([step.request.subject.entity.clone()].into_iter());
                 if self.begin(now, (link, attempt), Role::Replay, false, 1) {
                     let id = RunId { link, attempt, index: 0 };
                     self.queue(vec![Work::single(id, Role::Replay, salt, record, step)]);
@@ -127,9 +130,9 @@ impl Frontend {
 
     pub fn update(&mut self, from: ExecutorId, update: Update) {
         match update {
-            Update::Output(output) => self.outputs.push_back(output),
+            Update::Output(output) => self.outputs.push_back(*output),
             Update::Waiting(run) => self.note_waiting(from, run),
-            Update::Ran(run, report, left) => self.note_report(run, report, left),
+            Update::Ran(run, ran) => self.note_report(run, &ran),
             Update::Recorded(run, events) => {
                 self.amend(run, |it| it.note_recording(run.index, events));
             }
@@ -156,9 +159,11 @@ impl Frontend {
     pub fn flush(&mut self, now: Moment, backlog: Duration) {
         self.backlog_us = backlog.as_micros().try_into().unwrap_or(u32::MAX);
         let mut updated = std::mem::take(&mut self.updated);
+        updated.sort_unstable();
         updated.retain(|key| {
-            let is_young = |it: &Attempt| it.has_queued() && now - it.arrived < GATHER_FOR;
-            let waits = self.attempts.get(key).is_some_and(is_young);
+            let Some(attempt) = self.attempts.get_mut(key) else { return false };
+            let waits = attempt.has_queued() && now - attempt.arrived < GATHER_FOR;
+            attempt.is_updated = waits;
             if !waits {
                 self.send_news(*key);
             }
@@ -202,28 +207,29 @@ impl Frontend {
         Pong { number, member, incarnation, build, clock, cores, draining, incident, seal }.sealed()
     }
 
-    fn handle_dispatch(&mut self, now: Now, link: LinkId, dispatch: Dispatch) {
+    fn handle_dispatch(&mut self, now: Now, link: LinkId, dispatch: &Arc<Dispatch>) {
         if let Some(number) = dispatch.ping {
             self.send(link, FromWorker::Pong(self.pong(now, number)));
         }
         let is_intact = dispatch.is_intact_for(self.identity.build);
-        let Dispatch { attempt, stamp, lead, brief, runs, predecessors, .. } = dispatch;
-        let Some(runs) = is_intact.then(|| runs.decode()).flatten() else {
+        let Dispatch { attempt, stamp, lead, ref brief, ref runs, ref predecessors, .. } =
+            **dispatch;
+        let Some(starts) = is_intact.then(|| dispatched::starts(runs)).flatten() else {
             return self.send(link, FromWorker::Holding { attempt, runs: Vec::new() });
         };
         if !stamp.clock.is_near(now.wall) {
             return self.send(link, FromWorker::Skewed(attempt));
         }
-        let steps = runs.iter().filter_map(|run| run.steps.first());
-        self.maybe_stall(steps.map(|step| &step.request.subject.entity));
+        self.maybe_stall(starts.iter().filter_map(|start| dispatched::entity(runs, *start)));
         let role = if lead == self.identity.member.node { Role::Lead } else { Role::Follower };
         let is_brief = brief.contains(&self.identity.member.node);
-        if !self.begin(now, (link, attempt), role, is_brief, runs.len()) {
+        if !self.begin(now, (link, attempt), role, is_brief, starts.len()) {
             return;
         }
-        let mut ready = Vec::with_capacity(runs.len());
-        for (index, run) in (0..).zip(runs) {
-            let work = Work::dispatched(RunId { link, attempt, index }, role, stamp, run);
+        let mut ready = Vec::with_capacity(starts.len());
+        for (index, start) in (0..).zip(starts) {
+            let input = Input::Dispatched { dispatch: dispatch.clone(), start, inherited: None };
+            let work = Work { id: RunId { link, attempt, index }, role, input };
             match predecessors.get(index as usize) {
                 None => ready.push(work),
                 Some(&Predecessor { attempt, run: index }) => {
@@ -242,11 +248,18 @@ impl Frontend {
             self.drop_run(displaced.id);
             return None;
         }
-        match self.recent.get(predecessor).and_then(|finished| finished.left.clone()) {
-            Some(record) => return Some(Work { record, ..work }),
-            None => self.drop_run(work.id),
+        if let Some(left) = self.finished(predecessor).find_map(|it| it.left_by(predecessor.index))
+        {
+            return Some(work.inheriting(left));
         }
+        self.drop_run(work.id);
         None
+    }
+
+    /// Wherever this run may be kept. A repeated dispatch is both open and recent.
+    fn finished(&self, RunId { link, attempt, .. }: RunId) -> impl Iterator<Item = &Finished> {
+        let open = self.attempts.get(&(link, attempt)).map(|open| &open.finished);
+        self.recent.get((link, attempt)).into_iter().chain(open)
     }
 
     /// Ends a run that has nothing to report, and those that were to follow it.
@@ -277,28 +290,20 @@ impl Frontend {
 
     fn answer_roll_call(&mut self, key @ (link, attempt): Key) {
         self.send_news(key);
-        let open = self.attempts.get(&key).into_iter().flat_map(Attempt::open_runs);
+        let open = self.attempts.get(&key).into_iter().flat_map(|it| it.open_runs());
         let runs = open.map(|(index, _)| index).collect();
         self.send(link, FromWorker::Holding { attempt, runs });
     }
 
     fn disclose(&mut self, run @ RunId { link, attempt, .. }: RunId) {
-        let Some(report) = self.recent.get(run).and_then(|it| it.undisclosed.as_ref()) else {
+        let Some(runs) = self.finished(run).find_map(|it| it.undisclosed(run.index)) else {
             return self.answer_roll_call((link, attempt));
         };
-        let (runs, backlog_us) = ([report.clone()].into_iter().collect(), self.backlog_us);
-        self.send(link, FromWorker::Reports { attempt, runs, backlog_us });
+        self.send(link, FromWorker::Reports { attempt, runs, backlog_us: self.backlog_us });
     }
 
-    fn note_report(&mut self, run: RunId, report: RunReport, left: Left) {
-        let noted = self.amend(run, |attempt| {
-            let (sent, undisclosed) =
-                if attempt.is_brief { (report.brief(), Some(report)) } else { (report, None) };
-            attempt.note_report(sent);
-            undisclosed
-        });
-        let Some(undisclosed) = noted else { return };
-        self.recent.insert(run, Finished { index: run.index, left, undisclosed });
+    fn note_report(&mut self, run: RunId, ran: &Ran) {
+        self.amend(run, |attempt| attempt.note_report(run.index, ran));
         if let Some(successor) = self.successors.remove(&run) {
             let ready = self.follow(run, successor);
             self.queue(ready.into_iter().collect());
@@ -309,7 +314,7 @@ impl Frontend {
     fn begin(&mut self, now: Now, key: Key, role: Role, is_brief: bool, runs: usize) -> bool {
         let is_new = runs > 0 && !self.attempts.contains_key(&key) && !self.led.contains(&key);
         if is_new {
-            self.attempts.insert(key, Attempt::new(role, is_brief, now.moment, runs));
+            self.attempts.insert(key, Attempt::new(role, is_brief, now.moment, runs).into());
         }
         is_new
     }
@@ -337,10 +342,12 @@ impl Frontend {
         let key = (run.link, run.attempt);
         let attempt = self.attempts.get_mut(&key)?;
         let result = change(attempt);
+        if !std::mem::replace(&mut attempt.is_updated, true) {
+            self.updated.push(key);
+        }
         if attempt.unsent_bytes() >= BATCH_BYTES {
             self.send_news(key);
         }
-        self.updated.insert(key);
         Some(result)
     }
 
@@ -349,12 +356,14 @@ impl Frontend {
         let messages = attempt.take_messages(id, self.backlog_us);
         self.outputs.extend(messages.map(|message| Output::Send(link, message)));
         if !attempt.is_open() {
+            self.recent.insert(key, std::mem::take(&mut attempt.finished));
             self.attempts.remove(&key);
         }
     }
 
     fn cancel(&mut self, key @ (link, attempt): Key) {
-        let Some(cancelled) = self.attempts.remove(&key) else { return };
+        let Some(mut cancelled) = self.attempts.remove(&key) else { return };
+        self.recent.insert(key, std::mem::take(&mut cancelled.finished));
         self.commands.extend(cancelled.has_queued().then_some(Command::Withdraw(link, attempt)));
         self.successors.retain(|_, work| (work.id.link, work.id.attempt) != key);
         for (index, state) in cancelled.open_runs() {
@@ -366,8 +375,11 @@ impl Frontend {
         }
     }
 
-    fn maybe_stall<'a>(&mut self, mut entities: impl Iterator<Item = &'a Entity>) {
-        let hit = entities.find_map(|entity| self.faults.chance(FaultKind::Stall, Some(entity)));
+    fn maybe_stall(&mut self, mut entities: impl Iterator<Item = Entity>) {
+        if !self.faults.is_armed(FaultKind::Stall) {
+            return;
+        }
+        let hit = entities.find_map(|entity| self.faults.chance(FaultKind::Stall, Some(&entity)));
         self.outputs.extend(hit.map(|hit| Output::Stall(hit.ms.unsigned_abs())));
     }
 

@@ -10,6 +10,7 @@
 //! its own run.
 
 mod attempt;
+mod dispatched;
 mod executor;
 mod frontend;
 mod io;
@@ -28,7 +29,7 @@ use twinrun_proto::incident::Harm;
 use twinrun_proto::tape::Observed;
 use twinrun_proto::worker::{Pong, ToWorker};
 use twinrun_proto::{Moment, Now, Seal};
-pub use work::{Batch, Command, Notice, RunId, Update, Work};
+pub use work::{Batch, Command, Notice, Ran, RunId, Update, Work};
 
 use crate::App;
 pub use crate::invocation::Progress;

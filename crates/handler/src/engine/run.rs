@@ -1,25 +1,28 @@
 //! One copy of a run: its steps in order, each on the state that the one before left.
 
-use bytes::Bytes;
-use twinrun_proto::Seal;
+use std::mem::{replace, take};
+
+use twinrun_proto::cursor::Put;
 use twinrun_proto::effect::Salt;
 use twinrun_proto::limits::BATCH_BYTES;
 use twinrun_proto::outcome::{AttemptId, Execution, Outcome, input_seal};
-use twinrun_proto::request::{Record, RecordRef};
+use twinrun_proto::request::Record;
 use twinrun_proto::tape::Observed;
-use twinrun_proto::worker::{Events, FromWorker, Replayed, Report, Reports, RunReport, Step};
+use twinrun_proto::worker::{Events, FromWorker, Replayed, Report, Step};
+use twinrun_proto::{Seal, codec, encoded_record};
 
+use super::dispatched::DispatchedSteps;
 use super::waits::Window;
-use super::work::Steps;
-use super::{Identity, Output, RunId, Update, Work};
-use crate::invocation::{Played, Player, Role, Stage};
+use super::work::{Input, Single};
+use super::{Identity, Output, Ran, RunId, Update, Work};
+use crate::invocation::{Played, Player, Role, Seals, Stage};
 
 pub(super) struct RunCopy {
     role: Role,
     salt: Salt,
     player: Player,
-    later_steps: Steps,
-    reports: Reports,
+    later_steps: Option<DispatchedSteps>,
+    ran: Ran,
     reported_bytes: usize,
     /// The step at which the lead's run stops, once its events have shown that.
     lead_stops_at: Option<u32>,
@@ -29,17 +32,27 @@ pub(super) struct RunCopy {
 
 impl RunCopy {
     /// `None` for a run with no steps.
-    pub fn new(
-        stage: &mut Stage,
-        Work { role, salt, record, mut steps, .. }: Work,
-    ) -> Option<Self> {
-        let reports = Reports::with_capacity(steps.size_hint().0);
+    #[inline]
+    pub fn new(stage: &mut Stage, Work { id, role, input }: Work) -> Option<Self> {
+        let (salt, player, later_steps) = match input {
+            Input::Dispatched { dispatch, start, inherited } => {
+                let salt = dispatch.stamp.salt;
+                let (mut steps, record) = DispatchedSteps::new(dispatch, id.index, start)?;
+                let record = inherited.map_or(record, |left| codec::decode(&left).ok());
+                (salt, Player::new(stage, role, salt, steps.take()?, record), Some(steps))
+            }
+            Input::Single(single) => {
+                let Single { salt, record, step } = *single;
+                let seals = Seals::of(&step.request);
+                (salt, Player::new(stage, role, salt, (step, seals), record), None)
+            }
+        };
         Some(Self {
             role,
             salt,
-            player: Player::new(stage, role, salt, steps.next()?, record),
-            later_steps: steps,
-            reports,
+            player,
+            later_steps,
+            ran: Ran::default(),
             reported_bytes: 0,
             lead_stops_at: None,
             early_events: Vec::new(),
@@ -63,7 +76,7 @@ impl RunCopy {
     /// any other step has left the lead's path, and must not wait.
     pub fn follow(&mut self, message: Events) {
         self.lead_stops_at = Some(message.step);
-        let step = self.reports.len() as u32;
+        let step = self.ran.attestations.len() as u32;
         if message.step > step {
             self.early_events.push(message);
         } else if message.step == step && !message.events.is_empty() {
@@ -75,9 +88,9 @@ impl RunCopy {
 
     /// Plays as far as it can, and says whether the run has ended and been reported.
     pub fn play(&mut self, stage: &mut Stage, identity: &Identity, window: &mut Window) -> bool {
-        let RunId { link, attempt, index } = window.run;
+        let RunId { link, attempt, .. } = window.run;
         loop {
-            window.step = self.reports.len() as u32;
+            window.step = self.ran.attestations.len() as u32;
             window.request = self.player.step().request.subject.seal;
             if self.lead_stops_at.is_some_and(|step| step != window.step) {
                 self.player.close_tape();
@@ -89,31 +102,62 @@ impl RunCopy {
                 window.updates.push(Update::Recorded(window.run, added));
                 return true;
             }
-            let report = self.attest(attempt, identity);
+            let attestation = self.attest(attempt, identity);
             if self.role == Role::Replay {
+                let report = Report { outcome: self.player.outcome().to_vec().into(), attestation };
                 let replayed = Replayed { attempt, report, calls: transcript };
                 window.output(Output::Send(link, FromWorker::Replayed(Box::new(replayed))));
                 window.updates.push(Update::Ended(window.run));
                 return true;
             }
-            self.reported_bytes += report.outcome.len();
-            self.reports.push(report);
+            self.report(attestation);
 
-            let written = Outcome::record(&self.player.outcome()).map(RecordRef::to_record);
-            let record = written.or_else(|| self.player.record().cloned());
             let goes_on = added.is_empty() && !is_suspended && self.reported_bytes <= BATCH_BYTES;
-            let next = self.later_steps.next();
-            let is_whole = next.is_none() && !is_suspended;
-            let Some(step) = next.filter(|_| goes_on) else {
-                let steps = std::mem::take(&mut self.reports);
-                let report = RunReport { run: index, steps, added: added.len() as u32, busy_us: 0 };
-                window.updates.push(Update::Ran(window.run, report, is_whole.then_some(record)));
+            let Some(step) =
+                self.later_steps.as_mut().filter(|_| goes_on).and_then(DispatchedSteps::take)
+            else {
+                let is_whole = self.later_steps.as_ref().is_none_or(DispatchedSteps::is_empty);
+                let ran = self.conclude(is_whole && !is_suspended, added.len());
+                window.updates.push(Update::Ran(window.run, ran));
                 return true;
             };
+            let record = match encoded_record::written_by(&self.player.outcome()) {
+                Some(written) => codec::decode(written).ok(),
+                None => self.player.record().cloned(),
+            };
             let next = Player::new(stage, self.role, self.salt, step, record);
-            std::mem::replace(&mut self.player, next).retire(stage);
-            std::mem::take(&mut self.early_events).into_iter().for_each(|early| self.follow(early));
+            replace(&mut self.player, next).retire(stage);
+            take(&mut self.early_events).into_iter().for_each(|early| self.follow(early));
         }
+    }
+
+    /// Adds the step that has just ended.
+    #[inline]
+    fn report(&mut self, attestation: Seal) {
+        const LENGTH_BYTES_MAX: usize = 4;
+        let outcome = self.player.outcome();
+        self.reported_bytes += outcome.len();
+        self.ran.attestations.push(attestation);
+        self.ran.bytes.reserve(LENGTH_BYTES_MAX + outcome.len());
+        self.ran.bytes.put_bytes(&outcome);
+    }
+
+    #[inline]
+    fn conclude(&mut self, is_whole: bool, added: usize) -> Ran {
+        let mut ran = take(&mut self.ran);
+        let end = ran.bytes.len();
+        (ran.outcome_bytes, ran.added) = (end, added as u32);
+        ran.left = is_whole.then(|| {
+            let outcome = self.player.outcome();
+            if let Some(written) = encoded_record::written_by(&outcome) {
+                // It follows the outcome's tag.
+                let start = end - outcome.len() + 1;
+                return start..start + written.len();
+            }
+            self.player.record().inspect(|record| codec::encode_into(record, &mut ran.bytes));
+            end..ran.bytes.len()
+        });
+        ran
     }
 
     #[inline]
@@ -125,11 +169,12 @@ impl RunCopy {
         self.player.stop(window);
     }
 
-    fn attest(&self, attempt: AttemptId, identity: &Identity) -> Report {
-        let Step { request, tape, resumed } = self.player.step();
+    fn attest(&self, attempt: AttemptId, identity: &Identity) -> Seal {
+        let Step { tape, resumed, .. } = self.player.step();
         let input = input_seal(Record::seal_of(self.player.record()), resumed.then_some(tape));
-        let outcome = Bytes::copy_from_slice(&self.player.outcome());
-        let execution = Execution::new(attempt, identity.build, &request.subject, input, &outcome);
-        Report { attestation: execution.attestation(identity.member), outcome }
+        let (subject, outcome) =
+            (self.player.subject_seal(), Outcome::digest(&self.player.outcome()));
+        Execution::of_seals(attempt, identity.build, subject, input, outcome)
+            .attestation(identity.member)
     }
 }

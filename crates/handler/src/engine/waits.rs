@@ -71,7 +71,7 @@ impl Waits {
     pub fn cancel(&mut self, task: TaskId, updates: &mut Vec<Update>) -> Option<(RunId, Wait)> {
         let removed = self.remove(task)?;
         if let (_, Wait::Lookup { .. } | Wait::Thread { .. }) = removed {
-            updates.push(Update::Output(Output::Cancel(task)));
+            updates.push(Update::Output(Output::Cancel(task).into()));
         }
         Some(removed)
     }
@@ -98,7 +98,7 @@ impl<'a> Window<'a> {
     }
 
     pub fn output(&mut self, output: Output) {
-        self.updates.push(Update::Output(output));
+        self.updates.push(Update::Output(output.into()));
     }
 }
 

@@ -1,13 +1,16 @@
 //! What passes between a worker's frontend and its executors.
 
-use std::iter::Enumerate;
+use std::ops::Range;
+use std::sync::Arc;
 use std::vec;
 
+use smallvec::SmallVec;
+use twinrun_proto::Seal;
 use twinrun_proto::effect::Salt;
 use twinrun_proto::outcome::AttemptId;
 use twinrun_proto::request::Record;
 use twinrun_proto::tape::{Event, Observed};
-use twinrun_proto::worker::{Events, Run, RunReport, Stamp, Step, StepSpec};
+use twinrun_proto::worker::{Dispatch, Events, ReportHead, Step};
 
 use super::{ExecutorId, LinkId, Output, TaskId};
 use crate::invocation::Role;
@@ -42,16 +45,42 @@ pub enum Notice {
 pub enum Update {
     /// The run stays with this executor until it ends.
     Waiting(RunId),
-    Ran(RunId, RunReport, Left),
+    Ran(RunId, Ran),
     Recorded(RunId, Vec<Event>),
     /// It has ended with nothing more to report.
     Ended(RunId),
-    Output(Output),
+    Output(Box<Output>),
 }
 
-/// The state that a run left, or `None` if it stopped early. These are the encoded bytes of its last
-/// commit, and never an object that a handler which then declined may have changed.
-pub type Left = Option<Option<Record>>;
+/// What one copy of a run gave.
+#[derive(Default)]
+pub struct Ran {
+    /// One for each step.
+    pub(super) attestations: SmallVec<[Seal; 2]>,
+    /// Starts with the steps' outcomes, as a report's column holds them.
+    pub(super) bytes: Vec<u8>,
+    pub(super) outcome_bytes: usize,
+    /// Where `bytes` has the record that it left, which is empty if the entity was never written.
+    /// `None` if it stopped early. It is the encoding of its last commit, and never an object that a
+    /// handler which then declined may have changed.
+    pub(super) left: Option<Range<usize>>,
+    /// These two are as in [`ReportHead`].
+    pub(super) added: u32,
+    pub(super) busy_us: u32,
+}
+
+impl Ran {
+    pub(super) fn head(&self, run: u32) -> ReportHead {
+        let Self { added, busy_us, .. } = *self;
+        ReportHead { run, steps: self.attestations.len() as u32, added, busy_us }
+    }
+
+    /// Room for one run's bytes, and for so many `more` of the usual size.
+    pub(super) fn room_for(first: usize, more: usize) -> usize {
+        const USUAL_MAX: usize = 256;
+        first + more * (first + first / 2).min(USUAL_MAX)
+    }
+}
 
 /// Runs of one attempt that have not started. It is never empty when it is queued.
 pub struct Batch {
@@ -64,24 +93,28 @@ pub struct Batch {
 pub struct Work {
     pub id: RunId,
     pub(super) role: Role,
-    pub(super) salt: Salt,
-    pub(super) record: Option<Record>,
-    pub(super) steps: Steps,
+    pub(super) input: Input,
 }
 
-/// The steps of a run that have not started.
-pub(super) enum Steps {
-    /// With what completes them: the dispatch's stamp and the run's index.
-    Dispatched(Stamp, u32, Enumerate<vec::IntoIter<StepSpec>>),
-    Single(Option<Box<Step>>),
+pub(super) enum Input {
+    Dispatched {
+        dispatch: Arc<Dispatch>,
+        /// Where the run starts among the dispatch's.
+        start: u32,
+        /// What its predecessor [left](Ran::left), in place of the state that it was dispatched with.
+        inherited: Option<Box<[u8]>>,
+    },
+    Single(Box<Single>),
+}
+
+/// A prelude or a replay.
+pub(super) struct Single {
+    pub salt: Salt,
+    pub record: Option<Record>,
+    pub step: Step,
 }
 
 impl Work {
-    pub(super) fn dispatched(id: RunId, role: Role, stamp: Stamp, run: Run) -> Self {
-        let steps = Steps::Dispatched(stamp, id.index, run.steps.into_iter().enumerate());
-        Self { id, role, salt: stamp.salt, record: run.record, steps }
-    }
-
     pub(super) fn single(
         id: RunId,
         role: Role,
@@ -89,7 +122,14 @@ impl Work {
         record: Option<Record>,
         step: Step,
     ) -> Self {
-        Self { id, role, salt, record, steps: Steps::Single(Some(Box::new(step))) }
+        Self { id, role, input: Input::Single(Box::new(Single { salt, record, step })) }
+    }
+
+    pub(super) fn inheriting(mut self, left: &[u8]) -> Self {
+        if let Input::Dispatched { inherited, .. } = &mut self.input {
+            *inherited = Some(left.into());
+        }
+        self
     }
 }
 
@@ -121,23 +161,3 @@ impl Iterator for Batch {
 }
 
 impl ExactSizeIterator for Batch {}
-
-impl Iterator for Steps {
-    type Item = Step;
-
-    fn next(&mut self) -> Option<Step> {
-        match self {
-            Self::Dispatched(stamp, run, specs) => {
-                specs.next().map(|(at, spec)| stamp.complete(*run, at as u32, spec))
-            }
-            Self::Single(step) => step.take().map(|step| *step),
-        }
-    }
-
-    fn size_hint(&self) -> (usize, Option<usize>) {
-        match self {
-            Self::Dispatched(.., specs) => specs.size_hint(),
-            Self::Single(step) => step.iter().size_hint(),
-        }
-    }
-}

@@ -18,10 +18,10 @@ use twinrun_proto::effect::Salt;
 use twinrun_proto::fault::FaultKind;
 use twinrun_proto::limits::{BODY_BYTES, TAPE_BYTES};
 use twinrun_proto::outcome::Ending;
-use twinrun_proto::request::Record;
+use twinrun_proto::request::{Record, Request};
 use twinrun_proto::tape::{Event, Observed, Tape};
 use twinrun_proto::worker::Step;
-use twinrun_proto::{Timestamp, codec};
+use twinrun_proto::{Seal, Timestamp, codec};
 
 use super::calls::line;
 use super::reads::{OpenRead, Question, Reads};
@@ -62,8 +62,22 @@ pub(crate) trait Outside {
 /// How a handler ended: with a commit, which its invocation holds, or in this other way.
 pub(crate) type Ended = Result<(), Box<Ending>>;
 
+/// What hashing a request has shown. Whoever has its encoding need not encode it again for this.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Seals {
+    pub is_intact: bool,
+    pub subject: Seal,
+}
+
+impl Seals {
+    pub fn of(request: &Request) -> Self {
+        Self { is_intact: request.is_intact(), subject: Seal::of(&request.subject) }
+    }
+}
+
 pub(crate) struct Player {
     invocation: Rc<Invocation>,
+    seals: Seals,
     role: Role,
     /// Absent until it starts, and once it has ended.
     handler: Option<LocalBoxFuture<'static, Ended>>,
@@ -101,11 +115,12 @@ impl Player {
         stage: &mut Stage,
         role: Role,
         salt: Salt,
-        step: Step,
+        (step, seals): (Step, Seals),
         record: Option<Record>,
     ) -> Self {
         Self {
             invocation: stage.start(role, salt, step, record),
+            seals,
             role,
             handler: None,
             added: Vec::new(),
@@ -132,6 +147,10 @@ impl Player {
 
     pub fn step(&self) -> &Step {
         &self.invocation.step
+    }
+
+    pub fn subject_seal(&self) -> Seal {
+        self.seals.subject
     }
 
     pub fn record(&self) -> Option<&Record> {
@@ -246,7 +265,7 @@ impl Player {
     fn start(&mut self) -> Result<(), Box<Ending>> {
         let invocation = &self.invocation;
         let Step { request, tape, .. } = &invocation.step;
-        let damaged = if !request.is_intact() {
+        let damaged = if !self.seals.is_intact {
             Some("the request")
         } else if !self.record().is_none_or(|record| record.is_intact(invocation.entity())) {
             Some("the state")
