@@ -1,10 +1,11 @@
 //! What the callers of an HTTP port may hold of a keeper's memory.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
 
+use futures_util::FutureExt;
+use futures_util::future::{AbortHandle, AbortRegistration, Abortable};
 use parking_lot::Mutex;
-use tokio::task::AbortHandle;
 use twinrun_net::budget::{Budget, Evict, Lease};
 
 /// Connections that have not shown a valid token yet.
@@ -33,20 +34,28 @@ impl Default for Budgets {
 
 impl Budgets {
     /// Waits until there is room for a new connection.
-    pub async fn admit(&self) -> Caller {
-        let task = Arc::new(OnceLock::new());
-        let evicted = task.clone();
-        let evict: Evict = Arc::new(move || evicted.get().into_iter().for_each(AbortHandle::abort));
+    pub async fn admit(&self) -> (Caller, Eviction) {
+        let (abort, registration) = AbortHandle::new_pair();
+        let evict: Evict = Arc::new(move || abort.abort());
         let as_stranger = Mutex::new([Some(self.strangers.lease(1, &evict).await), None]);
         let (talking, bytes) = (self.talking.clone(), self.bytes.clone());
-        Caller { task, evict, is_known: false.into(), as_stranger, talking, bytes }
+        let caller = Caller { evict, is_known: false.into(), as_stranger, talking, bytes };
+        (caller, Eviction(registration))
+    }
+}
+
+/// How the budgets close one connection.
+pub struct Eviction(AbortRegistration);
+
+impl Eviction {
+    /// Runs `connection` until it ends or is evicted.
+    pub fn ends(self, connection: impl Future<Output = ()>) -> impl Future<Output = ()> {
+        Abortable::new(connection, self.0).map(drop)
     }
 }
 
 /// One connection's standing with the budgets.
 pub struct Caller {
-    /// The task that serves the connection, once it runs. Aborting it closes the connection.
-    task: Arc<OnceLock<AbortHandle>>,
     evict: Evict,
     is_known: AtomicBool,
     /// Its leases as a stranger, and as one that is talking.
@@ -59,15 +68,6 @@ pub struct Caller {
 pub(crate) struct NoRoom;
 
 impl Caller {
-    /// Runs `serve` as a task that the budgets may end.
-    pub fn spawn<F>(self, serve: impl FnOnce(Self) -> F)
-    where
-        F: Future<Output = ()> + Send + 'static,
-    {
-        let task = self.task.clone();
-        _ = task.set(tokio::spawn(serve(self)).abort_handle());
-    }
-
     /// Waits until there is room to read what the caller has begun to send.
     pub async fn begin_talking(&self) {
         let lease = self.talking.lease(1, &self.evict).await;

@@ -20,43 +20,42 @@ const HEAD_BYTES: usize = 16 << 10;
 /// How long a refused upload is read and discarded.
 const LINGER: Duration = Duration::from_secs(2);
 
-impl Api {
-    /// Once `closing` resolves, the request in progress is answered and the connection ends.
-    pub async fn serve_until(
-        &self,
-        io: impl AsyncRead + AsyncWrite + Unpin,
-        caller: &Caller,
-        closing: impl Future<Output = ()>,
-    ) {
-        let io = Watched::new(io);
-        let service = service_fn(|request| async {
-            Ok::<_, Infallible>(self.respond(caller, request, io.hung_up()).await)
-        });
-        let served = {
-            let connection = http1::Builder::new()
-                .timer(TokioTimer::new())
-                .header_read_timeout(IDLE_TIME)
-                .max_buf_size(HEAD_BYTES)
-                // Copying a small answer beside its head is cheaper than a vectored write.
-                .writev(false)
-                // An invocation cannot be withdrawn, and a request that waits watches for itself.
-                .half_close(true)
-                .serve_connection(TokioIo::new(&io), service);
-            let mut connection = pin!(connection);
-            tokio::select! {
-                biased;
-                served = &mut connection => served,
-                () = closing => {
-                    connection.as_mut().graceful_shutdown();
-                    return drop(connection.await);
-                }
+/// `api` gives the one that belongs to the thread on which a request arrives. Once `closing` resolves, the
+/// request in progress is answered and the connection ends.
+pub async fn serve_until<'a>(
+    api: impl Fn() -> &'a Api,
+    io: impl AsyncRead + AsyncWrite + Unpin,
+    caller: &Caller,
+    closing: impl Future<Output = ()>,
+) {
+    let io = Watched::new(io);
+    let service = service_fn(|request| async {
+        Ok::<_, Infallible>(api().respond(caller, request, io.hung_up()).await)
+    });
+    let served = {
+        let connection = http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(IDLE_TIME)
+            .max_buf_size(HEAD_BYTES)
+            // Copying a small answer beside its head is cheaper than a vectored write.
+            .writev(false)
+            // An invocation cannot be withdrawn, and a request that waits watches for itself.
+            .half_close(true)
+            .serve_connection(TokioIo::new(&io), service);
+        let mut connection = pin!(connection);
+        tokio::select! {
+            biased;
+            served = &mut connection => served,
+            () = closing => {
+                connection.as_mut().graceful_shutdown();
+                return drop(connection.await);
             }
-        };
-        if let Err(error) = served {
-            tracing::debug!(%error, "an HTTP connection ended badly");
         }
-        // Closing a socket with unread input resets it, which can destroy the answer on its way to
-        // a client that is still sending (RFC 9112, section 9.6).
-        _ = tokio::time::timeout(LINGER, tokio::io::copy(&mut &io, &mut tokio::io::sink())).await;
+    };
+    if let Err(error) = served {
+        tracing::debug!(%error, "an HTTP connection ended badly");
     }
+    // Closing a socket with unread input resets it, which can destroy the answer on its way to
+    // a client that is still sending (RFC 9112, section 9.6).
+    _ = tokio::time::timeout(LINGER, tokio::io::copy(&mut &io, &mut tokio::io::sink())).await;
 }

@@ -21,8 +21,6 @@ mod response;
 mod route;
 mod turns;
 
-use std::sync::Arc;
-
 use hyper::body::{Body, Incoming};
 use hyper::header::{CONNECTION, HeaderValue};
 use hyper::http::request::Parts;
@@ -32,15 +30,15 @@ use twinrun_client::Client;
 use twinrun_net::Scope;
 use twinrun_proto::NodeId;
 
-pub use crate::budget::{Budgets, Caller};
-pub use crate::connection::IDLE_TIME;
+pub use crate::budget::{Budgets, Caller, Eviction};
+pub use crate::connection::{IDLE_TIME, serve_until};
 use crate::entity_types::EntityTypes;
 pub use crate::metrics::{Vitals, invocation_answers};
 pub use crate::problem::{Code, Problem};
 use crate::request::Request;
 use crate::response::Response;
 use crate::route::Route;
-pub use crate::turns::take_turns;
+pub use crate::turns::{busy_time, take_turns};
 pub use cancel::CancelAnswer;
 
 /// What the API needs to know of the keeper that serves it.
@@ -55,18 +53,17 @@ pub struct Host {
 
 type ScopeOf = dyn Fn(&str) -> Option<Scope> + Send + Sync;
 
-/// Cheap to clone. Give each accepted connection to [`Api::serve_until`].
-#[derive(Clone)]
+/// One thread's way to the cluster. Give each accepted connection to [`serve_until`].
 pub struct Api {
     client: Client,
-    host: Arc<Host>,
-    types: Arc<EntityTypes>,
+    host: Host,
+    types: EntityTypes,
 }
 
 impl Api {
     /// `client` must be allowed everything. The API checks each request's own token.
     pub fn new(client: Client, host: Host) -> Self {
-        Self { client, host: Arc::new(host), types: Arc::default() }
+        Self { client, host, types: EntityTypes::default() }
     }
 
     async fn respond(

@@ -7,19 +7,25 @@ use std::time::Duration;
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
-use hyper::header::{AUTHORIZATION, CONTENT_ENCODING};
+use hyper::header::{AUTHORIZATION, CONTENT_ENCODING, HeaderName};
 use hyper::http::request::Parts;
 use serde::de::DeserializeOwned;
 use twinrun_net::budget::Lease;
-use twinrun_proto::digest::{CONTENT_DIGEST, check_content_digest};
+use twinrun_proto::digest::check_content_digest;
 use twinrun_proto::limits::BODY_BYTES;
 
 use crate::budget::NoRoom;
+use crate::response::DIGEST;
 use crate::{Caller, Code, Problem};
 
 const BODY_TIME: Duration = Duration::from_secs(30);
 const DEFAULT_WAIT: Duration = Duration::from_secs(10);
 const LONGEST_WAIT: Duration = Duration::from_secs(300);
+
+// A name that is given as text is parsed again at each lookup.
+const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
+const PREFER: HeaderName = HeaderName::from_static("prefer");
+const TRACEPARENT: HeaderName = HeaderName::from_static("traceparent");
 
 pub(crate) struct Request<'a> {
     head: &'a Parts,
@@ -66,17 +72,18 @@ fn check_length(bytes: u64) -> Result<usize, Problem> {
 
 pub(crate) fn bearer_token(head: &Parts) -> Result<&str, Problem> {
     let field = head.headers.get(AUTHORIZATION).and_then(|field| field.to_str().ok());
-    match field.and_then(|field| field.split_once(' ')) {
-        Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => Ok(token.trim()),
+    match field.and_then(|field| field.split_at_checked("bearer ".len())) {
+        Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer ") => Ok(token.trim()),
         _ => Err(Problem::new(Code::Unauthorized, "send the header `Authorization: Bearer TOKEN`")),
     }
 }
 
 impl<'a> Request<'a> {
     pub fn new(head: &'a Parts, body: Bytes) -> Result<Self, Problem> {
-        for field in head.headers.get_all(CONTENT_DIGEST) {
-            let field = String::from_utf8_lossy(field.as_bytes());
-            check_content_digest(&field, &body).map_err(Problem::bad_request)?;
+        for field in head.headers.get_all(DIGEST) {
+            // Any other field is malformed, and so is the stand-in.
+            let field = str::from_utf8(field.as_bytes()).unwrap_or("\u{fffd}");
+            check_content_digest(field, &body).map_err(Problem::bad_request)?;
         }
         crate::binding::check_request(head)?;
         Ok(Self { head, body })
@@ -95,7 +102,7 @@ impl<'a> Request<'a> {
     }
 
     pub fn idempotency_key(&self) -> Result<&'a str, Problem> {
-        let mut fields = self.head.headers.get_all("idempotency-key").iter();
+        let mut fields = self.head.headers.get_all(IDEMPOTENCY_KEY).iter();
         match (fields.next(), fields.next()) {
             (Some(field), None) => std::str::from_utf8(field.as_bytes())
                 .map_err(|_| Problem::bad_request("the Idempotency-Key header is not UTF-8")),
@@ -109,13 +116,13 @@ impl<'a> Request<'a> {
     }
 
     pub fn preferred_wait(&self) -> Option<Duration> {
-        let fields = self.head.headers.get_all("prefer").iter();
+        let fields = self.head.headers.get_all(PREFER).iter();
         fields.filter_map(|field| field.to_str().ok()).find_map(wait)
     }
 
     /// W3C Trace Context takes more than one for none.
     pub fn traceparent(&self) -> Option<&'a str> {
-        let mut fields = self.head.headers.get_all("traceparent").iter();
+        let mut fields = self.head.headers.get_all(TRACEPARENT).iter();
         fields.next().filter(|_| fields.next().is_none())?.to_str().ok()
     }
 

@@ -17,7 +17,7 @@ use crate::budget::NoRoom;
 
 /// Hyper copies what it is given into a buffer that never shrinks, so it gets a piece at a time.
 const PIECE_BYTES: usize = 16 << 10;
-const DIGEST: HeaderName = HeaderName::from_static(CONTENT_DIGEST);
+pub(crate) const DIGEST: HeaderName = HeaderName::from_static(CONTENT_DIGEST);
 
 pub(crate) type Response = hyper::Response<Body>;
 

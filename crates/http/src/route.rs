@@ -201,7 +201,7 @@ fn identify<T: FromStr<Err: Display>>(segment: &str) -> Result<T, Problem> {
 
 /// A stray `%` is refused, as the caller forgot to encode its key and may be naming another entity.
 fn decode(segment: &str) -> Result<Cow<'_, str>, Problem> {
-    if !segment.contains('%') {
+    if segment.bytes().all(|byte| byte != b'%') {
         return Ok(segment.into());
     }
     let is_escape = |rest: &str| rest.bytes().take(2).filter(u8::is_ascii_hexdigit).count() == 2;

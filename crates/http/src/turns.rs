@@ -19,17 +19,28 @@ const LONGEST_TURN: Duration = Duration::from_millis(1);
 /// Tokio looks at the sockets after so many tasks, even if the turn is not over.
 const TASKS_PER_TURN: u32 = 512;
 
-thread_local!(static TURN_BEGAN: Cell<Instant> = Cell::new(Instant::now()));
+thread_local! {
+    static TURN_BEGAN: Cell<Instant> = Cell::new(Instant::now());
+    /// The length of all the turns that have ended, without their naps.
+    static BUSY: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
 
 /// Paces a runtime whose one thread does nothing but serve `api`.
 pub fn take_turns(runtime: &mut Builder, api: Arc<OnceLock<Api>>) {
     runtime.event_interval(TASKS_PER_TURN);
     runtime.on_thread_unpark(|| TURN_BEGAN.set(Instant::now())).on_thread_park(move || {
-        let turn = api.get().and_then(|api| turn_for(api.client.open_calls()));
-        if let Some(turn) = turn {
-            std::thread::sleep(turn.saturating_sub(TURN_BEGAN.get().elapsed()));
+        let busy = TURN_BEGAN.get().elapsed();
+        BUSY.set(BUSY.get() + busy);
+        if let Some(turn) = api.get().and_then(|api| turn_for(api.client.open_calls())) {
+            std::thread::sleep(turn.saturating_sub(busy));
         }
     });
+}
+
+/// How long this thread has had work in all, if it [takes turns](take_turns). Its waits for a core
+/// count too, because callers wait with it.
+pub fn busy_time() -> Duration {
+    BUSY.get() + TURN_BEGAN.get().elapsed()
 }
 
 /// The least time from the start of one turn to the start of the next.

@@ -1,0 +1,181 @@
+//! The HTTP port: its threads and its TLS. `twinrun_http` answers the requests.
+
+mod socket;
+mod threads;
+
+use std::io;
+use std::pin::pin;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use tokio::net::TcpListener;
+use tokio::runtime::Builder;
+use tokio::sync::watch;
+use tokio::task::AbortHandle;
+use tokio::time::timeout;
+use twinrun_client::Client;
+use twinrun_http::{Api, Budgets, Caller, Host, IDLE_TIME, Vitals, serve_until};
+use twinrun_net::{Node, accept_tcp};
+
+use self::socket::Socket;
+pub(crate) use self::threads::THREAD_NAME;
+use self::threads::{THREADS_MIN, Threads};
+use crate::Args;
+use crate::certificates::{self, FirstExpiry};
+use crate::lane::Lanes;
+
+/// Any more are closed at once. [`Budgets`] keeps half of these for callers with a token.
+const CONNECTIONS: usize = 32_768;
+/// However many requests come, the port leaves most of the cores to the lanes.
+const CORES_PER_THREAD: usize = 3;
+const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
+
+pub(crate) struct Server {
+    accepting: AbortHandle,
+    /// Each open connection holds a receiver.
+    closing: watch::Sender<bool>,
+}
+
+/// The parts of the process that the API is made from.
+#[derive(Clone)]
+struct Keeper {
+    node: Node,
+    lanes: Lanes,
+    workers: FirstExpiry,
+}
+
+impl Keeper {
+    fn vitals(&self) -> Vitals {
+        Vitals {
+            certificate_expires: self.node.identity().expires,
+            https_expires: self.node.https_expires(),
+            worker_expires: self.workers.borrow().clone(),
+            rejected_files: self.node.rejected_files(),
+            vain_reads: twinrun_storage::vain_reads(),
+            last_disk_damage: twinrun_storage::last_damage(),
+        }
+    }
+}
+
+/// What all the connections share.
+struct Port {
+    keeper: Keeper,
+    is_https: bool,
+    /// One for each thread. It is made at the first request, as its links cost every keeper something.
+    apis: Vec<Arc<OnceLock<Api>>>,
+}
+
+impl Server {
+    pub fn start(
+        args: &Args,
+        listener: TcpListener,
+        node: &Node,
+        lanes: &Lanes,
+    ) -> io::Result<Self> {
+        _ = node.http_answers().set(twinrun_http::invocation_answers);
+        let workers = certificates::follow_workers(node.clone(), lanes.watch_view());
+        let keeper = Keeper { node: node.clone(), lanes: lanes.clone(), workers };
+        let count = twinrun_net::cores().div_ceil(CORES_PER_THREAD).max(THREADS_MIN);
+        let apis: Vec<Arc<OnceLock<Api>>> = (0..count).map(|_| Arc::default()).collect();
+        let runtimes = apis.iter().map(|api| {
+            let mut runtime = Builder::new_current_thread();
+            twinrun_http::take_turns(&mut runtime, api.clone());
+            runtime.enable_all().build()
+        });
+        let threads = Threads::start(runtimes.collect::<io::Result<_>>()?)?;
+        let port = Arc::new(Port { keeper, is_https: args.serves_https(), apis });
+        let closing = watch::Sender::new(false);
+        let accepting = tokio::spawn(deal(listener, threads, port, closing.clone())).abort_handle();
+        Ok(Self { accepting, closing })
+    }
+
+    /// Closes the port, and returns when every open request has been answered.
+    pub async fn drain(self) {
+        self.accepting.abort();
+        self.closing.send_replace(true);
+        self.closing.closed().await;
+    }
+}
+
+async fn deal(
+    listener: TcpListener,
+    threads: Arc<Threads>,
+    port: Arc<Port>,
+    closing: watch::Sender<bool>,
+) {
+    let budgets = Budgets::default();
+    for number in 0.. {
+        let (socket, _) = accept_tcp(&listener).await;
+        let (caller, eviction) = budgets.admit().await;
+        if closing.receiver_count() < CONNECTIONS
+            && let Ok(socket) = socket.into_std()
+        {
+            let (port, closing) = (port.clone(), closing.subscribe());
+            let connection = eviction.ends(async move {
+                if let Err(error) = port.serve(socket, &caller, closing).await {
+                    tracing::debug!(%error, "refused an HTTP connection");
+                }
+            });
+            threads.clone().serve(number, Box::pin(connection));
+        }
+    }
+}
+
+fn make_api(keeper: &Keeper) -> Api {
+    let Keeper { node, lanes, .. } = keeper;
+    let client = Client::from_view(lanes.view(), node.dialer());
+    let (follower, mut views) = (client.clone(), lanes.watch_view());
+    tokio::spawn(async move {
+        loop {
+            let view = views.borrow_and_update().clone();
+            follower.adopt_view(&view);
+            let Ok(()) = views.changed().await else { return };
+        }
+    });
+    let (tokens, lanes, keeper) = (node.clone(), lanes.clone(), keeper.clone());
+    let host = Host {
+        keeper: node.id(),
+        allows_faults: node.allows_faults(),
+        scope_of: Box::new(move |token| tokens.scope_of(token)),
+        is_ready: Box::new(move || lanes.are_ready()),
+        vitals: Box::new(move || keeper.vitals()),
+    };
+    Api::new(client, host)
+}
+
+impl Port {
+    async fn serve(
+        &self,
+        accepted: std::net::TcpStream,
+        caller: &Caller,
+        mut closing: watch::Receiver<bool>,
+    ) -> io::Result<()> {
+        let socket = Socket::new(accepted)?;
+        let api = || self.apis[threads::current()].get_or_init(|| make_api(&self.keeper));
+        let mut closing = pin!(async { drop(closing.wait_for(|is_closing| *is_closing).await) });
+        await_bytes(&socket, closing.as_mut()).await?;
+        caller.begin_talking().await;
+        if !self.is_https {
+            serve_until(api, socket, caller, closing).await;
+            return Ok(());
+        }
+        let stream = timeout(HANDSHAKE_TIME, self.keeper.node.https().accept(socket)).await??;
+        if let (socket, session) = stream.get_ref()
+            && session.wants_read()
+        {
+            caller.fall_silent();
+            await_bytes(socket, closing.as_mut()).await?;
+            caller.begin_talking().await;
+        }
+        serve_until(api, stream, caller, closing).await;
+        Ok(())
+    }
+}
+
+async fn await_bytes(socket: &Socket, closing: impl Future<Output = ()>) -> io::Result<()> {
+    tokio::select! {
+        biased;
+        readable = timeout(IDLE_TIME, socket.readable()) => readable?,
+        () = closing => Err(io::ErrorKind::ConnectionAborted.into()),
+    }
+}
