@@ -13,8 +13,11 @@ use crate::proof::{Concluded, EntryProof, Proof, Proven, Reading, Statement, Und
 use crate::stream::Receipt;
 use crate::{Seal, codec};
 
-/// A bundle that has reached this size takes no further statement.
-const FULL_BYTES: usize = 64 << 10;
+/// A bundle that has reached this size takes no further statement. A keeper that is short of memory
+/// drops large messages first, and one damaged statement fails all that share its proof.
+const FULL_BYTES: usize = 8 << 10;
+/// A buffer that a large entry has stretched is cut back to this.
+const KEPT_BYTES: usize = 128 << 10;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Bundle {
@@ -140,8 +143,8 @@ impl<C: Copy + Ord> Bundler<C> {
         }
         recipients.clear();
         statements.clear();
-        statements.shrink_to(FULL_BYTES);
-        items.shrink_to(2 * FULL_BYTES);
+        statements.shrink_to(KEPT_BYTES);
+        items.shrink_to(KEPT_BYTES);
     }
 }
 

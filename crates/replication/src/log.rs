@@ -161,6 +161,10 @@ impl Log {
     /// Each entry that begins a term and is not known to be committed, after the entry before it.
     pub fn uncommitted_term_changes(&self) -> impl Iterator<Item = (LogId, LogId)> {
         let next_change = |from: LogId| {
+            // Each append asks, and there is rarely one, so the long search is mostly spared.
+            if from.term == self.last().term {
+                return None;
+            }
             let before = self.last_not_after(LogId { index: u64::MAX, ..from })?;
             Some((before, self.id(before.index + 1)?))
         };

@@ -22,7 +22,6 @@ use twinrun_proto::disk::{Damaged, LogEntry, LogId};
 use twinrun_proto::fault::FaultKind;
 use twinrun_proto::proof::{Agreement, EntryProof};
 use twinrun_proto::stream::Epoch;
-use twinrun_proto::version::Versions;
 use twinrun_proto::view::Placement;
 use twinrun_proto::{Moment, NodeId, Seal, ShardId, limits};
 use twinrun_replication::{
@@ -315,13 +314,15 @@ impl Replica {
         let (entries, mut voided) = (self.replicator.log().read(from, APPLY_BYTES, &read), 0);
         let mut damaged = entries.is_err().then_some(from);
         for logged in &entries.unwrap_or_default() {
-            if is_of_a_newer_version(shard, logged, env.config.versions) {
+            let parts = parse(logged);
+            let version = parts.as_ref().ok().and_then(|parts| Entry::version_of(parts.payload));
+            if version > Some(env.config.versions.newest) && entry::is_sealed(shard, logged) {
                 tracing::error!(%shard, "a replica stops at an entry of a newer version");
                 self.stopped_at = Some(entry::id(logged));
                 self.replicate(env, local, out, |it, _, _| it.relinquish());
                 break;
             }
-            match self.apply(logged) {
+            match parts.and_then(|parts| self.apply(entry::id(logged), parts)) {
                 Ok(count) => voided += count,
                 // An entry is hashed once, as it arrives, and may have been damaged in memory since.
                 Err(_) if !entry::is_sealed(shard, logged) => {
@@ -338,10 +339,10 @@ impl Replica {
         Ok(voided)
     }
 
-    fn apply(&mut self, logged: &LogEntry) -> Result<u64, Damaged> {
-        let applied = apply(&mut self.state, logged, self.replicator.is_leader())?;
+    fn apply(&mut self, id: LogId, parts: entry::Parts) -> Result<u64, Damaged> {
+        let applied = apply(&mut self.state, id, parts, self.replicator.is_leader())?;
         let (total, voided) = (total(applied), applied.voided);
-        self.replicator.note_applied(entry::id(logged), total);
+        self.replicator.note_applied(id, total);
         self.replicator.note_committed(self.state.head().index());
         Ok(voided)
     }
@@ -533,19 +534,18 @@ fn draw_fault(env: &Env, replicator: &mut Replicator) {
     replicator.set_misjudges_logs(env.config.faults.chance(FaultKind::MisjudgeLog, None).is_some());
 }
 
-fn is_of_a_newer_version(shard: ShardId, logged: &LogEntry, ours: Versions) -> bool {
-    let version = entry::parse(logged).and_then(|parts| Entry::version_of(parts.payload));
-    version.is_some_and(|it| it > ours.newest) && entry::is_sealed(shard, logged)
+pub fn parse(logged: &LogEntry) -> Result<entry::Parts<'_>, Damaged> {
+    entry::parse(logged).ok_or_else(|| Damaged(format!("log entry {} is malformed", logged.index)))
 }
 
 /// Gives the state machine the agreement in an entry's header, and then its payload.
 pub fn apply<'a>(
     state: &'a mut ShardState,
-    logged: &LogEntry,
+    id: LogId,
+    parts: entry::Parts,
     is_leader: bool,
 ) -> Result<&'a Applied, Damaged> {
-    let malformed = || Damaged(format!("log entry {} is malformed", logged.index));
-    let entry::Parts { header, mut payload, seal } = entry::parse(logged).ok_or_else(malformed)?;
+    let entry::Parts { header, mut payload, seal } = parts;
     let mut blank = Vec::new();
     if let Some(header) = header {
         header.agreement.map(|agreement| state.agree(agreement)).transpose()?;
@@ -555,7 +555,7 @@ pub fn apply<'a>(
             payload = &blank;
         }
     }
-    state.apply((entry::id(logged), seal), payload, is_leader)
+    state.apply((id, seal), payload, is_leader)
 }
 
 /// What a voter's verdict on an entry is about: its digest, and each of its statements.
