@@ -81,13 +81,15 @@ pub const BUSY_PACE: Duration = us(125);
 pub const COSTLY_STEP: Duration = us(50);
 /// The most that a batch's handlers should compute, as its last run waits for all the others.
 pub const BATCH_COMPUTING: Duration = us(2500);
-/// What a worker's one thread for sockets is booked for. These three are generous guesses, so that a
+/// What a worker's one thread for cheap work is booked for. These three are generous guesses, so that a
 /// packed worker has time to spare. One that falls behind all the same says so in its reports.
-pub const PER_BATCH: Duration = us(50);
+pub const PER_BATCH: Duration = us(20);
 pub const PER_STEP: Duration = us(6);
-pub const PER_PRELUDE: Duration = us(100);
-/// A packed worker takes no more while it is booked this far ahead.
-pub const PACKED_UP_TO: Duration = ms(1);
+/// Three times its cost. Nothing reports a queue of lookups, and each open one needs a connection.
+pub const PER_PRELUDE: Duration = us(200);
+/// A packed worker takes no more while it is booked this far ahead. It must be more than the
+/// passes of a keeper's threads book at once, or the crew would change with each.
+pub const PACKED_UP_TO: Duration = ms(3);
 /// The packed workers shift by one this often, so that none goes untried for long. Keepers shift
 /// together, by the wall clock, and so stay out of each other's way.
 pub const SHIFT_EVERY: Duration = ms(200);

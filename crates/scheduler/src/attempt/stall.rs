@@ -150,7 +150,12 @@ impl CrewAttempt {
         // Only this crew has the states that these runs start from, so no spare could run them.
         let is_chained = self.demand.crew.is_some();
         let is_full = self.copies.len() + spares > MOST_COPIES;
-        if !is_full && short.iter().all(|it| it.should_end) && !cx.pool.patience.allows_spare(now) {
+        let are_only_late = short.iter().all(|it| it.should_end);
+        // Giving up voids all that follows them, which costs far more than a spare does.
+        if is_chained && are_only_late && !self.is_unusually_late(cx, &short) {
+            return;
+        }
+        if !is_full && are_only_late && !cx.pool.patience.allows_spare(now) {
             return;
         }
         if is_chained {
@@ -163,6 +168,12 @@ impl CrewAttempt {
                 self.give_up(cx, short.run, Setback::Abandoned);
             }
         }
+    }
+
+    fn is_unusually_late(&self, cx: &mut Context, short: &[Short]) -> bool {
+        let firsts = short.iter().filter_map(|it| self.runs[it.run].as_ref()?.first_report);
+        let first = firsts.map(|first| first.at).min();
+        first.is_none_or(|first| cx.pool.clock.reached(first + cx.pool.patience.unusual_lag()))
     }
 
     fn shortfall(&self, cx: &mut Context, index: usize, standings: &[Standing]) -> Option<Short> {

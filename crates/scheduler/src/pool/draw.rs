@@ -90,8 +90,10 @@ impl Pool {
         count: usize,
     ) -> Result<Crew, Shortage> {
         // Packed workers are neighbours, and what has stopped one may have stopped the next.
-        let order = match self.order_for(demand.is_costly) {
-            Order::Packed if !taken.is_empty() || demand.probe_since.is_some() => Order::Scattered,
+        let order = match self.order_for(demand) {
+            Order::Packed { .. } if !taken.is_empty() || demand.probe_since.is_some() => {
+                Order::Scattered
+            }
             order => order,
         };
         let own = self.machine().filter(|_| demand.away_from_keeper);
@@ -192,7 +194,7 @@ impl Pool {
             true => Reluctance::Shunned,
             false => Reluctance::None,
         };
-        let sender = self.best(1, Order::Scattered, fits, unwanted);
+        let sender = self.best(1, self.order_for_senders(), fits, unwanted);
         let node = self.mark_drawn(sender).first()?.node;
         Some((node, self.get(node)?.process?))
     }

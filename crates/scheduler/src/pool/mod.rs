@@ -271,7 +271,7 @@ impl Pool {
         }
         if now - self.patience_set >= PATIENCE_REFRESH {
             let in_service = self.workers.values().filter(|worker| !worker.is_out(now));
-            self.patience.observe(in_service.map(|worker| worker.lag_peak(now)).collect());
+            self.patience.observe(in_service.filter_map(|worker| worker.recent_lag(now)).collect());
             self.patience_set = now;
         }
     }

@@ -9,12 +9,17 @@ use std::time::Duration;
 
 use twinrun_proto::Timestamp;
 
-use super::{LEAST_REACH, Pool, Worker};
+use super::{Demand, LEAST_REACH, Pool, Worker};
 use crate::timing::{PACKED_UP_TO, PER_BATCH, SHIFT_EVERY, SPILL_AFTER};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Order {
-    Packed,
+    /// From this many places after the start of the shift.
+    Packed {
+        skipping: u64,
+    },
+    /// In turn among the first that work is packed on, whose links carry packets anyway.
+    BesidePacked,
     Spread,
     Scattered,
 }
@@ -29,12 +34,23 @@ pub struct Cost {
 }
 
 impl Pool {
-    pub(super) fn order_for(&self, is_costly: bool) -> Order {
-        match self.bookings.is_busy(self.clock.monotonic()) {
-            _ if is_costly => Order::Spread,
-            true => Order::Packed,
+    pub(super) fn order_for(&self, demand: &Demand) -> Order {
+        // Preludes are kept off the packed crew. They would fill one member after another, and each
+        // change of crew is one more dispatch in every pass, for the hot entities that stay behind.
+        let skipping = if demand.away_from_keeper { self.copies() as u64 } else { 0 };
+        match self.is_busy() {
+            _ if demand.is_costly => Order::Spread,
+            true => Order::Packed { skipping },
             false => Order::Scattered,
         }
+    }
+
+    pub(super) fn order_for_senders(&self) -> Order {
+        if self.is_busy() { Order::BesidePacked } else { Order::Scattered }
+    }
+
+    fn is_busy(&self) -> bool {
+        self.bookings.is_busy(self.clock.monotonic())
     }
 
     /// Gives each worker a key, by which the least is chosen first.
@@ -46,9 +62,16 @@ impl Pool {
         move |worker| {
             let (place, booked) = (worker.place as u64, worker.booked.until());
             match order {
-                Order::Packed if booked - now > PACKED_UP_TO => (booked.0, 0),
-                Order::Packed if place < circle => (0, (place + circle - shift) % circle),
-                Order::Packed => (0, place),
+                Order::Packed { .. } if booked - now > PACKED_UP_TO => (booked.0, 0),
+                Order::Packed { skipping } if place < circle => {
+                    (0, (place + 2 * circle - shift - skipping % circle) % circle)
+                }
+                Order::Packed { .. } => (0, place),
+                Order::BesidePacked if place < circle => {
+                    let (rank, crew) = ((place + circle - shift) % circle, self.copies() as u64);
+                    (rank / crew, (rank + self.turn) % crew)
+                }
+                Order::BesidePacked => (place, 0),
                 Order::Spread if worker.place < self.ring.share => (booked.0, 0),
                 Order::Spread => (booked.max(now + SPILL_AFTER).0, booked.0),
                 Order::Scattered => {

@@ -50,6 +50,10 @@ impl Patience {
         self.for_copies
     }
 
+    pub fn unusual_lag(&self) -> Duration {
+        self.unusual
+    }
+
     /// How long after a message is sent its answer is late.
     pub fn for_answers(&self) -> Duration {
         self.round_trip + self.for_copies

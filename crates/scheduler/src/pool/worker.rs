@@ -57,6 +57,8 @@ pub struct Worker {
     relapses: u32,
     rest_until: Moment,
     lag_peak: (Duration, Moment),
+    /// When it was last measured against other copies.
+    compared_at: Option<Moment>,
     /// Processes that were seen or asked about, each with the last ping before that.
     watched: SmallVec<[Watched; 2]>,
 }
@@ -109,6 +111,7 @@ impl Worker {
             relapses: 0,
             rest_until: never,
             lag_peak: (Duration::ZERO, now),
+            compared_at: None,
             watched: SmallVec::new(),
         }
     }
@@ -258,13 +261,19 @@ impl Worker {
     }
 
     pub fn record_lag(&mut self, now: Moment, lag: Duration) {
+        self.compared_at = Some(now);
         if lag > self.lag_peak(now) {
             self.lag_peak = (lag, now);
         }
     }
 
+    /// `None` if it has not lately been in a crew, as a worker with no work never lags.
+    pub fn recent_lag(&self, now: Moment) -> Option<Duration> {
+        self.compared_at.filter(|at| now - *at < LAG_HALF_LIFE).map(|_| self.lag_peak(now))
+    }
+
     /// Its worst recent lag, fading with age.
-    pub fn lag_peak(&self, now: Moment) -> Duration {
+    fn lag_peak(&self, now: Moment) -> Duration {
         let (lag, at) = self.lag_peak;
         let halvings = (now - at).as_micros() / LAG_HALF_LIFE.as_micros();
         lag / (1 << halvings.min(31))
