@@ -3,7 +3,6 @@
 //! Each message is on a *channel*, a number that lets the other end sort it without decoding it.
 
 use std::io;
-use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -65,7 +64,8 @@ pub(crate) struct Link {
     /// Tells the link's task to write.
     pub bell: Notify,
     pub pacer: &'static Pacer,
-    pub is_unpaced: AtomicBool,
+    /// Replaces the gap between writes that suits the link's round trip.
+    pub gap: OnceLock<Duration>,
     pub ended: SetOnce<LinkError>,
     pub budget: OnceLock<(Budget, Evict)>,
     pub cut: OnceLock<Cut>,

@@ -5,7 +5,7 @@
 
 use std::marker::PhantomData;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use twinrun_proto::{NodeId, codec};
 
@@ -71,9 +71,10 @@ impl<T> Sender<T> {
         _ = self.0.budget.set((budget.clone(), Arc::new(evict)));
     }
 
-    /// Leaves no gap between writes. It is for an end that only answers, and so is paced by the other.
-    pub fn leave_no_gaps(&self) {
-        self.0.is_unpaced.store(true, Ordering::Relaxed);
+    /// Sets the least time between two writes while the link is busy. Only the first call counts, and
+    /// only before the link has a connection.
+    pub fn set_gap(&self, gap: Duration) {
+        _ = self.0.gap.set(gap);
     }
 
     /// Bytes that wait behind the write in progress. See [`QUEUE_BYTES`](crate::QUEUE_BYTES).

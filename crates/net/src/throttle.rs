@@ -19,7 +19,8 @@ impl Throttle {
 
     /// When there is next a token, if there is none now.
     pub fn blocked_until(&self, now: Instant) -> Option<Instant> {
-        self.full_at?.checked_sub(self.interval * (Self::BURST - 1)).filter(|at| *at > now)
+        let at = self.full_at?.checked_sub(self.interval * (Self::BURST - 1))?;
+        (at > now && !self.interval.is_zero()).then_some(at)
     }
 
     pub fn spend(&mut self, now: Instant) {

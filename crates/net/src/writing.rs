@@ -8,7 +8,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use tokio::io::Interest;
@@ -23,7 +22,7 @@ use crate::socket::Socket;
 ///
 /// Closing the link would be worse: the whole burst would be sent again, and overflow again.
 pub const QUEUE_BYTES: usize = 2 * FRAME_BYTES;
-/// The bounds on the time between two writes of a busy link. Between them it is half the link's round
+/// The bounds on the time between two writes of a busy link. Between them it is the link's idle round
 /// trip, so that waiting for a write never costs much beside the way itself.
 const GAP: (Duration, Duration) = (Duration::from_micros(250), Duration::from_millis(1));
 /// The most that is encrypted for one write.
@@ -123,7 +122,8 @@ pub(crate) fn attend(link: Arc<Link>, socket: Arc<Socket>) -> impl Future<Output
             self.0.writer.lock().take();
         }
     }
-    let throttle = Throttle::new((socket.round_trip() / 2).clamp(GAP.0, GAP.1));
+    let gap = link.gap.get_or_init(|| socket.round_trip().clamp(GAP.0, GAP.1));
+    let throttle = Throttle::new(*gap);
     let (batch, encrypted, records, sent) = Default::default();
     *link.writer.lock() =
         Some(Writer { socket: socket.clone(), batch, encrypted, records, sent, throttle });
@@ -185,7 +185,7 @@ impl Writer {
             if !queue.is_attended {
                 return Ok(Stop::Done);
             }
-            if !link.is_unpaced.load(Ordering::Relaxed) && !link.ended.initialized() {
+            if !link.ended.initialized() {
                 let now = Instant::now();
                 if let Some(at) = throttle.blocked_until(now) {
                     return Ok(Stop::GapUntil(at));

@@ -57,8 +57,9 @@ impl Runner {
     pub fn serve(self: &Rc<Self>, link: Connection) {
         let connection = self.connections.replace(self.connections.get() + 1);
         let (shared, (sender, outbox)) = (self.shared.clone(), outbox());
+        // A worker only answers, so the keeper's gaps pace it.
+        sender.set_gap(Duration::ZERO);
         let Ok(frames) = link.attach::<_, ToWorker>(outbox) else { return };
-        sender.leave_no_gaps();
         shared.front.lock().add_keeper(connection, &sender);
         spawn_local(or_abort(async move {
             let link = KeeperLink { connection, sender, decoder: frames.decoder() };

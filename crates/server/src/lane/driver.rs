@@ -21,7 +21,7 @@ use crate::network::{Senders, Source};
 /// The bounds on the time from one turn of a busy lane to the next. Between them it rests for as long as
 /// it worked. Each turn's log entry, dispatch and batches of sends have a fixed cost, here and on every
 /// node that gets them, so a lane that never rested would spend most of its time on that.
-const TURN: (Duration, Duration) = (Duration::from_micros(250), Duration::from_micros(1500));
+const TURN: (Duration, Duration) = (Duration::from_micros(500), Duration::from_micros(1500));
 
 pub(super) struct Driver<'a> {
     shared: &'a Shared,
@@ -98,8 +98,10 @@ impl<'a> Driver<'a> {
 
             let (wake, ended) = (self.lane.next_wake(), Instant::now());
             turns.spend_for(began, (2 * (ended - began)).clamp(TURN.0, TURN.1));
-            // A timer can wait for the next turn, but work that is left over does not.
-            if let Some(turn) = turns.blocked_until(ended).filter(|_| wake > now.moment) {
+            // A timer can wait for the next turn, but work that is left over does not. A lane that
+            // leads nothing never rests, as the leaders have batched its work already.
+            let may_rest = wake > now.moment && !self.lane.is_drained();
+            if let Some(turn) = turns.blocked_until(ended).filter(|_| may_rest) {
                 write_due_links();
                 std::thread::sleep(turn.saturating_duration_since(Instant::now()));
                 write_due_links();
