@@ -21,6 +21,13 @@ pub struct CostMeter {
     unread: Duration,
 }
 
+pub struct Spent {
+    /// The most that the last run can have cost.
+    pub last: Duration,
+    /// Now and then, the mean cost of the latest runs.
+    pub mean: Option<Duration>,
+}
+
 impl CostMeter {
     /// Call this before runs, whenever the thread has done other work, such as on sockets.
     pub fn resume(&mut self) {
@@ -29,16 +36,19 @@ impl CostMeter {
         self.read = processor_time();
     }
 
-    /// Now and then, returns the mean cost of the latest runs.
-    pub fn count_run(&mut self, elapsed: Duration) -> Option<Duration> {
+    pub fn count_run(&mut self, elapsed: Duration) -> Spent {
         self.runs += 1;
         self.unread += elapsed;
+        let mut last = elapsed;
         if self.unread >= READ_EVERY {
             let before = std::mem::replace(&mut self.read, processor_time());
-            self.used += self.read.saturating_sub(before).min(std::mem::take(&mut self.unread));
+            let used = self.read.saturating_sub(before).min(std::mem::take(&mut self.unread));
+            self.used += used;
+            last = last.min(used);
         }
-        (self.used >= LEAST_SAMPLE)
-            .then(|| std::mem::take(&mut self.used) / std::mem::take(&mut self.runs))
+        let mean = (self.used >= LEAST_SAMPLE)
+            .then(|| std::mem::take(&mut self.used) / std::mem::take(&mut self.runs));
+        Spent { last, mean }
     }
 }
 
@@ -55,12 +65,12 @@ fn only_a_runs_own_time_on_a_processor_counts() {
     };
     meter.resume();
     std::thread::sleep(away);
-    assert!(meter.count_run(away).is_none_or(|cost| cost < away / 4));
+    assert!(meter.count_run(away).mean.is_none_or(|cost| cost < away / 4));
 
     let mut meter = CostMeter::default();
     compute();
     meter.resume();
-    assert_eq!(meter.count_run(away), None, "the work between runs was counted");
+    assert_eq!(meter.count_run(away).mean, None, "the work between runs was counted");
     compute();
-    assert!(meter.count_run(away).unwrap() >= LEAST_SAMPLE);
+    assert!(meter.count_run(away).mean.unwrap() >= LEAST_SAMPLE);
 }

@@ -21,8 +21,8 @@ const TURNS: usize = 0;
 
 pub struct Front {
     pub frontend: Frontend,
-    /// For crews' runs, and for preludes. A run that waits cannot leave its thread, and nearly every
-    /// prelude waits, so preludes are kept off the threads that a slow turn may hold.
+    /// For crews' runs, and for preludes while those are slow. A run that waits cannot leave its thread,
+    /// and nearly every prelude waits, so preludes are kept off the threads that a slow turn may hold.
     pub pools: [Pool; 2],
     /// By connection.
     keepers: BTreeMap<u64, Keeper>,
@@ -177,7 +177,8 @@ impl Front {
         while let Some(command) = self.frontend.poll_command() {
             match command {
                 Command::Queue(batch) => {
-                    self.pools[usize::from(batch.is_preludes())].queue(now, batch)
+                    let is_apart = batch.is_preludes() && self.pools[TURNS].expects_slow_runs(now);
+                    self.pools[usize::from(is_apart)].queue(now, batch)
                 }
                 Command::Withdraw(link, attempt) => {
                     self.pools.iter_mut().for_each(|pool| pool.withdraw((link, attempt)));

@@ -17,6 +17,7 @@ use twinrun_handler::engine::{Batch, ExecutorId, LinkId, Notice, RunId, Work};
 use twinrun_proto::Moment;
 use twinrun_proto::outcome::AttemptId;
 
+use super::cost::Spent;
 use super::watchdog::Pulse;
 
 /// A run that takes this long is worth another thread's waking for the next.
@@ -24,6 +25,11 @@ const COSTLY: Duration = Duration::from_micros(100);
 /// Threads that share cheap runs contend for the queue, so each must have this much of them to do.
 const WORK_PER_THREAD: Duration = Duration::from_millis(10);
 const SLOW: Duration = Duration::from_millis(2);
+/// While no handler has been slow, a run that seems so has far more likely lost its core for a time
+/// slice. It is then given this long.
+const SURELY_SLOW: Duration = Duration::from_millis(12);
+/// For how long one slow run makes the pool expect more.
+const WARY_FOR: Duration = Duration::from_secs(60);
 /// How many threads slow runs may hold before other work has to wait for one.
 const SLOW_THREADS: usize = 16;
 
@@ -39,6 +45,7 @@ pub struct Pool {
     asleep: Vec<ExecutorId>,
     /// The mean processor time of recent runs.
     cost: Duration,
+    wary_until: Moment,
 }
 
 struct Slot {
@@ -62,8 +69,8 @@ impl Pool {
     pub const SIZE: u16 = 1 << 10;
 
     pub fn new(first: u16, cores: u16) -> Self {
-        let (queue, queued_runs, threads, asleep, cost) = Default::default();
-        Self { first, cores: cores.into(), queue, queued_runs, threads, asleep, cost }
+        let (queue, queued_runs, threads, asleep, cost, wary_until) = Default::default();
+        Self { first, cores: cores.into(), queue, queued_runs, threads, asleep, cost, wary_until }
     }
 
     pub fn queue(&mut self, now: Moment, batch: Batch) {
@@ -103,10 +110,18 @@ impl Pool {
         self.slot(executor).running = Some((now, run));
     }
 
-    /// `cost` is the mean of the thread's latest runs, if it has just been measured.
-    pub fn note_returned(&mut self, executor: ExecutorId, cost: Option<Duration>) {
-        self.slot(executor).running = None;
-        self.cost = cost.unwrap_or(self.cost);
+    pub fn note_returned(&mut self, executor: ExecutorId, now: Moment, spent: Spent) {
+        let took = self.slot(executor).running.take().map(|(since, _)| now - since);
+        self.cost = spent.mean.unwrap_or(self.cost);
+        // A thread that was merely kept from its core is rarely away for twice as long again.
+        if spent.last >= SLOW || took >= Some(2 * SURELY_SLOW) {
+            self.wary_until = now + WARY_FOR;
+        }
+    }
+
+    /// Whether a run may well hold its thread for long.
+    pub fn expects_slow_runs(&self, now: Moment) -> bool {
+        now < self.wary_until || self.is_costly() || self.held(now, SURELY_SLOW).next().is_some()
     }
 
     pub fn note_asleep(&mut self, executor: ExecutorId) {
@@ -180,8 +195,8 @@ impl Pool {
 
     /// How many threads are awake, and not held by a slow run.
     fn active(&self, now: Moment) -> usize {
-        let is_slow = |slot: &&Slot| slot.running.is_some_and(|(since, _)| now - since >= SLOW);
-        self.threads.len() - self.asleep.len() - self.threads.iter().filter(is_slow).count()
+        let slow = if now < self.wary_until || self.is_costly() { SLOW } else { SURELY_SLOW };
+        self.threads.len() - self.asleep.len() - self.held(now, slow).count()
     }
 
     fn index(&self, executor: ExecutorId) -> usize {

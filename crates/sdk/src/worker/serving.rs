@@ -93,7 +93,7 @@ impl Shared {
             let (began, is_costly) = (now, pool.is_costly());
             pool.note_running(id, began.moment, run);
             let calls = is_costly.then(|| front.staff(began.moment));
-            let cost = MutexGuard::unlocked(front, || {
+            let spent = MutexGuard::unlocked(front, || {
                 calls.into_iter().for_each(|calls| self.make(calls));
                 if running_since.is_none() {
                     meter.resume();
@@ -105,7 +105,7 @@ impl Shared {
                 now = self.now();
                 meter.count_run(now.moment - began.moment)
             });
-            front.pool(id).note_returned(id, cost);
+            front.pool(id).note_returned(id, now.moment, spent);
             front.update(now.moment, id, executor.take_updates(now.moment - began.moment));
             let running_for = now.moment - *running_since.get_or_insert(began.moment);
             if is_costly || ends_batch && running_for >= EXCHANGE_EVERY {
