@@ -85,10 +85,11 @@ fn damage_around_an_effect_is_caught(copies: u8) {
     for kind in ["flip_effect", "flip_outcome"] {
         let rig = Rig::faulty(copies, 6);
         rig.fund("alice", 100);
-        rig.post("/v1/faults", json!({"node": "workers", "kind": kind, "count": 1})).ok();
+        let order = json!({"node": "workers", "kind": kind, "count": 1});
+        let reach = rig.post("/v1/faults", order).ok();
         let body = json!({"amount": 30, "destination": "iban"});
         let result = rig.invoke("account/alice/payout_now", "k", body).ok()["result"].clone();
-        assert!(fired(&rig) > 0, "{kind}");
+        assert!(fired(&rig) > 0, "{kind} reached {reach}: {}", rig.get("/v1/faults").ok());
         assert_eq!(result, json!({"balance": 70, "outcome": "paid"}), "{kind}");
         assert_eq!(paid(&rig, "alice"), [30], "{kind}");
     }
