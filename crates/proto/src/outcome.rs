@@ -140,6 +140,7 @@ fn put_list(items: &[impl Serialize], out: &mut Vec<u8>) {
 
 impl Outcome {
     /// The seal of an encoded outcome, which is what copies attest.
+    #[inline]
     pub fn digest(encoded: &[u8]) -> Seal {
         Seal::of_bytes(&Self::comparable(encoded))
     }
@@ -147,9 +148,18 @@ impl Outcome {
     /// An encoded outcome without the text of an ending that is not final. That text is only a hint
     /// for the caller, and often prints something that differs between machines. Comparing it would
     /// turn "try again" into a final `diverged`.
+    #[inline]
     pub fn comparable(encoded: &[u8]) -> Cow<'_, [u8]> {
-        if encoded.first() != Some(&COMMIT_TAG)
-            && let Ok(mut outcome) = codec::decode::<Self>(encoded)
+        if let [COMMIT_TAG, ..] = encoded {
+            Cow::Borrowed(encoded)
+        } else {
+            Self::without_hint(encoded)
+        }
+    }
+
+    #[cold]
+    fn without_hint(encoded: &[u8]) -> Cow<'_, [u8]> {
+        if let Ok(mut outcome) = codec::decode::<Self>(encoded)
             && let Ending::Retry { message } | Ending::Refuse { message, .. } = &mut outcome.ending
         {
             message.clear();

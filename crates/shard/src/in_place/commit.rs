@@ -153,7 +153,7 @@ pub fn read_links(mut rest: Cursor, links: &mut Links) -> Option<()> {
     rest.0.is_empty().then_some(())
 }
 
-#[inline]
+#[inline(always)]
 pub fn put_links(links: &[PageId], out: &mut Vec<u8>) {
     out.put_varint(links.len() as u64);
     for PageId { shard, number } in links {

@@ -6,6 +6,8 @@
 //!
 //! The tag is 0 for a deletion, and otherwise the value's length plus one.
 
+use twinrun_proto::cursor::Put;
+
 #[derive(Debug, PartialEq)]
 pub struct Decoded<'a> {
     pub key: &'a [u8],
@@ -19,10 +21,8 @@ pub const OVERHEAD_BYTES_MAX: usize = 10;
 
 #[inline]
 pub fn append(buffer: &mut Vec<u8>, key: &[u8], value: Option<&[u8]>) {
-    let (header, length) = header(key, value);
-    // Copying a fixed size needs no call.
-    buffer.extend_from_slice(&header);
-    buffer.truncate(buffer.len() - header.len() + length);
+    buffer.put_varint(key.len() as u64);
+    buffer.put_varint(value.map_or(0, |value| value.len() as u64 + 1));
     buffer.extend_from_slice(key);
     buffer.extend_from_slice(value.unwrap_or_default());
 }
@@ -30,16 +30,21 @@ pub fn append(buffer: &mut Vec<u8>, key: &[u8], value: Option<&[u8]>) {
 /// Writes a row at the start of `room`, which has at least its [`encoded_bytes`].
 #[inline]
 pub fn overwrite(room: &mut [u8], key: &[u8], value: &[u8]) {
-    let (header, length) = header(key, Some(value));
-    let (lengths, rest) = room.split_at_mut(length);
-    lengths.iter_mut().zip(header).for_each(|(to, byte)| *to = byte);
-    rest[..key.len()].copy_from_slice(key);
-    rest[key.len()..][..value.len()].copy_from_slice(value);
+    let mut at = 0;
+    for mut length in [key.len(), value.len() + 1] {
+        while length >= 0x80 {
+            (room[at], at, length) = (length as u8 | 0x80, at + 1, length >> 7);
+        }
+        (room[at], at) = (length as u8, at + 1);
+    }
+    room[at..][..key.len()].copy_from_slice(key);
+    room[at + key.len()..][..value.len()].copy_from_slice(value);
 }
 
 #[inline]
 pub fn encoded_bytes(key: &[u8], value: &[u8]) -> usize {
-    header(key, Some(value)).1 + key.len() + value.len()
+    let varint = |length: usize| (length | 1).ilog2() as usize / 7 + 1;
+    varint(key.len()) + varint(value.len() + 1) + key.len() + value.len()
 }
 
 /// The row that `bytes` starts with.
@@ -54,20 +59,6 @@ pub fn decode(bytes: &[u8]) -> Option<Decoded<'_>> {
         value: (tag > 0).then_some(value),
         encoded_bytes: bytes.len() - rest.len(),
     })
-}
-
-/// The two lengths, and how many bytes they take.
-#[inline(always)]
-fn header(key: &[u8], value: Option<&[u8]>) -> ([u8; OVERHEAD_BYTES_MAX], usize) {
-    let (mut header, mut at) = ([0; OVERHEAD_BYTES_MAX], 0);
-    for length in [key.len(), value.map_or(0, |value| value.len() + 1)] {
-        let mut length = u32::try_from(length).expect("a key or value is under 4 GiB");
-        while length >= 0x80 {
-            (header[at], at, length) = (length as u8 | 0x80, at + 1, length >> 7);
-        }
-        (header[at], at) = (length as u8, at + 1);
-    }
-    (header, at)
 }
 
 #[inline(always)]
