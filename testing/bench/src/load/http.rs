@@ -82,8 +82,7 @@ impl Http {
         let post = (operation.kind != Kind::Read).then_some(post);
         let (first, deadline) = (rand::random_range(0..self.keepers.len()), Instant::now() + WAIT);
         for tried in 0.. {
-            let sending = self.send_within(TRY, first + tried, &name, post);
-            if let Ok(Ok(answer)) = timeout_at(deadline, sending).await {
+            if let Ok(answer) = self.try_until(deadline, first + tried, &name, post).await {
                 match read(operation.kind, &answer) {
                     Reply::InDoubt(_) => {}
                     // An earlier try may have started it, whatever this one did not.
@@ -106,29 +105,36 @@ impl Http {
         account: &str,
         post: Option<Post<'_>>,
     ) -> anyhow::Result<Answer> {
-        self.send_within(Duration::MAX, keeper, account, post).await
+        let (web, connections) = &self.keepers[keeper % self.keepers.len()];
+        let _connection = connections.acquire().await;
+        send(web, account, post).await
     }
 
-    /// The wait for a connection is not part of `time`. Otherwise, behind a backlog, every request
+    /// The wait for a connection is not part of [`TRY`]. Otherwise, behind a backlog, every request
     /// would run out just after it was sent, and close its connection.
-    async fn send_within(
+    async fn try_until(
         &self,
-        time: Duration,
+        deadline: Instant,
         keeper: usize,
         account: &str,
         post: Option<Post<'_>>,
     ) -> anyhow::Result<Answer> {
         let (web, connections) = &self.keepers[keeper % self.keepers.len()];
-        let path = ["/v1/entities/account/", account, "/", post.map_or("", |post| post.handler)];
-        let request = match post {
-            None => Request::get(&path[..2]),
-            Some(Post { key, body, .. }) => {
-                Request { method: "POST", path: &path, idempotency_key: Some(key), body }
-            }
-        };
-        let _connection = connections.acquire().await;
-        timeout(time, web.send(&request)).await?
+        // A timer is set only by a future that has to wait, so most requests set one.
+        let _connection = timeout_at(deadline, connections.acquire()).await?;
+        timeout_at(deadline.min(Instant::now() + TRY), send(web, account, post)).await?
     }
+}
+
+async fn send(web: &Web, account: &str, post: Option<Post<'_>>) -> anyhow::Result<Answer> {
+    let path = ["/v1/entities/account/", account, "/", post.map_or("", |post| post.handler)];
+    let request = match post {
+        None => Request::get(&path[..2]),
+        Some(Post { key, body, .. }) => {
+            Request { method: "POST", path: &path, idempotency_key: Some(key), body }
+        }
+    };
+    web.send(&request).await
 }
 
 fn read(kind: Kind, answer: &Answer) -> Reply {
