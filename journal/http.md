@@ -85,6 +85,33 @@ So it is a thread for every eight cores, and at least two. That build was slower
 An earlier try collapsed for another reason. The generator's two seconds for a try included its wait for a connection. Behind a backlog, every request ran out
 just after it was sent and closed its connection, and the keepers did little but accept new ones. `718d6fe` starts that clock later.
 
+## Threads that follow the load
+
+A fixed number of threads is too many at a low rate, where each is woken for single requests, and too few at four times the rate above.
+The port now has up to a thread for every three cores, and connection `n` is served by thread `n` modulo the number that work. That number
+rises within 25 ms once they are over 60% busy, and falls by one each second while the rest would stay under 35%. A connection's future is
+`Send`, so it moves whole, even in the middle of a request, and its socket registers with the new thread's runtime at its next use.
+
+The first version measured processor time. On a host with a load of 80, a run at 70,000 a second committed 20,000 and logged no new thread. A thread that
+waits for a core looks idle by that measure, so it now counts the length of its turns. That run proves little, as the host was overloaded.
+With turns, stages of 10,000, 60,000 and 8,000 a second took one keeper from 2 threads to 8 and back, with no error and a clean audit.
+That host was shared too, so the gain in time is not measured.
+
+## What a request costs
+
+One thread of the port, under callgrind, at 1,500 invocations a second. Valgrind has no SHA instructions, so its 14,500 for SHA-256 are left out.
+
+| For each request | Before | After |
+| --- | --- | --- |
+| Instructions in all | 45,000 | 45,000 |
+| Those in `Api::respond` | 20,500 | 19,600 |
+| Reads and writes of the caller's socket | 1 and 1 | 1 and 1 |
+
+Constant header names and digests that need no allocation gave the difference. It is lost in the total, which moves with the size of a turn.
+There are about 20 allocations. hyper is 13,500 instructions, and the client's side of the links 8,000. Nothing else stands out: the route is 1,900,
+making the body canonical 1,700 and checking the result's JSON 1,450. In a profile the kernel is 48%, with no system call to spare.
+So this path will not get much cheaper without a server of our own, and that would save about a fifth.
+
 ## Open
 
 The host has little to spare at 120,000. While its other tenants were busy, the very build that had held 14 ms took 1.4 times
