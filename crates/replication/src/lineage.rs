@@ -119,9 +119,13 @@ impl Lineage {
         self.established().next_back().map_or(0, |it| it.begins.term)
     }
 
-    /// Whether this node voted in that term.
-    pub(crate) fn was_established_by(&self, node: NodeId) -> bool {
-        self.established().next_back().is_some_and(|it| it.supporters.contains(&node))
+    /// The nodes that voted in that term.
+    pub(crate) fn establishers(&self) -> &[NodeId] {
+        self.established().next_back().map_or(&[], |it| &it.supporters)
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.last_term == 0
     }
 
     /// How many forced recoveries the log has been through.
@@ -131,8 +135,17 @@ impl Lineage {
 
     /// Whether no one run of the group can have written both logs.
     pub(crate) fn conflicts_with(&self, other: &Self) -> bool {
-        self.established().any(|it| other.has_passed_over(it))
-            || other.established().any(|it| self.has_passed_over(it))
+        self.generations.iter().any(|it| other.rules_out(it))
+            || other.generations.iter().any(|it| self.rules_out(it))
+    }
+
+    /// Whether only one of the two logs can have begun this term with a certain generation. If both have
+    /// entries of the term, those are different entries, although they may have the same IDs.
+    pub(crate) fn differs_in_term(&self, other: &Self, term: u64) -> bool {
+        let has_more = |one: &Self, other: &Self| {
+            one.generations.iter().any(|it| it.begins.term == term && other.lacks(it))
+        };
+        has_more(self, other) || has_more(other, self)
     }
 
     /// Whether this log lacks the other's last established generation.
@@ -157,9 +170,13 @@ impl Lineage {
     }
 
     /// A log that is only behind has no entry of that term or a later one, and no commit in its place.
-    fn has_passed_over(&self, generation: &Generation) -> bool {
+    /// A later term may have replaced a generation that was not established. But even that one had the
+    /// only leader of its term, whose log held every earlier commit.
+    fn rules_out(&self, generation: &Generation) -> bool {
         let LogId { term, index } = generation.begins;
-        (self.last_term >= term || self.committed >= index) && self.lacks(generation)
+        let has_passed = self.last_term >= term || self.committed >= index;
+        let may_have_replaced = !generation.is_established && self.last_term > term;
+        has_passed && !may_have_replaced && self.lacks(generation)
     }
 }
 
@@ -188,6 +205,21 @@ mod tests {
             ("empty", Lineage::default(), false),
             ("behind", lineage(&[founding], 3, 49), false),
             ("behind, after a vain election", lineage(&[founding, (3, 50, 0)], 3, 49), false),
+            (
+                "a vain election in our last term",
+                lineage(&[founding, (4, 50, 8), (6, 95, 0)], 6, 60),
+                true,
+            ),
+            (
+                "a vain election that lacks commits",
+                lineage(&[founding, (4, 50, 8), (7, 90, 0)], 7, 60),
+                true,
+            ),
+            (
+                "a vain election that lacks none",
+                lineage(&[founding, (4, 50, 8), (7, 91, 0)], 7, 60),
+                false,
+            ),
             ("ahead", lineage(&[founding, (4, 50, 8), (7, 91, 9)], 9, 200), false),
             ("with no store", unknown(5, 70), false),
             ("another election in that term", lineage(&[founding, (4, 50, 9)], 4, 49), true),

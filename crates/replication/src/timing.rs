@@ -61,6 +61,9 @@ pub const SUPERSEDE_AFTER: Duration = ms(60);
 pub const VACANT_AFTER: Duration = ms(5000);
 /// A peer whose log has forked from this one says so at each campaign, which is far more often.
 pub const FORK_HEARD_WITHIN: Duration = ms(2000);
+/// How long a candidate waits for a second opinion before it counts a voter that has forgotten an
+/// election. It covers several campaigns, and delays only a shard with two voters, one on an old disk.
+pub const WITNESS_WAIT: Duration = ms(1000);
 
 /// Verdicts that are this late may have been lost with a link, and are asked for again.
 pub const REPEAT_AFTER: Duration = ms(40);

@@ -364,7 +364,8 @@ impl Nemesis<'_> {
     fn boot_from_rehearsal(&mut self, keeper: Host) {
         let keeper = self.lasting_suspect(keeper);
         let (starts, deposits) = (self.pick(&[1, 1, 2, 5]), self.pick(&[0, 1, 4]));
-        let rehearsal = Rehearsal { starts, deposits, recovers: self.cluster.world.happens(0.1) };
+        let recovers = self.cluster.world.happens(0.1);
+        let rehearsal = Rehearsal { starts, deposits, recovers, loses: None };
         let copy = self.cluster.rehearse(rehearsal).swap_remove(keeper.index());
         for _ in 0..self.pick(&[0, 1, 1, 3]) {
             self.disturb_keepers();

@@ -7,7 +7,7 @@ use twinrun_check::Operation;
 use twinrun_proto::view::{Change, ServicePolicy, View};
 use twinrun_proto::{Moment, ShardId};
 
-use crate::{Cluster, Failure, Image, Plan, marks};
+use crate::{Cluster, Failure, Host, Image, Plan, marks};
 
 const SECOND: Duration = Duration::from_secs(1);
 /// Only a rehearsal sets a policy for this service, so it shows where a rehearsal's view has got to.
@@ -22,6 +22,8 @@ pub struct Rehearsal {
     pub deposits: usize,
     /// It ends with two lost disks and a forced recovery.
     pub recovers: bool,
+    /// This keeper dies before the end, so that its shards are left with two voters.
+    pub loses: Option<Host>,
 }
 
 impl Cluster {
@@ -53,7 +55,8 @@ impl Cluster {
         }
     }
 
-    fn run_rehearsal(&mut self, Rehearsal { starts, deposits, recovers }: Rehearsal) -> Vec<Image> {
+    fn run_rehearsal(&mut self, rehearsal: Rehearsal) -> Vec<Image> {
+        let Rehearsal { starts, deposits, recovers, loses } = rehearsal;
         for _ in 0..starts {
             self.keepers().into_iter().for_each(|keeper| self.cut_power(keeper));
             self.nodes().into_iter().for_each(|node| self.restart(node));
@@ -80,6 +83,10 @@ impl Cluster {
             view.placement.keys().for_each(|shard| self.force_replica(survivor, *shard));
         }
         self.run_until(10 * SECOND, Self::has_formed);
+        if let Some(keeper) = loses {
+            self.cut_power(keeper);
+            self.run_for(3 * SECOND);
+        }
         self.keepers().into_iter().map(|keeper| self.image(keeper)).collect()
     }
 }

@@ -11,8 +11,8 @@ use twinrun_proto::{Moment, NodeId, Seal};
 use crate::consensus::Consensus;
 use crate::membership::QUORUM;
 use crate::message::{Body, Descent, Message};
-use crate::timing::FORK_HEARD_WITHIN;
-use crate::{Lineage, Log};
+use crate::timing::{FORK_HEARD_WITHIN, WITNESS_WAIT};
+use crate::{Lineage, Log, entry};
 
 /// Why a replica doubts its own disk, or a peer's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,9 +39,22 @@ pub struct Ruling {
 struct Peer {
     tip: Seal,
     term: u64,
+    heard_at: Option<Moment>,
+    /// Since when its tip has not been this replica's.
+    differs_since: Option<Moment>,
     /// Kept while its tip is not this replica's.
     lineage: Option<Box<Lineage>>,
     conflict_at: Option<Moment>,
+    /// Its term and this replica's tip, when one of its appends last named an ID that both logs use
+    /// for different entries. A leader's log only grows, so that holds until either of them changes.
+    collided_in: Option<(u64, Seal)>,
+}
+
+impl Peer {
+    /// Whether its log has entries, but not the last established election of `ours`.
+    fn has_older_log(&self, ours: &Lineage) -> bool {
+        self.lineage.as_ref().is_some_and(|it| !it.is_empty() && it.is_behind(ours))
+    }
 }
 
 pub struct Forks {
@@ -76,7 +89,9 @@ impl Forks {
 
     /// The entries that gave rise to any conflict may have been dropped.
     pub fn forget_conflicts(&mut self) {
-        self.peers.values_mut().for_each(|peer| peer.conflict_at = None);
+        for peer in self.peers.values_mut() {
+            (peer.conflict_at, peer.collided_in) = (None, None);
+        }
     }
 
     pub fn lineage_through(&self, last: LogId) -> Lineage {
@@ -107,16 +122,29 @@ impl Forks {
     ) -> Ruling {
         let peer = self.peers.entry(from).or_default();
         let is_answer = matches!(message.body, Body::Lineage);
-        (peer.tip, peer.term) = (tip, message.term);
+        (peer.tip, peer.term, peer.heard_at) = (tip, message.term, Some(now));
+        peer.differs_since = peer.differs_since.or(Some(now)).filter(|_| tip != self.ours.tip());
         if tip == self.ours.tip() {
             (peer.lineage, peer.conflict_at) = (None, None);
-            let is_admitted = !is_answer && self.counts(consensus, from, message);
+            let is_admitted = !is_answer && self.counts(now, consensus, from, message);
             return Ruling { is_admitted, ..Ruling::default() };
         }
         let Some(theirs) = lineage else {
             return Ruling { needs_answer: true, ..Ruling::default() };
         };
-        let is_conflict = self.ours.conflicts_with(&theirs);
+        let mut collides = false;
+        if let Body::Append { after, .. } = message.body {
+            // A rehearsal's election and one of production's can have the same ID. Once a later term has
+            // begun, the lineages no longer show that, and the log would be continued from the wrong entry.
+            let mut named = std::iter::once(after).chain(message.entries.iter().map(entry::id));
+            let setting = Some((message.term, self.ours.tip()));
+            collides = peer.collided_in == setting
+                || named.any(|id| {
+                    consensus.log().holds(id) && self.ours.differs_in_term(&theirs, id.term)
+                });
+            peer.collided_in = setting.filter(|_| collides);
+        }
+        let is_conflict = collides || self.ours.conflicts_with(&theirs);
         let (recoveries, established_term) = (theirs.recoveries(), theirs.established_term());
         (peer.lineage, peer.conflict_at) = (Some(theirs), is_conflict.then_some(now));
 
@@ -127,7 +155,7 @@ impl Forks {
         let is_admitted = !is_answer
             && (!is_conflict || is_excused)
             && (established_term <= consensus.term() || withhold_term(consensus, message))
-            && self.counts(consensus, from, message);
+            && self.counts(now, consensus, from, message);
         Ruling { is_admitted, needs_answer: is_conflict && !is_answer, is_conflict }
     }
 
@@ -136,7 +164,7 @@ impl Forks {
         self.peers.entry(from).or_default().term = 0;
         // With one other elector, the winner could never promote two voters.
         let electors = consensus.log().membership().map_or(0, |it| it.electors().count());
-        electors > QUORUM && self.unwitting(consensus).count() < QUORUM
+        electors > QUORUM && self.unwitting_electors(consensus).count() < QUORUM
     }
 
     /// Gives way to a forced recovery once two peers have shown it.
@@ -153,21 +181,59 @@ impl Forks {
         }
         let rival = self.rivals(now).next().map(|(node, _)| Fork::With(node));
         let is_unwitnessed =
-            consensus.leader().is_none() && self.unwitting(consensus).count() >= QUORUM;
+            consensus.leader().is_none() && self.unwitting(now, consensus).count() >= QUORUM;
         rival.or(is_unwitnessed.then_some(Fork::Unwitnessed))
     }
 
     /// False for a vote that would let a rehearsal win where production has logged nothing to
     /// conflict with it. Only one keeper can be on an old disk, so only one voter can have
     /// forgotten an election.
-    fn counts(&self, consensus: &Consensus, from: NodeId, message: &Message) -> bool {
+    fn counts(&self, now: Moment, consensus: &Consensus, from: NodeId, message: &Message) -> bool {
         let Body::Vote { candidacy, vote: Some(_), .. } = message.body else { return true };
-        let unwitting: Vec<_> = self.unwitting(consensus).collect();
-        candidacy.is_forced || unwitting.len() < QUORUM || !unwitting.contains(&from)
+        let unwitting: Vec<_> = self.unwitting(now, consensus).collect();
+        let is_alone = || unwitting.len() < QUORUM && !self.awaits_witness(now, consensus, from);
+        candidacy.is_forced || !unwitting.contains(&from) || is_alone()
+    }
+
+    /// A rehearsal that ended with two voters needs only one vote. The node that it dropped can still
+    /// show that the election never happened, so that node is given time to answer.
+    fn awaits_witness(&self, now: Moment, consensus: &Consensus, voter: NodeId) -> bool {
+        let is_in_doubt = |it: &Peer| {
+            it.has_older_log(&self.ours)
+                && it.differs_since.is_some_and(|at| now - at < WITNESS_WAIT)
+        };
+        self.peers.get(&voter).is_some_and(is_in_doubt)
+            && self.witnesses(now, consensus).any(|(_, peer)| peer.is_none())
+    }
+
+    /// The other nodes that voted in the last established election and are electors no longer, each with
+    /// what it has shown, if that was lately.
+    fn witnesses(
+        &self,
+        now: Moment,
+        consensus: &Consensus,
+    ) -> impl Iterator<Item = (NodeId, Option<&Peer>)> {
+        let (me, members) = (consensus.me().node, consensus.log().membership());
+        let is_elector =
+            move |node| members.is_some_and(|all| all.electors().any(|it| it.node == node));
+        let is_recent =
+            move |it: &&Peer| it.heard_at.is_some_and(|at| now - at < FORK_HEARD_WITHIN);
+        let nodes =
+            self.ours.establishers().iter().filter(move |it| **it != me && !is_elector(**it));
+        nodes.map(move |node| (*node, self.peers.get(node).filter(is_recent)))
     }
 
     /// The peers that have shown less than, by this log, they have had on disk.
-    fn unwitting(&self, consensus: &Consensus) -> impl Iterator<Item = NodeId> {
+    fn unwitting(&self, now: Moment, consensus: &Consensus) -> impl Iterator<Item = NodeId> {
+        // An empty disk is no witness: a node is often dropped because it has lost its disk.
+        let denies =
+            |it: &Peer| it.has_older_log(&self.ours) && it.term < self.ours.established_term();
+        let witnesses =
+            self.witnesses(now, consensus).filter(move |(_, it)| it.is_some_and(denies));
+        self.unwitting_electors(consensus).chain(witnesses.map(|(node, _)| node))
+    }
+
+    fn unwitting_electors(&self, consensus: &Consensus) -> impl Iterator<Item = NodeId> {
         let members = consensus.log().membership();
         let has_voters = members.is_some_and(|it| it.voters().next().is_some());
         let is_unwitting = move |(node, is_voter): &(NodeId, bool)| {
@@ -175,7 +241,7 @@ impl Forks {
             let lacks_entry = peer.lineage.as_ref().is_some_and(|it| it.is_behind(&self.ours));
             // A voter has synced the election's entry. A standby may only have voted, and beside
             // voters it may be a newcomer that has done neither.
-            let has_had_term = *is_voter || !has_voters || self.ours.was_established_by(*node);
+            let has_had_term = *is_voter || !has_voters || self.ours.establishers().contains(node);
             has_had_term && peer.term < self.ours.established_term() || *is_voter && lacks_entry
         };
         let electors = members

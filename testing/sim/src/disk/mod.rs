@@ -90,6 +90,18 @@ impl Image {
         (self.term(shard), self.shards.get(&shard).and_then(last))
     }
 
+    /// As if the power had failed just after the first entry of each log's last term was synced.
+    #[must_use]
+    pub fn cut_after_elections(mut self) -> Self {
+        for Shard { log, .. } in self.shards.values_mut() {
+            let last_term = log.values().last().map(|it| it.term);
+            if let Some(first) = log.values().find(|it| Some(it.term) == last_term) {
+                log.split_off(&(first.index + 1));
+            }
+        }
+        self
+    }
+
     pub fn term(&self, shard: ShardId) -> u64 {
         self.shards.get(&shard).map_or(0, |shard| shard.ballot.term)
     }

@@ -3,7 +3,7 @@
 use twinrun_proto::ShardId;
 use twinrun_sim::{Cluster, Failure, Host, Image, Plan, Rehearsal};
 
-use crate::{SECOND, balance, count, deposit};
+use crate::{SECOND, balance, count, deposit, leader};
 
 const CONFLICT: &str = "a peer's log has forked from this one, and is refused";
 const OUTVOTED: &str =
@@ -12,7 +12,7 @@ const OUTVOTED: &str =
 /// Shorter and longer than production, with lower terms and with higher ones.
 const REHEARSALS: [Rehearsal; 6] = {
     const fn of(starts: usize, deposits: usize) -> Rehearsal {
-        Rehearsal { starts, deposits, recovers: false }
+        Rehearsal { starts, deposits, recovers: false, loses: None }
     }
     [of(1, 0), of(1, 3), of(1, 40), of(5, 1), of(5, 12), Rehearsal { recovers: true, ..of(1, 3) }]
 };
@@ -146,6 +146,70 @@ fn a_rehearsal_does_not_take_over_a_production_that_has_logged_nothing_since() -
         cluster.run_for(20 * SECOND);
         replace_disk(&mut cluster, stray, Image::default());
         assert_eq!(balance(&mut cluster), Some(100));
+        cluster.audit()
+    })
+}
+
+/// The stray needs only one vote, and one keeper that has forgotten an election could be on an old disk.
+#[test]
+fn a_rehearsal_that_ended_with_two_voters_does_not_take_over_an_idle_production()
+-> Result<(), Failure> {
+    (0..6).try_for_each(|seed| {
+        let mut cluster = Cluster::start(Plan::calm(seed as u64));
+        assert_eq!(deposit(&mut cluster, 100), Some(100));
+        cluster.run_for(SECOND);
+        let keepers = cluster.keepers();
+        let (stray, lost) = (keepers[seed % 3], keepers[(seed + 1 + seed / 3) % 3]);
+        let mut disks = cluster.rehearse(Rehearsal { loses: Some(lost), ..REHEARSALS[1] });
+        cut_all(&mut cluster);
+        cluster.swap_disk(stray, disks.swap_remove(seed % 3));
+        cluster.calm_down();
+        assert_eq!(balance(&mut cluster), None);
+        replace_disk(&mut cluster, stray, Image::default());
+        assert_eq!(balance(&mut cluster), Some(100));
+        cluster.audit()
+    })
+}
+
+/// Production's next election has the term and the index of the rehearsal's only entry.
+#[test]
+fn a_rehearsals_election_does_not_pass_for_productions_entry_of_that_id() -> Result<(), Failure> {
+    [1, 3, 5].into_iter().flat_map(|seed| [(seed, false), (seed, true)]).try_for_each(|case| {
+        let (seed, has_later_term) = case;
+        let (mut cluster, mut disks) = rehearsed(seed, 3, REHEARSALS[0]);
+        let (stray, shard) = (leader(&cluster), cluster.shard_of("ann"));
+        let nth = cluster.keepers().iter().position(|it| *it == stray).unwrap();
+        let disk = disks.swap_remove(nth).cut_after_elections();
+        cluster.cut_power(stray);
+        go_on(&mut cluster, 0);
+        if has_later_term {
+            cluster.restart(stray);
+            assert!(cluster.run_until(30 * SECOND, |it| leader(it) == stray));
+            cluster.cut_power(stray);
+            assert_eq!(balance(&mut cluster), Some(110));
+        }
+        replace_disk(&mut cluster, stray, disk.clone());
+        cluster.run_for(3 * SECOND);
+        assert_eq!(deposit(&mut cluster, 1), Some(111));
+        assert!(cluster.image(stray).end(shard).1 == disk.end(shard).1, "{case:?}");
+        assert!(count(&cluster, CONFLICT) > 0);
+        replace_disk(&mut cluster, stray, Image::default());
+        cluster.audit()
+    })
+}
+
+/// Its one entry has a later term than all of production's, so its log looks the newest.
+#[test]
+fn a_rehearsal_that_ended_with_its_election_does_not_win_production() -> Result<(), Failure> {
+    (0..3).try_for_each(|nth| {
+        let (mut cluster, mut disks) = rehearsed(2 * nth as u64 + 1, 3, REHEARSALS[0]);
+        go_on(&mut cluster, 0);
+        let (stray, disk) = (cluster.keepers()[nth], disks.swap_remove(nth).cut_after_elections());
+        cut_all(&mut cluster);
+        cluster.swap_disk(stray, disk.clone());
+        cluster.calm_down();
+        assert_refused(&mut cluster, stray, &disk);
+        replace_disk(&mut cluster, stray, Image::default());
         cluster.audit()
     })
 }
