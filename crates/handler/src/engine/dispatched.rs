@@ -256,6 +256,16 @@ mod tests {
         }
     }
 
+    /// Alone, because the next event's first varint could swallow a byte that was left unread.
+    #[test]
+    fn a_tape_is_passed_over_exactly_whatever_its_last_event() {
+        for observed in observations() {
+            let events = vec![Event::new(0, Seal(1), Timestamp(2), observed)];
+            let encoded = codec::encode(&Tape { events, ..Tape::blank(Timestamp(7), [3; 16]) });
+            assert_eq!(read_tape(&mut Cursor(&encoded)), Some(&encoded[..]));
+        }
+    }
+
     #[test]
     fn runs_that_are_cut_short_or_miscounted_are_malformed() {
         let Runs { count, encoded } = runs().into();
