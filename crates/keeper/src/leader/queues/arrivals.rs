@@ -60,16 +60,12 @@ impl Queues {
     fn add_in_memory(&mut self, send: Invocation) {
         let sender = send.sender.expect("it is a send");
         let queue = self.entities.wake(name_of(&send));
-        queue.sends.push_back((sender, WaitingSend::Fresh(self.open.keep(send))));
+        queue.add_send(sender, WaitingSend::Fresh(self.open.keep(send)));
     }
 
     fn add_row(&mut self, send: &ArrivingSend) {
         let ArrivingSend { id, sender, ref to, .. } = *send;
-        let sends = &mut self.entities.wake(to.into()).sends;
-        match sender.is_repair {
-            true => sends.push_front((sender, WaitingSend::Stored(id))),
-            false => sends.push_back((sender, WaitingSend::Stored(id))),
-        }
+        self.entities.wake(to.into()).add_send(sender, WaitingSend::Stored(id));
     }
 }
 

@@ -26,7 +26,8 @@ pub struct Queue {
     pub hash: Seal,
     /// Clients' calls, which are open and have no order to keep.
     pub calls: VecDeque<Slot>,
-    /// In the order in which they arrived.
+    /// Repairs are first, as nothing else runs while the entity has an orphaned effect. The others
+    /// are in the order in which they arrived.
     pub sends: VecDeque<(Sender, WaitingSend)>,
     /// In the order in which they started.
     pub running: SmallVec<[RunId; 2]>,
@@ -127,12 +128,28 @@ impl Queue {
         self.calls.is_empty() && self.sends.is_empty() && self.paused.is_none()
     }
 
-    /// Puts the paused sends back in line. Only those that are open can be older.
+    #[inline]
+    pub fn add_send(&mut self, sender: Sender, send: WaitingSend) {
+        match sender.is_repair {
+            true => self.sends.push_front((sender, send)),
+            false => self.sends.push_back((sender, send)),
+        }
+    }
+
+    /// Puts the paused sends back in line. Only repairs and open sends, which are older, stay ahead.
     pub fn resume(&mut self) {
         let Some(paused) = self.paused.take() else { return };
-        let is_open = |(_, send): &(Sender, WaitingSend)| matches!(send, WaitingSend::Open(_));
-        let (open, rest): (VecDeque<_>, VecDeque<_>) = self.sends.drain(..).partition(is_open);
-        self.sends = open.into_iter().chain(paused.sends).chain(rest).collect();
+        let stays_ahead = |(sender, send): &(Sender, WaitingSend)| {
+            sender.is_repair || matches!(send, WaitingSend::Open(_))
+        };
+        let (ahead, rest): (VecDeque<_>, VecDeque<_>) = self.sends.drain(..).partition(stays_ahead);
+        self.sends = ahead.into_iter().chain(paused.sends).chain(rest).collect();
+    }
+
+    /// Puts a send that was in a run back in line, ahead of all but repairs.
+    pub fn put_back(&mut self, sender: Sender, slot: Slot) {
+        let repairs = self.sends.iter().take_while(|(it, _)| it.is_repair && !sender.is_repair);
+        self.sends.insert(repairs.count(), (sender, WaitingSend::Open(slot)));
     }
 
     /// The lines that hold its sends, of those that are not in a run.
@@ -246,13 +263,34 @@ mod tests {
 
     use super::*;
 
-    /// A step is named by its sender and its number, such as `a1`, and `c` is a client. A final `?`
-    /// makes it wait for a prelude, and `!` is for a paused handler.
+    /// A step is named by its sender and its number, such as `a1`. `c` is a client, and `r` a repair.
+    /// A final `?` makes it wait for a prelude, and `!` is for a paused handler.
     #[derive(Default)]
     struct Script {
         open: SlotMap<Slot, Invocation>,
         is_resumed: bool,
         room: usize,
+    }
+
+    impl Script {
+        fn add(&mut self, queue: &mut Queue, name: &str) {
+            let origin = Origin::Client { key: name.into() };
+            let request = Request::new(queue.entity.clone(), origin, name.into(), "".into());
+            let mut step = Invocation::new(EncodedRequest::new(&request), None, Moment(0));
+            let (entity, is_repair) = (name.as_bytes()[0].into(), name.starts_with('r'));
+            let sender = Sender { entity, class: Class::Direct, is_repair };
+            step.sender = Some(sender);
+            let slot = self.open.insert(step);
+            match name.starts_with('c') {
+                true => queue.calls.push_back(slot),
+                false => queue.add_send(sender, WaitingSend::Fresh(slot)),
+            }
+        }
+
+        fn names(&self, slots: &[Slot]) -> String {
+            let names = slots.iter().map(|slot| self.open[*slot].request.handler());
+            names.collect::<Vec<_>>().join(" ")
+        }
     }
 
     impl Opener for Script {
@@ -297,32 +335,43 @@ mod tests {
                 Queue { stride, ..Queue::new("account/ann".parse().unwrap(), Seal(0)) },
                 Script { room, ..Script::default() },
             );
-            for name in waiting.split(' ') {
-                let (entity, origin) =
-                    ("account/ann".parse().unwrap(), Origin::Client { key: name.into() });
-                let request = Request::new(entity, origin, name.into(), "".into());
-                let step = Invocation::new(EncodedRequest::new(&request), None, Moment(0));
-                let step = script.open.insert(step);
-                if name.starts_with('c') {
-                    queue.calls.push_back(step);
-                } else {
-                    let sender = Sender {
-                        entity: name.as_bytes()[0].into(),
-                        class: Class::Direct,
-                        is_repair: false,
-                    };
-                    queue.sends.push_back((sender, WaitingSend::Fresh(step)));
-                }
-            }
+            waiting.split(' ').for_each(|name| script.add(&mut queue, name));
             for expected in runs {
                 let slots = queue.take_run(&mut script).unwrap().slots;
-                let names: Vec<_> =
-                    slots.iter().map(|slot| script.open[*slot].request.handler()).collect();
-                assert_eq!(names.join(" "), expected, "{waiting}");
+                assert_eq!(script.names(&slots), expected, "{waiting}");
                 script.open.values_mut().for_each(|step| step.is_away = false);
                 script.is_resumed = true;
                 queue.resume();
             }
+        }
+    }
+
+    /// An entity with an orphaned effect runs only the repairs at the front of its line. One that is
+    /// behind another send would wait for that send, which waits for it.
+    #[test]
+    fn repairs_stay_ahead_of_sends_that_are_resumed_or_put_back() {
+        // The steps of a run that is `void` go back in line.
+        for (script, last_run) in [
+            ("a1! b1! run r1 r2 resume", "r2 r1 a1! b1!"),
+            ("a1? a2! run r1 a3 resume", "r1 a1? a2! a3"),
+            ("a1 a2 run a3 r1 r2 void", "r2 r1 a1 a2 a3"),
+            ("a1 r1 run r2 void", "r1 r2 a1"),
+        ] {
+            let mut queue = Queue::new("account/ann".parse().unwrap(), Seal(0));
+            let (mut open, mut run) = (Script { room: 16, ..Script::default() }, Slots::new());
+            for word in script.split(' ') {
+                match word {
+                    "run" => run = queue.take_run(&mut open).unwrap().slots,
+                    "resume" => queue.resume(),
+                    "void" => (run.iter().rev())
+                        .for_each(|slot| queue.put_back(open.get(*slot).sender.unwrap(), *slot)),
+                    name => open.add(&mut queue, name),
+                }
+            }
+            open.open.values_mut().for_each(|step| step.is_away = false);
+            open.is_resumed = true;
+            let slots = queue.take_run(&mut open).unwrap().slots;
+            assert_eq!(open.names(&slots), last_run, "{script}");
         }
     }
 }

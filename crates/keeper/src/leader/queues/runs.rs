@@ -17,7 +17,7 @@ use twinrun_proto::{Moment, ShardId};
 use twinrun_scheduler::{RunEnded, Scheduler, Stop, Ticket};
 
 use super::entities::QueueId;
-use super::queue::{LONGEST_RUN, Slots, WaitingSend};
+use super::queue::{LONGEST_RUN, Slots};
 use super::{Queues, Slot};
 
 /// Enough for one run in each flush of two round trips.
@@ -168,7 +168,7 @@ impl Queues {
         let queue = &mut self.entities[id];
         for slot in again.into_iter().rev() {
             match self.open.get(slot).filter(|it| !it.is_suspended).map(|it| it.sender) {
-                Some(Some(sender)) => queue.sends.push_front((sender, WaitingSend::Open(slot))),
+                Some(Some(sender)) => queue.put_back(sender, slot),
                 Some(None) => queue.calls.push_front(slot),
                 None => {}
             }
