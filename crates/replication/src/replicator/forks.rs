@@ -62,6 +62,9 @@ pub struct Forks {
     /// What [`shape`] gave when the log was last read.
     read_at: Shape,
     peers: BTreeMap<NodeId, Peer>,
+    /// As the leader showed it with its latest append, unless it had this replica's tip. What that
+    /// node shows in other packets will not do: it may have restarted on a disk from a rehearsal.
+    leaders: Option<Box<Lineage>>,
     /// Two peers have shown that an operator gave up this log's commits, in this many recoveries.
     superseded_by: u64,
 }
@@ -70,7 +73,8 @@ impl Forks {
     /// `stored` is the lineage of the checkpoint that the log continues.
     pub fn new(mut stored: Lineage, log: &Log) -> Self {
         stored.follow(log);
-        Self { ours: stored, read_at: shape(log), peers: BTreeMap::new(), superseded_by: 0 }
+        let (peers, leaders) = Default::default();
+        Self { ours: stored, read_at: shape(log), peers, leaders, superseded_by: 0 }
     }
 
     /// It must follow each change to the log, before that change is compacted.
@@ -98,9 +102,14 @@ impl Forks {
         self.ours.through(last)
     }
 
+    /// The packet that was last judged is an append from this replica's leader.
+    pub fn note_leader(&mut self, leader: NodeId) {
+        self.leaders = self.peers.get(&leader).and_then(|peer| peer.lineage.clone());
+    }
+
     /// Whether a snapshot is of the log that this replica follows, which is its leader's if it has one.
-    pub fn may_install(&self, snapshot: &Lineage, leader: Option<NodeId>) -> bool {
-        let leaders = leader.and_then(|leader| self.peers.get(&leader)?.lineage.as_deref());
+    pub fn may_install(&self, snapshot: &Lineage, has_leader: bool) -> bool {
+        let leaders = self.leaders.as_deref().filter(|_| has_leader);
         snapshot.leads_to(leaders.unwrap_or(&self.ours))
     }
 

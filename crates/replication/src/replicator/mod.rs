@@ -239,7 +239,7 @@ impl Replicator {
 
     /// False if a snapshot with this lineage may be from a fork.
     pub fn may_install(&self, snapshot: &Lineage) -> bool {
-        self.forks.may_install(snapshot, self.leader())
+        self.forks.may_install(snapshot, self.leader().is_some() && !self.is_leader())
     }
 
     /// As of the last poll, which first checks whether this log's own entries explain a conflict.
@@ -288,6 +288,9 @@ impl Replicator {
         }
         let is_spoiler = self.spoils_election(&message);
         let is_from_leader = self.consensus.handle(from, message);
+        if is_from_leader {
+            self.forks.note_leader(from);
+        }
         self.follow_consensus(host);
         if is_spoiler {
             self.timer.note_spoiled_election(now, self.rivals_ahead());

@@ -5,6 +5,8 @@ use twinrun_sim::{Cluster, Failure, Host, Image, Plan, Rehearsal};
 
 use crate::{SECOND, balance, count, deposit, leader};
 
+const BEHIND: &str = "a replica is behind its leader's log";
+const INSTALLED: &str = "a snapshot is installed";
 const CONFLICT: &str = "a peer's log has forked from this one, and is refused";
 const OUTVOTED: &str =
     "this keeper's disk is from another run of the cluster, and counts for nothing";
@@ -228,6 +230,41 @@ fn a_keeper_that_is_behind_takes_no_snapshot_from_a_rehearsal() -> Result<(), Fa
         cluster.calm_down();
         assert_eq!(deposit(&mut cluster, 1), Some(106));
         replace_disk(&mut cluster, stray, Image::default());
+        cluster.audit()
+    })
+}
+
+#[test]
+fn a_keeper_that_is_behind_takes_no_snapshot_from_its_leader_on_a_rehearsals_disk()
+-> Result<(), Failure> {
+    (0..6).try_for_each(|nth| {
+        let (mut cluster, _) = rehearsed(2 * nth as u64, 3, REHEARSALS[0]);
+        let leader = crate::leader(&cluster);
+        let others: Vec<_> = cluster.keepers().into_iter().filter(|it| *it != leader).collect();
+        let (behind, silent) = (others[nth % 2], others[1 - nth % 2]);
+        cluster.isolate(&[behind]);
+        cluster.run_for(2 * SECOND);
+        (101..=105).for_each(|expected| assert_eq!(deposit(&mut cluster, 1), Some(expected)));
+        cluster.run_for(SECOND / 10);
+        // Its log ends before the copies are made, so it conflicts with neither side.
+        let mut disks = cluster.rehearse(REHEARSALS[1]);
+        let stray =
+            disks.swap_remove(cluster.keepers().iter().position(|it| *it == leader).unwrap());
+        let own = cluster.image(leader);
+
+        // It asks the silent keeper first. Before it turns to its leader, that has the wrong disk.
+        cluster.pause(silent);
+        cluster.heal();
+        cluster.run_for(SECOND / 2);
+        assert!(count(&cluster, BEHIND) > 0);
+        replace_disk(&mut cluster, leader, stray);
+        let installed = count(&cluster, INSTALLED);
+        cluster.run_for(3 * SECOND);
+        assert_eq!(count(&cluster, INSTALLED), installed);
+
+        replace_disk(&mut cluster, leader, own);
+        cluster.calm_down();
+        assert_eq!(deposit(&mut cluster, 1), Some(106));
         cluster.audit()
     })
 }
