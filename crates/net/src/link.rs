@@ -64,8 +64,7 @@ pub(crate) struct Link {
     /// Tells the link's task to write.
     pub bell: Notify,
     pub pacer: &'static Pacer,
-    /// Replaces the gap between writes that suits the link's round trip.
-    pub gap: OnceLock<Duration>,
+    pub longest_gap: OnceLock<Duration>,
     pub ended: SetOnce<LinkError>,
     pub budget: OnceLock<(Budget, Evict)>,
     pub cut: OnceLock<Cut>,

@@ -71,10 +71,10 @@ impl<T> Sender<T> {
         _ = self.0.budget.set((budget.clone(), Arc::new(evict)));
     }
 
-    /// Sets the least time between two writes while the link is busy. Only the first call counts, and
-    /// only before the link has a connection.
-    pub fn set_gap(&self, gap: Duration) {
-        _ = self.0.gap.set(gap);
+    /// Has the link written at least this often while it is busy, whatever its round trip. Only the
+    /// first call counts, and only before the link has a connection.
+    pub fn limit_gap(&self, longest: Duration) {
+        _ = self.0.longest_gap.set(longest);
     }
 
     /// Bytes that wait behind the write in progress. See [`QUEUE_BYTES`](crate::QUEUE_BYTES).

@@ -122,8 +122,8 @@ pub(crate) fn attend(link: Arc<Link>, socket: Arc<Socket>) -> impl Future<Output
             self.0.writer.lock().take();
         }
     }
-    let gap = link.gap.get_or_init(|| socket.round_trip().clamp(GAP.0, GAP.1));
-    let throttle = Throttle::new(*gap);
+    let gap = socket.round_trip().clamp(GAP.0, GAP.1);
+    let throttle = Throttle::new(link.longest_gap.get().map_or(gap, |longest| gap.min(*longest)));
     let (batch, encrypted, records, sent) = Default::default();
     *link.writer.lock() =
         Some(Writer { socket: socket.clone(), batch, encrypted, records, sent, throttle });

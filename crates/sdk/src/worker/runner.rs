@@ -58,7 +58,7 @@ impl Runner {
         let connection = self.connections.replace(self.connections.get() + 1);
         let (shared, (sender, outbox)) = (self.shared.clone(), outbox());
         // A worker only answers, so the keeper's gaps pace it.
-        sender.set_gap(Duration::ZERO);
+        sender.limit_gap(Duration::ZERO);
         let Ok(frames) = link.attach::<_, ToWorker>(outbox) else { return };
         shared.front.lock().add_keeper(connection, &sender);
         spawn_local(or_abort(async move {

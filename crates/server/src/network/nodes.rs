@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use twinrun_keeper::Input;
 use twinrun_net::{Connection, DialError, Message, Outbox, Purpose, Retries, Sender, outbox};
 use twinrun_proto::NodeId;
-use twinrun_proto::view::View;
+use twinrun_proto::view::{Role, View};
 use twinrun_proto::worker::{FromWorker, ToWorker};
 
 use super::{KeeperMessage, Network, Party, Source, liveness};
@@ -24,6 +24,9 @@ use super::{KeeperMessage, Network, Party, Source, liveness};
 const PROBES: u32 = 3;
 /// A link that breaks sooner counts as a failure, or a node that hangs up would be dialled in a loop.
 const SOUND_AFTER: Duration = Duration::from_secs(1);
+/// Five of a transfer's nine hops are between keepers, and those links are few. So together they may be
+/// written this often, which is sooner than other links are.
+const PEER_WRITE_EVERY: Duration = Duration::from_micros(200);
 
 #[derive(Default)]
 pub(super) struct Nodes {
@@ -174,6 +177,10 @@ async fn dial<K: Kind>(
 /// Carries messages both ways until the link ends.
 async fn carry<K: Kind>(network: Arc<Network>, node: NodeId, link: Connection, outbox: Outbox<K>) {
     let (made, peer, sender) = (Instant::now(), link.peer.clone(), outbox.sender());
+    if K::PURPOSE == Purpose::Peer {
+        let peers = network.view().with_role(Role::Keeper).count().saturating_sub(1).max(1);
+        sender.limit_gap(PEER_WRITE_EVERY * peers as u32);
+    }
     if let Ok(frames) = link.attach::<_, K::Incoming>(outbox) {
         let source = Source::of_link(K::party(node), &frames);
         tokio::select! {
