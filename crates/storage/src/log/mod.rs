@@ -4,7 +4,6 @@
 //! have queued, syncs once, and only then shows the records in the index and advances the lanes'
 //! tickets. Recovery applies the same records to the same index.
 
-mod direct;
 mod index;
 mod recovery;
 mod segment;

@@ -10,7 +10,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use super::direct::Appender;
 use super::segment::{EXTENSION, Segment};
 use crate::directory::{delete_numbered_files, numbered_file};
 use crate::spares::Spares;
@@ -100,11 +99,10 @@ fn make_blank(volume: &Volume, path: &Path, bytes: u64) -> io::Result<File> {
     };
     check_room(bytes)?;
     let (file, zeros) = (volume::create(path)?, vec![0; PIECE_BYTES]);
-    let mut appender = Appender::new(&file);
     for offset in (0..bytes).step_by(PIECE_BYTES) {
         check_room(bytes - offset)?;
         let piece = &zeros[..PIECE_BYTES.min((bytes - offset) as usize)];
-        volume.save_gently(&file, false, || appender.append(volume, &file, offset, piece, 0))?;
+        volume.save_gently(&file, false, || volume.write(&file, piece, offset))?;
     }
     Ok(file)
 }

@@ -9,7 +9,6 @@ use twinrun_proto::ShardId;
 use twinrun_proto::disk::{LogEntry, LogWrite, Tombstone};
 
 use super::Progress;
-use super::direct::Appender;
 use super::index::Index;
 use super::segment::{End, Placed, Record, Segment};
 use super::supply::Supply;
@@ -46,7 +45,6 @@ pub struct Writer {
     /// `None` until the first batch. The segment that recovery found may end in a torn write, so
     /// it is never appended to.
     segment: Option<Arc<Segment>>,
-    appender: Appender,
     file_bytes: u64,
     end: End,
     batch: Batch,
@@ -76,7 +74,6 @@ impl Writer {
             options,
             segment_bytes,
             segment: None,
-            appender: Appender::default(),
             file_bytes: 0,
             end,
             batch,
@@ -164,7 +161,6 @@ impl Writer {
         let number = self.end.number + 1;
         let file = self.volume.retry("start a log segment", || self.supply.take(number))?;
         self.file_bytes = self.volume.retry("start a log segment", || file.metadata())?.len();
-        self.appender = Appender::new(&file);
         let segment = Arc::new(Segment { number, salt: rand::random(), file });
         segment.append_header(&mut self.batch.buffer, self.end);
         self.end = End { number, salt: segment.salt, offset: 0 };
@@ -250,14 +246,14 @@ impl Writer {
         let buffer = &mut self.batch.buffer;
         let start = self.end.offset;
         self.end.offset += buffer.len() as u64;
-        let is_padded = self.end.offset > self.file_bytes && buffer.len() <= PADDED_BATCH_BYTES_MAX;
-        let room = self.segment_bytes.saturating_sub(self.end.offset) as usize;
-        let padding = if is_padded { PADDING_BYTES.min(room) } else { 0 };
-        self.file_bytes = self.file_bytes.max(self.end.offset + padding as u64);
+        if self.end.offset > self.file_bytes && buffer.len() <= PADDED_BATCH_BYTES_MAX {
+            let room = self.segment_bytes.saturating_sub(self.end.offset) as usize;
+            buffer.resize(buffer.len() + PADDING_BYTES.min(room), 0);
+        }
+        self.file_bytes = self.file_bytes.max(start + buffer.len() as u64);
 
-        self.volume.retry("write to the log", || {
-            self.appender.append(&self.volume, &segment.file, start, buffer, padding)
-        })?;
+        self.volume
+            .retry("write to the log", || self.volume.write(&segment.file, buffer, start))?;
         if let Some(before_sync) = &self.options.before_sync {
             abort_on_failure(before_sync(&segment.file, start..self.end.offset));
         }
