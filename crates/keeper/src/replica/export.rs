@@ -32,7 +32,8 @@ impl Export {
         now: Moment,
     ) -> Self {
         let (head, lineage) = (*state.head(), Sealed::new(lineage));
-        let last = Chunk { session, number: 0, head, membership, lineage, rows: Some(Vec::new()) };
+        let rows = Some(Vec::new());
+        let last = Chunk { session, scan: 0, number: 0, head, membership, lineage, rows };
         Self { scan: Some(state.tables.store.scan()), last, used_at: now }
     }
 
@@ -76,7 +77,9 @@ pub struct Feed {
 }
 
 impl Feed {
-    pub fn new(export: Export, now: Moment) -> Self {
+    /// `scan` tells its chunks from those of any other feed for the same session.
+    pub fn new(mut export: Export, scan: u64, now: Moment) -> Self {
+        export.last.scan = scan;
         Self {
             unacknowledged: VecDeque::from([export.last.clone()]),
             pulled: 0,

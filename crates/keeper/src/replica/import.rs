@@ -32,6 +32,8 @@ struct Session {
     id: u64,
     /// Chosen at the first pull.
     source: Option<NodeId>,
+    /// That of the first chunk.
+    scan: u64,
     next_chunk: u64,
     pull_at: Moment,
     /// The chunk that was last asked for, and when.
@@ -57,8 +59,9 @@ enum Progress {
 
 impl Session {
     fn new(id: u64, start: Moment) -> Self {
-        let (source, next_chunk, snapshot) = Default::default();
-        Self { id, source, next_chunk, pull_at: start, pulled: (0, start), heard: start, snapshot }
+        let (source, scan, next_chunk, snapshot) = Default::default();
+        let (pull_at, pulled, heard) = (start, (0, start), start);
+        Self { id, source, scan, next_chunk, pull_at, pulled, heard, snapshot }
     }
 
     fn is_filling(&self) -> bool {
@@ -95,7 +98,7 @@ impl Import {
         let is_sound = chunk.head.index() >= self.min_index
             && is_proven(self.shard, env.view.history, &chunk)
             && continues(replicator.log(), chunk.head.last_entry());
-        let Chunk { number, head, membership, lineage, rows, .. } = chunk;
+        let Chunk { scan, number, head, membership, lineage, rows, .. } = chunk;
         if session.snapshot.is_none()
             && is_sound
             && let Some(lineage) = lineage.open().filter(|it| replicator.may_install(it))
@@ -103,10 +106,12 @@ impl Import {
             let snapshot =
                 Snapshot { head, membership, lineage, store: local.disk.stage(self.shard) };
             session.snapshot = Some((snapshot, Progress::Filling(Sum::default())));
+            session.scan = scan;
         }
-        // A repeated first pull that reaches a source after its restart begins another snapshot.
+        // A repeated first pull begins another scan if the source has restarted, or has served another
+        // session of this node meanwhile.
         let Some((snapshot, progress)) =
-            session.snapshot.as_mut().filter(|(it, _)| it.head == head)
+            session.snapshot.as_mut().filter(|(it, _)| (session.scan, it.head) == (scan, head))
         else {
             return self.try_other_source(env, local);
         };

@@ -29,6 +29,9 @@ pub struct Pull {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Chunk {
     pub session: u64,
+    /// Drawn at random for each scan of the store. A source that has lost a session begins it again, and
+    /// its rows then come in another order, even if the head is the same.
+    pub scan: u64,
     pub number: u64,
     pub head: Head,
     /// The one in force at the head, whose proof names it.

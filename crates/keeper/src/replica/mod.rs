@@ -142,7 +142,7 @@ impl Replica {
                     && self.state.head().index() >= pull.min_index
                     && let Some(export) = self.export(pull.session, env.now.moment)
                 {
-                    self.feeds.insert(from, Feed::new(export, env.now.moment));
+                    self.feeds.insert(from, Feed::new(export, local.rng.random(), env.now.moment));
                 } else {
                     let refusal = ReplicaMessage::NoSnapshot { session: pull.session };
                     send(out, from, self.shard, refusal);

@@ -11,6 +11,7 @@ mod moves;
 mod rehearsals;
 mod round_trips;
 mod sends;
+mod snapshots;
 mod splits;
 mod storms;
 mod stragglers;
