@@ -61,6 +61,20 @@ A later sweep of 100,000 seeds found two more, and reading the first showed a th
 | Such a copy's log looked newer than a production that had stayed in the earlier term. The shard stopped. | Any unanimous election conflicts with a commit in its place from an earlier term, as its winner would have held that. | |
 | The drill had dropped a keeper, so the copy needed one vote, and won an idle directory. | The dropped keeper voted in the drill's election, so it counts as a second witness. The candidate waits a second for it. | With that keeper down, the case looks exactly like one old disk of two voters, which must heal. That stays a limit. |
 
+### What the next sweep found
+
+**A snapshot from the drill (2 seeds).** A follower that was behind asked its leader for a snapshot just after that keeper had restarted on its copy.
+The snapshot had to match the leader's lineage, and the follower took that from the node's latest packet. It now keeps what the leader showed in an append.
+
+**Two voters (3 seeds).** The copy won a shard that production had not touched since. In two seeds the third keeper took no part in the drill, and in one the
+disks were copied in the middle of a move, while vain elections had raised production's terms. The copy then needs one voter, which lacks its last election.
+A sound disk beside an old one presents the same two logs, and that shard must heal by itself. No rule can serve both, so `docs/guarantees.md` states the limit.
+
+| Option for the simulator | Result |
+| --- | --- |
+| Leave out every copy that has a shard with two voters | 27 of 92 rehearsals were left out. |
+| **Let the drill go on until it has three, for 3 s at most, and leave it out only then** | 0 of 199 were left out. Scripts cover the copies with two voters that can be told apart. |
+
 ## A second process at another address
 
 A keeper announced its address once. Announcing it again whenever the view differs makes two live processes take turns, and each turn

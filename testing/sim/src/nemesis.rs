@@ -365,8 +365,14 @@ impl Nemesis<'_> {
         let keeper = self.lasting_suspect(keeper);
         let (starts, deposits) = (self.pick(&[1, 1, 2, 5]), self.pick(&[0, 1, 4]));
         let recovers = self.cluster.world.happens(0.1);
-        let rehearsal = Rehearsal { starts, deposits, recovers, loses: None };
+        let rehearsal =
+            Rehearsal { starts, deposits, recovers, loses: None, settles_on: Some(keeper) };
         let copy = self.cluster.rehearse(rehearsal).swap_remove(keeper.index());
+        // Such a disk beside a sound one can be the very same pair as a sound disk beside an old one,
+        // from which a shard must recover. `docs/guarantees.md` states this limit.
+        if copy.has_shard_with_two_voters() {
+            return tracing::info!("a rehearsal that ended with two voters is not used");
+        }
         for _ in 0..self.pick(&[0, 1, 1, 3]) {
             self.disturb_keepers();
         }

@@ -24,6 +24,8 @@ pub struct Rehearsal {
     pub recovers: bool,
     /// This keeper dies before the end, so that its shards are left with two voters.
     pub loses: Option<Host>,
+    /// It goes on for up to three seconds more while a shard has two voters by this keeper's disk.
+    pub settles_on: Option<Host>,
 }
 
 impl Cluster {
@@ -56,7 +58,7 @@ impl Cluster {
     }
 
     fn run_rehearsal(&mut self, rehearsal: Rehearsal) -> Vec<Image> {
-        let Rehearsal { starts, deposits, recovers, loses } = rehearsal;
+        let Rehearsal { starts, deposits, recovers, loses, settles_on } = rehearsal;
         for _ in 0..starts {
             self.keepers().into_iter().for_each(|keeper| self.cut_power(keeper));
             self.nodes().into_iter().for_each(|node| self.restart(node));
@@ -83,6 +85,12 @@ impl Cluster {
             view.placement.keys().for_each(|shard| self.force_replica(survivor, *shard));
         }
         self.run_until(10 * SECOND, Self::has_formed);
+        let deadline = self.world.now + 3 * SECOND;
+        while self.world.now < deadline
+            && settles_on.is_some_and(|keeper| self.image(keeper).has_shard_with_two_voters())
+        {
+            self.run_for(SECOND / 100);
+        }
         if let Some(keeper) = loses {
             self.cut_power(keeper);
             self.run_for(3 * SECOND);

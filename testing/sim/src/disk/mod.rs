@@ -16,6 +16,7 @@ use twinrun_proto::disk::{
     Ballot, Damaged, Disk, LogEntry, LogWrite, Opened, Row, Store, Tombstone,
 };
 use twinrun_proto::view::View;
+use twinrun_replication::{Lineage, entry};
 
 use self::store::{Checkpoint, Rows, VirtualStore};
 use crate::Dice;
@@ -100,6 +101,18 @@ impl Image {
             }
         }
         self
+    }
+
+    /// Whether the last membership in some shard has exactly two voters.
+    pub(crate) fn has_shard_with_two_voters(&self) -> bool {
+        self.shards.values().any(|Shard { log, head, .. }| {
+            let logged = log.values().rev().find_map(|it| entry::parse(it)?.header?.membership);
+            let stored = || {
+                let (_, rest) = Lineage::unwrap(head.as_ref()?).ok()?;
+                Some(twinrun_replication::Checkpoint::unwrap(rest).ok()?.0)
+            };
+            logged.or_else(stored).is_some_and(|members| members.voters().count() == 2)
+        })
     }
 
     pub fn term(&self, shard: ShardId) -> u64 {

@@ -14,7 +14,7 @@ const OUTVOTED: &str =
 /// Shorter and longer than production, with lower terms and with higher ones.
 const REHEARSALS: [Rehearsal; 6] = {
     const fn of(starts: usize, deposits: usize) -> Rehearsal {
-        Rehearsal { starts, deposits, recovers: false, loses: None }
+        Rehearsal { starts, deposits, recovers: false, loses: None, settles_on: None }
     }
     [of(1, 0), of(1, 3), of(1, 40), of(5, 1), of(5, 12), Rehearsal { recovers: true, ..of(1, 3) }]
 };
