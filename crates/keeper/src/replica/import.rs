@@ -77,6 +77,12 @@ impl Import {
         Self { shard, min_index, began_at: log.last(), failures: 0, session }
     }
 
+    /// A new leader's log may reach further back than that of the leader which called for this copy.
+    /// No peer may have what the earlier one asked for, nor get it before this replica has caught up.
+    pub fn settle_for(&mut self, log: &Log, min_index: u64) {
+        self.min_index = self.min_index.min(min_index.max(log.base().index));
+    }
+
     pub fn source(&self) -> Option<NodeId> {
         self.session.source
     }

@@ -410,7 +410,11 @@ impl Replica {
                     let (log, now) = (self.replicator.log(), env.now.moment);
                     self.import = Some(Import::new(local, log, min_index, now));
                 }
-                Action::FetchSnapshot { .. } => {}
+                Action::FetchSnapshot { min_index } => {
+                    if let Some(import) = &mut self.import {
+                        import.settle_for(self.replicator.log(), min_index);
+                    }
+                }
                 Action::DiscardStore => {
                     tracing::error!(%shard, "a replica drops commits that a forced recovery lost");
                     self.discard_store();

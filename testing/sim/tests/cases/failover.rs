@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use twinrun_check::Operation;
-use twinrun_sim::{Cluster, Failure, Host};
+use twinrun_sim::{Cluster, Damage, Failure, Host};
 
 use crate::{SECOND, count, deposit, leader, script, slow_disk};
 
@@ -139,4 +139,23 @@ fn a_keeper_is_not_ready_with_a_full_disk_or_a_view_that_nobody_has_confirmed()
     cluster.heal();
     assert!(cluster.run_until(SECOND, |cluster| cluster.is_ready(idle)));
     cluster.audit()
+}
+
+#[test]
+fn a_follower_that_needs_a_snapshot_takes_an_older_one_from_the_next_leader() -> Result<(), Failure>
+{
+    script(|cluster, leader, [behind, _]| {
+        cluster.isolate(&[behind]);
+        cluster.run_for(2 * SECOND);
+        (101..=105).for_each(|expected| assert_eq!(deposit(cluster, 1), Some(expected)));
+        // Only the leader knows that its last entry is proven, so only its store gets that far.
+        cluster.run_for(SECOND);
+        let asks = |cluster: &Cluster| count(cluster, "a replica is behind its leader's log");
+        let before = asks(cluster);
+        cluster.heal();
+        assert!(cluster.run_until(SECOND, |it| asks(it) >= before + 2), "in both shards");
+        (0..20).for_each(|_| cluster.damage_disk(leader, Damage::LostCheckpoint));
+        cluster.restart(leader);
+        assert_eq!(deposit(cluster, 1), Some(106));
+    })
 }
