@@ -53,12 +53,13 @@ ever. So the directory's keepers give each other an uncorroborated view after 10
 After those, 3,000 ordinary seeds passed. So did 5,500 in which about a third of the troubles were rehearsals, with at most six
 rounds each. The three `fork-*.patch` bugs were caught within 35, 18 and 18 seeds.
 
-A later sweep of 100,000 seeds found two more, and reading the first showed a third. Each has a script that failed first.
+A later sweep of 100,000 seeds found two more, and reading the first showed two others. Each has a script that failed first.
 
 | Fault | Cure | Also considered |
 | --- | --- | --- |
 | The copy lost power just after its election, so that election did not count. Production's next term began at the same index. The copy took the two entries for one, continued its log from the wrong one, and rebuilt its store. | Any unanimous election conflicts with another log that ends in its term. Once a later term has begun, the append that names the shared ID is the evidence. | Dropping the copy's entry would heal it. But a leader that misjudges logs could then make a sound replica forget. |
 | Such a copy's log looked newer than a production that had stayed in the earlier term. The shard stopped. | Any unanimous election conflicts with a commit in its place from an earlier term, as its winner would have held that. | |
+| If production had made just one commit since, nobody knew after a restart that it was committed. The copy won, and the commit was lost. | Voters that have forgotten the term of an election count against it, whether or not it became permanent. | |
 | The drill had dropped a keeper, so the copy needed one vote, and won an idle directory. | The dropped keeper voted in the drill's election, so it counts as a second witness. The candidate waits a second for it. | With that keeper down, the case looks exactly like one old disk of two voters, which must heal. That stays a limit. |
 
 ### What the next sweep found

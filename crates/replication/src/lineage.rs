@@ -114,14 +114,15 @@ impl Lineage {
         self.generations.last().map_or(Seal::default(), |it| it.seal + Seal(it.begins.term))
     }
 
-    /// Every voter that the log has listed since has stored this term, or a later one.
-    pub(crate) fn established_term(&self) -> u64 {
-        self.established().next_back().map_or(0, |it| it.begins.term)
+    /// Of the last generation, established or not. Its supporters have stored this term or a later one,
+    /// and so has every voter that the log has listed since.
+    pub(crate) fn election_term(&self) -> u64 {
+        self.generations.last().map_or(0, |it| it.begins.term)
     }
 
     /// The nodes that voted in that term.
-    pub(crate) fn establishers(&self) -> &[NodeId] {
-        self.established().next_back().map_or(&[], |it| &it.supporters)
+    pub(crate) fn supporters(&self) -> &[NodeId] {
+        self.generations.last().map_or(&[], |it| &it.supporters)
     }
 
     pub(crate) fn is_empty(&self) -> bool {

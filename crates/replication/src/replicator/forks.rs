@@ -154,7 +154,7 @@ impl Forks {
             peer.collided_in = setting.filter(|_| collides);
         }
         let is_conflict = collides || self.ours.conflicts_with(&theirs);
-        let (recoveries, established_term) = (theirs.recoveries(), theirs.established_term());
+        let (recoveries, election_term) = (theirs.recoveries(), theirs.election_term());
         (peer.lineage, peer.conflict_at) = (Some(theirs), is_conflict.then_some(now));
 
         // After a forced recovery, the logs that it did without have to give way. One later recovery
@@ -163,7 +163,7 @@ impl Forks {
             || self.ours.recoveries() < recoveries && recoveries <= self.superseded_by;
         let is_admitted = !is_answer
             && (!is_conflict || is_excused)
-            && (established_term <= consensus.term() || withhold_term(consensus, message))
+            && (election_term <= consensus.term() || withhold_term(consensus, message))
             && self.counts(now, consensus, from, message);
         Ruling { is_admitted, needs_answer: is_conflict && !is_answer, is_conflict }
     }
@@ -215,7 +215,7 @@ impl Forks {
             && self.witnesses(now, consensus).any(|(_, peer)| peer.is_none())
     }
 
-    /// The other nodes that voted in the last established election and are electors no longer, each with
+    /// The other nodes that voted in the last unanimous election and are electors no longer, each with
     /// what it has shown, if that was lately.
     fn witnesses(
         &self,
@@ -227,8 +227,7 @@ impl Forks {
             move |node| members.is_some_and(|all| all.electors().any(|it| it.node == node));
         let is_recent =
             move |it: &&Peer| it.heard_at.is_some_and(|at| now - at < FORK_HEARD_WITHIN);
-        let nodes =
-            self.ours.establishers().iter().filter(move |it| **it != me && !is_elector(**it));
+        let nodes = self.ours.supporters().iter().filter(move |it| **it != me && !is_elector(**it));
         nodes.map(move |node| (*node, self.peers.get(node).filter(is_recent)))
     }
 
@@ -236,7 +235,7 @@ impl Forks {
     fn unwitting(&self, now: Moment, consensus: &Consensus) -> impl Iterator<Item = NodeId> {
         // An empty disk is no witness: a node is often dropped because it has lost its disk.
         let denies =
-            |it: &Peer| it.has_older_log(&self.ours) && it.term < self.ours.established_term();
+            |it: &Peer| it.has_older_log(&self.ours) && it.term < self.ours.election_term();
         let witnesses =
             self.witnesses(now, consensus).filter(move |(_, it)| it.is_some_and(denies));
         self.unwitting_electors(consensus).chain(witnesses.map(|(node, _)| node))
@@ -250,8 +249,8 @@ impl Forks {
             let lacks_entry = peer.lineage.as_ref().is_some_and(|it| it.is_behind(&self.ours));
             // A voter has synced the election's entry. A standby may only have voted, and beside
             // voters it may be a newcomer that has done neither.
-            let has_had_term = *is_voter || !has_voters || self.ours.establishers().contains(node);
-            has_had_term && peer.term < self.ours.established_term() || *is_voter && lacks_entry
+            let has_had_term = *is_voter || !has_voters || self.ours.supporters().contains(node);
+            has_had_term && peer.term < self.ours.election_term() || *is_voter && lacks_entry
         };
         let electors = members
             .into_iter()

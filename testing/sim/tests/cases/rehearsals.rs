@@ -216,6 +216,23 @@ fn a_rehearsal_that_ended_with_its_election_does_not_win_production() -> Result<
     })
 }
 
+/// No replica knows after a restart that its last entry is committed, so the logs do not conflict.
+#[test]
+fn a_rehearsal_that_ended_with_its_election_does_not_undo_the_last_commit() -> Result<(), Failure> {
+    (0..3).try_for_each(|nth| {
+        let (mut cluster, mut disks) = rehearsed(2 * nth as u64 + 1, 3, REHEARSALS[0]);
+        assert_eq!(deposit(&mut cluster, 1), Some(101));
+        let stray = cluster.keepers()[nth];
+        cut_all(&mut cluster);
+        cluster.swap_disk(stray, disks.swap_remove(nth).cut_after_elections());
+        cluster.calm_down();
+        assert_ne!(balance(&mut cluster), Some(100));
+        replace_disk(&mut cluster, stray, Image::default());
+        assert_eq!(balance(&mut cluster), Some(101));
+        cluster.audit()
+    })
+}
+
 #[test]
 fn a_keeper_that_is_behind_takes_no_snapshot_from_a_rehearsal() -> Result<(), Failure> {
     (0..6).try_for_each(|nth| {
