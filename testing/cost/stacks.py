@@ -40,7 +40,10 @@ STAGES = [
     ("dispatch", r"start_run|Queues>::dispatch|Scheduler::flush|start_prelude"),
     ("queue", r"Queues>?::(admit|end_run|take_run|dependency_of|finish_prelude|note_held)"),
     ("admit", r"Lane>::handle_call|Admission::poll"),
-    ("report and compare", r"Lane::handle_worker|Leader::handle_ended|Endings<G>::poll|Scheduler::poll"),
+    (
+        "report and compare",
+        r"Lane::handle_worker|Leader::handle_ended|Endings<G>::poll|Scheduler::poll",
+    ),
     ("replication", r"twinrun_replication::|Replica::(act|handle|submit)"),
     ("rest of the pass", r""),
 ]
