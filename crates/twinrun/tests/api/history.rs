@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpStream};
-use std::process::Command;
+use std::process::{Command, Output};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
@@ -30,12 +30,24 @@ fn read(rig: &Rig, path: &str, mut cursor: String) -> (Vec<Value>, String) {
     }
 }
 
-fn twinrun(rig: &Rig, words: &[&str]) -> String {
+fn run(rig: &Rig, words: &[&str]) -> Output {
     let mut command = Command::new(env!("CARGO_BIN_EXE_twinrun"));
-    let output =
-        command.args(words).args(["--wait", "60", "--cluster"]).arg(rig.dir()).output().unwrap();
+    command.args(words).args(["--wait", "60", "--cluster"]).arg(rig.dir()).output().unwrap()
+}
+
+fn twinrun(rig: &Rig, words: &[&str]) -> String {
+    let output = run(rig, words);
     assert!(output.status.success(), "{output:?}");
     String::from_utf8(output.stdout).unwrap()
+}
+
+/// With fewer shards than keepers, the load may have started a split of its own, which must end first.
+fn split(rig: &Rig, shard: &str) {
+    let output = eventually("no other split is under way", || {
+        let output = run(rig, &["shard", "split", shard]);
+        (!String::from_utf8_lossy(&output.stderr).contains("is still splitting")).then_some(output)
+    });
+    assert!(output.status.success(), "{output:?}");
 }
 
 #[test]
@@ -148,12 +160,12 @@ fn the_feed_starts_now_or_at_a_time_and_keeps_to_one_type() {
     let feed =
         |query: &str, cursor: &str| read(&rig, &format!("/v1/changes?{query}"), cursor.into());
     fund("early");
-    twinrun(&rig, &["shard", "split", "0"]);
+    split(&rig, "0");
     fund("middle");
     let (none, now) = feed("since=now", "");
     assert!(none.is_empty());
     fund("late");
-    twinrun(&rig, &["shard", "split", "2"]);
+    split(&rig, "2");
     fund("last");
 
     let sorted = |mut commits: Vec<Value>| {
@@ -245,7 +257,7 @@ fn the_feed_has_every_commit_once_and_in_order_across_splits_and_a_failover() {
         let _stop = Stop(&is_done);
         for parent in [Some("0"), Some("1"), Some("0"), None] {
             match parent {
-                Some(parent) => drop(twinrun(&rig, &["shard", "split", parent])),
+                Some(parent) => split(&rig, parent),
                 None => rig.cluster.signal(&leader, Signal::KILL).unwrap(),
             }
             let goal = live.len() + 100;

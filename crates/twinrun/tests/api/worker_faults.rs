@@ -7,8 +7,11 @@ use twinrun_mocks::bank::Action;
 
 use crate::rig::{Rig, eventually};
 
+/// A node that answers too late is left out of the list, and its faults with it.
 fn fired(rig: &Rig) -> u64 {
-    let faults = rig.get("/v1/faults").ok();
+    let faults = eventually("every node lists its faults", || {
+        Some(rig.get("/v1/faults").ok()).filter(|faults| faults["unreachable"] == json!([]))
+    });
     faults["faults"].as_array().unwrap().iter().map(|it| it["fired"].as_u64().unwrap()).sum()
 }
 
@@ -82,11 +85,20 @@ fn one_corrupt_copy_is_caught_and_retried(copies: u8) {
 /// An effect that was damaged after the copies agreed is never sent, and a damaged answer is never
 /// believed.
 fn damage_around_an_effect_is_caught(copies: u8) {
+    const WORKERS: usize = 6;
     for kind in ["flip_effect", "flip_outcome"] {
-        let rig = Rig::faulty(copies, 6);
+        let rig = Rig::faulty(copies, WORKERS);
         rig.fund("alice", 100);
         let order = json!({"node": "workers", "kind": kind, "count": 1});
-        let reach = rig.post("/v1/faults", order).ok();
+        // Any worker may be the one that sends the effect, so the fault must reach them all.
+        let reach = eventually("every worker has the fault", || {
+            let reach = rig.post("/v1/faults", order.clone()).ok();
+            if reach["nodes"].as_array().unwrap().len() < WORKERS {
+                clear(&rig);
+                return None;
+            }
+            Some(reach)
+        });
         let body = json!({"amount": 30, "destination": "iban"});
         let result = rig.invoke("account/alice/payout_now", "k", body).ok()["result"].clone();
         assert!(fired(&rig) > 0, "{kind} reached {reach}: {}", rig.get("/v1/faults").ok());

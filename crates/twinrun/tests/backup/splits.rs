@@ -147,11 +147,12 @@ fn a_split_that_waits_for_a_keeper_stops_neither_the_others_nor_backups_and_can_
 #[test]
 fn a_split_that_is_cancelled_in_its_copy_leaves_a_spare_that_a_restore_keeps() {
     let dir = TempDir::new().unwrap();
-    let old = Site::start(&dir.path().join("old"), |options| options.shards = Some(2));
+    // With fewer shards than keepers, the load would start a split of its own.
+    let old = Site::start(&dir.path().join("old"), |options| options.shards = Some(3));
     let (load, admin) = (Load::start(&old), old.client.admin());
     // A cancellation takes one commit to reach the parent, and a split takes many to reach its handover.
     old.run("fault inject keepers slow_disk --ms 50");
-    let mut count = 2;
+    let mut count = 3;
     // The cancellation races the handover, and must say truly which of them won.
     eventually("a cancellation is in time", || {
         load.await_more();

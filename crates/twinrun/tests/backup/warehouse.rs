@@ -49,7 +49,8 @@ fn a_warehouse_starts_under_load_follows_a_split_and_a_restore_and_ends_exact() 
     let dir = TempDir::new().unwrap();
     let [first, second, backup] = ["first", "second", "backup"].map(|it| dir.path().join(it));
     let database = &dir.path().join("warehouse.db").display().to_string();
-    let site = Site::start(&first, |options| options.shards = Some(2));
+    // With fewer shards than keepers, the load would start a split of its own.
+    let site = Site::start(&first, |options| options.shards = Some(3));
     (0..ACCOUNTS).for_each(|n| site.fund(&format!("a{n}"), 1 << 40));
     let is_done = AtomicBool::new(false);
     std::thread::scope(|scope| {
@@ -62,7 +63,7 @@ fn a_warehouse_starts_under_load_follows_a_split_and_a_restore_and_ends_exact() 
         let steps = scope.spawn(|| {
             site.run("shard split 0");
             update(database, &first);
-            site.run("shard split 2");
+            site.run("shard split 3");
             site.backup(&backup);
             update(database, &first);
         });
@@ -75,7 +76,7 @@ fn a_warehouse_starts_under_load_follows_a_split_and_a_restore_and_ends_exact() 
     assert_exact(database, &site);
     drop(site);
 
-    let site = Site::restore(&backup, &second, |options| options.shards = Some(2));
+    let site = Site::restore(&backup, &second, |options| options.shards = Some(3));
     (3..50).for_each(|n| pay(&site, "restored", n));
     update(database, &second);
     (0..40).for_each(|n| pay(&site, "later", n));
