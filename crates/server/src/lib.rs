@@ -3,7 +3,6 @@
 //! | Threads | Do |
 //! | --- | --- |
 //! | `lane-N` | One lane, which runs the keeper's logic for some shards. See `lane`. |
-//! | `lane-cores` | Keeps busy lanes on cores of their own. |
 //! | `link-listener`, `link-writer` | Read and write the links while the lanes do not. See `network`. |
 //! | `link-tasks` | Keepalives, the ends of links, and writes that found a socket full. |
 //! | `http-N` | HTTP connections, each thread with a client of its own. |

@@ -1,6 +1,5 @@
 //! Lanes on threads. A lane holds some of the keeper's shards.
 
-mod cores;
 mod driver;
 mod inbox;
 
@@ -69,22 +68,19 @@ impl Lanes {
             view: newest,
             is_draining: AtomicBool::new(false),
         });
-        let (started, threads) = std::sync::mpsc::channel();
         for number in shared.inboxes.router.lanes() {
             let inboxes = shared.inboxes.clone();
             let disk = Box::new(storage.lane(move || inboxes.of(number).wake()));
-            let (shared, view, started) = (shared.clone(), view.clone(), started.clone());
+            let (shared, view) = (shared.clone(), view.clone());
             let (divergences, to_save) = watch::channel(Vec::new());
             let saved = data_dir.divergences(number, count as u16);
             tokio::spawn(data_dir.clone().keep_divergences(number, to_save));
             std::thread::Builder::new().name(format!("lane-{number}")).spawn(move || {
-                let _ = started.send(rustix::thread::gettid());
                 let mut driver = Driver::new(&shared, number, view, disk, divergences);
                 driver.lane.restore_divergences(saved);
                 driver.run();
             })?;
         }
-        cores::keep_apart(threads.iter().take(count).collect())?;
         Ok(Self(shared))
     }
 
