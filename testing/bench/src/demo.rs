@@ -62,8 +62,13 @@ async fn corrupt_a_worker(
 ) -> anyhow::Result<()> {
     println!("\n3. {worker} goes bad: it flips one bit in everything that it writes.");
     let admin = bench.client.admin();
-    admin.inject(&FaultOrder::new(worker, FaultKind::FlipWrite)).await?;
+    let everything = FaultOrder::new(worker, FaultKind::FlipWrite);
+    // Alice is hit first. Otherwise the last payouts of the earlier traffic could get the worker
+    // quarantined before any of her deposits reached it.
+    let entity = Some(alice.entity.to_string());
+    admin.inject(&FaultOrder { entity, ..everything.clone() }).await?;
     let Committed { result, copies, attempts, .. } = alice.deposit_until_retried().await?;
+    admin.inject(&everything).await?;
     println!("   It corrupts a deposit of Alice's. The copies disagree, so nothing is written.");
     println!("   Attempt {attempts} runs on {}, which agree.", and(&copies));
     ensure!(!copies.iter().any(|copy| copy == worker), "the retry ran on {worker} again");
