@@ -152,8 +152,6 @@ impl Load {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::net::{TcpListener, TcpStream};
 
@@ -188,18 +186,19 @@ mod tests {
         let echo = async move {
             let mut socket = Socket::new(accepted).unwrap();
             while let Ok(byte) = socket.read_u8().await {
+                // A connection moves only between polls, and a quick caller never makes it wait.
+                tokio::task::yield_now().await;
                 socket.write_all(&[byte, current() as u8]).await.unwrap();
             }
         };
         threads.clone().serve(11, Box::pin(echo));
 
-        let mut served_by = BTreeSet::new();
         for byte in 0..30 {
-            threads.working.store(2 + usize::from(byte % 3), Relaxed);
+            let working = 2 + byte % 3;
+            threads.working.store(working.into(), Relaxed);
             caller.write_u8(byte).await.unwrap();
             assert_eq!(caller.read_u8().await.unwrap(), byte);
-            served_by.insert(caller.read_u8().await.unwrap());
+            assert_eq!(caller.read_u8().await.unwrap(), 11 % working, "the thread that answered");
         }
-        assert!(served_by.len() > 1, "{served_by:?}");
     }
 }
