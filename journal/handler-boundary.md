@@ -10,15 +10,14 @@ thread and can never be lifted.
 
 ## Options
 
-Only the last was built.
-
 | Option | Why not |
 | --- | --- |
 | One thread, with a filter that allows the runtime's own socket calls | A handler could use any socket or file that was opened beforehand, and a lookup needs `socket` and `connect` anyway. |
 | One thread, trap everything, and repeat the call from the signal handler when no handler is running | A signal for every socket call, and `clone` cannot be repeated from a signal handler. |
 | Syscall User Dispatch, which a byte in memory turns on and off | It would cost no hand-off. But it is not portable across architectures, and every allowed call would have to be emulated in the signal handler. Try it if the hand-off proves costly. |
 | An error return, with no signal | The handler could ignore the error and commit, believing that it had paid. |
-| The engine on a confined thread of its own, with a trap that notes the call | Costs two thread wake-ups for each batch. Landed in `74e96fb`. |
+| The engine on a confined thread of its own, with a trap that notes the call | Costs two thread wake-ups for each batch. It was built in `74e96fb`, and replaced. |
+| **One confined thread that may call `send` and `recv` only with flags that no library passes** | Chosen, in `cde55e8`. It costs no hand-off. Code that copies the flags on purpose can use a socket that is already open, but the filter is there to stop mistakes. |
 
 ## What the filter had to allow for
 
