@@ -6,6 +6,7 @@ mod effects;
 mod elections;
 mod failed_syncs;
 mod failover;
+mod lineages;
 mod membership;
 mod moves;
 mod rehearsals;

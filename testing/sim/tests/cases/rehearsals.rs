@@ -7,7 +7,7 @@ use crate::{SECOND, balance, count, deposit, leader};
 
 const BEHIND: &str = "a replica is behind its leader's log";
 const INSTALLED: &str = "a snapshot is installed";
-const CONFLICT: &str = "a peer's log has forked from this one, and is refused";
+pub const CONFLICT: &str = "a peer's log has forked from this one, and is refused";
 const OUTVOTED: &str =
     "this keeper's disk is from another run of the cluster, and counts for nothing";
 
