@@ -57,6 +57,57 @@ A separate recorder and checker, which is not in this repository, checked 695,16
 `3102e4c`, and 253,016 on `0dd1ff5`. It found no violation, and failed on each of 9 doctored records. `twinrun chaos` ran for 50 s at each copy count on
 `0dd1ff5` with no violation. Chaos excuses a stalled payout that was paid and refunded if its sender was ever killed, which is most workers in a run.
 
+## An independent check of the rewritten hot path
+
+The checker was a language model that wrote none of Twinrun's code. It wrote its own client, bank and checks, which are not in this
+repository. All runs are of release builds on real processes, on one 32-core host that other work mostly kept overloaded.
+
+**Method.** 250 HTTP callers run every public handler of the ledger on 400 accounts, with duplicates, repeats, recalls, reused keys, reads
+and cancellations that race with their invocations. Each exchange is recorded with its start and end, and so is each request at the
+bank. At the end, unknown payouts are settled and every account's history is read. The record is then checked:
+
+| Promise | Check |
+| --- | --- |
+| 1 | Each key has one outcome. Each success is exactly one commit in the history, with the version and balance of its reply. |
+| 2 | The bank sees each key at most once. |
+| 3 | A declined, cancelled or diverged key has no commit but an orphan's repair. A rejection comes after four attempts, and names its effect. |
+| 4 | Versions have no gaps and balances chain. Reads, commits and declines fit the order of real time, and a 200 counts for its credits too. |
+| 5 | Each success names a full crew. Nothing that starts while too few workers run succeeds before the others wake. |
+| 6 | Digests hold, and each write and each request at the bank is what its caller asked for. |
+| 7 | Each credit arrives once or is refunded, each payout is at the bank or listed, and each account's books agree with the bank. |
+
+It failed on each of 11 doctored records: a lost commit, a wrong balance, a second payment, a rejection and a cancellation that
+wrote, a stale read, a crew of one, a commit while workers were paused, an altered payout, a dropped credit and a dropped payout.
+It sees that copies agreed only through its results under injected corruption.
+
+**Faults.** Workers are killed or paused every second or two. Keepers are killed, paused, stopped, cut off, drained, and restarted on old and empty
+disks. All nodes are killed at once, shards split, and 13 kinds of corruption are injected, `flip_reply` among them. In the two long
+runs `twinrun bench` added 3,000 transfers a second through the Rust client, with no error and a clean audit.
+
+| On `3bf74da` | Invocations | Exchanges | Requests at the bank | Violations |
+| --- | --- | --- | --- | --- |
+| 3 copies, HTTP, 120 s | 119,299 | 192,011 | 13,573 | 0 |
+| 2 copies, HTTPS, 120 s | 81,972 | 133,831 | 9,273 | 0 |
+| 2 copies, on data of `9782f52` that was killed under load with 44 inline effects open | 35,454 | 57,383 | 4,055 | 0 |
+| `twinrun chaos --seed 9 --seconds 75`, by its own checks | 185,772 | 243,211 | 4,406 | 0 |
+
+Five runs on `7ccf526` checked another 312,477 invocations with no violation. Chaos found none in 90 s with 2 copies on that commit, or with 3 on `d3751d1`.
+
+| Also tried | Commit | Result |
+| --- | --- | --- |
+| Pings and reports beside a handler of 50 ms, with `--threads` 1 and 4 | `d3751d1` | Pings took 0.8 ms at p99. A finished report took 4.6 ms at p50 and 11 ms at most, of which 3 ms is its wait for the rest of its batch. |
+| The same beside hung handlers | `d3751d1` | Pings took at most 3.2 ms, and reports 7.1 ms. Once 16 more handlers hang than `--threads` allows, no run starts, and pings are still answered. |
+| A handler that tries eight ordinary calls on each of its worker's sockets | `7ccf526` | All were refused, each invocation failed by the call's name, and no link broke. |
+| Bursts over HTTPS, with a SIGTERM in one | `7ccf526` | Each keeper changed its number of HTTP threads over 50 times. The keeper drained in 3.1 s, and the record and three audits were clean. The bursts were far above what the host could serve, so many calls timed out and were resolved by their keys. |
+| 700 uploads that stall after 240 KB | `7ccf526` | 242 were evicted early and the rest closed later. Ten other large requests were read, and none of the 700 ran. |
+| Inline effects that `9782f52` had suspended when it was killed | `7ccf526` | The 27 that were at the bank became unknown, and were not sent again. The 16 that had not been sent were sent once. |
+| 5,175 damaged or odd requests on links of the Rust client's protocol | `3bf74da` | 2,097 ended their link and the rest were answered. Other links and the keepers went on. |
+| `--handler-us 1000` at 3,000 transfers a second, on two workers with 4 threads each | `3bf74da` | With idle cores on the host, a worker used 3.5 to 3.6 cores and kept up, as `9782f52` does. |
+
+**Not explained.** While other work filled the host, that last load committed 565 to 1,644 a second in eight runs of `7ccf526` and `d3751d1`, and
+1,419 to 3,018 in five of `9782f52`. Where it was sampled, the handlers' threads were runnable and waited for cores. The other work was not controlled, so this only
+suggests that costly handlers now get a smaller share of a crowded machine.
+
 ## Release 0.1
 
 Forwarding, pinning, seats and understudies were part of that release, and have since been removed or renamed.
