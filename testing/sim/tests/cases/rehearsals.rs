@@ -343,3 +343,37 @@ fn the_directory_recovers_although_only_one_keeper_has_the_view_that_lists_its_v
     assert!(cluster.run_until(3 * SECOND, |it| it.is_ready(newcomer)));
     cluster.audit()
 }
+
+/// The dropped keeper had no vote in the rehearsal's last election, but it had one in an earlier one.
+#[test]
+fn a_rehearsal_that_restarted_with_two_voters_does_not_undo_the_last_commit() -> Result<(), Failure>
+{
+    (0..6).try_for_each(|seed| {
+        // One seed gives the same disks twice, so the second cluster serves as the copies.
+        let [mut cluster, mut copies] = [(); 2].map(|()| {
+            let mut cluster = Cluster::start(Plan::calm(seed as u64));
+            assert_eq!(deposit(&mut cluster, 100), Some(100));
+            cluster.run_for(SECOND);
+            cluster
+        });
+        let keepers = cluster.keepers();
+        let (stray, lost) = (keepers[seed % 3], keepers[(seed + 1 + seed / 3) % 3]);
+        cut_all(&mut copies);
+        copies.calm_down();
+        assert_eq!(deposit(&mut copies, 1000), Some(1100));
+        copies.cut_power(lost);
+        copies.run_for(4 * SECOND);
+        cut_all(&mut copies);
+        keepers.iter().filter(|it| **it != lost).for_each(|it| copies.restart(*it));
+        assert_eq!(deposit(&mut copies, 1000), Some(2100));
+
+        assert_eq!(deposit(&mut cluster, 1), Some(101));
+        cut_all(&mut cluster);
+        cluster.swap_disk(stray, copies.image(stray));
+        cluster.calm_down();
+        assert_ne!(balance(&mut cluster), Some(2100));
+        replace_disk(&mut cluster, stray, Image::default());
+        assert_eq!(balance(&mut cluster), Some(101));
+        cluster.audit()
+    })
+}
