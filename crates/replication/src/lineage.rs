@@ -5,6 +5,8 @@
 //! can only start with a unanimous election, whose first entry lists the random incarnations of the
 //! processes that took part. So a replica remembers those entries, also after it has compacted them.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twinrun_proto::disk::{Damaged, LogId};
@@ -123,6 +125,15 @@ impl Lineage {
     /// The nodes that voted in that term.
     pub(crate) fn supporters(&self) -> &[NodeId] {
         self.generations.last().map_or(&[], |it| &it.supporters)
+    }
+
+    /// Each node that has voted in any generation, with the term of the last in which it did.
+    pub(crate) fn last_votes(&self) -> BTreeMap<NodeId, u64> {
+        let mut votes = BTreeMap::new();
+        for Generation { begins, supporters, .. } in &self.generations {
+            votes.extend(supporters.iter().map(|node| (*node, begins.term)));
+        }
+        votes
     }
 
     pub(crate) fn is_empty(&self) -> bool {

@@ -212,33 +212,34 @@ impl Forks {
                 && it.differs_since.is_some_and(|at| now - at < WITNESS_WAIT)
         };
         self.peers.get(&voter).is_some_and(is_in_doubt)
-            && self.witnesses(now, consensus).any(|(_, peer)| peer.is_none())
+            && self.witnesses(now, consensus).any(|(.., peer)| peer.is_none())
     }
 
-    /// The other nodes that voted in the last unanimous election and are electors no longer, each with
-    /// what it has shown, if that was lately.
+    /// The other nodes that voted in some unanimous election and are electors no longer, each with
+    /// the last such term, and what it has shown, if that was lately.
     fn witnesses(
         &self,
         now: Moment,
         consensus: &Consensus,
-    ) -> impl Iterator<Item = (NodeId, Option<&Peer>)> {
+    ) -> impl Iterator<Item = (NodeId, u64, Option<&Peer>)> {
         let (me, members) = (consensus.me().node, consensus.log().membership());
         let is_elector =
             move |node| members.is_some_and(|all| all.electors().any(|it| it.node == node));
         let is_recent =
             move |it: &&Peer| it.heard_at.is_some_and(|at| now - at < FORK_HEARD_WITHIN);
-        let nodes = self.ours.supporters().iter().filter(move |it| **it != me && !is_elector(**it));
-        nodes.map(move |node| (*node, self.peers.get(node).filter(is_recent)))
+        let nodes =
+            self.ours.last_votes().into_iter().filter(move |(it, _)| *it != me && !is_elector(*it));
+        nodes.map(move |(node, term)| (node, term, self.peers.get(&node).filter(is_recent)))
     }
 
     /// The peers that have shown less than, by this log, they have had on disk.
     fn unwitting(&self, now: Moment, consensus: &Consensus) -> impl Iterator<Item = NodeId> {
         // An empty disk is no witness: a node is often dropped because it has lost its disk.
-        let denies =
-            |it: &Peer| it.has_older_log(&self.ours) && it.term < self.ours.election_term();
-        let witnesses =
-            self.witnesses(now, consensus).filter(move |(_, it)| it.is_some_and(denies));
-        self.unwitting_electors(consensus).chain(witnesses.map(|(node, _)| node))
+        let denies = |it: &Peer, term| it.has_older_log(&self.ours) && it.term < term;
+        let witnesses = self
+            .witnesses(now, consensus)
+            .filter(move |(_, term, it)| it.is_some_and(|it| denies(it, *term)));
+        self.unwitting_electors(consensus).chain(witnesses.map(|(node, ..)| node))
     }
 
     fn unwitting_electors(&self, consensus: &Consensus) -> impl Iterator<Item = NodeId> {
