@@ -1,7 +1,7 @@
 # The roofline on separate machines
 
 What limits three keepers at 120,000 invocations a second? All figures are from the reference cluster of
-[docs/performance.md](../docs/performance.md#separate-machines), on 2027-01-06, with `halvard` on a million accounts for 5 to
+[the figures of release 0.2](release-0.2-figures.md#separate-machines), on 2027-01-06, with `halvard` on a million accounts for 5 to
 10 s. Each is one run unless it says otherwise, and each run passed its audit.
 
 **The hosts were shared, and noisy.** One binary (`3144147`) committed 119,000 a second, and 99,000 forty minutes later,
@@ -82,7 +82,7 @@ so twelve shards made batches of one or two sends, at 42 µs a commit.
 
 ## What the long run showed
 
-[Forty million accounts](../docs/performance.md#forty-million-accounts) for five minutes found three things that short runs had not. None is fixed.
+[Forty million accounts](release-0.2-figures.md#forty-million-accounts) for five minutes found three things that short runs had not. None is fixed.
 
 - The busiest shard began to split at 60 s. From 107 s the committed rate fell for 8 s, and refusals went on until about 205 s. We think
   that the fall was the handover, but no log line marks its end. Calls were also refused from 5 to 22 s, for a reason that we did not find.

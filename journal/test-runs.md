@@ -5,7 +5,7 @@ These are records of particular commits. [Testing](../docs/testing.md) and [Chao
 ## Planted bugs
 
 `testing/sim/planted/run` applies each patch in that folder to a scratch copy, and runs seeds from 0
-until ten have failed, or for `SEEDS` (2,000; 4,000 below, on commit 27af9e3).
+until ten have failed, or for `SEEDS` (4,000 below, on commit 27af9e3).
 
 | Removed | Caught by | Seeds that failed |
 | --- | --- | --- |
@@ -56,6 +56,14 @@ ignored a former leader that named it, and kept sending there. It now forgets th
 A separate recorder and checker, which is not in this repository, checked 695,163 answers of real processes under faults on
 `3102e4c`, and 253,016 on `0dd1ff5`. It found no violation, and failed on each of 9 doctored records. `twinrun chaos` ran for 50 s at each copy count on
 `0dd1ff5` with no violation. Chaos excuses a stalled payout that was paid and refunded if its sender was ever killed, which is most workers in a run.
+
+## Protocol 5
+
+On `17ba857`, 101,200 seeds from 25000000 had no failure, nor had 101,200 from 24000000 on `d3751d1`. Earlier sweeps had found eleven.
+Three of those were rehearsals with two voters, and random rehearsals now [stay within that limit](forks.md), so only scripts cover it.
+
+On `d3751d1` or just after, each of the 46 planted bugs was caught. `refused-resend` is the rarest: none of the first 4,000 seeds
+catches it, and 3 of 20,000 do. So `planted/run` tries up to 20,000.
 
 ## An independent check of the rewritten hot path
 
