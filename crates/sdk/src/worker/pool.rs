@@ -191,6 +191,12 @@ impl Pool {
     fn needs_help(&self, now: Moment) -> bool {
         self.queued_runs > 0
             && self.active(now) < threads_for(self.queued_runs, self.cost, self.cores)
+            && self.queued_runs > self.free()
+    }
+
+    /// How many threads are awake and in no run, and so are about to take one.
+    fn free(&self) -> usize {
+        self.threads.iter().filter(|slot| slot.running.is_none()).count() - self.asleep.len()
     }
 
     /// How many threads are awake, and not held by a slow run.
