@@ -11,6 +11,7 @@ calls at 120,000 a second, and one host committed half of what release 0.1 did. 
 | The thread that needs a message reads, decodes and answers it. A worker does so on its confined thread (`cde55e8`). | Nothing by itself: three keepers still had a p50 of 72 to 91 ms, against the floor's 29. Its first meter counted the socket's work as the handler's, so every thread of a worker woke. |
 | A busy keeper keeps its work on one crew, preludes go beside it, and a chained run is not abandoned for being a little late (`cf1b607`). Busy links and leading lanes wait longer (`1fa65eb`). | Workers' links carry 6,000 to 8,000 packets a second where they carried 10,000 to 12,000. The floor has 6,000. At 100,000 a second, p50 was 32 to 45 ms against the floor's 22. |
 | Fewer instructions in the [leader](leader-speed.md), the [replicas](replica-cost.md), the [copies](cost-of-a-copy.md) and the [messages](messages.md). Links between keepers are written sooner (`66d1b75`). | At 120,000 a second, p50 was 42 to 60 ms with no refusal, against the floor's 22. The final rounds, on noisier hosts, did not repeat that. |
+| A costly run wakes one thread. The first version of this pool woke one for each core. | In three rounds with handlers of 1 ms at 2,400 a second, workers spent 4.4 ms on an invocation for 6.8. Release 0.2 spends 4.0. |
 
 `testing/cost/count` gives these instructions for each commit, at 30 commits to an entry:
 
@@ -36,7 +37,6 @@ calls at 120,000 a second, and one host committed half of what release 0.1 did. 
   Doing the same from inside the keeper did not help, and we do not know why.
 - **Our load slows the floor too.** Run beside Twinrun at a low rate, the floor's p50 rose from 17–22 ms to 26–31.
 - **False alarms.** With no fault, a keeper still abandons 700 to 1,700 attempts in a run of 5 s.
-- **Costly handlers** got slower, and at a low rate their workers spend 1.7 times what they did. The cause has not been looked for.
 
 ## Not built
 
