@@ -37,6 +37,8 @@ calls at 120,000 a second, and one host committed half of what release 0.1 did. 
   Doing the same from inside the keeper did not help, and we do not know why.
 - **Our load slows the floor too.** Run beside Twinrun at a low rate, the floor's p50 rose from 17–22 ms to 26–31.
 - **False alarms.** With no fault, a keeper still abandons 700 to 1,700 attempts in a run of 5 s.
+- **A split under load.** In the run on 40 million accounts, the split had not reached its handover after four minutes. An earlier run on disks of 8 GB
+  had 0.9% of one generator's calls refused in 184 s, and then filled them.
 
 ## Not built
 
