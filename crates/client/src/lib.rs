@@ -30,6 +30,7 @@ mod found;
 mod invocation;
 mod keys;
 mod link;
+mod query;
 pub mod survey;
 mod traceparent;
 
@@ -40,6 +41,7 @@ pub use ended::{BouncedSend, Cancel, Committed, Ended, Progress, State};
 pub use error::Error;
 pub use found::FoundError;
 pub use invocation::Invocation;
+pub use query::{Queried, Query};
 pub use twinrun_proto as proto;
 pub use twinrun_proto::Entity;
 

@@ -1,7 +1,6 @@
 //! The dashboard's files. They hold no data, so they need no token: the page asks for one.
 
-use hyper::StatusCode;
-use hyper::header::{CONTENT_SECURITY_POLICY, HeaderValue};
+use http::StatusCode;
 
 use crate::response::{self, Response};
 
@@ -47,7 +46,7 @@ impl File {
 
     pub fn serve(self) -> Response {
         let mut response = response::bytes(StatusCode::OK, self.kind, self.text.into());
-        response.headers_mut().insert(CONTENT_SECURITY_POLICY, HeaderValue::from_static(POLICY));
+        response.add_header("content-security-policy", POLICY);
         response
     }
 }

@@ -55,12 +55,26 @@ pub enum Recording {
     },
     /// The logged one of a suspended invocation.
     Resumed(Tape),
+    /// Borrowed states, after the events of any prelude.
+    Lent {
+        tape: Tape,
+        recorder: Option<Member>,
+    },
 }
 
 impl Recording {
     pub fn tape(&self) -> &Tape {
-        let (Self::Prelude { tape, .. } | Self::Resumed(tape)) = self;
+        let (Self::Prelude { tape, .. } | Self::Resumed(tape) | Self::Lent { tape, .. }) = self;
         tape
+    }
+
+    /// The worker that ran the prelude.
+    pub fn recorder(&self) -> Option<Member> {
+        match *self {
+            Self::Prelude { by, .. } => Some(by),
+            Self::Lent { recorder, .. } => recorder,
+            Self::Resumed(_) => None,
+        }
     }
 }
 
@@ -88,8 +102,7 @@ impl JobStep {
     }
 
     pub(crate) fn recorder(&self) -> Option<Member> {
-        let Recording::Prelude { by, .. } = self.recording.as_deref()? else { return None };
-        Some(*by)
+        self.recording.as_deref()?.recorder()
     }
 
     /// As a worker reads it.

@@ -18,3 +18,7 @@ struct ManualPage;
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/handlers.md")]
 struct HandlersPage;
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/recipes.md")]
+struct RecipesPage;

@@ -18,6 +18,7 @@ mod reply;
 pub mod report;
 pub mod scenario;
 mod site;
+pub mod statements;
 pub mod sweep;
 pub mod timings;
 mod web;

@@ -13,12 +13,13 @@ from ._errors import (
     Pending,
     Refused,
     Rejected,
+    ReplyDropped,
     TwinrunError,
     Unavailable,
     UnexpectedResult,
 )
 from ._handler import Handler
-from ._results import BouncedSend, Changes, Commit, Committed, State
+from ._results import BouncedSend, Changes, Commit, Committed, Queried, State
 
 __all__ = [
     "AsyncClient",
@@ -37,8 +38,10 @@ __all__ = [
     "KeyReused",
     "Misconfigured",
     "Pending",
+    "Queried",
     "Refused",
     "Rejected",
+    "ReplyDropped",
     "State",
     "TwinrunError",
     "Unavailable",

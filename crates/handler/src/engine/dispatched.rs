@@ -110,7 +110,7 @@ struct StepRef<'a> {
 
 enum OriginRef<'a> {
     Client { key: &'a str },
-    Send(Origin),
+    Decoded(Origin),
 }
 
 impl<'a> StepRef<'a> {
@@ -130,7 +130,7 @@ impl<'a> StepRef<'a> {
     fn decode(&self, within: &Bytes) -> Option<StepSpec> {
         let origin = match &self.origin {
             OriginRef::Client { key } => Origin::Client { key: (*key).into() },
-            OriginRef::Send(origin) => origin.clone(),
+            OriginRef::Decoded(origin) => origin.clone(),
         };
         let request = Request {
             subject: Subject {
@@ -157,11 +157,14 @@ impl<'a> StepRef<'a> {
 
 #[inline(always)]
 fn read_origin<'a>(from: &mut Cursor<'a>) -> Option<OriginRef<'a>> {
-    let is_send = from.flag()?;
-    if !is_send {
+    const CLIENT: [u8; 1] = [0];
+    const SEND: [u8; 1] = [1];
+    if from.skip(CLIENT) {
         return Some(OriginRef::Client { key: from.text()? });
+    } else if !from.skip(SEND) {
+        return from.decode().map(OriginRef::Decoded);
     }
-    Some(OriginRef::Send(Origin::Send {
+    Some(OriginRef::Decoded(Origin::Send {
         from: from.shard()?,
         to: from.shard()?,
         epoch: Epoch(from.word()?),
@@ -207,7 +210,8 @@ mod tests {
             Observed::Done => Some(Observed::NotSent("c".into())),
             Observed::NotSent(_) => Some(Observed::Attempt { answer: "d".into(), is_sole: true }),
             Observed::Attempt { .. } => Some(Observed::Inconclusive("e".into())),
-            Observed::Inconclusive(_) => None,
+            Observed::Inconclusive(_) => Some(Observed::Lent("f".into())),
+            Observed::Lent(_) => None,
         })
     }
 

@@ -20,6 +20,9 @@ pub(crate) enum Call {
     Thread,
     Spawn,
     Settle,
+    Atomic,
+    Cancel,
+    Delete,
 }
 
 impl Call {
@@ -36,6 +39,9 @@ impl Call {
             Self::Thread => "thread",
             Self::Spawn => "spawn",
             Self::Settle => "settle",
+            Self::Atomic => "call",
+            Self::Cancel => "cancel",
+            Self::Delete => "delete",
         }
     }
 }
@@ -78,6 +84,10 @@ impl Calls {
 
     pub fn digest(&self) -> Seal {
         self.digest.get()
+    }
+
+    pub fn is_transcribed(&self) -> bool {
+        self.transcript.is_some()
     }
 
     pub fn take_transcript(&self) -> Vec<String> {

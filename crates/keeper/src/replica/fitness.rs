@@ -15,7 +15,7 @@ const JUST_CAUGHT: Duration = Duration::from_secs(1);
 /// complains moves the lead ever more seldom. Ignoring repeats would leave a corrupt lane leading.
 const LONGEST_DISTRUST: Duration = Duration::from_secs(600);
 /// A disk is only as slow as its quickest sync in this long, so that one hiccup moves no leader.
-const SYNC_MEMORY: Duration = Duration::from_millis(400);
+pub const SYNC_MEMORY: Duration = Duration::from_millis(400);
 /// Stalls count against a process for this long.
 const STALL_MEMORY: Duration = Duration::from_secs(3);
 
@@ -82,13 +82,9 @@ impl Fitness {
         true
     }
 
-    /// `took` is how long a sync that has just ended took.
-    pub fn note_disk(
-        &mut self,
-        now: Moment,
-        took: Option<Duration>,
-        oldest_unsynced: Option<Moment>,
-    ) {
+    /// `took` is how long a sync that has just ended took, and `held_up` how long the disk has
+    /// kept a write waiting.
+    pub fn note_disk(&mut self, now: Moment, took: Option<Duration>, held_up: Option<Duration>) {
         if let Some(took) = took {
             let (_, quickest) = self.quickest_sync;
             self.quickest_sync.1 = quickest.min(took);
@@ -97,9 +93,7 @@ impl Fitness {
             }
             self.longest_wait = Duration::ZERO;
         }
-        if let Some(since) = oldest_unsynced {
-            self.longest_wait = self.longest_wait.max(now - since);
-        }
+        self.longest_wait = self.longest_wait.max(held_up.unwrap_or_default());
     }
 
     pub fn note_stall(&mut self, now: Moment, span: Duration) {

@@ -66,6 +66,14 @@ impl<'e> Inbox<'e> {
         Ok(received)
     }
 
+    pub fn find_queued(
+        &mut self,
+        cx: &mut Context,
+        id: SendId,
+    ) -> Result<Option<Received<'e>>, Damaged> {
+        self.queue.find(cx, id)
+    }
+
     /// Ends a send that has committed, or that had nothing to do.
     #[inline]
     pub fn end_committed(&mut self, cx: &mut Context, received: &Received) -> Result<(), Damaged> {
@@ -267,7 +275,7 @@ impl<'e> Inbox<'e> {
         self.report(received, Some(reason));
     }
 
-    fn set_aside(&mut self, cx: &mut Context, received: &Received, parked: Parked) {
+    pub fn set_aside(&mut self, cx: &mut Context, received: &Received, parked: Parked) {
         self.queue.mark_parked(cx, received, parked);
         cx.output.note(SendNote::Parked(received.id));
     }

@@ -8,7 +8,6 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use bytes::Bytes;
 use twinrun_proto::disk::{Key, Store, Table};
 
 /// How many stored layers are kept for reuse, and the largest that is.
@@ -93,10 +92,10 @@ impl Overlay {
     }
 
     /// The rows that the entry being applied has changed so far, once each.
-    pub fn changed_by_last_entry(&self) -> impl Iterator<Item = (Table, Bytes)> {
+    pub fn changed_by_last_entry(&self) -> impl Iterator<Item = (Table, &[u8], Option<&[u8]>)> {
         self.layers.back().into_iter().flat_map(|layer| {
             let latest = layer.changes.iter().filter(|change| change.replaced_by == NEVER);
-            latest.map(|change| (change.table, Bytes::copy_from_slice(layer.key(change).bytes)))
+            latest.map(|change| (change.table, layer.key(change).bytes, layer.value(change)))
         })
     }
 
@@ -284,7 +283,7 @@ mod tests {
     use proptest::test_runner::RngSeed;
 
     use super::*;
-    use crate::rig::MemoryStore;
+    use crate::MemoryStore;
 
     #[derive(Clone, Debug)]
     enum Step {

@@ -91,3 +91,67 @@ fn the_newest_version_of_an_id_wins_in_bundles_and_merged_runs() {
         save(&mut *store, "head");
     }
 }
+
+/// Checkpoints only when the store asks, as an idle shard does.
+fn await_shrinking(store: &mut dyn Store, dir: &Path, bytes: u64) {
+    save(store, "head");
+    eventually(|| {
+        if store.would_free_room() {
+            save(store, "head");
+        }
+        stored_bytes(dir) < bytes
+    });
+}
+
+#[test]
+fn rows_that_shrink_or_are_deleted_give_their_room_back_with_no_further_write() {
+    let large = |key: u64| (0..10).flat_map(|nth| noise(10 * key + nth)).collect::<Vec<_>>();
+    for (table, is_deleted) in [(Table::History, true), (Table::Ids, false), (Table::State, false)]
+    {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut store, mut rows) = (lane(dir.path()).open(SHARD).store, Rows::new());
+        for key in 0..400 {
+            store.put(table, &filler(key, 16), Some(&large(key)));
+            rows.insert((table, filler(key, 16)), large(key).into());
+        }
+        save(&mut *store, "head");
+        assert!(stored_bytes(dir.path()) > 400 * 400);
+        for key in (0..360).map(|key| filler(key, 16)) {
+            store.put(table, &key, (!is_deleted).then_some(b"stub"));
+            match is_deleted {
+                true => rows.remove(&(table, key)),
+                false => rows.insert((table, key), "stub".into()),
+            };
+        }
+        await_shrinking(&mut *store, dir.path(), 400 * 400 / 2);
+        assert_rows(&mut *store, &rows);
+        drop(store);
+        assert_rows(&mut *lane(dir.path()).open(SHARD).store, &rows);
+    }
+}
+
+#[test]
+fn a_row_stays_in_every_checkpoint_that_lacks_its_deletion() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut store, mut rows) = (lane(dir.path()).open(SHARD).store, Rows::new());
+    for round in 0..30 {
+        // A window of keys moves on, as under a retention.
+        for key in 40 * round..40 * (round + 1) {
+            store.put(Table::History, &filler(key, 16), Some(&noise(key)));
+            rows.insert((Table::History, filler(key, 16)), noise(key).into());
+            if let Some(old) = key.checked_sub(100).map(|old| filler(old, 16)) {
+                store.put(Table::History, &old, None);
+                rows.remove(&(Table::History, old));
+            }
+        }
+        save(&mut *store, "head");
+        if round % 5 == 4 {
+            // These are spilled, and may set off a rewrite, but no checkpoint has them.
+            (0..2000).for_each(|key| store.put(Table::History, &filler(key, 16), None));
+            drop(store);
+            store = lane(dir.path()).open(SHARD).store;
+        }
+        assert_rows(&mut *store, &rows);
+    }
+    await_shrinking(&mut *store, dir.path(), 400 * 56);
+}

@@ -2,6 +2,7 @@
 
 mod answers;
 mod cases;
+mod early_splits;
 mod fixture;
 mod history;
 #[allow(dead_code)]

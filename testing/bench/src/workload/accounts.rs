@@ -30,9 +30,17 @@ impl Accounts {
         self.count
     }
 
+    /// One more account, which is never funded. The atomic mixes close it, and then try to pay it.
+    pub fn closed(&self) -> Account {
+        self.count
+    }
+
     pub fn name(&self, account: Account) -> CompactString {
         let mut name = CompactString::new(&self.prefix);
-        name.push_str(itoa::Buffer::new().format(account));
+        match account == self.closed() {
+            true => name.push_str("closed"),
+            false => name.push_str(itoa::Buffer::new().format(account)),
+        }
         name
     }
 
@@ -40,7 +48,7 @@ impl Accounts {
         Entity::new("account", &self.name(account)).expect("the prefix was checked")
     }
 
-    /// The inverse of [`Self::name`].
+    /// The inverse of [`Self::name`], for the funded accounts.
     pub fn number(&self, name: &str) -> Option<Account> {
         let account = name.strip_prefix(&self.prefix)?.parse().ok()?;
         (account < self.count && self.name(account) == name).then_some(account)

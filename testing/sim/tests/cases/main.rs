@@ -1,5 +1,6 @@
 //! The hardest known orders of events, one script each. Each ends with the full audit.
 
+mod calls;
 mod cancels;
 mod clocks;
 mod effects;
@@ -9,6 +10,7 @@ mod failover;
 mod lineages;
 mod membership;
 mod moves;
+mod recoveries;
 mod rehearsals;
 mod round_trips;
 mod sends;

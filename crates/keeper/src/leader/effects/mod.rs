@@ -10,7 +10,7 @@ mod senders;
 mod tests;
 mod timing;
 
-use twinrun_proto::client::Reply;
+use twinrun_proto::client::{Leadership, Reply};
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::{ClaimReport, EffectKey, Fate, Unsent};
 use twinrun_proto::{Incarnation, Moment, NodeId, Now, Sealed, ShardId};
@@ -20,12 +20,12 @@ use twinrun_shard::entry::{EffectStep, Item};
 
 use self::claims::{Action, Claims, Workers};
 use self::coordinator::Coordinator;
-pub use self::coordinator::Message;
+use self::senders::Avoidance;
 use self::timing::AVOID_SENDER;
 use super::proposal::Proposal;
 use crate::env::Env;
 use crate::out::{Asker, Out};
-use crate::peer::Peer;
+use crate::peer::{EffectMessage, Peer};
 
 /// Roughly the encoded size of a step that holds no answer.
 const STEP_BYTES: usize = 64;
@@ -104,31 +104,42 @@ pub struct Effects {
 impl Effects {
     pub fn load(
         env: &Env,
-        (shard, term): (ShardId, u64),
+        Leadership { shard, term, reloads, .. }: Leadership,
         tables: &mut Tables,
     ) -> Result<Self, Damaged> {
-        let claims = Claims::new(now(env), shard, term, tables.all::<EffectKey>()?);
+        let claims =
+            Claims::new(now(env), shard, term, tables.all::<EffectKey>()?).after_reloads(reloads);
         Ok(Self { claims, coordinator: Coordinator::new(env.now.moment) })
     }
 
-    pub fn handle_message(&mut self, env: &Env, from: NodeId, message: Message, out: &mut Out) {
+    pub fn handle_message(
+        &mut self,
+        env: &Env,
+        from: NodeId,
+        message: EffectMessage,
+        out: &mut Out,
+    ) {
         match message {
-            Message::Grant(grant) => {
+            EffectMessage::Grant(grant) => {
                 grant.open().iter().for_each(|it| self.claims.handle_grant(it))
             }
-            Message::Demand(demand) => {
+            EffectMessage::Demand(demand) => {
                 let Some(demand) = demand.open() else { return };
                 let (shard, policy) = (demand.shard, env.view.policy(&demand.service));
                 if let Some(grant) = self.coordinator.grant(env.now.moment, policy, demand) {
-                    out.send(from, Peer::Effects(shard, Message::Grant(Sealed::new(grant))));
+                    out.send(from, Peer::Effects(shard, EffectMessage::Grant(Sealed::new(grant))));
                 }
             }
-            Message::Results(service, results) => {
+            EffectMessage::Results(service, results) => {
                 let bad =
                     self.coordinator.compare_senders(env.now.moment, service.clone(), &results);
-                for (sender, pause) in bad {
+                for (sender, Avoidance { pause, is_proven }) in bad {
                     let worker = env.view.name_of(sender);
-                    tracing::warn!(worker, %service, ?pause, "a sender fares far worse than its peers");
+                    if is_proven {
+                        tracing::warn!(worker, %service, ?pause, "a sender fares far worse than its peers");
+                    } else {
+                        tracing::debug!(worker, %service, ?pause, "a sender is passed over");
+                    }
                     out.broadcast(&Peer::AvoidSender(Sealed::new((sender, pause))));
                 }
             }

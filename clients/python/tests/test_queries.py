@@ -1,0 +1,24 @@
+"""Read-only handlers."""
+
+import asyncio
+
+import pytest
+from cluster import TOKEN, URLS
+
+import twinrun
+from twinrun import Client, Queried
+
+
+def test_a_query_sees_the_latest_commit_and_makes_none(client: Client, account: str) -> None:
+    amount = {"amount": 2**53 + 1}
+    assert client.query(account, "covers", amount) == Queried(False, 0)
+    client.invoke(account, "deposit", amount, key="k")
+    assert client.query(account, "covers", {"amount": 2**53 + 2}) == Queried(False, 1)
+    with pytest.raises(twinrun.Refused, match="no query"):
+        client.query(account, "deposit", amount)
+
+    async def ask() -> Queried:
+        async with twinrun.AsyncClient(URLS, TOKEN) as other:
+            return await other.query(account, "covers", amount)
+
+    assert asyncio.run(ask()) == Queried(True, 1)

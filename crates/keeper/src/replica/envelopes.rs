@@ -1,0 +1,47 @@
+//! The log wraps the state machine's entries and its checkpoint's head in parts of its own. This
+//! puts those on and takes them off.
+
+use bytes::Bytes;
+use twinrun_proto::ShardId;
+use twinrun_proto::disk::{Damaged, LogEntry, LogId};
+use twinrun_replication::{Checkpoint, Lineage, Membership, entry};
+use twinrun_shard::entry::Entry;
+use twinrun_shard::{Applied, Head, ShardState};
+
+pub fn parse(logged: &LogEntry) -> Result<entry::Parts<'_>, Damaged> {
+    entry::parse(logged).ok_or_else(|| Damaged(format!("log entry {} is malformed", logged.index)))
+}
+
+/// Gives the state machine the agreement in an entry's header, and then its payload.
+pub fn apply<'a>(
+    state: &'a mut ShardState,
+    id: LogId,
+    parts: entry::Parts,
+    is_leader: bool,
+) -> Result<&'a Applied, Damaged> {
+    let entry::Parts { header, mut payload, seal } = parts;
+    let mut blank = Vec::new();
+    if let Some(header) = header {
+        header.agreement.map(|agreement| state.agree(agreement)).transpose()?;
+        // To the state machine, an empty payload would be an entry of the first release.
+        if payload.is_empty() {
+            Entry::default().encode_into(&mut blank);
+            payload = &blank;
+        }
+    }
+    state.apply((id, seal), payload, is_leader)
+}
+
+pub fn stored_head(head: &Head, membership: &Membership, lineage: &Lineage) -> Bytes {
+    lineage.wrap(&Checkpoint::wrap(membership, &head.encode()))
+}
+
+pub fn read_stored_head(
+    shard: ShardId,
+    stored: &[u8],
+) -> Result<(Head, Membership, Lineage), Damaged> {
+    let (lineage, rest) = Lineage::unwrap(stored)?;
+    let (membership, head) = Checkpoint::unwrap(rest)?;
+    let head = Head::decode(shard, head)?;
+    Ok((head, membership, lineage.unwrap_or_else(|| Lineage::unknown(head.last_entry()))))
+}

@@ -1,0 +1,273 @@
+//! Keeps apart replicas whose logs have forked, as when one of them is on a disk from a rehearsal.
+//!
+//! Every packet passes through here before the consensus sees even its term. Dropping a packet is
+//! always safe. `docs/replication.md` gives the rules under "Forks".
+
+mod landmarks;
+mod witnesses;
+
+use std::collections::BTreeMap;
+
+use twinrun_proto::disk::LogId;
+use twinrun_proto::{Moment, NodeId, Seal};
+
+pub use self::landmarks::Landmarks;
+use self::witnesses::Witnesses;
+use crate::consensus::Consensus;
+use crate::membership::QUORUM;
+use crate::message::{Body, Descent, Message};
+use crate::timing::FORK_HEARD_WITHIN;
+use crate::{Lineage, Log, entry};
+
+/// Why a replica doubts its own disk, or a peer's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fork {
+    /// Two peers that agree with each other contradict its log.
+    Outvoted,
+    /// Its log conflicts with this peer's.
+    With(NodeId),
+    /// No peer has shown an election that is in its log, and this one should have. Either this disk is
+    /// from a rehearsal, or that peer's is old.
+    Unwitnessed(NodeId),
+}
+
+/// What to do about a packet.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Ruling {
+    pub is_admitted: bool,
+    /// The sender should be shown this replica's lineage.
+    pub needs_answer: bool,
+    pub is_conflict: bool,
+}
+
+/// What a peer's latest packets have shown.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Peer {
+    tip: Seal,
+    heard_at: Option<Moment>,
+    /// Kept while its tip is not this replica's.
+    lineage: Option<Box<Lineage>>,
+    conflict_at: Option<Moment>,
+    /// Its term and this replica's tip, when one of its appends last named an ID that both logs use
+    /// for different entries. A leader's log only grows, so that holds until either of them changes.
+    collided_in: Option<(u64, Seal)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Forks {
+    ours: Lineage,
+    /// What [`shape`] gave when the log was last read.
+    read_at: Shape,
+    peers: BTreeMap<NodeId, Peer>,
+    witnesses: Witnesses,
+    /// As the leader showed it with its latest append, unless it had this replica's tip. What that
+    /// node shows in other packets will not do: it may have restarted on a disk from a rehearsal.
+    leaders: Option<Box<Lineage>>,
+    /// Two peers have shown that an operator gave up this log's commits, in this many recoveries.
+    superseded_by: u64,
+}
+
+impl Forks {
+    /// `stored` is the lineage of the checkpoint that the log continues.
+    pub fn new(mut stored: Lineage, log: &Log) -> Self {
+        stored.follow(log);
+        let (peers, witnesses, leaders) = Default::default();
+        Self { ours: stored, read_at: shape(log), peers, witnesses, leaders, superseded_by: 0 }
+    }
+
+    /// It must follow each change to the log, before that change is compacted.
+    pub fn follow(&mut self, log: &Log) {
+        match std::mem::replace(&mut self.read_at, shape(log)) == self.read_at {
+            true => self.ours.advance(log),
+            false => self.ours.follow(log),
+        }
+    }
+
+    /// The log now continues a snapshot with this lineage.
+    pub fn install(&mut self, snapshot: Lineage, log: &Log) {
+        self.ours = snapshot;
+        self.ours.follow(log);
+    }
+
+    /// The entries that gave rise to any conflict may have been dropped.
+    pub fn forget_conflicts(&mut self) {
+        for peer in self.peers.values_mut() {
+            (peer.conflict_at, peer.collided_in) = (None, None);
+        }
+    }
+
+    pub fn lineage_through(&self, last: LogId) -> Lineage {
+        self.ours.through(last)
+    }
+
+    /// The packet that was last judged is an append from this replica's leader.
+    pub fn note_leader(&mut self, leader: NodeId) {
+        self.leaders = self.peers.get(&leader).and_then(|peer| peer.lineage.clone());
+    }
+
+    /// Whether a snapshot is of the log that this replica follows, which is its leader's if it has one.
+    pub fn may_install(&self, snapshot: &Lineage, has_leader: bool) -> bool {
+        let leaders = self.leaders.as_deref().filter(|_| has_leader);
+        snapshot.leads_to(leaders.unwrap_or(&self.ours))
+    }
+
+    /// Appends and acknowledgements between replicas of one generation carry only its tip.
+    /// `has_had_log` if the shard has started, and is moving neither to this node nor from it.
+    pub fn descent_for(&self, log: &Log, to: NodeId, body: &Body, has_had_log: bool) -> Descent {
+        let tip = self.ours.tip();
+        let is_routine = matches!(body, Body::Append { .. } | Body::Ack(..))
+            && self.peers.get(&to).is_some_and(|peer| peer.tip == tip);
+        let lineage = (!is_routine).then(|| Box::new(self.ours.clone()));
+        let landmarks = (!is_routine && self.ours.is_partial()).then(|| Landmarks::of(log).into());
+        let has_lost_log = has_had_log && self.ours.is_empty();
+        Descent { tip, lineage, landmarks, has_lost_log, is_cut_short: log.is_cut_short() }
+    }
+
+    /// May lower the message's term, so that the consensus does not adopt it.
+    pub fn judge(
+        &mut self,
+        now: Moment,
+        consensus: &Consensus,
+        (from, Descent { tip, lineage, landmarks, has_lost_log, is_cut_short }): (NodeId, Descent),
+        message: &mut Message,
+    ) -> Ruling {
+        let peer = self.peers.entry(from).or_default();
+        let is_answer = matches!(message.body, Body::Lineage);
+        (peer.tip, peer.heard_at) = (tip, Some(now));
+        if tip == self.ours.tip() {
+            (peer.lineage, peer.conflict_at) = (None, None);
+            self.witnesses.note_same_lineage();
+            return Ruling { is_admitted: !is_answer, ..Ruling::default() };
+        }
+        let Some(theirs) = lineage else {
+            return Ruling { needs_answer: true, ..Ruling::default() };
+        };
+        let same_past = landmarks.and_then(|it| it.agree_with(consensus.log()));
+        self.witnesses.note_lineage(&self.ours, &theirs, same_past == Some(true));
+        if let Some((sender, members)) = message.body.sender().zip(consensus.log().membership()) {
+            // A disk that is listed has not been replaced. It may never have been sent an entry.
+            let is_listed = members.electors().any(|it| it.disk == sender.disk);
+            self.witnesses.note_emptied(from, has_lost_log && !is_listed || is_cut_short);
+            self.witnesses.note_logless(from, has_lost_log);
+        }
+        let mut collides = false;
+        if let Body::Append { after, .. } = message.body {
+            // A rehearsal's election and one of production's can have the same ID. Once a later term has
+            // begun, the lineages no longer show that, and the log would be continued from the wrong entry.
+            let mut named = std::iter::once(after).chain(message.entries.iter().map(entry::id));
+            let setting = Some((message.term, self.ours.tip()));
+            collides = peer.collided_in == setting
+                || named.any(|id| {
+                    consensus.log().holds(id) && self.ours.differs_in_term(&theirs, id.term)
+                });
+            peer.collided_in = setting.filter(|_| collides);
+        }
+        let is_conflict = collides || same_past == Some(false) || self.ours.conflicts_with(&theirs);
+        let (recoveries, election_term) = (theirs.recoveries(), theirs.election_term());
+        (peer.lineage, peer.conflict_at) = (Some(theirs), is_conflict.then_some(now));
+
+        // After a forced recovery, the logs that it did without have to give way. One later recovery
+        // is no evidence of that, as it may have been part of a rehearsal.
+        let is_excused = recoveries < self.ours.recoveries()
+            || self.ours.recoveries() < recoveries && recoveries <= self.superseded_by;
+        let is_admitted = !is_answer
+            && (!is_conflict || is_excused)
+            && (election_term <= consensus.term() || withhold_term(consensus, message))
+            && self.counts(now, consensus, from, message);
+        Ruling { is_admitted, needs_answer: is_conflict && !is_answer, is_conflict }
+    }
+
+    /// Whether to count the vote of a peer that stands in for an empty disk.
+    pub fn takes_abstention(&mut self, consensus: &Consensus, from: NodeId) -> bool {
+        self.witnesses.note_emptied(from, true);
+        // With one other elector, the winner could never promote two voters.
+        let electors = consensus.log().membership().map_or(0, |it| it.electors().count());
+        electors > QUORUM
+    }
+
+    /// Whether this log may hold a rehearsal's work, for all that its peers have shown.
+    pub fn is_in_doubt(&self, log: &Log) -> bool {
+        self.witnesses.awaits_witness(&self.ours, log)
+    }
+
+    /// Whether this peer has lately voted without knowing of an election that is in doubt.
+    pub fn is_doubted_by(&self, now: Moment, peer: NodeId) -> bool {
+        self.witnesses.discounted_vote(now, peer).is_some()
+    }
+
+    /// Gives way to a forced recovery once two peers have shown it.
+    pub fn note_recoveries(&mut self, now: Moment) {
+        let ours = self.ours.recoveries();
+        let later = self.agreeing_rivals(now, |it| it.recoveries() > ours);
+        self.superseded_by = self.superseded_by.max(later.map_or(0, Lineage::recoveries));
+    }
+
+    pub fn fork(&self, now: Moment, consensus: &Consensus) -> Option<Fork> {
+        let ours = self.ours.recoveries();
+        if self.agreeing_rivals(now, |it| it.recoveries() <= ours).is_some() {
+            return Some(Fork::Outvoted);
+        }
+        let rival = self.rivals(now).next().map(|(node, _)| Fork::With(node));
+        let (log, me) = (consensus.log(), consensus.me().node);
+        let is_heard = |node| {
+            let heard_at = self.peers.get(&node).and_then(|peer| peer.heard_at);
+            node == me || heard_at.is_some_and(|at| now - at < FORK_HEARD_WITHIN)
+        };
+        let has_heard_all =
+            || log.membership().is_some_and(|all| all.electors().all(|it| is_heard(it.node)));
+        rival.or_else(|| match consensus.leader() {
+            Some(_) => None,
+            None => self.witnesses.fork(now, (&self.ours, log), has_heard_all()),
+        })
+    }
+
+    /// False for a vote that could let a rehearsal win. An operator's override needs no witness.
+    fn counts(
+        &mut self,
+        now: Moment,
+        consensus: &Consensus,
+        from: NodeId,
+        message: &Message,
+    ) -> bool {
+        let Body::Vote { candidacy, vote: Some(vote), .. } = message.body else { return true };
+        candidacy.is_forced
+            || self.witnesses.counts(now, (&self.ours, consensus.log()), (from, vote.last))
+    }
+
+    fn rivals(&self, now: Moment) -> impl Iterator<Item = (NodeId, &Lineage)> {
+        self.peers.iter().filter_map(move |(node, peer)| {
+            peer.conflict_at.filter(|at| now - *at < FORK_HEARD_WITHIN)?;
+            Some((*node, peer.lineage.as_deref()?))
+        })
+    }
+
+    /// One of two such rivals that do not conflict with each other.
+    fn agreeing_rivals(&self, now: Moment, such: impl Fn(&Lineage) -> bool) -> Option<&Lineage> {
+        let rivals = || self.rivals(now).filter(|(_, lineage)| such(lineage));
+        let has_ally = |(node, lineage): &(NodeId, &Lineage)| {
+            rivals().any(|(other, theirs)| other != *node && !theirs.conflicts_with(lineage))
+        };
+        rivals().find(has_ally).map(|(_, lineage)| lineage)
+    }
+}
+
+/// For a message whose sender has been through an election that this replica has not heard of. The
+/// term is adopted only from a sender that others have backed, so that a rehearsal's term
+/// deposes no leader. Returns whether the message is still of any use.
+fn withhold_term(consensus: &Consensus, message: &mut Message) -> bool {
+    match message.body {
+        Body::Append { .. } | Body::TakeSnapshot { .. } => return true,
+        Body::RequestVote(candidacy) if !candidacy.is_pre_vote => return true,
+        Body::RequestVote(_) | Body::AskMembership(..) | Body::Fenced { .. } => {}
+        _ => return false,
+    }
+    message.term = consensus.term();
+    true
+}
+
+/// It changes whenever the log's generations may have.
+type Shape = (u64, Option<LogId>);
+
+fn shape(log: &Log) -> Shape {
+    (log.last().term, log.id(log.membership_index()))
+}

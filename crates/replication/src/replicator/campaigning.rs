@@ -1,0 +1,84 @@
+//! When a replica stands for election, and in whose turn.
+
+use rand::Rng;
+use twinrun_proto::disk::LogId;
+use twinrun_proto::{Moment, NodeId};
+
+use super::{Host, Replicator};
+use crate::message::{Body, Fitness, Health, Message};
+use crate::timing::{CAMPAIGN_AGAIN, CAUGHT_DELAY, EXCUSE_AFTER, STAGGER, UNFIT_DELAY};
+
+impl Replicator {
+    /// Whether the next [`poll`](Self::poll) may start an election.
+    pub fn is_due_to_campaign(&self, host: &Host) -> bool {
+        !self.is_leader()
+            && self.timer.has_expired(host.now)
+            && host.now >= self.campaign_at(host.health)
+    }
+
+    /// An operator's override: elect a leader among those that answer. Commits that only the silent
+    /// replicas hold are lost.
+    pub fn force_election(&mut self, now: Moment) {
+        // An order that is repeated must not keep putting off this replica's turn. It would seem silent,
+        // and the others would do without it, even if its disk is the only one that has the commits.
+        if !std::mem::replace(&mut self.is_forced, true) {
+            self.timer.restart(now);
+        }
+    }
+
+    /// From now on, an empty log wins only a forced election.
+    pub fn note_founded(&mut self) {
+        self.was_founded = true;
+    }
+
+    pub(super) fn campaign(&mut self, host: &Host) {
+        let now = host.now;
+        // Empty disks that found the shard again would deny all that it has committed.
+        let was_founded = self.was_founded || self.placement.has_started;
+        let would_found_again = was_founded && self.log().last().index == 0;
+        if self.is_forced && now - self.opened_at > EXCUSE_AFTER {
+            self.consensus.campaign(Some(self.silent_peers(now, EXCUSE_AFTER)));
+        } else if would_found_again {
+            // This only shows the peers that it is there.
+            let ask = Body::AskMembership(self.consensus.me(), LogId::default());
+            self.consensus.peers().into_iter().for_each(|it| self.consensus.send(it, ask.clone()));
+        } else {
+            self.consensus.campaign(None);
+        }
+        self.timer.restart(now + self.rng.random_range(CAMPAIGN_AGAIN));
+    }
+
+    /// No two holders share a turn. One that has no vote, or that keeps stalling, lets a whole round
+    /// of turns pass.
+    pub(super) fn campaign_at(&self, health: Health) -> Moment {
+        let round = STAGGER * self.contenders().count() as u32;
+        let turn = STAGGER * self.rivals_ahead() + round * u32::from(!self.is_voter());
+        let delay = match health.fitness {
+            Fitness::Fit if !health.is_copying => round * health.is_stalling().into(),
+            Fitness::Fit | Fitness::Unfit => UNFIT_DELAY,
+            Fitness::Caught => CAUGHT_DELAY,
+        };
+        self.timer.campaign_at(turn, delay)
+    }
+
+    /// The order of campaigns differs between shards, to share out the load.
+    pub(super) fn rivals_ahead(&self) -> u32 {
+        let (me, preferred) = (self.consensus.me().node, self.placement.preferred_node());
+        let parity = u32::from(self.log().shard().0 % 2);
+        let order = |node: NodeId| (node != preferred, node.0 ^ parity.wrapping_neg());
+        self.contenders().filter(|rival| order(*rival) < order(me)).count() as u32
+    }
+
+    /// Whether this asks for a vote that this replica must refuse: the term has had another
+    /// candidate, or this one's log has fallen behind since its pre-vote.
+    pub(super) fn spoils_election(&self, message: &Message) -> bool {
+        let Body::RequestVote(candidacy) = message.body else { return false };
+        let is_behind = message.term > self.term && candidacy.last < self.log().last();
+        !candidacy.is_pre_vote && (message.term == self.term || is_behind)
+    }
+
+    /// The holders that may campaign.
+    fn contenders(&self) -> impl Iterator<Item = NodeId> {
+        self.placement.holders().filter(|holder| Some(*holder) != self.leader())
+    }
+}

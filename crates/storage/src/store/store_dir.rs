@@ -1,0 +1,272 @@
+//! A shard's folder: its runs, and the manifest that says which of them are its checkpoint.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use twinrun_proto::ShardId;
+use twinrun_proto::disk::{Damaged, Hasher, Table};
+
+use super::bundle::{Bundle, Footprint};
+use super::index_cache::IndexCache;
+use super::layers::{Layer, Layers, PerTable, is_resident};
+use super::merge::Source;
+use super::recycler::Recycler;
+use super::run::{self, Run, RunFile, RunInfo};
+use super::tables::Tables;
+use crate::damage;
+use crate::directory::{FORMAT, OLDEST_FORMAT, numbered_file, numbered_files};
+use crate::frame::{self, Place};
+use crate::volume::{self, Closed, Volume, sync_all};
+
+pub const MANIFEST: &str = "manifest";
+/// Joining holds its parts and its result at once, and all shards load together. So the rest is
+/// left to the bundler, which takes one shard at a time.
+const RUNS_JOINED_AT_THE_START: usize = if cfg!(test) { 3 } else { 16 };
+
+#[derive(Serialize, Deserialize)]
+pub struct Manifest {
+    format: u32,
+    hasher: Hasher,
+    head: Bytes,
+    /// For each table, oldest first.
+    runs: PerTable<Vec<RunInfo>>,
+    /// The salt of each run that was linked from another shard's folder, by its ID in this one.
+    salts: BTreeMap<u64, u64>,
+}
+
+impl Manifest {
+    /// The shard is the salt, so a manifest is valid in its own folder only.
+    fn place(shard: ShardId) -> Place {
+        Place { salt: shard.0.into(), offset: 0 }
+    }
+
+    pub fn parse(bytes: &[u8], shard: ShardId) -> Option<Self> {
+        // Format 2 ends before the list of history runs, and format 3 before the salts. A zero is an
+        // empty list.
+        let body = [frame::parse(bytes, Self::place(shard))?, &[0, 0]].concat();
+        let manifest: Self = postcard::from_bytes(&body).ok()?;
+        (OLDEST_FORMAT..=FORMAT).contains(&manifest.format).then_some(manifest)
+    }
+}
+
+/// A store's content, ready for a lane.
+pub struct Loaded {
+    pub layers: Arc<Layers>,
+    pub tables: Tables,
+    pub head: Option<Bytes>,
+}
+
+impl Loaded {
+    pub fn empty(shard: ShardId) -> Self {
+        let hasher = Hasher { seed: rand::random() };
+        let layers = Arc::new(Layers::new(shard, hasher, Default::default()));
+        Self { layers, tables: Tables::new(hasher), head: None }
+    }
+
+    fn of(layers: Layers, head: Option<Bytes>, cache: &IndexCache) -> Result<Self, Damaged> {
+        let layers = Arc::new(layers);
+        cache.track(&layers);
+        Ok(Self { tables: Tables::load(&layers)?, layers, head })
+    }
+}
+
+pub struct StoreDir {
+    shard: ShardId,
+    dir: PathBuf,
+    manifest: Option<Manifest>,
+    /// Kept until the next checkpoint. If the manifest is damaged, these are all the runs.
+    files: Vec<Arc<RunFile>>,
+}
+
+pub fn folder(stores: &Path, shard: ShardId) -> PathBuf {
+    stores.join(shard.0.to_string())
+}
+
+impl StoreDir {
+    pub fn new(stores: &Path, shard: ShardId) -> Self {
+        Self { shard, dir: folder(stores, shard), manifest: None, files: Vec::new() }
+    }
+
+    fn manifest_file(&self) -> PathBuf {
+        self.dir.join(MANIFEST)
+    }
+
+    /// Reads the manifest and deletes the runs that no checkpoint came to include.
+    pub fn recover(stores: &Path, shard: ShardId, recycler: &Arc<Recycler>) -> io::Result<Self> {
+        let mut store_dir = Self::new(stores, shard);
+        // A process that was killed may not have synced the rename of its last manifest.
+        sync_all(&File::open(&store_dir.dir)?);
+        let read = fs::read(store_dir.manifest_file());
+        let is_missing = read.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::NotFound);
+        store_dir.manifest = read.ok().and_then(|bytes| Manifest::parse(&bytes, shard));
+        let ids = numbered_files(&store_dir.dir, run::EXTENSION)?;
+        // A store has none until its first checkpoint, although it may already have spilled runs.
+        if store_dir.manifest.is_none() && !is_missing {
+            let path = store_dir.manifest_file();
+            damage::report!(?path, "the manifest is damaged; the store starts empty");
+        }
+        for id in ids {
+            let is_needed = match &store_dir.manifest {
+                Some(manifest) => manifest.runs.iter().flatten().any(|run| run.id == id),
+                None => !is_missing,
+            };
+            if !is_needed {
+                volume::delete(&numbered_file(&store_dir.dir, id, run::EXTENSION));
+                continue;
+            }
+            let salt = store_dir.manifest.as_ref().and_then(|it| it.salts.get(&id).copied());
+            match RunFile::open_saved(&store_dir.dir, id, salt.unwrap_or(id), recycler) {
+                Ok(file) => store_dir.files.push(Arc::new(file)),
+                Err(error) => {
+                    damage::report!(dir = ?store_dir.dir, %error, "cannot open run {id:x}")
+                }
+            }
+        }
+        Ok(store_dir)
+    }
+
+    /// Those of the checkpoint's runs that the cache must find room for.
+    pub fn footprints(&self) -> impl Iterator<Item = Footprint> {
+        let tables = self.manifest.iter().flat_map(|it| Table::ALL.into_iter().zip(&it.runs));
+        let searched = tables.filter(|(table, _)| !is_resident(*table));
+        searched.flat_map(|(_, runs)| runs).map(Footprint::of_stored)
+    }
+
+    /// The saved checkpoint, or an empty store if there is none or it is damaged.
+    pub fn load(&self, cache: &IndexCache) -> Loaded {
+        let Some(manifest) = &self.manifest else { return Loaded::empty(self.shard) };
+        self.load_intact(manifest, cache).unwrap_or_else(|damage| {
+            damage::report!(shard = self.shard.0, %damage, "the store starts empty");
+            Loaded::empty(self.shard)
+        })
+    }
+
+    /// A store with the rows of another's layers, whose runs it links into this folder.
+    pub fn load_linked(
+        &self,
+        hasher: Hasher,
+        theirs: &PerTable<Vec<Layer>>,
+        recycler: &Arc<Recycler>,
+        cache: &IndexCache,
+    ) -> Result<Loaded, Damaged> {
+        let mut tables: PerTable<Vec<Layer>> = Default::default();
+        for ((table, ours), theirs) in Table::ALL.into_iter().zip(&mut tables).zip(theirs) {
+            let (mut runs, mut frozen) = (Vec::new(), Vec::new());
+            for source in Layer::sources(theirs) {
+                match source {
+                    Source::Run(run) => {
+                        let file = Arc::new(run.file.link_into(&self.dir, recycler)?);
+                        runs.push((RunInfo { id: file.id, ..run.info.clone() }, file));
+                    }
+                    Source::Frozen(changes) => frozen.push(Layer::Frozen(changes)),
+                }
+            }
+            *ours = [open_runs(table, &runs, cache)?, frozen].concat();
+        }
+        Loaded::of(Layers::new(self.shard, hasher, tables), None, cache)
+    }
+
+    fn load_intact(&self, manifest: &Manifest, cache: &IndexCache) -> Result<Loaded, Damaged> {
+        let mut tables: PerTable<Vec<Layer>> = Default::default();
+        for ((table, layers), runs) in Table::ALL.into_iter().zip(&mut tables).zip(&manifest.runs) {
+            let runs = runs.iter().map(|info| Ok((info.clone(), self.file_of(info)?)));
+            *layers = open_runs(table, &runs.collect::<Result<Vec<_>, _>>()?, cache)?;
+        }
+        let head = Some(manifest.head.clone());
+        Loaded::of(Layers::new(self.shard, manifest.hasher, tables), head, cache)
+    }
+
+    fn file_of(&self, info: &RunInfo) -> Result<Arc<RunFile>, Damaged> {
+        let file = self.files.iter().find(|file| file.id == info.id);
+        let missing = || Damaged(format!("{:?} lacks run {:016x}", self.dir, info.id));
+        file.cloned().ok_or_else(missing)
+    }
+
+    /// Creates the folder if this is the shard's first file.
+    pub fn prepare(&self, volume: &Volume) -> Result<&Path, Closed> {
+        volume.retry("create a shard's folder", || {
+            if !self.dir.is_dir() {
+                let parent = File::open(self.dir.parent().expect("a folder is inside `stores`"))?;
+                volume::create_folder(&self.dir)?;
+                sync_all(&parent);
+            }
+            Ok(self.dir.as_path())
+        })
+    }
+
+    /// Makes the runs that `layers` has now the shard's checkpoint.
+    pub fn save(&mut self, volume: &Volume, layers: &Layers, head: Bytes) -> Result<(), Closed> {
+        let runs = Table::ALL.map(|table| layers.runs(table));
+        let infos = runs.each_ref().map(|runs| runs.iter().map(|run| run.info.clone()).collect());
+        let files = runs.iter().flatten().map(|run| (run.file.id, run.file.salt));
+        let salts = files.filter(|(id, salt)| id != salt).collect();
+        let manifest = Manifest { format: FORMAT, hasher: layers.hasher, head, runs: infos, salts };
+        let mut bytes = Vec::new();
+        frame::append(&mut bytes, Manifest::place(self.shard), &manifest, &[]);
+
+        let draft = self.prepare(volume)?.join("manifest.new");
+        volume.retry("write a checkpoint", || {
+            let dir = File::open(&self.dir)?;
+            let file = volume::create(&draft)?;
+            volume.write(&file, &bytes, 0)?;
+            sync_all(&file);
+            // The runs' names must be durable before a manifest that lists them is.
+            sync_all(&dir);
+            fs::rename(&draft, self.manifest_file())?;
+            sync_all(&dir);
+            Ok(())
+        })?;
+        self.manifest = Some(manifest);
+        self.keep_only(runs.iter().flatten().map(|run| run.file.clone()).collect());
+        Ok(())
+    }
+
+    /// Deletes the checkpoint. The empty folder stays, for a store that may still be writing.
+    pub fn clear(&mut self, volume: &Volume) -> Result<(), Closed> {
+        volume.retry("delete a checkpoint", || {
+            if self.manifest_file().try_exists()? {
+                let dir = File::open(&self.dir)?;
+                fs::remove_file(self.manifest_file())?;
+                sync_all(&dir);
+            }
+            Ok(())
+        })?;
+        self.manifest = None;
+        self.keep_only(Vec::new());
+        Ok(())
+    }
+
+    fn keep_only(&mut self, files: Vec<Arc<RunFile>>) {
+        self.files.iter().for_each(|file| file.set_saved(false));
+        files.iter().for_each(|file| file.set_saved(true));
+        self.files = files;
+    }
+}
+
+/// The layers of a table that has these runs, oldest first.
+fn open_runs(
+    table: Table,
+    runs: &[(RunInfo, Arc<RunFile>)],
+    cache: &IndexCache,
+) -> Result<Vec<Layer>, Damaged> {
+    let open = |(info, file): &(RunInfo, Arc<RunFile>)| {
+        let _turn = cache.loading_turn(info.footer.end - info.footer.start);
+        Ok(Arc::new(cache.admit(table, Run::open(file.clone(), info.clone())?)))
+    };
+    let mut layers = Vec::new();
+    for some in runs.chunks(RUNS_JOINED_AT_THE_START) {
+        let bundles = some.iter().map(open).collect::<Result<Vec<_>, Damaged>>()?;
+        for alike in bundles.chunk_by(|a, b| a.is_spilled() && b.is_spilled()) {
+            layers.push(Layer::Saved(match alike {
+                [alone] => alone.clone(),
+                several => Arc::new(Bundle::join(several)),
+            }));
+        }
+    }
+    Ok(layers)
+}
