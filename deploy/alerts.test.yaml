@@ -21,19 +21,6 @@ tests:
     promql_expr_test: [{expr: 'count(ALERTS{alertname="ReplicaRecovering",alertstate="firing"})', eval_time: 16m, exp_samples: *fired}]
   - interval: 1m
     input_series:
-      # It is half full, and would be full in two days.
-      - {series: 'twinrun_disk_size_bytes{instance="k0"}', values: 6000x150}
-      - {series: 'twinrun_disk_free_bytes{instance="k0"}', values: 3000x59 3000-1x90}
-    alert_rule_test: [{alertname: DiskFilling, eval_time: 59m}, {alertname: DiskFillingFast, eval_time: 150m}]
-    promql_expr_test: [{expr: 'count(ALERTS{alertname="DiskFilling",alertstate="firing"})', eval_time: 150m, exp_samples: *fired}]
-  - interval: 1m
-    input_series:
-      - {series: 'twinrun_disk_size_bytes{instance="k0"}', values: 6000x90}
-      - {series: 'twinrun_disk_free_bytes{instance="k0"}', values: 3000x29 3000-15x60}
-    alert_rule_test: [{alertname: DiskFillingFast, eval_time: 29m}]
-    promql_expr_test: [{expr: 'count(ALERTS{alertname="DiskFillingFast",alertstate="firing"})', eval_time: 75m, exp_samples: *fired}]
-  - interval: 1m
-    input_series:
       - {series: 'twinrun_disk_full{instance="k0"}', values: 0x9 1x80}
     alert_rule_test: [{alertname: DiskFull, eval_time: 9m}]
     promql_expr_test: [{expr: 'count(ALERTS{alertname="DiskFull",alertstate="firing"})', eval_time: 12m, exp_samples: *fired}]

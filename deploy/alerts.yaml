@@ -21,18 +21,6 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} has {{ $value }} replicas that do not serve"}
 
-      - alert: DiskFilling
-        expr: twinrun_disk_free_bytes < 0.2 * twinrun_disk_size_bytes or predict_linear(twinrun_disk_free_bytes[1h], 3 * 24 * 3600) < 0
-        for: 30m
-        labels: {severity: ticket}
-        annotations: {summary: "The disk of {{ $labels.instance }} is four fifths full, or will be full within three days"}
-
-      - alert: DiskFillingFast
-        expr: twinrun_disk_free_bytes < 0.05 * twinrun_disk_size_bytes or predict_linear(twinrun_disk_free_bytes[30m], 6 * 3600) < 0
-        for: 15m
-        labels: {severity: page}
-        annotations: {summary: "The disk of {{ $labels.instance }} is nearly full, or will be full within six hours"}
-
       - alert: DiskFull
         expr: twinrun_disk_full > 0
         for: 1m

@@ -15,7 +15,6 @@ from typing import Any
 CURSOR_EXPIRED = 4
 
 # A restore gives old version numbers to new payments, so each load has its own rows.
-# An opening balance may already include the first movements after it, if an atomic call made them.
 SCHEMA = """
 CREATE TABLE IF NOT EXISTS loads (load INTEGER PRIMARY KEY, taken TEXT, cursor TEXT);
 CREATE TABLE IF NOT EXISTS openings (load, entity, version, balance, PRIMARY KEY (load, entity));
@@ -26,10 +25,7 @@ CREATE TABLE IF NOT EXISTS movements (
 CREATE VIEW IF NOT EXISTS balances AS
     SELECT entity, max(version) AS version, sum(amount) AS balance FROM (
         SELECT load, entity, version, balance AS amount FROM openings
-        UNION ALL SELECT load, entity, version, amount FROM movements AS m WHERE NOT EXISTS (
-            SELECT 1 FROM openings AS o
-            WHERE (o.load, o.entity) = (m.load, m.entity) AND o.version >= m.version
-        )
+        UNION ALL SELECT load, entity, version, amount FROM movements
     ) WHERE load = (SELECT max(load) FROM loads) GROUP BY entity;
 """
 

@@ -66,29 +66,6 @@ paths:
           description: The state
           content: {application/json: {schema: {$ref: '#/components/schemas/State'}}}
         default: *problem
-  /v1/entities/{type}/{key}/queries/{name}:
-    get:
-      operationId: query
-      summary: Run a read-only handler, linearizably
-      parameters:
-        - $ref: '#/components/parameters/type'
-        - $ref: '#/components/parameters/key'
-        - {name: name, in: path, required: true, schema: {$ref: '#/components/schemas/Identifier'}}
-        - {name: input, in: query, description: The handler's input as JSON, schema: {type: string, default: 'null'}}
-        - $ref: '#/components/parameters/prefer'
-      responses:
-        '200':
-          description: What every copy returned
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [result, version]
-                additionalProperties: false
-                properties:
-                  result: {}
-                  version: {type: integer, minimum: 0, description: 'Of the state that it saw, or 0 if the entity was never written'}
-        default: *problem
   /v1/entities/{type}/{key}/invocations/{idempotencyKey}:
     get:
       operationId: recall
@@ -100,23 +77,6 @@ paths:
         - {name: idempotencyKey, in: path, required: true, schema: {$ref: '#/components/schemas/Key'}}
         - $ref: '#/components/parameters/prefer'
       responses: *outcomes
-  /v1/entities/{type}/{key}/invocations/{idempotencyKey}/effects:
-    get:
-      operationId: effectsOf
-      summary: What came of each effect that this invocation issued itself
-      parameters: *invocation
-      responses:
-        '200':
-          description: In the order in which they were issued
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [effects]
-                additionalProperties: false
-                properties:
-                  effects: {type: array, items: {$ref: '#/components/schemas/IssuedEffect'}}
-        default: *problem
   /v1/entities/{type}/{key}/invocations/{idempotencyKey}/cancel:
     post:
       operationId: cancel
@@ -161,41 +121,6 @@ paths:
           description: A page. `next` is null after the last commit
           content: {application/json: {schema: {$ref: '#/components/schemas/Commits'}}}
         default: *problem
-  /v1/reads:
-    post:
-      operationId: readAll
-      summary: Read several entities as of one instant
-      description: It shows all or none of each atomic call. The states may have 2 MiB in all. Name the busiest entity first.
-      parameters:
-        - $ref: '#/components/parameters/prefer'
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              required: [entities]
-              additionalProperties: false
-              properties:
-                entities: {type: array, maxItems: 1000, items: {type: string, examples: [account/alice]}}
-      responses:
-        '200':
-          description: In the order given. One that was never written has version 0. Its state is null, as is a deleted one's.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [entities]
-                additionalProperties: false
-                properties:
-                  entities:
-                    type: array
-                    items:
-                      type: object
-                      required: [entity, version, state]
-                      additionalProperties: false
-                      properties: {entity: {type: string}, version: {type: integer, minimum: 0}, state: {}}
-        default: *problem
   /v1/changes:
     get:
       operationId: changes
@@ -204,7 +129,6 @@ paths:
       parameters:
         - $ref: '#/components/parameters/since'
         - $ref: '#/components/parameters/entityType'
-        - $ref: '#/components/parameters/range'
         - $ref: '#/components/parameters/cursor'
         - $ref: '#/components/parameters/limit'
         - $ref: '#/components/parameters/prefer'
@@ -220,7 +144,6 @@ paths:
       parameters:
         - $ref: '#/components/parameters/since'
         - $ref: '#/components/parameters/entityType'
-        - $ref: '#/components/parameters/range'
         - $ref: '#/components/parameters/limit'
         - $ref: '#/components/parameters/prefer'
       requestBody:
@@ -229,40 +152,6 @@ paths:
           application/json:
             schema: {type: object, additionalProperties: false, properties: {cursor: {type: [string, 'null']}}}
       responses: *feed
-  /v1/retention:
-    get:
-      operationId: retention
-      summary: How long commits and replies are kept
-      responses: &retention
-        '200':
-          description: The retention
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [history_age_s, history_bytes, reply_age_s, erasure_delay_s, differing_shards]
-                additionalProperties: false
-                properties:
-                  history_age_s: &historyAge {type: [integer, 'null'], minimum: 1, description: Older commits are dropped}
-                  history_bytes: &historyBytes {type: [integer, 'null'], minimum: 1, description: 'For one replica of every shard, before compression'}
-                  reply_age_s: &replyAge {type: [integer, 'null'], minimum: 1, description: Older replies are dropped}
-                  erasure_delay_s: &erasureDelay {type: integer, minimum: 0, description: How long a deleted entity's commits stay whole in the feed}
-                  differing_shards: {type: array, items: {type: integer}, description: 'Those with another retention, because a change was cut short'}
-        default: *problem
-    post:
-      operationId: setRetention
-      summary: Change the retention. What it does not allow is dropped at once, and for good
-      description: A field that is left out keeps its value, and `null` lifts a limit.
-      security: [{token: [admin]}]
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              additionalProperties: false
-              properties: {history_age_s: *historyAge, history_bytes: *historyBytes, reply_age_s: *replyAge, erasure_delay_s: *erasureDelay}
-      responses: *retention
   /v1/placement/{type}/{key}:
     get:
       operationId: placement
@@ -710,7 +599,6 @@ components:
     cursor: {name: cursor, in: query, description: The `next` of the page before, schema: *text}
     since: {name: since, in: query, description: 'Without a cursor, start at this RFC 3339 time, or `now`', schema: *text}
     entityType: {name: type, in: query, description: Only the entities of this type, schema: {$ref: '#/components/schemas/Identifier'}}
-    range: {name: range, in: query, description: 'Only the Nth of so many equal shares of the entities, as in `2/4`', schema: {type: string, pattern: '^[0-9]+/[0-9]+$'}}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
   responses:
     Problem:
@@ -734,8 +622,7 @@ components:
           type: string
           enum: [bounced, cancelled, declined, diverged, handler_failed, key_reused, bad_request, unauthorized, forbidden,
                  not_found, unknown_type, unknown_handler, method_not_allowed, conflict, too_large,
-                 overloaded, unavailable, cursor_expired, reply_dropped]
-        committed: {type: boolean, description: With reply_dropped. Whether the invocation committed}
+                 overloaded, unavailable, cursor_expired]
         reason: {type: string, description: With declined}
         attempts: {type: integer, description: With diverged and bounced}
         crews: {type: array, items: *names, description: With diverged}
@@ -790,8 +677,6 @@ components:
               origin: {type: [string, 'null'], description: The entity on which a client began the invocation that led to it}
               idempotency_key: {type: [string, 'null'], description: Of that invocation}
               events: {type: array, items: {}}
-              deleted: {type: boolean, description: Present and true if the commit deleted its entity}
-              erased: {type: boolean, description: 'Present and true if a later commit deleted its entity. Its handler, origin, key and events are then empty'}
     State:
       type: object
       required: [version, state]
@@ -870,20 +755,9 @@ components:
         detail: *text
         memo: {}
         request: {type: string, description: What is sent to the service. Lists leave it out}
-        settlement: &settlement
+        settlement:
           type: [object, 'null']
           properties: {performed: *flag, by: *text, note: *text, at: *time}
-    IssuedEffect:
-      type: object
-      required: [key, service, outcome, attempts, detail, settlement]
-      additionalProperties: false
-      properties:
-        key: {$ref: '#/components/schemas/EffectKey'}
-        service: *text
-        outcome: {type: string, enum: [performed, refused, pending, unknown, orphaned, conflict]}
-        attempts: {type: integer, minimum: 0, description: How many requests may have reached the service}
-        detail: {type: string, description: Why it has no outcome yet}
-        settlement: *settlement
     Send:
       type: object
       required: [id, from, to, handler, state, reason, since]

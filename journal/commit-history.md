@@ -60,4 +60,7 @@ With 300 polls on an idle local cluster, on a shared host, over 8 s:
 | Release 0.2 | 0.06 cores | 1.46 cores, 123 MiB/s written | 1.27 cores, 98 MiB/s |
 | After, in the test profile | 0.09 cores | 0.07 cores, 5 KiB/s | 0.08 cores, 6 KiB/s |
 
-Retention and deletion are in [endings.md](endings.md).
+## Left to do
+
+Retention and deletion. A page mixes entities, so deleting one entity means writing its pages again. Pages are numbered in time
+order, so retention by age can drop whole pages from the front.

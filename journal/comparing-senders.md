@@ -18,7 +18,7 @@ in which a worker that spoils everything was accused within 5 s. There are 6 wor
 | A. Fisher's test over the same span of time, at 0.01 divided by the last hour's failures | 0.39, none in 2.3 h | not measured, not measured, 4.2% | 98%, 70%, 100%, 100% |
 | B. A, stricter for evidence gathered in under 2 s | 0.34, none in 11.6 h | 2.9%, 3.0%, 0.05% | 98%, 70%, 100%, 100% |
 | C. A, twice as strict for each attempt over four that the sender made in 4 s | not measured | 1.6%, 0, 0 | 98%, 60%, 100%, 100% |
-| D. C, and a peer's recent failure counts as 60 tests to come (`62d2069`) | 0.14, none in 5.8 h | 0.3%, 0, 0 | 98%, 60%, 100%, 100% |
+| D. C, and a peer's recent failure counts as 60 tests to come (chosen) | 0.14, none in 5.8 h | 0.3%, 0, 0 | 98%, 60%, 100%, 100% |
 
 A's bound held in the long run, and it failed at the start: the levels 0.01/1, 0.01/2 and so on add up to ten times an hour's share within
 minutes. B was the wrong cure, as a busy cluster with many workers also has long spans. The seeded tests caught it at 100 a second. What says whether
@@ -29,37 +29,14 @@ evidence is cheap is the sender's own rate, which C uses. D removes the rest of 
 - **Comparing with the peers' long history.** It needs fewer failures, but when an outage begins, one time in 36 the first three failures are one worker's.
 - **Counting the failure that caused the test.** That understates the chance by about the number of workers, so it is worst in large clusters.
 
-## What D cost
+## The cost
 
 At low rates the two goals conflict. At 10 payouts a second a worker sends about 8 in 5 s. With 5% refusals, four failures in a row happen
 by chance five times a day, so no test can act on four and be quiet. A bad sender now spoils 4 payouts where it spoiled 3, or 8 where it spoiled 4 among
-refusals. With 15 workers and 10 payouts a second, it is out within 5 s in 50% of runs, and was in 81%.
+refusals. With 15 workers and 10 payouts a second, it is out within 5 s in 50% of runs, and was in 81%. Steering effects to a suspect would
+gather the same evidence sooner, and has not been built.
 
-## D on real processes
+## On real processes
 
 A local cluster of 6 workers, on an overloaded host, made payouts for 45 s, of which the bank refused 5%. Release 0.2 made 854 a second and accused sound workers 5 times.
 Option D accused none, in runs of 710 and 1,167 a second. In the second, a worker then restarted with a bank that answers 403. It spoiled 23 payouts within 0.3 s, and none in the next 20 s.
-
-## Two tests in place of one (chosen)
-
-D was slower than release 0.2 at low rates, and the older test's limits had been raised to fit it. The mistake was to ask one test for two things. Passing over
-a sound worker costs next to nothing, and a false warning costs an operator's trust. So release 0.2's rule is back as a *suspicion*, which only moves effects to other
-workers. Fisher's test, at a fixed 10^-12, is the *proof* that the warning needs. It is in no hurry now, so all of D's adjustments went.
-
-At a fixed level, suspicion would keep half of a busy cluster's workers out. Three ways to bound that were measured with `Payouts::send` in the tests, in which an avoided
-worker really stops sending. There are 6 workers and 5% refusals. "Out" is the share of 300 runs in which the bad worker sent nothing from 5 to 15 s after it went bad. "Moved" is the share of payouts
-that went to another worker by chance.
-
-| Option | Out: 10/s, 30/s, 100/s, 2,400/s | Moved: 10/s, 100/s, 2,400/s |
-| --- | --- | --- |
-| E. Recent suspects share one minute's pause | 96%, 96%, 13%, 86% | 1.7%, 3.9%, 4.4% |
-| F. A whole pause, and the level divided by the failures a second | 97%, 99%, 98%, 90% | 2.4%, 17%, 27% |
-| G. F, divided by their square (chosen) | 97%, 99%, 100%, 95% | 2.4%, 4.3%, 1.3% |
-
-E lets a bad worker back after a few seconds. F trusts the peers' rate, which comes from about 53 attempts, and one time in 15 those hold no failure. No option accused a sound worker in 10 days
-at 10 a second, a day at 100 or 10 hours at 2,400. Below one failure a second G is release 0.2's rule exactly. With 15 workers at 10 a second it is out in 49% of runs, and 66% with no refusals: a
-worker then sends three payouts in 5 s, so no test can do much better.
-
-Counting repeated suspicions in place of Fisher's test was rejected on paper. When a service drops all its connections, one worker's failures arrive in a row before any peer's.
-
-On real processes, with 6 workers on an overloaded host, G accused nobody in 82,308 payouts over 90 s, of which the bank refused 5%.

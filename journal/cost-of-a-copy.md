@@ -32,7 +32,7 @@ In a `Serializer` of our own the names are constants, so the compiler does both.
 
 A parser of our own was not built. Decoding is now the largest part, at about 3,000 instructions for the input, the state and the
 two checks that they read back. But a parser decides what callers may send and what stored state means, and `serde_json`'s
-choices there are part of the released behaviour. [A later one](workers-and-http.md#the-json-reader) leaves those choices to it.
+choices there are part of the released behaviour.
 
 ## Reuse
 

@@ -24,13 +24,9 @@ That release's command line stored `"k "` as it was. Over HTTP the repeat arrive
 | Option | Verdict |
 | --- | --- |
 | Rename the rows in the migration | Impossible. They are keyed by a hash, and do not hold the key. |
-| Read the header's raw bytes | It would find any padding, but proxies and `fetch` drop the spaces too. Added later, beside the last option. |
+| Read the header's raw bytes | It would find any padding, but proxies and `fetch` drop the spaces too. |
 | Have the HTTP layer recall `"k "` first | A second trip through the log for every payment of a migrated cluster. |
 | Have the leader look up the likely spellings | Chosen. Four more hashes and lookups for each new invocation, and only in clusters that were migrated or restored without a salt. That cost is not measured. |
 
 A match must be the same request. The replicas check that, and copy the row to the key without spaces, so that proofs, recalls and
-cancellations need nothing special.
-
-That left `"  k"` and keys padded to a column's width running again. A key can have 32,000 spellings, so the leader cannot try them all, and it gained only `"  k"`.
-The HTTP layer of such a cluster now also searches each connection's bytes for the header, and hands the client the key with its spaces. That finds any padding which
-reaches the keeper, and costs a lookup only for a key that has some. Three or more spaces that a proxy has dropped cannot be found.
+cancellations need nothing special. Wider padding is not found by a POST.

@@ -27,8 +27,10 @@ that it conflicts with. That is unsafe: the copy conflicts with one sound keeper
 the copy wins. So the decision is the accused's. Only a replica that two agreeing peers contradict knows that it is the faulty one, and
 it then votes exactly as an empty disk would. The consensus, and so the model, needed no change.
 
-A shard that production has not touched since the copy has no conflict: the drill's log simply continues it. A keeper that is outvoted
-in one shard abstains in all. As that may come too late, a candidate also needs [a witness](witnesses.md).
+A shard that production has not touched since the copy has no conflict: the drill's log simply continues it. Two rules cover that. A
+keeper that is outvoted in one shard abstains in all. And as that may come too late, a candidate counts at most one voter that lacks
+an election which it must have had. The price is that two old disks beside a current one, which used to heal if the current one
+was elected, now need `twinrun recover` if they are older than the last full restart. The two cases cannot be told apart.
 
 A forced recovery makes a fork on purpose, and the earlier log must give way. But a drill is where people try `recover`. So one
 peer with a later recovery proves nothing, and a replica gives way only to two.
@@ -65,8 +67,15 @@ A later sweep of 100,000 seeds found two more, and reading the first showed two 
 **A snapshot from the drill (2 seeds).** A follower that was behind asked its leader for a snapshot just after that keeper had restarted on its copy.
 The snapshot had to match the leader's lineage, and the follower took that from the node's latest packet. It now keeps what the leader showed in an append.
 
-**Two voters (3 seeds).** The copy won a shard that production had not touched since. That led to the rule in [witnesses.md](witnesses.md), which
-replaced the counting of voters that have forgotten an election, and the second of waiting, in the tables above.
+**Two voters (3 seeds).** The copy won a shard that production had not touched since. In two seeds the third keeper took no part in the drill, and in one the
+disks were copied in the middle of a move, while vain elections had raised production's terms. The copy then needs one voter, which lacks its last election.
+A sound disk beside an old one presents the same two logs, and that shard must heal by itself. No rule can serve both, so `docs/guarantees.md` states the limit.
+The shard need not be wholly idle: with one commit since the copy, a script lost that commit in 6 of 6 seeds, and with three in a row it lost none.
+
+| Option for the simulator | Result |
+| --- | --- |
+| Leave out every copy that has a shard with two voters | 27 of 92 rehearsals were left out. |
+| **Let the drill go on until it has three, for 3 s at most, and leave it out only then** | 0 of 199 were left out. Scripts cover the copies with two voters that can be told apart. |
 
 ## A second process at another address
 

@@ -58,12 +58,7 @@ Each of these then committed as the first call in a new process, with and withou
 `localtime_r`, Rust's and glibc's backtraces, OpenSSL 3's SHA-256, RSA keys and legacy provider, `getpwuid`, `setlocale` and `iconv_open`.
 `getpwuid` first tries the socket of `nscd`, so that one `connect` is refused without failing the handler.
 
-A library that opens a socket on first use is still refused, and only new workers try. So the first invocation on a new cluster got a final 500, and the second committed. Old
-workers cannot be made to fail too, as nothing shows which later invocations use the library. A new worker can be made old: after a forbidden call it starts the handler over on the
-same tape. Ignoring the first refusal in each process would have been simpler, and would let a handler that always connects commit once. The price is that a library which
-does without its socket now shows as a warning in the worker's log, and not as one failed invocation.
-
-A library may also go on trying for a while. Keepers recognise that failure by the start of
+A library that opens a socket on first use is still refused, and only new workers try. Keepers recognise that failure by the start of
 its message, and blame nobody. A new `Ending` would have been cleaner, and would have changed the log for every reader of it.
 Without the rule, `a_forbidden_call_that_only_a_new_worker_makes_is_no_strike` gets a strike at the first restart.
 

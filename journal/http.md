@@ -110,7 +110,7 @@ One thread of the port, under callgrind, at 1,500 invocations a second. Valgrind
 Constant header names and digests that need no allocation gave the difference. It is lost in the total, which moves with the size of a turn.
 There are about 20 allocations. hyper is 13,500 instructions, and the client's side of the links 8,000. Nothing else stands out: the route is 1,900,
 making the body canonical 1,700 and checking the result's JSON 1,450. In a profile the kernel is 48%, with no system call to spare.
-So this path will not get much cheaper without a server of our own, and that would save about a fifth. [It was built later](workers-and-http.md#http-without-hyper).
+So this path will not get much cheaper without a server of our own, and that would save about a fifth.
 
 ## Open
 

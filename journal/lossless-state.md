@@ -97,13 +97,9 @@ listed, and not `Cow`, because an enum may also just say where a value is kept.
 | `payout` | 41,887 | 42,072 |
 | `deposit` with 10 KB of state | 361,497 | 361,608 |
 
-A newtype struct calls its content's `deserialize` itself, which hides the type. Its derived visitor also takes a sequence of one, and then uses a seed. So a value in which a newtype's
-content was buffered is decoded a second time in that way. Other states pay one test of a flag. `Option` and `Box` have no such second way in. Their enums could be refused for
-having two variants that complain alike about altered text, but so do `Email(String)` and `Name(String)` when the first validates, and that program is sound.
-
 ## What is still missed
 
 `#[serde(skip)]` is invisible to both traits, and is taken as intended. `skip_serializing_if` does not show the value that it skips.
 Buffered structs declare no field list. `Option<Side>` calls `Side::deserialize` itself, so no deserializer learns the type `Side`, and the
-same holds for `Box`, `transparent` structs and anything decoded from a buffer. An opt-in `PartialEq` bound would close all but the first, and would
+same holds for `Box`, newtype structs and anything decoded from a buffer. An opt-in `PartialEq` bound would close all but the first, and would
 also flag every `skip`. The manual lists each gap.

@@ -59,9 +59,3 @@ The conversion holds a shard's thread for as long as its book takes, and timers 
 served again after 17 s with all of them, at a load average over 100. That includes replaying its log.
 
 A conversion that took a claimed effect for an unclaimed one was planted by hand, and the fixture's test failed.
-
-## The drill
-
-`testing/migration-drill` on 769e1e0, with 40 million accounts that 0da52c1 wrote, on a real disk and a busy host. One run. The release served its copy again after 7 s, and the
-new build served after 9 s. Both exported 40,000,000 entities with one digest, and counted 40,245,361 keys. All 200 repeated keys got their first answers.
-The workers are stopped a second before the keepers are killed, or the two elections could keep different unacknowledged entries and the exports could not be compared.

@@ -39,19 +39,3 @@ What it showed:
   cluster commits at any latency, so it was hardly an overload. It now measures that capacity first.
 - "Last new work" was timed by polling the fault counters of all 18 nodes, with a TLS handshake for each
   worker. It now asks only the corrupt one. Both ways give an upper bound, and the limit is unchanged.
-
-## Scenarios on separate machines
-
-The faults that stop a process needed the bench to own it, so none could be measured on real machines by one command.
-
-| Option | Why it was or was not taken |
-| --- | --- |
-| An agent on each machine that obeys the bench | A second way to run commands on a machine, to be secured and kept |
-| Faults that a node inflicts on itself, through the admin API | A process can pause or kill itself, but cannot start again or lose its disk |
-| A timetable that follows from the seed and the view | Taken. Each machine prints it, and acts on its own lines by its clock |
-
-The price is that a timetable cannot react. So a rolling restart spreads its restarts evenly over the run, and each still waits for
-`safe-to-stop`. `growth`, `upgrade` and `soak` do react, and still need a cluster of their own. It was tried with 3 keepers, 9 workers and 2 generators in
-network namespaces of one host.
-
-The watch on a failed keeper's shards took an account's shard from the founding count, which is wrong after any split. It now uses the slot map.

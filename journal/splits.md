@@ -1,7 +1,5 @@
 # Splitting a shard that serves
 
-[A fork](splits-by-fork.md) has since replaced the copying of rows, and the spare.
-
 ## The problem
 
 Release 0.1 put an entity in shard `xxh3(entity) % shards`, so a number chosen at founding limited both size and speed. Its data must

@@ -62,17 +62,8 @@ A separate recorder and checker, which is not in this repository, checked 695,16
 On `17ba857`, 101,200 seeds from 25000000 had no failure, nor had 101,200 from 24000000 on `d3751d1`. Earlier sweeps had found eleven.
 Three of those were rehearsals with two voters, and random rehearsals now [stay within that limit](forks.md), so only scripts cover it.
 
-On `d3751d1` or just after, each of the 46 planted bugs was caught. `refused-resend` was the rarest: 3 of 20,000 seeds
-caught it, as a gateway seldom lasted until a payout was resent. Since `929085b` it meets payouts of its own, and 4 of the first 2,000 seeds catch the bug.
-
-### Tests that failed now and then
-
-| Test | Cause | How that is known |
-| --- | --- | --- |
-| `twinrun demo` | Payouts that were still open could get the corrupt worker quarantined before any of Alice's deposits reached it. | On a loaded host, 2 of 45 runs of `9782f52` ended with "no deposit diverged". With her deposit corrupted first, none of 60 did. |
-| `damage_around_an_effect_is_caught` | A fault order lists the workers that take over 1.8 s to answer as `unreachable`, and the test ignored that list. | The old test passed 110 runs under load alone. With workers frozen for 2 s at random it failed 2 of 16, with such workers in each failure that was printed. |
-| `a_keeper_that_knows_only_dead_founders_rejoins` | A keeper was `slow` during any election or handover. It now is only after a second without a leader. | Read from the code. The failure did not recur in 24 runs before the fix. |
-| `two_accounts_that_wait_for_a_silent_bank…` | Its shard split by itself, and the parent and then the child each held an election to rebuild its leader. | In 6 of 24 seeds a transfer took 22 to 32 ms at that moment, against a limit of 20. Without those elections, 12 of 60 seeds still miss it on `c3e8a42`, as the handover itself takes 9 to 17 ms. That is not fixed. |
+On `d3751d1` or just after, each of the 46 planted bugs was caught. `refused-resend` is the rarest: none of the first 4,000 seeds
+catches it, and 3 of 20,000 do. So `planted/run` tries up to 20,000.
 
 ## An independent check of the rewritten hot path
 
@@ -237,19 +228,3 @@ Each was run for 60 s at 500 invocations a second, and the last for 20 s at 1,00
 | the client's check of a reply's proof | `keeper-corruption` | `Repeats`, and malformed replies |
 | a worker's last check of an effect | `worker-corruption` | an unknown payout although no worker was killed |
 | a forwarded reply's wait for its receipt | `kill,pause` | `Balances` |
-
-## Sweeps after atomic calls and splits by fork
-
-| Commit | Seeds | Failed | Cause |
-| --- | --- | --- | --- |
-| `de3c825` | 33,600 | 18 | Atomic calls (16), and lists that were not answered |
-| `da6c022` | 33,600 | 9 | Splits that lost commits or shed too early, and one check that was wrong |
-| `cdb846b` | 64,000 | 0 | |
-| `0c77b5d` | 94,500 | 3 | 31087325: one lane missed a view, and only the directory's lane compared. 31028432: a keeper on a rehearsal's disk led a split's child and logged the rehearsal's placement, so the child kept two voters. Both are fixed in `142b285`, which reshuffled the seeds, so neither seed shows its fix. 31006583 is **not fixed** |
-| `142b285` | 94,500 | 1 | 32001657: a backup's cut had a cancelled split in its view, and the next split, with the same child, in its rows. The restored parent stopped. Such a cut is now refused |
-| `5403f5c` | 100,800 | 0 | |
-
-In 31006583 a leader logs a move's `Demote` and comes back with an empty disk, and the other three keepers all restart. They hold the same log and all four answer, but none wins an
-election. Nothing is lost. The election rules have not been changed for it, and we have not traced which of them refuses.
-
-Of 68 planted bugs, 67 were caught, on `0c77b5d` or `1fdf882`. With `two-names` the simulator did not end, in 11 minutes and again in 4, so that one is not shown to be caught.

@@ -22,27 +22,6 @@ def test_a_repeat_gives_the_same_commit_and_large_integers_stay_exact(
     assert client.get(account) == State(1, {"balance": amount})
 
 
-def test_several_entities_are_read_in_the_order_given(client: Client, account: str) -> None:
-    amount, payee = 2**53 + 1, f"{account} é/?"
-    client.invoke(account, "deposit", {"amount": amount}, key="funds")
-    leg = {"to": payee.removeprefix("account/"), "amount": amount}
-    client.invoke(account, "pay", {"legs": [leg]}, key="k")
-    entities = [payee, "account/nobody", account]
-    states = [State(1, {"balance": amount}), None, State(2, {"balance": 0})]
-    assert (client.get_all(entities), client.get_all([])) == (states, [])
-
-    async def read() -> list[State | None]:
-        async with twinrun.AsyncClient(URLS, TOKEN) as reader:
-            return await reader.get_all(iter(entities))
-
-    assert asyncio.run(read()) == states
-    with pytest.raises(TypeError, match="several"):
-        client.get_all(account)
-    for bad in (["alice"], ["acount/alice"], [account] * 1001):
-        with pytest.raises(twinrun.Refused):
-            client.get_all(bad)
-
-
 @pytest.mark.parametrize("name", ["a/b?c#d", "100% é+😀", "../x", " %2e%2e "])
 def test_any_key_reaches_the_cluster_as_it_is(client: Client, name: str) -> None:
     client.invoke(f"account/payer {name}", "deposit", {"amount": 2}, key="funds")

@@ -1,9 +1,7 @@
 """An entity's history, and the change feed."""
 
 import asyncio
-import json
 import threading
-from collections.abc import Callable
 from datetime import datetime, timedelta, timezone
 
 import httpx
@@ -14,18 +12,6 @@ from proxy import Proxies
 import twinrun
 from twinrun import Client
 from twinrun._digests import digest
-
-
-def answer(status: int, document: object) -> Callable[[httpx.Request], httpx.Response]:
-    """Answers in a keeper's place, with digests that fit."""
-
-    def respond(request: httpx.Request) -> httpx.Response:
-        body = json.dumps(document).encode()
-        bound = f"{request.headers['twinrun-request-digest']}\n{status}\n{digest(body)}"
-        headers = {"content-digest": digest(body), "twinrun-answer-digest": digest(bound.encode())}
-        return httpx.Response(status, headers=headers, content=body)
-
-    return respond
 
 
 def test_history_is_paged_from_the_newest_commit_or_from_a_time(
@@ -72,7 +58,12 @@ def test_the_feed_starts_at_a_time_and_keeps_to_a_type(client: Client, account: 
 
 
 def test_a_history_that_is_cut_is_not_whole(proxies: Proxies, account: str) -> None:
-    cut = answer(200, {"commits": [], "next": None, "more": False, "missing_through": 7})
+    def cut(request: httpx.Request) -> httpx.Response:
+        body = b'{"commits": [], "next": null, "more": false, "missing_through": 7}'
+        bound = f"{request.headers['twinrun-request-digest']}\n200\n{digest(body)}"
+        headers = {"content-digest": digest(body), "twinrun-answer-digest": digest(bound.encode())}
+        return httpx.Response(200, headers=headers, content=body)
+
     with Client(proxies.faulty(*[cut] * 9), TOKEN) as client:
         assert list(client.history(account)) == []
         with pytest.raises(twinrun.HistoryCut, match="up to 7"):
@@ -91,23 +82,3 @@ def test_the_asyncio_client_lists_the_same_commits(client: Client, account: str)
         assert [it for it in feed if it.entity == account] == history[::-1]
 
     asyncio.run(check())
-
-
-def test_ranges_share_the_feed(client: Client, account: str) -> None:
-    client.invoke(account, "deposit", {"amount": 1}, key="k")
-    shares = [client.changes(range=f"{nth}/3") for nth in (1, 2, 3)]
-    found = [it for share in shares for page in share for it in page.commits]
-    assert [it.version for it in found if it.entity == account] == [1]
-
-
-def test_a_deletion_and_a_dropped_reply_are_named(proxies: Proxies, account: str) -> None:
-    stub = {"entity": account, "version": 1, "at": "2027-01-01T00:00:00Z", "handler": ""}
-    commit = {**stub, "origin": None, "idempotency_key": None, "events": [], "erased": True}
-    page = answer(200, {"commits": [commit], "next": None})
-    with Client(proxies.faulty(*[page] * 9), TOKEN) as it:
-        assert [(each.erased, each.deleted) for each in it.history(account)] == [(True, False)]
-    gone = {"code": "reply_dropped", "detail": "it is gone", "committed": True}
-    with Client(proxies.faulty(*[answer(410, gone)] * 9), TOKEN) as it:
-        with pytest.raises(twinrun.ReplyDropped) as raised:
-            it.invoke(account, "deposit", {"amount": 1}, key="k")
-        assert raised.value.has_committed

@@ -2,7 +2,7 @@ import { Call } from './call.js';
 import { HistoryCut } from './errors.js';
 import { Keepers } from './keepers.js';
 import * as operations from './operations.js';
-import type { Changes, Commit, Committed, Exact, Queried, State } from './results.js';
+import type { Changes, Commit, Committed, Exact, State } from './results.js';
 import type { TypedClient } from './typed.js';
 
 const TIMEOUT_MS = 30_000;
@@ -45,8 +45,6 @@ export interface ChangesOptions extends CallOptions {
   since?: Date | string;
   /** Leaves out the entities of other types. */
   entityType?: string;
-  /** Keeps to one share of the entities. `'2/4'` is the second of four. */
-  range?: `${number}/${number}`;
   /** Waits for more commits, and does not end. */
   follow?: boolean;
   pageSize?: number;
@@ -85,21 +83,10 @@ export class Client {
     return operations.unlessProblem<{ cancelled: boolean }>(await this.#call(operations.cancel(entity, key), options)).cancelled;
   }
 
-  /** Reads an entity's latest state, or `null` if it was never written or is deleted. */
+  /** Reads an entity's latest state, or `null` if it was never written. */
   async get<Value = unknown>(entity: string, options: CallOptions = {}): Promise<State<Exact<Value>> | null> {
     const answer = await this.#call(operations.get(entity), options);
     return answer.code === 'not_found' ? null : operations.unlessProblem<State<Exact<Value>>>(answer);
-  }
-
-  /** Runs a read-only handler on an entity's latest state. */
-  async query<Result = unknown>(entity: string, name: string, input: unknown = null, options: CallOptions = {}): Promise<Queried<Exact<Result>>> {
-    return operations.unlessProblem<Queried<Exact<Result>>>(await this.#call(operations.runQuery(entity, name, input), options));
-  }
-
-  /** Reads up to 1,000 entities as of one instant, and gives what `get` would for each. */
-  async getAll<Value = unknown>(entities: readonly string[], options: CallOptions = {}): Promise<(State<Exact<Value>> | null)[]> {
-    const read = operations.unlessProblem<{ entities: State<Exact<Value> | null>[] }>(await this.#call(operations.getAll(entities), options));
-    return read.entities.map(({ version, state }) => (state === null ? null : { version, state }));
   }
 
   /** Yields an entity's commits, and fetches pages as they are needed. */

@@ -41,13 +41,6 @@ export class HandlerFailed extends TwinrunError {
 /** The idempotency key was cancelled before it had run, and it never will. */
 export class Cancelled extends TwinrunError {}
 
-/** The invocation has ended and never runs again, but its reply is no longer kept. */
-export class ReplyDropped extends TwinrunError {
-  constructor(detail: string, readonly hasCommitted: boolean) {
-    super(detail);
-  }
-}
-
 /** The idempotency key was used for a different request, so this one did not run. */
 export class KeyReused extends TwinrunError {}
 
@@ -59,10 +52,10 @@ export class Refused extends TwinrunError {
   }
 }
 
-/** The feed cannot go on from this cursor, as after a restore or once retention has passed it. */
+/** The feed cannot go on from this cursor, as after a restore. */
 export class CursorExpired extends TwinrunError {}
 
-/** The entity's history lacks its oldest commits, as after retention or a deletion. */
+/** The entity's history lacks its oldest commits, as after an upgrade from release 0.1. */
 export class HistoryCut extends TwinrunError {
   /** @param missingThrough The last version that it lacks. */
   constructor(entity: string, readonly missingThrough: number) {

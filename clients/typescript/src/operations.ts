@@ -1,7 +1,7 @@
 // Each request of the API, and what its answer means.
 
 import type { ChangesOptions, HistoryOptions } from './client.js';
-import { Bounced, Cancelled, CursorExpired, Declined, HandlerFailed, KeyReused, Pending, Refused, Rejected, ReplyDropped, type TwinrunError } from './errors.js';
+import { Bounced, Cancelled, CursorExpired, Declined, HandlerFailed, KeyReused, Pending, Refused, Rejected, type TwinrunError } from './errors.js';
 import { encode } from './json.js';
 import type { BouncedSend, Commit, Committed } from './results.js';
 
@@ -32,7 +32,6 @@ interface Problem {
   reason: string;
   attempts: number;
   effects?: string[];
-  committed: boolean;
 }
 
 interface Outcome<Result> extends Omit<Committed<Result>, 'sendsPending'> {
@@ -63,21 +62,13 @@ export function get(entity: string): Operation {
   return { method: 'GET', target: entityPath(entity) };
 }
 
-export function runQuery(entity: string, name: string, input: unknown): Operation {
-  return { method: 'GET', target: `${entityPath(entity)}/queries/${segment('query', name)}?${query({ input: encode(input) })}` };
-}
-
-export function getAll(entities: readonly string[]): Operation {
-  return { method: 'POST', target: '/v1/reads', body: encode({ entities }) };
-}
-
 export function history(entity: string, { after, before, order, pageSize = PAGE_SIZE }: HistoryOptions, cursor: string | undefined): Operation {
   const selection = query({ after: time(after), before: time(before), order, cursor, limit: pageSize });
   return { method: 'GET', target: `${entityPath(entity)}/history?${selection}` };
 }
 
-export function changes({ since, entityType, range, follow = false, pageSize = PAGE_SIZE }: ChangesOptions, cursor: string | undefined): Operation {
-  const target = `/v1/changes?${query({ since: time(since), type: entityType, range, limit: pageSize })}`;
+export function changes({ since, entityType, follow = false, pageSize = PAGE_SIZE }: ChangesOptions, cursor: string | undefined): Operation {
+  const target = `/v1/changes?${query({ since: time(since), type: entityType, limit: pageSize })}`;
   // The cursor of a cluster with thousands of shards does not fit in a URL.
   return { method: 'POST', target, body: encode({ cursor: cursor || null }), isImmediate: !follow, isPoll: follow };
 }
@@ -130,7 +121,7 @@ export function page<Event, Next>(answer: Answer): Omit<Page<Event, Next>, 'comm
   return { commits: commits.map(({ idempotency_key, ...commit }) => ({ ...commit, idempotencyKey: idempotency_key })), ...rest };
 }
 
-function error({ code, detail, reason, attempts, effects = [], committed }: Problem): TwinrunError {
+function error({ code, detail, reason, attempts, effects = [] }: Problem): TwinrunError {
   switch (code) {
     case 'declined':
       return new Declined(detail, reason, effects);
@@ -140,8 +131,6 @@ function error({ code, detail, reason, attempts, effects = [], committed }: Prob
       return new HandlerFailed(detail, effects);
     case 'cancelled':
       return new Cancelled(detail);
-    case 'reply_dropped':
-      return new ReplyDropped(detail, committed);
     case 'key_reused':
       return new KeyReused(detail);
     case 'cursor_expired':

@@ -31,12 +31,6 @@ export interface State<Value = unknown> {
   state: Value;
 }
 
-export interface Queried<Result = unknown> {
-  result: Result;
-  /** That of the state which the query saw, or 0 if the entity was never written. */
-  version: number;
-}
-
 /** A commit in an entity's history, or in the change feed. */
 export interface Commit<Event = unknown> {
   entity: string;
@@ -49,10 +43,6 @@ export interface Commit<Event = unknown> {
   /** The entity on which that invocation began. A key is unique only for one entity. */
   origin: string | null;
   events: Event[];
-  /** It deleted its entity. */
-  deleted?: true;
-  /** A later commit did, so only its entity, version and time are left. */
-  erased?: true;
 }
 
 export interface Changes<Event = unknown> {

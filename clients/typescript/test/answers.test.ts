@@ -19,15 +19,6 @@ test('a repeat gives the same commit, and large integers stay exact', async () =
   assert.deepEqual(await client.get(account), { version: 1, state: { balance: amount } });
 });
 
-test('several entities are read in the order given', async () => {
-  const [payer, payee, amount] = [newAccount(), `${newAccount()} é/?`, 9007199254740993n];
-  await client.invoke(payer, 'deposit', { amount }, { key: 'funds' });
-  await client.invoke(payer, 'pay', { legs: [{ to: payee.slice('account/'.length), amount }] }, { key });
-  const states = [{ version: 1, state: { balance: amount } }, null, { version: 2, state: { balance: 0 } }];
-  assert.deepEqual([await client.getAll([payee, newAccount(), payer]), await client.getAll([])], [states, []]);
-  for (const bad of [['alice'], ['acount/alice'], Array<string>(1001).fill(payer)]) await assert.rejects(client.getAll(bad), Refused);
-});
-
 test('a number that has lost digits is not sent', async () => {
   for (const amount of [2 ** 53, NaN]) {
     await assert.rejects(client.invoke(newAccount(), 'deposit', { amount }, { key }), RangeError);

@@ -29,30 +29,13 @@ test('history is paged from the newest commit, or from a time', async () => {
   assert.deepEqual(await all(client.history(account, { before: new Date(2020, 0) })), []);
 });
 
-/** Answers in a keeper's place, with digests that fit. */
-function answer(status: number, document: object): Fault {
-  const [digest, body] = [(text: string) => `sha-256=:${hash('sha256', text, 'base64')}:`, JSON.stringify(document)];
-  return ({ headers }) => {
-    const bound = digest(`${headers.get('twinrun-request-digest')}\n${status}\n${digest(body)}`);
-    return Promise.resolve(new Response(body, { status, headers: { 'content-digest': digest(body), 'twinrun-answer-digest': bound } }));
-  };
-}
-
-test('a dropped reply says whether it committed', async (t) => {
-  const gone = answer(410, { code: 'reply_dropped', detail: 'it is gone', committed: true });
-  const caller = new Client(await faulty(t, Array<Fault>(9).fill(gone)), token);
-  await assert.rejects(caller.invoke(newAccount(), 'deposit', { amount: 1 }, { key: 'k' }), { name: 'ReplyDropped', hasCommitted: true });
-});
-
-test('ranges share the feed', async () => {
-  const account = newAccount();
-  await client.invoke(account, 'deposit', { amount: 1 }, { key: 'k' });
-  const shares = await Promise.all([1, 2, 3].map((nth) => all(client.changes({ range: `${nth}/3` }))));
-  assert.equal(shares.flat().flatMap((page) => page.commits).filter((it) => it.entity === account).length, 1);
-});
-
 test('a history that is cut is not whole', async (t) => {
-  const cut = answer(200, { commits: [], next: null, more: false, missing_through: 7 });
+  const digest = (text: string) => `sha-256=:${hash('sha256', text, 'base64')}:`;
+  const cut: Fault = ({ headers }) => {
+    const body = '{"commits": [], "next": null, "more": false, "missing_through": 7}';
+    const bound = digest(`${headers.get('twinrun-request-digest')}\n200\n${digest(body)}`);
+    return Promise.resolve(new Response(body, { headers: { 'content-digest': digest(body), 'twinrun-answer-digest': bound } }));
+  };
   const reader = new Client(await faulty(t, Array<Fault>(9).fill(cut)), token);
   assert.deepEqual(await all(reader.history(newAccount())), []);
   await assert.rejects(all(reader.history(newAccount(), { whole: true })), { name: 'HistoryCut', missingThrough: 7 });

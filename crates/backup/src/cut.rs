@@ -8,15 +8,11 @@
 //!
 //! Each slot must also have exactly one owner, which it has not at the handover of a split.
 
-use std::collections::BTreeMap;
-
 use twinrun_keeper::image::first_position;
+use twinrun_proto::ShardId;
 use twinrun_proto::positions::Positions;
-use twinrun_proto::request::Record;
 use twinrun_proto::stream::Epoch;
-use twinrun_proto::{Entity, ShardId};
 
-use crate::parts::{self, Decided};
 use crate::survey::{Received, Survey};
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -31,7 +27,7 @@ pub enum Inconsistent {
 
 /// What has become of a send whose batch its sender still keeps.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum SendStage {
+pub enum Progress {
     Unreceived,
     /// Release 0.1 declined it, and had yet to bounce it.
     Declined,
@@ -57,43 +53,24 @@ impl Cut {
         &self.0
     }
 
-    pub fn progress(&self, (from, to): (ShardId, ShardId), position: u64) -> SendStage {
+    pub fn progress(&self, (from, to): (ShardId, ShardId), position: u64) -> Progress {
         let receiver = &self.0[usize::from(to.0)];
         match receiver.received.get(&from) {
-            Some(Received { latest: Some((_, taken)), .. }) if position < *taken => {
-                SendStage::Taken
-            }
+            Some(Received { latest: Some((_, taken)), .. }) if position < *taken => Progress::Taken,
             Some(it) if !released(it).is_some_and(|used| used.contains(position)) => {
-                SendStage::Unreceived
+                Progress::Unreceived
             }
-            Some(_) if receiver.declined.contains(&(from, position)) => SendStage::Declined,
-            Some(_) => SendStage::Taken,
-            None => SendStage::Unreceived,
+            Some(_) if receiver.declined.contains(&(from, position)) => Progress::Declined,
+            Some(_) => Progress::Taken,
+            None => Progress::Unreceived,
         }
-    }
-
-    /// The states that are newer than their entities' rows, as an atomic call has written them.
-    pub fn newest_states(&self) -> BTreeMap<Entity, Record> {
-        parts::newest_states(self.decided())
-    }
-
-    pub(crate) fn decided(&self) -> impl Iterator<Item = &Decided> {
-        self.0.iter().flat_map(move |shard| {
-            let sent =
-                shard.sent.iter().flat_map(|(to, it)| it.decided.iter().map(|part| (*to, part)));
-            let untaken = sent.filter(move |(to, (at, _))| {
-                self.progress((shard.shard, *to), *at) != SendStage::Taken
-            });
-            untaken.map(|(_, (_, part))| part).chain(&shard.held().decided)
-        })
     }
 
     pub fn sends_in_flight(&self) -> u64 {
         let of_shard = |shard: &Survey| {
             let sends = shard.sent.iter().flat_map(|(to, it)| it.sends.iter().map(|at| (*to, *at)));
-            let is_untaken = |&(to, position): &_| {
-                self.progress((shard.shard, to), position) != SendStage::Taken
-            };
+            let is_untaken =
+                |&(to, position): &_| self.progress((shard.shard, to), position) != Progress::Taken;
             shard.held().queued + sends.filter(is_untaken).count() as u64
         };
         self.0.iter().map(of_shard).sum()
@@ -107,20 +84,9 @@ fn released(received: &Received) -> Option<&Positions> {
 
 fn check_owners(surveys: &[Survey]) -> Result<(), Inconsistent> {
     let is_adopted = surveys.iter().any(|it| it.sides[0].slots.is_none() && it.owned.is_some());
-    let is_missing = |shard: &ShardId| usize::from(shard.0) >= surveys.len();
     let misfit = surveys.iter().find(|it| {
-        // The restored parent forks again, for a child that starts with nothing.
-        let child = it.own_split.map(|split| split.child);
-        let unstarted = child.filter(|_| it.is_forking);
-        // A cancelled split's child gives its number to the next, which may cut the slots elsewhere.
-        let is_replaced =
-            it.own_split.zip(it.split).is_some_and(|(own, to)| own.child == to.child && own != to);
-        let fits_split = |child| is_missing(&child) && it.own_split == it.split;
-        let mut needed = child.iter().chain(it.sent.keys()).filter(|to| Some(**to) != unstarted);
         it.owned != it.sides[usize::from(is_adopted)].slots
-            || is_replaced
-            || !unstarted.is_none_or(fits_split)
-            || needed.any(is_missing)
+            || it.child.iter().chain(it.sent.keys()).any(|to| usize::from(to.0) >= surveys.len())
     });
     misfit.map_or(Ok(()), |it| Err(Inconsistent::Split(it.shard)))
 }
@@ -146,7 +112,7 @@ fn check_pair(sender: &Survey, receiver: &Survey) -> Result<(), Inconsistent> {
 #[cfg(test)]
 mod tests {
     use twinrun_keeper::image::Head;
-    use twinrun_proto::slots::{SlotMap, Split};
+    use twinrun_proto::slots::SlotMap;
 
     use super::*;
     use crate::survey::Sent;
@@ -158,7 +124,7 @@ mod tests {
     fn cut(is_released: bool, next: u64, sends: &[u64]) -> Result<Cut, Inconsistent> {
         let [mut sender, mut receiver] =
             [FROM, TO].map(|it| Survey::new(it, &SlotMap::unsplit(2), None, Head::default()));
-        sender.sent.insert(TO, Sent { next, sends: sends.to_vec(), ..Sent::default() });
+        sender.sent.insert(TO, Sent { next, sends: sends.to_vec(), others: Vec::new() });
         let received = receiver.received.entry(FROM).or_default();
         if is_released {
             received.released.insert_range(0..256);
@@ -187,17 +153,6 @@ mod tests {
                 cut(old, 258, &[255, 257]).err(),
                 Some(Inconsistent::Lost { from: FROM, to: TO })
             );
-        }
-    }
-
-    #[test]
-    fn a_split_that_was_cancelled_and_made_again_elsewhere_is_found() {
-        let ordered = Split { parent: FROM, child: TO, offset: 30_000 };
-        for (offset, expected) in [(30_000, None), (10_000, Some(Inconsistent::Split(FROM)))] {
-            let [mut parent, child] = [FROM, TO]
-                .map(|it| Survey::new(it, &SlotMap::unsplit(1), Some(ordered), Head::default()));
-            parent.own_split = Some(Split { offset, ..ordered });
-            assert_eq!(Cut::check(vec![parent, child]).err(), expected);
         }
     }
 }

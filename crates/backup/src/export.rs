@@ -13,7 +13,7 @@ use twinrun_proto::request::{Bounce, Purpose, Record};
 use twinrun_proto::stream::{PendingSend, SendId};
 use twinrun_proto::{Entity, Name, Timestamp, codec};
 
-use crate::cut::SendStage;
+use crate::cut::Progress;
 use crate::{Backup, Summary};
 
 const FORMAT: u32 = 1;
@@ -82,26 +82,19 @@ impl Backup {
             out.write_all(b"\n")
         };
         let ends = self.cut.surveys().iter().map(|it| (it.shard, it.feed_end.found()));
-        let cursor = self.manifest.timeline.map(|it| FeedCursor::after_cut(it, ends).to_string());
+        let cursor = self.manifest.history.map(|it| FeedCursor::after_cut(it, ends).to_string());
         write(Line::Cut { format: FORMAT, summary: self.summary(), cursor })?;
-        let newest = self.cut.newest_states();
         for shard in self.manifest.shards() {
             let survey = &self.cut.surveys()[usize::from(shard.0)];
             self.read_shard(shard)?.for_each_current(|rows| {
                 for row in rows {
                     let content = Content::of(row)?;
-                    let is_outdated =
-                        matches!(&content, Content::Entity(it, _) if newest.contains_key(it));
-                    if survey.holds(row, &content)? && !is_outdated {
+                    if survey.holds(row, &content)? {
                         self.lines(content)?.into_iter().try_for_each(&mut write)?;
                     }
                 }
                 Ok(())
             })?;
-        }
-        let states = newest.into_iter().map(|(entity, record)| Content::Entity(entity, record));
-        for content in states.chain(self.issued_by_parts()) {
-            self.lines(content)?.into_iter().try_for_each(&mut write)?;
         }
         write(Line::End)?;
         Ok(out.flush()?)
@@ -109,7 +102,6 @@ impl Backup {
 
     fn lines(&self, content: Content) -> anyhow::Result<Vec<Line>> {
         Ok(vec![match content {
-            Content::Entity(_, record) if record.is_deleted() => return Ok(Vec::new()),
             Content::Entity(entity, Record { version, schema, value, .. }) => {
                 Line::Entity { entity, version, schema, state: Json(value) }
             }
@@ -117,15 +109,15 @@ impl Backup {
                 let line = |send: Result<(SendId, _), _>| {
                     let (SendId { stream, position }, send) = send?;
                     match self.cut.progress((stream.from, stream.to), position) {
-                        SendStage::Taken => Ok(None),
-                        stage => send_line(send, stage == SendStage::Declined, parked.clone()),
+                        Progress::Taken => Ok(None),
+                        progress => send_line(send, progress == Progress::Declined, parked.clone())
+                            .map(Some),
                     }
                 };
                 return batch.sends().filter_map(|send| line(send).transpose()).collect();
             }
             Content::Queued(queued) => {
-                let line = send_line(queued.send, false, queued.parked.map(|it| it.reason))?;
-                return Ok(line.into_iter().collect());
+                send_line(queued.send, false, queued.parked.map(|it| it.reason))?
             }
             Content::Timer(Timer {
                 key, from, send: Outgoing { to, handler, body, .. }, ..
@@ -139,23 +131,15 @@ impl Backup {
     }
 }
 
-/// The steps of atomic calls have none, unless one is parked.
-fn send_line(
-    send: PendingSend,
-    declined: bool,
-    parked: Option<String>,
-) -> anyhow::Result<Option<Line>> {
+fn send_line(send: PendingSend, declined: bool, parked: Option<String>) -> anyhow::Result<Line> {
     let PendingSend { from, to, handler, body, purpose, .. } = send;
     let (kind, input, effect) = match purpose {
-        Purpose::Plain | Purpose::Bouncing | Purpose::Timer(_) => ("send", Some(body), None),
+        Purpose::Plain | Purpose::Bouncing => ("send", Some(body), None),
         Purpose::Bounce => ("bounce", Some(codec::decode::<Bounce>(&body)?.body), None),
         Purpose::Outcome(key) => ("outcome", None, Some(key.to_string())),
         Purpose::Repair(key) => ("repair", None, Some(key.to_string())),
-        Purpose::Loan if parked.is_some() => ("part", None, None),
-        Purpose::Hosted | Purpose::Loan => return Ok(None),
     };
-    let input = input.map(Json);
-    Ok(Some(Line::Send { kind, from, to, handler, input, effect, declined, parked }))
+    Ok(Line::Send { kind, from, to, handler, input: input.map(Json), effect, declined, parked })
 }
 
 fn effect_line(effect: EffectInfo) -> Line {

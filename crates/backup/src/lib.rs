@@ -14,7 +14,6 @@
 mod cut;
 mod export;
 mod manifest;
-mod parts;
 mod restore;
 mod shard_file;
 mod survey;
@@ -26,7 +25,6 @@ use anyhow::{Context, ensure};
 use rayon::prelude::*;
 use serde::Serialize;
 use twinrun_client::admin::rfc3339;
-use twinrun_keeper::image::Content;
 use twinrun_proto::{Name, ShardId};
 
 pub use self::cut::{Cut, Inconsistent};
@@ -80,11 +78,11 @@ impl Backup {
     }
 
     pub fn summary(&self) -> Summary {
-        let Manifest { cluster, timeline, taken, slots, .. } = &self.manifest;
+        let Manifest { cluster, history, taken, slots, .. } = &self.manifest;
         let total = |count: fn(&Survey) -> u64| self.cut.surveys().iter().map(count).sum();
-        let mut summary = Summary {
+        Summary {
             cluster: cluster.clone(),
-            history: timeline.map(|it| it.to_string()),
+            history: history.map(|it| it.to_string()),
             taken: rfc3339(*taken),
             shards: slots.count(),
             entities: total(|survey| survey.held().entities),
@@ -93,21 +91,7 @@ impl Backup {
             timers: total(|survey| survey.held().timers),
             effects: total(|survey| survey.held().effects.len() as u64),
             bytes: total(|survey| survey.bytes),
-        };
-        summary.entities += self.cut.decided().filter(|part| part.creates_entity()).count() as u64;
-        for issued in self.issued_by_parts() {
-            match issued {
-                Content::Timer(_) => summary.timers += 1,
-                Content::Effect(_) => summary.effects += 1,
-                _ => summary.sends_in_flight += 1,
-            }
         }
-        summary
-    }
-
-    fn issued_by_parts(&self) -> impl Iterator<Item = Content> {
-        let (salt, roots) = (self.manifest.salt.unwrap_or_default(), self.manifest.slots.roots());
-        self.cut.decided().flat_map(move |part| part.issues(salt, roots))
     }
 
     fn read_shard(&self, shard: ShardId) -> anyhow::Result<Reader> {

@@ -10,7 +10,7 @@ use twinrun_net::files;
 use twinrun_proto::effect::Salt;
 use twinrun_proto::slots::{SlotMap, Split};
 use twinrun_proto::view::ServicePolicy;
-use twinrun_proto::{Name, Seal, ShardId, TimelineId, Timestamp};
+use twinrun_proto::{HistoryId, Name, Seal, ShardId, Timestamp};
 use twinrun_released::view as released;
 use twinrun_shard::migration;
 
@@ -22,8 +22,7 @@ const FORMAT: u32 = 3;
 pub struct Manifest {
     pub cluster: Name,
     /// Format 1 has none.
-    #[serde(rename = "history")]
-    pub timeline: Option<TimelineId>,
+    pub history: Option<HistoryId>,
     /// Formats 1 and 2 have none. It is then left out of the seal too, so that theirs still hold.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub salt: Option<Salt>,
@@ -34,7 +33,7 @@ pub struct Manifest {
     /// A restored cluster carries on with it.
     pub split: Option<Split>,
     pub services: BTreeMap<Name, ServicePolicy>,
-    /// The seal of each shard's head. A split's child has one only if it had started.
+    /// The seal of each shard's head. With no split, one more than `slots` has is that of a spare.
     pub heads: Vec<Seal>,
 }
 
@@ -56,7 +55,7 @@ struct Sealed<T> {
 
 impl Manifest {
     pub fn shards(&self) -> impl Iterator<Item = ShardId> {
-        let has_child = self.heads.len() > self.slots.count().into();
+        let has_child = self.split.is_some() || self.heads.len() > self.slots.count().into();
         self.slots.shards().chain(has_child.then(|| self.slots.next_shard()))
     }
 
@@ -97,7 +96,7 @@ impl From<Format1> for Manifest {
             (SlotMap::unsplit(shape.shards), services.into_iter().map(policy).collect());
         Self {
             cluster,
-            timeline: None,
+            history: None,
             salt: None,
             taken,
             copies: shape.copies,

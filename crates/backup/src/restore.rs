@@ -4,8 +4,8 @@
 //! effects in doubt. All of it follows from the backup and the configuration, so keepers that
 //! restore on their own machines end up as replicas of each other.
 //!
-//! No timeline is drawn here. The keepers agree on a new one when they first meet, so two restores
-//! of one backup are two timelines.
+//! No history is drawn here. The keepers agree on a new one when they first meet, so two restores
+//! of one backup are two histories.
 
 use std::path::PathBuf;
 use std::thread::sleep;
@@ -18,8 +18,7 @@ use twinrun_net::Identity;
 use twinrun_net::config::Config;
 use twinrun_net::provision::private_folder;
 use twinrun_proto::disk::{Disk, LogWrite};
-use twinrun_proto::slots::SplitOrder;
-use twinrun_proto::timeline::Beginning;
+use twinrun_proto::history::Beginning;
 use twinrun_proto::view::{OTHER_SERVICES, View};
 use twinrun_proto::{Seal, ShardId};
 use twinrun_server::DataDir;
@@ -47,7 +46,7 @@ impl Backup {
 
         let view = self.first_view(config);
         let is_held = |shard: &ShardId| view.placement[shard].is_held_by(identity.id());
-        let held: Vec<ShardId> = self.manifest.shards().filter(is_held).collect();
+        let held: Vec<ShardId> = view.shards().filter(is_held).collect();
         held.into_par_iter().try_for_each(|shard| {
             let mut disk = storage.lane(|| {});
             let log = self.fill_store(&mut disk, shard)?;
@@ -84,9 +83,9 @@ impl Backup {
 
     /// The founding view, with every service paused.
     fn first_view(&self, config: &Config) -> View {
-        let splitting = SplitOrder::restored(self.manifest.split, self.manifest.heads.len());
-        let mut view = config.view_with(self.manifest.slots.clone(), splitting);
+        let mut view = config.view_with(self.manifest.slots.clone(), self.manifest.split);
         view.beginning = Beginning::of_backup(Seal::of(&self.manifest), self.manifest.salt);
+        view.place_spare(self.manifest.shards());
         view.services = self.manifest.services.clone();
         view.services.entry(OTHER_SERVICES.into()).or_default();
         view.services

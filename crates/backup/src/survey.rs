@@ -9,11 +9,9 @@ use twinrun_proto::disk::Row;
 use twinrun_proto::effect::EffectKey;
 use twinrun_proto::positions::Positions;
 use twinrun_proto::slots::{Slot, SlotMap, SlotRange, Split};
-use twinrun_proto::stream::{Batch, Epoch, SendId};
+use twinrun_proto::stream::{Batch, Epoch};
 use twinrun_shard::history::FeedEnd;
-use twinrun_shard::split::RowOwner;
-
-use crate::parts::{Decided, is_step_of_call};
+use twinrun_shard::split::Home;
 
 pub struct Survey {
     pub shard: ShardId,
@@ -30,12 +28,8 @@ pub struct Survey {
     pub feed_end: FeedEnd,
     /// The slots that its rows say that it owns.
     pub owned: Option<SlotRange>,
-    /// Its latest split by its own rows, unless that is over.
-    pub own_split: Option<Split>,
-    /// The child of that split has no charter yet.
-    pub is_forking: bool,
-    /// The split that the backup carries on with.
-    pub split: Option<Split>,
+    /// The child of its latest split, unless that is over.
+    pub child: Option<ShardId>,
     /// What it holds if the cut lies before the handover of a split that is under way, and if after.
     /// The row that tells which may come last.
     pub sides: [Holdings; 2],
@@ -47,8 +41,6 @@ pub struct Holdings {
     pub slots: Option<SlotRange>,
     /// How many sends it has taken and not ended.
     pub queued: u64,
-    /// The parts of atomic calls that it has taken and not stored.
-    pub decided: Vec<Decided>,
     pub effects: Vec<EffectKey>,
     pub entities: u64,
     pub ids: u64,
@@ -56,28 +48,23 @@ pub struct Holdings {
 }
 
 impl Holdings {
-    fn includes(&self, shard: ShardId, owner: RowOwner, content: &Content) -> bool {
+    fn includes(&self, shard: ShardId, home: Home, content: &Content) -> bool {
         match (self.slots, content) {
-            (Some(slots), _) => !owner.has_left(slots),
+            (Some(slots), _) => !home.has_left(slots),
             (None, Content::Queued(queued)) => queued.id.stream.to == shard,
-            (None, _) => owner == RowOwner::Shard,
+            (None, _) => home == Home::Shard,
         }
     }
 
-    fn add(&mut self, content: &Content) -> anyhow::Result<()> {
+    fn add(&mut self, content: &Content) {
         match content {
-            Content::Entity(_, record) => self.entities += u64::from(!record.is_deleted()),
+            Content::Entity(..) => self.entities += 1,
             Content::Id(_) => self.ids += 1,
-            // One that is parked follows a commit that is lost, and will never be stored.
-            Content::Queued(queued) if is_step_of_call(&queued.send) => self
-                .decided
-                .extend(Decided::in_send(&queued.send)?.filter(|_| queued.parked.is_none())),
             Content::Queued(_) => self.queued += 1,
             Content::Timer(_) => self.timers += 1,
             Content::Effect(effect) => self.effects.push(effect.key),
             _ => {}
         }
-        Ok(())
     }
 }
 
@@ -87,10 +74,8 @@ pub struct Sent {
     pub next: u64,
     /// The positions of the sends in its unacknowledged batches.
     pub sends: Vec<u64>,
-    /// The other positions in those batches.
+    /// The positions of its unacknowledged batches that hold no sends.
     pub others: Vec<u64>,
-    /// The parts of atomic calls among them.
-    pub decided: Vec<(u64, Decided)>,
 }
 
 /// A receiver's rows about one sender.
@@ -103,12 +88,11 @@ pub struct Received {
 
 impl Sent {
     fn add(&mut self, batch: &Batch) -> anyhow::Result<()> {
+        let before = self.sends.len();
         for send in batch.sends() {
-            let (SendId { position, .. }, send) = send?;
-            if is_step_of_call(&send) { &mut self.others } else { &mut self.sends }.push(position);
-            self.decided.extend(Decided::in_send(&send)?.map(|part| (position, part)));
+            self.sends.push(send?.0.position);
         }
-        if batch.sends().next().is_none() {
+        if self.sends.len() == before {
             self.others.push(batch.first);
         }
         Ok(())
@@ -123,7 +107,7 @@ impl Survey {
         let side = |map: &SlotMap| Holdings { slots: map.range_of(shard), ..Holdings::default() };
         let (shards, sides) = (slots.roots(), [side(slots), side(&after)]);
         let owned = (shard.0 < shards).then(|| SlotRange::whole(shard));
-        let (sum, sent, received, declined, bytes, own_split, is_forking) = Default::default();
+        let (sum, sent, received, declined, bytes, child) = Default::default();
         let feed_end = FeedEnd::new(shard);
         Self {
             shard,
@@ -136,9 +120,7 @@ impl Survey {
             bytes,
             feed_end,
             owned,
-            own_split,
-            is_forking,
-            split,
+            child,
             sides,
         }
     }
@@ -149,7 +131,7 @@ impl Survey {
     }
 
     pub fn holds(&self, row: &Row, content: &Content) -> anyhow::Result<bool> {
-        Ok(self.held().includes(self.shard, self.owner(row)?, content))
+        Ok(self.held().includes(self.shard, self.home(row)?, content))
     }
 
     pub fn add(&mut self, rows: &[Row]) -> anyhow::Result<()> {
@@ -162,23 +144,20 @@ impl Survey {
         for row in rows {
             self.bytes += (row.key.len() + row.value.len()) as u64;
             self.feed_end.note(row)?;
-            let (owner, content) = (self.owner(row)?, Content::of(row)?);
-            let mut sides =
-                self.sides.iter_mut().filter(|it| it.includes(self.shard, owner, &content));
-            sides.try_for_each(|side| side.add(&content))?;
+            let (home, content) = (self.home(row)?, Content::of(row)?);
+            let sides = self.sides.iter_mut().filter(|it| it.includes(self.shard, home, &content));
+            sides.for_each(|side| side.add(&content));
             match content {
                 Content::Entity(entity, _) => {
                     let root = Slot::of(&entity, self.shards).root;
-                    let is_owned = self.sides[0].slots.is_none_or(|it| it.root == root);
-                    ensure!(is_owned, "{:?} belongs to another shard", entity.as_str());
+                    // A child may have yet to delete what it got from a split that was cancelled.
+                    let is_at_home = self.sides[0].slots.is_none_or(|it| it.root == root);
+                    ensure!(is_at_home, "{:?} belongs to another shard", entity.as_str());
                 }
                 // Of sends, only those that did not commit leave their ID behind.
                 Content::Id(id) => self.declined.extend(id.as_send_to(self.shard)),
                 Content::Owned(slots) => self.owned = slots,
-                Content::Splitting { child, offset, is_forking } => {
-                    let split = Split { parent: self.shard, child, offset };
-                    (self.own_split, self.is_forking) = (Some(split), is_forking)
-                }
+                Content::Splitting { child } => self.child = Some(child),
                 Content::Outbound { to, next } => self.sent.entry(to).or_default().next = next,
                 Content::Batch(Unacknowledged { batch, .. }) => {
                     self.sent.entry(batch.stream.to).or_default().add(&batch)?
@@ -201,11 +180,11 @@ impl Survey {
         Ok(self)
     }
 
-    fn owner(&self, row: &Row) -> anyhow::Result<RowOwner> {
+    fn home(&self, row: &Row) -> anyhow::Result<Home> {
         // Working it out means decoding the row once more, which a shard that never split is spared.
         if self.sides[1].slots == Some(SlotRange::whole(self.shard)) {
-            return Ok(RowOwner::Both);
+            return Ok(Home::Both);
         }
-        Ok(RowOwner::of(row.table, &row.key, Some(&row.value), self.shards)?)
+        Ok(Home::of(row.table, &row.key, Some(&row.value), self.shards)?)
     }
 }

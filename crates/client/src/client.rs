@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use tokio::sync::oneshot;
-use twinrun_proto::limits::READ_ENTITIES;
 use twinrun_proto::names::check_key;
 use twinrun_proto::request::Record;
 use twinrun_proto::view::View;
@@ -51,52 +50,23 @@ impl Client {
     }
 
     pub async fn invoke_raw(&self, invocation: Invocation) -> Result<Outcome, Error> {
-        self.outcome_of(invocation.into()).await
-    }
-
-    pub(crate) async fn outcome_of(&self, question: Question) -> Result<Outcome, Error> {
-        match self.ask(question).await? {
+        match self.ask(invocation.into()).await? {
             Answer::Concluded(outcome) => Ok(outcome),
             other => Err(unexpected(&other)),
         }
     }
 
-    /// The entity's state, with every commit that was acknowledged before this call. `None` if it
-    /// was never written, or is deleted.
+    /// The entity's state, with every commit that was acknowledged before this call.
     pub async fn get<S: DeserializeOwned>(
         &self,
         entity: &Entity,
     ) -> Result<Option<State<S>>, Error> {
-        State::decode(self.get_raw(entity).await?)
+        self.get_raw(entity).await?.as_ref().map(State::decode).transpose()
     }
 
-    /// A deleted entity still has a record. See [`Record::is_deleted`].
     pub async fn get_raw(&self, entity: &Entity) -> Result<Option<Record>, Error> {
         match self.ask(Question::Read(entity.clone())).await? {
             Answer::State(record) => Ok(record),
-            other => Err(unexpected(&other)),
-        }
-    }
-
-    /// The states of up to 1,000 entities as of one instant, in the order given. It shows all or none of
-    /// each atomic call, and every commit that was acknowledged before this call.
-    pub async fn get_all<S: DeserializeOwned>(
-        &self,
-        entities: &[Entity],
-    ) -> Result<Vec<Option<State<S>>>, Error> {
-        self.get_all_raw(entities).await?.into_iter().map(State::decode).collect()
-    }
-
-    pub async fn get_all_raw(&self, entities: &[Entity]) -> Result<Vec<Option<Record>>, Error> {
-        let [first, others @ ..] = entities else { return Ok(Vec::new()) };
-        if entities.len() > READ_ENTITIES {
-            return Err(Error::bad_request(format_args!(
-                "a read may name at most {READ_ENTITIES} entities"
-            )));
-        }
-        entities.iter().try_for_each(Entity::check)?;
-        match self.ask(Question::ReadAll { first: first.clone(), others: others.into() }).await? {
-            Answer::States(states) => Ok(states.into_iter().map(|state| state.record).collect()),
             other => Err(unexpected(&other)),
         }
     }
@@ -195,7 +165,7 @@ impl Client {
         self.driver().inspect(|calls| calls.leader(shard))
     }
 
-    pub(crate) fn shard_of(&self, entity: &Entity) -> ShardId {
+    fn shard_of(&self, entity: &Entity) -> ShardId {
         self.driver().inspect(|calls| calls.view().shard_of(entity))
     }
 
@@ -207,7 +177,7 @@ impl Client {
         &self.running.0
     }
 
-    pub(crate) async fn decode<R: DeserializeOwned>(
+    async fn decode<R: DeserializeOwned>(
         &self,
         shard: ShardId,
         outcome: Outcome,

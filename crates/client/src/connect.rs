@@ -113,12 +113,12 @@ impl Client {
 /// Announces a node to the directory, and returns once that is committed. It opens two links where
 /// a [`Client`] would open one to every keeper, which counts when hundreds of workers start at once.
 ///
-/// A node that has no timeline takes that of the keepers that it finds.
+/// A node that has no history takes that of the keepers that it finds.
 pub async fn announce(own: &twinrun_net::Node, node: Node) -> Result<(), ConnectError> {
     let (dialer, mut seeds) = (&own.dialer(), own.contacts());
     seeds.shuffle(&mut rand::rng());
     let (view, seed) = find_view(dialer, &seeds, STAGGER).await?;
-    own.bind(view.timeline);
+    own.bind(view.history);
     let mut replicas: Vec<_> = view.replicas(ShardId::DIRECTORY).collect();
     let preferred = view.placement.get(&ShardId::DIRECTORY).map(|it| usize::from(it.preferred));
     replicas.rotate_left(preferred.map_or(0, |nth| nth % REPLICAS));

@@ -59,7 +59,7 @@ impl Running {
         only: Option<ShardId>,
     ) -> Self {
         let driver = Arc::new(Driver {
-            dialer: dialer.bound_to(view.timeline),
+            dialer: dialer.bound_to(view.history),
             watches: Watches::default(),
             seed,
             only,

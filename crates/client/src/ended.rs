@@ -29,8 +29,6 @@ pub enum Ended<R> {
     Failed { message: String, effects: Vec<EffectKey> },
     /// Its key was [cancelled](crate::Client::cancel) before it had run.
     Cancelled,
-    /// It has ended, and never runs again. Its reply is too old, or its entity was deleted since.
-    Dropped { has_committed: bool },
 }
 
 /// What came of [cancelling](crate::Client::cancel) a key. A repeat is `TooLate` if and only if this is.
@@ -112,9 +110,8 @@ pub struct State<S> {
 }
 
 impl<S: DeserializeOwned> State<S> {
-    pub fn decode(record: Option<Record>) -> Result<Option<Self>, Error> {
-        let Some(record) = record.filter(|record| !record.is_deleted()) else { return Ok(None) };
-        Ok(Some(Self { version: record.version, state: decode(&record.value)? }))
+    pub(crate) fn decode(record: &Record) -> Result<Self, Error> {
+        Ok(Self { version: record.version, state: decode(&record.value)? })
     }
 }
 
@@ -124,9 +121,7 @@ impl Outcome {
         let (copies, crews): (&[_], &[_]) = match &self.conclusion.end {
             End::Committed { copies, .. } => (copies, &[]),
             End::Diverged { crews } => (&[], crews),
-            End::Declined { .. } | End::Failed { .. } | End::Cancelled | End::Dropped { .. } => {
-                (&[], &[])
-            }
+            End::Declined { .. } | End::Failed { .. } | End::Cancelled => (&[], &[]),
         };
         copies.iter().chain(crews.iter().flatten()).copied()
     }
@@ -165,7 +160,6 @@ impl Outcome {
             }
             End::Failed { message } => Ended::Failed { message, effects },
             End::Cancelled => Ended::Cancelled,
-            End::Dropped { has_committed } => Ended::Dropped { has_committed },
         })
     }
 }

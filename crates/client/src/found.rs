@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use tokio::time::{Instant, timeout_at};
 use twinrun_net::{Dialer, Retries};
-use twinrun_proto::TimelineId;
-use twinrun_proto::timeline::NotFounded;
+use twinrun_proto::HistoryId;
+use twinrun_proto::history::NotFounded;
 
 use crate::survey::{self, Survey, Witness};
 use crate::{Access, ConnectError};
@@ -21,10 +21,10 @@ pub enum FoundError {
 impl Access {
     /// Founds the cluster, which needs an admin token. For as long as `patience` lasts, it waits
     /// for founders that are still starting, and afterwards for a keeper to serve.
-    pub async fn found(&self, patience: Duration) -> Result<TimelineId, FoundError> {
+    pub async fn found(&self, patience: Duration) -> Result<HistoryId, FoundError> {
         let (dialer, deadline) = (self.dialer()?, Instant::now() + patience);
         let mut retries = Retries::default();
-        let timeline = loop {
+        let history = loop {
             match self.try_to_found(&dialer).await {
                 Err(
                     FoundError::Connect(ConnectError::Unreachable(_))
@@ -40,16 +40,16 @@ impl Access {
             }
         };
         let _ = timeout_at(deadline, serving).await;
-        Ok(timeline)
+        Ok(history)
     }
 
-    async fn try_to_found(&self, dialer: &Dialer) -> Result<TimelineId, FoundError> {
+    async fn try_to_found(&self, dialer: &Dialer) -> Result<HistoryId, FoundError> {
         // The operator may know of keepers that the founders' configuration does not name.
         let survey = Survey::take(dialer, &self.seeds, Duration::ZERO, |_| false).await;
         for Witness { address, standing, .. } in &survey.witnesses {
-            if let Some(timeline) = standing.timeline() {
+            if let Some(history) = standing.history() {
                 let keeper = format!("the keeper at {address}");
-                return Err(NotFounded::Already { keeper, timeline }.into());
+                return Err(NotFounded::Already { keeper, history }.into());
             }
         }
         let address = &survey.witnesses.first().ok_or_else(|| survey.complaint(None))?.address;
@@ -57,6 +57,6 @@ impl Access {
         let standing =
             answer.map_err(|why| ConnectError::after(&[(address.clone(), why)], vec![]))?;
         let damaged = || ConnectError::Unreachable(format!("{address}: its answer was damaged"));
-        Ok(standing?.timeline().ok_or_else(damaged)?)
+        Ok(standing?.history().ok_or_else(damaged)?)
     }
 }

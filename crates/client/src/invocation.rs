@@ -61,7 +61,7 @@ impl From<Invocation> for Question {
     }
 }
 
-pub(crate) fn check_size(body: &[u8]) -> Result<(), Error> {
+fn check_size(body: &[u8]) -> Result<(), Error> {
     if body.len() <= limits::BODY_BYTES {
         return Ok(());
     }

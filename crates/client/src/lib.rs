@@ -30,7 +30,6 @@ mod found;
 mod invocation;
 mod keys;
 mod link;
-mod query;
 pub mod survey;
 mod traceparent;
 
@@ -41,7 +40,6 @@ pub use ended::{BouncedSend, Cancel, Committed, Ended, Progress, State};
 pub use error::Error;
 pub use found::FoundError;
 pub use invocation::Invocation;
-pub use query::{Queried, Query};
 pub use twinrun_proto as proto;
 pub use twinrun_proto::Entity;
 

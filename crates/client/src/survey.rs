@@ -1,4 +1,4 @@
-//! Finds out which timeline the keepers at some addresses belong to.
+//! Finds out which history the keepers at some addresses belong to.
 //!
 //! The first keeper to answer may be a stray: one of an earlier cluster with the same credentials,
 //! whose machine has booted again. It is alone, so it never serves, and it is outnumbered.
@@ -9,9 +9,9 @@ use std::time::Duration;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::time::timeout;
 use twinrun_net::{DialError, Dialer, Purpose};
-use twinrun_proto::timeline::{NotFounded, Standing, StandingAsk, StandingReply};
+use twinrun_proto::history::{NotFounded, Standing, StandingAsk, StandingReply};
 use twinrun_proto::view::{Role, View};
-use twinrun_proto::{NodeId, TimelineId};
+use twinrun_proto::{HistoryId, NodeId};
 
 use crate::ConnectError;
 
@@ -60,7 +60,7 @@ impl Survey {
         survey
     }
 
-    /// The keeper whose view to work from. It has the dialer's timeline, if that has one.
+    /// The keeper whose view to work from. It has the dialer's history, if that has one.
     pub async fn find_view(
         dialer: &Dialer,
         seeds: &[String],
@@ -69,12 +69,12 @@ impl Survey {
         if seeds.is_empty() {
             return Err(ConnectError::Settings("no keeper's address was given".into()));
         }
-        let bound = dialer.timeline();
+        let bound = dialer.history();
         let is_enough = |survey: &Self| {
             survey.best(bound).is_some_and(|(view, witness)| {
                 bound.is_some()
                     || witness.is_serving()
-                    || 2 * survey.votes_for(view.timeline) > seeds.len()
+                    || 2 * survey.votes_for(view.history) > seeds.len()
             })
         };
         let survey = Self::take(dialer, seeds, stagger, is_enough).await;
@@ -86,28 +86,28 @@ impl Survey {
         self.witnesses.iter().find(|witness| witness.keeper == keeper)
     }
 
-    pub fn votes_for(&self, timeline: TimelineId) -> usize {
-        self.witnesses.iter().filter(|it| it.standing.timeline() == Some(timeline)).count()
+    pub fn votes_for(&self, history: HistoryId) -> usize {
+        self.witnesses.iter().filter(|it| it.standing.history() == Some(history)).count()
     }
 
-    /// The newest view of the timeline that serves or, failing that, that has the most keepers.
-    /// `None` if two timelines tie.
-    pub fn best(&self, bound: Option<TimelineId>) -> Option<(&Arc<View>, &Witness)> {
+    /// The newest view of the history that serves or, failing that, that has the most keepers.
+    /// `None` if two histories tie.
+    pub fn best(&self, bound: Option<HistoryId>) -> Option<(&Arc<View>, &Witness)> {
         let members = self.witnesses.iter().filter_map(|witness| Some((witness.view()?, witness)));
-        let members = members.filter(|(view, _)| bound.is_none_or(|it| it == view.timeline));
+        let members = members.filter(|(view, _)| bound.is_none_or(|it| it == view.history));
         let rank = |(view, witness): &(&Arc<View>, &Witness)| {
-            (witness.is_serving(), self.votes_for(view.timeline))
+            (witness.is_serving(), self.votes_for(view.history))
         };
         let best = members.clone().max_by_key(|it| (rank(it), it.0.version))?;
-        let mut rivals = members.filter(|(view, _)| view.timeline != best.0.timeline);
+        let mut rivals = members.filter(|(view, _)| view.history != best.0.history);
         rivals.all(|rival| rank(&rival) < rank(&best)).then_some(best)
     }
 
     /// Why [`Survey::best`] found nothing.
-    pub fn complaint(&self, bound: Option<TimelineId>) -> ConnectError {
+    pub fn complaint(&self, bound: Option<HistoryId>) -> ConnectError {
         let describe = |witness: &Witness| {
             let address = &witness.address;
-            match (witness.standing.timeline(), bound) {
+            match (witness.standing.history(), bound) {
                 (None, _) => format!("{address}: it waits for `twinrun found`, or for its peers"),
                 (Some(theirs), None) => format!("{address}: it has timeline {theirs}"),
                 (Some(theirs), Some(ours)) => {
@@ -168,12 +168,12 @@ mod tests {
 
     use super::*;
 
-    /// Each keeper's timeline, and whether it serves.
+    /// Each keeper's history, and whether it serves.
     fn survey(keepers: &[(u64, bool)]) -> Survey {
-        let witness = |(number, &(timeline, is_serving))| {
+        let witness = |(number, &(history, is_serving))| {
             let founders = vec![Node::named("keeper", Role::Keeper)];
             let view = View::founding(Shape { copies: 3, shards: 1 }, founders);
-            let view = Arc::new(View { timeline: TimelineId(timeline), ..view });
+            let view = Arc::new(View { history: HistoryId(history), ..view });
             let standing = Standing::Member { view, is_serving };
             Witness { keeper: NodeId(number), address: String::new(), standing }
         };
@@ -181,7 +181,7 @@ mod tests {
     }
 
     #[test]
-    fn a_timeline_that_serves_beats_a_larger_one_and_a_tie_chooses_neither() {
+    fn a_history_that_serves_beats_a_larger_one_and_a_tie_chooses_neither() {
         for (keepers, bound, chosen) in [
             (&[(1, false)][..], None, Some(1)),
             (&[(1, false), (2, false), (2, false)], None, Some(2)),
@@ -191,7 +191,7 @@ mod tests {
             (&[(1, false), (2, true)], Some(1), Some(1)),
             (&[(2, true)], Some(1), None),
         ] {
-            let best = survey(keepers).best(bound.map(TimelineId)).map(|(view, _)| view.timeline.0);
+            let best = survey(keepers).best(bound.map(HistoryId)).map(|(view, _)| view.history.0);
             assert_eq!(best, chosen, "{keepers:?}");
         }
     }

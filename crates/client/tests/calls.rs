@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use twinrun_client::calls::{Calls, Destination, OPEN_BYTES, OPEN_CALLS};
+use twinrun_client::calls::{Calls, Destination, OPEN_CALLS};
 use twinrun_client::{Answer, Entity, Error, Invocation, Outcome, Patience, Question};
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, LaneAsk, NodeAsk};
 use twinrun_proto::bundle::Bundle;
@@ -33,7 +33,7 @@ fn link(keeper: usize) -> NodeId {
 }
 
 fn led_by(keeper: usize, term: u64) -> Leadership {
-    Leadership::new(SHARD, term, link(keeper))
+    Leadership { shard: SHARD, term, leader: link(keeper) }
 }
 
 fn alice() -> Entity {
@@ -230,13 +230,13 @@ fn a_reading_must_be_fresh_intact_and_of_the_right_entity() {
 }
 
 #[test]
-fn a_sound_proof_from_another_timeline_is_not_believed() {
+fn a_sound_proof_from_another_history_is_not_believed() {
     use twinrun_proto::proof::{Quorum, Verdict};
     let mut rig = Rig::new();
     let call = rig.submit(Question::Read(alice()));
     let Ask::Read { nonce, .. } = call.ask else { panic!() };
     let ours = prove(Reading { entity: alice(), nonce, record: None });
-    let quorum = Quorum { timeline: twinrun_proto::TimelineId(7), ..ours.proof.quorum };
+    let quorum = Quorum { history: twinrun_proto::HistoryId(7), ..ours.proof.quorum };
     let by = |it: Verdict| Verdict::new(it.keeper, ours.proof.place, quorum, ours.statement.seal());
     let proof = Proof { quorum, verdicts: ours.proof.verdicts.map(by), ..ours.proof };
     let theirs = Proven { proof, ..ours.clone() };
@@ -501,17 +501,4 @@ fn open_calls_are_bounded() {
     }
     assert_eq!(rig.outcome(), Err(Error::Overloaded));
     assert_eq!(rig.calls.open_calls(), OPEN_CALLS);
-}
-
-#[test]
-fn large_requests_are_bounded_by_their_bytes_and_leave_room_for_small_ones() {
-    const BYTES: usize = 256 << 10;
-    let mut rig = Rig::new();
-    let large = Invocation::new(alice(), "note", "key", &"x".repeat(BYTES - 2)).unwrap();
-    let calls: Vec<_> = (0..OPEN_BYTES / BYTES).map(|_| rig.submit(large.clone())).collect();
-    rig.calls.submit(rig.now, large.clone().into(), Patience::default(), ());
-    assert_eq!(rig.outcome(), Err(Error::Overloaded));
-    rig.submit(deposit(5));
-    rig.reply(0, &calls[0], Reply::Overloaded);
-    rig.submit(large);
 }

@@ -13,7 +13,7 @@ use twinrun_proto::catalog::{Catalog, Signature};
 use twinrun_proto::limits::BODY_BYTES;
 use twinrun_proto::names::check_identifier;
 use twinrun_proto::outcome::{Ending, Refusal};
-use twinrun_proto::request::{Purpose, Record, Request, Subject};
+use twinrun_proto::request::{Purpose, Record, Request};
 use twinrun_proto::{BuildId, Name};
 
 use crate::context::Context;
@@ -65,7 +65,6 @@ pub(crate) enum Invoker {
     Bounce,
     Outcome,
     Repair,
-    Query,
 }
 
 impl App {
@@ -73,7 +72,7 @@ impl App {
         Self::default()
     }
 
-    /// Adds a handler that clients, sends and calls may invoke.
+    /// Adds a handler that clients and sends may invoke.
     #[must_use]
     pub fn public<S: State, I: DeserializeOwned + 'static>(
         self,
@@ -101,20 +100,7 @@ impl App {
         app
     }
 
-    /// Adds a read-only handler, which callers with the `read` scope may run. It needs no idempotency
-    /// key and raises no version, and its copies must agree like any others.
-    ///
-    /// It fails if it changes the state, or sends, emits or has an effect.
-    #[must_use]
-    pub fn query<S: State, I: DeserializeOwned + 'static>(
-        self,
-        name: &'static str,
-        handler: impl Handler<S, I>,
-    ) -> Self {
-        self.register(name, Invoker::Query, false, handler::json_input, handler)
-    }
-
-    /// Adds a handler that only sends, calls and timers may invoke.
+    /// Adds a handler that only sends and timers may invoke.
     #[must_use]
     pub fn internal<S: State, I: DeserializeOwned + 'static>(
         self,
@@ -223,14 +209,10 @@ impl App {
             return Err(refuse(Refusal::UnknownType, cause).into());
         };
         let purpose = request.subject.purpose();
-        let Some(entry) = entity_type.handlers.get(name).filter(|it| it.accepts(&request.subject))
+        let Some(entry) = entity_type.handlers.get(name).filter(|entry| entry.accepts(purpose))
         else {
-            let sort = match purpose {
-                None if request.subject.is_query() => "query",
-                None => "public handler",
-                Some(_) => "suitable handler",
-            };
-            let cause = format_args!("{kind} has no {sort} {name:?}");
+            let sort = if purpose.is_none() { "public" } else { "suitable" };
+            let cause = format_args!("{kind} has no {sort} handler {name:?}");
             return Err(refuse(Refusal::UnknownHandler, cause).into());
         };
         if purpose.is_none() && request.body.len() > BODY_BYTES {
@@ -240,8 +222,7 @@ impl App {
         if record.is_none() {
             crate::key::check_creation(request)?;
         }
-        let state = record.filter(|record| !record.is_deleted());
-        if let Some(stored) = state.map(|r| r.schema).filter(|s| *s > entity_type.schema) {
+        if let Some(stored) = record.map(|r| r.schema).filter(|s| *s > entity_type.schema) {
             let known = entity_type.schema;
             let message = format!("the state has schema {stored}, and this build knows {known}");
             return Err(Ending::Retry { message }.into());
@@ -258,7 +239,6 @@ impl App {
                 Invoker::Bounce => "bounce",
                 Invoker::Outcome => "outcome",
                 Invoker::Repair => "repair",
-                Invoker::Query => "query",
             };
             format!("{} is not registered: add it with App::{method}", type_name::<H>())
         })
@@ -266,17 +246,13 @@ impl App {
 }
 
 impl Entry {
-    fn accepts(&self, subject: &Subject) -> bool {
-        match subject.purpose() {
-            None if subject.is_query() => self.invoker == Invoker::Query,
+    fn accepts(&self, purpose: Option<Purpose>) -> bool {
+        match purpose {
             None => self.public,
-            Some(Purpose::Plain | Purpose::Bouncing | Purpose::Timer(_)) => {
-                self.invoker == Invoker::Send
-            }
+            Some(Purpose::Plain | Purpose::Bouncing) => self.invoker == Invoker::Send,
             Some(Purpose::Bounce) => self.invoker == Invoker::Bounce,
             Some(Purpose::Outcome(_)) => self.invoker == Invoker::Outcome,
             Some(Purpose::Repair(_)) => self.invoker == Invoker::Repair,
-            Some(Purpose::Hosted | Purpose::Loan) => false,
         }
     }
 }

@@ -128,14 +128,11 @@ impl<L: Clone> Claims<L> {
     }
 
     /// An open claim stays on record, or a later inquiry would be told that it has ended.
-    /// Returns the effects among these whose answers came after their timeouts.
-    pub fn forget(&mut self, tokens: &[Token]) -> Vec<EffectKey> {
-        let forget = |token: &Token| {
+    pub fn forget(&mut self, tokens: &[Token]) {
+        for token in tokens {
             self.destroy(*token);
-            let Record { report, is_late, .. } = self.ended.remove(token)?;
-            (is_late && matches!(report.fate, Fate::Answered(_))).then_some(report.key)
-        };
-        tokens.iter().filter_map(forget).collect()
+            self.ended.remove(token);
+        }
     }
 
     /// The effect's timeout has passed, and its sender still listens.
@@ -320,10 +317,10 @@ impl Ended {
         }
     }
 
-    fn remove(&mut self, token: &Token) -> Option<Record> {
-        let (age, record) = self.records.remove(token)?;
-        self.by_age.remove(&age);
-        self.bytes -= record.size();
-        Some(record)
+    fn remove(&mut self, token: &Token) {
+        if let Some((age, record)) = self.records.remove(token) {
+            self.by_age.remove(&age);
+            self.bytes -= record.size();
+        }
     }
 }

@@ -5,7 +5,7 @@ use serde::{Deserializer, Serialize};
 use twinrun_proto::effect::{Findings, News, Notice};
 use twinrun_proto::outcome::{Ending, Refusal};
 use twinrun_proto::request::Bounce;
-use twinrun_proto::{Entity, codec, json};
+use twinrun_proto::{Entity, codec};
 
 use crate::context::Context;
 use crate::error::{Result, refuse};
@@ -61,7 +61,7 @@ fn client_input<I: DeserializeOwned>(body: &[u8]) -> Result<I, Box<Ending>> {
     if body.starts_with(b"[") && is_struct::<I>() {
         return Err(malformed("expected an object, not an array"));
     }
-    json::decode(body).map_err(|error| {
+    serde_json::from_slice(body).map_err(|error| {
         // Tracking the path slows decoding, so only an input that failed pays for it.
         let again = &mut serde_json::Deserializer::from_slice(body);
         match serde_path_to_error::deserialize::<_, I>(again) {

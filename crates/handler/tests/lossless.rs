@@ -70,7 +70,7 @@ fn writer<T: Data>(value: T) -> App {
         match &*way {
             "state" => *cx.state().await = holder,
             "send" => drop(cx.send("b", receive::<T>, holder)),
-            "timer" => _ = cx.send_after(DAY, receive::<T>, holder),
+            "timer" => cx.send_after(DAY, receive::<T>, holder),
             "bounce" => drop(cx.send("b", decline::<T>, holder).after(DAY).bounce(bounced::<T>)),
             _ => cx.effect(holder, settled::<T>),
         }
@@ -174,8 +174,6 @@ mod twins {
         #[serde(untagged)]
         pub(super) enum Unit { #[default] Credit, Debit }
         pub(super) enum Partly { #[default] None, #[serde(untagged)] Credit(u64), #[serde(untagged)] Debit(u64) }
-        pub(super) struct Wrapped(pub Single);
-        pub(super) struct WrappedTwice(pub Wrapped);
         pub(super) enum Plain { #[default] None, Posted(Single), Held { side: Single } }
         #[serde(tag = "kind")]
         pub(super) enum Misnamed { #[default] Credit, #[serde(rename = "Credit")] Debit }
@@ -198,8 +196,6 @@ fn a_variant_that_would_read_back_as_its_twin_is_refused() {
     refused(Some((1, single.clone())), &at("[1]"));
     refused(HashMap::from([(7, single.clone())]), &at(".7"));
     refused(BTreeMap::from([(single.clone(), 7)]), "`held` reads back as another value");
-    refused(Wrapped(single.clone()), &at(""));
-    refused(Some(Box::new(WrappedTwice(Wrapped(single.clone())))), &at(""));
     refused(Plain::Posted(single.clone()), &at(""));
     refused(Plain::Held { side: single }, &at(".side"));
 }
@@ -228,7 +224,6 @@ fn variants_that_come_back_or_only_say_where_a_value_is_kept_are_accepted() {
         enum Side { #[default] None, Credit { amount: u64 }, Debit { amount: u64 } }
     }
     accepted((Named::Credit { amount: 50 }, Pair::Credit(50, 0), Single::Credit("50".into())));
-    accepted(WrappedTwice(Wrapped(Single::Credit("50".into()))));
     accepted(vec![Distinct::Debit { debit: 5 }, Distinct::Text("5".into()), Distinct::Number(5)]);
     accepted((0..20).map(|id| (id, Side::Debit { amount: id })).collect::<HashMap<_, _>>());
 

@@ -1,11 +1,13 @@
 // Looks up an entity, its history, and one of its idempotency keys with its effects.
 
-import { call } from './api.js';
+import { call, list } from './api.js';
 import { settleLink } from './backlog.js';
 import { byId, code, facts, input, link, note, show, table, tag, time, unavailable, utc } from './elements.js';
 
 const HISTORY_ROWS = 10;
-const IN_DOUBT = ['unknown', 'orphaned', 'conflict'];
+/** So many effects of each state are searched for those of one invocation. */
+const EFFECTS_SEARCHED = 5000;
+const EFFECT_STATES = ['pending', 'unknown', 'orphaned', 'conflict', 'settled'];
 
 /** The entity on show, and its version when it was looked up. @type {{path: string, version: number, at: string} | undefined} */
 let onShow;
@@ -34,25 +36,26 @@ async function invocation(path) {
   } catch (thrown) {
     const { code: ending, message, document } = /** @type {import('./api.js').Problem} */ (thrown);
     if (ending === 'bounced') return committed(/** @type {Committed & typeof document} */ (document));
-    if (!['declined', 'diverged', 'handler_failed', 'cancelled', 'reply_dropped'].includes(ending)) throw thrown;
+    if (!['declined', 'diverged', 'handler_failed', 'cancelled'].includes(ending)) throw thrown;
     return facts([['Outcome', `${ending}: ${message}`], ['Effects', document.effects?.length ? code(document.effects.join(', ')) : 'none']]);
   }
 }
 
-/** @param {IssuedEffect} effect */
-function outcomeOf({ outcome, attempts, detail, settlement }) {
-  if (outcome === 'pending') return `pending: ${detail || (attempts === 0 ? 'the service has not been asked yet' : 'the service has not answered yet')}`;
-  if (IN_DOUBT.includes(outcome)) return `${outcome}: ${detail}`;
-  return settlement ? `settled as ${settlement.performed ? 'performed' : 'not performed'} by ${settlement.by}` : `${outcome} by the service`;
-}
-
-/** A commit says nothing of whether a service has acted on it. @param {string} path */
-async function effects(path) {
-  /** @type {{effects: IssuedEffect[]}} */
-  const { effects } = await call(`${path}/effects`);
-  /** @param {IssuedEffect} it */
-  const row = async (it) => [it.service, code(it.key), tag('span', { className: 'text' }, outcomeOf(it)), IN_DOUBT.includes(it.outcome) ? settleLink(await call(`effects/${it.key}`)) : ''];
-  return table(['Service', 'Key', 'Outcome', ''], await Promise.all(effects.map(row)));
+/** A commit says nothing of whether a service has acted on it. @param {string} entity @param {string} key */
+async function effects(entity, key) {
+  /** @type {Listed<Effect>[]} */
+  const lists = await Promise.all(EFFECT_STATES.map((state) => list('effects', state, EFFECTS_SEARCHED)));
+  const own = lists.flatMap((it) => it.items).filter((it) => it.entity === entity && it.idempotency_key === key);
+  /** @param {Effect} effect */
+  const row = (effect) => {
+    const { service, state, detail, settlement } = effect;
+    const outcome = state === 'settled' ? `settled as ${settlement?.performed ? 'performed' : 'not performed'} by ${settlement?.by}` : `${state}: ${detail}`;
+    return [service, code(effect.key), tag('span', { className: 'text' }, outcome), ['pending', 'settled'].includes(state) ? '' : settleLink(effect)];
+  };
+  const rest = lists.some((it) => it.hasMore)
+    ? 'The cluster has too many open effects to search them all, so this invocation may have others.'
+    : 'An effect that its service has performed or refused is not listed. The commit that heard the answer is in the history, under the same key.';
+  return tag('div', {}, own.length > 0 ? table(['Service', 'Key', 'Outcome', ''], own.map(row)) : note('None is open or settled.'), note(rest));
 }
 
 /** A table of `newer` and the next page of commits, with a button for the page after that.
@@ -61,7 +64,7 @@ async function history(path, newer = [], cursor = '') {
   const page = await call(`${path}/history?${new URLSearchParams({ cursor, limit: `${HISTORY_ROWS}` })}`);
   /** @type {Commit[]} */
   const commits = [...newer, ...page.commits];
-  const rows = commits.map((it) => [`${it.version}`, time(it.at), it.deleted ? `${it.handler}, which deleted it` : it.handler, code(it.idempotency_key ?? '–'), json(it.events)]);
+  const rows = commits.map((it) => [`${it.version}`, time(it.at), it.handler, code(it.idempotency_key ?? '–'), json(it.events)]);
   const failure = tag('div', {});
   const showOlder = () => history(path, commits, page.next).then((longer) => shown.replaceWith(longer), (problem) => failure.replaceChildren(unavailable(problem)));
   const shown = tag('div', {}, table(['Version', 'Time', 'Handler', 'Idempotency key', 'Events'], rows), page.next ? link('Older commits', showOlder) : '', failure);
@@ -103,10 +106,9 @@ export async function lookUp() {
   input('lookup-entity').value = entity;
   onShow = { path, version, at };
   showAge(at, false);
-  const keyPath = `${path}/invocations/${encodeURIComponent(key)}`;
   byId('found').replaceChildren(
     ...part('Entity', state(path)),
-    ...(key ? [...part('Invocation', invocation(keyPath)), ...part('Its effects', effects(keyPath))] : []),
+    ...(key ? [...part('Invocation', invocation(`${path}/invocations/${encodeURIComponent(key)}`)), ...part('Its effects', effects(entity, key))] : []),
     ...part('History', history(path)),
   );
 }

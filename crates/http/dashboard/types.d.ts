@@ -37,15 +37,6 @@ interface Effect {
   settlement: { performed: boolean; by: string; note: string; at: string } | null;
 }
 
-interface IssuedEffect {
-  key: string;
-  service: string;
-  outcome: string;
-  attempts: number;
-  detail: string;
-  settlement: Effect['settlement'];
-}
-
 interface ParkedSend {
   from: string | null;
   to: string | null;
@@ -69,7 +60,6 @@ interface Commit {
   handler: string;
   idempotency_key: string | null;
   events: unknown[];
-  deleted?: true;
 }
 
 interface Difference {

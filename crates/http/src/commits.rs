@@ -1,6 +1,6 @@
 //! An entity's history, and the change feed.
 
-use http::StatusCode;
+use hyper::StatusCode;
 use serde::{Deserialize, Serialize};
 use twinrun_client::admin::{CommitPage, CommitReport, FeedCursor, Selection, parse_rfc3339};
 use twinrun_client::{Client, Error};
@@ -55,8 +55,7 @@ pub(crate) async fn changes(
         false => request.query("cursor")?,
     };
     let (since, kind) = (request.query::<String>("since")?, request.query::<String>("type")?);
-    let range = request.query("range")?;
-    let cursor = FeedCursor::chosen(cursor, since.as_deref(), kind.as_deref(), range)?;
+    let cursor = FeedCursor::chosen(cursor, since.as_deref(), kind.as_deref())?;
     let wait = request.preferred_wait().unwrap_or_default();
     let (admin, give_up) =
         (client.admin(), async { _ = tokio::time::timeout(wait, hung_up).await });

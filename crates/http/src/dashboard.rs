@@ -1,6 +1,7 @@
 //! The dashboard's files. They hold no data, so they need no token: the page asks for one.
 
-use http::StatusCode;
+use hyper::StatusCode;
+use hyper::header::{CONTENT_SECURITY_POLICY, HeaderValue};
 
 use crate::response::{self, Response};
 
@@ -46,7 +47,7 @@ impl File {
 
     pub fn serve(self) -> Response {
         let mut response = response::bytes(StatusCode::OK, self.kind, self.text.into());
-        response.add_header("content-security-policy", POLICY);
+        response.headers_mut().insert(CONTENT_SECURITY_POLICY, HeaderValue::from_static(POLICY));
         response
     }
 }

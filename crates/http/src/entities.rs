@@ -1,10 +1,8 @@
 //! Invocations and reads.
 
-use http::StatusCode;
+use hyper::StatusCode;
 use serde_json::value::RawValue;
-use twinrun_client::{
-    Client, Committed, Ended, Entity, Error, Invocation, Patience, Queried, Query,
-};
+use twinrun_client::{Client, Committed, Ended, Entity, Error, Invocation, Patience};
 
 use crate::request::Request;
 use crate::response::{self, Response};
@@ -19,31 +17,13 @@ pub(crate) async fn invoke(
     handler: &str,
     request: Request<'_>,
 ) -> Result<Response, Problem> {
-    // Release 0.1 stored keys with their spaces, and a repeat must find such an invocation. The client
-    // drops the spaces unless it does.
-    let may_be_stored = |_: &&str| client.view().beginning.may_be_from_release_0_1();
-    let key = request
-        .padded_idempotency_key()
-        .filter(may_be_stored)
-        .unwrap_or(request.idempotency_key()?);
+    let key = request.idempotency_key()?;
     let mut invocation = Invocation::from_json(entity, handler, key, request.body()?)?;
     if let Some(traceparent) = request.traceparent() {
         invocation = invocation.traced(traceparent);
     }
     // A handler that asks to be tried again is the caller's to retry, at the caller's pace.
     answer(client.with_patience(Patience::yielding(request.wait())).invoke(invocation).await)
-}
-
-pub(crate) async fn query(
-    client: &Client,
-    entity: Entity,
-    name: &str,
-    request: Request<'_>,
-) -> Result<Response, Problem> {
-    let input = request.query::<String>("input")?;
-    let query = Query::from_json(entity, name, input.as_deref().unwrap_or("null").as_bytes())?;
-    let ended = client.with_patience(Patience::yielding(request.wait())).query(query).await?;
-    Ok(response::json(StatusCode::OK, &Queried::<Json>::from(Problem::unless_committed(ended)?)))
 }
 
 pub(crate) async fn recall(
@@ -54,17 +34,6 @@ pub(crate) async fn recall(
 ) -> Result<Response, Problem> {
     let ended = client.with_patience(Patience::yielding(request.wait())).recall(entity, key).await;
     answer(ended.transpose().ok_or_else(|| Problem::unused_key(entity))?)
-}
-
-pub(crate) async fn effects(
-    client: &Client,
-    entity: &Entity,
-    key: &str,
-    request: Request<'_>,
-) -> Result<Response, Problem> {
-    let admin = client.with_patience(Patience::insisting(request.wait())).admin();
-    let effects = admin.effects_of(entity, key).await?;
-    Ok(response::json(StatusCode::OK, &serde_json::json!({"effects": effects})))
 }
 
 pub(crate) async fn cancel(
@@ -84,7 +53,7 @@ pub(crate) async fn read(
     request: Request<'_>,
 ) -> Result<Response, Problem> {
     let client = client.with_patience(Patience::insisting(request.wait()));
-    let state = client.get::<Json>(entity).await?.ok_or_else(|| Problem::has_no_state(entity))?;
+    let state = client.get::<Json>(entity).await?.ok_or_else(|| Problem::never_written(entity))?;
     Ok(response::json(StatusCode::OK, &state))
 }
 

@@ -11,19 +11,20 @@ mod connection;
 mod dashboard;
 mod entities;
 mod entity_types;
-mod head;
+mod hang_up;
 mod metrics;
 mod openapi;
 mod operator;
 mod problem;
-mod reads;
 mod request;
 mod response;
 mod route;
-mod stream;
 mod turns;
 
-use http::{Method, StatusCode};
+use hyper::body::{Body, Incoming};
+use hyper::header::{CONNECTION, HeaderValue};
+use hyper::http::request::Parts;
+use hyper::{Method, StatusCode};
 use serde_json::json;
 use twinrun_client::Client;
 use twinrun_net::Scope;
@@ -32,14 +33,11 @@ use twinrun_proto::NodeId;
 pub use crate::budget::{Budgets, Caller, Eviction};
 pub use crate::connection::{IDLE_TIME, serve_until};
 use crate::entity_types::EntityTypes;
-use crate::head::Head;
 pub use crate::metrics::{Vitals, invocation_answers};
 pub use crate::problem::{Code, Problem};
-pub use crate::reads::{Reading, Readings};
 use crate::request::Request;
 use crate::response::Response;
 use crate::route::Route;
-use crate::stream::{Incoming, Stream};
 pub use crate::turns::{busy_time, take_turns};
 pub use cancel::CancelAnswer;
 
@@ -71,37 +69,43 @@ impl Api {
     async fn respond(
         &self,
         caller: &Caller,
-        head: &Head<'_>,
-        incoming: &mut Incoming<'_, impl Stream>,
+        request: hyper::Request<Incoming>,
+        hung_up: impl Future<Output = ()>,
     ) -> Response {
+        let (head, mut body) = request.into_parts();
+        let mut is_body_read = body.is_end_stream();
         let mut is_damaged = false;
         let answered = async {
-            let route = self.route(caller, head)?;
+            let route = self.route(caller, &head)?;
             let (body, _lease) = match route.scope() {
-                Some(_) => incoming.read_body(head, caller).await?,
+                Some(_) => request::read_body(&head, &mut body, caller).await?,
                 // Nothing that is open to strangers takes a body.
                 None => Default::default(),
             };
-            let request = Request::new(head, &body).inspect_err(|_| is_damaged = true)?;
+            is_body_read |= route.scope().is_some();
+            let request = Request::new(&head, body).inspect_err(|_| is_damaged = true)?;
             request.check_parameters(route.parameters())?;
-            self.answer(route, request, incoming.hung_up()).await
+            self.answer(route, request, hung_up).await
         };
         let mut response = answered.await.unwrap_or_else(Response::from);
         if head.method == Method::HEAD {
-            response.digest_without_body();
-        } else if caller.is_known() && response.reserve(caller).is_err() {
+            response::leave_out_body(&mut response);
+        } else if caller.is_known() && response.body_mut().reserve(caller).is_err() {
             response = Problem::no_room_for_answer(&head.method).into();
+        }
+        if !is_body_read {
+            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         // The refusal of a damaged request does not answer the one that the caller sent.
         if !is_damaged {
-            binding::bind_answer(head, &mut response);
+            binding::bind_answer(&head, &mut response);
         }
-        metrics::count_response(head, response.status);
+        metrics::count_response(&head, response.status());
         response
     }
 
     /// Checks the token before it says anything about the path.
-    fn route(&self, caller: &Caller, head: &Head) -> Result<Route, Problem> {
+    fn route(&self, caller: &Caller, head: &Parts) -> Result<Route, Problem> {
         let route = Route::parse(&head.method, head.uri.path());
         let scope = request::bearer_token(head)
             .and_then(|token| (self.host.scope_of)(token).ok_or_else(Problem::invalid_token))
@@ -140,19 +144,12 @@ impl Api {
             Route::Health => self.health(),
             Route::Dashboard(file) => Ok(file.serve()),
             // Boxed, so that the rare requests do not enlarge the future of every request.
-            Route::Query(entity, name) => {
-                Box::pin(entities::query(client, entity, &name, request)).await
-            }
-            Route::EffectsOf(entity, key) => {
-                Box::pin(entities::effects(client, &entity, &key, request)).await
-            }
             Route::History(entity) => {
                 Box::pin(commits::history(client, types, &entity, request)).await
             }
             Route::Changes { is_posted } => {
                 Box::pin(commits::changes(client, is_posted, request, hung_up)).await
             }
-            Route::ReadAll => Box::pin(reads::read_all(client, types, request)).await,
             Route::Metrics => Box::pin(metrics::scrape(client, &self.host)).await,
             Route::OpenApi => Box::pin(openapi::serve(client)).await,
             Route::Operator(command) => {
@@ -163,7 +160,7 @@ impl Api {
 
     fn health(&self) -> Result<Response, Problem> {
         if !(self.host.is_ready)() {
-            let why = "this keeper cannot do its work, and `twinrun status` says why";
+            let why = "this keeper is recovering, stopping, or has a shard with no leader";
             return Err(Problem::new(Code::Unavailable, why));
         }
         Ok(response::json(StatusCode::OK, &json!({"status": "ready"})))

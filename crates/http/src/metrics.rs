@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use futures_util::future::join_all;
-use http::{Method, StatusCode};
+use hyper::http::request::Parts;
+use hyper::{Method, StatusCode};
 use prometheus::proto::{
     Bucket, Counter, Gauge, Histogram, LabelPair, Metric, MetricFamily, MetricType,
 };
@@ -16,7 +17,6 @@ use twinrun_proto::admin::{Health, LaneStatus, ReplicaRole, ShardStatus};
 use twinrun_proto::view::View;
 use twinrun_proto::{Name, NodeId, ShardId};
 
-use crate::head::Head;
 use crate::response::{self, Response};
 use crate::{Code, Host, Problem};
 
@@ -35,11 +35,9 @@ pub struct Vitals {
     /// 0 if none was found.
     pub last_disk_damage: u64,
     pub vain_reads: u64,
-    /// The size of the data directory's file system, and how much of it is free.
-    pub disk_bytes: Option<(u64, u64)>,
 }
 
-pub(crate) fn count_response(request: &Head, status: StatusCode) {
+pub(crate) fn count_response(request: &Parts, status: StatusCode) {
     let is_invocation =
         request.method == Method::POST && request.uri.path().starts_with("/v1/entities/");
     let counts = if is_invocation { &INVOCATION_ANSWERS } else { &OTHER_ANSWERS };
@@ -103,14 +101,6 @@ impl Page {
         self.gauge("rejected_files", help, [(None, vitals.rejected_files as u64)]);
         let help = "When this process last found damage on its disk, or 0";
         self.gauge("disk_damage_timestamp_seconds", help, [(None, vitals.last_disk_damage)]);
-        if let Some((size, free)) = vitals.disk_bytes {
-            self.gauge("disk_size_bytes", "The size of this keeper's file system", [(None, size)]);
-            self.gauge(
-                "disk_free_bytes",
-                "How much of that this keeper may still use",
-                [(None, free)],
-            );
-        }
         let help = "Reads of the disk for an ID or a history page that was not there";
         self.counter("vain_reads_total", help, [(None, vitals.vain_reads)]);
     }

@@ -3,7 +3,7 @@
 
 use std::sync::LazyLock;
 
-use http::StatusCode;
+use hyper::StatusCode;
 use serde_json::{Value, json};
 use twinrun_client::Client;
 use twinrun_proto::catalog::{Catalog, Signature};

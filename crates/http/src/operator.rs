@@ -1,8 +1,6 @@
 //! An operator's requests. The client's `admin` module does the work.
 
-use std::time::Duration;
-
-use http::StatusCode;
+use hyper::StatusCode;
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::{Value, json};
 use twinrun_client::admin::{
@@ -12,7 +10,6 @@ use twinrun_client::{Client, Patience};
 use twinrun_handler::author::Wire;
 use twinrun_handler::http::HttpRequest;
 use twinrun_proto::admin::EffectState;
-use twinrun_proto::commits::Retention;
 
 use crate::request::Request;
 use crate::response::{self, Response};
@@ -35,30 +32,6 @@ struct ServiceEdit {
     max_per_s: Option<Option<u32>>,
     #[serde(default, deserialize_with = "present")]
     max_in_flight: Option<Option<u32>>,
-}
-
-/// As above, and `null` lifts a limit.
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct RetentionEdit {
-    #[serde(default, deserialize_with = "present")]
-    history_age_s: Option<Option<u64>>,
-    #[serde(default, deserialize_with = "present")]
-    history_bytes: Option<Option<u64>>,
-    #[serde(default, deserialize_with = "present")]
-    reply_age_s: Option<Option<u64>>,
-    #[serde(default, deserialize_with = "present")]
-    erasure_delay_s: Option<u64>,
-}
-
-impl RetentionEdit {
-    fn apply(self, to: &mut Retention) {
-        let age = |seconds: Option<u64>| seconds.map(Duration::from_secs);
-        to.history_age = self.history_age_s.map_or(to.history_age, age);
-        to.history_bytes = self.history_bytes.unwrap_or(to.history_bytes);
-        to.reply_age = self.reply_age_s.map_or(to.reply_age, age);
-        to.erasure_delay = self.erasure_delay_s.map_or(to.erasure_delay, Duration::from_secs);
-    }
 }
 
 #[derive(Deserialize)]
@@ -131,11 +104,6 @@ pub(crate) async fn run(
             admin.pause_handler(&name, is_paused).await?;
             json!({"paused": admin.view().await?.paused_handlers})
         }
-        Command::Retention => json!(admin.retention().await?),
-        Command::SetRetention => {
-            let edit: RetentionEdit = request.json()?;
-            json!(admin.set_retention(|retention| edit.apply(retention)).await?)
-        }
         Command::Services => json!({"services": policies(&*admin.view().await?)}),
         Command::SetService(name) => {
             let edit: ServiceEdit = request.json()?;
@@ -158,7 +126,7 @@ pub(crate) async fn run(
         Command::Divergence(id) => json!(admin.divergence(id).await?.0),
         Command::SavedDivergence(id) => {
             let file = admin.divergence(id).await?.1.save(client.view().salt());
-            return Ok(response::bytes(StatusCode::OK, "application/octet-stream", file));
+            return Ok(response::bytes(StatusCode::OK, "application/octet-stream", file.into()));
         }
         Command::Machines => json!(admin.machines().await?),
         Command::Machine(name) => json!(admin.machine(&name).await?),

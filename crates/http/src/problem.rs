@@ -1,6 +1,7 @@
 //! Errors as RFC 9457 problem documents.
 
-use http::{Method, StatusCode};
+use hyper::header::{ALLOW, HeaderValue, RETRY_AFTER, WWW_AUTHENTICATE};
+use hyper::{Method, StatusCode};
 use serde::Serialize;
 use serde_json::value::RawValue;
 use serde_json::{Map, Value, json};
@@ -10,7 +11,6 @@ use twinrun_proto::outcome::Refusal;
 
 use crate::response::{self, Response};
 
-const WWW_AUTHENTICATE: &str = "www-authenticate";
 const INVALID_TOKEN: &str = "the bearer token is not valid";
 
 /// What went wrong, for programs.
@@ -23,7 +23,6 @@ pub enum Code {
     Diverged,
     HandlerFailed,
     KeyReused,
-    ReplyDropped,
     BadRequest,
     Unauthorized,
     Forbidden,
@@ -47,7 +46,7 @@ impl Code {
             Self::NotFound | Self::UnknownType | Self::UnknownHandler => StatusCode::NOT_FOUND,
             Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             Self::Declined | Self::Conflict => StatusCode::CONFLICT,
-            Self::Cancelled | Self::CursorExpired | Self::ReplyDropped => StatusCode::GONE,
+            Self::Cancelled | Self::CursorExpired => StatusCode::GONE,
             Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Self::KeyReused => StatusCode::UNPROCESSABLE_ENTITY,
             Self::Bounced => StatusCode::FAILED_DEPENDENCY,
@@ -91,8 +90,8 @@ impl Problem {
         Self::new(Code::BadRequest, detail)
     }
 
-    pub fn has_no_state(entity: &twinrun_proto::Entity) -> Self {
-        Self::new(Code::NotFound, format!("{entity} was never written, or is deleted"))
+    pub fn never_written(entity: &twinrun_proto::Entity) -> Self {
+        Self::new(Code::NotFound, format!("{entity} was never written"))
     }
 
     pub fn unused_key(entity: &twinrun_proto::Entity) -> Self {
@@ -144,11 +143,6 @@ impl Problem {
             Ended::Cancelled => {
                 Self::new(Code::Cancelled, "this idempotency key was cancelled, and never runs")
             }
-            Ended::Dropped { has_committed } => {
-                let ended = if has_committed { "has committed" } else { "ended without a commit" };
-                let why = format!("this invocation {ended}, and its reply is no longer kept");
-                Self::new(Code::ReplyDropped, why).with("committed", has_committed)
-            }
             Ended::Failed { message, effects } => {
                 Self::new(Code::HandlerFailed, message).with("effects", keys(effects))
             }
@@ -198,17 +192,17 @@ impl From<Problem> for Response {
         let status = problem.code.status();
         let mut response = response::json_as(status, "application/problem+json", &problem);
         let header = match problem.code {
-            Code::Overloaded | Code::Unavailable => Some(("retry-after", "1")),
+            Code::Overloaded | Code::Unavailable => Some((RETRY_AFTER, "1")),
             // RFC 6750 names no error for a request that had no token at all.
             Code::Unauthorized if problem.detail == INVALID_TOKEN => {
                 Some((WWW_AUTHENTICATE, "Bearer realm=\"twinrun\", error=\"invalid_token\""))
             }
             Code::Unauthorized => Some((WWW_AUTHENTICATE, "Bearer realm=\"twinrun\"")),
-            Code::MethodNotAllowed => problem.extensions["allow"].as_str().map(|it| ("allow", it)),
+            Code::MethodNotAllowed => problem.extensions["allow"].as_str().map(|it| (ALLOW, it)),
             _ => None,
         };
         if let Some((name, value)) = header {
-            response.add_header(name, value);
+            response.headers_mut().insert(name, HeaderValue::from_str(value).expect("it is ASCII"));
         }
         response
     }
@@ -240,7 +234,7 @@ mod tests {
     #[test]
     fn overload_says_when_to_come_back() {
         let response = Response::from(Problem::from(Error::Overloaded));
-        assert_eq!(response.status, StatusCode::TOO_MANY_REQUESTS);
-        assert_eq!(response.rare_headers, "retry-after: 1\r\n");
+        assert_eq!(response.status(), StatusCode::TOO_MANY_REQUESTS);
+        assert_eq!(response.headers()[RETRY_AFTER], "1");
     }
 }

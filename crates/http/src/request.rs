@@ -4,41 +4,86 @@ use std::fmt::Display;
 use std::str::FromStr;
 use std::time::Duration;
 
+use bytes::Bytes;
+use http_body_util::BodyExt;
+use hyper::body::{Body, Incoming};
+use hyper::header::{AUTHORIZATION, CONTENT_ENCODING, HeaderName};
+use hyper::http::request::Parts;
 use serde::de::DeserializeOwned;
-use twinrun_proto::digest::{CONTENT_DIGEST, check_content_digest};
-use twinrun_proto::limits::KEY_BYTES;
+use twinrun_net::budget::Lease;
+use twinrun_proto::digest::check_content_digest;
+use twinrun_proto::limits::BODY_BYTES;
 
-use crate::head::Head;
-use crate::{Code, Problem};
+use crate::budget::NoRoom;
+use crate::response::DIGEST;
+use crate::{Caller, Code, Problem};
 
+const BODY_TIME: Duration = Duration::from_secs(30);
 const DEFAULT_WAIT: Duration = Duration::from_secs(10);
 const LONGEST_WAIT: Duration = Duration::from_secs(300);
 
-pub(crate) const IDEMPOTENCY_KEY: &str = "idempotency-key";
+// A name that is given as text is parsed again at each lookup.
+const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
+const PREFER: HeaderName = HeaderName::from_static("prefer");
+const TRACEPARENT: HeaderName = HeaderName::from_static("traceparent");
 
 pub(crate) struct Request<'a> {
-    head: &'a Head<'a>,
-    body: &'a [u8],
+    head: &'a Parts,
+    body: Bytes,
 }
 
-pub(crate) fn bearer_token<'a>(head: &Head<'a>) -> Result<&'a str, Problem> {
-    let field = head.field("authorization").and_then(ascii);
+/// A large body comes with a lease, to be held for as long as the body is.
+pub(crate) async fn read_body(
+    head: &Parts,
+    body: &mut Incoming,
+    caller: &Caller,
+) -> Result<(Bytes, Option<Lease>), Problem> {
+    if head.headers.get(CONTENT_ENCODING).is_some_and(|coding| coding != "identity") {
+        return Err(Problem::bad_request("a body with a Content-Encoding is not supported"));
+    }
+    let announced = body.size_hint().exact().map_or(Ok(BODY_BYTES), check_length)?;
+    let mut lease = caller.reserve(announced).map_err(|NoRoom| Problem::no_room_for_body())?;
+    let late = |_| Problem::bad_request(format!("the body took over {BODY_TIME:?}"));
+    let bytes = tokio::time::timeout(BODY_TIME, collect(body)).await.map_err(late)??;
+    lease.iter_mut().for_each(Lease::keep);
+    Ok((bytes, lease))
+}
+
+/// Copies each piece as it comes, because a piece keeps its whole read buffer alive.
+async fn collect(body: &mut Incoming) -> Result<Bytes, Problem> {
+    let mut whole = Vec::new();
+    while let Some(frame) = body.frame().await {
+        let broken = |error| Problem::bad_request(format!("the body broke off: {error}"));
+        let piece = frame.map_err(broken)?.into_data().unwrap_or_default();
+        if whole.is_empty() && body.is_end_stream() {
+            return Ok(piece);
+        }
+        check_length((whole.len() + piece.len()) as u64)?;
+        whole.extend_from_slice(&piece);
+    }
+    Ok(whole.into())
+}
+
+fn check_length(bytes: u64) -> Result<usize, Problem> {
+    usize::try_from(bytes).ok().filter(|bytes| *bytes <= BODY_BYTES).ok_or_else(|| {
+        Problem::new(Code::TooLarge, format!("the body is over the limit of {BODY_BYTES} bytes"))
+    })
+}
+
+pub(crate) fn bearer_token(head: &Parts) -> Result<&str, Problem> {
+    let field = head.headers.get(AUTHORIZATION).and_then(|field| field.to_str().ok());
     match field.and_then(|field| field.split_at_checked("bearer ".len())) {
         Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer ") => Ok(token.trim()),
         _ => Err(Problem::new(Code::Unauthorized, "send the header `Authorization: Bearer TOKEN`")),
     }
 }
 
-fn ascii(field: &[u8]) -> Option<&str> {
-    str::from_utf8(field).ok().filter(|text| text.is_ascii())
-}
-
 impl<'a> Request<'a> {
-    pub fn new(head: &'a Head<'a>, body: &'a [u8]) -> Result<Self, Problem> {
-        for field in head.fields(CONTENT_DIGEST) {
+    pub fn new(head: &'a Parts, body: Bytes) -> Result<Self, Problem> {
+        for field in head.headers.get_all(DIGEST) {
             // Any other field is malformed, and so is the stand-in.
-            let field = str::from_utf8(field).unwrap_or("\u{fffd}");
-            check_content_digest(field, body).map_err(Problem::bad_request)?;
+            let field = str::from_utf8(field.as_bytes()).unwrap_or("\u{fffd}");
+            check_content_digest(field, &body).map_err(Problem::bad_request)?;
         }
         crate::binding::check_request(head)?;
         Ok(Self { head, body })
@@ -48,7 +93,7 @@ impl<'a> Request<'a> {
         if self.body.is_empty() {
             return Err(Problem::bad_request("the body is empty, and must be JSON"));
         }
-        Ok(self.body)
+        Ok(&self.body)
     }
 
     pub fn json<T: DeserializeOwned>(&self) -> Result<T, Problem> {
@@ -57,22 +102,13 @@ impl<'a> Request<'a> {
     }
 
     pub fn idempotency_key(&self) -> Result<&'a str, Problem> {
-        let mut fields = self.head.fields(IDEMPOTENCY_KEY);
+        let mut fields = self.head.headers.get_all(IDEMPOTENCY_KEY).iter();
         match (fields.next(), fields.next()) {
-            (Some(field), None) => std::str::from_utf8(field)
+            (Some(field), None) => std::str::from_utf8(field.as_bytes())
                 .map_err(|_| Problem::bad_request("the Idempotency-Key header is not UTF-8")),
             (None, _) => Err(Problem::bad_request("the Idempotency-Key header is missing")),
             _ => Err(Problem::bad_request("there is more than one Idempotency-Key header")),
         }
-    }
-
-    /// The key with the spaces round it that HTTP drops, if it has some and could be stored with them.
-    pub fn padded_idempotency_key(&self) -> Option<&'a str> {
-        let padded = self.head.untrimmed_field(IDEMPOTENCY_KEY)?;
-        let is_padded = padded.starts_with(b" ") || padded.ends_with(b" ");
-        let padded =
-            str::from_utf8((is_padded && padded.len() <= KEY_BYTES).then_some(padded)?).ok()?;
-        (padded.trim_matches(' ') == self.idempotency_key().ok()?).then_some(padded)
     }
 
     pub fn wait(&self) -> Duration {
@@ -80,13 +116,14 @@ impl<'a> Request<'a> {
     }
 
     pub fn preferred_wait(&self) -> Option<Duration> {
-        self.head.fields("prefer").filter_map(ascii).find_map(wait)
+        let fields = self.head.headers.get_all(PREFER).iter();
+        fields.filter_map(|field| field.to_str().ok()).find_map(wait)
     }
 
     /// W3C Trace Context takes more than one for none.
     pub fn traceparent(&self) -> Option<&'a str> {
-        let mut fields = self.head.fields("traceparent");
-        fields.next().filter(|_| fields.next().is_none()).and_then(ascii)
+        let mut fields = self.head.headers.get_all(TRACEPARENT).iter();
+        fields.next().filter(|_| fields.next().is_none())?.to_str().ok()
     }
 
     /// Ignoring a misspelt, repeated or empty parameter would answer another question than the caller's.

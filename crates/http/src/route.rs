@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::fmt::Display;
 use std::str::FromStr;
 
-use http::Method;
+use hyper::Method;
 use percent_encoding::percent_decode_str;
 use smallvec::SmallVec;
 use twinrun_net::Scope;
@@ -21,11 +21,8 @@ use crate::{Code, Problem};
 pub(crate) enum Route {
     Invoke(Entity, Name),
     Read(Entity),
-    ReadAll,
-    Query(Entity, Name),
     Recall(Entity, Name),
     Cancel(Entity, Name),
-    EffectsOf(Entity, Name),
     History(Entity),
     Changes { is_posted: bool },
     Operator(Command),
@@ -47,8 +44,6 @@ pub(crate) enum Command {
     Timers,
     PausedHandlers,
     PauseHandler(String, bool),
-    Retention,
-    SetRetention,
     Services,
     SetService(Name),
     Divergences,
@@ -89,20 +84,13 @@ impl Route {
                 Self::Invoke(entity(kind, key)?, name(handler)?)
             }
             ("GET", ["v1", "entities", kind, key]) => Self::Read(entity(kind, key)?),
-            ("GET", ["v1", "entities", kind, key, "queries", query]) => {
-                Self::Query(entity(kind, key)?, name(query)?)
-            }
             ("GET", ["v1", "entities", kind, key, "invocations", id]) => {
                 Self::Recall(entity(kind, key)?, name(id)?)
             }
             ("POST", ["v1", "entities", kind, key, "invocations", id, "cancel"]) => {
                 Self::Cancel(entity(kind, key)?, name(id)?)
             }
-            ("GET", ["v1", "entities", kind, key, "invocations", id, "effects"]) => {
-                Self::EffectsOf(entity(kind, key)?, name(id)?)
-            }
             ("GET", ["v1", "entities", kind, key, "history"]) => Self::History(entity(kind, key)?),
-            ("POST", ["v1", "reads"]) => Self::ReadAll,
             ("GET" | "POST", ["v1", "changes"]) => Self::Changes { is_posted: method == "POST" },
             ("GET", ["v1", "openapi.json"]) => Self::OpenApi,
             ("GET", ["metrics"]) => Self::Metrics,
@@ -118,9 +106,9 @@ impl Route {
     pub fn scope(&self) -> Option<Scope> {
         match self {
             Self::Health | Self::Dashboard(_) => None,
-            Self::Read(_) | Self::ReadAll | Self::Recall(..) | Self::OpenApi => Some(Scope::Read),
+            Self::Read(_) | Self::Recall(..) | Self::OpenApi => Some(Scope::Read),
             Self::Metrics => Some(Scope::Metrics),
-            Self::History(_) | Self::Query(..) | Self::EffectsOf(..) => Some(Scope::Read),
+            Self::History(_) => Some(Scope::Read),
             Self::Changes { .. } => Some(Scope::Feed),
             Self::Invoke(..) | Self::Cancel(..) => Some(Scope::Invoke),
             Self::Operator(command) => Some(command.scope()),
@@ -130,10 +118,9 @@ impl Route {
     /// What its query string may hold.
     pub fn parameters(&self) -> &'static [&'static str] {
         match self {
-            Self::Query(..) => &["input"],
             Self::History(_) => &["after", "before", "order", "cursor", "limit"],
-            Self::Changes { is_posted: false } => &["since", "type", "range", "cursor", "limit"],
-            Self::Changes { is_posted: true } => &["since", "type", "range", "limit"],
+            Self::Changes { is_posted: false } => &["since", "type", "cursor", "limit"],
+            Self::Changes { is_posted: true } => &["since", "type", "limit"],
             Self::Operator(Command::Timers) => &["cursor", "limit"],
             Self::Operator(Command::Effects | Command::Sends) => &["state", "cursor", "limit"],
             Self::Operator(Command::Divergences) => &["blamed", "limit"],
@@ -164,8 +151,6 @@ impl Command {
                     *action == "pause",
                 )
             }
-            ("GET", ["retention"]) => Self::Retention,
-            ("POST", ["retention"]) => Self::SetRetention,
             ("GET", ["services"]) => Self::Services,
             ("POST", ["services", service]) => Self::SetService(name(service)?),
             ("GET", ["divergences"]) => Self::Divergences,
@@ -192,10 +177,10 @@ impl Command {
         match self {
             Placement(_) | Cluster | Effects | Effect(_) | Sends | Timers | PausedHandlers
             | Services | Divergences | Divergence(_) | SavedDivergence(_) | Machines
-            | Machine(_) | Builds | Retention => Scope::Read,
+            | Machine(_) | Builds => Scope::Read,
             Settle(_) | Intervene(..) | PauseHandler(..) | SetService(_) | Quarantine(_)
             | Release(_) | ClearAlarm | Activate(_) | Try(_) | RollBack(_) | Faults | Inject
-            | ClearFaults | SetRetention => Scope::Admin,
+            | ClearFaults => Scope::Admin,
         }
     }
 }

@@ -13,7 +13,6 @@ pub struct Config {
     pub router: crate::Router,
     pub bookings: crate::Bookings,
     pub forked: crate::Forked,
-    pub store_forks: crate::StoreForks,
     pub versions: Versions,
     pub incarnation: Incarnation,
     /// Seeds nonces and the random draws of handlers. It must be secret, and new at each start.
@@ -53,7 +52,7 @@ pub struct Tuning {
 pub struct SplitLimits {
     /// Rates are measured over this long.
     pub window: Duration,
-    /// About a third of what one thread can lead, so that the work of a split still fits beside it.
+    /// About a third of what one thread can lead, so that the copy still fits beside it.
     pub rate: f64,
     /// For how many windows in a row. A split cannot be undone, so a burst must not cause one.
     pub busy_windows: u32,

@@ -14,8 +14,6 @@ pub struct Env {
     pub view: Arc<View>,
     /// The seal that the directory's replicas gave the view. It is passed on, never made again.
     pub view_seal: Seal,
-    /// The directory or another keeper has shown this view too. It is read once a flush.
-    pub is_view_corroborated: bool,
     pub now: Now,
     /// When the lane last woke much later than it meant to. Nobody is blamed for silence before it.
     pub resumed_at: Moment,
@@ -37,7 +35,6 @@ impl Env {
             config,
             view_seal: view.seal(),
             view,
-            is_view_corroborated: false,
             now,
             resumed_at: now.moment,
             witnessed,

@@ -8,7 +8,7 @@ use twinrun_proto::proof::Place;
 use twinrun_proto::request::Record;
 use twinrun_proto::slots::SlotRange;
 use twinrun_proto::{Entity, InvocationId, ShardId, Timestamp, codec};
-use twinrun_shard::split::{Layout, LayoutKey, Phase, Splitting, SplittingKey};
+use twinrun_shard::split::{Layout, LayoutKey, Splitting, SplittingKey};
 
 use twinrun_shard::entry::{Entry, Item};
 pub use twinrun_shard::migration::convert;
@@ -50,10 +50,6 @@ pub enum Content {
     Owned(Option<SlotRange>),
     Splitting {
         child: ShardId,
-        /// Where the slots that move begin.
-        offset: u16,
-        /// The child has no charter, so nothing depends on it yet.
-        is_forking: bool,
     },
     /// A row that no other shard's depend on, and that is not exported.
     Other,
@@ -98,12 +94,7 @@ impl Content {
             EffectKey::PREFIX => Self::Effect(codec::decode(value)?),
             LayoutKey::PREFIX => Self::Owned(codec::decode::<Layout>(value)?.owned),
             SplittingKey::PREFIX => {
-                let Splitting { child, moving, phase } = codec::decode(value)?;
-                Self::Splitting {
-                    child,
-                    offset: moving.first,
-                    is_forking: matches!(phase, Phase::Forking(_)),
-                }
+                Self::Splitting { child: codec::decode::<Splitting>(value)?.child }
             }
             _ => Self::Other,
         })

@@ -5,7 +5,6 @@
 //! | `lane` | One thread's share of a keeper. Routes every input to one of the parts below. |
 //! | `replica` | One shard's log and state, with its snapshots and its scrub. |
 //! | `leader` | What only the leader does: queues, replies, sends, timers and claims. |
-//! | `io`, `peer` | What goes into a lane and comes out, and what keepers say to each other. |
 //! | `env`, `out` | What those parts read, and where they put what they want sent. |
 //! | `directory` | Where shards and leaders should be. |
 //! | [`image`] | What a copy of a store means, for backups. |
@@ -13,7 +12,6 @@
 mod config;
 mod directory;
 mod env;
-mod forked;
 #[doc(hidden)]
 pub mod fuzz;
 pub mod image;
@@ -24,15 +22,12 @@ mod out;
 mod peer;
 mod replica;
 mod routing;
-mod store_forks;
 
 pub use config::{Config, SplitLimits, Tuning};
-pub use forked::Forked;
-pub use io::{ClientId, Input, Output, Survey};
-pub use lane::Lane;
+pub use io::{ClientId, Input, Output};
+pub use lane::{Forked, Lane, Survey};
 pub use peer::PeerMessage;
 pub use routing::Router;
-pub use store_forks::StoreForks;
 pub use twinrun_scheduler::Bookings;
 
 // Seeded alike in every process, so that a simulation replays exactly.

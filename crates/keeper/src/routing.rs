@@ -68,9 +68,7 @@ impl Router {
     pub fn route_call(&self, view: &View, ask: &Ask) -> Range<u16> {
         self.route(match ask {
             Ask::Invoke(request) => Some(view.shard_of(request.entity())),
-            Ask::Read { entity, .. }
-            | Ask::ReadAll { first: entity, .. }
-            | Ask::Recall { entity, .. } => Some(view.shard_of(entity)),
+            Ask::Read { entity, .. } | Ask::Recall { entity, .. } => Some(view.shard_of(entity)),
             Ask::Cancel(cancellation) => Some(view.shard_of(&cancellation.entity)),
             Ask::Distrust(shard) => Some(*shard),
             Ask::Subscribe | Ask::Introduce(_) => None,
@@ -121,9 +119,9 @@ impl PeerMessage {
             Peer::Replica(shard, _) => Some(*shard),
             Peer::Stream(envelope) => Some(envelope.to),
             Peer::Relayed { envelope, .. } => Some(envelope.to),
-            Peer::Ping | Peer::ReachesNoCrew => Some(ShardId::DIRECTORY),
-            Peer::Pong | Peer::ReachesCrew => None,
-            Peer::Effects(shard, _) | Peer::Split(shard, _) => Some(*shard),
+            Peer::Ping => Some(ShardId::DIRECTORY),
+            Peer::Pong => None,
+            Peer::Effects(shard, _) => Some(*shard),
             Peer::AvoidSender(_) => None,
             Peer::Change { .. } | Peer::Census(_) | Peer::ViewVersion(_) => {
                 Some(ShardId::DIRECTORY)

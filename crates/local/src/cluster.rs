@@ -148,16 +148,6 @@ impl Cluster {
         Ok(child.wait()?)
     }
 
-    /// Does not wait.
-    pub fn has_exited(&mut self, name: &str) -> anyhow::Result<bool> {
-        let status = self.running.get_mut(name).map(Child::try_wait).transpose()?;
-        let has_exited = status.is_none_or(|status| status.is_some());
-        if has_exited {
-            self.running.remove(name);
-        }
-        Ok(has_exited)
-    }
-
     /// Changes the command with which a node is started from now on.
     pub fn set_command(&mut self, name: &str, argv: &[String]) {
         let nodes = self.manifest.nodes.iter_mut();

@@ -7,7 +7,7 @@ use std::ops::Range;
 use serde::Deserialize;
 use toml::Spanned;
 use twinrun_proto::names::check_identifier;
-use twinrun_proto::slots::{SlotMap, SplitOrder};
+use twinrun_proto::slots::{SlotMap, Split};
 use twinrun_proto::view::{Node, REPLICAS, Role, View};
 use twinrun_proto::{Name, Seal};
 
@@ -112,11 +112,11 @@ impl Config {
     pub fn founding_view(&self) -> View {
         // A multiple of the founders, so that each leads equally many.
         let even = FEWEST_FIRST_SHARDS.next_multiple_of(self.founders.len());
-        self.view_with(SlotMap::unsplit(self.shards.unwrap_or(even as u16)), SplitOrder::None)
+        self.view_with(SlotMap::unsplit(self.shards.unwrap_or(even as u16)), None)
     }
 
     /// The first view of a cluster that has these shards on its founders.
-    pub fn view_with(&self, slots: SlotMap, splitting: SplitOrder) -> View {
+    pub fn view_with(&self, slots: SlotMap, split: Option<Split>) -> View {
         let keeper = |Founder { name, address, zone }| {
             // It says which machine it is really on when it joins.
             let machine = Name::clone(&name);
@@ -130,12 +130,7 @@ impl Config {
                 versions: Default::default(),
             }
         };
-        View::dealt(
-            self.copies,
-            slots,
-            splitting,
-            self.founders.iter().cloned().map(keeper).collect(),
-        )
+        View::dealt(self.copies, slots, split, self.founders.iter().cloned().map(keeper).collect())
     }
 
     pub fn revokes(&self, node: &Identity) -> bool {

@@ -11,7 +11,7 @@ use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use twinrun_proto::version::Versions;
 use twinrun_proto::view::Role;
-use twinrun_proto::{NodeId, TimelineId};
+use twinrun_proto::{HistoryId, NodeId};
 
 use crate::connection::{Stream, certificate_of, prepare};
 use crate::hello::{self, Hello, Welcome};
@@ -28,7 +28,7 @@ pub enum DialError {
     /// The node may be dead, paused or cut off.
     #[error("{0}")]
     Lost(String),
-    /// The node understood and said no: a wrong token, a revoked node, another timeline or
+    /// The node understood and said no: a wrong token, a revoked node, another history or
     /// another wire version.
     #[error("{0}")]
     Rejected(String),
@@ -54,7 +54,7 @@ impl From<io::Error> for DialError {
 #[derive(Clone)]
 pub struct Dialer {
     caller: Caller,
-    timeline: Option<TimelineId>,
+    history: Option<HistoryId>,
 }
 
 #[derive(Clone)]
@@ -66,27 +66,24 @@ enum Caller {
 impl Dialer {
     /// `authority` is the cluster's certificate authority, in PEM.
     pub fn client(authority: &str, token: &str) -> anyhow::Result<Self> {
-        Ok(Self {
-            caller: Caller::Client(tls::anonymous(authority)?, token.into()),
-            timeline: None,
-        })
+        Ok(Self { caller: Caller::Client(tls::anonymous(authority)?, token.into()), history: None })
     }
 
     pub(crate) fn node(node: Node) -> Self {
-        Self { caller: Caller::Node(node), timeline: None }
+        Self { caller: Caller::Node(node), history: None }
     }
 
-    /// Keepers of any other timeline refuse its links.
+    /// Keepers of any other history refuse its links.
     #[must_use]
-    pub fn bound_to(&self, timeline: TimelineId) -> Self {
-        Self { timeline: Some(timeline), ..self.clone() }
+    pub fn bound_to(&self, history: HistoryId) -> Self {
+        Self { history: Some(history), ..self.clone() }
     }
 
-    /// A node's dialer has that node's timeline, once it has one.
-    pub fn timeline(&self) -> Option<TimelineId> {
+    /// A node's dialer has that node's history, once it has one.
+    pub fn history(&self) -> Option<HistoryId> {
         match &self.caller {
-            Caller::Client(..) => self.timeline,
-            Caller::Node(node) => node.timeline(),
+            Caller::Client(..) => self.history,
+            Caller::Node(node) => node.history(),
         }
     }
 
@@ -124,10 +121,10 @@ impl Dialer {
         check_peer(&peer, expected, purpose).map_err(DialError::Untrusted)?;
         access.map_or(Ok(()), |access| access.admit(&peer)).map_err(DialError::Untrusted)?;
 
-        let timeline = self.timeline();
+        let history = self.history();
         let address = node.map(|node| node.address().to_owned());
         let ours = node.map_or(Versions::OF_THIS_BUILD, Node::versions);
-        hello::write(&mut stream, ours, &Hello { purpose, token, timeline, address }).await?;
+        hello::write(&mut stream, ours, &Hello { purpose, token, history, address }).await?;
         let answer = hello::read::<Welcome>(&mut stream, ours).await?;
         let version = answer.and_then(|(version, welcome)| welcome.map(|()| version));
         let version = version.map_err(DialError::Rejected)?;

@@ -7,7 +7,7 @@ use std::io;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use twinrun_proto::TimelineId;
+use twinrun_proto::HistoryId;
 use twinrun_proto::version::{Version, Versions};
 
 use crate::connection::Stream;
@@ -27,7 +27,7 @@ pub enum Purpose {
     Work,
     /// From a keeper to any node's process: one `NodeAsk`. No injected fault cuts it.
     Ops,
-    /// To a keeper, whatever its timeline: one `StandingAsk`. No injected fault cuts it.
+    /// To a keeper, whatever its history: one `StandingAsk`. No injected fault cuts it.
     Standing,
 }
 
@@ -36,7 +36,7 @@ pub(crate) struct Hello {
     pub purpose: Purpose,
     pub token: Option<Token>,
     /// The caller's. Only a [`Purpose::Standing`] link needs none.
-    pub timeline: Option<TimelineId>,
+    pub history: Option<HistoryId>,
     /// Where the node that dials is itself reached.
     pub address: Option<String>,
 }

@@ -111,7 +111,7 @@ async fn greet(node: &Node, socket: TcpStream) -> anyhow::Result<Connection> {
         Ok((hello, evidence, version))
     });
     let admitted = match admitted {
-        Ok(caller) => check_timeline(node, &caller.0, &caller.1).await.map(|()| caller),
+        Ok(caller) => check_history(node, &caller.0, &caller.1).await.map(|()| caller),
         refused => refused,
     };
     let welcome: Welcome = admitted.as_ref().map(drop).map_err(String::clone);
@@ -141,16 +141,16 @@ fn check_version(node: &Node, caller: &Evidence, version: Version) -> Result<(),
     }
 }
 
-async fn check_timeline(node: &Node, hello: &Hello, caller: &Evidence) -> Result<(), String> {
+async fn check_history(node: &Node, hello: &Hello, caller: &Evidence) -> Result<(), String> {
     if hello.purpose == Purpose::Standing {
         return Ok(());
     }
-    let theirs = hello.timeline.ok_or("the link names no timeline")?;
-    if node.timeline() != Some(theirs) && is_keeper(caller) {
+    let theirs = hello.history.ok_or("the link names no timeline")?;
+    if node.history() != Some(theirs) && is_keeper(caller) {
         node.meet_stranger(hello.address.clone());
     }
-    // A node that has just started may be about to learn its timeline, from this very caller.
-    match timeout(BINDING_TIME, node.await_timeline()).await {
+    // A node that has just started may be about to learn its history, from this very caller.
+    match timeout(BINDING_TIME, node.await_history()).await {
         Ok(ours) if ours == theirs => Ok(()),
         Ok(ours) => Err(format!(
             "{} belongs to timeline {ours}, and the caller to {theirs}: they are different \

@@ -15,7 +15,7 @@ use twinrun_proto::fault::Faults;
 use twinrun_proto::names::check_identifier;
 use twinrun_proto::version::{Version, Versions};
 use twinrun_proto::view::{self, Role};
-use twinrun_proto::{BuildId, Incarnation, Name, NodeId, TimelineId};
+use twinrun_proto::{BuildId, HistoryId, Incarnation, Name, NodeId};
 
 use crate::access::Access;
 use crate::config::{Config, KEEPER_PORT, WORKER_PORT, split_address};
@@ -75,9 +75,9 @@ struct Shared {
     listen: SocketAddr,
     _reserved: Option<TcpSocket>,
     seeds: Vec<String>,
-    /// Set once. A process never changes its timeline.
-    timeline: watch::Sender<Option<TimelineId>>,
-    /// Where the latest keepers were that dialled with another timeline, or before there was one.
+    /// Set once. A process never changes its history.
+    history: watch::Sender<Option<HistoryId>>,
+    /// Where the latest keepers were that dialled with another history, or before there was one.
     strangers: watch::Sender<VecDeque<String>>,
     incarnation: Incarnation,
     allow_faults: bool,
@@ -134,7 +134,7 @@ impl Node {
             listen,
             _reserved: reserved,
             seeds,
-            timeline: watch::Sender::default(),
+            history: watch::Sender::default(),
             strangers: watch::Sender::default(),
             incarnation: Incarnation(rand::random()),
             allow_faults: args.allow_faults,
@@ -199,22 +199,22 @@ impl Node {
         all.into_iter().cloned().collect()
     }
 
-    pub fn timeline(&self) -> Option<TimelineId> {
-        *self.0.timeline.borrow()
+    pub fn history(&self) -> Option<HistoryId> {
+        *self.0.history.borrow()
     }
 
-    /// From now on, every link to or from this node is of this timeline. Only the first call counts.
-    pub fn bind(&self, timeline: TimelineId) {
-        self.0.timeline.send_modify(|bound| _ = bound.get_or_insert(timeline));
+    /// From now on, every link to or from this node is of this history. Only the first call counts.
+    pub fn bind(&self, history: HistoryId) {
+        self.0.history.send_modify(|bound| _ = bound.get_or_insert(history));
     }
 
-    pub async fn await_timeline(&self) -> TimelineId {
-        let mut timeline = self.0.timeline.subscribe();
-        let bound = timeline.wait_for(Option::is_some).await.ok().and_then(|bound| *bound);
+    pub async fn await_history(&self) -> HistoryId {
+        let mut history = self.0.history.subscribe();
+        let bound = history.wait_for(Option::is_some).await.ok().and_then(|bound| *bound);
         bound.expect("this node holds the sender")
     }
 
-    /// Returns when a keeper next dials with a timeline that this node does not have.
+    /// Returns when a keeper next dials with a history that this node does not have.
     pub async fn await_stranger(&self) {
         let _ = self.0.strangers.subscribe().changed().await;
     }

@@ -24,7 +24,7 @@ use crate::socket::Socket;
 pub const QUEUE_BYTES: usize = 2 * FRAME_BYTES;
 /// The bounds on the time between two writes of a busy link. Between them it is the link's idle round
 /// trip, so that waiting for a write never costs much beside the way itself.
-const GAP: (Duration, Duration) = (Duration::from_micros(250), Duration::from_micros(1500));
+const GAP: (Duration, Duration) = (Duration::from_micros(250), Duration::from_millis(1));
 /// The most that is encrypted for one write.
 const WRITE_BYTES: usize = 256 << 10;
 

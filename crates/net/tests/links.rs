@@ -14,7 +14,7 @@ use twinrun_proto::client::{Call, ToClient};
 use twinrun_proto::fault::{Fault, FaultKind};
 use twinrun_proto::limits::FRAME_BYTES;
 use twinrun_proto::view::{self, Role};
-use twinrun_proto::{NodeId, TimelineId};
+use twinrun_proto::{HistoryId, NodeId};
 
 const CLIENT: Purpose = Purpose::Client;
 const PEER: Purpose = Purpose::Peer;
@@ -30,7 +30,7 @@ struct Cluster {
     authority: Authority,
     config: Config,
     token: Token,
-    timeline: TimelineId,
+    history: HistoryId,
 }
 
 impl Cluster {
@@ -50,7 +50,7 @@ impl Cluster {
             revoked: vec![],
         };
         let (dir, authority) = (TempDir::new().unwrap(), Authority::found().unwrap());
-        let cluster = Self { dir, authority, config, token, timeline: TimelineId(1) };
+        let cluster = Self { dir, authority, config, token, history: HistoryId(1) };
         cluster.save();
         cluster
     }
@@ -75,7 +75,7 @@ impl Cluster {
             ..NodeArgs::default()
         };
         let node = Node::start(args, role).unwrap();
-        node.bind(self.timeline);
+        node.bind(self.history);
         let listener = node.listen().await.unwrap();
         (node, listener)
     }
@@ -83,7 +83,7 @@ impl Cluster {
     fn client(&self) -> Dialer {
         Dialer::client(self.authority.certificate(), self.token.expose())
             .unwrap()
-            .bound_to(self.timeline)
+            .bound_to(self.history)
     }
 }
 
@@ -257,11 +257,11 @@ async fn strangers_are_told_apart_from_dead_nodes() {
 }
 
 #[tokio::test]
-async fn another_timeline_may_ask_for_a_keepers_standing_and_for_nothing_else() {
+async fn another_history_may_ask_for_a_keepers_standing_and_for_nothing_else() {
     let mut cluster = Cluster::new();
     let (_, keeper) = cluster.start(Role::Keeper, "keeper").await;
     let (_, worker) = cluster.start(Role::Worker, "worker").await;
-    cluster.timeline = TimelineId(2);
+    cluster.history = HistoryId(2);
     let (stray, client) = (cluster.start(Role::Keeper, "stray").await.0.dialer(), cluster.client());
     for (from, to, purpose) in
         [(&stray, &keeper, PEER), (&stray, &worker, WORK), (&client, &keeper, CLIENT)]

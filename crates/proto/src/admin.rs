@@ -78,8 +78,6 @@ pub enum ShardAsk {
     Past(commits::PastAsk),
     /// Answered once the shard's feed has news, or after [`commits::WATCH_TIME`]. It is not logged.
     WatchFeed(commits::FeedTip),
-    /// Sets the shard's retention, if one is given. Answered with the one that is then in force.
-    Retention(Option<crate::Sealed<commits::Retention>>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -139,8 +137,6 @@ pub enum AdminAnswer {
     Feed(crate::Sealed<commits::FeedPart>),
     /// Whether there may be any.
     FeedNews(bool),
-    Retention(crate::Sealed<commits::Retention>),
-    IssuedEffects(crate::Sealed<commits::EffectsPart>),
 }
 
 /// A page may be short, or even empty, and still have a next.
@@ -282,24 +278,6 @@ pub struct LaneStatus {
     /// Of the shards that it leads.
     pub queues: Vec<ServiceQueue>,
     pub is_disk_full: bool,
-    pub impediment: Option<Impediment>,
-}
-
-/// Why a keeper cannot do its work. Its text follows the keeper's name.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error,
-)]
-pub enum Impediment {
-    #[error("is stopping")]
-    Stopping,
-    #[error("has a full disk")]
-    FullDisk,
-    #[error("has yet to learn from its peers which shards it holds")]
-    UnconfirmedView,
-    #[error("has a replica that does not vote, or whose shard does not serve")]
-    IdleReplica,
-    #[error("reaches no worker, or too few for a crew, though another keeper does")]
-    NoCrew,
 }
 
 /// Since the process started. Each event is counted by the leader alone.
@@ -345,8 +323,6 @@ pub struct ShardStatus {
     pub role: ReplicaRole,
     pub term: u64,
     pub leader: Option<NodeId>,
-    /// It has heard no leader for longer than an election or a handover takes.
-    pub is_leaderless: bool,
     /// The last index on which two replicas are known to agree.
     pub agreed: u64,
     /// Invocations that are queued or running here.

@@ -9,9 +9,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::proof::{
-    Concluded, EntryProof, Proof, Proven, Reading, Readings, Statement, Underway, Unused,
-};
+use crate::proof::{Concluded, EntryProof, Proof, Proven, Reading, Statement, Underway, Unused};
 use crate::stream::Receipt;
 use crate::{Seal, codec};
 
@@ -35,7 +33,6 @@ pub enum ClientStatement {
     /// If its sends are pending, receipts or another conclusion will follow.
     Concluded(Concluded),
     Reading(Reading),
-    Readings(Readings),
     Unused(Unused),
     Underway(Underway),
     /// Shows that a send of each of its calls has committed. It may come from any keeper.
@@ -79,7 +76,6 @@ impl ClientStatement {
         match *tag {
             Concluded::TAG => codec::decode(fields).map(Self::Concluded).ok(),
             Reading::TAG => codec::decode(fields).map(Self::Reading).ok(),
-            Readings::TAG => codec::decode(fields).map(Self::Readings).ok(),
             Unused::TAG => codec::decode(fields).map(Self::Unused).ok(),
             Underway::TAG => codec::decode(fields).map(Self::Underway).ok(),
             Receipt::TAG => codec::decode(fields).map(Self::Receipt).ok(),

@@ -45,12 +45,6 @@ pub enum Ask {
     /// A client that gives the same random name on all its links gets each receipt
     /// straight from the keeper that made it, which saves a hop. Not answered.
     Introduce(Seal),
-    /// Reads these as of one instant. It goes to the leader of the first.
-    ReadAll {
-        first: Entity,
-        others: Vec<Entity>,
-        nonce: Seal,
-    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -72,20 +66,7 @@ pub enum ToClient {
 pub struct Leadership {
     pub shard: ShardId,
     pub term: u64,
-    /// How often the leader has loaded its queues again in this term, as it does when a split changes
-    /// its slots. It then forgets all that waited for it, as if it were a new leader.
-    pub reloads: u16,
     pub leader: NodeId,
-}
-
-impl Leadership {
-    pub fn new(shard: ShardId, term: u64, leader: NodeId) -> Self {
-        Self { shard, term, reloads: 0, leader }
-    }
-
-    pub fn is_after(self, other: Self) -> bool {
-        (self.term, self.reloads) > (other.term, other.reloads)
-    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -74,7 +74,6 @@ fn describe(encoded: &[u8]) -> Vec<(&'static str, Value)> {
         Ending::Suspend { effect, .. } => {
             vec![("ending", json!("inline effect")), ("effect", describe_effect(effect))]
         }
-        Ending::Answer { result } => vec![("ending", json!("answer")), ("result", parse(result))],
         other => vec![("ending", json!(format!("{other:?}")))],
     };
     parts.push(("digest of calls", json!(format!("{calls:?}"))));

@@ -4,13 +4,11 @@
 //! | --- | --- |
 //! | [`names`], [`time`], [`limits`] | the vocabulary |
 //! | [`seal`], [`codec`], [`json`], [`digest`] | how values become bytes and hashes |
-//! | [`framing`] | where an HTTP message ends |
-//! | [`request`], [`tape`], [`outcome`], [`effect`], [`timer`] | a handler's inputs and outputs |
-//! | [`atomic`] | the inputs and outputs of a handler that calls others |
+//! | [`request`], [`tape`], [`outcome`], [`effect`] | a handler's inputs and outputs |
 //! | [`proof`] | what two replicas vouch for |
 //! | [`stream`] | how sends travel between shards |
 //! | [`client`], [`admin`], [`activity`], [`commits`], [`worker`] | messages to and from keepers |
-//! | [`timeline`], [`slots`] | which cluster this is, and which shard holds an entity |
+//! | [`history`], [`slots`] | which cluster this is, and which shard holds an entity |
 //! | [`version`] | which builds can work together |
 //! | [`view`] | the directory's picture of the cluster |
 //! | [`divergence`], [`difference`], [`evidence`] | what is said of copies that disagreed |
@@ -20,7 +18,6 @@
 
 pub mod activity;
 pub mod admin;
-pub mod atomic;
 mod backoff;
 pub mod bundle;
 pub mod catalog;
@@ -37,7 +34,7 @@ pub mod encoded_record;
 pub mod encoded_request;
 pub mod evidence;
 pub mod fault;
-pub mod framing;
+pub mod history;
 pub mod incident;
 pub mod json;
 pub mod limits;
@@ -51,15 +48,13 @@ pub mod slots;
 pub mod stream;
 pub mod tape;
 pub mod time;
-pub mod timeline;
-pub mod timer;
 pub mod version;
 pub mod view;
 pub mod word;
 pub mod worker;
 
 pub use backoff::Backoff;
+pub use history::HistoryId;
 pub use names::{BuildId, Entity, Incarnation, InvocationId, MachineId, Name, NodeId, ShardId};
 pub use seal::{Seal, Sealed};
 pub use time::{Moment, Now, Timestamp};
-pub use timeline::TimelineId;

@@ -6,8 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::atomic::{JOINT_TAG, Joint, Wanted};
-use crate::cursor::{Cursor, Put};
+use crate::cursor::Put;
 use crate::effect::{Effect, Findings, Ruling};
 use crate::request::{Record, RecordRef, Subject};
 use crate::tape::Tape;
@@ -65,29 +64,11 @@ pub enum Ending {
     BadInput {
         what: String,
     },
-    /// The handler has called an entity that is not on its tape.
-    Borrow(Box<Wanted>),
-    /// The handler has made calls, and has committed, declined or failed.
-    Joint(Box<Joint>),
-    /// A query's result, as canonical JSON. Nothing is written.
-    Answer {
-        result: Bytes,
-    },
 }
 
 /// Starts the message of an [`Ending::Fail`] that a forbidden system call caused. The runtime writes
 /// the start of every such message, so no panic's text can pass for this one.
 pub const FORBIDDEN_CALL: &str = "the handler made the system call ";
-
-impl Ending {
-    /// The message of a failure that a forbidden system call caused.
-    pub fn forbidden_call(&self) -> Option<&str> {
-        match self {
-            Self::Fail { message } if message.starts_with(FORBIDDEN_CALL) => Some(message),
-            _ => None,
-        }
-    }
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Refusal {
@@ -169,7 +150,7 @@ impl Outcome {
     /// turn "try again" into a final `diverged`.
     #[inline]
     pub fn comparable(encoded: &[u8]) -> Cow<'_, [u8]> {
-        if let [COMMIT_TAG | JOINT_TAG, ..] = encoded {
+        if let [COMMIT_TAG, ..] = encoded {
             Cow::Borrowed(encoded)
         } else {
             Self::without_hint(encoded)
@@ -190,14 +171,6 @@ impl Outcome {
     /// If `encoded` is a commit, the seal of its record.
     pub fn written(encoded: &[u8]) -> Option<Seal> {
         Self::record(encoded).map(|record| record.seal)
-    }
-
-    /// If `encoded` is a commit, its handler's result.
-    pub fn result(encoded: &[u8]) -> Option<&[u8]> {
-        let record = crate::encoded_record::written_by(encoded)?;
-        let mut rest = Cursor(&encoded.strip_prefix(&[COMMIT_TAG])?[record.len()..]);
-        let (_handler, _events) = (rest.bytes()?, rest.bytes()?);
-        rest.bytes()
     }
 
     /// If `encoded` is a commit, its record. Far quicker than decoding it.

@@ -12,12 +12,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::atomic::EntityState;
 use crate::client::Sends;
 use crate::effect::{Claim, EffectKey};
 use crate::request::Record;
 use crate::stream::{Batch, Receipt, Report};
-use crate::{Entity, InvocationId, NodeId, Seal, ShardId, TimelineId};
+use crate::{Entity, HistoryId, InvocationId, NodeId, Seal, ShardId};
 
 /// A position in a shard's log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,10 +26,10 @@ pub struct Place {
     pub index: u64,
 }
 
-/// Whose word a verdict is: that of a voter of this membership, in this timeline of the cluster.
+/// Whose word a verdict is: that of a voter of this membership, in this history of the cluster.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Quorum {
-    pub timeline: TimelineId,
+    pub history: HistoryId,
     /// The seal of the membership that was in force at the entry.
     pub membership: Seal,
 }
@@ -45,8 +44,8 @@ pub struct Verdict {
 impl Verdict {
     pub fn new(keeper: NodeId, place: Place, quorum: Quorum, total: Seal) -> Self {
         let names = u64::from(keeper.0) << 32 | u64::from(place.shard.0);
-        let (Place { term, index, .. }, Quorum { timeline, membership }) = (place, quorum);
-        let seal = Seal::of_words([total.0, names, term, index, timeline.0, membership.0]);
+        let (Place { term, index, .. }, Quorum { history, membership }) = (place, quorum);
+        let seal = Seal::of_words([total.0, names, term, index, history.0, membership.0]);
         Self { keeper, seal }
     }
 }
@@ -153,7 +152,6 @@ pub struct Conclusion {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum End {
-    /// Or a query has answered, from the state of this version.
     Committed {
         /// Canonical JSON.
         result: Bytes,
@@ -173,10 +171,6 @@ pub enum End {
     },
     /// A caller gave the key up before it had run. No request has used it, and none ever will.
     Cancelled,
-    /// The invocation has ended, and its reply is no longer kept.
-    Dropped {
-        has_committed: bool,
-    },
 }
 
 /// An ID had no outcome when the question with this nonce was put.
@@ -200,13 +194,6 @@ pub struct Reading {
     pub record: Option<Record>,
 }
 
-/// The states of several entities at one instant, after the question with this nonce was put.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Readings {
-    pub nonce: Seal,
-    pub states: Vec<EntityState>,
-}
-
 macro_rules! statements {
     ($($tag:literal => $statement:ty),* $(,)?) => {
         $(impl Statement for $statement { const TAG: u8 = $tag; })*
@@ -215,5 +202,5 @@ macro_rules! statements {
 
 statements! {
     1 => Concluded, 2 => Unused, 3 => Reading, 4 => Batch, 5 => Receipt, 6 => Claim,
-    7 => crate::view::View, 8 => Report, 9 => Underway, 20 => Readings,
+    7 => crate::view::View, 8 => Report, 9 => Underway,
 }

@@ -33,9 +33,6 @@ pub enum Origin {
     Client { key: Name },
     /// The parts of a [`SendId`], and what the send is for.
     Send { from: ShardId, to: ShardId, epoch: Epoch, position: u64, purpose: Purpose },
-    /// Only handlers registered as queries accept these. The nonce shows the caller that the answer
-    /// was made after it asked.
-    Query { nonce: Seal },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,13 +48,6 @@ pub enum Purpose {
     Outcome(EffectKey),
     /// Asks an entity to make up for an orphaned effect. The body is as for `Outcome`.
     Repair(EffectKey),
-    /// Asks a busy entity to run a client's invocation that calls it. The body is an encoded
-    /// [`Hosted`](crate::atomic::Hosted).
-    Hosted,
-    /// A step of a loan, which the shard takes by itself. No handler runs.
-    Loan,
-    /// An entity's own timer has fired. It is as `Plain`, but the entity can still cancel it.
-    Timer(crate::timer::TimerId),
 }
 
 /// Ends an idempotency key for good, unless its invocation has already logged a step.
@@ -116,7 +106,6 @@ impl Subject {
             &Origin::Send { from, to, epoch, position, .. } => {
                 StreamId { from, to, epoch }.at(position).invocation()
             }
-            Origin::Query { nonce } => InvocationId::of_query(self.entity.as_str(), *nonce),
         }
     }
 
@@ -128,18 +117,13 @@ impl Subject {
     pub fn idempotency_key(&self) -> Option<&Name> {
         match &self.origin {
             Origin::Client { key } => Some(key),
-            Origin::Send { .. } | Origin::Query { .. } => None,
+            Origin::Send { .. } => None,
         }
-    }
-
-    #[inline]
-    pub fn is_query(&self) -> bool {
-        matches!(self.origin, Origin::Query { .. })
     }
 
     pub fn purpose(&self) -> Option<Purpose> {
         match self.origin {
-            Origin::Client { .. } | Origin::Query { .. } => None,
+            Origin::Client { .. } => None,
             Origin::Send { purpose, .. } => Some(purpose),
         }
     }
@@ -154,7 +138,7 @@ pub struct Record {
     pub schema: u32,
     /// The last clock reading of the turn that wrote this. Later turns never see an earlier one.
     pub at: Timestamp,
-    /// Canonical JSON, or empty if this version has deleted the entity.
+    /// Canonical JSON.
     pub value: Bytes,
     pub seal: Seal,
 }
@@ -167,12 +151,6 @@ impl Record {
 
     pub fn is_intact(&self, entity: &Entity) -> bool {
         self.borrow().is_intact(Seal::of_bytes(entity.as_str().as_bytes()))
-    }
-
-    /// Such a record holds no state, and is kept so that the entity's versions go on.
-    #[inline]
-    pub fn is_deleted(&self) -> bool {
-        self.value.is_empty()
     }
 
     fn borrow(&self) -> RecordRef<'_> {

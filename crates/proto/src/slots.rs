@@ -8,7 +8,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Entity, Seal, Sealed, ShardId, TimelineId};
+use crate::{Entity, HistoryId, Seal, Sealed, ShardId};
 
 /// The unit in which entities move between shards.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -95,23 +95,15 @@ pub struct Split {
 pub struct Cancellation {
     pub split: Split,
     /// The last view that ordered the split. The very same split may be ordered again in a later one.
-    pub timeline: TimelineId,
+    pub history: HistoryId,
     pub view_version: u64,
 }
 
 impl Cancellation {
-    /// Whether a split that this view of this timeline orders has been called off by now.
-    pub fn covers(&self, timeline: TimelineId, view_version: u64) -> bool {
-        self.timeline == timeline && self.view_version >= view_version
+    /// Whether a split that this view of this history orders has been called off by now.
+    pub fn covers(&self, history: HistoryId, view_version: u64) -> bool {
+        self.history == history && self.view_version >= view_version
     }
-}
-
-/// A split whose child is to start from a fork of its parent's store.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ForkOrder {
-    pub split: Split,
-    /// Of the view that first had this order. A later order has a higher one.
-    pub view_version: u64,
 }
 
 /// What the directory wants of the one split that may be under way. Release 0.2 stored an `Option`
@@ -120,36 +112,9 @@ pub struct ForkOrder {
 pub enum SplitOrder {
     #[default]
     None,
-    /// The child is founded like any other shard. Release 0.2 ordered this split, or a backup that
-    /// holds the child was restored.
-    Finish(Sealed<Split>),
-    Fork(Sealed<ForkOrder>),
-    /// The parent decides, as only its log knows whether it has started the child.
+    Proceed(Sealed<Split>),
+    /// The parent decides, as only its log knows whether the handover has begun.
     Cancel(Sealed<Cancellation>),
-}
-
-impl SplitOrder {
-    pub fn fork(split: Split, view_version: u64) -> Self {
-        Self::Fork(Sealed::new(ForkOrder { split, view_version }))
-    }
-
-    pub fn split(&self) -> Option<Split> {
-        match self.clone() {
-            Self::None => None,
-            Self::Finish(split) => split.open(),
-            Self::Fork(order) => Some(order.open()?.split),
-            Self::Cancel(cancellation) => Some(cancellation.open()?.split),
-        }
-    }
-
-    /// For the cluster that is restored from a backup of so many shards, taken during this split.
-    pub fn restored(split: Option<Split>, shards: usize) -> Self {
-        match split {
-            None => Self::None,
-            Some(split) if usize::from(split.child.0) < shards => Self::Finish(Sealed::new(split)),
-            Some(split) => Self::fork(split, 0),
-        }
-    }
 }
 
 /// The owner of every slot.
@@ -214,14 +179,6 @@ impl SlotMap {
         self.starts.iter().filter(move |(start, _)| start.root == root).map(|(_, shard)| *shard)
     }
 
-    /// The shard that this one was split from, and the slots that it got then. `None` for a root.
-    pub fn origin_of(&self, child: ShardId) -> Option<(ShardId, SlotRange)> {
-        let starts = self.starts.iter().filter(|(_, shard)| *shard <= child).copied().collect();
-        let then = Self { roots: self.roots, starts };
-        let range = then.range_of(child)?;
-        Some((then.owner(Slot { root: range.root, offset: range.first.checked_sub(1)? }), range))
-    }
-
     /// Gives the slots of `parent` from `offset` on to a new shard, and returns that shard.
     pub fn split(&mut self, parent: ShardId, offset: u16) -> Option<ShardId> {
         let (_, moved) = self.range_of(parent)?.split_at(offset)?;
@@ -260,22 +217,6 @@ mod tests {
     }
 
     #[test]
-    fn a_map_tells_how_each_shard_began() {
-        let mut map = SlotMap::unsplit(1);
-        for (parent, offset) in [(0, 100), (1, 200), (0, 50)] {
-            map.split(ShardId(parent), offset);
-        }
-        let origins = [0, 1, 2, 3, 4].map(|child| {
-            map.origin_of(ShardId(child)).map(|(parent, it)| (parent.0, it.first, it.last))
-        });
-        let last = u16::MAX;
-        assert_eq!(
-            origins,
-            [None, Some((0, 100, last)), Some((1, 200, last)), Some((0, 50, 99)), None]
-        );
-    }
-
-    #[test]
     fn an_unsplit_map_keeps_every_entity_where_format_2_stored_it() {
         for roots in [1, 7, 12, 4096] {
             let map = SlotMap::unsplit(roots);
@@ -306,7 +247,7 @@ mod tests {
         use crate::codec::encode;
         let split = Sealed::new(Split { parent: ShardId(1), child: ShardId(4), offset: 700 });
         assert_eq!(encode(&SplitOrder::None), encode(&None::<Sealed<Split>>));
-        assert_eq!(encode(&SplitOrder::Finish(split.clone())), encode(&Some(split)));
+        assert_eq!(encode(&SplitOrder::Proceed(split.clone())), encode(&Some(split)));
     }
 
     #[test]

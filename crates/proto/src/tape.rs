@@ -51,19 +51,12 @@ pub enum Observed {
     Attempt { answer: Bytes, is_sole: bool },
     /// The last answer to an inline effect that may or may not have happened.
     Inconclusive(Bytes),
-    /// Encoded [`Loans`](crate::atomic::Loans), which come with the entity's turn.
-    Lent(Bytes),
 }
 
 impl Tape {
     /// The tape of a handler that has not started.
     pub fn blank(now: Timestamp, seed: [u8; 16]) -> Self {
         Self { began: now, turn: now, seed, prelude: None, events: Vec::new() }
-    }
-
-    #[inline]
-    pub fn prelude_len(&self) -> usize {
-        self.prelude.unwrap_or(0) as usize
     }
 
     /// The latest clock reading that a handler is given before its turn.
@@ -87,7 +80,6 @@ impl Event {
         32 + match &self.observed {
             Observed::Answer(answer)
             | Observed::Attempt { answer, .. }
-            | Observed::Lent(answer)
             | Observed::Inconclusive(answer) => answer.len(),
             Observed::NoAnswer(text) | Observed::NotSent(text) => text.len(),
             Observed::Done => 0,

@@ -7,12 +7,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::effect::Salt;
 use crate::evidence::Evidence;
+use crate::history::Beginning;
 use crate::outcome::AttemptId;
 use crate::slots::{Cancellation, SlotMap, Split, SplitOrder};
-use crate::timeline::Beginning;
 use crate::version::{Version, Versions};
 use crate::{
-    BuildId, Entity, MachineId, Name, NodeId, Seal, Sealed, ShardId, TimelineId, Timestamp,
+    BuildId, Entity, HistoryId, MachineId, Name, NodeId, Seal, Sealed, ShardId, Timestamp,
 };
 
 /// How many keepers hold each shard.
@@ -22,7 +22,7 @@ pub const OTHER_SERVICES: &str = "*";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct View {
-    pub timeline: TimelineId,
+    pub history: HistoryId,
     pub beginning: Beginning,
     /// 0 for the view that a cluster is founded with, and higher after each change.
     pub version: u64,
@@ -30,7 +30,8 @@ pub struct View {
     pub protocol: Version,
     pub shape: Shape,
     pub slots: SlotMap,
-    /// The split that is under way. Its child has a placement, and is not yet in `slots`.
+    /// The split that is under way. Its child has a placement, and is not yet in `slots`. The child
+    /// of a cancelled split keeps its placement, as a *spare* that the next split takes for its own.
     pub splitting: SplitOrder,
     pub nodes: BTreeMap<NodeId, Node>,
     /// When each removed worker was removed. Being absent from `nodes` says nothing, as this view
@@ -278,7 +279,7 @@ pub enum Change {
     },
     /// Asks the parent to call off this split.
     CancelSplit(Split),
-    /// From the parent's leader: the split is called off, unless its child had been started.
+    /// From the parent's leader: the split is called off, unless its handover had begun.
     EndCancellation {
         cancellation: Sealed<Cancellation>,
         was_too_late: bool,
@@ -309,30 +310,29 @@ impl Node {
 
 impl View {
     /// The first view of a cluster: its keepers, with shards and leaders dealt out in turn.
-    /// Whoever founds the cluster gives it its timeline.
+    /// Whoever founds the cluster gives it its history.
     pub fn founding(shape: Shape, keepers: Vec<Node>) -> Self {
-        Self::dealt(shape.copies, SlotMap::unsplit(shape.shards), SplitOrder::None, keepers)
+        Self::dealt(shape.copies, SlotMap::unsplit(shape.shards), None, keepers)
     }
 
     /// The same for shards that may have split already, as those of a backup.
-    pub fn dealt(copies: u8, slots: SlotMap, splitting: SplitOrder, keepers: Vec<Node>) -> Self {
+    pub fn dealt(copies: u8, slots: SlotMap, split: Option<Split>, keepers: Vec<Node>) -> Self {
         let ids: Vec<NodeId> = keepers.iter().map(Node::id).collect();
+        let shards =
+            slots.shards().chain(split.map(|split| split.child)).chain([ShardId::DIRECTORY]);
         let place = |shard: ShardId| {
             let first = usize::from(shard.0);
             Placement::new(std::array::from_fn(|nth| ids[(first + nth) % ids.len()]))
         };
-        let shards = slots.shards().chain([ShardId::DIRECTORY]);
-        let mut placement: BTreeMap<_, _> = shards.map(|shard| (shard, place(shard))).collect();
-        placement.extend(splitting.split().map(|split| (split.child, place(split.parent))));
         Self {
-            timeline: TimelineId::default(),
+            history: HistoryId::default(),
             beginning: Beginning::Empty,
             version: 0,
             protocol: Versions::OF_THIS_BUILD.newest,
             shape: Shape { copies, shards: slots.roots() },
             slots,
-            splitting,
-            placement,
+            splitting: split.map(Sealed::new).map_or(SplitOrder::None, SplitOrder::Proceed),
+            placement: shards.map(|shard| (shard, place(shard))).collect(),
             nodes: keepers.into_iter().map(|node| (node.id(), node)).collect(),
             draining: BTreeSet::new(),
             services: BTreeMap::new(),
@@ -351,29 +351,33 @@ impl View {
 
     /// What it compares never changes, so a view that fails is damaged or of another cluster.
     pub fn is_of_the_cluster_of(&self, other: &Self) -> bool {
-        (self.timeline, self.shape) == (other.timeline, other.shape)
+        (self.history, self.shape) == (other.history, other.shape)
     }
 
-    /// Every shard but the directory, with the child of a split that is under way.
+    /// Every shard but the directory, with the child of a split that is under way, or the spare.
     pub fn shards(&self) -> impl Iterator<Item = ShardId> {
         self.placement.keys().copied().filter(|shard| *shard != ShardId::DIRECTORY)
     }
 
     pub fn split(&self) -> Option<Split> {
-        self.splitting.split()
+        match self.splitting.clone() {
+            SplitOrder::None => None,
+            SplitOrder::Proceed(split) => split.open(),
+            SplitOrder::Cancel(cancellation) => Some(cancellation.open()?.split),
+        }
     }
 
-    /// Whether this is a split's child that has yet to be seen with three voters. Callers do not
-    /// depend on it, and it may have no leader for some time.
+    /// Whether this is a split's child that has yet to be seen with three voters. Its parent has
+    /// sent it nothing, so nobody depends on it, and it may wait long for a keeper that is down.
     pub fn is_unstarted_child(&self, shard: ShardId) -> bool {
         shard == self.slots.next_shard()
             && self.placement.get(&shard).is_none_or(|placement| !placement.has_started)
     }
 
-    /// Whether this is such a child, and only its parent may start it.
-    pub fn is_forking(&self, shard: ShardId) -> bool {
-        matches!(self.splitting, SplitOrder::Fork(_) | SplitOrder::Cancel(_))
-            && self.is_unstarted_child(shard)
+    /// Places every one of a backup's shards, of which the last may be a spare.
+    pub fn place_spare(&mut self, shards: impl Iterator<Item = ShardId>) {
+        let placement = self.placement[&ShardId(0)].clone();
+        shards.for_each(|shard| _ = self.placement.entry(shard).or_insert(placement.clone()));
     }
 
     /// Whether a join by the worker's previous process has been logged after its own.

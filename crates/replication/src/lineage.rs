@@ -5,42 +5,36 @@
 //! can only start with a unanimous election, whose first entry lists the random incarnations of the
 //! processes that took part. So a replica remembers those entries, also after it has compacted them.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twinrun_proto::disk::{Damaged, LogId};
-use twinrun_proto::{Seal, codec};
+use twinrun_proto::{NodeId, Seal, codec};
 
+use crate::Log;
 use crate::consensus::TERMS_PER_RECOVERY;
-use crate::{Log, Membership};
 
 /// Each takes a restart of most of a shard's keepers at once, so this covers a cluster's life.
 const GENERATIONS_KEPT: usize = 1024;
 /// The first byte of a stored head that has a lineage in front of it.
 const HEAD_MARKER: u8 = 0x81;
 
-/// The entry that begins a term with no voters, as the winner of a unanimous election does.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Generation {
-    pub begins: LogId,
-    /// The entry before it.
-    pub after: LogId,
+/// The entry with which the winner of a unanimous election began its term.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Generation {
+    begins: LogId,
     /// Of the entry's membership.
     seal: Seal,
+    /// The electors that voted, each of which had stored the term.
+    supporters: Vec<NodeId>,
     /// Voters were promoted in that term. Two disks had the entry by then, so every later leader
     /// has it too, whether or not this replica has seen a proof.
     is_established: bool,
 }
 
-impl Generation {
-    /// Whether its term holds no other entry, and no keeper was done without. A leader logs nothing
-    /// until it has voters.
-    pub fn came_to_nothing(&self) -> bool {
-        !self.is_established && !self.begins.term.is_multiple_of(TERMS_PER_RECOVERY)
-    }
-}
-
 /// Where one log comes from, and how far it has got.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lineage {
     /// Every one that begins after the index `known_after`, in order.
     generations: Vec<Generation>,
@@ -54,20 +48,6 @@ impl Lineage {
     pub fn unknown(last: LogId) -> Self {
         let LogId { term, index } = last;
         Self { generations: Vec::new(), known_after: index, last_term: term, committed: index }
-    }
-
-    /// Of a split's child that begins with this membership. A rehearsal that makes the same split lists
-    /// other incarnations, so the charter tells the two apart as a founding election would.
-    pub fn chartered(membership: &Membership) -> Self {
-        let (begins, after, seal) = (LogId::FIRST, LogId::default(), membership.seal());
-        let generations = vec![Generation { begins, after, seal, is_established: true }];
-        Self { generations, known_after: 0, ..Self::unknown(begins) }
-    }
-
-    /// Whether this is the membership of its first entry.
-    pub(crate) fn begins_with(&self, membership: &Membership) -> bool {
-        let first = self.generations.first();
-        first.is_some_and(|it| it.begins == LogId::FIRST && it.seal == membership.seal())
     }
 
     /// What to store with a checkpoint that is otherwise described by `head`.
@@ -109,7 +89,8 @@ impl Lineage {
                 && !has_voters(begins.index)
             {
                 let (seal, is_established) = (members.seal(), has_voters(end.index));
-                self.generations.push(Generation { begins, after: before, seal, is_established });
+                let supporters = members.electors().map(|it| it.node).collect();
+                self.generations.push(Generation { begins, seal, supporters, is_established });
             }
             end = before;
         }
@@ -135,25 +116,24 @@ impl Lineage {
         self.generations.last().map_or(Seal::default(), |it| it.seal + Seal(it.begins.term))
     }
 
-    /// Of the last generation, established or not.
-    pub fn election_term(&self) -> u64 {
+    /// Of the last generation, established or not. Its supporters have stored this term or a later one,
+    /// and so has every voter that the log has listed since.
+    pub(crate) fn election_term(&self) -> u64 {
         self.generations.last().map_or(0, |it| it.begins.term)
     }
 
-    /// The term of the last generation that the other log has too, or 0. One that the other has no record
-    /// of counts only if the two are known to have the `same_past`.
-    pub(crate) fn last_shared_election(&self, other: &Self, same_past: bool) -> u64 {
-        let is_shared = |it: &&Generation| if same_past { !other.lacks(it) } else { other.has(it) };
-        self.generations.iter().rfind(is_shared).map_or(0, |it| it.begins.term)
+    /// The nodes that voted in that term.
+    pub(crate) fn supporters(&self) -> &[NodeId] {
+        self.generations.last().map_or(&[], |it| &it.supporters)
     }
 
-    /// Whether the log has a beginning of which this says nothing.
-    pub(crate) fn is_partial(&self) -> bool {
-        self.known_after > 0
-    }
-
-    pub(crate) fn elections_after(&self, term: u64) -> &[Generation] {
-        &self.generations[self.generations.partition_point(|it| it.begins.term <= term)..]
+    /// Each node that has voted in any generation, with the term of the last in which it did.
+    pub(crate) fn last_votes(&self) -> BTreeMap<NodeId, u64> {
+        let mut votes = BTreeMap::new();
+        for Generation { begins, supporters, .. } in &self.generations {
+            votes.extend(supporters.iter().map(|node| (*node, begins.term)));
+        }
+        votes
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -180,19 +160,25 @@ impl Lineage {
         has_more(self, other) || has_more(other, self)
     }
 
+    /// Whether this log lacks the other's last established generation.
+    pub(crate) fn is_behind(&self, other: &Self) -> bool {
+        other.established().next_back().is_some_and(|it| self.lacks(it))
+    }
+
     /// Whether a store with this lineage can hold the beginning of a log with that one.
     pub(crate) fn leads_to(&self, log: &Self) -> bool {
         !self.conflicts_with(log) && !self.generations.iter().any(|it| log.lacks(it))
     }
 
-    fn lacks(&self, generation: &Generation) -> bool {
-        let LogId { term, index } = generation.begins;
-        (index > self.known_after || term > self.last_term) && !self.has(generation)
+    fn established(&self) -> impl DoubleEndedIterator<Item = &Generation> {
+        self.generations.iter().filter(|it| it.is_established)
     }
 
-    fn has(&self, generation: &Generation) -> bool {
-        let found = self.generations.binary_search_by_key(&generation.begins, |it| it.begins);
-        found.is_ok_and(|at| self.generations[at].seal == generation.seal)
+    fn lacks(&self, generation: &Generation) -> bool {
+        let Generation { begins, seal, .. } = *generation;
+        let found = self.generations.binary_search_by_key(&begins, |it| it.begins);
+        (begins.index > self.known_after || begins.term > self.last_term)
+            && !found.is_ok_and(|at| self.generations[at].seal == seal)
     }
 
     /// A log that is only behind has no entry of that term or a later one, and no commit in its place.
@@ -214,8 +200,8 @@ mod tests {
     fn lineage(generations: &[(u64, u64, u64)], last_term: u64, committed: u64) -> Lineage {
         let generation = |&(term, index, seal)| Generation {
             begins: LogId { term, index },
-            after: LogId::default(),
             seal: Seal(seal),
+            supporters: Vec::new(),
             is_established: seal != 0,
         };
         let generations = generations.iter().map(generation).collect();

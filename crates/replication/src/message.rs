@@ -6,7 +6,6 @@ use twinrun_proto::disk::{LogEntry, LogId};
 use twinrun_proto::{Incarnation, NodeId, Seal, ShardId};
 
 use crate::entry::{Election, Vote};
-use crate::forks::Landmarks;
 use crate::membership::{DiskId, ReplicaId};
 use crate::{Lineage, Membership};
 
@@ -17,7 +16,7 @@ const LAST_TERM: u64 = u64::MAX / 2;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Packet {
     message: Message,
-    piggyback: Piggyback,
+    rider: Rider,
     descent: Descent,
     /// Over all but the entries, which have their own.
     seal: Seal,
@@ -28,10 +27,10 @@ impl Packet {
         shard: ShardId,
         from: NodeId,
         message: Message,
-        piggyback: Piggyback,
+        rider: Rider,
         descent: Descent,
     ) -> Self {
-        let mut packet = Self { message, piggyback, descent, seal: Seal::default() };
+        let mut packet = Self { message, rider, descent, seal: Seal::default() };
         packet.seal = packet.seal_from(shard, from);
         packet
     }
@@ -49,20 +48,19 @@ impl Packet {
         let vote = Some(Vote::new(shard, candidacy.term, voter.node, LogId::default()));
         let body = Body::Vote { candidacy, voter, vote };
         let message = Message { term: 0, body, entries: Vec::new() };
-        (self.seal == self.seal_from(shard, from) && !candidacy.is_forced).then(|| {
-            Self::new(shard, voter.node, message, Piggyback::Abstention, Descent::default())
-        })
+        (self.seal == self.seal_from(shard, from) && !candidacy.is_forced)
+            .then(|| Self::new(shard, voter.node, message, Rider::Abstention, Descent::default()))
     }
 
     /// `None` if it was damaged on its way.
-    pub fn open(self, shard: ShardId, from: NodeId) -> Option<(Message, Piggyback, Descent)> {
+    pub fn open(self, shard: ShardId, from: NodeId) -> Option<(Message, Rider, Descent)> {
         let is_sound = self.seal == self.seal_from(shard, from) && self.message.term <= LAST_TERM;
-        is_sound.then_some((self.message, self.piggyback, self.descent))
+        is_sound.then_some((self.message, self.rider, self.descent))
     }
 
     fn seal_from(&self, shard: ShardId, from: NodeId) -> Seal {
-        let Self { message, piggyback, descent, .. } = self;
-        Seal::of(&(shard, from, message.term, &message.body, piggyback, descent))
+        let Self { message, rider, descent, .. } = self;
+        Seal::of(&(shard, from, message.term, &message.body, rider, descent))
     }
 }
 
@@ -73,12 +71,6 @@ pub struct Descent {
     pub tip: Seal,
     /// Left out if the receiver is taken to have the same tip.
     pub lineage: Option<Box<Lineage>>,
-    /// With a lineage that does not go back to the log's beginning.
-    pub landmarks: Option<Box<Landmarks>>,
-    /// The log is empty, although the sender has held the shard. So the sender is a faulty keeper.
-    pub has_lost_log: bool,
-    /// The log ends at a damaged entry, which shows the same.
-    pub is_cut_short: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -170,7 +162,7 @@ pub struct Candidacy {
 
 /// What rides on a message, instead of costing a packet of its own.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Piggyback {
+pub enum Rider {
     None,
     /// With each append.
     Leader {

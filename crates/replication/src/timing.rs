@@ -43,14 +43,8 @@ pub const EXCUSE_AFTER: Duration = ms(2000);
 
 /// A leader whose successor has not taken over by then steps down.
 pub const HANDOVER_TIMEOUT: Duration = ms(150);
-/// It does so much sooner if the successor says nothing meanwhile, as the shard serves nobody until then.
-/// One that was only slow loses nothing by it, as it has been told to campaign.
-pub const SUCCESSOR_SILENCE: Duration = ms(40);
 /// How long the preferred replica must have been well before it is given the lead back.
 pub const PREFERRED_WELL_FOR: Duration = ms(3000);
-/// A leader makes way for a quicker replica only once it has been the slower for this long. A burst
-/// of load reaches a leader before its followers, and passes.
-pub const OUTPACED_FOR: Duration = ms(500);
 /// Machines that are all slow, or take turns at it, must not pass the lead round faster than this.
 pub const SHORTEST_TENURE: Duration = ms(1000);
 
@@ -67,6 +61,9 @@ pub const SUPERSEDE_AFTER: Duration = ms(60);
 pub const VACANT_AFTER: Duration = ms(5000);
 /// A peer whose log has forked from this one says so at each campaign, which is far more often.
 pub const FORK_HEARD_WITHIN: Duration = ms(2000);
+/// How long a candidate waits for a second opinion before it counts a voter that has forgotten an
+/// election. It covers several campaigns, and delays only a shard with two voters, one on an old disk.
+pub const WITNESS_WAIT: Duration = ms(1000);
 
 /// Verdicts that are this late may have been lost with a link, and are asked for again.
 pub const REPEAT_AFTER: Duration = ms(40);
@@ -79,7 +76,3 @@ pub const CATCH_UP_STEP: Duration = ms(1);
 pub const CATCH_UP_YIELDS_FOR: Duration = ms(20);
 /// A leader keeps its log for a follower that is behind until that has not advanced for this long.
 pub const LAGGARD_PATIENCE: Duration = ms(10_000);
-
-/// The replicas of a split's child start one after another, as each has saved its store. The others
-/// wait this long for the one that should lead, so that the lead need not move again under load.
-pub const AWAIT_PREFERRED: Duration = Duration::from_millis(500);

@@ -55,26 +55,12 @@ pub enum Recording {
     },
     /// The logged one of a suspended invocation.
     Resumed(Tape),
-    /// Borrowed states, after the events of any prelude.
-    Lent {
-        tape: Tape,
-        recorder: Option<Member>,
-    },
 }
 
 impl Recording {
     pub fn tape(&self) -> &Tape {
-        let (Self::Prelude { tape, .. } | Self::Resumed(tape) | Self::Lent { tape, .. }) = self;
+        let (Self::Prelude { tape, .. } | Self::Resumed(tape)) = self;
         tape
-    }
-
-    /// The worker that ran the prelude.
-    pub fn recorder(&self) -> Option<Member> {
-        match *self {
-            Self::Prelude { by, .. } => Some(by),
-            Self::Lent { recorder, .. } => recorder,
-            Self::Resumed(_) => None,
-        }
     }
 }
 
@@ -102,7 +88,8 @@ impl JobStep {
     }
 
     pub(crate) fn recorder(&self) -> Option<Member> {
-        self.recording.as_deref()?.recorder()
+        let Recording::Prelude { by, .. } = self.recording.as_deref()? else { return None };
+        Some(*by)
     }
 
     /// As a worker reads it.

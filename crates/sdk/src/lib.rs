@@ -18,7 +18,3 @@ struct ManualPage;
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/handlers.md")]
 struct HandlersPage;
-
-#[cfg(doctest)]
-#[doc = include_str!("../../../docs/recipes.md")]
-struct RecipesPage;

@@ -1,7 +1,7 @@
-//! The files that the shell keeps beside the shards: whose they are, which timeline they belong to,
+//! The files that the shell keeps beside the shards: whose they are, which history they belong to,
 //! the last view, and the divergence reports.
 //!
-//! Any may be missing, old or damaged, like anything else on a keeper's disk. So the timeline is
+//! Any may be missing, old or damaged, like anything else on a keeper's disk. So the history is
 //! written three times: in `owner`, in `view`, and as the name of an empty file.
 
 mod format_1;
@@ -20,15 +20,15 @@ use twinrun_net::config::Config;
 use twinrun_net::provision::private_folder;
 use twinrun_net::{Identity, Retries, files};
 use twinrun_proto::divergence::Divergence;
-use twinrun_proto::timeline::Beginning;
+use twinrun_proto::history::Beginning;
 use twinrun_proto::view::View;
-use twinrun_proto::{Name, Seal, TimelineId, codec};
+use twinrun_proto::{HistoryId, Name, Seal, codec};
 
 const FORMAT: u32 = 2;
 const MOST_LANES_EVER: u16 = 256;
 const OWNER: &str = "owner";
 const VIEW: &str = "view";
-const TIMELINE_PREFIX: &str = "history-";
+const HISTORY_PREFIX: &str = "history-";
 /// Exists while a restore fills the folder. A keeper would take its missing shards for empty ones.
 const RESTORING: &str = "restoring";
 /// These bound what a wave of joining workers, or of divergences, asks of the disk.
@@ -47,31 +47,31 @@ struct Owner {
 #[derive(Debug, PartialEq)]
 pub enum Past {
     Nothing,
-    /// It has data, from a backup or from an upgrade, for a timeline that has yet to be drawn.
+    /// It has data, from a backup or from an upgrade, for a history that has yet to be drawn.
     Unstarted(View),
     Member(View),
     /// Both copies of the view are damaged.
-    Viewless(TimelineId),
+    Viewless(HistoryId),
 }
 
 impl Past {
     fn of(view: View) -> Self {
-        if view.timeline == TimelineId::default() {
+        if view.history == HistoryId::default() {
             Self::Unstarted(view)
         } else {
             Self::Member(view)
         }
     }
 
-    pub(crate) fn timeline(&self) -> Option<TimelineId> {
+    pub(crate) fn history(&self) -> Option<HistoryId> {
         match self {
             Self::Nothing | Self::Unstarted(_) => None,
-            Self::Member(view) => Some(view.timeline),
-            Self::Viewless(timeline) => Some(*timeline),
+            Self::Member(view) => Some(view.history),
+            Self::Viewless(history) => Some(*history),
         }
     }
 
-    /// The data that it would bring to a timeline.
+    /// The data that it would bring to a history.
     pub(crate) fn holds(&self) -> Beginning {
         if let Self::Unstarted(view) = self { view.beginning } else { Beginning::Empty }
     }
@@ -102,15 +102,15 @@ impl DataDir {
         }
 
         let views = owner.map(|owner| owner.view).into_iter().chain(self.load(VIEW, FORMAT));
-        let (views, mut timelines): (Vec<View>, _) = (views.collect(), self.marked_timelines()?);
-        timelines.extend(views.iter().map(|view| view.timeline));
-        timelines.remove(&TimelineId::default());
-        ensure!(timelines.len() <= 1, "{path} mixes the files of two timelines; empty it");
-        let timeline = timelines.pop_first();
-        let views = views.into_iter().filter(|view| timeline.is_none_or(|it| it == view.timeline));
-        Ok(match (views.max_by_key(|view| view.version), timeline) {
+        let (views, mut histories): (Vec<View>, _) = (views.collect(), self.marked_histories()?);
+        histories.extend(views.iter().map(|view| view.history));
+        histories.remove(&HistoryId::default());
+        ensure!(histories.len() <= 1, "{path} mixes the files of two timelines; empty it");
+        let history = histories.pop_first();
+        let views = views.into_iter().filter(|view| history.is_none_or(|it| it == view.history));
+        Ok(match (views.max_by_key(|view| view.version), history) {
             (Some(view), _) => Past::of(view),
-            (None, Some(timeline)) => Past::Viewless(timeline),
+            (None, Some(history)) => Past::Viewless(history),
             (None, None) if names.is_some() || self.0.join("stores").try_exists()? => {
                 Past::of(self.view_in_format_1(&node.cluster, config))
             }
@@ -118,14 +118,14 @@ impl DataDir {
         })
     }
 
-    /// Binds the folder to this node and to the view's timeline, if that has been drawn.
+    /// Binds the folder to this node and to the view's history, if that has been drawn.
     pub fn enter(&self, node: &Identity, view: &View) -> anyhow::Result<()> {
         private_folder(&self.0)?;
         let (cluster, node) = (node.cluster.clone(), node.name.clone());
         self.save(OWNER, &Owner { cluster, node, view: view.clone() })?;
         self.save(VIEW, view)?;
-        if view.timeline != TimelineId::default() {
-            files::replace(&self.0.join(format!("{TIMELINE_PREFIX}{}", view.timeline)), "")?;
+        if view.history != HistoryId::default() {
+            files::replace(&self.0.join(format!("{HISTORY_PREFIX}{}", view.history)), "")?;
         }
         Ok(())
     }
@@ -133,20 +133,20 @@ impl DataDir {
     /// Whether [`DataDir::enter`] has nothing to repair.
     pub(crate) fn is_bound(&self) -> bool {
         self.load::<Owner>(OWNER, FORMAT).is_some_and(|owner| {
-            self.marked_timelines().is_ok_and(|marked| marked.contains(&owner.view.timeline))
+            self.marked_histories().is_ok_and(|marked| marked.contains(&owner.view.history))
         })
     }
 
-    fn marked_timelines(&self) -> io::Result<BTreeSet<TimelineId>> {
-        let timeline = |entry: io::Result<fs::DirEntry>| {
+    fn marked_histories(&self) -> io::Result<BTreeSet<HistoryId>> {
+        let history = |entry: io::Result<fs::DirEntry>| {
             let name = entry.ok()?.file_name();
-            u64::from_str_radix(name.to_str()?.strip_prefix(TIMELINE_PREFIX)?, 16)
+            u64::from_str_radix(name.to_str()?.strip_prefix(HISTORY_PREFIX)?, 16)
                 .ok()
-                .map(TimelineId)
+                .map(HistoryId)
         };
         match fs::read_dir(&self.0) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(BTreeSet::new()),
-            entries => Ok(entries?.filter_map(timeline).collect()),
+            entries => Ok(entries?.filter_map(history).collect()),
         }
     }
 

@@ -1,11 +1,11 @@
-//! How a keeper comes to belong to a timeline: by founding one, or by joining its peers'.
+//! How a keeper comes to belong to a history: by founding one, or by joining its peers'.
 //!
 //! An empty disk proves nothing. The cluster may have moved on to other keepers long ago, so a
 //! keeper never founds because it finds itself and the other founders empty. It founds only when an
 //! operator asks, or when an operator has restored a backup onto its disk.
 //!
-//! One keeper draws the timeline, after it has seen that no founder has one, and the others then
-//! join it like any newcomer. So two commands at once, or a crash halfway, still make one timeline.
+//! One keeper draws the history, after it has seen that no founder has one, and the others then
+//! join it like any newcomer. So two commands at once, or a crash halfway, still make one history.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -18,9 +18,9 @@ use twinrun_client::survey::{self, Survey, Witness};
 use twinrun_net::config::{Config, FOUNDING};
 use twinrun_net::{Connection, Listener, Node, Peer, Retries, Scope};
 use twinrun_proto::effect::Salt;
-use twinrun_proto::timeline::{Beginning, NotFounded, Standing, StandingAsk};
+use twinrun_proto::history::{Beginning, NotFounded, Standing, StandingAsk};
 use twinrun_proto::view::{Role, View};
-use twinrun_proto::{NodeId, Sealed, TimelineId};
+use twinrun_proto::{HistoryId, NodeId, Sealed};
 
 use crate::data_dir::{DataDir, Past};
 
@@ -36,7 +36,7 @@ pub struct Newcomer {
     data_dir: DataDir,
     /// What its disk held at the start.
     past: Arc<Past>,
-    /// Locked while it decides, so that it takes one timeline only.
+    /// Locked while it decides, so that it takes one history only.
     view: Arc<Mutex<Option<Arc<View>>>>,
 }
 
@@ -45,7 +45,7 @@ impl Newcomer {
         Self { node, config: config.into(), data_dir, past: past.into(), view: Arc::default() }
     }
 
-    /// Returns once the keeper has a timeline on its disk. Fails if its data is of another.
+    /// Returns once the keeper has a history on its disk. Fails if its data is of another.
     pub async fn enter_cluster(&self, listener: &mut Listener) -> anyhow::Result<Arc<View>> {
         let answer_all = async {
             loop {
@@ -56,15 +56,15 @@ impl Newcomer {
         let view = match &*self.past {
             Past::Member(view) => self.enter(view.clone()),
             _ => tokio::select! {
-                view = self.await_timeline() => view,
+                view = self.await_history() => view,
                 never = answer_all => never,
             },
         }?;
-        self.node.bind(view.timeline);
+        self.node.bind(view.history);
         Ok(view)
     }
 
-    async fn await_timeline(&self) -> anyhow::Result<Arc<View>> {
+    async fn await_history(&self) -> anyhow::Result<Arc<View>> {
         let (began, mut retries) = (Instant::now(), Retries::default());
         let mut last_complaint = String::new();
         loop {
@@ -79,7 +79,7 @@ impl Newcomer {
                 return Ok(view.clone());
             }
             drop(view);
-            let complaint = survey.complaint(self.past.timeline()).to_string();
+            let complaint = survey.complaint(self.past.history()).to_string();
             if complaint != last_complaint {
                 tracing::warn!(peers = complaint, "this keeper has no cluster to join yet");
                 last_complaint = complaint;
@@ -98,9 +98,9 @@ impl Newcomer {
 
     /// It never waits for the lock: a keeper that holds its own may be surveying this one.
     fn standing(&self) -> Standing {
-        match (self.view.try_lock().ok().and_then(|view| view.clone()), self.past.timeline()) {
+        match (self.view.try_lock().ok().and_then(|view| view.clone()), self.past.history()) {
             (Some(view), _) => Standing::Member { view, is_serving: false },
-            (None, Some(timeline)) => Standing::Viewless(timeline),
+            (None, Some(history)) => Standing::Viewless(history),
             (None, None) => Standing::Waiting {
                 holds: self.past.holds(),
                 founding: self.config.founding_seal(),
@@ -110,15 +110,15 @@ impl Newcomer {
 
     fn settles_it(&self, witness: &Witness) -> bool {
         witness.is_serving()
-            && self.past.timeline().is_none_or(|it| witness.standing.timeline() == Some(it))
+            && self.past.history().is_none_or(|it| witness.standing.history() == Some(it))
     }
 
     fn choose(&self, survey: &Survey, waited: Duration) -> anyhow::Result<Option<View>> {
-        let bound = self.past.timeline();
+        let bound = self.past.history();
         if let Some((view, witness)) = survey.best(bound) {
             let is_credible = bound.is_some()
                 || witness.is_serving()
-                || survey.votes_for(view.timeline) > 1
+                || survey.votes_for(view.history) > 1
                 || survey.failures.is_empty()
                 || waited > LONE_WITNESS_WAIT;
             if is_credible {
@@ -134,7 +134,7 @@ impl Newcomer {
         };
         let is_first = self.founders().find(|it| holders.contains(it)) == Some(self.node.id());
         let may_start = is_first && self.check_founders(survey).is_ok() && has_every_shard();
-        Ok(may_start.then(|| with_new_timeline(View::clone(view))))
+        Ok(may_start.then(|| with_new_history(View::clone(view))))
     }
 
     /// The waiting keepers whose disks hold the same data as this one's.
@@ -171,7 +171,7 @@ impl Newcomer {
         }
         let mut view = self.view.lock().await;
         if let Some(view) = &*view {
-            return Err(already_founded(&self.node, view.timeline));
+            return Err(already_founded(&self.node, view.history));
         }
         let survey = self.survey(|_| false).await;
         self.check_founders(&survey)?;
@@ -186,18 +186,18 @@ impl Newcomer {
         }
         let beginning = Beginning::Founding(Salt::new(rand::random_range(1..=u64::MAX)));
         let founded =
-            self.enter(with_new_timeline(View { beginning, ..self.config.founding_view() }));
+            self.enter(with_new_history(View { beginning, ..self.config.founding_view() }));
         let founded = founded.map_err(|error| NotFounded::Refused(format!("{error:#}")))?;
         *view = Some(founded.clone());
         Ok(Standing::Member { view: founded, is_serving: false })
     }
 
-    /// No keeper in reach has a timeline, and every founder waits with the same configuration.
+    /// No keeper in reach has a history, and every founder waits with the same configuration.
     fn check_founders(&self, survey: &Survey) -> Result<(), NotFounded> {
         for Witness { address, standing, .. } in &survey.witnesses {
-            if let Some(timeline) = standing.timeline() {
+            if let Some(history) = standing.history() {
                 let keeper = format!("the keeper at {address}");
-                return Err(NotFounded::Already { keeper, timeline });
+                return Err(NotFounded::Already { keeper, history });
             }
         }
         for founder in &self.config.founders {
@@ -221,7 +221,7 @@ impl Newcomer {
         Ok(())
     }
 
-    /// The timeline is on the disk before anyone hears of it.
+    /// The history is on the disk before anyone hears of it.
     fn enter(&self, view: View) -> anyhow::Result<Arc<View>> {
         let (has, says) = (view.shape.copies, self.config.copies);
         ensure!(has == says, "the cluster runs {has} copies, and the configuration says {says}");
@@ -229,7 +229,7 @@ impl Newcomer {
         if !matches!(*self.past, Past::Member(_)) || !self.data_dir.is_bound() {
             self.data_dir.enter(&self.node.identity(), &view)?;
         }
-        tracing::info!(timeline = %view.timeline, "this keeper belongs to a cluster");
+        tracing::info!(timeline = %view.history, "this keeper belongs to a cluster");
         Ok(Arc::new(view))
     }
 
@@ -242,12 +242,12 @@ impl Newcomer {
     }
 }
 
-/// Answers for a keeper that has its timeline.
+/// Answers for a keeper that has its history.
 pub async fn answer_as_member(link: Connection, node: Node, standing: Standing) {
-    let timeline = standing.timeline().unwrap_or_default();
+    let history = standing.history().unwrap_or_default();
     answer(link, async |ask| match ask {
         StandingAsk::Tell => Ok(standing),
-        StandingAsk::Found => Err(already_founded(&node, timeline)),
+        StandingAsk::Found => Err(already_founded(&node, history)),
     })
     .await;
 }
@@ -270,10 +270,10 @@ async fn answer(
     let _ = timeout(ASK_TIME, receiver.recv()).await;
 }
 
-fn with_new_timeline(view: View) -> View {
-    View { timeline: TimelineId(rand::random_range(1..=u64::MAX)), ..view }
+fn with_new_history(view: View) -> View {
+    View { history: HistoryId(rand::random_range(1..=u64::MAX)), ..view }
 }
 
-fn already_founded(node: &Node, timeline: TimelineId) -> NotFounded {
-    NotFounded::Already { keeper: node.name().to_string(), timeline }
+fn already_founded(node: &Node, history: HistoryId) -> NotFounded {
+    NotFounded::Already { keeper: node.name().to_string(), history }
 }

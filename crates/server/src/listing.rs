@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 use twinrun_client::Client;
 use twinrun_client::survey::{Survey, Witness};
 use twinrun_net::{Node, Retries};
-use twinrun_proto::timeline::Standing;
+use twinrun_proto::history::Standing;
 use twinrun_proto::view::{Change, Role, View};
 
 use crate::lane::Lanes;

@@ -36,12 +36,7 @@ pub(crate) fn check(caller: &Peer, ask: &Ask) -> Result<(), String> {
 
 fn scope_needed(ask: &Ask) -> Scope {
     match ask {
-        Ask::Read { .. }
-        | Ask::ReadAll { .. }
-        | Ask::Recall { .. }
-        | Ask::Subscribe
-        | Ask::Introduce(_) => Scope::Read,
-        Ask::Invoke(request) if request.is_query() => Scope::Read,
+        Ask::Read { .. } | Ask::Recall { .. } | Ask::Subscribe | Ask::Introduce(_) => Scope::Read,
         Ask::Invoke(_) | Ask::Cancel(_) | Ask::Distrust(_) => Scope::Invoke,
         Ask::Admin(admin) => match **admin {
             AdminAsk::Shard(_, ShardAsk::Past(PastAsk::Feed(_)) | ShardAsk::WatchFeed(_)) => {
@@ -53,8 +48,7 @@ fn scope_needed(ask: &Ask) -> Scope {
                 _,
                 ShardAsk::Effects { .. }
                 | ShardAsk::Effect(_)
-                | ShardAsk::Retention(None)
-                | ShardAsk::Past(PastAsk::History(_) | PastAsk::Effects(_))
+                | ShardAsk::Past(PastAsk::History(_))
                 | ShardAsk::ParkedSends { .. }
                 | ShardAsk::Interventions { .. }
                 | ShardAsk::Timers { .. },

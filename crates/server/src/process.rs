@@ -39,7 +39,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         node.adopt_version(view.protocol)?;
     }
     // The ports stay closed while this loads, which tells the peers not to wait for us. A folder
-    // that holds nothing is left untouched until the keeper has a timeline.
+    // that holds nothing is left untouched until the keeper has a history.
     let storage = (past != Past::Nothing).then(|| open_storage(&args, &node)).transpose()?;
 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;

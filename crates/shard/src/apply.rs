@@ -16,7 +16,7 @@ use crate::in_place::{ContentRef, ItemRef, TurnRef};
 use crate::output::{Answer, AnyStatement};
 use crate::sends::{self, Cursors, Inbox, Outbox, Timers};
 use crate::turns::{CommitLogs, Turns, check_crew};
-use crate::{history, keys, migration, split, sweep};
+use crate::{history, keys, split};
 
 /// Decoded copies of the rows that nearly every entry changes. Each entry writes its changes to them
 /// through, so they can be dropped between any two entries, and must be when one is undone.
@@ -25,7 +25,7 @@ pub struct Cached {
     outbox: Outbox,
     cursors: Cursors,
     history: history::Writer,
-    pub split: split::Parent,
+    split: split::Parent,
 }
 
 /// Returns how many items were void.
@@ -106,8 +106,7 @@ impl<'e> Parts<'_, 'e> {
 
     #[inline(never)]
     fn decoded_item(&mut self, item: Item) -> Result<(), Halt> {
-        let Self { cx, inbox, outbox, arena, logs, .. } = self;
-        let history = &mut *logs.history;
+        let Self { cx, inbox, outbox, arena, logs: CommitLogs { history, .. }, .. } = self;
         match item {
             Item::Turns { .. } | Item::Read { .. } | Item::Receiving(Receiving::Accept(_)) => {
                 return Err(Halt::Void("an item whose tag no leader writes so"));
@@ -121,21 +120,18 @@ impl<'e> Parts<'_, 'e> {
             Item::Expired { witnesses, turn, time } => {
                 Turns { cx, inbox, outbox, arena }.expired(&witnesses, *turn, time)?
             }
-            Item::Atomic(item) => Turns { cx, inbox, outbox, arena }.atomic_item(logs, item)?,
             Item::Recall { entity, id, nonce } => {
                 ensure(cx.layout().owns(&entity), FOREIGN_QUESTION)?;
                 keys::recall(cx, entity, id, nonce)?
             }
             Item::Cancel(cancellation) => keys::cancel(cx, cancellation)?,
-            Item::Unpad { request, padded } => migration::unpad(cx, &request, &padded)?,
-            Item::Split(step) => self.split.step(cx, outbox, history, step)?,
+            Item::Unpad { request, padded } => keys::unpad(cx, &request, &padded)?,
+            Item::Split(step) => split::step(cx, self.split, outbox, history, step)?,
 
             Item::Sending(item) => outbox.apply(cx, item)?,
             Item::Receiving(Receiving::Reacknowledge(stream)) => inbox.reacknowledge(cx, stream)?,
             Item::Receiving(Receiving::Report(send)) => inbox.report_again(cx, *send)?,
-            Item::Receiving(Receiving::Park { send, reason }) => {
-                Turns { cx, inbox, outbox, arena }.park(send, reason)?
-            }
+            Item::Receiving(Receiving::Park { send, reason }) => inbox.park(cx, send, reason)?,
             Item::Fire { timers, time } => sends::fire(cx, outbox, &timers, time)?,
             Item::Intervene(order) => answer(cx, |cx| match order.open() {
                 Some(order) => sends::intervene(cx, inbox, outbox, order),
@@ -161,8 +157,6 @@ impl<'e> Parts<'_, 'e> {
                 history.flush(cx);
                 answer(cx, |cx| history::past_commits(cx, ask))?
             }
-            Item::Retention(order) => answer(cx, |cx| sweep::set_retention(cx, order))?,
-            Item::Sweep(sweep) => sweep.apply(cx, history, outbox)?,
             Item::Barrier => answer(cx, |_| Ok::<_, Halt>(AdminAnswer::Done))?,
             Item::Publish(view, seal) => self.view.publish(cx, *view, seal)?,
             Item::Change(change) => answer(cx, |cx| self.view.change(cx, &change))?,
@@ -204,7 +198,6 @@ const FOREIGN_QUESTION: &str = "a question about another shard's entity";
 /// `question` is the encoded entity and nonce, with which a [`Reading`] begins too.
 fn read(cx: &mut Context, entity: EntityRef, question: &[u8], nonce: Seal) -> Result<(), Halt> {
     ensure(cx.owns(entity), FOREIGN_QUESTION)?;
-    ensure(!cx.tables.is_lent(entity.name)?, "a read of an entity that is lent")?;
     let Context { tables, output, .. } = cx;
     Ok(tables.with_state_row(entity, |row| {
         let record = row.as_ref().map_or(&[][..], |row| row.encoded_record);

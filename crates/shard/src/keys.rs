@@ -2,13 +2,38 @@
 
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::proof::{Concluded, Conclusion, End, Underway, Unused};
-use twinrun_proto::request::Cancellation;
-use twinrun_proto::{Entity, InvocationId, Seal};
+use twinrun_proto::request::{Cancellation, Origin, Request};
+use twinrun_proto::{Entity, InvocationId, Name, Seal};
 
 use crate::context::{Context, Halt, ensure};
 use crate::output::Answer;
-use crate::rows::{DelegationKey, Uncancelled, UncancelledKey};
-use crate::{replies, sends};
+use crate::rows::{Uncancelled, UncancelledKey};
+use crate::sends;
+use crate::tables::Tables;
+
+/// The spellings under which release 0.1 may have stored a key that now arrives without its spaces.
+///
+/// HTTP drops the spaces round a header's value before a keeper sees it. IDs are hashes, so they cannot
+/// be searched, and each spelling costs every new invocation a lookup. These are the likely slips.
+pub fn paddings_of(key: &str) -> impl Iterator<Item = Name> {
+    let paddings = [("", " "), (" ", ""), (" ", " "), ("", "  ")];
+    paddings.into_iter().map(move |(before, after)| [before, key, after].into_iter().collect())
+}
+
+impl Tables {
+    /// How this very request ended, if it was made under the key `padded`.
+    pub fn conclusion_under(
+        &mut self,
+        padded: &Name,
+        Request { subject, handler, body, .. }: &Request,
+    ) -> Result<Option<Conclusion>, Damaged> {
+        let entity = &subject.entity;
+        let seal =
+            || Request::seal_of(entity, &Origin::Client { key: padded.clone() }, handler, body);
+        let found = self.conclusion(entity, InvocationId::of(entity, padded))?;
+        Ok(found.filter(|it| it.request == seal()))
+    }
+}
 
 pub fn recall(
     cx: &mut Context,
@@ -16,7 +41,7 @@ pub fn recall(
     id: InvocationId,
     nonce: Seal,
 ) -> Result<(), Damaged> {
-    let answer = match replies::recall(cx, &entity, id)? {
+    let answer = match cx.tables.conclusion(&entity, id)? {
         Some(conclusion) => {
             let root = entity.shard(cx.entry.shape.shards);
             let sends = sends::progress(cx.tables, root, &conclusion)?;
@@ -40,22 +65,29 @@ pub fn cancel(cx: &mut Context, cancellation: Cancellation) -> Result<(), Halt> 
         cx.output.answer(Answer::Underway(Underway { id }));
         return Ok(());
     }
-    let mut delegation = cx.tables.open(&DelegationKey(id))?;
-    if let Some(row) = &mut delegation.row {
-        row.is_uncancelled = true;
-        cx.tables.save(&delegation);
-        cx.output.answer(Answer::Underway(Underway { id }));
-        return Ok(());
-    }
-    if cx.tables.conclusion(id)?.is_none() {
+    if cx.tables.conclusion(&entity, id)?.is_none() {
         let (attempts, (request, orphans)) = (cx.tables.clear_strikes(id)?, Default::default());
         let conclusion = Conclusion { request, attempts, end: End::Cancelled, orphans };
-        cx.tables.insert_conclusion(&entity, id, &conclusion, None);
+        cx.tables.insert_conclusion(&entity, id, &conclusion);
     }
     Ok(recall(cx, entity, id, Seal::default())?)
 }
 
-pub fn is_suspended(cx: &mut Context, entity: &Entity, id: InvocationId) -> Result<bool, Damaged> {
+pub fn unpad(cx: &mut Context, request: &Request, padded: &Name) -> Result<(), Halt> {
+    let subject = &request.subject;
+    let is_padding = subject.idempotency_key().is_some_and(|it| it == padded.trim_matches(' '));
+    ensure(request.is_intact() && is_padding, "a damaged request")?;
+    ensure(cx.layout().owns(&subject.entity), "another shard's entity")?;
+    let stored = cx.tables.conclusion_under(padded, request)?;
+    let stored = stored.ok_or(Halt::Void("a repeat of no invocation"))?;
+    let (entity, id) = (&subject.entity, subject.id());
+    if cx.tables.conclusion(entity, id)?.is_none() && !is_suspended(cx, entity, id)? {
+        cx.tables.insert_conclusion(entity, id, &Conclusion { request: subject.seal, ..stored });
+    }
+    Ok(())
+}
+
+fn is_suspended(cx: &mut Context, entity: &Entity, id: InvocationId) -> Result<bool, Damaged> {
     let suspended = cx.tables.hold(entity)?.and_then(|hold| hold.suspended);
     Ok(suspended.is_some_and(|it| it.request.subject.id() == id))
 }

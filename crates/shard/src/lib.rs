@@ -9,28 +9,23 @@ mod address;
 mod admitted;
 mod apply;
 mod arena;
-mod atomic;
 mod context;
 pub mod directory;
 mod effects;
 pub mod entry;
-mod faulty_store;
 mod head;
 pub mod history;
 mod in_place;
 mod keys;
-mod memory_store;
 pub mod migration;
 mod output;
 mod rejections;
-mod replies;
 #[cfg(test)]
 mod rig;
 pub mod rows;
 pub mod sends;
 pub mod split;
 mod sum;
-mod sweep;
 mod tables;
 #[cfg(test)]
 mod tests;
@@ -43,20 +38,21 @@ use arena::with_arena;
 use bumpalo::Bump;
 use context::{Context, EntryInfo};
 pub use effects::check_settlement;
-pub use faulty_store::FaultyStore;
 use head::Basis;
 pub use head::Head;
-use in_place::{EntryRef, ItemRef};
-pub use memory_store::MemoryStore;
+use in_place::{Decoded, EntryRef, ItemRef};
+pub use keys::paddings_of;
 use output::Output;
 pub use output::{Answer, AnyStatement, AttemptResult, Note};
 pub use sum::Sum;
 pub use tables::{Tables, WARM_KEYS, decode_state};
-use twinrun_proto::disk::{Damaged, LogId, Store, StoreFork};
+use twinrun_proto::disk::{Damaged, LogId, Store};
 use twinrun_proto::effect::Salt;
+use twinrun_proto::fault::Faults;
 use twinrun_proto::proof::Agreement;
 use twinrun_proto::view::Shape;
 use twinrun_proto::{Seal, ShardId};
+use twinrun_released as released;
 
 /// An entry that is in the overlay.
 pub struct Applied {
@@ -66,7 +62,6 @@ pub struct Applied {
     sum: Sum,
     /// It is an entry of release 0.1, and left the rows in that release's format.
     is_released: bool,
-    store_work: split::StoreWork,
     /// Of each statement.
     pub seals: Vec<Seal>,
     pub statements: Vec<AnyStatement>,
@@ -90,16 +85,20 @@ pub struct ShardState {
     /// The entries after the head, in order.
     pub pending: VecDeque<Applied>,
     cached: Cached,
-    /// The latest, with the child that it is for, until it is taken.
-    fork: Option<(ShardId, split::ForkId, StoreFork)>,
 }
 
 impl ShardState {
-    pub fn new(shard: ShardId, shape: Shape, store: Box<dyn Store>, head: Head) -> Self {
-        let mut tables = Tables::new(store, head.sum, split::Layout::unsplit(shard, shape.shards));
-        tables.let_store_shed();
-        let (salt, pending, cached, fork) = Default::default();
-        Self { shard, shape, salt, tables, head, pending, cached, fork }
+    pub fn new(
+        shard: ShardId,
+        shape: Shape,
+        store: Box<dyn Store>,
+        head: Head,
+        faults: Faults,
+    ) -> Self {
+        let tables =
+            Tables::new(store, head.sum, split::Layout::unsplit(shard, shape.shards), faults);
+        let (salt, pending, cached) = Default::default();
+        Self { shard, shape, salt, tables, head, pending, cached }
     }
 
     /// For a cluster whose effect keys have a salt.
@@ -111,11 +110,6 @@ impl ShardState {
     /// Describes the store as it is now.
     pub fn head(&self) -> &Head {
         &self.head
-    }
-
-    /// A fork of the store for a split's child, if one was made since the last call.
-    pub fn take_fork(&mut self) -> Option<(ShardId, split::ForkId, StoreFork)> {
-        self.fork.take()
     }
 
     /// The index of the last entry applied.
@@ -132,13 +126,15 @@ impl ShardState {
         is_leader: bool,
     ) -> Result<&Applied, Damaged> {
         assert_eq!(id.index, self.applied() + 1, "entries are applied in order");
-        let applied = match migration::is_released_entry(data) {
-            true => self.replay(id, seal, data)?,
-            false => with_arena(|arena| {
-                let entry = EntryRef::decode(id.index, data, self.tables.hasher(), arena)?;
-                self.apply_current(id, seal, entry, arena, is_leader)
-            })?,
-        };
+        let applied = with_arena(|arena| {
+            match Decoded::read(id.index, data, self.tables.hasher(), arena)? {
+                Decoded::Current(entry) => self.apply_current(id, seal, entry, arena, is_leader),
+                Decoded::Released(entry) if !self.is_converted() => self.replay(id, seal, entry),
+                Decoded::Released(_) => {
+                    Err(Damaged(format!("log entry {} is older than the one before it", id.index)))
+                }
+            }
+        })?;
         Ok(self.pending.push_back_mut(applied))
     }
 
@@ -173,9 +169,7 @@ impl ShardState {
         let Self { shard, shape, salt, .. } = *self;
         let before = self.digest();
         self.tables.begin_entry(index);
-        if matches!(self.head.basis, Basis::Forked(_)) && self.pending.is_empty() {
-            split::leave_parent(&mut self.tables)?;
-        } else if !self.is_converted() {
+        if !self.is_converted() {
             migration::convert_in_place(shard, &mut self.tables)?;
         }
         let entry = EntryInfo { shard, shape, salt, index, version, at };
@@ -185,19 +179,27 @@ impl ShardState {
 
         let (sum, (seals, statements, notes)) = (cx.tables.sum, cx.output.into_parts());
         let (chain, is_released) = (before.then(seal).then(Seal::of(&(&seals, voided))), false);
-        let store_work = std::mem::take(&mut self.cached.split.store_work);
-        Ok(Applied {
-            index,
-            term,
-            chain,
-            sum,
-            is_released,
-            store_work,
-            seals,
-            statements,
-            notes,
-            voided,
-        })
+        Ok(Applied { index, term, chain, sum, is_released, seals, statements, notes, voided })
+    }
+
+    /// Applies an entry of release 0.1. Nobody acts on what it gives rise to: its term is over.
+    fn replay(
+        &mut self,
+        LogId { index, term }: LogId,
+        seal: Seal,
+        entry: released::Entry,
+    ) -> Result<Applied, Damaged> {
+        if let Some(released::Agreement { digest, proof }) = entry.agreement
+            && proof.proves(self.shard, digest)
+        {
+            self.store_through(proof.place.index, digest, Basis::Released(proof))?;
+        }
+        self.tables.begin_entry(index);
+        let founding = (self.shape.copies, self.shape.shards);
+        let results = released::replay((self.shard, index), founding, entry, &mut self.tables)?;
+        let (chain, sum) = (self.digest().then(seal).then(results), self.tables.sum);
+        let (is_released, (seals, statements, notes, voided)) = (true, Default::default());
+        Ok(Applied { index, term, chain, sum, is_released, seals, statements, notes, voided })
     }
 
     fn store_through(
@@ -220,17 +222,6 @@ impl ShardState {
         if ours.is_released != matches!(basis, Basis::Released(_)) {
             return Ok(None);
         }
-        for Applied { index, sum, store_work, .. } in self.pending.range(..count) {
-            if let Some((child, id)) = store_work.fork {
-                self.tables.store_through(index - 1, id.sum);
-                self.fork = Some((child, id, self.tables.store.fork()));
-            }
-            if store_work.sheds {
-                self.tables.store_through(*index, *sum);
-                self.tables.let_store_shed();
-                tracing::info!(shard = %self.shard, "a replica sheds the other half of a split");
-            }
-        }
         let agreed = self.pending.drain(..count).next_back().expect("at least one is pending");
         self.tables.store_through(index, agreed.sum);
         self.head = Head { chain: agreed.chain, sum: agreed.sum, basis };
@@ -244,7 +235,7 @@ impl ShardState {
 
     /// Whether any entry of the current format has been applied.
     fn is_converted(&self) -> bool {
-        let is_stored = matches!(self.head.basis, Basis::Proven(_) | Basis::Forked(_));
+        let is_stored = matches!(self.head.basis, Basis::Proven(_));
         self.pending.back().map_or(is_stored, |last| !last.is_released)
     }
 }

@@ -5,12 +5,12 @@ use std::time::Duration;
 use twinrun_proto::admin::AdminAnswer;
 use twinrun_proto::effect::{Claim, EffectKey, Token};
 use twinrun_proto::positions::Positions;
-use twinrun_proto::proof::{Concluded, Reading, Readings, Statement, Underway, Unused};
+use twinrun_proto::proof::{Concluded, Reading, Statement, Underway, Unused};
 use twinrun_proto::stream::{Batch, Receipt, Report, SendId};
 use twinrun_proto::view::View;
 use twinrun_proto::{Entity, InvocationId, Name, NodeId, Seal, ShardId, Timestamp};
 
-use crate::rows::{Charter, OutstandingKey};
+use crate::rows::OutstandingKey;
 
 /// Gathers what one entry gives rise to. A follower keeps only the seals.
 pub(crate) struct Output {
@@ -68,7 +68,6 @@ pub enum AnyStatement {
     Report(Box<Report>),
     Claim(Claim),
     View(Box<View>),
-    Charter(Box<Charter>),
     /// Each question in the log gets exactly one answer, so a leader pairs them up in order.
     Answer(Answer),
 }
@@ -76,7 +75,6 @@ pub enum AnyStatement {
 #[derive(Debug)]
 pub enum Answer {
     Reading(Reading),
-    Readings(Readings),
     Concluded(Entity, Concluded),
     Unused(Unused),
     Underway(Underway),
@@ -89,12 +87,6 @@ pub enum Note {
     Send(SendNote),
     TimerSet(Timestamp),
     TimerFired,
-    /// The changes that were queued for a child are deleted.
-    SplitCancelled,
-    /// This child has no slots, and its split cannot end as commits are lost.
-    Stranded(twinrun_proto::ShardId),
-    /// A [`Sweep`](crate::entry::Sweep) is done, and another may be due.
-    Swept,
     /// The entity's hold has changed, so something may be able to run.
     Wake(Entity),
     /// The effect's row has changed.
@@ -168,9 +160,7 @@ impl AnyStatement {
             Self::Receipt(receipt) => receipt.seal(),
             Self::Claim(claim) => claim.seal(),
             Self::View(view) => view.seal(),
-            Self::Charter(charter) => charter.seal(),
             Self::Answer(Answer::Reading(reading)) => reading.seal(),
-            Self::Answer(Answer::Readings(readings)) => readings.seal(),
             Self::Answer(Answer::Unused(unused)) => unused.seal(),
             Self::Answer(Answer::Underway(underway)) => underway.seal(),
             Self::Answer(Answer::Admin(answer)) => Seal::of(answer),

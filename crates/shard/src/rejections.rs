@@ -99,7 +99,8 @@ impl<'e> Turns<'_, 'e> {
             Some(send) => self.inbox.park(self.cx, send, reason)?,
             None if self.cx.tables.size_of(&uncancelled)? > 0 => {
                 self.cx.tables.remove(&uncancelled)?;
-                let admitted = Admitted::new(self.borrow(&subject), true, None);
+                let (subject, hold, send) = (self.borrow(&subject), None, None);
+                let admitted = Admitted { subject, hold, retried: true, send };
                 self.reject(&admitted, End::Failed { message: reason })?;
             }
             None => self.cx.output.note(Note::Withdrawn { id: subject.id(), reason }),
@@ -107,7 +108,7 @@ impl<'e> Turns<'_, 'e> {
         Ok(())
     }
 
-    pub fn borrow(&self, subject: &Subject) -> &'e SubjectRef<'e> {
+    fn borrow(&self, subject: &Subject) -> &'e SubjectRef<'e> {
         SubjectRef::of(subject, self.cx.tables.hasher(), self.arena)
     }
 }
@@ -141,7 +142,7 @@ mod tests {
 
     fn is_rejected(rig: &mut Rig) -> bool {
         let subject = subject("k");
-        rig.state.tables.conclusion(subject.id()).unwrap().is_some()
+        rig.state.tables.conclusion(&subject.entity, subject.id()).unwrap().is_some()
     }
 
     #[test]

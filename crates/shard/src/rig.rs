@@ -1,7 +1,13 @@
 //! A replica in memory, for tests that apply items and look at what comes of them.
 
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
+
 use bytes::Bytes;
-use twinrun_proto::disk::{LogId, Row, Store};
+use twinrun_proto::disk::{Damaged, Key, LogId, Row, Scan, Store, Table};
+use twinrun_proto::fault::Faults;
 use twinrun_proto::outcome::{AttemptId, Commit, Crew, Ending, Execution, Member, Outcome};
 use twinrun_proto::proof::{Agreement, Place, Proof};
 use twinrun_proto::request::{Origin, Record, Request, Subject};
@@ -10,7 +16,7 @@ use twinrun_proto::view::Shape;
 use twinrun_proto::{BuildId, Entity, MachineId, NodeId, Seal, ShardId, Timestamp, codec};
 
 use crate::entry::{Candidate, Entry, Item, Turn, Witnesses};
-use crate::{Applied, Head, MemoryStore, ShardState, Sum};
+use crate::{Applied, Head, ShardState, Sum};
 
 pub const SHARD: ShardId = ShardId(0);
 /// One shard, so that it holds every entity.
@@ -31,13 +37,9 @@ impl Rig {
     }
 
     pub fn of(shard: ShardId, shape: Shape) -> Self {
-        Self::holding(shard, shape, Head::default(), &[])
-    }
-
-    pub fn holding(shard: ShardId, shape: Shape, head: Head, rows: &[Row]) -> Self {
-        let mut store = MemoryStore::default();
-        rows.iter().for_each(|row| store.put(row.table, &row.key, Some(&row.value)));
-        let state = ShardState::new(shard, shape, Box::new(store.clone()), head);
+        let store = MemoryStore::default();
+        let state =
+            ShardState::new(shard, shape, Box::new(store.clone()), Head::default(), Faults::new(0));
         Self { state, store, now: Timestamp(1_000_000), version: Version::default(), shard }
     }
 
@@ -126,4 +128,57 @@ pub fn turn_by(by: &Witnesses, subject: &Subject, input: Seal, ending: Ending) -
     let execution = Execution::new(by.attempt, by.build, subject, input, &outcome);
     let attestations = execution.attested_by(&by.crew);
     Turn { candidate: candidate(subject), outcome, attestations, request: None }
+}
+
+/// Its clones share their rows.
+#[derive(Clone, Default)]
+pub struct MemoryStore(Arc<Mutex<BTreeMap<(Table, Bytes), Bytes>>>);
+
+impl MemoryStore {
+    pub fn rows(&self) -> Vec<Row> {
+        let row = |((table, key), value)| Row { table, key, value };
+        self.0.lock().unwrap().clone().into_iter().map(row).collect()
+    }
+}
+
+impl Store for MemoryStore {
+    fn read(
+        &mut self,
+        table: Table,
+        Key { bytes: key, .. }: Key,
+    ) -> Result<Option<Cow<'_, [u8]>>, Damaged> {
+        let key = (table, Bytes::copy_from_slice(key));
+        Ok(self.0.lock().unwrap().get(&key).map(|value| value.to_vec().into()))
+    }
+
+    fn write(&mut self, table: Table, Key { bytes: key, .. }: Key, value: Option<&[u8]>) {
+        let (mut rows, key) = (self.0.lock().unwrap(), (table, Bytes::copy_from_slice(key)));
+        match value {
+            Some(value) => rows.insert(key, Bytes::copy_from_slice(value)),
+            None => rows.remove(&key),
+        };
+    }
+
+    fn book(&mut self, keys: Range<&[u8]>, limit: usize) -> Result<Vec<Row>, Damaged> {
+        let is_wanted = |row: &Row| row.table == Table::Book && keys.contains(&&row.key[..]);
+        Ok(self.rows().into_iter().filter(is_wanted).take(limit).collect())
+    }
+
+    fn checkpoint(&mut self, _head: Bytes) {}
+
+    fn is_saving(&self) -> bool {
+        false
+    }
+
+    fn check(&self) -> Result<(), Damaged> {
+        Ok(())
+    }
+
+    fn is_congested(&self) -> bool {
+        false
+    }
+
+    fn scan(&mut self) -> Box<dyn Scan> {
+        unreachable!("applying entries scans nothing")
+    }
 }

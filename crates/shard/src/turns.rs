@@ -5,7 +5,6 @@
 
 use bumpalo::Bump;
 use smallvec::SmallVec;
-use twinrun_proto::atomic::loan::HostedEnd;
 use twinrun_proto::client::Sends;
 use twinrun_proto::commits::Cause;
 use twinrun_proto::disk::Damaged;
@@ -13,7 +12,6 @@ use twinrun_proto::effect::{EffectKey, Ruling};
 use twinrun_proto::outcome::{Ending, Execution, Member, Outcome};
 use twinrun_proto::proof::{Concluded, Conclusion, End};
 use twinrun_proto::request::Purpose;
-use twinrun_proto::timer::TimerId;
 use twinrun_proto::view::Shape;
 use twinrun_proto::{Seal, ShardId, codec};
 
@@ -21,12 +19,11 @@ use crate::admitted::Admitted;
 use crate::context::{Context, Halt, ensure};
 use crate::effects::Effects;
 use crate::entry::Witnesses;
+use crate::history;
 use crate::in_place::{CommitRef, Committed, SubjectRef, TurnRef};
 use crate::output::{AnyStatement, SendNote};
-use crate::rows::DelegationKey;
-use crate::sends::{Inbox, Outbox, Timers, refusal, timers};
+use crate::sends::{Inbox, Outbox, Timers, refusal};
 use crate::tables::State;
-use crate::{history, replies};
 
 /// Ends invocations. A send's leaves the inbox, and any of them may post sends.
 pub struct Turns<'a, 'e> {
@@ -54,19 +51,17 @@ impl<'e> Turns<'_, 'e> {
         turn: &'e TurnRef<'e>,
     ) -> Result<(), Halt> {
         let admitted = &self.admit(&turn.subject, turn.retried)?;
-        ensure(!admitted.is_blocked(), "the entity is held or lent")?;
+        ensure(!admitted.is_blocked(), "the entity is held by another invocation")?;
         let state = &mut State::default();
         self.cx.tables.fill_state(admitted.subject.entity, state)?;
         check_attestations(witnesses, admitted, state, turn.outcome, turn.attestations)?;
 
-        if self.effects().is_called_off(admitted.subject)?
-            || timers::is_cancelled(self.cx.tables, admitted.subject)?
-        {
+        if self.effects().is_called_off(admitted.subject)? {
             return Ok(self.end_send(admitted)?);
         }
         match &mut CommitRef::of(turn.outcome, self.arena) {
             Some(commit) => self.commit(logs, admitted, state, commit, &witnesses.crew),
-            None => self.end_otherwise(logs, (admitted, state), witnesses, turn),
+            None => self.end_without_commit(admitted, witnesses, turn),
         }
     }
 
@@ -78,26 +73,19 @@ impl<'e> Turns<'_, 'e> {
     ) -> Result<Admitted<'e>, Halt> {
         let (cx, entity) = (&mut *self.cx, subject.entity);
         ensure(cx.owns(entity), "another shard's entity")?;
-        let mut admitted = Admitted::new(subject, retried, None);
+        let mut admitted = Admitted { subject, hold: None, retried, send: None };
         match subject.send_id() {
             Some(id) => admitted.send = Some(self.inbox.find_send(cx, id, subject)?),
-            None => ensure(!cx.tables.is_concluded(&subject.id)?, "the ID is used")?,
+            None => ensure(!cx.tables.is_concluded(entity, &subject.id)?, "the ID is used")?,
         }
-        if cx.tables.may_have_locks()? {
-            let is_delegated =
-                admitted.send.is_none() && cx.tables.size_of(&DelegationKey(subject.id.id))? > 0;
-            ensure(!is_delegated, "the invocation is delegated")?;
+        if cx.tables.may_have_holds()? {
             admitted.hold = cx.tables.hold(&entity.to_entity())?.map(Box::new);
-            admitted.is_lent = cx.tables.is_lent(entity.name)?;
         }
         Ok(admitted)
     }
 
     /// Ends an invocation that wrote nothing.
     pub fn reject(&mut self, admitted: &Admitted, end: End) -> Result<(), Damaged> {
-        if admitted.subject.purpose() == Some(Purpose::Hosted) {
-            return self.end_hosted(admitted, HostedEnd::Rejected(end));
-        }
         let orphans = self.effects().orphan_inline_effects(admitted)?;
         if let (Some(Purpose::Repair(key)), End::Declined { .. }) =
             (admitted.subject.purpose(), &end)
@@ -110,13 +98,12 @@ impl<'e> Turns<'_, 'e> {
             Some(send) if !is_final && !send.bounces_on(&end) => {
                 self.inbox.park(self.cx, send.id, refusal(&end).unwrap_or_default())
             }
-            _ => self.conclude_unwritten(admitted, end, orphans),
+            _ => self.conclude_rejected(admitted, end, orphans),
         }
     }
 
-    /// Stores the new state, issues the history, the sends and the effects, and ends the invocation.
-    #[inline(never)]
-    pub fn commit(
+    #[inline]
+    fn commit(
         &mut self,
         logs: &mut CommitLogs,
         admitted: &Admitted,
@@ -125,7 +112,6 @@ impl<'e> Turns<'_, 'e> {
         crew: &[Member],
     ) -> Result<(), Halt> {
         let (subject, version) = (admitted.subject, commit.record.version);
-        ensure(!subject.is_query(), "a query that writes")?;
         ensure(commit.record.is_intact(subject.entity.seal), "the new record fails its seal")?;
         ensure(version == state.version + 1, "a version out of turn")?;
         let cause = admitted.cause(self.cx.entry.version);
@@ -134,10 +120,8 @@ impl<'e> Turns<'_, 'e> {
 
         let sends = &self.post_sends(&mut logs.timers, admitted, cause, commit)?;
         self.effects().committed(admitted, commit.effects_and_findings.take())?;
-        // Only a client's invocation leaves a conclusion.
-        if admitted.is_call_to_host {
-            return Ok(());
-        } else if admitted.send.is_some() {
+        // A send that commits leaves no conclusion.
+        if admitted.send.is_some() {
             return Ok(self.end_send(admitted)?);
         }
         let (attempts, result) = (self.clear_strikes(admitted)? + 1, commit.result);
@@ -161,10 +145,9 @@ impl<'e> Turns<'_, 'e> {
     ) -> Result<Undelayed, Damaged> {
         let (from, is_direct, mut undelayed) =
             (by.subject.entity.name, by.send.is_none(), Undelayed::new());
-        for (place, send) in commit.sends.iter().enumerate() {
-            if send.delay.is_some() {
-                let id = TimerId::new(by.subject.seal, place);
-                timers.set_or_cancel(self.cx, by.entity(), cause, (id, send), commit.record.at)?;
+        for send in commit.sends {
+            if let Some(delay) = send.delay {
+                timers.set(self.cx, by.entity(), cause, send, commit.record.at + delay)?;
                 continue;
             }
             let relayed = cause.filter(|_| !is_direct).map(|it| it.text(from));
@@ -180,10 +163,9 @@ impl<'e> Turns<'_, 'e> {
     }
 
     #[cold]
-    fn end_otherwise(
+    fn end_without_commit(
         &mut self,
-        logs: &mut CommitLogs,
-        (admitted, state): (&Admitted<'e>, &State),
+        admitted: &Admitted,
         witnesses: &Witnesses,
         turn: &TurnRef,
     ) -> Result<(), Halt> {
@@ -192,14 +174,6 @@ impl<'e> Turns<'_, 'e> {
         match outcome.ending {
             Ending::Decline { reason } => Ok(self.reject(admitted, End::Declined { reason })?),
             Ending::Fail { message } => Ok(self.reject(admitted, End::Failed { message })?),
-            Ending::Answer { result } if admitted.subject.is_query() => {
-                let (version, sends) = (state.version, SmallVec::new());
-                let copies = witnesses.crew.iter().map(|member| member.node).collect();
-                let end = End::Committed { result, version, copies, sends };
-                Ok(self.conclude_unwritten(admitted, end, Vec::new())?)
-            }
-            _ if admitted.subject.is_query() => Err(Halt::Void("a query with an effect")),
-            Ending::Joint(joint) => self.decide(logs, (admitted, state), &joint, &witnesses.crew),
             Ending::Rule(ruling) => self.rule(admitted, ruling),
             Ending::Suspend { call, asked, ruling: Some(ruling), .. } => {
                 self.effects().keep_waiting(admitted, (call, asked), ruling)
@@ -226,14 +200,11 @@ impl<'e> Turns<'_, 'e> {
     #[inline]
     fn end_send(&mut self, admitted: &Admitted) -> Result<(), Damaged> {
         self.clear_strikes(admitted)?;
-        if let Some(Purpose::Timer(id)) = admitted.subject.purpose() {
-            timers::end(self.cx, &admitted.entity(), id)?;
-        }
         admitted.send.as_ref().map_or(Ok(()), |send| self.inbox.end_committed(self.cx, send))
     }
 
-    /// Uses up the ID or position of an invocation that wrote nothing. A query has neither.
-    fn conclude_unwritten(
+    /// Uses up the invocation's ID or position.
+    fn conclude_rejected(
         &mut self,
         admitted: &Admitted,
         end: End,
@@ -246,9 +217,7 @@ impl<'e> Turns<'_, 'e> {
             return self.inbox.end_rejected(self.cx, self.outbox, send, &conclusion);
         }
         let (id, sends) = (admitted.subject.id.id, Sends::Committed);
-        if !admitted.subject.is_query() {
-            replies::store_refusal(self.cx, &admitted.entity(), id, &conclusion)?;
-        }
+        self.cx.tables.insert_conclusion(&admitted.entity(), id, &conclusion);
         self.cx.output.declare(AnyStatement::Concluded(Concluded { id, conclusion, sends }));
         Ok(())
     }

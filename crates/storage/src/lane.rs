@@ -5,24 +5,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use twinrun_proto::ShardId;
-use twinrun_proto::disk::{
-    Damaged, Disk, LogEntry, LogWrite, Opened, Store, StoreFork, Task, Tombstone,
-};
+use twinrun_proto::disk::{Damaged, Disk, LogEntry, LogWrite, Opened, Store, Tombstone};
 
-use crate::log::Durability;
-use crate::store::{Loaded, ShardStore, load_fork};
+use crate::log::Progress;
+use crate::store::ShardStore;
 use crate::{Shared, Wake};
 
 pub struct Lane {
     shared: Arc<Shared>,
     wake: Wake,
-    progress: Arc<Durability>,
+    progress: Arc<Progress>,
     last_ticket: u64,
 }
 
 impl Lane {
     pub fn new(shared: Arc<Shared>, wake: Wake) -> Self {
-        Self { shared, progress: Arc::new(Durability::new(wake.clone())), wake, last_ticket: 0 }
+        Self { shared, progress: Arc::new(Progress::new(wake.clone())), wake, last_ticket: 0 }
     }
 }
 
@@ -35,11 +33,7 @@ impl Disk for Lane {
     }
 
     fn stage(&mut self, shard: ShardId) -> Box<dyn Store> {
-        Box::new(ShardStore::stage(self.shared.clone(), Loaded::empty(shard), self.wake.clone()))
-    }
-
-    fn stage_fork(&mut self, shard: ShardId, fork: &StoreFork) -> Box<dyn Task<Box<dyn Store>>> {
-        load_fork(&self.shared, shard, fork, self.wake.clone())
+        Box::new(ShardStore::stage(self.shared.clone(), shard, self.wake.clone()))
     }
 
     fn remove(&mut self, shard: ShardId, tombstone: Tombstone) {
@@ -58,7 +52,7 @@ impl Disk for Lane {
     }
 
     fn sync_time(&self) -> Option<Duration> {
-        Some(self.shared.log.sync_time())
+        Some(self.progress.sync_time())
     }
 
     fn read(

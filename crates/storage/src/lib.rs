@@ -78,11 +78,6 @@ impl Sizes {
     }
 }
 
-/// The size of the file system that holds `dir`, and how much of that is free, in bytes.
-pub fn room(dir: &Path) -> io::Result<(u64, u64)> {
-    Volume::new(dir)?.room()
-}
-
 /// Tells a lane that something it may be waiting for has happened.
 type Wake = Arc<dyn Fn() + Send + Sync>;
 

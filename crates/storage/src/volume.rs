@@ -23,9 +23,8 @@ const DELETE_WITHIN: Duration = Duration::from_secs(600);
 const BUSY_SYNCS_PER_RECHECK: usize = 10;
 const AMPLE_BYTES: u64 = 4 << 30;
 /// A sync of the log waits for whatever the device has been given. So other files are written and
-/// synced in pieces of this size, and the log never queues behind more than one. Each sync also commits
-/// the file system's journal, so with smaller pieces a busy keeper's stores fell behind.
-pub const PIECE_BYTES: usize = 1 << 20;
+/// synced in pieces of this size, and the log never queues behind more than one.
+pub const PIECE_BYTES: usize = 256 << 10;
 const LONGEST_REST: Duration = Duration::from_millis(5);
 
 /// The storage was closed while a write was waiting for the disk.
@@ -71,14 +70,10 @@ impl Volume {
 
     /// Whether `bytes` fit without touching the reserve.
     fn has_room_for(&self, bytes: u64) -> bool {
-        let reserve = |size: u64| (size / RESERVE_SHARE).min(RESERVE_BYTES_MAX);
-        self.room().is_ok_and(|(size, free)| free >= reserve(size) + bytes)
-    }
-
-    /// Its size, and how much of that is free.
-    pub fn room(&self) -> io::Result<(u64, u64)> {
-        let stats = rustix::fs::fstatvfs(&self.dir)?;
-        Ok((stats.f_blocks * stats.f_frsize, stats.f_bavail * stats.f_frsize))
+        rustix::fs::fstatvfs(&self.dir).is_ok_and(|stats| {
+            let reserve = (stats.f_blocks * stats.f_frsize / RESERVE_SHARE).min(RESERVE_BYTES_MAX);
+            stats.f_bavail * stats.f_frsize >= reserve + bytes
+        })
     }
 
     /// Whether a file that is only an optimisation may take `bytes`.

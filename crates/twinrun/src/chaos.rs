@@ -58,7 +58,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             options.sharing_workers = if options.workers > FEWEST_WORKERS { 2 } else { 1 };
         };
         let site = cluster.start(prepare).await?;
-        let report = chaos::run(&site, &std::env::current_exe()?, options).await?;
+        let report = chaos::run(&site, options).await?;
         println!("{report}");
         if json {
             println!("{}", serde_json::to_string(&report)?);

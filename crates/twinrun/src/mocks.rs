@@ -16,7 +16,7 @@ pub struct Args {
     #[arg(long, value_name = "ADDRESS", group = "services")]
     bank: Option<SocketAddr>,
     /// Threads for `risk`
-    #[arg(long, default_value = "2")]
+    #[arg(long, default_value = "4")]
     threads: NonZeroUsize,
     /// How long `bank` takes to answer
     #[arg(long, value_name = "MS", default_value_t = bank::DELAY.as_millis() as u64)]

@@ -7,7 +7,7 @@ use twinrun_sdk::{Bounced, Context, Error, Key, Result, limits};
 use crate::account::{Account, Amount, Balance, Change, Refusal, post};
 use crate::cost::Cost;
 
-/// The body of `transfer`, and one leg of a `split` or a `pay`.
+/// The body of `transfer`, and one leg of a `split`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Transfer {
@@ -15,21 +15,10 @@ pub struct Transfer {
     pub amount: Amount,
 }
 
-/// The body of `split` and `pay`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Split {
     pub legs: Vec<Transfer>,
-}
-
-impl Split {
-    pub(crate) fn total(&self, most_legs: usize) -> Result<Amount> {
-        if !(1..=most_legs).contains(&self.legs.len()) {
-            return Err(Error::bad_request(format!("there must be 1 to {most_legs} legs")));
-        }
-        let sum = self.legs.iter().try_fold(0u64, |sum, leg| sum.checked_add(leg.amount.get()));
-        Ok(sum.and_then(|sum| Amount::try_from(sum).ok()).ok_or(Refusal::Overflow)?)
-    }
 }
 
 pub(crate) async fn transfer(
@@ -42,9 +31,14 @@ pub(crate) async fn transfer(
     Ok(balance)
 }
 
-pub(crate) async fn split(cx: Context<Account>, split: Split) -> Result<Balance> {
-    let balance = post(&cx, Account::debit, split.total(limits::SENDS)?).await?;
-    for leg in &split.legs {
+pub(crate) async fn split(cx: Context<Account>, Split { legs }: Split) -> Result<Balance> {
+    if !(1..=limits::SENDS).contains(&legs.len()) {
+        return Err(Error::bad_request(format!("a split has 1 to {} legs", limits::SENDS)));
+    }
+    let sum = legs.iter().try_fold(0u64, |sum, leg| sum.checked_add(leg.amount.get()));
+    let sum = sum.and_then(|sum| Amount::try_from(sum).ok()).ok_or(Refusal::Overflow)?;
+    let balance = post(&cx, Account::debit, sum).await?;
+    for leg in &legs {
         send_credit(&cx, &leg.to, leg.amount);
     }
     Ok(balance)

@@ -8,8 +8,7 @@ use twinrun_sdk::testing::{Fault, FaultKind, Rejection, Reply, TestKit, Value, j
 use twinrun_sdk::{MINUTE, SECOND};
 
 const ALICE: &str = "account/alice";
-const DEBITS: [&str; 7] =
-    ["withdraw", "transfer", "split", "pay", "authorize", "payout", "payout_now"];
+const DEBITS: [&str; 6] = ["withdraw", "transfer", "split", "authorize", "payout", "payout_now"];
 
 /// Alice has 100, `risk` scores everything 10, and `bank` pays.
 fn funded(copies: usize) -> TestKit {
@@ -48,7 +47,7 @@ fn declined(reason: &str) -> Result<Value, Rejection> {
 fn thirty(handler: &str) -> Value {
     match handler {
         "transfer" => json!({"amount": 30, "to": "bob"}),
-        "split" | "pay" => json!({"legs": [thirty("transfer")]}),
+        "split" => json!({"legs": [thirty("transfer")]}),
         "authorize" => json!({"amount": 30, "merchant": "bob", "currency": "EUR"}),
         "payout" | "payout_now" => json!({"amount": 30, "destination": "DE89"}),
         _ => json!({"amount": 30}),
@@ -80,7 +79,6 @@ fn malformed_bodies_are_refused_with_their_cause() {
         ("transfer", json!({"to": "", "amount": 1}), "to: the entity key must be"),
         ("split", json!({"legs": []}), "1 to 1000 legs"),
         ("split", json!({"legs": [{"to": "b", "amount": 0}]}), "legs[0].amount"),
-        ("pay", json!({"legs": vec![thirty("transfer"); 65]}), "1 to 64 legs"),
         ("authorize", json!({"merchant": "m", "amount": 1, "currency": "€"}), "three letters"),
         ("payout", json!({"amount": 1, "destination": ""}), "a destination has"),
         ("credit", json!({"amount": 1}), "no public handler"),
@@ -103,23 +101,6 @@ fn a_split_debits_the_sum_and_credits_each_leg() {
     assert_eq!(kit.invoke(ALICE, "split", legs(Amount::MAX, 1)), declined("overflow"));
     assert_eq!(kit.invoke(ALICE, "split", legs(60, 30)), Ok(json!({"balance": 10})));
     assert_eq!(balances(&kit, ["alice", "bob", "eve"]), [10, 60, 30]);
-}
-
-#[test]
-fn a_payment_credits_every_leg_or_none() {
-    let mut kit = funded(3);
-    kit.invoke("account/shut", "close", json!({})).unwrap();
-    kit.invoke("account/full", "deposit", json!({"amount": Amount::MAX})).unwrap();
-    let mut pay = |payees: &[&str]| {
-        let legs: Vec<_> = payees.iter().map(|to| json!({"to": to, "amount": 20})).collect();
-        kit.invoke(ALICE, "pay", json!({"legs": legs}))
-    };
-    assert_eq!(pay(&["bob", "shut", "eve"]), declined("account_closed"));
-    assert_eq!(pay(&["bob", "full"]), declined("overflow"));
-    assert_eq!(pay(&["alice"; 6]), declined("insufficient_funds"));
-    assert_eq!(pay(&["bob", "alice", "eve", "bob"]), Ok(json!({"balance": 40})));
-    assert_eq!(balances(&kit, ["alice", "bob", "eve", "shut"]), [40, 40, 20, 0]);
-    assert_eq!(kit.events::<Account>("bob").len(), 2);
 }
 
 #[test]
@@ -242,7 +223,7 @@ fn an_orphaned_payout_is_debited_by_its_repair() {
 #[test]
 fn every_corruption_of_any_copy_is_caught() {
     use FaultKind::*;
-    let all = ["deposit", "transfer", "pay", "authorize", "payout", "payout_now"];
+    let all = ["deposit", "transfer", "authorize", "payout", "payout_now"];
     for (kind, handlers) in [
         (FlipRead, &all[..]),
         (FlipWrite, &all),
@@ -287,7 +268,7 @@ fn every_change_of_a_balance_is_emitted() {
         let mut kit = funded(3);
         kit.invoke(ALICE, handler, thirty(handler)).unwrap();
         assert_eq!(kit.events::<Account>("alice"), [posting(100, 100), posting(-30, 70)]);
-        let credited = matches!(handler, "transfer" | "split" | "pay" | "authorize");
+        let credited = matches!(handler, "transfer" | "split" | "authorize");
         assert_eq!(kit.events::<Account>("bob"), Vec::from_iter(credited.then(|| posting(30, 30))));
     }
     let mut kit = funded(3);

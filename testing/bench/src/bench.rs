@@ -13,7 +13,7 @@ use twinrun_client::Client;
 
 use crate::audit::{Audit, Auditor, Banks, Books};
 use crate::load::{Http, Lane, Lanes, Pacer};
-use crate::measure::{Consumed, Tally, Usage, Watch, consume};
+use crate::measure::{Tally, Usage, Watch};
 use crate::parts::Part;
 use crate::progress::showing;
 use crate::workload::{Account, Arrivals, Mix, Schedule, Workload};
@@ -41,17 +41,13 @@ pub struct Options {
     pub opening: Opening,
     /// For the measured load. Funding and the audit always use the Rust client.
     pub http: bool,
-    /// A consumer follows the change feed during the load, as so many ranges. Of several parts, the
-    /// first runs it.
-    pub feed: Option<u16>,
     pub threads: Option<NonZeroUsize>,
     pub part: Part,
 }
 
 impl Options {
     pub fn new(workload: Workload) -> Self {
-        let (opening, part) = (Opening::Fund, Part::WHOLE);
-        Self { workload, opening, http: false, feed: None, threads: None, part }
+        Self { workload, opening: Opening::Fund, http: false, threads: None, part: Part::WHOLE }
     }
 }
 
@@ -62,8 +58,6 @@ pub struct Bench {
     pub books: Arc<Books>,
     pub banks: Banks,
     pub(crate) lanes: Lanes,
-    /// The feed consumer's thread, if there is one.
-    consumer: Lanes,
     /// Each thread of each stage of each part has a random stream of its own.
     streams: AtomicU64,
     /// Last, so that a cluster of our own outlives its clients.
@@ -86,7 +80,6 @@ pub struct Measured {
     pub schedule: Schedule,
     pub tally: Tally,
     pub usage: Usage,
-    pub consumed: Option<Consumed>,
 }
 
 impl Stage {
@@ -114,20 +107,12 @@ impl Bench {
             books: Arc::new(Books::new(options.workload.accounts.clone())),
             banks: Banks::from_now(&access.ca, banks).await?,
             lanes: Lanes::start(&site, threads).await?,
-            consumer: Lanes::start(
-                &site,
-                (options.feed.is_some() && options.part.index() == 0).into(),
-            )
-            .await?,
             streams: AtomicU64::new(u64::from(options.part.index()) << 32),
             options,
             site,
         };
         if bench.options.opening == Opening::Fund {
             bench.fund().await?;
-        }
-        if bench.options.workload.mix.is_atomic() {
-            ledger::close(&bench.client, &bench.books.accounts).await?;
         }
         Ok(bench)
     }
@@ -171,10 +156,6 @@ impl Bench {
             running.push(async { anyhow::Ok(task.await??) });
             pacers.push(pacer);
         }
-        let end = stage.zero() + Duration::from_secs(schedule.rates.len() as u64);
-        let consuming = self.consumer.0.first().zip(self.options.feed).map(|(lane, ranges)| {
-            lane.runtime.spawn(consume(lane.client.clone(), ranges, stage.zero()..end))
-        });
         let status = |_| {
             let sum = |count: fn(&Tally) -> u64| -> u64 {
                 pacers.iter().map(|pacer| count(&pacer.tally.lock())).sum()
@@ -190,11 +171,7 @@ impl Bench {
         ran?;
         let mut tally = Tally::new(schedule, watch.clone());
         pacers.iter().for_each(|pacer| tally.merge(&pacer.tally.lock()));
-        let consumed = match consuming {
-            Some(task) => Some(task.await?.context("the feed's consumer failed")?),
-            None => None,
-        };
-        Ok(Measured { schedule: schedule.clone(), tally, usage, consumed })
+        Ok(Measured { schedule: schedule.clone(), tally, usage })
     }
 
     pub async fn steady(&self, rate: u32, seconds: u32) -> anyhow::Result<Measured> {
@@ -226,7 +203,7 @@ impl Bench {
     /// The seed says which accounts the stage will touch. Those already in the books are known.
     async fn read_openings(&self, stage: &Stage) -> anyhow::Result<()> {
         let operations = self.arrivals(stage).flatten().map(|(_, operation)| operation);
-        let accounts = operations.flat_map(|it| it.accounts());
+        let accounts = operations.flat_map(|it| [Some(it.account), it.payee]).flatten();
         let new: Vec<_> = accounts.filter(|account| self.books.touch(*account)).collect();
         let (count, books) = (new.len(), self.books.clone());
         let read = move |client, index: usize| {

@@ -18,7 +18,6 @@ mod reply;
 pub mod report;
 pub mod scenario;
 mod site;
-pub mod statements;
 pub mod sweep;
 pub mod timings;
 mod web;

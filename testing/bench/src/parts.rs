@@ -10,13 +10,11 @@ use serde::{Deserialize, Serialize};
 use twinrun_client::proto::{Seal, codec};
 
 use crate::audit::{Banks, Extract};
-use crate::measure::Watch;
-use crate::scenario::Played;
 use crate::workload::{Account, Workload};
 use crate::{Bench, Measured, Opening, Options, Site};
 
 /// Changes with the layout of [`Saved`].
-const MAGIC: &[u8] = b"twinrun bench part 4\n";
+const MAGIC: &[u8] = b"twinrun bench part 1\n";
 
 /// Part `index` of `count`, from 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,23 +59,16 @@ struct Saved {
     workload: Workload,
     http: bool,
     measured: Measured,
-    played: Option<Played>,
     bank_logs: Vec<(String, usize)>,
     books: Extract,
 }
 
-pub fn save(
-    bench: &Bench,
-    measured: &Measured,
-    played: Option<Played>,
-    path: &Path,
-) -> anyhow::Result<()> {
+pub fn save(bench: &Bench, measured: &Measured, path: &Path) -> anyhow::Result<()> {
     let body = codec::encode(&Saved {
         part: bench.options.part,
         workload: bench.options.workload.clone(),
         http: bench.options.http,
         measured: measured.clone(),
-        played,
         bank_logs: bench.banks.logs.clone(),
         books: bench.books.extract(),
     });
@@ -94,24 +85,20 @@ fn load(path: &Path) -> anyhow::Result<Saved> {
 }
 
 /// Gives the bench and the figures as if one generator had done it all. It is ready to audit.
-pub async fn merge(
-    site: Site,
-    paths: &[PathBuf],
-) -> anyhow::Result<(Bench, Measured, Option<Played>)> {
+pub async fn merge(site: Site, paths: &[PathBuf]) -> anyhow::Result<(Bench, Measured)> {
     let read =
         |path: &PathBuf| load(path).with_context(|| format!("cannot use {}", path.display()));
     let mut parts = paths.iter().map(read).collect::<anyhow::Result<Vec<_>>>()?;
     parts.sort_by_key(|saved| saved.part.index);
     check_whole(&parts)?;
-    let (workload, http, played) =
-        (parts[0].workload.clone(), parts[0].http, parts[0].played.clone());
+    let (workload, http) = (parts[0].workload.clone(), parts[0].http);
     let (mut measured, mut logs) = (parts[0].measured.clone(), parts[0].bank_logs.clone());
     let options = Options { opening: Opening::Assume, http, ..Options::new(workload) };
     let mut bench =
         Bench::open(site.with_banks(logs.iter().map(|(url, _)| url.clone())), options).await?;
     for saved in parts {
         if saved.part.index > 0 {
-            measured.tally.merge_part(&saved.measured.tally);
+            measured.tally.merge(&saved.measured.tally);
             measured.usage.merge(&saved.measured.usage);
         }
         for ((_, from), (_, theirs)) in logs.iter_mut().zip(saved.bank_logs) {
@@ -120,7 +107,7 @@ pub async fn merge(
         bench.books.absorb(saved.books);
     }
     bench.banks = Banks::new(&bench.site.access().ca, logs);
-    Ok((bench, measured, played))
+    Ok((bench, measured))
 }
 
 fn check_whole(parts: &[Saved]) -> anyhow::Result<()> {
@@ -139,8 +126,6 @@ fn check_whole(parts: &[Saved]) -> anyhow::Result<()> {
             saved.measured.schedule.clone(),
             saved.http,
             banks,
-            saved.played.as_ref().map(|played| played.scenario),
-            saved.measured.tally.watch.as_ref().map(Watch::shards),
         )
     };
     ensure!(

@@ -58,7 +58,6 @@ impl Reply {
             },
             End::Cancelled => Self::NotRun("cancelled".into()),
             End::Declined { .. } => Self::Declined,
-            End::Dropped { .. } => Self::Rejected { cause: "reply_dropped".into(), orphans },
             End::Diverged { .. } => Self::Rejected { cause: "diverged".into(), orphans },
             End::Failed { .. } => Self::Rejected { cause: "handler_failed".into(), orphans },
         }

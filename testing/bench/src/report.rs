@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use crate::audit::{Audit, PayoutCounts};
 use crate::measure::{Millis, Sample};
-use crate::scenario::{Event, Requirement};
+use crate::scenario::Requirement;
 use crate::workload::{Accounts, Keys, Mix};
 use crate::{Bench, LATENCY_GOAL, Measured, sweep};
 
@@ -35,20 +35,10 @@ pub struct Figures {
     pub cpu_s_per_1000: BTreeMap<String, f64>,
     pub peak_memory_bytes: Sample,
     pub disk_bytes: u64,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub feed: Option<FeedFigures>,
-}
-
-#[derive(Clone, Debug, Serialize)]
-pub struct FeedFigures {
-    pub commits_per_s: u64,
-    pub lag_p50_ms: Millis,
-    pub lag_max_ms: Millis,
 }
 
 impl Figures {
-    pub fn new(measured: &Measured, accounts: &Accounts) -> Self {
-        let Measured { schedule, tally, usage, consumed } = measured;
+    pub fn new(Measured { schedule, tally, usage }: &Measured, accounts: &Accounts) -> Self {
         let (all, seconds) = (tally.invocations(), schedule.rates.len());
         let total = ("total".to_string(), usage.cpu_ms.values().sum());
         let cpu_ms = usage.cpu_ms.clone().into_iter().chain([total]);
@@ -73,11 +63,6 @@ impl Figures {
             cpu_s_per_1000: cpu_ms.map(|(role, ms)| (role, per_1000(ms))).collect(),
             peak_memory_bytes: usage.peak_memory(),
             disk_bytes: usage.disk_bytes,
-            feed: consumed.as_ref().map(|consumed| FeedFigures {
-                commits_per_s: consumed.commits / seconds as u64,
-                lag_p50_ms: consumed.lag.quantile(0.5),
-                lag_max_ms: consumed.lag.quantile(1.0),
-            }),
         }
     }
 
@@ -121,11 +106,7 @@ impl fmt::Display for Figures {
             ("memory, MB", listed(&self.peak_memory_bytes, megabytes)),
             ("disk, MB", megabytes(&self.disk_bytes)),
         ];
-        let feed = self.feed.iter().map(|FeedFigures { commits_per_s, lag_p50_ms, lag_max_ms }| {
-            let lag = format!("p50 {lag_p50_ms} ms, max {lag_max_ms}");
-            ("feed consumer", format!("{commits_per_s} commits/s, behind by {lag}"))
-        });
-        rows.into_iter().chain(feed).try_for_each(|(name, value)| writeln!(f, "{name:<16} {value}"))
+        rows.iter().try_for_each(|(name, value)| writeln!(f, "{name:<16} {value}"))
     }
 }
 
@@ -200,29 +181,5 @@ impl fmt::Display for Report {
             self.audited_accounts, self.resolved_by_id
         )?;
         self.requirements.iter().try_for_each(|requirement| writeln!(f, "{requirement}"))
-    }
-}
-
-/// A run second by second. A second's latencies are of the requests that were due in it.
-pub struct BySecond<'a>(pub &'a Measured, pub &'a [Event]);
-
-impl fmt::Display for BySecond<'_> {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self(measured, events) = self;
-        writeln!(f, "second  offered  committed  errors   p50 ms   p99 ms   max ms")?;
-        for (index, second) in measured.tally.seconds.iter().enumerate() {
-            let (latencies, committed) = (&second.latencies, second.committed);
-            let (offered, errors) = (latencies.count(), latencies.errors());
-            let [p50, p99, max] = [0.5, 0.99, 1.0].map(|quantile| latencies.quantile(quantile));
-            write!(
-                f,
-                "{index:>6} {offered:>8} {committed:>10} {errors:>7} {p50:>8} {p99:>8} {max:>8}"
-            )?;
-            for event in events.iter().filter(|event| event.at_s as usize == index) {
-                write!(f, "  {}.", event.what)?;
-            }
-            writeln!(f)?;
-        }
-        Ok(())
     }
 }

@@ -12,7 +12,7 @@ pub struct Account<'a> {
     pub name: &'a str,
     pub opening: State,
     pub closing: Option<State>,
-    pub observations: Vec<Observation>,
+    pub sightings: Vec<Sighting>,
     pub unseen: Vec<Unseen>,
     pub shortfalls: Vec<Shortfall<'a>>,
     /// The amounts of the credits to this account that were still parked at the end.
@@ -23,7 +23,7 @@ pub struct Account<'a> {
 
 /// A state that the account was in at some instant between `began` and `ended`.
 #[derive(Clone, Copy, Debug)]
-pub struct Observation {
+pub struct Sighting {
     pub state: State,
     pub began: Micros,
     pub ended: Micros,
@@ -80,12 +80,7 @@ impl<'a> Accounts<'a> {
             Answer::Committed { commit, .. } => {
                 let refused = commit.outcome == Some(PayoutOutcome::Refused);
                 let change = Some(if refused { 0 } else { -debit });
-                account.observations.push(Observation {
-                    state: commit.state,
-                    began,
-                    ended,
-                    change,
-                });
+                account.sightings.push(Sighting { state: commit.state, began, ended, change });
                 for (to, amount) in call.operation.credits() {
                     let (commits, meanwhile, change) = (1..=1, 0..=amount, amount..=amount);
                     let credit = Unseen { began, ended: delivered, commits, meanwhile, change };
@@ -112,9 +107,9 @@ pub fn gather<'a>(history: &'a History, invocations: &[Invocation<'a>]) -> Accou
         accounts.add(invocation);
     }
     for read in &history.reads {
-        let observation =
-            Observation { state: read.state, began: read.sent, ended: read.answered, change: None };
-        accounts.named(&read.account).observations.push(observation);
+        let sighting =
+            Sighting { state: read.state, began: read.sent, ended: read.answered, change: None };
+        accounts.named(&read.account).sightings.push(sighting);
     }
     for credit in &history.parked {
         accounts.named(&credit.to).parked.push(credit.amount);

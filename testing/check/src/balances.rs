@@ -7,10 +7,10 @@
 
 use std::ops::{Add, RangeInclusive};
 
-use crate::account::{Account, Observation, Shortfall, Unseen};
+use crate::account::{Account, Shortfall, Sighting, Unseen};
 use crate::{Check, Micros, Report};
 
-/// An observation, split into the work of seen and of unseen commits.
+/// A sighting, split into the work of seen and of unseen commits.
 struct Point {
     /// The opening balance plus every seen change so far.
     seen: i64,
@@ -21,22 +21,22 @@ struct Point {
 pub fn check(account: &Account<'_>, report: &mut Report) {
     let timeline = Timeline::new(&account.unseen);
     let points = points(account);
-    let mut fail = |what: &str, observation: &Observation| {
-        report.fail(Check::Balances, account.name, format_args!("{what}: {observation:?}"));
+    let mut fail = |what: &str, sighting: &Sighting| {
+        report.fail(Check::Balances, account.name, format_args!("{what}: {sighting:?}"));
     };
-    for (nth, (observation, point)) in account.observations.iter().zip(&points).enumerate() {
+    for (nth, (sighting, point)) in account.sightings.iter().zip(&points).enumerate() {
         let before = &points[nth.saturating_sub(1)];
-        let bounds = timeline.between(observation.began, observation.ended);
-        if observation.state.balance < 0 {
-            fail("overdrawn", observation);
+        let bounds = timeline.between(sighting.began, sighting.ended);
+        if sighting.state.balance < 0 {
+            fail("overdrawn", sighting);
         } else if point.unseen_commits == before.unseen_commits && point.unseen != before.unseen {
-            fail("the balance does not follow from the version before", observation);
-        } else if observation.ended == Micros::MAX {
+            fail("the balance does not follow from the version before", sighting);
+        } else if sighting.ended == Micros::MAX {
             // The closing state is judged by the books.
         } else if !bounds.commits.contains(point.unseen_commits) {
-            fail("the version misses a delivered send, or counts a commit too many", observation);
+            fail("the version misses a delivered send, or counts a commit too many", sighting);
         } else if !bounds.change.contains(point.unseen) {
-            fail("the balance misses a delivered send, or has money from nowhere", observation);
+            fail("the balance misses a delivered send, or has money from nowhere", sighting);
         }
     }
     check_shortfalls(account, &points, &timeline, report);
@@ -44,19 +44,19 @@ pub fn check(account: &Account<'_>, report: &mut Report) {
 
 fn points(account: &Account<'_>) -> Vec<Point> {
     let (mut seen, mut seen_version) = (account.opening.balance, account.opening.version);
-    let split = |observation: &Observation| {
-        seen = seen.wrapping_add(observation.change.unwrap_or(0));
-        seen_version += u64::from(observation.change.is_some());
-        let unseen_commits = observation.state.version.wrapping_sub(seen_version).cast_signed();
-        Point { seen, unseen: observation.state.balance.wrapping_sub(seen), unseen_commits }
+    let split = |sighting: &Sighting| {
+        seen = seen.wrapping_add(sighting.change.unwrap_or(0));
+        seen_version += u64::from(sighting.change.is_some());
+        let unseen_commits = sighting.state.version.wrapping_sub(seen_version).cast_signed();
+        Point { seen, unseen: sighting.state.balance.wrapping_sub(seen), unseen_commits }
     };
-    account.observations.iter().map(split).collect()
+    account.sightings.iter().map(split).collect()
 }
 
 /// A decline needs an instant, while its call was open, at which the money was not there.
 fn check_shortfalls(account: &Account, points: &[Point], timeline: &Timeline, report: &mut Report) {
-    // For each observation, the earliest time by which the account is known to have reached it.
-    let mut reached: Vec<Micros> = account.observations.iter().map(|s| s.ended).collect();
+    // For each sighting, the earliest time by which the account is known to have reached it.
+    let mut reached: Vec<Micros> = account.sightings.iter().map(|s| s.ended).collect();
     for nth in (1..reached.len()).rev() {
         reached[nth - 1] = reached[nth - 1].min(reached[nth]);
     }
@@ -65,10 +65,8 @@ fn check_shortfalls(account: &Account, points: &[Point], timeline: &Timeline, re
     for &Shortfall { key, amount, began, ended } in &account.shortfalls {
         let delivered = timeline.between(began, ended).change.least;
         let from = reached.partition_point(|&at| at < began).saturating_sub(1);
-        let was_short = (account.observations[from..].iter().zip(&points[from..]))
-            .take_while(|(observation, _)| {
-                observation.change.is_none() || observation.began <= ended
-            })
+        let was_short = (account.sightings[from..].iter().zip(&points[from..]))
+            .take_while(|(sighting, _)| sighting.change.is_none() || sighting.began <= ended)
             .any(|(_, point)| {
                 let unseen = if only_grows { point.unseen.max(delivered) } else { delivered };
                 point.seen.saturating_add(unseen) < amount

@@ -7,7 +7,7 @@ use crate::account::Account;
 use crate::{Check, Report};
 
 pub fn check(account: &Account<'_>, report: &mut Report) {
-    let changes = || account.observations.iter().filter_map(|observation| observation.change);
+    let changes = || account.sightings.iter().filter_map(|sighting| sighting.change);
     let Some(closing) = account.closing else {
         if changes().next().is_some() || !account.unseen.is_empty() {
             report.fail(Check::Finished, account.name, format_args!("it has no closing state"));

@@ -16,7 +16,7 @@ use twinrun_proto::{MachineId, Name, NodeId, Seal};
 /// Microseconds on the recorder's one monotonic clock.
 pub type Micros = u64;
 
-/// Accounts are named by their key, such as `alice`. Only the feed needs to be in order.
+/// Accounts are named by their key, such as `alice`. No list needs to be in any order.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct History {
     /// How many copies the cluster runs.
@@ -27,14 +27,6 @@ pub struct History {
     pub opening: Vec<(Name, State)>,
     pub calls: Vec<Call>,
     pub reads: Vec<Read>,
-    #[serde(default)]
-    pub snapshots: Vec<Snapshot>,
-    /// Groups of accounts whose money moves only among themselves, and only by atomic payments.
-    #[serde(default)]
-    pub circles: Vec<Vec<Name>>,
-    /// All that a consumer got from the change feed, from its start to its end, if there was one.
-    #[serde(default)]
-    pub feed: Option<Vec<FeedCommit>>,
     /// Every request that reached the bank.
     pub bank: Vec<BankRequest>,
     /// The references of payouts that the bank paid, and whose answer no surviving worker can have
@@ -71,35 +63,13 @@ pub struct Call {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Operation {
-    Deposit {
-        amount: i64,
-    },
-    Withdraw {
-        amount: i64,
-    },
-    Transfer {
-        to: Name,
-        amount: i64,
-    },
-    Split {
-        legs: Vec<(Name, i64)>,
-    },
-    /// No leg goes to the payer.
-    Pay {
-        legs: Vec<(Name, i64)>,
-    },
-    Authorize {
-        merchant: Name,
-        amount: i64,
-    },
-    Payout {
-        destination: Name,
-        amount: i64,
-    },
-    PayoutNow {
-        destination: Name,
-        amount: i64,
-    },
+    Deposit { amount: i64 },
+    Withdraw { amount: i64 },
+    Transfer { to: Name, amount: i64 },
+    Split { legs: Vec<(Name, i64)> },
+    Authorize { merchant: Name, amount: i64 },
+    Payout { destination: Name, amount: i64 },
+    PayoutNow { destination: Name, amount: i64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -157,31 +127,6 @@ pub struct Read {
     pub state: State,
 }
 
-/// A read of several accounts as of one instant.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Snapshot {
-    pub sent: Micros,
-    pub answered: Micros,
-    pub states: Vec<(Name, State)>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct FeedCommit {
-    pub account: Name,
-    pub version: u64,
-    /// The account on which a client began the invocation that led to it.
-    pub origin: Option<Name>,
-    pub idempotency_key: Option<Name>,
-    pub events: SmallVec<[Posting; 1]>,
-}
-
-/// The ledger's event.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Posting {
-    pub amount: i64,
-    pub balance: i64,
-}
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BankRequest {
     pub account: Name,
@@ -229,13 +174,6 @@ impl State {
     }
 }
 
-impl FeedCommit {
-    /// The ID of the invocation that led to it.
-    pub fn cause(&self) -> Option<(&str, &str)> {
-        self.origin.as_deref().zip(self.idempotency_key.as_deref())
-    }
-}
-
 impl Committed {
     /// `result` is the handler's result as JSON.
     pub fn new(
@@ -262,7 +200,6 @@ impl Answer {
             End::Diverged { crews } => Self::Diverged { attempts, crews: crews.clone() },
             End::Failed { .. } => Self::Failed,
             End::Cancelled => Self::Cancelled,
-            End::Dropped { .. } => return Err(serde::de::Error::custom("its reply was dropped")),
         })
     }
 
@@ -283,7 +220,6 @@ impl Operation {
             Self::Withdraw { .. } => "withdraw",
             Self::Transfer { .. } => "transfer",
             Self::Split { .. } => "split",
-            Self::Pay { .. } => "pay",
             Self::Authorize { .. } => "authorize",
             Self::Payout { .. } => "payout",
             Self::PayoutNow { .. } => "payout_now",
@@ -296,7 +232,7 @@ impl Operation {
         match self {
             Self::Deposit { amount } | Self::Withdraw { amount } => json!({"amount": amount}),
             Self::Transfer { to, amount } => json!({"to": to, "amount": amount}),
-            Self::Split { legs } | Self::Pay { legs } => {
+            Self::Split { legs } => {
                 let legs = legs.iter().map(|(to, amount)| json!({"to": to, "amount": amount}));
                 json!({"legs": legs.collect::<Vec<_>>()})
             }
@@ -313,9 +249,7 @@ impl Operation {
     pub fn debit(&self) -> i64 {
         match self {
             Self::Deposit { amount } => -amount,
-            Self::Split { legs } | Self::Pay { legs } => {
-                legs.iter().map(|(_, amount)| amount).sum()
-            }
+            Self::Split { legs } => legs.iter().map(|(_, amount)| amount).sum(),
             Self::Withdraw { amount }
             | Self::Transfer { amount, .. }
             | Self::Authorize { amount, .. }
@@ -324,15 +258,13 @@ impl Operation {
         }
     }
 
-    /// The credits that it sends, or makes by atomic calls.
+    /// The credits that it sends.
     pub fn credits(&self) -> SmallVec<[(&Name, i64); 1]> {
         match self {
             Self::Transfer { to, amount } | Self::Authorize { merchant: to, amount } => {
                 [(to, *amount)].into()
             }
-            Self::Split { legs } | Self::Pay { legs } => {
-                legs.iter().map(|(to, amount)| (to, *amount)).collect()
-            }
+            Self::Split { legs } => legs.iter().map(|(to, amount)| (to, *amount)).collect(),
             _ => SmallVec::new(),
         }
     }

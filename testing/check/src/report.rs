@@ -18,10 +18,6 @@ pub enum Check {
     Balances,
     Books,
     Payouts,
-    Feed,
-    Atomicity,
-    Totals,
-    Serializability,
     Finished,
 }
 

@@ -123,7 +123,6 @@ impl Cluster {
                     seed: [nth as u8; 32],
                     faults: Faults::new(0),
                     forked: Default::default(),
-                    store_forks: Default::default(),
                     tuning: Tuning::default(),
                 };
                 let log = Arc::new(Log::default());
@@ -391,7 +390,7 @@ impl Worker {
                 }
             },
             ToWorker::Inquire { token, key } => return Some(self.claims.inquire(link, token, key)),
-            ToWorker::Forget(tokens) => _ = self.claims.forget(&tokens.open().unwrap()),
+            ToWorker::Forget(tokens) => self.claims.forget(&tokens.open().unwrap()),
             message => self.frontend.handle(now, LinkId(link as u64), message),
         }
         None

@@ -8,7 +8,6 @@ use hyper::{Response, StatusCode};
 use serde::Serialize;
 use sha2::{Digest, Sha256};
 
-const JSON: &str = "application/json";
 pub const CONTENT_DIGEST: HeaderName = HeaderName::from_static("content-digest");
 
 /// The value of the `Content-Digest` header for this body.
@@ -16,6 +15,7 @@ pub fn content_digest(body: &[u8]) -> String {
     format!("sha-256=:{}:", BASE64_STANDARD.encode(Sha256::digest(body)))
 }
 
+/// Cheap to clone, so that common answers are encoded and hashed once.
 #[derive(Clone)]
 pub struct Answer {
     status: StatusCode,
@@ -49,15 +49,6 @@ impl Answer {
         Self { is_lost, ..self }
     }
 
-    /// The whole message, for a server that writes its own.
-    pub fn to_bytes(&self) -> Bytes {
-        let (status, length) = (self.status, self.body.len());
-        let head = format!(
-            "HTTP/1.1 {status}\r\ncontent-length: {length}\r\n{CONTENT_TYPE}: {JSON}\r\n{CONTENT_DIGEST}: "
-        );
-        [head.as_bytes(), self.digest.as_bytes(), b"\r\n\r\n", &self.body].concat().into()
-    }
-
     pub fn into_response(self) -> Result<Response<Full<Bytes>>, &'static str> {
         if self.is_lost {
             return Err("the answer is lost on purpose");
@@ -65,7 +56,7 @@ impl Answer {
         let mut response = Response::new(Full::new(self.body));
         *response.status_mut() = self.status;
         let headers = response.headers_mut();
-        headers.insert(CONTENT_TYPE, HeaderValue::from_static(JSON));
+        headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
         headers.insert(CONTENT_DIGEST, self.digest);
         headers.extend(self.retry_after_s.map(|seconds| (RETRY_AFTER, seconds.into())));
         Ok(response)

@@ -13,14 +13,10 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Limited};
 use hyper::body::Incoming;
-use hyper::server::conn::http1;
-use hyper::service::service_fn;
 use hyper::{HeaderMap, Method, Request, StatusCode};
-use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use tokio::net::TcpStream;
 
 use crate::answer::{Answer, CONTENT_DIGEST, content_digest};
 pub use crate::gateway::Behaviour;
@@ -114,16 +110,6 @@ struct Books {
 }
 
 impl Service for Bank {
-    async fn converse(&self, stream: TcpStream) -> io::Result<()> {
-        let answer = service_fn(|request| async { self.answer(request).await.into_response() });
-        // A request that has arrived is served even if its caller is gone, as a real bank's would be.
-        let mut http = http1::Builder::new();
-        http.half_close(true).writev(false).auto_date_header(false);
-        http.serve_connection(TokioIo::new(stream), answer).await.map_err(io::Error::other)
-    }
-}
-
-impl Bank {
     async fn answer(&self, request: Request<Incoming>) -> Answer {
         let (head, body) = request.into_parts();
         let body = match Limited::new(body, BODY_BYTES).collect().await {

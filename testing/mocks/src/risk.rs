@@ -5,19 +5,16 @@
 
 use std::borrow::Cow;
 use std::io;
-use std::mem::MaybeUninit;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use bytes::Bytes;
-use hyper::StatusCode;
+use hyper::body::Incoming;
+use hyper::{Method, Request, StatusCode};
 use serde::Deserialize;
 use serde_json::json;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::answer::Answer;
@@ -27,21 +24,17 @@ use crate::server::{Server, Service};
 pub const DELAY: Duration = Duration::from_millis(1);
 /// A merchant whose name starts with this always scores 90 or more.
 pub const RISKY_PREFIX: &str = "risky";
-const USUAL_BYTES: usize = 512;
-const REQUEST_BYTES: usize = 1 << 20;
-const HEADERS: usize = 100;
 
 pub fn start(address: SocketAddr, threads: NonZeroUsize) -> io::Result<Server> {
     let lookups = Arc::new(AtomicU64::new(0));
     Server::start("risk", address, threads, || {
-        let scores =
-            (0..100).map(|score| Answer::ok(&json!({ "score": score })).to_bytes()).collect();
+        let scores = (0..100).map(|score| Answer::ok(&json!({ "score": score }))).collect();
         Ok(Risk { scores, delay: DelayLine::start(DELAY), lookups: lookups.clone() })
     })
 }
 
 struct Risk {
-    scores: Vec<Bytes>,
+    scores: Vec<Answer>,
     delay: DelayLine,
     lookups: Arc<AtomicU64>,
 }
@@ -69,76 +62,22 @@ pub fn is_risky(merchant: &str, query: &str) -> bool {
 }
 
 impl Service for Risk {
-    /// It shares its cores with the cluster that a benchmark measures, so a lookup costs one read and
-    /// one write here, and no more than `httparse` of an HTTP library.
-    async fn converse(&self, mut stream: TcpStream) -> io::Result<()> {
-        let mut arrived = Vec::with_capacity(USUAL_BYTES);
-        loop {
-            let Some(Asked { bytes, line, is_last }) = parse(&arrived)? else {
-                match stream.read_buf(&mut arrived).await? {
-                    0 => return Ok(()),
-                    _ => continue,
-                }
-            };
-            stream.write_all(&self.answer(line).await).await?;
-            if is_last {
-                return Ok(());
-            }
-            arrived.drain(..bytes);
-        }
-    }
-}
-
-impl Risk {
-    async fn answer(&self, (method, target): (&str, &str)) -> Bytes {
-        let answer = match (method, target.split_once('?').unwrap_or((target, ""))) {
-            ("GET", ("/score", query)) => match score(query) {
+    async fn answer(&self, request: Request<Incoming>) -> Answer {
+        match (request.method(), request.uri().path()) {
+            (&Method::GET, "/score") => match score(request.uri().query().unwrap_or_default()) {
                 Ok(score) => {
                     self.lookups.fetch_add(1, Ordering::Relaxed);
                     self.delay.pass().await;
-                    return self.scores[score].clone();
+                    self.scores[score].clone()
                 }
                 Err(error) => Answer::error(StatusCode::BAD_REQUEST, error),
             },
-            ("GET", ("/stats", _)) => {
+            (&Method::GET, "/stats") => {
                 Answer::ok(&json!({ "lookups": self.lookups.load(Ordering::Relaxed) }))
             }
             _ => Answer::error(StatusCode::NOT_FOUND, "risk serves GET /score and GET /stats"),
-        };
-        answer.to_bytes()
+        }
     }
-}
-
-/// A request that has arrived whole.
-struct Asked<'a> {
-    /// With its body, which is ignored.
-    bytes: usize,
-    /// Its method and its target.
-    line: (&'a str, &'a str),
-    is_last: bool,
-}
-
-fn parse(arrived: &[u8]) -> io::Result<Option<Asked<'_>>> {
-    if arrived.len() > REQUEST_BYTES {
-        return Err(io::Error::other("the request is too large"));
-    }
-    let (mut room, mut request) =
-        ([MaybeUninit::uninit(); HEADERS], httparse::Request::new(&mut []));
-    let parsed = request.parse_with_uninit_headers(arrived, &mut room).map_err(io::Error::other)?;
-    let httparse::Status::Complete(head_bytes) = parsed else { return Ok(None) };
-    let field = |name| {
-        let header = request.headers.iter().find(|it| it.name.eq_ignore_ascii_case(name))?;
-        str::from_utf8(header.value).ok()
-    };
-    let body_bytes = field("content-length").map_or(Ok(0), str::parse::<u32>);
-    let bytes = head_bytes + body_bytes.map_err(io::Error::other)? as usize;
-    // Neither a chunked body nor an answer to `HEAD` is framed here, so closing ends them.
-    let is_last = request.version == Some(0)
-        || request.method == Some("HEAD")
-        || field("transfer-encoding").is_some()
-        || field("connection").is_some_and(|it| it.eq_ignore_ascii_case("close"));
-    let line = request.method.zip(request.path).filter(|_| bytes <= arrived.len());
-    Ok(line.map(|line| Asked { bytes, line, is_last }))
 }
 
 #[cfg(test)]

@@ -1,4 +1,4 @@
-//! A server whose threads share nothing but the listener.
+//! An HTTP/1.1 server whose threads share nothing but the listener.
 //!
 //! A connection stays on one thread for life, as waking another costs more than a whole request.
 
@@ -9,16 +9,22 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use hyper::Request;
+use hyper::body::Incoming;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::TokioIo;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::watch;
+
+use crate::answer::Answer;
 
 /// A payout holds a connection while it waits, so thousands may open at once.
 const BACKLOG: u32 = 8192;
 
 pub(crate) trait Service: Send + Sync + 'static {
-    /// Answers the requests of one connection.
-    fn converse(&self, stream: TcpStream) -> impl Future<Output = io::Result<()>> + Send;
+    fn answer(&self, request: Request<Incoming>) -> impl Future<Output = Answer> + Send;
 }
 
 /// A running mock. Dropping it closes its port and its connections.
@@ -90,12 +96,18 @@ fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 async fn deal<S: Service>(listener: TcpListener, lanes: Vec<(Handle, Arc<S>)>) {
     for (runtime, service) in lanes.iter().cycle() {
         match listener.accept().await.and_then(|(stream, _)| stream.into_std()) {
-            Ok(stream) => {
-                let service = service.clone();
-                runtime.spawn(async move { service.converse(TcpStream::from_std(stream)?).await });
-            }
+            Ok(stream) => drop(runtime.spawn(converse(stream, service.clone()))),
             // Most likely out of file descriptors. Callers wait in the backlog until some close.
             Err(_) => tokio::time::sleep(Duration::from_millis(10)).await,
         }
     }
+}
+
+async fn converse<S: Service>(stream: std::net::TcpStream, service: Arc<S>) -> io::Result<()> {
+    let stream = TokioIo::new(TcpStream::from_std(stream)?);
+    let answer = service_fn(|request| async { service.answer(request).await.into_response() });
+    // A request that has arrived is served even if its caller is gone, as a real bank's would be.
+    let mut http = http1::Builder::new();
+    http.half_close(true).writev(false).auto_date_header(false);
+    http.serve_connection(stream, answer).await.map_err(io::Error::other)
 }

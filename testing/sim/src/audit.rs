@@ -5,7 +5,7 @@ use std::fmt;
 use std::time::Duration;
 
 use twinrun_check::{Answer as Noted, Call, ListedEffect, PayoutOutcome, Settled};
-use twinrun_proto::admin::{AdminAnswer, EffectState, ParkedSend};
+use twinrun_proto::admin::{AdminAnswer, EffectState};
 use twinrun_proto::{Moment, Name};
 
 use crate::errands::is_wire;
@@ -45,24 +45,18 @@ pub(crate) fn unfinished(what: impl fmt::Debug, state: &str) -> Failure {
 
 type Step = fn(&mut Cluster) -> Result<(), Failure>;
 
-/// A range of lost sends, or a part of an atomic call whose earlier ones are lost.
-fn is_loss(parked: &ParkedSend) -> bool {
-    parked.send.is_none() || parked.reason.contains("as a shard has lost commits")
-}
-
 impl Cluster {
     pub fn audit(&mut self) -> Result<(), Failure> {
         self.calm_down();
         let deadline = self.world.now + TIME_TO_FINISH;
         self.await_calls();
         self.open_doors();
-        let steps: [Step; 6] = [
+        let steps: [Step; 5] = [
             Self::recover,
             Self::finish_splits,
             Self::conclude_invocations,
             Self::conclude_errands,
             Self::close_books,
-            Self::close_purses,
         ];
         steps.into_iter().try_for_each(|step| self.persist(deadline, step))?;
         if self.world.now > deadline + 2 * PATIENT.wait {
@@ -70,10 +64,7 @@ impl Cluster {
         }
         self.run_for(AFTERGLOW);
         self.persist(deadline, Self::close_books)?;
-        self.persist(deadline, Self::close_purses)?;
         self.persist(deadline, Self::check_past_commits)?;
-        self.persist(deadline, Self::check_diaries)?;
-        self.persist(deadline, Self::check_dropped_replies)?;
         self.persist(deadline, Self::recover)?;
         self.check_effects()?;
         self.check_views()?;
@@ -92,7 +83,6 @@ impl Cluster {
             if result.is_ok() || self.world.now > deadline {
                 return result;
             }
-            self.follow_runbook_for_forks();
             self.run_for(pause);
             pause = (pause * 3 / 2).min(Duration::from_secs(5));
         }
@@ -157,7 +147,7 @@ impl Cluster {
         let parked = self.parked_sends().ok_or_else(unanswered)?;
         self.forget_excuses();
         let has_lost_commits = self.record.has_lost_commits;
-        let mut parked = parked.into_iter().filter(|it| !(has_lost_commits && is_loss(it)));
+        let mut parked = parked.into_iter().filter(|it| it.send.is_some() || !has_lost_commits);
         let parked = parked.find(|send| !self.excuse_parked(send));
         parked.map_or(Ok(()), |send| Err(unfinished(send, "a send stays parked")))
     }

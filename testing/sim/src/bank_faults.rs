@@ -17,7 +17,6 @@ use twinrun_proto::view::ServicePolicy;
 use crate::hosts::{Job, Purpose, Worker};
 use crate::outside::Outside;
 use crate::plan::pick;
-use crate::workload::Kind;
 use crate::{Cluster, Services};
 
 impl Cluster {
@@ -46,11 +45,6 @@ impl Cluster {
         };
         info!(?services, "fault: a gateway in front of the bank");
         self.set_services(services);
-        // Only such a bank is sent a payout twice. The gateway must last until it meets the resends.
-        if self.plan.bank_deduplicates {
-            self.load_of(Kind::Payout, 6);
-            self.run_for(Duration::from_millis(500));
-        }
     }
 
     /// Stalls the requests of the next moments. Returns when an operator should look at them.

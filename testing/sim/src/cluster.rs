@@ -9,7 +9,7 @@ use twinrun_client::calls::Patience;
 use twinrun_client::{Answer, Error, Question};
 use twinrun_proto::effect::Salt;
 use twinrun_proto::fault::{FaultKind, Faults};
-use twinrun_proto::timeline::Beginning;
+use twinrun_proto::history::Beginning;
 use twinrun_proto::view::{Node, Role, View};
 use twinrun_proto::{BuildId, Moment, Name, Seal};
 
@@ -238,7 +238,7 @@ impl Cluster {
         self.last_host = to.host;
         let (world, index) = (&mut self.world, to.host.index());
         if let Mail::Packet(packet) = &mail {
-            world.note_sender(packet.from.port.host, to.host);
+            world.note_speaker(packet.from.port.host, to.host);
         }
         let twin = self.twin.as_mut().filter(|twin| twin.host == to.host);
         if let Some(keeper) = self.keepers.get_mut(index).or(twin) {

@@ -7,20 +7,18 @@
 //! | `world`, `network`, `disk`, `outside` | time, links, disks and services |
 //! | `hosts`, `cluster` | processes around the production cores, and the loop that runs them |
 //! | `verbs`, `trouble`, `nemesis`, `clocks`, `garble` | what can be done to a cluster, and who does it at random |
-//! | `workload`, `errands`, `purses`, `diaries`, `operator` | what clients and an operator ask |
+//! | `workload`, `errands`, `operator` | what clients and an operator ask |
 //! | `audit` | everything must finish, and the record must pass every check |
 //! | [`fuzz`] | what the fuzz targets run |
 //! | `scale` | one scripted run with hundreds of workers |
-//! | `timing`, `fees` | latencies of the ledger's handlers, and of atomic calls, in virtual time |
+//! | `timing` | latencies of the ledger's handlers at a chosen round trip |
 
 mod audit;
 mod bank_faults;
 mod clocks;
 mod cluster;
-mod diaries;
 mod disk;
 mod errands;
-mod fees;
 pub mod fuzz;
 mod garble;
 mod hosts;
@@ -32,7 +30,6 @@ mod operator;
 mod outside;
 mod past_commits;
 mod plan;
-mod purses;
 mod record;
 mod rehearsals;
 mod restores;
@@ -49,11 +46,10 @@ mod world;
 pub use audit::Failure;
 pub use cluster::{Cluster, Tally};
 pub use disk::{Damage, Image};
-pub use fees::{FeeTiming, Hot, time_fees};
 pub use marks::Marks;
 pub use network::{Traffic, Weather};
 pub use outside::Services;
-pub use plan::{FIRST_SEED_WITH_DIARIES, Plan};
+pub use plan::Plan;
 pub use rehearsals::Rehearsal;
 pub use scale::{Scale, scale};
 pub use timing::{Load, Timing, Trial, time};
@@ -67,11 +63,6 @@ pub fn run(plan: Plan) -> (Tally, Result<(), Failure>) {
     let mut cluster = Cluster::start(plan);
     if cluster.plan.loses_commits {
         cluster.lose_commits();
-    }
-    if let Some(retention) = cluster.plan.retention
-        && let Err(failure) = cluster.set_retention(retention)
-    {
-        return (cluster.tally(), Err(failure));
     }
     nemesis::torment(&mut cluster);
     let verdict = if cluster.plan.troubles.contains(&Trouble::Garbling) {

@@ -26,10 +26,10 @@ impl Cluster {
     /// From now on, nothing from these hosts may reach those.
     pub(crate) fn expect_silence(&mut self, from: &[Host], to: &[Host]) {
         let keepers = self.keepers();
-        for &sender in from.iter().filter(|host| keepers.contains(host)) {
-            for listener in to.iter().filter(|host| keepers.contains(host) && **host != sender) {
+        for &speaker in from.iter().filter(|host| keepers.contains(host)) {
+            for listener in to.iter().filter(|host| keepers.contains(host) && **host != speaker) {
                 let after = self.world.dice.random_range(NOTICED_AFTER);
-                self.world.remind(after, listener.port(0), Chore::Listen(sender));
+                self.world.remind(after, listener.port(0), Chore::Listen(speaker));
             }
         }
     }
@@ -45,12 +45,12 @@ impl Cluster {
 
 impl World {
     /// What a keeper is told if a silence that it was to expect has lasted.
-    pub(crate) fn listen(&self, sender: Host, listener: Host) -> Option<Input> {
-        let process = self.process(sender);
+    pub(crate) fn listen(&self, speaker: Host, listener: Host) -> Option<Input> {
+        let process = self.process(speaker);
         let is_silent = match process.status {
             Status::Paused => self.now - process.paused_at >= NOTICED_AFTER.start,
             Status::PoweredOff => true,
-            _ => self.network.blocked.contains(&(sender, listener)),
+            _ => self.network.blocked.contains(&(speaker, listener)),
         };
         is_silent.then_some(Input::Silent(process.id))
     }

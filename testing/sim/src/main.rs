@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use parking_lot::Mutex;
-use twinrun_sim::{Failure, FeeTiming, Hot, Load, Plan, Scale, Tally, Timing, Trial};
+use twinrun_sim::{Failure, Load, Plan, Scale, Tally, Timing, Trial};
 
 /// Simulates Twinrun clusters under faults, and checks every promise.
 #[derive(Parser)]
@@ -48,12 +48,6 @@ struct Arguments {
     /// In place of random seeds, time the ledger's handlers under this load.
     #[arg(long, value_name = "LOAD", conflicts_with = "workers")]
     time: Option<Load>,
-    /// In place of random seeds, time atomic payments with a fee, in which this is hot.
-    #[arg(long, value_name = "HOT", conflicts_with_all = ["workers", "time"])]
-    fees: Option<Hot>,
-    /// How many of those payments are offered each second.
-    #[arg(long, default_value_t = 20_000, requires = "fees", value_parser = clap::value_parser!(u32).range(1..))]
-    payments: u32,
     #[command(flatten)]
     trial: Trial,
 }
@@ -88,11 +82,6 @@ fn main() -> ExitCode {
     if let Some(load) = arguments.time {
         let timing = twinrun_sim::time(arguments.seed, load, arguments.trial);
         println!("{}", timing.as_ref().map_or_else(Failure::to_string, Timing::to_string));
-        return ExitCode::from(u8::from(timing.is_err()));
-    }
-    if let Some(hot) = arguments.fees {
-        let timing = twinrun_sim::time_fees(arguments.seed, hot, arguments.payments);
-        println!("{}", timing.as_ref().map_or_else(Failure::to_string, FeeTiming::to_string));
         return ExitCode::from(u8::from(timing.is_err()));
     }
     // Some handlers panic on purpose, so a panic is shown only if it ends its simulation.

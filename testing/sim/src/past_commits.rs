@@ -1,10 +1,8 @@
 //! Holds each account's history, and the change feed, to the closing balances.
 
 use twinrun_proto::admin::{AdminAnswer, ShardAsk};
-use twinrun_proto::commits::{
-    FeedAsk, FeedFilter, FeedPosition, HistoryAsk, PastAsk, PastCommit, Retention,
-};
-use twinrun_proto::{Entity, Seal, Sealed, ShardId};
+use twinrun_proto::commits::{FeedAsk, FeedFilter, FeedPosition, HistoryAsk, PastAsk, PastCommit};
+use twinrun_proto::{Entity, Seal, ShardId};
 
 use crate::audit::unfinished;
 use crate::workload::PATIENT;
@@ -26,23 +24,7 @@ impl Consumer {
 }
 
 impl Cluster {
-    pub(crate) fn set_retention(&mut self, retention: Retention) -> Result<(), Failure> {
-        (0..self.shard_count()).map(ShardId).try_for_each(|shard| {
-            match self.ask_shard(PATIENT, shard, ShardAsk::Retention(Some(Sealed::new(retention))))
-            {
-                Some(AdminAnswer::Retention(_)) => Ok(()),
-                other => Err(unfinished(other, "the retention cannot be set")),
-            }
-        })
-    }
-
-    /// Whether the plan's retention drops commits.
-    pub(crate) fn drops_commits(&self) -> bool {
-        self.plan.retention.is_some_and(|it| it.history_age.is_some() || it.history_bytes.is_some())
-    }
-
-    /// Every commit that is kept.
-    pub(crate) fn whole_feed(&mut self) -> Result<Vec<PastCommit>, Failure> {
+    pub(crate) fn check_past_commits(&mut self) -> Result<(), Failure> {
         // A shard's number is higher than its parent's, so this is each entity's order.
         let mut feed = Vec::new();
         for shard in (0..self.shard_count()).map(ShardId) {
@@ -51,14 +33,6 @@ impl Cluster {
             self.check_resumption(shard, &consumer.commits)?;
             feed.extend(consumer.commits);
         }
-        Ok(feed)
-    }
-
-    pub(crate) fn check_past_commits(&mut self) -> Result<(), Failure> {
-        if self.drops_commits() {
-            return self.check_kept_commits();
-        }
-        let feed = self.whole_feed()?;
         for (account, closing) in self.record.history.closing.clone() {
             let entity = Self::account(&account);
             let fed: Vec<_> = feed.iter().filter(|it| it.entity == entity.as_str()).collect();
@@ -68,27 +42,6 @@ impl Cluster {
                 || history.iter().map(amount).sum::<i64>() != closing.balance
                 || !history.iter().rev().eq(fed)
             {
-                let detail = format!("account {account} is at {closing:?}, after {history:?}");
-                return Err(Failure::new("History", detail));
-            }
-        }
-        Ok(())
-    }
-
-    /// In the end an age leaves no commit, and a size no more than it allows. What is left of each
-    /// account's history is its newest commits.
-    fn check_kept_commits(&mut self) -> Result<(), Failure> {
-        let Retention { history_age, history_bytes, .. } = self.plan.retention.unwrap_or_default();
-        let feed = self.whole_feed()?;
-        // A commit takes at least 20 bytes, and each shard's open page is not counted.
-        let room = history_bytes.map(|bytes| (bytes + 2048 * u64::from(self.shard_count())) / 20);
-        if feed.len() as u64 > room.filter(|_| history_age.is_none()).unwrap_or(0) {
-            return Err(Failure::new("History", format!("{} commits are still kept", feed.len())));
-        }
-        for (account, closing) in self.record.history.closing.clone() {
-            let history = self.history_of(Self::account(&account))?;
-            let versions = history.iter().map(|commit| commit.version);
-            if !versions.eq((1..=closing.version).rev().take(history.len())) {
                 let detail = format!("account {account} is at {closing:?}, after {history:?}");
                 return Err(Failure::new("History", detail));
             }
@@ -126,8 +79,7 @@ impl Cluster {
 
     /// Reads a page. Gives whether it is the last, or `None` if the consumer's cursor has expired.
     fn consume(&mut self, consumer: &mut Consumer, limit: u32) -> Result<Option<bool>, Failure> {
-        let (from, is_beginning) = (consumer.position, consumer.commits.is_empty());
-        let ask = FeedAsk { from, filter: FeedFilter::default(), is_beginning, limit };
+        let ask = FeedAsk { from: consumer.position, filter: FeedFilter::default(), limit };
         let part = match self.ask_shard(PATIENT, consumer.shard, ShardAsk::Past(PastAsk::Feed(ask)))
         {
             Some(AdminAnswer::Feed(sealed)) => sealed.open(),
@@ -143,7 +95,7 @@ impl Cluster {
         Ok(Some(part.is_at_end))
     }
 
-    pub(crate) fn history_of(&mut self, entity: Entity) -> Result<Vec<PastCommit>, Failure> {
+    fn history_of(&mut self, entity: Entity) -> Result<Vec<PastCommit>, Failure> {
         let (mut commits, shard) = (Vec::<PastCommit>::new(), self.newest_view().shard_of(&entity));
         loop {
             let through = commits.last().map_or(u64::MAX, |oldest| oldest.version - 1);

@@ -9,14 +9,10 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use twinrun_keeper::{SplitLimits, Tuning};
 use twinrun_proto::Name;
-use twinrun_proto::commits::Retention;
 use twinrun_proto::view::Shape;
 
 use crate::workload::Kind;
 use crate::{Dice, Trouble};
-
-/// The seeds before it, which the quick tests run, keep to the ledger and the errands.
-pub const FIRST_SEED_WITH_DIARIES: u64 = 1000;
 
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -37,8 +33,6 @@ pub struct Plan {
     pub bank_deduplicates: bool,
     /// Before its troubles, a shard loses commits and an operator recovers it.
     pub loses_commits: bool,
-    /// With one, clients also write and delete diaries.
-    pub retention: Option<Retention>,
     pub tuning: Tuning,
     /// A message's way from one machine to another.
     pub latency: Duration,
@@ -76,7 +70,6 @@ impl Plan {
             accounts: 4,
             bank_deduplicates: false,
             loses_commits: false,
-            retention: None,
             tuning: Tuning::default(),
             latency: Duration::from_micros(500),
             is_steady: false,
@@ -121,9 +114,8 @@ impl Plan {
             save: micros(dice, &[200, 10_000, 200_000]),
             rounds: dice.random_range(4..24),
             troubles,
-            kinds: kinds(dice),
+            kinds: [some_of(dice, Kind::LEDGER, 0.6), some_of(dice, Kind::ERRANDS, 0.3)].concat(),
             loses_commits: seed % 16 == 15,
-            retention: (seed % 4 == 1 && seed >= FIRST_SEED_WITH_DIARIES).then(|| retention(dice)),
             ..Self::calm(seed)
         }
     }
@@ -144,22 +136,6 @@ impl Plan {
         let is_failover = |trouble| Trouble::FAILOVERS.contains(trouble);
         !self.troubles.is_empty() && self.troubles.iter().all(is_failover)
     }
-}
-
-fn kinds(dice: &mut Dice) -> Vec<Kind> {
-    let kinds = [some_of(dice, Kind::LEDGER, 0.6), some_of(dice, Kind::ERRANDS, 0.3)].concat();
-    // Atomic calls meet each other only if they are most of the load.
-    let repeats = pick(dice, &[0, 0, 1, 4]);
-    [kinds, some_of(dice, Kind::PURSES, 0.7).repeat(repeats)].concat()
-}
-
-/// Half keep every commit, so that the audit can check all of the feed.
-fn retention(dice: &mut Dice) -> Retention {
-    let (age, bytes) = (Duration::from_millis(pick(dice, &[50, 1000])), pick(dice, &[1, 20_000]));
-    let (history_age, history_bytes) =
-        pick(dice, &[(None, None), (None, None), (Some(age), None), (None, Some(bytes))]);
-    let erasure_delay = Duration::from_millis(pick(dice, &[0, 0, 2000]));
-    Retention { history_age, history_bytes, reply_age: None, erasure_delay }
 }
 
 fn tuning(dice: &mut Dice) -> Tuning {

@@ -8,23 +8,17 @@ use twinrun_client::{Answer, Error};
 use twinrun_proto::client::Sends;
 use twinrun_proto::effect::EffectKey;
 use twinrun_proto::limits::CLOCK_SKEW;
-use twinrun_proto::proof::End;
 use twinrun_proto::{Moment, Name};
 
 use crate::Failure;
 use crate::errands::Errand;
 use crate::hosts::{Finished, Purpose};
-use crate::purses::Purses;
 use crate::world::EPOCH;
 
 #[derive(Default)]
 pub(crate) struct Record {
     pub history: History,
     pub errands: Vec<Errand>,
-    pub purses: Purses,
-    /// When each timed call was sent, and when it was acknowledged if it committed.
-    pub timed: Vec<(Moment, Option<Moment>)>,
-    pub diaries: Vec<crate::diaries::DiaryCall>,
     pub awaited: Vec<Option<Result<Answer, Error>>>,
     pub open_calls: usize,
     /// How many idempotency keys have been given out.
@@ -35,10 +29,6 @@ pub(crate) struct Record {
     pub fenced: Vec<(EffectKey, usize)>,
     /// Sends may then be listed as lost.
     pub has_lost_commits: bool,
-    /// The keeper that random faults last gave another disk, as the operator knows.
-    pub on_wrong_disk: Option<crate::Host>,
-    /// The operator has emptied that disk, because the status said to.
-    pub has_emptied_disk: bool,
     /// Of the feed, as they stood before a shard lost commits.
     pub consumers: Vec<crate::past_commits::Consumer>,
     /// The first thing that was wrong on its face.
@@ -52,7 +42,6 @@ impl Record {
 
     pub fn note(&mut self, now: Moment, Finished { purpose, sent, result }: Finished) {
         self.open_calls -= usize::from(!matches!(purpose, Purpose::Unheeded | Purpose::Report(..)));
-        let span = (sent, now);
         let (sent, answered) = (sent.0, now.0);
         if let Ok(Answer::State(Some(record))) = &result
             && record.at > EPOCH + (now - Moment(0)) + CLOCK_SKEW
@@ -81,28 +70,9 @@ impl Record {
                     self.fail("Repeats", detail);
                 }
             }
-            (Purpose::Order(nth), result) => {
-                self.failure =
-                    self.failure.take().or(self.purses.note_order(nth, span, result).err());
-            }
-            (Purpose::Purses(one), result) => {
-                self.failure =
-                    self.failure.take().or(self.purses.note_read(one, span, result).err());
-            }
-            (Purpose::Timed, result) => {
-                let has_committed = matches!(result, Ok(Answer::Concluded(it)) if matches!(it.conclusion.end, End::Committed { .. }));
-                self.timed.push((span.0, has_committed.then_some(now)));
-            }
-            (Purpose::Diary(nth), Ok(Answer::Concluded(outcome))) => {
-                self.diaries[nth].ends.push((span.0, now, outcome.conclusion.end));
-            }
             (Purpose::Awaited(nth), result) => self.awaited[nth] = Some(result),
             (
-                Purpose::Read(_)
-                | Purpose::Errand(_)
-                | Purpose::Diary(_)
-                | Purpose::Unheeded
-                | Purpose::Report(..),
+                Purpose::Read(_) | Purpose::Errand(_) | Purpose::Unheeded | Purpose::Report(..),
                 _,
             ) => {}
         }

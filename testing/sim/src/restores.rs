@@ -1,4 +1,4 @@
-//! Troubles that start a cluster's timeline anew, or cut it short: a restore, and a recovery that
+//! Troubles that start a cluster's history anew, or cut it short: a restore, and a recovery that
 //! loses commits.
 
 use std::sync::Arc;
@@ -13,18 +13,16 @@ use twinrun_client::{Answer, Question};
 use twinrun_keeper::image::{Head, restored_log};
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, BackupAsk, CutId, LaneAsk, ShardAsk};
 use twinrun_proto::disk::Row;
-use twinrun_proto::slots::SplitOrder;
-use twinrun_proto::timeline::Beginning;
+use twinrun_proto::history::Beginning;
 use twinrun_proto::view::{REPLICAS, Role, View};
-use twinrun_proto::{ShardId, TimelineId, codec};
+use twinrun_proto::{HistoryId, ShardId, codec};
 
 use crate::cluster::node;
 use crate::hosts::Client;
 use crate::plan::pick;
-use crate::purses::PurseTask;
 use crate::workload::Kind;
 use crate::world::EPOCH;
-use crate::{Cluster, Failure, Host, Image};
+use crate::{Cluster, Host, Image};
 
 /// A backup under faults may fail, and the nemesis has better things to do than to wait.
 const PATIENCE: Patience = Patience::insisting(Duration::from_secs(1));
@@ -58,8 +56,7 @@ impl Cluster {
     /// Two keepers lose their disks while the third is behind, and an operator recovers. The record
     /// then starts again from what is left, so the audit holds every later 200 to its credit.
     pub fn lose_commits(&mut self) {
-        let kinds = self.plan.kinds.clone();
-        self.keep_to_payments();
+        let kinds = std::mem::replace(&mut self.plan.kinds, vec![Kind::Transfer]);
         self.fund();
         self.load(20, Duration::ZERO, SECOND / 10);
         self.await_calls();
@@ -67,27 +64,15 @@ impl Cluster {
         let shard = ShardId(self.world.dice.random_range(0..view.slots.count()));
         let mut holders = view.placement[&shard].replicas.map(|it| self.world.network.hosts[&it]);
         holders.rotate_left(self.world.dice.random_range(0..REPLICAS));
+        let [behind, lost @ ..] = holders;
 
-        self.cut_power(holders[0]);
+        self.cut_power(behind);
         self.load(40, Duration::ZERO, SECOND / 5);
         let lag = SECOND.mul_f32(pick(&mut self.world.dice, &[0.1, 0.3, 1.0]));
         self.run_for(lag);
         self.leave_consumers(shard);
-        self.recover_from_first(holders);
-        self.plan.kinds = kinds;
-    }
-
-    /// Leaves out the calls whose effects would outlast the commits that are lost.
-    pub fn keep_to_payments(&mut self) {
-        let kinds = &mut self.plan.kinds;
-        kinds.retain(|kind| matches!(kind, Kind::Purse(PurseTask::Pay | PurseTask::PayWithFee)));
-        kinds.push(Kind::Transfer);
-    }
-
-    /// All but the first of these keepers lose their disks, and an operator recovers.
-    pub fn recover_from_first(&mut self, holders: [Host; REPLICAS]) {
         info!("fault: a shard loses commits");
-        holders[1..].iter().for_each(|keeper| self.swap_disk(*keeper, Image::default()));
+        lost.into_iter().for_each(|keeper| self.swap_disk(keeper, Image::default()));
         holders.into_iter().for_each(|keeper| self.restart(keeper));
         self.load(20, Duration::ZERO, 3 * SECOND);
         self.run_for(SECOND);
@@ -97,6 +82,7 @@ impl Cluster {
             assert!(self.world.now.0 < 120_000_000, "a forced recovery does not end");
             self.force_recovery();
         }
+        self.plan.kinds = kinds;
         self.start_a_new_record();
     }
 
@@ -124,7 +110,6 @@ impl Cluster {
         let History { copies, machines, reads, .. } = std::mem::take(&mut self.record.history);
         let opening = reads.into_iter().map(|read| (read.account, read.state)).collect();
         self.record.history = History { copies, machines, opening, ..History::default() };
-        self.record.purses.start_anew();
         self.record.has_lost_commits = true;
     }
 
@@ -139,21 +124,14 @@ impl Cluster {
 
     fn back_up(&mut self) -> Option<Backup> {
         let (view, cut) = (self.newest_view(), CutId(self.world.dice.random()));
-        // As the real command does, it leaves out a child that has not started and does not answer.
-        let catch_up = |shard| AdminAsk::Shard(shard, ShardAsk::CatchUp);
-        let mut shards: Vec<_> = view.shards().collect();
-        shards.retain(|&it| {
-            !view.is_forking(it)
-                || self.ask_all(vec![(Destination::Leader(it), catch_up(it))]).is_some()
-        });
         let of_leaders = |ask: &dyn Fn(ShardId) -> AdminAsk| -> Vec<_> {
-            shards.iter().map(|&shard| (Destination::Leader(shard), ask(shard))).collect()
+            view.shards().map(|shard| (Destination::Leader(shard), ask(shard))).collect()
         };
-        let terms = self.ask_all(of_leaders(&catch_up))?;
+        let terms = self.ask_all(of_leaders(&|shard| AdminAsk::Shard(shard, ShardAsk::CatchUp)))?;
         let heads =
             self.ask_all(of_leaders(&|shard| AdminAsk::Backup(cut, shard, BackupAsk::Cut)))?;
         let (mut parts, mut surveys) = (Vec::new(), Vec::new());
-        for (&shard, answers) in shards.iter().zip(terms.into_iter().zip(heads)) {
+        for (shard, answers) in view.shards().zip(terms.into_iter().zip(heads)) {
             let (AdminAnswer::CaughtUp { term }, AdminAnswer::Cut { keeper, head }) = answers
             else {
                 return None;
@@ -172,9 +150,6 @@ impl Cluster {
         }
         let cut =
             Cut::check(surveys).inspect_err(|_| info!("a backup's cut is inconsistent")).ok()?;
-        if let Err(Failure { check, detail }) = self.check_purses_in(&cut, &parts) {
-            self.record.fail(&check, detail);
-        }
         Some(Backup { view, parts, cut })
     }
 
@@ -202,18 +177,18 @@ impl Cluster {
 
     fn restore(&mut self, Backup { view: old, parts, cut }: &Backup) {
         info!(is_splitting = old.split().is_some(), "fault: restore");
-        // No real link would let a process of the old timeline reach the new one.
+        // No real link would let a process of the old history reach the new one.
         self.stop_twin();
         let keepers = self.keepers();
         let names = keepers.iter().map(|keeper| self.world.process(*keeper).name.clone());
         let founders = names.map(|name| node(name.clone(), Role::Keeper, name)).collect();
-        let splitting = SplitOrder::restored(old.split(), parts.len());
-        let view = View {
-            timeline: TimelineId(self.world.dice.random()),
+        let mut view = View {
+            history: HistoryId(self.world.dice.random()),
             beginning: Beginning::of_backup(Default::default(), old.beginning.salt()),
             services: old.services.clone(),
-            ..View::dealt(old.shape.copies, old.slots.clone(), splitting, founders)
+            ..View::dealt(old.shape.copies, old.slots.clone(), old.split(), founders)
         };
+        view.place_spare(old.shards());
         let view = Arc::new(view);
         let taken = EPOCH + Duration::from_micros(self.world.now.0);
         for &keeper in &keepers {

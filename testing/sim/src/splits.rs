@@ -74,8 +74,9 @@ impl Cluster {
 
     pub(crate) fn finish_splits(&mut self) -> Result<(), Failure> {
         let view = self.newest_view();
-        if let Some(child) = view.shards().find(|shard| view.is_unstarted_child(*shard)) {
-            return Err(unfinished(child, "a split's child does not start"));
+        // A keeper is ready without the spare, so no other check would miss it.
+        if let Some(spare) = view.shards().find(|shard| view.is_unstarted_child(*shard)) {
+            return Err(unfinished(spare, "a split's child does not start"));
         }
         view.split().map_or(Ok(()), |split| Err(unfinished(split, "a split does not end")))
     }

@@ -139,7 +139,12 @@ fn hang(cluster: &mut Cluster) {
 
 /// A payer and its request, in the proportions and with the skew of `halvard`.
 fn draw(dice: &mut Dice) -> (String, Operation) {
-    let (payer, payee) = (zipf(dice, ACCOUNTS, 0.8), ACCOUNTS - 1 - zipf(dice, ACCOUNTS, 0.99));
+    let mut zipf = |exponent: f64| {
+        let rise = 1.0 - exponent;
+        let mass = ((ACCOUNTS + 1) as f64).powf(rise) - 1.0;
+        ((1.0 + dice.random::<f64>() * mass).powf(1.0 / rise) as usize - 1).min(ACCOUNTS - 1)
+    };
+    let (payer, payee) = (zipf(0.8), ACCOUNTS - 1 - zipf(0.99));
     let to = if dice.random_ratio(1, 5) { HOUSE.into() } else { format!("a{payee}").into() };
     let amount = dice.random_range(1..100);
     let operation = match dice.random_range(0..100) {
@@ -150,13 +155,6 @@ fn draw(dice: &mut Dice) -> (String, Operation) {
         _ => Operation::Deposit { amount },
     };
     (format!("a{payer}"), operation)
-}
-
-/// One of `count` numbers, of which 0 is the most likely.
-pub(crate) fn zipf(dice: &mut Dice, count: usize, exponent: f64) -> usize {
-    let rise = 1.0 - exponent;
-    let mass = ((count + 1) as f64).powf(rise) - 1.0;
-    ((1.0 + dice.random::<f64>() * mass).powf(1.0 / rise) as usize - 1).min(count - 1)
 }
 
 fn latencies(calls: &[Call]) -> Result<BTreeMap<&'static str, Vec<Duration>>, Failure> {

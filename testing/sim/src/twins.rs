@@ -65,15 +65,17 @@ impl World {
         }
     }
 
-    pub(crate) fn note_sender(&mut self, sender: Host, listener: Host) {
+    pub(crate) fn note_speaker(&mut self, speaker: Host, listener: Host) {
         let Some(Diversion { original, twin, diverted, fickleness }) = &mut self.network.diversion
         else {
             return;
         };
         let pair = [*original, *twin];
-        if pair.contains(&sender) && !pair.contains(&listener) && self.dice.random_bool(*fickleness)
+        if pair.contains(&speaker)
+            && !pair.contains(&listener)
+            && self.dice.random_bool(*fickleness)
         {
-            _ = if sender == *twin {
+            _ = if speaker == *twin {
                 diverted.insert(listener)
             } else {
                 diverted.remove(&listener)

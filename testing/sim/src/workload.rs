@@ -13,7 +13,6 @@ use crate::Cluster;
 use crate::errands::Task;
 use crate::hosts::{Job, Purpose};
 use crate::plan::pick;
-use crate::purses::PurseTask;
 
 /// The patience of a script's calls and the audit's.
 pub(crate) const PATIENT: Patience = Patience::insisting(Duration::from_secs(10));
@@ -36,7 +35,6 @@ pub(crate) enum Kind {
     /// An earlier key with another request.
     Reuse,
     Errand(Task),
-    Purse(PurseTask),
 }
 
 impl Kind {
@@ -56,17 +54,6 @@ impl Kind {
         Self::Reuse,
     ];
 
-    pub const PURSES: &[Self] = &[
-        Self::Purse(PurseTask::Pay),
-        Self::Purse(PurseTask::Pay),
-        Self::Purse(PurseTask::PayWithFee),
-        Self::Purse(PurseTask::PayWithFee),
-        Self::Purse(PurseTask::Post),
-        Self::Purse(PurseTask::Cancel),
-        Self::Purse(PurseTask::ReadAll),
-        Self::Purse(PurseTask::ReadAll),
-        Self::Purse(PurseTask::ReadOne),
-    ];
     pub const ERRANDS: &[Self] = &[
         Self::Errand(Task::Timer),
         Self::Errand(Task::Offer),
@@ -138,32 +125,17 @@ impl Cluster {
 
     /// Has `count` random calls start at random times between these two from now.
     pub fn load(&mut self, count: usize, from: Duration, to: Duration) {
-        if self.plan.retention.is_some() {
-            self.write_diaries(count, from, to);
-        }
         for _ in 0..count {
             let after = from + (to - from).mul_f32(self.world.dice.random());
             let kind = pick(&mut self.world.dice, &self.plan.kinds);
             let job = self.random_job(kind);
-            if matches!(kind, Kind::Cancel | Kind::Purse(PurseTask::Cancel)) {
+            if kind == Kind::Cancel {
                 let dice = &mut self.world.dice;
                 let gap =
                     Duration::from_millis(pick(dice, &[0, 1, 4, 30, 1000])).mul_f32(dice.random());
-                let cancellation = match job.purpose {
-                    Purpose::Order(order) => self.cancel_order(order, job.patience),
-                    _ => cancel(&job),
-                };
-                self.submit(after + gap, cancellation);
+                self.submit(after + gap, cancel(&job));
             }
             self.submit(after, job);
-        }
-    }
-
-    /// Has `count` random calls of one kind start now.
-    pub(crate) fn load_of(&mut self, kind: Kind, count: usize) {
-        for _ in 0..count {
-            let job = self.random_job(kind);
-            self.submit(Duration::ZERO, job);
         }
     }
 
@@ -194,7 +166,6 @@ impl Cluster {
             }
             (Kind::Read, _) => return read(&account, patience),
             (Kind::Errand(task), _) => return self.new_errand(task, patience),
-            (Kind::Purse(task), _) => return self.purse_job(task, patience),
             (Kind::Repeat, Some(call)) => return repeat(call, patience),
             (Kind::Recall, Some(call)) if self.answer_is_own(call) => {
                 return recall(call, patience);

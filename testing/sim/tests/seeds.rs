@@ -1,6 +1,6 @@
 //! A quick fixed set of seeds. `twinrun-sim` runs many more.
 
-use twinrun_sim::{FIRST_SEED_WITH_DIARIES, Plan, run};
+use twinrun_sim::{Plan, run};
 
 #[test]
 fn every_promise_holds() {
@@ -8,15 +8,6 @@ fn every_promise_holds() {
         if let (_, Err(failure)) = run(Plan::random(seed)) {
             panic!("seed {seed} fails {failure}");
         }
-    }
-}
-
-#[test]
-fn they_hold_with_queries_cancelled_timers_deletions_and_retention() {
-    for seed in (FIRST_SEED_WITH_DIARIES + 1..).step_by(4).take(40) {
-        let (plan, failed) = (Plan::random(seed), |failure| panic!("seed {seed} fails {failure}"));
-        assert!(plan.retention.is_some());
-        run(plan).1.unwrap_or_else(failed);
     }
 }
 

@@ -4,9 +4,7 @@
 //! | Module | Its handlers |
 //! | --- | --- |
 //! | [`sound`] | use every runtime call, and must never diverge |
-//! | [`calling`] | make atomic calls |
 //! | [`drifting`] | go around the runtime, and must be reported as nondeterministic |
-//! | [`ending`] | cancel timers, and delete their entity |
 //! | [`evolving`] | belong to the type `purse`, which has two schemas |
 //! | [`harmful`] | fail, or take their worker down with them |
 //! | [`lossy`] | store what would not read back, and must be refused |
@@ -14,9 +12,7 @@
 //! | [`trespassing`] | use files, sockets, processes and threads of their own, and must be stopped |
 //! | [`timed`] | are of a chosen size, for benchmarks |
 
-pub mod calling;
 pub mod drifting;
-pub mod ending;
 pub mod evolving;
 pub mod harmful;
 pub mod lossy;
@@ -47,7 +43,7 @@ impl Specimen {
 }
 
 pub fn add_to(app: App) -> App {
-    calling::add_to(sending::add_to(lossy::add_to(ending::add_to(app))))
+    sending::add_to(lossy::add_to(app))
         .public("trespass", trespassing::trespass)
         .public("medley", sound::medley)
         .public("note", sound::note)
@@ -63,7 +59,6 @@ pub fn add_to(app: App) -> App {
         .public("host_name", drifting::host_name)
         .public("set_order", drifting::set_order)
         .public("pad", timed::pad)
-        .public("discard", timed::discard)
         .public("calls", timed::calls)
         .public("panic", harmful::panic)
         .public("hang", harmful::hang)

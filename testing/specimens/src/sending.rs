@@ -1,9 +1,7 @@
 //! Handlers that make many sends, or one that takes down its workers.
 
-use std::time::Duration;
-
 use serde::{Deserialize, Serialize};
-use twinrun_sdk::{App, Context, Key, Result, Timestamp};
+use twinrun_sdk::{App, Context, Key, Result};
 
 use crate::Specimen;
 
@@ -13,22 +11,9 @@ pub struct Burst {
     pub count: u64,
 }
 
-/// How many entities the sends that double are spread over. It is a prime, so that all are reached.
-const DOUBLING_ENTITIES: u32 = 1009;
-
-#[derive(Serialize, Deserialize)]
-struct Doubling {
-    /// The entities' keys are this and a number.
-    prefix: String,
-    number: u32,
-    until: Timestamp,
-}
-
 pub fn add_to(app: App) -> App {
     app.public("burst", burst)
         .internal("take", take)
-        .public("spark", spark)
-        .internal("double", double)
         .public("send_abort", send_abort)
         .internal("sent_abort", sent_abort)
 }
@@ -61,24 +46,6 @@ async fn take(cx: Context<Specimen>, number: u64) -> Result<()> {
     receiver.count("taken");
     if receiver.tally["taken"] != number {
         receiver.count("out of turn");
-    }
-    Ok(())
-}
-
-/// Starts sends that double at each hop, for so many seconds.
-async fn spark(cx: Context<Specimen>, (prefix, seconds): (String, u64)) -> Result<()> {
-    let until = cx.now() + Duration::from_secs(seconds);
-    cx.send(&format!("{prefix}1"), double, Doubling { prefix, number: 1, until });
-    Ok(())
-}
-
-async fn double(cx: Context<Specimen>, Doubling { prefix, number, until }: Doubling) -> Result<()> {
-    cx.state().await.count("doubled");
-    if cx.now() < until {
-        for number in [2 * number, 2 * number + 1].map(|it| it % DOUBLING_ENTITIES) {
-            let next = Doubling { prefix: prefix.clone(), number, until };
-            cx.send(&format!("{prefix}{number}"), double, next);
-        }
     }
     Ok(())
 }

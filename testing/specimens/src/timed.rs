@@ -21,8 +21,3 @@ pub async fn calls(cx: Context<Specimen>, count: u32) -> Result<u64> {
     cx.state().await.count("calls");
     Ok(mixed)
 }
-
-/// Takes an input of any size, and stores nothing of it.
-pub async fn discard(_: Context<Specimen>, _text: String) -> Result<()> {
-    Ok(())
-}

@@ -29,9 +29,6 @@ pub enum Act {
     Harmless,
     /// Uses libraries that read files on their first use in a process. One of them loads this file.
     FirstUse(String),
-    /// Uses a library that opens a socket on its first use in a process, and does without if it cannot.
-    /// There is one such library for each number.
-    SocketOnFirstUse(u8),
 }
 
 impl Act {
@@ -48,7 +45,7 @@ impl Act {
         ]
     }
 
-    pub fn perform(self) {
+    fn perform(self) {
         match self {
             Self::Append(path) => {
                 drop(
@@ -79,11 +76,6 @@ impl Act {
                 let backtrace = Backtrace::force_capture().to_string();
                 assert!(backtrace.contains("trespassing"), "{backtrace}");
                 eprintln!("the local time is {}", jiff::Zoned::now());
-            }
-            Self::SocketOnFirstUse(library) => {
-                static SOCKETS: [OnceLock<Option<UdpSocket>>; 256] = [const { OnceLock::new() }; _];
-                let open = || UdpSocket::bind("127.0.0.1:0").ok();
-                assert!(SOCKETS[usize::from(library)].get_or_init(open).is_none());
             }
         }
     }

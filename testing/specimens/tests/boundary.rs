@@ -86,26 +86,6 @@ fn libraries_may_read_files_to_set_themselves_up() {
 }
 
 #[test]
-fn a_library_that_is_refused_a_socket_only_on_first_use_does_not_fail_that_first_call() {
-    // It meets a new library before, between and after events on its tape.
-    let busy = |cx: Context<Specimen>, (): ()| async move {
-        Act::SocketOnFirstUse(0).perform();
-        let (short, long) = (cx.sleep(SECOND), cx.sleep(2 * SECOND));
-        *cx.state().await.tally.entry("before".into()).or_default() += 1;
-        short.await;
-        Act::SocketOnFirstUse(1).perform();
-        cx.thread(|| Act::SocketOnFirstUse(2).perform()).await;
-        long.await;
-        *cx.state().await.tally.entry("after".into()).or_default() += 1;
-        Ok(())
-    };
-    let mut kit = TestKit::new(App::new().public("busy", busy));
-    kit.invoke("specimen/a", "busy", ()).unwrap();
-    let tally = kit.state::<Specimen>("a").tally;
-    assert_eq!((tally["before"], tally["after"]), (1, 1));
-}
-
-#[test]
 #[should_panic(expected = "not deterministic")]
 fn a_file_that_each_copy_reads_differently_is_caught_by_comparing_them() {
     let draw = |_: Context<Specimen>, (): ()| async move {

@@ -13,13 +13,12 @@ from ._errors import (
     Pending,
     Refused,
     Rejected,
-    ReplyDropped,
     TwinrunError,
     Unavailable,
     UnexpectedResult,
 )
 from ._handler import Handler
-from ._results import BouncedSend, Changes, Commit, Committed, Queried, State
+from ._results import BouncedSend, Changes, Commit, Committed, State
 
 __all__ = [
     "AsyncClient",
@@ -38,10 +37,8 @@ __all__ = [
     "KeyReused",
     "Misconfigured",
     "Pending",
-    "Queried",
     "Refused",
     "Rejected",
-    "ReplyDropped",
     "State",
     "TwinrunError",
     "Unavailable",

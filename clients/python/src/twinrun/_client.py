@@ -2,7 +2,7 @@
 
 import asyncio
 import threading
-from collections.abc import AsyncIterator, Iterable, Iterator, Sequence
+from collections.abc import AsyncIterator, Iterator, Sequence
 from datetime import datetime
 from os import PathLike
 from typing import Any, Self, overload
@@ -12,7 +12,7 @@ from ._call import Call
 from ._handler import Handler, Input
 from ._keepers import Keepers
 from ._operations import Key, Operation, Order, Since, T
-from ._results import Changes, Commit, Committed, Queried, Result, State
+from ._results import Changes, Commit, Committed, Result, State
 
 TIMEOUT_S = 30.0
 PAGE_SIZE = 1000
@@ -76,20 +76,8 @@ class Client(_Settings):
         return self._run(_operations.cancel(entity, key), timeout)
 
     def get(self, entity: str, *, timeout: float | None = None) -> State | None:
-        """Reads an entity's latest state, or `None` if it was never written or is deleted."""
+        """Reads an entity's latest state, or `None` if it was never written."""
         return self._run(_operations.get(entity), timeout)
-
-    def get_all(
-        self, entities: Iterable[str], *, timeout: float | None = None
-    ) -> list[State | None]:
-        """Reads up to 1,000 entities as of one instant, and gives what `get` would for each."""
-        return self._run(_operations.get_all(entities), timeout)
-
-    def query(
-        self, entity: str, name: str, body: object = None, *, timeout: float | None = None
-    ) -> Queried:
-        """Runs a read-only handler on an entity's latest state."""
-        return self._run(_operations.query(entity, name, body), timeout)
 
     def history(
         self,
@@ -121,17 +109,15 @@ class Client(_Settings):
         *,
         since: Since = None,
         entity_type: str | None = None,
-        range: str | None = None,
         follow: bool = False,
         page_size: int = PAGE_SIZE,
         timeout: float | None = None,
     ) -> Iterator[Changes]:
         """Yields pages of all commits after `cursor`, or without one from `since`.
 
-        With `follow` it waits for more, for ever. A `range` of "2/4" keeps to the second of four
-        equal shares of the entities.
+        With `follow` it waits for more, for ever.
         """
-        page_at = _operations.changes(since, entity_type, range, page_size, follow)
+        page_at = _operations.changes(since, entity_type, page_size, follow)
         while True:
             page, has_more = self._run(page_at(cursor), timeout)
             cursor = page.cursor
@@ -202,16 +188,6 @@ class AsyncClient(_Settings):
     async def get(self, entity: str, *, timeout: float | None = None) -> State | None:
         return await self._run(_operations.get(entity), timeout)
 
-    async def get_all(
-        self, entities: Iterable[str], *, timeout: float | None = None
-    ) -> list[State | None]:
-        return await self._run(_operations.get_all(entities), timeout)
-
-    async def query(
-        self, entity: str, name: str, body: object = None, *, timeout: float | None = None
-    ) -> Queried:
-        return await self._run(_operations.query(entity, name, body), timeout)
-
     async def history(
         self,
         entity: str,
@@ -239,12 +215,11 @@ class AsyncClient(_Settings):
         *,
         since: Since = None,
         entity_type: str | None = None,
-        range: str | None = None,
         follow: bool = False,
         page_size: int = PAGE_SIZE,
         timeout: float | None = None,
     ) -> AsyncIterator[Changes]:
-        page_at = _operations.changes(since, entity_type, range, page_size, follow)
+        page_at = _operations.changes(since, entity_type, page_size, follow)
         while True:
             page, has_more = await self._run(page_at(cursor), timeout)
             cursor = page.cursor

@@ -49,13 +49,6 @@ class Cancelled(TwinrunError):
     """The idempotency key was cancelled before it had run, and it never will."""
 
 
-@dataclass(eq=False)
-class ReplyDropped(TwinrunError):
-    """The invocation has ended and never runs again, but its reply is no longer kept."""
-
-    has_committed: bool
-
-
 class KeyReused(TwinrunError):
     """The idempotency key was used for a different request, so this one did not run."""
 
@@ -69,12 +62,12 @@ class Refused(TwinrunError):
 
 
 class CursorExpired(TwinrunError):
-    """The feed cannot go on from this cursor, as after a restore or once retention passes it."""
+    """The feed cannot go on from this cursor, as after a restore."""
 
 
 @dataclass(eq=False)
 class HistoryCut(TwinrunError):
-    """The entity's history lacks its oldest commits, as after retention or a deletion."""
+    """The entity's history lacks its oldest commits, as after an upgrade from release 0.1."""
 
     missing_through: int
     """The last version that it lacks."""

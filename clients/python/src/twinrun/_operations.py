@@ -2,7 +2,7 @@
 
 import json
 import re
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 from datetime import datetime
 from typing import Any, Generic, Literal, TypeVar
@@ -20,11 +20,10 @@ from ._errors import (
     Pending,
     Refused,
     Rejected,
-    ReplyDropped,
     TwinrunError,
 )
 from ._handler import Handler
-from ._results import BouncedSend, Changes, Commit, Committed, Queried, State
+from ._results import BouncedSend, Changes, Commit, Committed, State
 
 T = TypeVar("T", covariant=True)
 Answer = dict[str, Any]
@@ -95,18 +94,6 @@ def get(entity: str) -> Operation[State | None]:
     return Operation("GET", _entity_path(entity), _unless_absent(_state))
 
 
-def query(entity: str, name: str, body: object) -> Operation[Queried]:
-    path = f"{_entity_path(entity)}/queries/{_segment('query', name)}"
-    return Operation("GET", f"{path}?{_query(input=_JSON.encode(body))}", _queried)
-
-
-def get_all(entities: Iterable[str]) -> Operation[list[State | None]]:
-    if isinstance(entities, str):
-        raise TypeError(f"expected several entities, as in [{entities!r}]")
-    body = _JSON.encode({"entities": list(entities)}).encode()
-    return Operation("POST", "/v1/reads", _states, body=body)
-
-
 @dataclass(frozen=True)
 class HistoryPage:
     commits: list[Commit]
@@ -136,11 +123,11 @@ def history(
 
 
 def changes(
-    since: Since, entity_type: str | None, key_range: str | None, limit: int, follow: bool
+    since: Since, entity_type: str | None, limit: int, follow: bool
 ) -> Callable[[str | None], Operation[tuple[Changes, bool]]]:
     """Gives the request for the page at any cursor, and for whether more commits are ready."""
     start = since if isinstance(since, str) else _time(since)
-    target = f"/v1/changes?{_query(since=start, type=entity_type, range=key_range, limit=limit)}"
+    target = f"/v1/changes?{_query(since=start, type=entity_type, limit=limit)}"
 
     def decode(page: Answer) -> tuple[Changes, bool]:
         return Changes(_commits(page), page["next"]), page["more"]
@@ -207,16 +194,6 @@ def _state(answer: Answer) -> State:
     return State(answer["version"], answer["state"])
 
 
-def _queried(answer: Answer) -> Queried:
-    _raise_if_problem(answer)
-    return Queried(answer["result"], answer["version"])
-
-
-def _states(answer: Answer) -> list[State | None]:
-    _raise_if_problem(answer)
-    return [None if it["state"] is None else _state(it) for it in answer["entities"]]
-
-
 def _commits(page: Answer) -> list[Commit]:
     _raise_if_problem(page)
     return [
@@ -228,8 +205,6 @@ def _commits(page: Answer) -> list[Commit]:
             it["idempotency_key"],
             it["events"],
             it["origin"],
-            it.get("deleted", False),
-            it.get("erased", False),
         )
         for it in page["commits"]
     ]
@@ -270,8 +245,6 @@ def _error(problem: Answer) -> TwinrunError:
             return HandlerFailed(detail, effects)
         case "cancelled":
             return Cancelled(detail)
-        case "reply_dropped":
-            return ReplyDropped(detail, problem["committed"])
         case "key_reused":
             return KeyReused(detail)
         case "cursor_expired":

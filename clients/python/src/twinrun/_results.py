@@ -36,13 +36,6 @@ class State:
 
 
 @dataclass(frozen=True)
-class Queried:
-    result: Any
-    version: int
-    """That of the state which the query saw, or 0 if the entity was never written."""
-
-
-@dataclass(frozen=True)
 class Commit:
     """A commit in an entity's history, or in the change feed."""
 
@@ -55,10 +48,6 @@ class Commit:
     events: list[Any]
     origin: str | None
     """The entity on which that invocation began. A key is unique only for one entity."""
-    deleted: bool = False
-    """Whether it deleted its entity."""
-    erased: bool = False
-    """Whether a later commit did, so that only its entity, version and time are left."""
 
 
 @dataclass(frozen=True)

@@ -6,9 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures_util::future::{join, join_all};
 use serde::Serialize;
 use twinrun_proto::activity::{HOT_WINDOW, LATENCY_BOUNDS_US, LastError, Latency};
-use twinrun_proto::admin::Impediment::{NoCrew, Stopping, UnconfirmedView};
 use twinrun_proto::admin::{
-    AdminAnswer, AdminAsk, Counters, Health, Impediment, LaneStatus, NodeAsk, ReplicaRole,
+    AdminAnswer, AdminAsk, Counters, Health, LaneStatus, NodeAsk, ReplicaRole,
 };
 use twinrun_proto::view::{Node, Role, View};
 use twinrun_proto::{Entity, Name, NodeId, ShardId};
@@ -41,9 +40,6 @@ pub struct NodeReport {
     pub name: Name,
     pub role: Role,
     pub state: Health,
-    /// Why a keeper that has answered fails `/healthz`.
-    #[serde(skip)]
-    pub impediment: Option<Impediment>,
     pub machine: Name,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub zone: Option<Name>,
@@ -167,6 +163,13 @@ impl Cluster {
             warnings: Vec::new(),
         };
         cluster.warnings = cluster.warnings();
+        for keeper in without_workers(statuses).map(|keeper| view.name_of(keeper)) {
+            let up = |node: &&mut NodeReport| *node.name == *keeper && node.state == Health::Up;
+            cluster.nodes.iter_mut().filter(up).for_each(|node| node.state = Health::Slow);
+            cluster
+                .warnings
+                .push(format!("{keeper} reaches no worker, though another keeper does"));
+        }
         cluster.warnings.extend(full_disks(view, statuses));
         cluster.warnings.extend(waiting_split(view));
         cluster.warnings.extend(view.alarm.as_ref().map(|alarm| alarm.message.clone()));
@@ -174,12 +177,7 @@ impl Cluster {
     }
 
     fn warnings(&self) -> Vec<String> {
-        // The other impediments show in warnings of their own, or in `recovering`.
-        let mut warnings = Vec::from_iter(self.nodes.iter().filter_map(|node| {
-            let why =
-                node.impediment.filter(|it| matches!(it, Stopping | UnconfirmedView | NoCrew));
-            Some(format!("{} {}", node.name, why?))
-        }));
+        let mut warnings = Vec::new();
         let leaderless = self.shards.iter().filter(|shard| shard.leader.is_none()).count();
         if leaderless > 0 {
             warnings.push(format!("{leaderless} of {} shards have no leader", self.shards.len()));
@@ -197,15 +195,24 @@ impl Cluster {
     }
 }
 
+/// The keepers that can run no handler. If that is all of them, the fault is the workers'.
+fn without_workers(statuses: &Statuses) -> impl Iterator<Item = NodeId> {
+    let reaches_any = |lanes: &[LaneStatus]| {
+        lanes.iter().flat_map(|lane| &lane.workers).any(|(_, health)| *health <= Health::Slow)
+    };
+    let are_any_up = statuses.values().any(|lanes| reaches_any(lanes));
+    let stranded =
+        move |lanes: &[LaneStatus]| are_any_up && !lanes.is_empty() && !reaches_any(lanes);
+    statuses.iter().filter(move |(_, lanes)| stranded(lanes)).map(|(keeper, _)| *keeper)
+}
+
 fn full_disks(view: &View, statuses: &Statuses) -> impl Iterator<Item = String> {
     let full = statuses.iter().filter(|(_, lanes)| lanes.iter().any(|lane| lane.is_disk_full));
     full.map(|(keeper, _)| format!("the disk of {} is full", view.name_of(*keeper)))
 }
 
-/// A child that is founded, as those of release 0.2 and of a restore are, needs all its keepers.
 fn waiting_split(view: &View) -> Option<String> {
-    let awaits_founding = |child| view.is_unstarted_child(child) && !view.is_forking(child);
-    let split = view.split().filter(|split| awaits_founding(split.child))?;
+    let split = view.split().filter(|split| view.is_unstarted_child(split.child))?;
     let keepers: Vec<_> = view.replicas(split.child).map(|it| view.name_of(it)).collect();
     Some(format!(
         "the split of shard {} waits until all of {} are up",
@@ -241,7 +248,6 @@ fn nodes(view: &View, statuses: &Statuses) -> Vec<NodeReport> {
             Role::Worker if view.is_quarantined(node.machine_id()) => Health::Quarantined,
             Role::Worker => worker_health(opinions.remove(id).unwrap_or_default()),
         },
-        impediment: statuses.get(id).into_iter().flatten().filter_map(|it| it.impediment).min(),
         machine: node.machine.clone(),
         zone: node.zone.clone(),
         build: node.build.map(|build| build.to_string()),
@@ -256,7 +262,7 @@ fn nodes(view: &View, statuses: &Statuses) -> Vec<NodeReport> {
 fn keeper_health(view: &View, keeper: NodeId, lanes: &[LaneStatus]) -> Health {
     let counts = |shard| !view.is_unstarted_child(shard);
     let replicas = || lanes.iter().flat_map(|lane| &lane.shards).filter(|it| counts(it.shard));
-    let is_cut_off = replicas().any(|it| it.is_leaderless);
+    let is_cut_off = replicas().any(|it| it.leader.is_none());
     let lacks_a_replica = view.placement.iter().any(|(shard, placement)| {
         let is_due = placement.replicas.contains(&keeper) && !placement.joining.contains(&keeper);
         is_due && counts(*shard) && replicas().all(|it| it.shard != *shard)
@@ -266,7 +272,7 @@ fn keeper_health(view: &View, keeper: NodeId, lanes: &[LaneStatus]) -> Health {
     } else if lacks_a_replica || replicas().any(|it| matches!(it.role, ReplicaRole::Recovering(_)))
     {
         Health::Recovering
-    } else if is_cut_off || lanes.iter().any(|lane| lane.impediment.is_some()) {
+    } else if is_cut_off || lanes.iter().any(|lane| lane.is_disk_full) {
         Health::Slow
     } else {
         Health::Up
@@ -338,30 +344,19 @@ mod tests {
         let keepers = ["k0", "k1", "k2"].map(|name| Node::named(name, Role::Keeper));
         let (keeper, view) =
             (keepers[0].id(), View::founding(Shape { copies: 3, shards: 1 }, keepers.into()));
-        let replica = |shard, leader, is_leaderless| {
+        let replica = |shard, leader| {
             let (role, term, agreed, open) = (ReplicaRole::Follower, 1, 1, 0);
-            twinrun_proto::admin::ShardStatus {
-                shard,
-                role,
-                term,
-                leader,
-                is_leaderless,
-                agreed,
-                open,
-            }
+            twinrun_proto::admin::ShardStatus { shard, role, term, leader, agreed, open }
         };
-        let [directory, led] =
-            [ShardId::DIRECTORY, ShardId(0)].map(|it| replica(it, Some(keeper), false));
-        for (shards, impediment, expected) in [
-            (vec![directory.clone(), led.clone()], None, Health::Up),
-            (vec![directory.clone(), led.clone()], Some(Impediment::FullDisk), Health::Slow),
-            (vec![directory.clone(), led], Some(Stopping), Health::Slow),
-            (vec![directory.clone(), replica(ShardId(0), None, true)], None, Health::Slow),
-            (vec![directory.clone(), replica(ShardId(0), None, false)], None, Health::Up),
-            (vec![directory], None, Health::Recovering),
-            (vec![], None, Health::Recovering),
+        let [directory, led] = [ShardId::DIRECTORY, ShardId(0)].map(|it| replica(it, Some(keeper)));
+        for (shards, is_disk_full, expected) in [
+            (vec![directory.clone(), led.clone()], false, Health::Up),
+            (vec![directory.clone(), led], true, Health::Slow),
+            (vec![directory.clone(), replica(ShardId(0), None)], false, Health::Slow),
+            (vec![directory], false, Health::Recovering),
+            (vec![], false, Health::Recovering),
         ] {
-            let lanes = [LaneStatus { shards, impediment, ..LaneStatus::default() }];
+            let lanes = [LaneStatus { shards, is_disk_full, ..LaneStatus::default() }];
             assert_eq!(keeper_health(&view, keeper, &lanes), expected, "{lanes:?}");
         }
     }

@@ -24,12 +24,6 @@ pub struct CommitReport {
     pub idempotency_key: Option<Name>,
     /// A JSON array, kept as text so that no number is rounded.
     pub events: Box<RawValue>,
-    /// It deleted its entity.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub deleted: bool,
-    /// A later commit deleted its entity, so only its entity, version and time are left.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub erased: bool,
 }
 
 #[derive(Debug)]
@@ -49,25 +43,15 @@ impl<C> CommitPage<C> {
     }
 }
 
-fn report(commit: PastCommit) -> Result<CommitReport, Error> {
-    let PastCommit { entity, version, at, handler, cause, events, is_deletion, is_erased } = commit;
+fn report(
+    PastCommit { entity, version, at, handler, cause, events }: PastCommit,
+) -> Result<CommitReport, Error> {
     let events = serde_json::from_slice(if events.is_empty() { b"[]" } else { &events });
     let events = events.map_err(|error| Error::Shape(error.to_string()))?;
     let cause = cause.as_deref().map(|text| Cause::parse(text, &entity));
     let origin = cause.and_then(|it| it.origin).map(Name::from);
     let idempotency_key = cause.map(|it| it.idempotency_key.into());
-    let (at, deleted, erased) = (rfc3339(at), is_deletion, is_erased);
-    Ok(CommitReport {
-        entity,
-        version,
-        at,
-        handler,
-        origin,
-        idempotency_key,
-        events,
-        deleted,
-        erased,
-    })
+    Ok(CommitReport { entity, version, at: rfc3339(at), handler, origin, idempotency_key, events })
 }
 
 pub(super) fn has_room(commits: &[PastCommit], limit: u32) -> bool {

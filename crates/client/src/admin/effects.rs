@@ -40,12 +40,6 @@ pub struct SettlementReport {
     pub at: String,
 }
 
-impl From<Settlement> for SettlementReport {
-    fn from(Settlement { performed, by, note, at }: Settlement) -> Self {
-        Self { performed, by, note, at: rfc3339(at) }
-    }
-}
-
 /// What an operator has found out about an effect.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -164,7 +158,9 @@ impl EffectReport {
             detail: info.detail,
             memo: shown(&info.memo),
             request: info.request,
-            settlement: info.settlement.map(Into::into),
+            settlement: info.settlement.map(|Settlement { performed, by, note, at }| {
+                SettlementReport { performed, by, note, at: rfc3339(at) }
+            }),
         }
     }
 }

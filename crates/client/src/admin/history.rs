@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twinrun_proto::admin::{AdminAnswer, ShardAsk};
 use twinrun_proto::commits::{HistoryAsk, HistoryPart, PastAsk, PastCommit};
-use twinrun_proto::{Entity, ShardId, TimelineId, Timestamp, codec};
+use twinrun_proto::{Entity, HistoryId, ShardId, Timestamp, codec};
 
 use super::Admin;
 use super::commits::{CommitPage, has_room, opened};
@@ -41,7 +41,7 @@ pub struct Selection {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct HistoryCursor {
     entity: Entity,
-    timeline: Option<TimelineId>,
+    history: Option<HistoryId>,
     selection: Selection,
     /// Of the next commit.
     version: u64,
@@ -66,9 +66,9 @@ impl Admin {
         limit: u32,
     ) -> Result<CommitPage<Option<HistoryCursor>>, Error> {
         check_limit(limit)?;
-        let (timeline, mut selection) = (self.client.view().timeline, selection.into());
+        let (history, mut selection) = (self.client.view().history, selection.into());
         if let Some(cursor) = &cursor {
-            cursor.check(entity, timeline, selection)?;
+            cursor.check(entity, history, selection)?;
             selection = cursor.selection;
         }
         let order = *selection.order.get_or_insert(Order::NewestFirst);
@@ -82,33 +82,12 @@ impl Admin {
         };
         let cursor = |version| HistoryCursor {
             entity: entity.clone(),
-            timeline: Some(timeline),
+            history: Some(history),
             selection,
             version,
         };
         let page = CommitPage::new(reading.commits, next.map(cursor), next.is_some())?;
         Ok(CommitPage { missing_through: reading.missing_through.filter(|it| *it > 0), ..page })
-    }
-
-    /// Asks the shard that holds the entity, and follows it through a split.
-    pub(super) async fn ask_owner(
-        &self,
-        entity: &Entity,
-        ask: PastAsk,
-    ) -> Result<AdminAnswer, Error> {
-        let mut tries = 0;
-        loop {
-            let shard = self.client.view().shard_of(entity);
-            match self.ask_shard(shard, ShardAsk::Past(ask.clone())).await {
-                Err(Error::Conflict(why)) if tries == MOVE_TRIES => {
-                    return Err(Error::Unavailable(why));
-                }
-                Err(Error::Conflict(_)) => tries += 1,
-                answer => return answer,
-            }
-            tokio::time::sleep(PAUSE).await;
-            self.view().await?;
-        }
     }
 }
 
@@ -144,14 +123,6 @@ impl Reading<'_> {
             window = window.min(self.room());
             let through = version.saturating_add(u64::from(window) - 1);
             let part = self.ask(through, self.selection.before, window).await?;
-            // Retention or a deletion has overtaken this reader.
-            if let Some(missing) = part.missing_through.filter(|missing| *missing >= version) {
-                if !self.commits.is_empty() {
-                    break;
-                }
-                (self.missing_through, version) = (Some(missing), missing + 1);
-                continue;
-            }
             let reaches_back = part.commits.last().is_none_or(|oldest| oldest.version <= version);
             if !reaches_back && part.missing_through.is_none() {
                 window = (window / 2).max(1);
@@ -187,20 +158,31 @@ impl Reading<'_> {
         limit: u32,
     ) -> Result<HistoryPart, Error> {
         let ask = HistoryAsk { entity: self.entity.clone(), through, before, limit };
-        match self.admin.ask_owner(self.entity, PastAsk::History(ask.clone())).await? {
-            AdminAnswer::History(sealed) => opened(sealed, |it| it.asked == ask),
-            other => Err(unexpected(&other)),
+        let mut tries = 0;
+        loop {
+            let shard = self.admin.client.view().shard_of(self.entity);
+            match self.admin.ask_shard(shard, ShardAsk::Past(PastAsk::History(ask.clone()))).await {
+                Ok(AdminAnswer::History(sealed)) => return opened(sealed, |it| it.asked == ask),
+                Ok(other) => return Err(unexpected(&other)),
+                Err(Error::Conflict(why)) if tries == MOVE_TRIES => {
+                    return Err(Error::Unavailable(why));
+                }
+                Err(Error::Conflict(_)) => tries += 1,
+                Err(error) => return Err(error),
+            }
+            tokio::time::sleep(PAUSE).await;
+            self.admin.view().await?;
         }
     }
 }
 
 impl HistoryCursor {
     /// A request may repeat what its cursor selects, or leave it out.
-    fn check(&self, entity: &Entity, timeline: TimelineId, asked: Selection) -> Result<(), Error> {
+    fn check(&self, entity: &Entity, history: HistoryId, asked: Selection) -> Result<(), Error> {
         let Selection { after, before, order } = self.selection;
         if self.entity != *entity {
             Err(Error::bad_request("the cursor is of another entity's history"))
-        } else if self.timeline.is_some_and(|it| it != timeline) {
+        } else if self.history.is_some_and(|it| it != history) {
             Err(Error::NotFound(
                 "the cursor is from before a restore, or of another cluster".into(),
             ))
@@ -249,7 +231,7 @@ impl FromStr for HistoryCursor {
             let (version, ..): (u64, ShardId, u64) =
                 codec::decode(&position).map_err(|_| unknown)?;
             let selection = Selection { order: Some(Order::NewestFirst), ..Selection::default() };
-            Ok(Self { entity, timeline: None, selection, version })
+            Ok(Self { entity, history: None, selection, version })
         })
     }
 }

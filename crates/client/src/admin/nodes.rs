@@ -56,9 +56,7 @@ impl Admin {
                 (Health::Down, _) => "does not answer".into(),
                 (_, Some(replica)) => format!("is still recovering ({})", replica.waits_for),
                 (Health::Recovering, None) => "does not hold all its replicas yet".into(),
-                _ => peer
-                    .impediment
-                    .map_or("has lost touch with a leader".into(), |it| it.to_string()),
+                _ => "has a full disk, or has lost touch with a leader".into(),
             };
             format!("it shares shards with {}, which {how}", peer.name)
         };

@@ -90,7 +90,7 @@ impl Admin {
         }
     }
 
-    /// Calls off the split that is under way, and returns it. Fails if its new shard has started.
+    /// Calls off the split that is under way, and returns it. Fails if its handover has begun.
     pub async fn cancel_split(&self) -> Result<Split, Error> {
         let split = self.directory_view().await?.split();
         let split = split.ok_or_else(|| Error::NotFound("no split is under way".into()))?;
@@ -101,7 +101,7 @@ impl Admin {
             if is_under_way && matches!(view.splitting, SplitOrder::Cancel(_)) {
                 tokio::time::sleep(SPLIT_POLL).await;
             } else if is_under_way || view.slots.next_shard() > split.child {
-                let why = format!("it is too late: the new shard {} has started", split.child);
+                let why = format!("it is too late: shard {} has begun its handover", split.parent);
                 return Err(Error::Conflict(why));
             } else {
                 return Ok(split);

@@ -1,7 +1,7 @@
 //! The client's logic, with no sockets, clocks or threads. The simulator drives it too.
 
-mod last_replies;
 mod open;
+mod progress;
 mod question;
 mod routes;
 mod throttle;
@@ -20,8 +20,8 @@ use twinrun_proto::stream::Receipt;
 use twinrun_proto::view::View;
 use twinrun_proto::{Moment, NodeId, Seal, ShardId};
 
-use self::last_replies::LastReplies;
 use self::open::{FAILED_PROOF, Next, Open, SILENCE};
+use self::progress::Progress;
 pub use self::question::{Answer, Destination, Outcome, Patience, Question};
 use self::routes::Routes;
 use self::throttle::Throttle;
@@ -30,11 +30,6 @@ use crate::Error;
 
 /// Calls past this many are refused as overloaded.
 pub const OPEN_CALLS: usize = 1 << 18;
-/// Large requests are refused as overloaded while the bodies of those that are open add up to this.
-/// More would only wait in this process until their time was up.
-pub const OPEN_BYTES: usize = 64 << 20;
-/// Smaller requests are limited by their number alone, so that large ones cannot crowd them out.
-const LARGE_BYTES: usize = 2048;
 /// The least time between two requests to one keeper for its view and its leaders.
 const SUBSCRIBE_INTERVAL: Duration = Duration::from_millis(250);
 /// Resends fall on multiples of this, so that the calls of a busy client share their timers.
@@ -52,10 +47,8 @@ pub struct Calls<T> {
     seed: u64,
     last_number: u64,
     open: HashMap<u64, Box<Open<T>>, FixedState>,
-    /// Of the large requests among them.
-    open_bytes: usize,
     wakes: Wakes,
-    last_replies: LastReplies,
+    progress: Progress,
     throttle: Throttle,
     subscribed: BTreeMap<NodeId, Moment>,
     /// Why a keeper last refused a link, if none has come up since.
@@ -73,9 +66,8 @@ impl<T> Calls<T> {
             seed,
             last_number: UNAWAITED,
             open: HashMap::default(),
-            open_bytes: 0,
             wakes: Wakes::default(),
-            last_replies: LastReplies::default(),
+            progress: Progress::default(),
             throttle: Throttle::default(),
             subscribed: BTreeMap::new(),
             refusal: None,
@@ -119,11 +111,10 @@ impl<T> Calls<T> {
             }
             _ => false,
         };
-        let bytes = large_bytes(&open.call.ask);
-        if is_throttled || self.open.len() >= OPEN_CALLS || self.open_bytes + bytes > OPEN_BYTES {
+        if is_throttled || self.open.len() >= OPEN_CALLS {
             return self.finished.push_back((open.tag, Err(Error::Overloaded)));
         }
-        (self.last_number, self.open_bytes) = (number, self.open_bytes + bytes);
+        self.last_number = number;
         self.open.insert(number, Box::new(open));
         self.send(now, number);
     }
@@ -204,7 +195,7 @@ impl<T> Calls<T> {
             let result = open.give_up();
             return self.finish(number, result);
         }
-        if self.last_replies.is_on_the_way_to(open, now) {
+        if self.progress.is_on_the_way_to(open, now) {
             return self.set_wake(number, now + SILENCE);
         }
         // The announcement of a new leader may have been lost.
@@ -231,7 +222,7 @@ impl<T> Calls<T> {
             open.obstacle = "the call or its reply was damaged on its way".into();
             return self.retry_later(now, number);
         }
-        self.last_replies.note_reply(open, now);
+        self.progress.note_reply(open, now);
         match (reply, open.destination) {
             (Reply::Moving, _) => self.await_split(now, link, number),
             (Reply::NotLeader(Some(hint)), Destination::Leader(shard))
@@ -259,8 +250,8 @@ impl<T> Calls<T> {
 
     /// A proof holds whichever keeper brings it.
     fn handle_bundle(&mut self, now: Moment, link: NodeId, bundle: &Bundle) {
-        // The proof of another timeline may be sound, but says nothing of this one.
-        if bundle.proof.quorum.timeline != self.view().timeline {
+        // The proof of another history may be sound, but says nothing of this one.
+        if bundle.proof.quorum.history != self.view().history {
             return;
         }
         let (shard, is_valid) = (bundle.proof.place.shard, bundle.is_valid());
@@ -304,7 +295,7 @@ impl<T> Calls<T> {
         statement: ClientStatement,
     ) {
         let Some(open) = self.open.get_mut(&number) else { return };
-        self.last_replies.note_reply(open, now);
+        self.progress.note_reply(open, now);
         let next = match open.destination {
             Destination::Leader(ours) if ours == shard => {
                 if let ClientStatement::Concluded(_) | ClientStatement::Reading(_) = statement {
@@ -337,7 +328,6 @@ impl<T> Calls<T> {
     fn await_split(&mut self, now: Moment, link: NodeId, number: u64) {
         self.subscribe(now, link);
         let open = self.open.get_mut(&number).expect("only open calls are answered");
-        open.met_split.get_or_insert(now);
         let next = open.judge_reply(Reply::Moving);
         self.proceed(now, link, number, next);
     }
@@ -446,7 +436,7 @@ impl<T> Calls<T> {
     fn retry_later(&mut self, now: Moment, number: u64) {
         let open = self.open.get_mut(&number).expect("only open calls are retried");
         open.sent_on = None;
-        let wake = now + open.pause(now);
+        let wake = now + open.pause();
         self.set_wake(number, wake);
     }
 
@@ -460,15 +450,7 @@ impl<T> Calls<T> {
 
     fn finish(&mut self, number: u64, result: Result<Answer, Error>) {
         let open = self.open.remove(&number).expect("a call finishes once");
-        self.open_bytes -= large_bytes(&open.call.ask);
         open.wake.inspect(|wake| self.wakes.clear(*wake));
         self.finished.push_back((open.tag, result));
-    }
-}
-
-fn large_bytes(ask: &Ask) -> usize {
-    match ask {
-        Ask::Invoke(request) if request.body_bytes() > LARGE_BYTES => request.body_bytes(),
-        _ => 0,
     }
 }

@@ -9,7 +9,6 @@ use twinrun_proto::admin::{AdminAsk, NodeAsk, ShardAsk};
 use twinrun_proto::bundle::ClientStatement;
 use twinrun_proto::client::{Ask, Call, Reply, Sends};
 use twinrun_proto::commits::WATCH_TIME;
-use twinrun_proto::outcome::Refusal;
 use twinrun_proto::proof::{Concluded, End};
 use twinrun_proto::request::Cancellation;
 use twinrun_proto::stream::Receipt;
@@ -43,8 +42,6 @@ pub(super) struct Open<T> {
     pub sent_on: Option<NodeId>,
     pub sent_at: Moment,
     pub tries: u32,
-    /// When it first met the handover of a split.
-    pub met_split: Option<Moment>,
     /// Sends of which no keeper has said that they started nothing.
     live_sends: u32,
     /// The commit, while its sends are on their way.
@@ -80,14 +77,7 @@ impl<T> Open<T> {
         let leader = |entity| Destination::Leader(view.shard_of(entity));
         let (destination, ask) = match question {
             Question::Invoke(request) => (leader(request.entity()), Ask::Invoke(request)),
-            Question::Query(query) => {
-                let request = query.into_request(nonce());
-                (leader(request.entity()), Ask::Invoke(request))
-            }
             Question::Read(entity) => (leader(&entity), Ask::Read { entity, nonce: nonce() }),
-            Question::ReadAll { first, others } => {
-                (leader(&first), Ask::ReadAll { first, others, nonce: nonce() })
-            }
             Question::Recall { entity, key } => {
                 (leader(&entity), Ask::Recall { entity, key, nonce: nonce() })
             }
@@ -107,7 +97,6 @@ impl<T> Open<T> {
             sent_on: None,
             sent_at: now,
             tries: 0,
-            met_split: None,
             live_sends: 0,
             pending: None,
             unproven: SmallVec::new(),
@@ -121,7 +110,6 @@ impl<T> Open<T> {
         match &self.call.ask {
             Ask::Invoke(request) => Destination::Leader(view.shard_of(request.entity())),
             Ask::Read { entity, .. }
-            | Ask::ReadAll { first: entity, .. }
             | Ask::Cancel(Cancellation { entity, .. })
             | Ask::Recall { entity, .. } => Destination::Leader(view.shard_of(entity)),
             _ => self.destination,
@@ -149,13 +137,8 @@ impl<T> Open<T> {
         silence
     }
 
-    /// A handover turns a call away several times in a row though nothing is wrong, so from then
-    /// on the pause follows the time that the call has waited, and not its tries.
-    pub fn pause(&self, now: Moment) -> Duration {
-        match self.met_split {
-            Some(since) => ((now - since) / 4).clamp(RETRY.pause(0), LONGEST_WAIT),
-            None => RETRY.pause(self.tries),
-        }
+    pub fn pause(&self) -> Duration {
+        RETRY.pause(self.tries)
     }
 
     /// Takes a statement that two replicas of its shard vouch for.
@@ -168,9 +151,6 @@ impl<T> Open<T> {
                 return self.conclude(now, Outcome { conclusion, sends });
             }
             ClientStatement::Reading(it) if verify::reading(ask, &it) => Answer::State(it.record),
-            ClientStatement::Readings(it) if verify::readings(ask, &it) => {
-                Answer::States(it.states)
-            }
             ClientStatement::Unused(it) if verify::unused(ask, &it) => Answer::Unused,
             ClientStatement::Underway(it) if verify::underway(ask, &it) => Answer::Underway,
             _ => return self.distrust(),
@@ -184,7 +164,7 @@ impl<T> Open<T> {
             (Reply::View(view, _), Ask::Subscribe) => Next::Finish(Ok(Answer::View(view))),
             (Reply::Admin(answer), Ask::Admin(_)) => Next::Finish(Ok(Answer::Admin(answer))),
             (Reply::View(..) | Reply::Admin(_), _) => self.distrust(),
-            (Reply::Refused { why, .. }, ask) if cannot_be_refused(ask, why) => {
+            (Reply::Refused { .. }, ask) if cannot_be_refused(ask) => {
                 self.retry("the call was damaged on its way")
             }
             (Reply::Refused { why, message }, _) => self.fail(Error::Refused { why, message }),
@@ -227,8 +207,7 @@ impl<T> Open<T> {
 
     /// What the caller gets when no more can be done.
     pub fn give_up(&mut self) -> Result<Answer, Error> {
-        let message = match &self.call.ask {
-            Ask::Invoke(request) if request.is_query() => self.obstacle.to_string(),
+        let message = match self.call.ask {
             Ask::Invoke(_) | Ask::Cancel(_) => {
                 format!("the outcome is not known yet: {}", self.obstacle)
             }
@@ -285,16 +264,9 @@ impl<T> Open<T> {
     }
 }
 
-/// Only its entity's name can be wrong with a read, a recall or a cancellation. A read of several
-/// may also be too large.
-fn cannot_be_refused(ask: &Ask, why: Refusal) -> bool {
-    use Ask::{Cancel, Read, ReadAll, Recall};
-    match ask {
-        ReadAll { .. } if why == Refusal::TooLarge => false,
-        Read { entity, .. }
-        | ReadAll { first: entity, .. }
-        | Recall { entity, .. }
-        | Cancel(Cancellation { entity, .. }) => entity.check().is_ok(),
-        _ => false,
-    }
+/// Only its entity's name can be wrong with a read, a recall or a cancellation.
+fn cannot_be_refused(ask: &Ask) -> bool {
+    use Ask::{Cancel, Read, Recall};
+    matches!(ask, Read { entity, .. } | Recall { entity, .. } | Cancel(Cancellation { entity, .. })
+        if entity.check().is_ok())
 }

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use twinrun_proto::admin::{AdminAnswer, AdminAsk};
-use twinrun_proto::atomic::EntityState;
 use twinrun_proto::client::Sends;
 use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::proof::Conclusion;
@@ -23,12 +22,8 @@ pub enum Destination {
 pub enum Question {
     /// Answered with [`Answer::Concluded`].
     Invoke(EncodedRequest),
-    /// Answered with [`Answer::Concluded`].
-    Query(crate::Query),
     /// Answered with [`Answer::State`].
     Read(Entity),
-    /// Answered with [`Answer::States`].
-    ReadAll { first: Entity, others: Vec<Entity> },
     /// Answered with [`Answer::Concluded`] or [`Answer::Unused`].
     Recall { entity: Entity, key: Name },
     /// Answered with [`Answer::Concluded`] or [`Answer::Underway`].
@@ -45,8 +40,6 @@ pub enum Answer {
     Concluded(Outcome),
     /// `None` if the entity was never written.
     State(Option<Record>),
-    /// In the order in which they were asked for.
-    States(Vec<EntityState>),
     Unused,
     /// Too late to cancel, and not yet ended.
     Underway,

@@ -65,7 +65,7 @@ impl Routes {
         if from != heard.leader && self.denied.get(&heard.shard) == Some(&heard) {
             return false;
         }
-        let is_news = self.leaders.get(&heard.shard).is_none_or(|known| heard.is_after(*known));
+        let is_news = self.leaders.get(&heard.shard).is_none_or(|known| heard.term > known.term);
         if is_news {
             self.leaders.insert(heard.shard, heard);
         }

@@ -1,9 +1,8 @@
 //! Checks that a proven statement answers the question that was put.
 
 use twinrun_proto::InvocationId;
-use twinrun_proto::atomic::EntityState;
 use twinrun_proto::client::Ask;
-use twinrun_proto::proof::{Concluded, Reading, Readings, Underway, Unused};
+use twinrun_proto::proof::{Concluded, Reading, Underway, Unused};
 
 pub(super) fn conclusion(ask: &Ask, concluded: &Concluded) -> bool {
     match ask {
@@ -20,13 +19,6 @@ pub(super) fn reading(ask: &Ask, reading: &Reading) -> bool {
     reading.entity == *entity
         && reading.nonce == *nonce
         && reading.record.as_ref().is_none_or(|record| record.is_intact(entity))
-}
-
-pub(super) fn readings(ask: &Ask, Readings { nonce, states }: &Readings) -> bool {
-    let Ask::ReadAll { first, others, nonce: asked } = ask else { return false };
-    nonce == asked
-        && states.iter().map(|state| &state.entity).eq([first].into_iter().chain(others))
-        && states.iter().all(EntityState::is_intact)
 }
 
 pub(super) fn unused(ask: &Ask, unused: &Unused) -> bool {

@@ -47,7 +47,7 @@ const ON_THIS_ARCHITECTURE: &[c_long] =
 const ON_THIS_ARCHITECTURE: &[c_long] = &[];
 
 pub(super) fn compile(
-    Exemptions { wakers, links, timer }: &Exemptions,
+    Exemptions { wakers, links }: &Exemptions,
 ) -> Result<BpfProgram, BackendError> {
     let always = ALWAYS.iter().chain(ON_THIS_ARCHITECTURE);
     let mut rules: BTreeMap<_, _> = always.map(|call| (*call, Vec::new())).collect();
@@ -95,9 +95,6 @@ pub(super) fn compile(
         for call in [SYS_epoll_ctl, SYS_epoll_pwait, SYS_epoll_pwait2] {
             allow(call, &[(0, Eq, poller)])?;
         }
-    }
-    if let Some(timer) = *timer {
-        allow(SYS_timerfd_settime, &[(0, Eq, timer)])?;
     }
     // What `abort` and a stack overflow need to end the process in the usual way.
     allow(SYS_tgkill, &[(0, Eq, std::process::id().cast_signed()), (2, Eq, SIGABRT)])?;

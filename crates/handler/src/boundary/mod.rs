@@ -3,7 +3,7 @@
 //! A handler runs once for each copy and attempt, so a payout that it made through a socket of its
 //! own would be made several times. The threads that run handlers are therefore put under a seccomp
 //! [`filter`]. A forbidden system call is not performed: it returns an error, the [`trap`] notes it,
-//! and the handler starts over even if it ignores that error. If it keeps making the call, it fails.
+//! and the invocation fails even if the handler ignores that error.
 //!
 //! This guards against mistakes, and is no sandbox for hostile code. It exists only on Linux.
 
@@ -34,8 +34,6 @@ pub struct Exemptions {
     /// The eventfds through which it wakes other threads.
     pub wakers: Vec<RawFd>,
     pub links: Option<Links>,
-    /// The timerfd that it sets, so that another thread looks after a handler that runs long.
-    pub timer: Option<RawFd>,
 }
 
 /// How the runtime reads and writes its links to keepers.
@@ -50,6 +48,9 @@ pub struct Links {
 #[cfg(target_os = "linux")]
 impl Boundary {
     pub fn new(exemptions: &Exemptions) -> io::Result<Self> {
+        // The first backtrace loads the program's symbols, which would hold up a handler's thread.
+        static SYMBOLS: std::sync::Once = std::sync::Once::new();
+        SYMBOLS.call_once(|| drop(std::backtrace::Backtrace::capture().to_string()));
         trap::install()?;
         Ok(Self { filter: filter::compile(exemptions).map_err(io::Error::other)?.into() })
     }

@@ -1,7 +1,5 @@
 //! The runtime calls: all that a handler may do besides computing.
 
-mod calls;
-mod query;
 mod random;
 mod sends;
 mod services;
@@ -101,21 +99,9 @@ impl<S: State> Context<S> {
         self.invocation.emit(event);
     }
 
-    /// Deletes the entity's state, history and stored replies when this handler commits, whatever it
-    /// does to the state. The next handler starts from the `Default`, and the versions go on.
-    ///
-    /// This commit's own events and reply are kept. Timers, sends and effects that are under way
-    /// still run, so [cancel](Self::cancel) the timers too.
-    pub fn delete(&self) {
-        let invocation = &*self.invocation;
-        invocation.refuse_in_query("delete its entity");
-        invocation.call(Call::Delete, Seal::default(), String::new);
-        invocation.writes.borrow_mut().deletes = true;
-    }
-
     fn load(&self) -> S {
         let invocation = &*self.invocation;
-        let record = invocation.stored();
+        let record = invocation.record.as_ref();
         let damaged = invocation.chance(FaultKind::FlipRead).map(|damage| match record {
             Some(record) => damage.json(&record.value),
             None => damage.json(self.encode_state(&S::default(), &mut Vec::new())),
@@ -141,9 +127,6 @@ impl<S: State> Context<S> {
         invocation.tasks.drop_all();
         match result {
             Ok(_) if !invocation.turn.is_granted() => Err(Ending::NeedsPrelude.into()),
-            Ok(result) if invocation.step.request.subject.is_query() => {
-                Err(self.answer(result).into())
-            }
             Ok(result) => {
                 invocation.with_scratch(|scratch| {
                     invocation.encode("the result", &result, BODY_BYTES, scratch);
@@ -160,10 +143,7 @@ impl<S: State> Context<S> {
     /// `json` holds the result, and the state is encoded after it.
     fn commit(&self, json: &mut Vec<u8>) {
         let (invocation, result_bytes) = (&*self.invocation, json.len());
-        if invocation.writes.borrow().deletes {
-            return invocation.commit(S::SCHEMA, &[], json);
-        }
-        match (&*self.state.borrow(), invocation.stored()) {
+        match (&*self.state.borrow(), &invocation.record) {
             (Some(state), _) => self.encode_state(state, json),
             (None, None) => self.encode_state(&S::default(), json),
             (None, Some(untouched)) => {

@@ -5,14 +5,15 @@ use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use twinrun_proto::fault::FaultKind;
 use twinrun_proto::outcome::Outgoing;
-use twinrun_proto::timer::TimerId;
 use twinrun_proto::{Entity, Seal};
 
 use super::Context;
 use crate::app::Invoker;
 use crate::handler::{Bounced, Handler};
 use crate::invocation::{Call, Invocation, text};
+use crate::lossless;
 use crate::state::State;
 
 impl<S: State> Context<S> {
@@ -30,7 +31,10 @@ impl<S: State> Context<S> {
         let invocation = &*self.invocation;
         let to = invocation.require(Entity::new(T::TYPE, key));
         let handler = invocation.name_of::<H>(Invoker::Send);
-        let body = invocation.encode_input("a send's input", &input);
+        let mut body = invocation.encode_checked("a send's input", &input, lossless::check_input);
+        if let Some(damage) = invocation.chance(FaultKind::FlipCall) {
+            body = damage.json(&body);
+        }
         let arguments = Seal::of(&(&to, &handler, &body));
         invocation.call(Call::Send, arguments, || format!("{to} {handler} {}", text(&body)));
         invocation.hold(to.as_str().len() + body.len());
@@ -40,29 +44,14 @@ impl<S: State> Context<S> {
         Sent { invocation, index: sends.len() - 1, types: PhantomData }
     }
 
-    /// Sets a durable timer: invokes `handler` on this entity once `delay` has passed. Keep its ID in
-    /// the state in order to [cancel](Self::cancel) it.
+    /// Sets a durable timer: invokes `handler` on this entity once `delay` has passed.
     pub fn send_after<I: Serialize + DeserializeOwned>(
         &self,
         delay: Duration,
         handler: impl Handler<S, I>,
         input: I,
-    ) -> TimerId {
-        let sent = self.send(self.key(), handler, input).after(delay);
-        TimerId::new(self.invocation.step.request.subject.seal, sent.index)
-    }
-
-    /// Cancels a timer of this entity if this handler commits. The timer's handler then never runs,
-    /// even if it is already due. It does nothing if that has committed, or if the timer is another
-    /// entity's.
-    pub fn cancel(&self, timer: TimerId) {
-        let invocation = &*self.invocation;
-        let cancellation = timer.cancellation(self.entity().clone());
-        invocation.hold(cancellation.to.as_str().len() + cancellation.body.len());
-        invocation.call(Call::Cancel, Seal::of(&timer), || timer.to_string());
-        let mut writes = invocation.writes.borrow_mut();
-        writes.sends.push(cancellation);
-        writes.cancels_timer = true;
+    ) {
+        self.send(self.key(), handler, input).after(delay);
     }
 }
 

@@ -110,7 +110,7 @@ struct StepRef<'a> {
 
 enum OriginRef<'a> {
     Client { key: &'a str },
-    Decoded(Origin),
+    Send(Origin),
 }
 
 impl<'a> StepRef<'a> {
@@ -130,7 +130,7 @@ impl<'a> StepRef<'a> {
     fn decode(&self, within: &Bytes) -> Option<StepSpec> {
         let origin = match &self.origin {
             OriginRef::Client { key } => Origin::Client { key: (*key).into() },
-            OriginRef::Decoded(origin) => origin.clone(),
+            OriginRef::Send(origin) => origin.clone(),
         };
         let request = Request {
             subject: Subject {
@@ -157,14 +157,11 @@ impl<'a> StepRef<'a> {
 
 #[inline(always)]
 fn read_origin<'a>(from: &mut Cursor<'a>) -> Option<OriginRef<'a>> {
-    const CLIENT: [u8; 1] = [0];
-    const SEND: [u8; 1] = [1];
-    if from.skip(CLIENT) {
+    let is_send = from.flag()?;
+    if !is_send {
         return Some(OriginRef::Client { key: from.text()? });
-    } else if !from.skip(SEND) {
-        return from.decode().map(OriginRef::Decoded);
     }
-    Some(OriginRef::Decoded(Origin::Send {
+    Some(OriginRef::Send(Origin::Send {
         from: from.shard()?,
         to: from.shard()?,
         epoch: Epoch(from.word()?),
@@ -210,8 +207,7 @@ mod tests {
             Observed::Done => Some(Observed::NotSent("c".into())),
             Observed::NotSent(_) => Some(Observed::Attempt { answer: "d".into(), is_sole: true }),
             Observed::Attempt { .. } => Some(Observed::Inconclusive("e".into())),
-            Observed::Inconclusive(_) => Some(Observed::Lent("f".into())),
-            Observed::Lent(_) => None,
+            Observed::Inconclusive(_) => None,
         })
     }
 

@@ -32,7 +32,7 @@ use twinrun_proto::{Moment, Now, Seal};
 pub use work::{Batch, Command, Notice, Ran, RunId, Update, Work};
 
 use crate::App;
-pub use crate::invocation::Activity;
+pub use crate::invocation::Progress;
 
 const ONLY: ExecutorId = ExecutorId(0);
 

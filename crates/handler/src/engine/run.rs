@@ -2,12 +2,11 @@
 
 use std::mem::{replace, take};
 
-use twinrun_proto::atomic::Rewritten;
 use twinrun_proto::cursor::Put;
 use twinrun_proto::effect::Salt;
 use twinrun_proto::limits::BATCH_BYTES;
 use twinrun_proto::outcome::{AttemptId, Execution, Outcome, input_seal};
-use twinrun_proto::request::{Purpose, Record};
+use twinrun_proto::request::Record;
 use twinrun_proto::tape::Observed;
 use twinrun_proto::worker::{Events, FromWorker, Replayed, Report, Step};
 use twinrun_proto::{Seal, codec, encoded_record};
@@ -25,9 +24,6 @@ pub(super) struct RunCopy {
     later_steps: Option<DispatchedSteps>,
     ran: Ran,
     reported_bytes: usize,
-    rewritten: Rewritten,
-    /// Whether a step has cancelled a timer. If a later step is that timer, replicas will leave it out.
-    has_cancelled: bool,
     /// The step at which the lead's run stops, once its events have shown that.
     lead_stops_at: Option<u32>,
     /// Events for a step that this copy has not reached, as its own threads are slower.
@@ -58,8 +54,6 @@ impl RunCopy {
             later_steps,
             ran: Ran::default(),
             reported_bytes: 0,
-            rewritten: Rewritten::default(),
-            has_cancelled: false,
             lead_stops_at: None,
             early_events: Vec::new(),
         })
@@ -68,7 +62,7 @@ impl RunCopy {
     /// The request that this copy waits on, if it can tell for itself that the handler is slow. A
     /// follower cannot if there are lookups, as the lead's machine may be what is slow.
     pub fn witnessed_wait(&self) -> Option<Seal> {
-        let request = self.player.request_seal();
+        let request = self.player.step().request.subject.seal;
         (!(self.role == Role::Follower && self.player.has_lookups())).then_some(request)
     }
 
@@ -97,7 +91,7 @@ impl RunCopy {
         let RunId { link, attempt, .. } = window.run;
         loop {
             window.step = self.ran.attestations.len() as u32;
-            window.request = self.player.request_seal();
+            window.request = self.player.step().request.subject.seal;
             if self.lead_stops_at.is_some_and(|step| step != window.step) {
                 self.player.close_tape();
             }
@@ -119,12 +113,10 @@ impl RunCopy {
             self.report(attestation);
 
             let goes_on = added.is_empty() && !is_suspended && self.reported_bytes <= BATCH_BYTES;
-            self.has_cancelled |= self.player.cancels_timer();
-            let is_whole = self.later_steps.as_ref().is_none_or(DispatchedSteps::is_empty);
-            let next =
-                self.later_steps.as_mut().filter(|_| goes_on).and_then(DispatchedSteps::take);
-            let Some(mut step) = next.filter(|(step, _)| !(self.has_cancelled && is_timer(step)))
+            let Some(step) =
+                self.later_steps.as_mut().filter(|_| goes_on).and_then(DispatchedSteps::take)
             else {
+                let is_whole = self.later_steps.as_ref().is_none_or(DispatchedSteps::is_empty);
                 let ran = self.conclude(is_whole && !is_suspended, added.len());
                 window.updates.push(Update::Ran(window.run, ran));
                 return true;
@@ -133,8 +125,6 @@ impl RunCopy {
                 Some(written) => codec::decode(written).ok(),
                 None => self.player.record().cloned(),
             };
-            self.rewritten.note(&self.player.outcome());
-            self.rewritten.update(&mut step.0.tape);
             let next = Player::new(stage, self.role, self.salt, step, record);
             replace(&mut self.player, next).retire(stage);
             take(&mut self.early_events).into_iter().for_each(|early| self.follow(early));
@@ -160,8 +150,8 @@ impl RunCopy {
         ran.left = is_whole.then(|| {
             let outcome = self.player.outcome();
             if let Some(written) = encoded_record::written_by(&outcome) {
-                let start =
-                    end - outcome.len() + (written.as_ptr().addr() - outcome.as_ptr().addr());
+                // It follows the outcome's tag.
+                let start = end - outcome.len() + 1;
                 return start..start + written.len();
             }
             self.player.record().inspect(|record| codec::encode_into(record, &mut ran.bytes));
@@ -187,8 +177,4 @@ impl RunCopy {
         Execution::of_seals(attempt, identity.build, subject, input, outcome)
             .attestation(identity.member)
     }
-}
-
-fn is_timer(step: &Step) -> bool {
-    matches!(step.request.subject.purpose(), Some(Purpose::Timer(_)))
 }

@@ -20,9 +20,6 @@ pub(crate) enum Call {
     Thread,
     Spawn,
     Settle,
-    Atomic,
-    Cancel,
-    Delete,
 }
 
 impl Call {
@@ -39,9 +36,6 @@ impl Call {
             Self::Thread => "thread",
             Self::Spawn => "spawn",
             Self::Settle => "settle",
-            Self::Atomic => "call",
-            Self::Cancel => "cancel",
-            Self::Delete => "delete",
         }
     }
 }
@@ -84,10 +78,6 @@ impl Calls {
 
     pub fn digest(&self) -> Seal {
         self.digest.get()
-    }
-
-    pub fn is_transcribed(&self) -> bool {
-        self.transcript.is_some()
     }
 
     pub fn take_transcript(&self) -> Vec<String> {

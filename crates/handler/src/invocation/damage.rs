@@ -25,12 +25,10 @@ impl Damage {
     }
 
     pub fn bytes(&self, bytes: &[u8]) -> Bytes {
-        let burst = (self.0.dice | 1).to_le_bytes();
-        if bytes.is_empty() {
-            return Bytes::copy_from_slice(&burst);
-        } else if self.0.pattern == Pattern::Zero {
+        if bytes.is_empty() || self.0.pattern == Pattern::Zero {
             return self.0.corrupt(bytes);
         }
+        let burst = (self.0.dice | 1).to_le_bytes();
         let mut damaged = bytes.to_vec();
         let start = (self.0.dice >> 48) as usize % (bytes.len().saturating_sub(burst.len()) + 1);
         damaged[start..].iter_mut().zip(burst).for_each(|(byte, bits)| *byte ^= bits);

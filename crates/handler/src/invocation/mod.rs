@@ -2,8 +2,6 @@
 //!
 //! [`Invocation`] is what the handler's calls act on, and [`Player`] drives it along its tape.
 
-mod call_tree;
-mod callees;
 mod calls;
 mod damage;
 mod player;
@@ -13,7 +11,7 @@ mod tasks;
 mod turn;
 mod writes;
 
-use std::cell::{Cell, OnceCell, RefCell};
+use std::cell::{Cell, RefCell};
 use std::fmt::Display;
 use std::panic::resume_unwind;
 use std::rc::Rc;
@@ -27,7 +25,6 @@ pub(crate) use player::{Ended, Outside, Played, Player, Role, Seals};
 use rand_chacha::ChaCha12Rng;
 pub(crate) use reads::{Question, ShowWire, finding_of};
 use serde::Serialize;
-use serde::de::DeserializeOwned;
 pub(crate) use stage::Stage;
 use twinrun_proto::effect::Salt;
 use twinrun_proto::fault::{FaultKind, Faults};
@@ -39,23 +36,23 @@ use twinrun_proto::{Entity, Name, Seal, Timestamp, json};
 
 use crate::app::{App, Invoker};
 use crate::error::fail;
-use crate::lossless::{self, Loss};
+use crate::lossless::Loss;
 
 /// What all the invocations of one engine share.
 pub(crate) struct Host {
     pub app: App,
     pub faults: Faults,
-    pub pulse: Arc<Activity>,
+    pub pulse: Arc<Progress>,
 }
 
 /// What another thread can see of an engine at work.
 #[derive(Default)]
-pub struct Activity {
+pub struct Progress {
     steps: AtomicU64,
     request: AtomicU64,
 }
 
-impl Activity {
+impl Progress {
     /// Counts each time that a handler starts or resumes. If it stands still while the engine is
     /// busy, one handler is holding the thread.
     pub fn steps(&self) -> u64 {
@@ -88,8 +85,6 @@ pub(crate) struct Invocation {
     pub writes: RefCell<writes::Writes>,
     reads: RefCell<reads::Reads>,
     calls: calls::Calls,
-    /// Shared by a handler and those that it calls, from its first call on.
-    tree: OnceCell<callees::SharedTree>,
     /// Kept here, and not in the unwinding's payload, so that user code cannot swallow it.
     halted: Cell<Option<Box<Ending>>>,
 }
@@ -114,18 +109,8 @@ impl Invocation {
             writes: RefCell::default(),
             reads: RefCell::default(),
             calls,
-            tree: OnceCell::new(),
             halted: Cell::default(),
         }
-    }
-
-    /// The same invocation, as it was before its handler started.
-    fn afresh(&self) -> Self {
-        let calls = calls::Calls::new(self.calls.is_transcribed());
-        let (step, record) = (self.step.clone(), self.record.clone());
-        let tree = self.tree.get().and_then(|it| it.borrow().afresh(&step));
-        let tree = tree.map(|it| OnceCell::from(Rc::new(it.into()))).unwrap_or_default();
-        Self { tree, ..Self::new(self.host.clone(), self.salt, step, record, calls) }
     }
 
     /// Forgets all that its handler did, and keeps the buffers.
@@ -144,10 +129,8 @@ impl Invocation {
             tasks,
             writes,
             reads,
-            tree,
             halted,
         } = self;
-        tree.take();
         (*record, *generator.get_mut(), *halted.get_mut()) = (None, None, None);
         turn.clear();
         writes.get_mut().clear();
@@ -158,12 +141,6 @@ impl Invocation {
     #[inline]
     pub fn entity(&self) -> &Entity {
         &self.step.request.subject.entity
-    }
-
-    /// The record that the turn starts from, unless the entity has no state.
-    #[inline]
-    pub fn stored(&self) -> Option<&Record> {
-        self.record.as_ref().filter(|record| !record.is_deleted())
     }
 
     /// Counts a runtime call, folds it into the digest, and gives its number.
@@ -243,16 +220,6 @@ impl Invocation {
             self.require_lossless(what, check(value, encoded));
             Bytes::copy_from_slice(encoded)
         })
-    }
-
-    /// Encodes the input of a send or a call.
-    #[inline]
-    pub fn encode_input<T: Serialize + DeserializeOwned>(&self, what: &str, input: &T) -> Bytes {
-        let body = self.encode_checked(what, input, lossless::check_input);
-        match self.chance(FaultKind::FlipCall) {
-            Some(damage) => damage.json(&body),
-            None => body,
-        }
     }
 
     /// Lends an empty buffer. Nothing stays borrowed, as a user's `Serialize` may make calls.

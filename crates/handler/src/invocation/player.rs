@@ -17,23 +17,18 @@ use futures_util::future::LocalBoxFuture;
 use twinrun_proto::effect::Salt;
 use twinrun_proto::fault::FaultKind;
 use twinrun_proto::limits::{BODY_BYTES, TAPE_BYTES};
-use twinrun_proto::outcome::{Ending, Outcome};
-use twinrun_proto::request::{Purpose, Record, Request};
+use twinrun_proto::outcome::Ending;
+use twinrun_proto::request::{Record, Request};
 use twinrun_proto::tape::{Event, Observed, Tape};
 use twinrun_proto::worker::Step;
 use twinrun_proto::{Seal, Timestamp, codec};
 
-use super::callees::unwrap_hosted;
 use super::calls::line;
 use super::reads::{OpenRead, Question, Reads};
 use super::{Invocation, Stage};
 use crate::boundary::Forbidden;
 use crate::engine::TaskId;
 use crate::error::{fail, message, panicked};
-
-/// How often a handler starts over before a forbidden system call fails it. Each time gets it past
-/// all the libraries that it first uses between two standstills.
-const RESTARTS: u8 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Role {
@@ -83,7 +78,6 @@ impl Seals {
 pub(crate) struct Player {
     invocation: Rc<Invocation>,
     seals: Seals,
-    hosted: Option<Box<HostedOn>>,
     role: Role,
     /// Absent until it starts, and once it has ended.
     handler: Option<LocalBoxFuture<'static, Ended>>,
@@ -98,14 +92,6 @@ pub(crate) struct Player {
     taken_bytes: usize,
     /// Reads that this copy performed, which are not yet on the tape.
     finished: VecDeque<(u32, Observed)>,
-    /// How often the handler has [started over](Self::start_over).
-    restarts: u8,
-}
-
-/// What the copies of a [hosted](Purpose::Hosted) invocation attest in place of its own request and state.
-struct HostedOn {
-    request: Seal,
-    record: Option<Record>,
 }
 
 /// What a handler that has ended leaves behind, besides its [outcome](Player::outcome).
@@ -117,7 +103,7 @@ pub(crate) struct Played {
 }
 
 /// Whether play can go on after a standstill.
-enum Play {
+enum Progress {
     Made,
     Waiting,
     Ended(Ending),
@@ -132,39 +118,9 @@ impl Player {
         (step, seals): (Step, Seals),
         record: Option<Record>,
     ) -> Self {
-        if matches!(step.request.subject.purpose(), Some(Purpose::Hosted)) && seals.is_intact {
-            return Self::hosting(stage, role, salt, (step, seals), record);
-        }
-        Self::of(stage.start(role, salt, step, record), role, seals)
-    }
-
-    #[cold]
-    fn hosting(
-        stage: &mut Stage,
-        role: Role,
-        salt: Salt,
-        (mut step, mut seals): (Step, Seals),
-        record: Option<Record>,
-    ) -> Self {
-        let hosted = Box::new(HostedOn { request: step.request.subject.seal, record });
-        let (tree, record) = unwrap_hosted(&mut step, hosted.record.clone()).unzip();
-        seals.is_intact = tree.is_some();
-        let invocation = stage.start(role, salt, step, record.flatten());
-        // A prelude is given no state, so it lacks none.
-        if let Some(tree) = tree.filter(|_| role != Role::Prelude) {
-            invocation.tree.get_or_init(|| Rc::new(tree.into()));
-        }
-        let mut player = Self::of(invocation, role, seals);
-        player.hosted = Some(hosted);
-        player
-    }
-
-    #[inline]
-    fn of(invocation: Rc<Invocation>, role: Role, seals: Seals) -> Self {
         Self {
-            invocation,
+            invocation: stage.start(role, salt, step, record),
             seals,
-            hosted: None,
             role,
             handler: None,
             added: Vec::new(),
@@ -173,7 +129,6 @@ impl Player {
             taken: 0,
             taken_bytes: 0,
             finished: VecDeque::new(),
-            restarts: 0,
         }
     }
 
@@ -185,7 +140,7 @@ impl Player {
         stage.retire(invocation);
     }
 
-    /// The encoded [`Outcome`], once the handler has ended.
+    /// The encoded [`Outcome`](twinrun_proto::outcome::Outcome), once the handler has ended.
     pub fn outcome(&self) -> Ref<'_, [u8]> {
         Ref::map(self.invocation.writes.borrow(), |writes| &*writes.outcome)
     }
@@ -198,16 +153,8 @@ impl Player {
         self.seals.subject
     }
 
-    /// The seal of the request as it was dispatched.
-    #[inline]
-    pub fn request_seal(&self) -> Seal {
-        self.hosted.as_ref().map_or(self.step().request.subject.seal, |hosted| hosted.request)
-    }
-
-    /// The state of the entity whose run this is, before this step.
-    #[inline]
     pub fn record(&self) -> Option<&Record> {
-        self.hosted.as_ref().map_or(&self.invocation.record, |hosted| &hosted.record).as_ref()
+        self.invocation.record.as_ref()
     }
 
     /// Adds the lead's events, which start at index `first`. Repeats, and any past a gap, are left out.
@@ -221,11 +168,6 @@ impl Player {
     pub fn has_lookups(&self) -> bool {
         self.invocation.reads.borrow().awaits_lookup(false)
             || self.added.iter().any(|event| event.observed != Observed::Done)
-    }
-
-    #[inline]
-    pub fn cancels_timer(&self) -> bool {
-        self.invocation.writes.borrow().cancels_timer
     }
 
     pub fn tape_len(&self) -> usize {
@@ -248,7 +190,7 @@ impl Player {
 
     /// Plays as far as it can. Once this has given a result, it must not be called again.
     pub fn play(&mut self, outside: &mut impl Outside) -> Option<Played> {
-        self.invocation.host.pulse.tick(self.request_seal());
+        self.invocation.host.pulse.tick(self.invocation.step.request.subject.seal);
         // A forbidden call that is already noted came from another handler's destructors.
         Forbidden::take();
         let caught = catch_unwind(AssertUnwindSafe(|| self.play_on(outside)));
@@ -258,35 +200,11 @@ impl Player {
         }
         let ended = caught.unwrap_or_else(|payload| Some(Err(panicked(&*payload).into())));
         let ended = self.invocation.halted.take().map(Err).or(ended)?;
-        if let Err(ending) = &ended
-            && let Some(call) = ending.forbidden_call()
-            && self.restarts < RESTARTS
-        {
-            self.start_over(call, outside);
-            return self.play(outside);
-        }
-        let ended = self.invocation.join_calls(ended);
         self.encode_outcome(&ended);
         let transcript = self.invocation.calls.take_transcript();
         self.stop(outside);
         let is_suspended = ended.is_err_and(|ending| matches!(*ending, Ending::Suspend { .. }));
         Some(Played { is_suspended, added: take(&mut self.added), transcript })
-    }
-
-    /// Has the handler begin again on the same tape, after a forbidden system call.
-    ///
-    /// A library may make such a call only on its first use in a process. The handler's next start
-    /// then goes as it would have on an older worker, so the outcome does not depend on a worker's age.
-    #[cold]
-    fn start_over(&mut self, refusal: &str, outside: &mut impl Outside) {
-        if self.restarts == 0 {
-            tracing::warn!(handler = %self.step().request.handler, "{refusal}");
-        }
-        self.stop(outside);
-        self.invocation = Rc::new(self.invocation.afresh());
-        self.finished.clear();
-        (self.taken, self.taken_bytes, self.winding_down) = (0, 0, false);
-        self.restarts += 1;
     }
 
     fn encode_outcome(&self, ended: &Ended) {
@@ -336,23 +254,20 @@ impl Player {
             if let Some(ended) = ended {
                 return Some(self.untaken_event().map_or(ended, |ending| Err(ending.into())));
             }
-            if let Some(borrow) = self.invocation.missing_loans() {
-                return Some(Err(borrow));
-            }
             match self.at_standstill(outside) {
-                Play::Made => {}
-                Play::Waiting => return None,
-                Play::Ended(ending) => return Some(Err(ending.into())),
+                Progress::Made => {}
+                Progress::Waiting => return None,
+                Progress::Ended(ending) => return Some(Err(ending.into())),
             }
         }
     }
 
     fn start(&mut self) -> Result<(), Box<Ending>> {
         let invocation = &self.invocation;
-        let (Step { request, tape, .. }, record) = (&invocation.step, invocation.record.as_ref());
+        let Step { request, tape, .. } = &invocation.step;
         let damaged = if !self.seals.is_intact {
             Some("the request")
-        } else if !record.is_none_or(|record| record.is_intact(invocation.entity())) {
+        } else if !self.record().is_none_or(|record| record.is_intact(invocation.entity())) {
             Some("the state")
         } else if self.prelude_len() > tape.events.len()
             || !tape.events.iter().all(Event::is_intact)
@@ -364,25 +279,18 @@ impl Player {
         if let Some(what) = damaged {
             return Err(Box::new(Ending::BadInput { what: what.into() }));
         }
-        if let Some(borrow) = invocation.missing_loans() {
-            return Err(borrow);
-        }
-        let start = invocation.host.app.find(request, record)?;
+        let start = invocation.host.app.find(request, self.record())?;
         self.handler = Some(start(invocation.clone()));
         self.grant_if_due();
         Ok(())
     }
 
     fn prelude_len(&self) -> usize {
-        self.step().tape.prelude_len()
+        self.step().tape.prelude.unwrap_or(0) as usize
     }
 
-    fn grant_if_due(&mut self) {
+    fn grant_if_due(&self) {
         if self.role != Role::Prelude && self.taken == self.prelude_len() {
-            // Loans answer no call. The handler finds them on its tape when it makes one.
-            let next = self.step().tape.events.get(self.taken);
-            self.taken +=
-                usize::from(next.is_some_and(|it| matches!(it.observed, Observed::Lent(_))));
             self.invocation.grant_turn();
         }
     }
@@ -392,12 +300,12 @@ impl Player {
     #[inline]
     fn untaken_event(&self) -> Option<Ending> {
         let Step { tape, resumed, .. } = self.step();
-        let to_replay = if *resumed { tape.events.len() } else { self.prelude_len() };
-        let event = tape.events[..to_replay].get(self.taken)?;
+        let owed = if *resumed { tape.events.len() } else { self.prelude_len() };
+        let event = tape.events[..owed].get(self.taken)?;
         Some(Ending::OffTape { call: event.call, made: "none, as the handler had ended".into() })
     }
 
-    fn at_standstill(&mut self, outside: &mut impl Outside) -> Play {
+    fn at_standstill(&mut self, outside: &mut impl Outside) -> Progress {
         let invocation = self.invocation.clone();
         take(&mut invocation.reads.borrow_mut().abandoned)
             .into_iter()
@@ -406,10 +314,10 @@ impl Player {
         let (in_prelude, asked) = (self.role == Role::Prelude, invocation.turn.is_asked());
         let waits_outside = !invocation.reads.borrow().open.is_empty();
         if !in_prelude && !asked && waits_outside && self.step().tape.prelude.is_none() {
-            return Play::Ended(Ending::NeedsPrelude);
+            return Progress::Ended(Ending::NeedsPrelude);
         }
         if in_prelude && asked && !invocation.reads.borrow().awaits_lookup(self.winding_down) {
-            return Play::Ended(Ending::NeedsPrelude);
+            return Progress::Ended(Ending::NeedsPrelude);
         }
         if !self.winding_down {
             let threads = take(&mut invocation.reads.borrow_mut().unstarted_threads);
@@ -419,10 +327,10 @@ impl Player {
             return self.take_event();
         }
         if let Some(ending) = self.ending_at_tape_end() {
-            return Play::Ended(ending);
+            return Progress::Ended(ending);
         }
         if self.role == Role::Follower {
-            return Play::Waiting;
+            return Progress::Waiting;
         }
         if !self.winding_down {
             let unstarted = take(&mut invocation.reads.borrow_mut().unstarted);
@@ -472,24 +380,24 @@ impl Player {
         })
     }
 
-    fn take_event(&mut self) -> Play {
+    fn take_event(&mut self) -> Progress {
         let invocation = &*self.invocation;
         let dispatched = &invocation.step.tape.events;
         let event = match self.taken.checked_sub(dispatched.len()) {
             None => &dispatched[self.taken],
             Some(index) if self.added[index].is_intact() => &self.added[index],
-            Some(_) => return Play::Ended(Ending::BadInput { what: "an event".into() }),
+            Some(_) => return Progress::Ended(Ending::BadInput { what: "an event".into() }),
         };
         match invocation.reads.borrow().open.get(&event.call) {
             Some(read) if read.asked == event.asked => {
                 if matches!(read.question, Question::Thread { finished: false, .. }) {
-                    return Play::Waiting;
+                    return Progress::Waiting;
                 }
                 if let Some(ending) = self.keep_waiting(event, read) {
-                    return Play::Ended(ending);
+                    return Progress::Ended(ending);
                 }
             }
-            other => return Play::Ended(off_tape(event.call, other)),
+            other => return Progress::Ended(off_tape(event.call, other)),
         }
         self.taken += 1;
         self.taken_bytes += event.size();
@@ -499,7 +407,7 @@ impl Player {
             invocation.limit("the handler's tape", self.taken_bytes, TAPE_BYTES);
         }
         self.grant_if_due();
-        Play::Made
+        Progress::Made
     }
 
     fn perform(&self, calls: Vec<u32>, outside: &mut impl Outside) {
@@ -521,7 +429,7 @@ impl Player {
     }
 
     /// Puts the earliest finished read that is still awaited on the tape.
-    fn record_event(&mut self, outside: &mut impl Outside) -> Play {
+    fn record_event(&mut self, outside: &mut impl Outside) -> Progress {
         let reads = self.invocation.reads.borrow();
         while let Some((call, observed)) = self.finished.pop_front() {
             let Some(read) = reads.open.get(&call) else { continue };
@@ -535,9 +443,9 @@ impl Player {
                 outside.stream(self.taken as u32, &event);
             }
             self.added.push(event);
-            return Play::Made;
+            return Progress::Made;
         }
-        Play::Waiting
+        Progress::Waiting
     }
 }
 
@@ -567,7 +475,6 @@ fn off_tape(call: u32, made: Option<&OpenRead>) -> Ending {
 fn describe(ending: &Ending) -> String {
     match ending {
         Ending::Commit(_) => "commit".into(),
-        Ending::Answer { result } => format!("answer {}", super::text(result)),
         Ending::Decline { reason } => format!("decline: {reason}"),
         Ending::Fail { message } => format!("fail: {message}"),
         Ending::Suspend { call, .. } => format!("suspend on #{call}"),
@@ -577,10 +484,5 @@ fn describe(ending: &Ending) -> String {
         Ending::NeedsPrelude => "wait for a prelude".into(),
         Ending::OffTape { call, made } => format!("off the tape, whose #{call} is not {made}"),
         Ending::BadInput { what } => format!("{what} failed its seal"),
-        Ending::Borrow(wanted) => format!("wait for {} entities", wanted.entities.len()),
-        Ending::Joint(joint) => match codec::decode::<Outcome>(&joint.own.outcome) {
-            Ok(own) => format!("{}, with {} calls", describe(&own.ending), joint.parts.len()),
-            Err(malformed) => malformed.to_string(),
-        },
     }
 }

@@ -21,8 +21,6 @@ pub(crate) struct Writes {
     pub findings: Findings,
     /// Whether an inline effect has been answered.
     pub after_effect: bool,
-    pub cancels_timer: bool,
-    pub deletes: bool,
     /// A JSON array that lacks its closing bracket, or nothing.
     events: Vec<u8>,
     pub ordinals: u16,
@@ -49,8 +47,6 @@ impl Writes {
             effects,
             findings,
             after_effect,
-            cancels_timer,
-            deletes,
             events,
             ordinals,
             held,
@@ -60,7 +56,6 @@ impl Writes {
         } = self;
         let Findings { unknown, refused, settled } = findings;
         (*after_effect, *ordinals, *held, *held_bytes) = (false, 0, 0, 0);
-        (*cancels_timer, *deletes) = (false, false);
         empty(sends);
         empty(effects);
         empty(unknown);
@@ -87,17 +82,8 @@ impl Writes {
 }
 
 impl Invocation {
-    /// Fails the invocation if it is a query, which may not do this.
-    #[inline]
-    pub fn refuse_in_query(&self, action: &str) {
-        if self.step.request.subject.is_query() {
-            self.halt(fail(format_args!("a query only reads, and may not {action}")));
-        }
-    }
-
     /// Counts one more send or effect against the limits.
     pub fn hold(&self, bytes: usize) {
-        self.refuse_in_query("send, or have an effect");
         let mut writes = self.writes.borrow_mut();
         writes.held += 1;
         writes.held_bytes += bytes;
@@ -112,7 +98,6 @@ impl Invocation {
     /// An event is not a numbered call: nothing comes back from it, and the copies compare it as
     /// part of the commit.
     pub fn emit(&self, event: &(impl Serialize + ?Sized)) {
-        self.refuse_in_query("emit an event");
         let bytes = self.with_scratch(|scratch| {
             let encoded = self.encode("an event", event, usize::MAX, scratch);
             self.calls.note(|| format!("emit {}", text(encoded)));

@@ -72,7 +72,6 @@ fn check<T: Serialize + DeserializeOwned>(
 ) -> Result<(), Loss> {
     let notes = Notes::new(unknown);
     let read_back: T = notes.decode(text).map_err(|_| explain::<T>(value, text, unknown))?;
-    notes.look_into_newtypes::<T>(text);
     match notes.buffered() {
         None => compare(value, &read_back, AllTagged)?,
         Some(buffered) => compare(value, &read_back, &*buffered)?,
@@ -89,7 +88,8 @@ fn compare<T: Serialize>(value: &T, read_back: &T, variants: impl Variants) -> R
 
 /// Decodes stored text, unless encoding the value again would drop some of it.
 pub(crate) fn read<T: Serialize + DeserializeOwned>(stored: &[u8]) -> Result<T, Loss> {
-    let value: T = json::decode(stored).map_err(|_| locate::<T>(stored, UnknownFields::Ignore))?;
+    let value: T =
+        serde_json::from_slice(stored).map_err(|_| locate::<T>(stored, UnknownFields::Ignore))?;
     let rewritten = json::with_encoded(&value, |text| (text != stored).then(|| text.to_vec()));
     if let Some(rewritten) = rewritten.map_err(|why| Loss(why.to_string()))? {
         dropped::check(stored, &rewritten, &|altered| {

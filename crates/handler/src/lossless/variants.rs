@@ -4,8 +4,8 @@
 //! data model has no trace of which one a value is. Only the enum's discriminant tells.
 //!
 //! That can be read only for a type that a deserializer gets to see: the whole value, a field, an
-//! element, a map's key or value, or the content of a tagged variant or of a newtype struct. `Option`
-//! and `Box` decode their content out of its sight, and so does serde once it has filled a buffer.
+//! element, a map's key or value, or the content of a tagged variant. `Option`, `Box` and newtype
+//! structs decode their content out of its sight, and so does serde once it has filled a buffer.
 
 #![allow(unsafe_code, reason = "a serializer is not told that its values are `Sized`")]
 

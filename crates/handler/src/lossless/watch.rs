@@ -13,7 +13,6 @@ use serde::de::{
     SeqAccess, VariantAccess, Visitor,
 };
 use smallvec::SmallVec;
-use twinrun_proto::json;
 
 use super::variants::Buffered;
 
@@ -54,27 +53,13 @@ pub(super) struct Notes {
     buffered: RefCell<Option<Buffered>>,
     /// Serde has filled a buffer, and has not yet returned the value that it makes of it.
     has_buffer: Cell<bool>,
-    /// Serde has made the content of a newtype struct from a buffer, which hid that content's type.
-    has_hidden_type: Cell<bool>,
-    /// Decodes newtype structs as sequences of one, whose element's type does show.
-    opens_newtypes: bool,
 }
 
 impl Notes {
     #[inline]
     pub fn new(unknown: UnknownFields) -> Self {
         let (structs, question, answer, buffered, has_buffer) = Default::default();
-        let (has_hidden_type, opens_newtypes) = Default::default();
-        Self {
-            unknown,
-            structs,
-            question,
-            answer,
-            buffered,
-            has_buffer,
-            has_hidden_type,
-            opens_newtypes,
-        }
+        Self { unknown, structs, question, answer, buffered, has_buffer }
     }
 
     #[inline]
@@ -83,18 +68,9 @@ impl Notes {
     }
 
     pub fn decode<T: DeserializeOwned>(&self, text: &[u8]) -> serde_json::Result<T> {
-        json::decode_seed(self.watch(PhantomData::<T>), text)
-    }
-
-    /// Decodes the text once more if a newtype struct has hidden a buffered type, to list that too.
-    #[inline]
-    pub fn look_into_newtypes<T: DeserializeOwned>(&self, text: &[u8]) {
-        if self.has_hidden_type.get() {
-            let buffered = self.buffered.take().into();
-            let again = Self { buffered, opens_newtypes: true, ..Self::new(self.unknown) };
-            drop(again.decode::<T>(text));
-            self.buffered.swap(&again.buffered);
-        }
+        // Checking the UTF-8 once costs less than checking it for each key.
+        let text = str::from_utf8(text).map_err(serde_json::Error::custom)?;
+        self.watch(PhantomData::<T>).deserialize(&mut serde_json::Deserializer::from_str(text))
     }
 
     #[inline]
@@ -162,7 +138,6 @@ impl<'de> MapAccess<'de> for Question<'_> {
 }
 
 /// Wraps each of serde's decoding traits, so that nested values are watched too.
-#[derive(Clone, Copy)]
 pub(super) struct Watch<'a, X> {
     inner: X,
     notes: &'a Notes,
@@ -285,35 +260,8 @@ impl<'de, X: Visitor<'de>> Visitor<'de> for Watch<'_, X> {
     }
 
     containers! {
-        visit_some(Deserializer) visit_seq(SeqAccess) visit_map(MapAccess) visit_enum(EnumAccess)
-    }
-
-    #[inline]
-    fn visit_newtype_struct<D: Deserializer<'de>>(self, content: D) -> Result<X::Value, D::Error> {
-        // Only a derived visitor is sure to take a sequence as well.
-        if self.notes.opens_newtypes && std::any::type_name::<X>().contains("::__Visitor") {
-            return self.visit_seq(OnlyElement(Some(content)));
-        }
-        let content = self.wrap(content);
-        let value = self.inner.visit_newtype_struct(content);
-        if self.notes.has_buffer.get() {
-            self.notes.has_hidden_type.set(true);
-        }
-        value
-    }
-}
-
-/// A sequence whose one element is what this deserializer holds.
-struct OnlyElement<D>(Option<D>);
-
-impl<'de, D: Deserializer<'de>> SeqAccess<'de> for OnlyElement<D> {
-    type Error = D::Error;
-
-    fn next_element_seed<T: DeserializeSeed<'de>>(
-        &mut self,
-        seed: T,
-    ) -> Result<Option<T::Value>, D::Error> {
-        self.0.take().map(|element| seed.deserialize(element)).transpose()
+        visit_some(Deserializer) visit_newtype_struct(Deserializer) visit_seq(SeqAccess)
+        visit_map(MapAccess) visit_enum(EnumAccess)
     }
 }
 

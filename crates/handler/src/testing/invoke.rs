@@ -5,10 +5,9 @@ use rand::Rng;
 use twinrun_proto::effect::{EffectKey, Findings, Ruling};
 use twinrun_proto::limits::{ATTEMPT_TIME, RETRIES};
 use twinrun_proto::outcome::{Commit, Ending};
-use twinrun_proto::request::{Bounce, Origin, Purpose, Request, Subject};
+use twinrun_proto::request::{Bounce, Origin, Purpose, Request};
 use twinrun_proto::stream::Epoch;
 use twinrun_proto::tape::{Event, Tape};
-use twinrun_proto::timer::TimerId;
 use twinrun_proto::worker::Step;
 use twinrun_proto::{Entity, Name, ShardId, codec};
 
@@ -25,9 +24,9 @@ enum Done {
 
 impl TestKit {
     /// Runs a client's request, and gives its result.
-    pub(super) fn run(&mut self, request: &Request) -> Result<Value, Rejection> {
+    pub(super) fn run(&mut self, request: &Request) -> Result<Bytes, Rejection> {
         match self.conclude(request)? {
-            Done::Committed(result) => Ok(serde_json::from_slice(&result).expect("it is JSON")),
+            Done::Committed(result) => Ok(result),
             Done::Ruled(_) => unreachable!("clients cannot invoke outcome handlers"),
         }
     }
@@ -49,8 +48,7 @@ impl TestKit {
             (Ok(Done::Ruled(ruling)), Purpose::Outcome(key)) => self.rule(key, ruling),
             (Ok(_), _) => {}
             (Err(Rejection::Declined(reason)), Purpose::Bouncing) => {
-                let handler = self.bounces.remove(&position).expect("it named one");
-                let sender = self.senders[&position].clone();
+                let (sender, handler) = self.bounces.remove(&position).expect("it named one");
                 let bounce = Bounce { to, handler: request.handler, body: request.body, reason };
                 let bounce = self.send(sender, handler, codec::encode(&bounce), Purpose::Bounce);
                 self.schedule(self.now(), Due::Send(bounce));
@@ -79,25 +77,10 @@ impl TestKit {
         Request::new(to, origin, handler, body)
     }
 
-    fn cancel_timer(&mut self, entity: &Entity, timer: TimerId) {
-        let is_it = |Request { subject, .. }: &Request| {
-            subject.entity == *entity && subject.purpose() == Some(Purpose::Timer(timer))
-        };
-        self.agenda.retain(|_, due| !matches!(due, Due::Send(request) if is_it(request)));
-        self.parked.retain(|parked| !is_it(&parked.request));
-    }
-
     fn conclude(&mut self, request: &Request) -> Result<Done, Rejection> {
         let mut inline = Vec::new();
-        let ending = match self.attempt_until_agreed(request, &mut inline) {
-            Ok(Ending::Joint(joint)) => Ok(self.commit_callees(*joint)),
-            other => other,
-        };
-        let rejection = match ending {
-            Ok(Ending::Commit(commit)) => {
-                return Ok(Done::Committed(self.commit(&request.subject, commit, &inline)));
-            }
-            Ok(Ending::Answer { result }) => return Ok(Done::Committed(result)),
+        let rejection = match self.attempt_until_agreed(request, &mut inline) {
+            Ok(Ending::Commit(commit)) => return Ok(self.commit(request, commit, &inline)),
             Ok(Ending::Rule(ruling)) => return Ok(Done::Ruled(ruling)),
             Ok(Ending::Decline { reason }) => Rejection::Declined(reason),
             Ok(Ending::Refuse { message, .. }) => Rejection::Refused(message),
@@ -116,12 +99,12 @@ impl TestKit {
         request: &Request,
         inline: &mut Vec<EffectKey>,
     ) -> Result<Ending, Rejection> {
-        let (mut logged, mut lent): (Option<Tape>, Option<Tape>) = (None, None);
+        let mut logged: Option<Tape> = None;
         let mut retries = 0..RETRIES;
         loop {
             let (now, seed) = (self.now(), self.rng.random());
             let fresh = Tape { began: now, turn: now, seed, prelude: None, events: Vec::new() };
-            let tape = logged.clone().or(lent.take()).unwrap_or(fresh);
+            let tape = logged.clone().unwrap_or(fresh);
             let step = Step { request: request.clone(), tape, resumed: logged.is_some() };
             let record = self.records.get(&request.subject.entity);
             match self.crew.attempt(step, record, &mut self.fakes) {
@@ -131,7 +114,7 @@ impl TestKit {
                             self.keep_waiting(key, ruling, inline.len() == 1)
                         }
                         _ => {
-                            let key = self.track(&request.subject, *effect);
+                            let key = self.track(request, *effect);
                             inline.push(key);
                             Some(self.perform_inline(key))
                         }
@@ -143,7 +126,6 @@ impl TestKit {
                     tape.events.push(Event::new(call, asked, self.now(), observed));
                     logged = Some(*tape);
                 }
-                Attempted::Borrows(wanted, tape) => lent = Some(self.lend(wanted, tape)?),
                 Attempted::Agreed(ending) => return Ok(ending),
                 Attempted::Diverged => {
                     self.divergences += 1;
@@ -156,42 +138,22 @@ impl TestKit {
         }
     }
 
-    /// Gives the result.
-    pub(super) fn commit(
-        &mut self,
-        subject: &Subject,
-        commit: Commit,
-        inline: &[EffectKey],
-    ) -> Bytes {
+    fn commit(&mut self, request: &Request, commit: Commit, inline: &[EffectKey]) -> Done {
         let Commit { record, events, result, sends, effects, findings, .. } = commit;
-        let (entity, at) = (&subject.entity, record.at);
-        if record.is_deleted() {
-            self.events.remove(entity);
-        }
+        let (entity, at) = (&request.subject.entity, record.at);
         self.records.insert(entity.clone(), record);
         if !events.is_empty() {
             let events: Vec<Value> = serde_json::from_slice(&events).expect("events are JSON");
             self.events.entry(entity.clone()).or_default().extend(events);
         }
-        for (place, send) in sends.into_iter().enumerate() {
-            if let Some(timer) = send.cancelled_timer() {
-                self.cancel_timer(entity, timer);
-                continue;
-            }
-            let purpose = match send.bounce {
-                Some(_) => Purpose::Bouncing,
-                None if send.is_timer_of(entity) => {
-                    Purpose::Timer(TimerId::new(subject.seal, place))
-                }
-                None => Purpose::Plain,
-            };
+        for send in sends {
+            let purpose = if send.bounce.is_some() { Purpose::Bouncing } else { Purpose::Plain };
             let request = self.send(send.to, send.handler, send.body, purpose);
-            self.senders.insert(self.serial, entity.clone());
-            self.bounces.extend(send.bounce.map(|name| (self.serial, name)));
+            self.bounces.extend(send.bounce.map(|name| (self.serial, (entity.clone(), name))));
             self.schedule(at + send.delay.unwrap_or_default(), Due::Send(request));
         }
         for effect in effects {
-            let key = self.track(subject, effect);
+            let key = self.track(request, effect);
             self.schedule(self.now(), Due::Perform(key));
         }
         for key in inline {
@@ -199,7 +161,7 @@ impl TestKit {
                 self.resolve(*key);
             }
         }
-        if let Some(Purpose::Repair(key)) = subject.purpose()
+        if let Some(Purpose::Repair(key)) = request.subject.purpose()
             && findings.performed(Findings::NOTIFIED).is_some()
         {
             self.resolve(key);
@@ -207,6 +169,6 @@ impl TestKit {
         for (id, performed) in findings.settled {
             self.settle_from_handler(entity, EffectKey { shard: SHARD, id }, performed);
         }
-        result
+        Done::Committed(result)
     }
 }

@@ -3,12 +3,10 @@
 //! Every invocation runs as several copies on the workers' own engine. A handler that is not
 //! deterministic fails the test, with the first call at which its copies differ.
 
-mod calls;
 mod confined;
 mod crew;
 mod effects;
 mod fakes;
-mod interleave;
 mod invoke;
 
 use std::collections::BTreeMap;
@@ -26,7 +24,7 @@ use twinrun_proto::effect::EffectKey;
 pub use twinrun_proto::fault::{Fault, FaultKind};
 use twinrun_proto::json::encode;
 use twinrun_proto::request::{Origin, Record, Request};
-use twinrun_proto::{Entity, Name, Seal, Timestamp};
+use twinrun_proto::{Entity, Name, Timestamp};
 
 use crate::state::{self, State};
 use crate::{App, Wire};
@@ -69,10 +67,8 @@ pub struct TestKit {
     /// What is still to happen, by its time and then by its order of arrival.
     agenda: BTreeMap<(Timestamp, u64), Due>,
     parked: Vec<Parked>,
-    /// Of each send that a handler has made, by its position.
-    senders: BTreeMap<u64, Entity>,
-    /// The bounce handler of each send that named one, by its position.
-    bounces: BTreeMap<u64, Name>,
+    /// The sender and bounce handler of each send that named one, by its position.
+    bounces: BTreeMap<u64, (Entity, Name)>,
     effects: BTreeMap<EffectKey, effects::Tracked>,
     serial: u64,
     divergences: usize,
@@ -90,8 +86,7 @@ impl TestKit {
         Self::with(app, 3, 0)
     }
 
-    /// The seed decides the handlers' random numbers, the order in which threads finish, and the
-    /// order of what is [interleaved](Self::interleave).
+    /// The seed decides the handlers' random numbers, and the order in which threads finish.
     pub fn with(app: App, copies: usize, seed: u64) -> Self {
         assert!(copies >= 2, "one copy has nothing to be compared with");
         Self {
@@ -102,7 +97,6 @@ impl TestKit {
             events: BTreeMap::new(),
             agenda: BTreeMap::new(),
             parked: Vec::new(),
-            senders: BTreeMap::new(),
             bounces: BTreeMap::new(),
             effects: BTreeMap::new(),
             serial: 0,
@@ -128,33 +122,22 @@ impl TestKit {
         handler: &str,
         input: impl Serialize,
     ) -> Result<Value, Rejection> {
-        let request = self.client_request(entity, handler, input);
-        let result = self.run(&request);
+        let entity = entity.parse().expect("an entity is written as type/key");
+        let origin = Origin::Client { key: format!("test-{}", self.next_serial()).into() };
+        let body = encode(&input).expect("the input has a JSON form");
+        let result = self.run(&Request::new(entity, origin, handler.into(), body));
         self.run_until(self.now());
-        result
+        result.map(|result| serde_json::from_slice(&result).expect("a result is JSON"))
     }
 
-    /// Runs a [query](App::query) on an entity such as `account/alice`.
-    pub fn query(
-        &mut self,
-        entity: &str,
-        name: &str,
-        input: impl Serialize,
-    ) -> Result<Value, Rejection> {
-        let Request { subject, handler, body, .. } = self.client_request(entity, name, input);
-        let origin = Origin::Query { nonce: Seal(self.serial) };
-        self.run(&Request::new(subject.entity, origin, handler, body))
-    }
-
-    /// The committed state of an entity, or the default if it was never written or is deleted.
+    /// The committed state of an entity, or the default if it was never written.
     pub fn state<S: State>(&self, key: &str) -> S {
-        let record = self.records.get(&entity_of::<S>(key));
-        record.filter(|record| !record.is_deleted()).map_or_else(S::default, |record| {
+        self.records.get(&entity_of::<S>(key)).map_or_else(S::default, |record| {
             state::decode(record.schema, &record.value).expect("the state is readable")
         })
     }
 
-    /// The events that an entity's commits have emitted since it was last deleted, oldest first.
+    /// The events that an entity's commits have emitted, oldest first.
     pub fn events<S: State>(&self, key: &str) -> &[Value] {
         self.events.get(&entity_of::<S>(key)).map_or(&[], Vec::as_slice)
     }
@@ -208,13 +191,6 @@ impl TestKit {
         &self.parked
     }
 
-    fn client_request(&mut self, entity: &str, handler: &str, input: impl Serialize) -> Request {
-        let entity = entity.parse().expect("an entity is written as type/key");
-        let origin = Origin::Client { key: format!("test-{}", self.next_serial()).into() };
-        let body = encode(&input).expect("the input has a JSON form");
-        Request::new(entity, origin, handler.into(), body)
-    }
-
     fn run_until(&mut self, end: Timestamp) {
         // An invocation takes time of its own, and what falls due meanwhile runs too.
         while let Some(next) = self.agenda.first_entry()
@@ -222,17 +198,13 @@ impl TestKit {
         {
             let ((at, _), due) = next.remove_entry();
             self.crew.clock = self.now().max(at);
-            self.carry_out(due);
+            match due {
+                Due::Send(request) => self.deliver(request),
+                Due::Perform(key) => self.perform(key),
+                Due::Answer(key, answer) => self.hear(key, answer),
+            }
         }
         self.crew.clock = self.now().max(end);
-    }
-
-    fn carry_out(&mut self, due: Due) {
-        match due {
-            Due::Send(request) => self.deliver(request),
-            Due::Perform(key) => self.perform(key),
-            Due::Answer(key, answer) => self.hear(key, answer),
-        }
     }
 
     fn schedule(&mut self, at: Timestamp, due: Due) {

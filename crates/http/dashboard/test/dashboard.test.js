@@ -172,13 +172,6 @@ scenario('support can look up an entity, its history and an idempotency key', as
   assert.equal(await page.locator('#found button').count(), 0);
 });
 
-scenario("a payout's key shows whether the bank paid it", async () => {
-  await cluster.invoke('saver', 'deposit', { amount: 1_000_000 });
-  await cluster.invoke('saver', 'payout_now', PAYOUT, 'paid');
-  await lookUp('account/saver', 'paid');
-  await shows('#found tr', /bank[0-9a-f]{36}performed by the service/);
-});
-
 scenario('a dead service explains the 503s and the stuck payouts', async () => {
   await cluster.invoke('payer', 'deposit', { amount: 1_000_000 });
   await cluster.call('services/bank', { paused: true });

@@ -34,8 +34,7 @@ pub fn plan(survey: &mut Survey, weights: &Weights) -> Vec<Change> {
     let mut changes = Vec::new();
     loop {
         let planner = Planner::new(survey, weights);
-        let next = planner.after_parent().or_else(|| planner.reversal()).or_else(|| planner.best());
-        let Some(Move { shard, from, to }) = next else {
+        let Some(Move { shard, from, to }) = planner.reversal().or_else(|| planner.best()) else {
             return changes;
         };
         changes.push(Change::Move { at: survey.epoch(shard), from, to });
@@ -55,21 +54,6 @@ impl<'a> Planner<'a> {
     fn new(survey: &'a Survey, weights: &'a Weights) -> Self {
         let loads = survey.loads(weights, |it| it.replicas.to_vec());
         Self { survey, weights, loads, led: survey.loads(weights, |it| vec![it.preferred_node()]) }
-    }
-
-    /// A split's child can only be forked on keepers that hold its parent, so it follows the parent
-    /// until it has started, and makes no other move.
-    fn after_parent(&self) -> Option<Move> {
-        let Survey { view, placements, .. } = self.survey;
-        let split = view.split().filter(|split| view.is_forking(split.child))?;
-        let (shard, child) = (split.child, placements.get(&split.child)?);
-        let parent = placements.get(&split.parent).filter(|_| view.placement[&shard] == *child)?;
-        let outside = |these: &Placement, those: &Placement| {
-            let those = those.replicas;
-            these.replicas.into_iter().filter(move |it| !those.contains(it))
-        };
-        let from_each = |from| outside(parent, child).map(move |to| Move { shard, from, to });
-        outside(child, parent).flat_map(from_each).find(|it| self.is_apart(*it))
     }
 
     /// Calls off a move whose new keeper has failed, or whose reason has passed.
@@ -107,7 +91,7 @@ impl<'a> Planner<'a> {
 
         let mut best: Option<(Merit, Move)> = None;
         for (shard, placement) in self.unplanned() {
-            let is_whole = survey.is_whole(shard, placement) && !survey.is_splitting(shard);
+            let is_whole = survey.is_whole(shard, placement);
             for from in placement.replicas.into_iter().filter(|it| self.may_leave(shard, *it)) {
                 for candidate in targets.iter().map(|&to| Move { shard, from, to }) {
                     let merit = self.merit(candidate);
@@ -133,8 +117,7 @@ impl<'a> Planner<'a> {
 
     fn unplanned(&self) -> impl Iterator<Item = (ShardId, &Placement)> {
         let placements = self.survey.placements.iter().map(|(shard, it)| (*shard, it));
-        let view = self.survey.view;
-        placements.filter(|(shard, it)| view.placement[shard] == **it && !view.is_forking(*shard))
+        placements.filter(|(shard, it)| self.survey.view.placement[shard] == **it)
     }
 
     /// A replica that still votes leaves only while the shard is at rest and the other two vote.

@@ -6,8 +6,8 @@ use twinrun_proto::view::Change;
 use twinrun_proto::{Moment, NodeId, ShardId};
 
 use super::Lane;
+use super::survey::Gathering;
 use crate::directory::{Balancer, Census};
-use crate::io::Gathering;
 use crate::out::Asker;
 use crate::replica::Replica;
 

@@ -5,8 +5,8 @@ use twinrun_proto::client::{Ask, Call, Reply};
 use twinrun_proto::outcome::Refusal;
 
 use super::Lane;
+use super::survey::Gathering;
 use crate::ClientId;
-use crate::io::Gathering;
 use crate::leader::EntityAsk;
 use crate::out::Asker;
 use crate::replica::Replica;
@@ -18,10 +18,6 @@ impl Lane {
             Ask::Invoke(request) => self.ask_about_entity(asker, EntityAsk::Invoke(request)),
             Ask::Read { entity, nonce } => {
                 self.ask_about_entity(asker, EntityAsk::Read { entity, nonce })
-            }
-            Ask::ReadAll { first, others, nonce } => {
-                let entities = [first].into_iter().chain(others).collect();
-                self.ask_about_entity(asker, EntityAsk::ReadAll { entities, nonce })
             }
             Ask::Recall { entity, key, nonce } => {
                 self.ask_about_entity(asker, EntityAsk::Recall { entity, key, nonce })
@@ -93,7 +89,6 @@ impl Lane {
     }
 
     fn status(&mut self) -> LaneStatus {
-        let impediment = self.impediment();
         let Self { env, scheduler, out, .. } = self;
         let leaders = self.replicas.values_mut().filter_map(Replica::leader);
         let queues = leaders.flat_map(|(leader, _)| leader.service_queues(env)).collect();
@@ -109,7 +104,6 @@ impl Lane {
             queues,
             activity: out.meter.read(env.now.moment),
             is_disk_full: env.is_disk_full,
-            impediment,
         }
     }
 }

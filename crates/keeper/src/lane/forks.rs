@@ -4,6 +4,8 @@
 //! the view on it, so the lanes pool what they find.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use rand::Rng;
@@ -12,9 +14,42 @@ use twinrun_replication::Fork;
 use twinrun_replication::membership::{DiskId, ReplicaId};
 
 use super::Lane;
-use crate::peer::{Peer, ReplicaMessage};
+use crate::peer::Peer;
+use crate::replica::ReplicaMessage;
 
 const CHECK_EVERY: Duration = Duration::from_millis(20);
+/// A finding lapses unless it is renewed. A replica that has one wakes several times in this span.
+const FINDING_LASTS: Duration = Duration::from_secs(2);
+
+/// What a keeper's replicas have lately found about its disk. Clones share everything.
+#[derive(Clone, Default)]
+pub struct Forked(Arc<Findings>);
+
+#[derive(Default)]
+struct Findings {
+    disputed_until: AtomicU64,
+    outvoted_until: AtomicU64,
+}
+
+impl Forked {
+    /// Whether two keepers that agree have shown that this keeper's disk is from another run.
+    pub fn is_outvoted(&self, now: Moment) -> bool {
+        now.0 < self.0.outvoted_until.load(Ordering::Relaxed)
+    }
+
+    /// Whether either this keeper's disk or some peer's is.
+    pub(super) fn is_disputed(&self, now: Moment) -> bool {
+        now.0 < self.0.disputed_until.load(Ordering::Relaxed)
+    }
+
+    fn note(&self, now: Moment, fork: Fork) {
+        let Moment(until) = now + FINDING_LASTS;
+        self.0.disputed_until.fetch_max(until, Ordering::Relaxed);
+        if fork == Fork::Outvoted {
+            self.0.outvoted_until.fetch_max(until, Ordering::Relaxed);
+        }
+    }
+}
 
 #[derive(Default)]
 pub struct ForkWatch {
@@ -73,11 +108,10 @@ fn report(shard: ShardId, fork: Fork, name_of: impl Fn(NodeId) -> String) {
             cause = "one of the two disks is from another run of the cluster, such as a rehearsal",
             "a peer's log has forked from this one, and is refused"
         ),
-        Fork::Unwitnessed(peer) => tracing::error!(
+        Fork::Unwitnessed => tracing::error!(
             %shard,
-            peer = name_of(peer),
-            cause = "this disk is from another run of the cluster, or the peer's is old",
-            "no peer knows of an election that this replica has logged"
+            cause = "this disk is from another run of the cluster, or both of theirs are old",
+            "two voters know nothing of an election that this replica has logged"
         ),
     }
 }

@@ -4,7 +4,6 @@ mod census;
 mod clients;
 mod cuts;
 mod forks;
-mod readiness;
 mod survey;
 mod views;
 
@@ -12,8 +11,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use forks::Forked;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
+pub use survey::Survey;
 use twinrun_proto::client::Reply;
 use twinrun_proto::disk::{Damaged, Disk};
 use twinrun_proto::divergence::Divergence;
@@ -24,12 +25,11 @@ use twinrun_proto::{Moment, NodeId, Now, ShardId};
 use self::census::Balancing;
 use self::cuts::Cuts;
 use self::forks::ForkWatch;
-use self::readiness::PeerCrews;
 use self::views::Views;
 use crate::env::Env;
-use crate::leader::Leader;
+use crate::leader::{Envelope, Leader};
 use crate::out::{Asker, News, Out};
-use crate::peer::{Envelope, Peer, PeerMessage};
+use crate::peer::{Peer, PeerMessage};
 use crate::replica::{Local, Replica};
 use crate::{Config, Input, Output};
 use twinrun_scheduler::{Ended, Scheduler};
@@ -50,7 +50,6 @@ pub struct Lane {
     balancing: Balancing,
     cuts: Cuts,
     fork_watch: ForkWatch,
-    peer_crews: PeerCrews,
     ended: Vec<Ended>,
     next_wake: Moment,
 }
@@ -78,7 +77,6 @@ impl Lane {
             balancing: Balancing::default(),
             cuts: Cuts::default(),
             fork_watch: ForkWatch::default(),
-            peer_crews: PeerCrews::default(),
             ended: Vec::new(),
             next_wake: now.moment,
         };
@@ -99,12 +97,16 @@ impl Lane {
             }
             Input::Stalled(span) => self.local.fitness.note_stall(now.moment, span),
             Input::Refused(node) => self.handle_link_lost(node, true),
-            Input::Survey(survey) => self.survey(*survey.0),
+            Input::Survey(Survey(gathering)) => self.survey(*gathering),
         }
     }
 
     pub fn flush(&mut self, now: Now, outputs: &mut Vec<Output>) {
-        self.begin_flush(now);
+        self.set_time(now);
+        (self.env.synced, self.env.is_disk_full) =
+            (self.local.disk.synced(), self.local.disk.is_full());
+        self.act_on_news();
+
         let mut ended = std::mem::take(&mut self.ended);
         self.scheduler.poll(now, &mut ended);
         self.read_clocks();
@@ -121,7 +123,6 @@ impl Lane {
         self.act_on_news();
         self.poll_forks();
         self.poll_views();
-        self.ask_peers_about_crews();
         for keeper in self.out.detours.poll(now.moment) {
             self.out.send(keeper, Peer::Ping);
         }
@@ -132,17 +133,6 @@ impl Lane {
         let replicas = self.replicas.values().map(|it| it.next_wake(&self.env, &self.local));
         let own = self.views.next_wake().min(self.balancing.next_census);
         self.next_wake = replicas.fold(self.scheduler.next_wake().min(own), Moment::min);
-    }
-
-    /// Moves along the batches that have begun, and starts none. Proofs are acted on and followers
-    /// answer, so that neither waits while the next batch gathers. A flush must follow soon.
-    pub fn forward(&mut self, now: Now, outputs: &mut Vec<Output>) {
-        self.begin_flush(now);
-        for replica in self.replicas.values_mut() {
-            replica.forward(&self.env, &mut self.local, &mut self.out, &mut self.scheduler);
-        }
-        self.act_on_news();
-        self.out.drain_into(outputs);
     }
 
     /// As of the last flush. In the past if there is more to do at once.
@@ -164,6 +154,17 @@ impl Lane {
         self.scheduler.reports().restore(saved);
     }
 
+    /// Whether it can do its work: it knows what it should hold, has room on its disk, and votes in
+    /// each of its shards that is not moving, all of which serve. A split's child counts only once it
+    /// has started.
+    pub fn is_ready(&self) -> bool {
+        let Self { env, views, replicas, .. } = self;
+        let is_ready = |(shard, replica): (&ShardId, &Replica)| {
+            env.view.is_unstarted_child(*shard) || replica.is_ready(env.now.moment, env.config.node)
+        };
+        views.is_confirmed && !env.is_disk_full && replicas.iter().all(is_ready)
+    }
+
     /// Hands over every leadership, and takes no more while another replica can lead.
     pub fn drain(&mut self) {
         self.local.fitness.is_draining = true;
@@ -171,14 +172,6 @@ impl Lane {
 
     pub fn is_drained(&self) -> bool {
         !self.replicas.values().any(Replica::is_leader)
-    }
-
-    fn begin_flush(&mut self, now: Now) {
-        self.set_time(now);
-        (self.env.synced, self.env.is_disk_full) =
-            (self.local.disk.synced(), self.local.disk.is_full());
-        self.env.is_view_corroborated = self.out.is_view_corroborated();
-        self.act_on_news();
     }
 
     fn set_time(&mut self, now: Now) {
@@ -256,19 +249,11 @@ impl Lane {
                     leader.handle_effect_message(&self.env, from, message, &mut self.out);
                 }
             }
-            Peer::Split(shard, report) => {
-                if let Some((leader, _)) = self.replicas.get_mut(&shard).and_then(Replica::leader) {
-                    leader.handle_split_report(&self.env, report);
-                }
-            }
             Peer::AvoidSender(sealed) => {
                 if let Some((worker, pause)) = sealed.open() {
                     self.scheduler.distrust_sender(self.env.now, worker, pause);
                 }
             }
-            Peer::ReachesNoCrew if self.env.reaches_no_crew || from == self.env.config.node => {}
-            Peer::ReachesNoCrew => self.out.send(from, Peer::ReachesCrew),
-            Peer::ReachesCrew => self.note_peer_reaches_crew(),
             Peer::Census(census) => self.record_census(from, census),
             Peer::ViewVersion((version, seal)) => self.compare_views(from, version, seal),
             Peer::View { view, seal } => _ = self.adopt_view(view, seal),

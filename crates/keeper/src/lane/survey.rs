@@ -2,12 +2,23 @@
 //! and the last one sends the answer.
 
 use twinrun_proto::ShardId;
-use twinrun_proto::admin::AdminAnswer;
+use twinrun_proto::admin::{AdminAnswer, LaneAsk};
 
 use super::Lane;
 use crate::Output;
-use crate::io::{Gathering, Survey};
+use crate::directory::Census;
+use crate::out::Asker;
 use crate::peer::Peer;
+
+/// Opaque to the shell, which only carries it from one lane to the next.
+#[derive(Clone, Debug)]
+pub struct Survey(pub(super) Box<Gathering>);
+
+#[derive(Clone, Debug)]
+pub(super) enum Gathering {
+    Census(Census),
+    Answers { asker: Asker, ask: LaneAsk, parts: Vec<AdminAnswer> },
+}
 
 impl Lane {
     pub(super) fn survey(&mut self, mut gathering: Gathering) {

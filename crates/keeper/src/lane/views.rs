@@ -86,10 +86,6 @@ impl Lane {
         if env.config.forked.is_disputed(now) {
             withheld_since.clear();
         }
-        // A keeper that votes has its replica already. If it is no elector, it causes no dispute.
-        if self.replicas.get(&ShardId::DIRECTORY).is_some_and(|it| it.is_doubted_by(now, keeper)) {
-            withheld_since.remove(&keeper);
-        }
         if now - *withheld_since.entry(keeper).or_insert(now) < HELP_DIRECTORY_AFTER {
             return false;
         }
@@ -135,11 +131,6 @@ impl Lane {
         let view = &env.view;
         let (node, lane, router) = (env.config.node, env.config.lane, env.config.router.clone());
         router.place(shards_of(view, node));
-        // The child of a cancelled split.
-        for (_, unplaced) in self.replicas.extract_if(.., |it, _| !view.placement.contains_key(it))
-        {
-            unplaced.delete(local, out);
-        }
         for (&shard, placement) in
             view.placement.iter().filter(|(s, _)| router.lane_of(**s) == lane)
         {
@@ -160,15 +151,10 @@ impl Lane {
                 (Entry::Vacant(_), false) => {}
             }
         }
-        self.replicas.values_mut().for_each(|replica| replica.note_slots(&view.slots));
     }
 
     /// Adopts a view that this lane's directory replica has proven, and passes it on.
     pub(super) fn spread_view(&mut self, view: Arc<View>, seal: Seal) {
-        // Calls wait for the view that ends a split.
-        if view.slots.count() > self.env.view.slots.count() {
-            self.views.spread_at = self.env.now.moment;
-        }
         self.views.has_unspread |= self.adopt_view(view, seal);
     }
 
@@ -187,14 +173,14 @@ impl Lane {
             } else {
                 (FIRST_COMPARISONS, OFFER_EVERY)
             };
-            let needs_answer = !views.is_confirmed || !out.is_view_corroborated();
-            let version = env.view.version.saturating_sub(needs_answer.into());
+            let version = env.view.version.saturating_sub((!views.is_confirmed).into());
             views.compare_at = now.next_multiple_of(period);
-            // Every lane asks, as one may have missed a view that the others got.
-            let keepers = env.view.with_role(Role::Keeper).map(|(node, _)| node);
-            let others = keepers.filter(|node| *node != env.config.node);
-            for node in others.choose_multiple(&mut local.rng, count) {
-                out.send(node, Peer::ViewVersion((version, env.view_seal)));
+            if !views.is_confirmed || out.speaks_for(ShardId::DIRECTORY) {
+                let keepers = env.view.with_role(Role::Keeper).map(|(node, _)| node);
+                let others = keepers.filter(|node| *node != env.config.node);
+                for node in others.choose_multiple(&mut local.rng, count) {
+                    out.send(node, Peer::ViewVersion((version, env.view_seal)));
+                }
             }
         }
         for change in scheduler.take_changes() {

@@ -13,8 +13,7 @@ use twinrun_proto::request::Cancellation;
 use twinrun_proto::{Entity, InvocationId, Moment, Name, Seal, limits, names};
 use twinrun_scheduler::Scheduler;
 use twinrun_shard::entry::Item;
-use twinrun_shard::migration::paddings_of;
-use twinrun_shard::{Tables, WARM_KEYS};
+use twinrun_shard::{Tables, WARM_KEYS, paddings_of};
 
 use super::invocation::{Invocation, is_large};
 use super::proposal::Proposal;
@@ -33,21 +32,9 @@ const PORTIONS: usize = 32;
 /// A client's question about one entity.
 pub enum EntityAsk {
     Invoke(EncodedRequest),
-    Read {
-        entity: Entity,
-        nonce: Seal,
-    },
-    Recall {
-        entity: Entity,
-        key: Name,
-        nonce: Seal,
-    },
+    Read { entity: Entity, nonce: Seal },
+    Recall { entity: Entity, key: Name, nonce: Seal },
     Cancel(Cancellation),
-    /// There is at least one.
-    ReadAll {
-        entities: Vec<Entity>,
-        nonce: Seal,
-    },
 }
 
 impl EntityAsk {
@@ -56,7 +43,6 @@ impl EntityAsk {
             Self::Invoke(request) => request.entity(),
             Self::Read { entity, .. } | Self::Recall { entity, .. } => entity,
             Self::Cancel(cancellation) => &cancellation.entity,
-            Self::ReadAll { entities, .. } => &entities[0],
         }
     }
 }
@@ -89,17 +75,6 @@ impl Admission {
                 Ok(()) => self.arrivals.push((asker, request)),
                 Err(refusal) => out.refuse(asker, request.seal(), *refusal),
             },
-            EntityAsk::ReadAll { entities, nonce } => {
-                queues.loans.read_all(env, asker, (entities, nonce), out)
-            }
-            EntityAsk::Read { entity, nonce } if queues.loans.is_lent(&entity) => {
-                out.counters.reads += 1;
-                let question = (
-                    (asker, tables.state_size(&entity)?),
-                    Item::Read { entity: entity.clone(), nonce },
-                );
-                queues.loans.ask_when_back(env, entity, question, out);
-            }
             EntityAsk::Read { entity, nonce } => {
                 if proposal.questions.admit(env, asker, tables.state_size(&entity)?, out) {
                     out.counters.reads += 1;
@@ -160,7 +135,9 @@ impl Admission {
                     } else if !open.askers.contains(&(asker, seal)) {
                         open.askers.push((asker, seal));
                     }
-                } else if proposal.ending.contains(&id) || tables.conclusion(id)?.is_some() {
+                } else if proposal.ending.contains(&id)
+                    || tables.conclusion(request.entity(), id)?.is_some()
+                {
                     repeat(env, asker, (request.entity().clone(), id), tables, proposal, out)?;
                 } else if let Some(padded) = padded_key(env, &request, queues, tables)? {
                     let entity = request.entity().clone();
@@ -262,10 +239,8 @@ fn check(request: &EncodedRequest) -> Result<(), Box<Reply>> {
     if !request.is_intact() {
         return Err(Box::new(Reply::Garbled));
     }
-    if request.send_id().is_some() {
-        return Err(bad("a client cannot send".into()));
-    }
-    (request.idempotency_key().map_or(Ok(()), |key| names::check_key("idempotency key", key)))
+    let key = request.idempotency_key().ok_or_else(|| bad("a client cannot send".into()))?;
+    names::check_key("idempotency key", key)
         .and_then(|()| names::check_identifier("handler", request.handler()))
         .map_err(|error| bad(error.to_string()))?;
     if request.trace().is_some_and(|trace| trace.len() > limits::TRACE_BYTES) {

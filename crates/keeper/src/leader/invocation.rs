@@ -7,11 +7,10 @@ use twinrun_proto::activity::Meter;
 use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::request::Purpose;
 use twinrun_proto::tape::Event;
-use twinrun_proto::{Entity, Moment, Seal, Timestamp};
+use twinrun_proto::{Moment, Seal, Timestamp};
 use twinrun_scheduler::{Past, Recording};
 use twinrun_shard::entry::Candidate;
 
-use super::queues::NeedId;
 use super::sends::ArrivingSend;
 use crate::out::Asker;
 
@@ -36,8 +35,6 @@ pub struct Invocation {
     pub is_away: bool,
     /// It is a send that was queued before it had a proof.
     pub is_guess: bool,
-    /// This leader has logged the item that ends it, so no run has it and it waits for no turn.
-    pub is_ending: bool,
 }
 
 /// What few invocations have.
@@ -46,20 +43,6 @@ pub struct Rare {
     pub past: Past,
     /// The time of the last event on the logged tape that it was last resumed on.
     pub resumable_since: Option<Timestamp>,
-    /// The entities that it calls, and the size of their states.
-    pub need: Option<NeedId>,
-    pub borrowed_bytes: usize,
-    /// Another entity runs it. It stays open here so that its callers and their repeats find it.
-    pub delegated: Option<Delegated>,
-    /// It is a timer that was cancelled after it had fired. Replicas will leave out what its crew does.
-    pub is_cancelled: bool,
-}
-
-pub enum Delegated {
-    /// To this host.
-    Lately(Entity),
-    /// It no longer counts against the limit on open calls.
-    LongAgo,
 }
 
 /// What a queue needs to know of where a send comes from.
@@ -112,13 +95,12 @@ impl Invocation {
             is_suspended: false,
             is_away: false,
             is_guess: false,
-            is_ending: false,
         }
     }
 
     #[inline]
     pub fn of_send(send: ArrivingSend, arrived: Moment) -> Self {
-        let ArrivingSend { id, sender, to, handler, body, purpose, .. } = send;
+        let ArrivingSend { id, sender, to, handler, body, purpose } = send;
         Self::new(EncodedRequest::of_send(id, purpose, to, handler, body), Some(sender), arrived)
     }
 
@@ -138,11 +120,6 @@ impl Invocation {
         !self.past().diverged.is_empty()
     }
 
-    /// Whether it has logged a step, and so can no longer be cancelled.
-    pub fn is_underway(&self) -> bool {
-        self.is_suspended || self.rare.as_ref().is_some_and(|rare| rare.delegated.is_some())
-    }
-
     /// Notes where its time went, once its end is proven.
     pub fn record_stages(&self, meter: &mut Meter, now: Moment) {
         let began = [self.arrived, self.queued, self.started, self.agreed];
@@ -154,12 +131,9 @@ impl Invocation {
     }
 
     /// A retry needs a crew chosen for it, and only a first probe is shared. A repair may be called
-    /// off, and a timer cancelled, which would void any steps after it.
+    /// off, which would void any steps after it.
     pub fn runs_alone(&self) -> bool {
-        self.has_diverged()
-            || self.past().casualties > 1
-            || self.request.is_repair()
-            || self.rare.as_ref().is_some_and(|rare| rare.is_cancelled)
+        self.has_diverged() || self.past().casualties > 1 || self.request.is_repair()
     }
 
     /// What it counts for against the limit on the bytes of open calls.
@@ -170,7 +144,6 @@ impl Invocation {
     /// What it adds to a dispatch.
     pub fn bytes(&self) -> usize {
         let events = self.prelude.iter().flat_map(|prelude| &prelude.tape().events);
-        let borrowed = self.rare.as_ref().map_or(0, |rare| rare.borrowed_bytes);
-        self.request.body_bytes() + borrowed + events.map(Event::size).sum::<usize>()
+        self.request.body_bytes() + events.map(Event::size).sum::<usize>()
     }
 }

@@ -11,7 +11,6 @@
 //! | `proposal` | Gathers log items into entries. |
 //! | `sends` | Streams to and from other shards, and the replies that wait for them. |
 //! | `effects`, `timers`, `splitter` | Claims effects, fires timers, and leads a split. |
-//! | `sweeper` | Has old commits and replies dropped, and those of deleted entities erased. |
 //! | `operator` | Answers an operator's questions and commands. `feed_watchers` holds those that wait for a commit. |
 //! | `timing` | Every timeout, with its reason. |
 
@@ -20,6 +19,7 @@ mod brake;
 mod effects;
 mod endings;
 mod feed_watchers;
+mod hot_slots;
 mod invocation;
 mod listing;
 mod load;
@@ -29,7 +29,6 @@ mod questions;
 mod queues;
 mod sends;
 mod splitter;
-mod sweeper;
 mod timers;
 mod timing;
 
@@ -54,19 +53,19 @@ use self::admission::Admission;
 pub use self::admission::EntityAsk;
 use self::brake::Brake;
 use self::effects::Effects;
+pub use self::effects::Message as EffectMessage;
 use self::endings::{Endings, Waits, turn_away};
 use self::feed_watchers::FeedWatchers;
 use self::invocation::Class;
 use self::load::Load;
 use self::proposal::Proposal;
 use self::queues::Queues;
-use self::sends::{DueReply, Inbox, Sends};
+pub use self::sends::Envelope;
+use self::sends::{Inbox, Owed, Sends};
 use self::splitter::{Splitter, Surroundings};
-use self::sweeper::Sweeper;
 use self::timers::Timers;
 use crate::env::Env;
 use crate::out::{Asker, Out};
-use crate::peer::{EffectMessage, Envelope, SplitReport};
 
 /// Sends that no client waits for may have one in so many of the limit on open calls at the workers.
 const BACKGROUND_SHARE: usize = 16;
@@ -83,7 +82,6 @@ pub struct Proofs {
 }
 
 pub struct Leader {
-    pub leadership: Leadership,
     admission: Admission,
     load: Load,
     queues: Queues,
@@ -93,7 +91,6 @@ pub struct Leader {
     sends: Sends,
     effects: Effects,
     timers: Timers,
-    sweeper: Sweeper,
     splitter: Splitter,
     feed_watchers: FeedWatchers,
     /// For the directory: the version of the newest view that its log is known to hold.
@@ -103,39 +100,32 @@ pub struct Leader {
 impl Leader {
     pub fn take_office(
         env: &Env,
-        (leadership, epoch): (Leadership, Epoch),
+        (shard, term, epoch): (ShardId, u64, Epoch),
         tables: &mut Tables,
         out: &mut Out,
     ) -> Result<Self, Damaged> {
-        let Leadership { shard, term, reloads, .. } = leadership;
         let (now, limit) = (env.now.moment, env.config.tuning.open_invocations);
         let mut proposal = Proposal::new(shard, term);
         if shard == ShardId::DIRECTORY {
             proposal.push(Item::Publish(Box::new((*env.view).clone()), env.view_seal));
         }
         let leader = Self {
-            leadership,
             admission: Admission::new(now),
             load: Load::new(limit),
             queues: Queues::load(now, tables, (shard, term), limit)?,
             brake: Brake::new(limit.div_ceil(BACKGROUND_SHARE), BACKLOG_FACTOR * limit),
             waits: Waits::default(),
             sends: Sends::load(env, epoch, tables, &mut proposal)?,
-            effects: Effects::load(env, leadership, tables)?,
+            effects: Effects::load(env, (shard, term), tables)?,
             timers: Timers::new(),
-            sweeper: Sweeper::default(),
             splitter: Splitter::load(now, shard, tables)?,
             feed_watchers: FeedWatchers::default(),
             published: env.view.version,
             proposal,
         };
-        if reloads == 0 {
-            tracing::info!(%shard, term, "a leader takes office");
-            out.counters.elections += 1;
-        } else {
-            tracing::info!(%shard, term, "a leader goes on with the slots that a split has left it");
-        }
-        out.announce(leadership);
+        tracing::info!(%shard, term, "a leader takes office");
+        out.counters.elections += 1;
+        out.announce(Leadership { shard, term, leader: env.config.node });
         Ok(leader)
     }
 
@@ -153,7 +143,7 @@ impl Leader {
     }
 
     /// Whether a split has changed the shard's slots. This leader's queues are then of no use, and it
-    /// must be built again.
+    /// must make way for a new term.
     pub fn is_outdated(&mut self, tables: &mut Tables) -> Result<bool, Damaged> {
         self.splitter.is_outdated(tables)
     }
@@ -237,10 +227,6 @@ impl Leader {
         self.sends.handle_new_leader(shard, &mut self.proposal, out);
     }
 
-    pub fn handle_split_report(&mut self, env: &Env, report: SplitReport) {
-        self.splitter.handle_report(env.now.moment, report, &mut self.proposal);
-    }
-
     pub fn handle_claim_report(
         &mut self,
         env: &Env,
@@ -287,11 +273,10 @@ impl Leader {
         )?;
         self.endings(env, scheduler, out).poll()?;
         self.sends.poll(env, tables, (&mut self.queues, &mut self.proposal), out)?;
-        self.queues.poll_loans(env, (scheduler, tables), &mut self.proposal, out)?;
-        let (view, tuning) = (&env.view, &env.config.tuning);
-        let it = Surroundings { now, view, tuning, threads: env.config.router.lanes().len() };
-        self.splitter.poll(&it, tables, (&mut self.sends.outbox, &mut self.proposal, out))?;
-        self.sweeper.poll(now, env.witnessed, tables, &mut self.proposal)?;
+        let (view, tuning, outbox) = (&env.view, &env.config.tuning, &self.sends.outbox);
+        let it =
+            Surroundings { now, view, tuning, threads: env.config.router.lanes().len(), outbox };
+        self.splitter.poll(&it, tables, (&mut self.proposal, out))?;
         self.feed_watchers.poll(now, tables, out)?;
         self.effects.poll(env, scheduler, &mut self.proposal, out);
         if let Some(time) = self.time_for_timers(env) {
@@ -337,12 +322,10 @@ impl Leader {
         let timers = self.time_for_timers(env).and_then(|time| self.timers.wait(time));
         let wakes = [
             self.waits.next_wake(),
-            self.queues.loans.next_wake(now),
             self.proposal.next_wake(now),
             self.sends.next_wake(now),
             self.effects.next_wake(env),
             self.splitter.next_wake(),
-            self.sweeper.next_wake(),
         ];
         wakes.into_iter().fold(timers.map_or(Moment::NEVER, |wait| now + wait), Moment::min)
     }
@@ -393,17 +376,10 @@ impl Leader {
                 self.published = self.published.max(view.version);
                 out.publish_view((*view).into(), seal)
             }
-            AnyStatement::Charter(charter) => {
-                sends.outbox.stop_withholding(tables, &mut self.proposal)?;
-                self.splitter.note_charter(Proven { statement: *charter, proof });
-            }
             AnyStatement::Answer(answer) => {
                 let Some(asker) = self.proposal.questions.pop() else { return Ok(()) };
                 match answer {
                     Answer::Reading(statement) => sends.replies.answer_read(asker, statement, seal),
-                    Answer::Readings(statement) => {
-                        sends.replies.answer(asker.call(), &statement, seal)
-                    }
                     Answer::Unused(statement) => {
                         sends.replies.answer(asker.call(), &statement, seal)
                     }
@@ -414,9 +390,9 @@ impl Leader {
                     Answer::Admin(answer) => out.reply_admin(asker, *answer),
                     Answer::Concluded(entity, statement) => {
                         self.proposal.ending.remove(&statement.id);
-                        let due =
-                            DueReply { outcome: (statement, seal), entity, askers: [asker].into() };
-                        sends.repeat(now, due, tables, &mut self.proposal, out)?;
+                        let owed =
+                            Owed { outcome: (statement, seal), entity, askers: [asker].into() };
+                        sends.repeat(now, owed, tables, &mut self.proposal, out)?;
                     }
                 }
             }
@@ -434,7 +410,7 @@ impl Leader {
         let entity = invocation.request.entity().clone();
         self.splitter.note_invocation(&entity);
         out.meter.record(now, &entity, now - invocation.arrived);
-        self.sends.replies.conclude(now, DueReply { outcome, entity, askers }, out);
+        self.sends.replies.conclude(now, Owed { outcome, entity, askers }, out);
     }
 
     fn note(
@@ -449,11 +425,6 @@ impl Leader {
             Note::Send(note) => self.note_send(now, note, tables, out)?,
             Note::TimerSet(due) => self.timers.note_set(due),
             Note::TimerFired => self.timers.note_fired(),
-            Note::SplitCancelled => {
-                self.sends.outbox.stop_withholding(tables, &mut self.proposal)?
-            }
-            Note::Stranded(child) => self.splitter.note_stranded(now, child),
-            Note::Swept => self.sweeper.note_swept(now),
             Note::Wake(entity) => self.queues.wake(entity),
             Note::Effect(key) => self.effects.review(env, key, tables)?,
             Note::Notable(effect, what) => tracing::warn!(%effect, "{what}"),

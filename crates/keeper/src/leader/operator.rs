@@ -2,12 +2,11 @@
 
 use twinrun_proto::admin::{AdminAnswer, EffectInfo, ShardAsk, TimerInfo};
 use twinrun_proto::client::Reply;
-use twinrun_proto::commits::{HistoryAsk, PastAsk};
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::EffectKey;
-use twinrun_proto::{Sealed, Timestamp, limits};
+use twinrun_proto::{Timestamp, limits};
 use twinrun_shard::entry::Item;
-use twinrun_shard::rows::{EffectRow, InterventionKey, QueuedKey, RetentionKey, Timer, TimerKey};
+use twinrun_shard::rows::{EffectRow, InterventionKey, QueuedKey, Timer, TimerKey};
 use twinrun_shard::{Tables, check_settlement};
 
 use super::effects::{Effects, handle_brought_report};
@@ -81,28 +80,8 @@ pub fn handle(
         }
         ShardAsk::Past(ask) => {
             let bytes = (128 * ask.limit() as usize).min(twinrun_shard::history::ANSWER_BYTES);
-            match &ask {
-                PastAsk::History(HistoryAsk { entity, .. }) if queues.loans.is_lent(entity) => {
-                    queues.loans.ask_when_back(
-                        env,
-                        entity.clone(),
-                        ((asker, bytes), Item::Past(ask)),
-                        out,
-                    )
-                }
-                _ => proposal.ask(env, (asker, bytes), Item::Past(ask), out),
-            }
+            proposal.ask(env, (asker, bytes), Item::Past(ask), out);
             return Ok(());
-        }
-        // A full disk must not keep an operator from making room.
-        ShardAsk::Retention(Some(order)) => {
-            proposal.questions.push(asker, 0);
-            proposal.push(Item::Retention(order));
-            return Ok(());
-        }
-        ShardAsk::Retention(None) => {
-            let retention = tables.get(&RetentionKey)?.unwrap_or_default();
-            AdminAnswer::Retention(Sealed::new(retention))
         }
         ShardAsk::WatchFeed(seen) => return watchers.add(env, asker, seen, tables, out),
         ShardAsk::Report(report) => {

@@ -8,7 +8,7 @@ use twinrun_proto::proof::Proven;
 use twinrun_proto::stream::{Batch, SendId, StreamId};
 use twinrun_proto::{InvocationId, Moment, ShardId, limits};
 use twinrun_scheduler::Witnesses;
-use twinrun_shard::entry::{self, Atomic, EncodedTurn, EntryWriter, Item};
+use twinrun_shard::entry::{self, EncodedTurn, EntryWriter, Item};
 use twinrun_shard::sends::Receiving;
 
 use super::questions::Questions;
@@ -63,7 +63,6 @@ impl Proposal {
     pub fn push_sized(&mut self, item: Item, bytes: usize) {
         let send = match &item {
             Item::Receiving(Receiving::Park { send, .. }) => Some(*send),
-            Item::Atomic(Atomic::Deliver(send)) => Some(*send),
             item => item.candidate().and_then(|candidate| candidate.subject.send_id()),
         };
         send.into_iter().for_each(|send| self.accept_through(send));

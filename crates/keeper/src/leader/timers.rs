@@ -43,11 +43,6 @@ impl Timers {
         if self.wait(time) != Some(Duration::ZERO) {
             return Ok(());
         }
-        // A split's child has its parent's timers, and would pass over them all to find none of its own.
-        if tables.layout()?.owned.is_none() {
-            self.earliest = None;
-            return Ok(());
-        }
         let listed = tables.list::<TimerKey>(&[], BATCH)?.into_iter().map(|(_, timer)| timer.key);
         let mut timers: Vec<_> = listed.collect();
         self.earliest = timers.first().map(|timer| Timestamp(timer.due));

@@ -57,43 +57,8 @@ pub const WAITING_REPLY_COUNTS_FOR: Duration = ms(1000);
 /// After this long, a caller that waits for its sends is forgotten. If it still waits, it asks again.
 pub const FORGET_REPLY_AFTER: Duration = ms(5000);
 
-/// A request for a loan, or a recall, is sent again after this long without effect.
-pub const SIGNAL_AGAIN: Backoff = Backoff::new(ms(50), ms(400));
-/// How often a leader looks for those, and for loans that have been kept too long.
-pub const SWEEP_LOANS_EVERY: Duration = ms(20);
-/// How long an invocation may keep a recalled entity while it waits for others, beyond the time
-/// that loans have lately taken. It doubles whenever it runs out.
-pub const KEEP_RECALLED_FOR: Backoff = Backoff::new(ms(50), ms(6400));
-/// One that has all its entities is in its host's line, and would only have to start again.
-pub const KEEP_RECALLED_IN_LINE_FOR: Duration = ms(2000);
-/// While an invocation has waited this long for room at its host, new ones for that host are refused.
-pub const DELEGATE_WITHIN: Duration = ms(100);
-/// A loan that is still wanted back after this long is asked for through the log, as its host may
-/// have lost the commit that took it.
-pub const REMIND_AFTER: Duration = ms(1000);
-/// An entity's demand is its count of atomic calls, halved in this time.
-pub const DEMAND_HALF_LIFE: Duration = ms(100);
-/// How long invocations are delegated to an entity that has said that it is busy.
-pub const INVITATION_LASTS: Duration = ms(2000);
-
-/// How often a leader looks whether anything is due to be dropped or erased. Looking logs nothing.
-pub const LOOK_FOR_OLD_COMMITS_EVERY: Duration = ms(500);
-/// From one sweep's proof to the next sweep, so that a backlog leaves the lane to payments.
-pub const REST_BETWEEN_SWEEPS: Duration = ms(1);
-
-/// How often a splitting shard's leader looks whether the next step is due.
+/// A splitting shard lists or prunes one portion of its rows in this time, so that it goes on serving.
 pub const SPLIT_STEP: Duration = ms(2);
-/// A replica of a split's child that has not reported for this long is not made a voter.
-pub const CHILD_REPORT_LASTS: Duration = ms(1000);
-/// Once two replicas have saved a fork, the third is given this long. Without the fork, it would have
-/// to copy a whole store.
-pub const AWAIT_THIRD_FORK: Duration = ms(1500);
-/// A parent forks again if fewer than two of its child's replicas have had its fork for this long.
-pub const FORK_AGAIN: Backoff = Backoff::new(ms(2000), ms(16_000));
-/// The charter is sent this often, until the child is seen to have started.
-pub const CHARTER_AGAIN: Duration = ms(100);
-/// How often each half of a split that has lost commits asks the other to help end it.
-pub const ASK_FOR_SALVAGE_EVERY: Duration = ms(1000);
 /// A shard that asked to be split would otherwise ask again as soon as an operator had said no.
 pub const REST_AFTER_CANCELLED_SPLIT: Duration = ms(3_600_000);
 /// Clients reach a new shard only once the directory has heard that it has adopted its slots.

@@ -1,10 +1,17 @@
 //! The names that clients have given themselves, by which any keeper can give them receipts.
 
+use serde::{Deserialize, Serialize};
 use twinrun_proto::Seal;
 
-use crate::io::Asker;
-use crate::peer::Caller;
+use super::Asker;
 use crate::{ClientId, Map};
+
+/// A client's call, as every keeper knows it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Caller {
+    name: Seal,
+    number: u64,
+}
 
 #[derive(Default)]
 pub struct Callers {

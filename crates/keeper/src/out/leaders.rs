@@ -47,7 +47,7 @@ impl Leaders {
                 return false;
             }
         }
-        if self.of(shard).is_some_and(|known| !named.is_after(known)) {
+        if self.of(shard).is_some_and(|known| known.term >= named.term) {
             return false;
         }
         self.latest.insert(shard, named);
@@ -75,7 +75,7 @@ fn former_leaders_that_name_each_other_are_news_only_once() {
         (2, (2, 5), true),
         (3, (1, 6), true),
     ] {
-        let named = Leadership::new(ShardId(0), term, NodeId(leader));
+        let named = Leadership { shard: ShardId(0), term, leader: NodeId(leader) };
         assert_eq!(leaders.hear(NodeId(from), named), is_news, "{from} names {named:?}");
     }
 }
@@ -84,7 +84,7 @@ fn former_leaders_that_name_each_other_are_news_only_once() {
 fn a_leader_and_its_clone_that_contradict_each_other_soon_stop_being_news() {
     let mut leaders = Leaders::default();
     let mut hear = |leader, term| {
-        let named = Leadership::new(ShardId(0), term, NodeId(leader));
+        let named = Leadership { shard: ShardId(0), term, leader: NodeId(leader) };
         let is_news = leaders.hear(NodeId(1), named);
         assert_eq!(leaders.of(named.shard), Some(named));
         is_news
@@ -98,8 +98,11 @@ fn a_leader_and_its_clone_that_contradict_each_other_soon_stop_being_news() {
 #[test]
 fn a_former_leader_is_forgotten_although_the_one_that_it_names_was_denied() {
     let mut leaders = Leaders::default();
-    let [former, current] =
-        [(2, 2), (1, 3)].map(|(leader, term)| Leadership::new(ShardId(0), term, NodeId(leader)));
+    let [former, current] = [(2, 2), (1, 3)].map(|(leader, term)| Leadership {
+        shard: ShardId(0),
+        term,
+        leader: NodeId(leader),
+    });
     leaders.hear(current.leader, current);
     // The leader's clone says this.
     leaders.hear(current.leader, former);

@@ -19,12 +19,30 @@ use twinrun_proto::view::{Change, Role, View};
 use twinrun_proto::worker::ToWorker;
 use twinrun_proto::{NodeId, Seal, Sealed, ShardId};
 
+pub use self::callers::Caller;
 use self::callers::Callers;
 use self::detours::Detours;
 use self::leaders::Leaders;
-pub use crate::io::Asker;
-use crate::peer::{Envelope, Peer, PeerMessage};
+use crate::leader::Envelope;
+use crate::peer::{Peer, PeerMessage};
 use crate::{ClientId, Config, Output, Router};
+
+/// Whoever waits for an answer, with the number that they gave their question.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Asker {
+    Client(ClientId, u64),
+    /// A keeper, which has offered the directory a change.
+    Keeper(NodeId, u64),
+    /// The balancer, which sees the result in the next view.
+    Nobody,
+}
+
+impl Asker {
+    pub fn call(self) -> Option<(ClientId, u64)> {
+        let Self::Client(client, number) = self else { return None };
+        Some((client, number))
+    }
+}
 
 pub struct Out {
     pub counters: Counters,

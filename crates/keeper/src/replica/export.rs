@@ -8,9 +8,9 @@ use twinrun_proto::{Moment, Sealed};
 use twinrun_replication::{Lineage, Membership};
 use twinrun_shard::{Head, ShardState};
 
+use super::messages::Chunk;
 use super::timing::{BREATHER, BUSY_PACE, SESSION_TIMEOUT};
 use crate::env::Env;
-use crate::peer::Chunk;
 
 /// How many chunks may be on their way, so that a round trip does not set the pace.
 const WINDOW: usize = 8;
@@ -34,7 +34,7 @@ impl Export {
         let (head, lineage) = (*state.head(), Sealed::new(lineage));
         let rows = Some(Vec::new());
         let last = Chunk { session, scan: 0, number: 0, head, membership, lineage, rows };
-        Self { scan: Some(state.tables.scan()), last, used_at: now }
+        Self { scan: Some(state.tables.store.scan()), last, used_at: now }
     }
 
     /// Moves on if `chunk` is the next one, and returns the latest.

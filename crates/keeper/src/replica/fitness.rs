@@ -15,7 +15,7 @@ const JUST_CAUGHT: Duration = Duration::from_secs(1);
 /// complains moves the lead ever more seldom. Ignoring repeats would leave a corrupt lane leading.
 const LONGEST_DISTRUST: Duration = Duration::from_secs(600);
 /// A disk is only as slow as its quickest sync in this long, so that one hiccup moves no leader.
-pub const SYNC_MEMORY: Duration = Duration::from_millis(400);
+const SYNC_MEMORY: Duration = Duration::from_millis(400);
 /// Stalls count against a process for this long.
 const STALL_MEMORY: Duration = Duration::from_secs(3);
 
@@ -82,9 +82,13 @@ impl Fitness {
         true
     }
 
-    /// `took` is how long a sync that has just ended took, and `held_up` how long the disk has
-    /// kept a write waiting.
-    pub fn note_disk(&mut self, now: Moment, took: Option<Duration>, held_up: Option<Duration>) {
+    /// `took` is how long a sync that has just ended took.
+    pub fn note_disk(
+        &mut self,
+        now: Moment,
+        took: Option<Duration>,
+        oldest_unsynced: Option<Moment>,
+    ) {
         if let Some(took) = took {
             let (_, quickest) = self.quickest_sync;
             self.quickest_sync.1 = quickest.min(took);
@@ -93,7 +97,9 @@ impl Fitness {
             }
             self.longest_wait = Duration::ZERO;
         }
-        self.longest_wait = self.longest_wait.max(held_up.unwrap_or_default());
+        if let Some(since) = oldest_unsynced {
+            self.longest_wait = self.longest_wait.max(now - since);
+        }
     }
 
     pub fn note_stall(&mut self, now: Moment, span: Duration) {

@@ -6,17 +6,16 @@
 
 use rand::Rng;
 use twinrun_proto::disk::{LogId, Row, Store};
-use twinrun_proto::{Moment, NodeId, ShardId, TimelineId};
+use twinrun_proto::{HistoryId, Moment, NodeId, ShardId};
 use twinrun_replication::{Lineage, Log, Membership, Replicator};
 use twinrun_shard::{Head, Sum, WARM_KEYS};
 
 use super::Local;
+use super::messages::{Chunk, Pull, ReplicaMessage};
 use super::send;
 use super::timing::{BREATHER, KEEP_ALIVE, NEXT_SOURCE_AFTER, RESEND_AFTER, SOURCE_TIMEOUT};
-use super::unstarted::charter_voters;
 use crate::env::Env;
 use crate::out::Out;
-use crate::peer::{Chunk, Pull, ReplicaMessage};
 
 pub struct Import {
     shard: ShardId,
@@ -40,7 +39,7 @@ struct Session {
     /// The chunk that was last asked for, and when.
     pulled: (u64, Moment),
     heard: Moment,
-    snapshot: Option<(Snapshot, ImportStage)>,
+    snapshot: Option<(Snapshot, Progress)>,
 }
 
 pub struct Snapshot {
@@ -51,7 +50,7 @@ pub struct Snapshot {
 }
 
 #[derive(PartialEq, Eq)]
-enum ImportStage {
+enum Progress {
     /// With the sum of the rows so far.
     Filling(Sum),
     Checked,
@@ -66,9 +65,7 @@ impl Session {
     }
 
     fn is_filling(&self) -> bool {
-        self.snapshot
-            .as_ref()
-            .is_none_or(|(_, progress)| matches!(progress, ImportStage::Filling(_)))
+        self.snapshot.as_ref().is_none_or(|(_, progress)| matches!(progress, Progress::Filling(_)))
     }
 }
 
@@ -105,7 +102,7 @@ impl Import {
             return;
         }
         let is_sound = chunk.head.index() >= self.min_index
-            && is_proven(self.shard, env.view.timeline, &chunk)
+            && is_proven(self.shard, env.view.history, &chunk)
             && continues(replicator.log(), chunk.head.last_entry());
         let Chunk { scan, number, head, membership, lineage, rows, .. } = chunk;
         if session.snapshot.is_none()
@@ -114,7 +111,7 @@ impl Import {
         {
             let snapshot =
                 Snapshot { head, membership, lineage, store: local.disk.stage(self.shard) };
-            session.snapshot = Some((snapshot, ImportStage::Filling(Sum::default())));
+            session.snapshot = Some((snapshot, Progress::Filling(Sum::default())));
             session.scan = scan;
         }
         // A repeated first pull begins another scan if the source has restarted, or has served another
@@ -127,12 +124,12 @@ impl Import {
         let now = env.now.moment;
         (session.next_chunk, session.heard, session.pull_at) = (number + 1, now, now);
         match (rows, progress) {
-            (Some(rows), ImportStage::Filling(sum)) => {
+            (Some(rows), Progress::Filling(sum)) => {
                 sum.add_rows(&rows);
                 put_rows(&mut *snapshot.store, &rows);
             }
-            (None, progress) if *progress == ImportStage::Filling(head.sum) => {
-                *progress = ImportStage::Checked;
+            (None, progress) if *progress == Progress::Filling(head.sum) => {
+                *progress = Progress::Checked;
             }
             _ => {
                 tracing::warn!(shard = %self.shard, "a snapshot's rows do not match its head");
@@ -164,15 +161,15 @@ impl Import {
         let session = &mut self.session;
         if let Some((snapshot, progress)) = &mut session.snapshot {
             // This must not wait for the old store: if that is damaged, it may be saving for ever.
-            if *progress == ImportStage::Checked {
+            if *progress == Progress::Checked {
                 let Snapshot { head, membership, lineage, store } = snapshot;
-                store.checkpoint(super::envelopes::stored_head(head, membership, lineage));
-                *progress = ImportStage::Saving;
+                store.checkpoint(super::stored_head(head, membership, lineage));
+                *progress = Progress::Saving;
             }
-            if *progress == ImportStage::Saving && !snapshot.store.is_saving() {
+            if *progress == Progress::Saving && !snapshot.store.is_saving() {
                 return session.snapshot.take().map(|(snapshot, _)| snapshot);
             }
-            if *progress == ImportStage::Saving || snapshot.store.is_congested() {
+            if *progress == Progress::Saving || snapshot.store.is_congested() {
                 (session.heard, session.pull_at) = (now, now + BREATHER);
                 if now - session.pulled.1 > KEEP_ALIVE {
                     self.pull(env, out, self.session.pulled.0);
@@ -219,12 +216,10 @@ impl Import {
     }
 }
 
-fn is_proven(shard: ShardId, timeline: TimelineId, Chunk { head, membership, .. }: &Chunk) -> bool {
+fn is_proven(shard: ShardId, history: HistoryId, Chunk { head, membership, .. }: &Chunk) -> bool {
     // A store from the first release, or from a backup, comes before this group's first membership.
-    let quorum = head.agreement().map(|it| it.proof.quorum).filter(|it| it.timeline == timeline);
-    let names_membership = head.has_charter_of(timeline, &charter_voters(membership));
-    head.is_valid(shard)
-        && names_membership.unwrap_or(quorum.unwrap_or_default().membership == membership.seal())
+    let quorum = head.agreement().map(|it| it.proof.quorum).filter(|it| it.history == history);
+    head.is_valid(shard) && quorum.unwrap_or_default().membership == membership.seal()
 }
 
 /// A later leader's log holds every commit. One that it lacks was lost in a forced recovery.

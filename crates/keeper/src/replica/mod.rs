@@ -4,48 +4,44 @@
 //! The log and the store fail apart. A replica whose store is wrong, or too far behind, copies
 //! another, and meanwhile goes on voting and keeping its log.
 
-pub mod envelopes;
 mod export;
 mod fitness;
 mod import;
 mod local;
-mod split_upkeep;
+mod messages;
 mod status;
-mod stores;
 mod timing;
-mod unstarted;
 mod upkeep;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
+use bytes::Bytes;
 use rand::Rng;
 use twinrun_proto::client::Leadership;
-use twinrun_proto::disk::{Damaged, LogId, Store};
+use twinrun_proto::disk::{Damaged, LogEntry, LogId};
 use twinrun_proto::fault::FaultKind;
 use twinrun_proto::proof::{Agreement, EntryProof};
-use twinrun_proto::slots::SlotMap;
 use twinrun_proto::stream::Epoch;
 use twinrun_proto::view::Placement;
 use twinrun_proto::{Moment, NodeId, Seal, ShardId, limits};
-use twinrun_replication::{Action, Checkpoint, Host, Log, Reader, Replicator, entry};
+use twinrun_replication::{
+    Action, Checkpoint, Host, Lineage, Log, Membership, Reader, Replicator, entry,
+};
 use twinrun_scheduler::Scheduler;
 use twinrun_shard::entry::Entry;
-use twinrun_shard::{Applied, FaultyStore, Head, ShardState, Tables};
+use twinrun_shard::{Applied, Head, ShardState, Tables};
 
-use self::envelopes::{apply, parse, read_stored_head};
 pub use self::export::Export;
 use self::export::Feed;
-use self::fitness::SYNC_MEMORY;
-use self::import::Import;
+use self::import::{Import, Snapshot};
 pub use self::local::Local;
-use self::split_upkeep::SplitUpkeep;
-use self::unstarted::{Unstarted, fork_of_head};
+pub use self::messages::ReplicaMessage;
+use self::timing::{CURED_AFTER, REBUILD};
 use self::upkeep::Upkeep;
 use crate::env::Env;
 use crate::leader::{Leader, Proofs};
 use crate::out::Out;
-use crate::peer::{Peer, ReplicaMessage};
+use crate::peer::Peer;
 
 /// How much log one flush applies, so that a replica that catches up does not starve its thread.
 const APPLY_BYTES: usize = limits::BATCH_BYTES / 4;
@@ -57,9 +53,6 @@ pub struct Replica {
     /// From when an entry of its term is proven until it hands over.
     leader: Option<Box<Leader>>,
     upkeep: Upkeep,
-    split_upkeep: SplitUpkeep,
-    /// While this is a split's child that has no log yet. The replicator is left alone meanwhile.
-    unstarted: Option<Box<Unstarted>>,
     /// The store is wrong or missing, and is neither applied to nor served.
     is_damaged: bool,
     /// An entry of a newer version. It is sound, so the replica keeps all that it has.
@@ -75,12 +68,7 @@ pub struct Replica {
 
 impl Replica {
     pub fn open(env: &Env, local: &mut Local, shard: ShardId, placement: Placement) -> Self {
-        let mut opened = local.disk.open(shard);
-        // Without its charter, a fork is no store of this shard's.
-        let fork = opened.head.as_deref().and_then(fork_of_head).map(|id| {
-            opened.head = None;
-            (id, std::mem::replace(&mut opened.store, local.disk.stage(shard)))
-        });
+        let opened = local.disk.open(shard);
         let stored = opened.head.map_or(Ok(Default::default()), |it| read_stored_head(shard, &it));
         let (is_damaged, (head, membership, lineage)) =
             (stored.is_err(), stored.unwrap_or_default());
@@ -92,12 +80,9 @@ impl Replica {
             &|range, bytes| local.disk.read(shard, range, bytes),
         )
         .succeeding(opened.tombstone);
-        let identity = (env.config.node, env.view.timeline);
-        let is_unstarted = env.view.is_forking(shard) && log.last().index == 0;
+        let identity = (env.config.node, env.view.history);
         Self {
             shard,
-            unstarted: is_unstarted.then(|| Box::new(Unstarted::new(env.now.moment, shard, fork))),
-            split_upkeep: SplitUpkeep::default(),
             is_damaged: is_damaged || head.index() < log.base().index,
             replicator: Replicator::new(
                 identity,
@@ -122,14 +107,6 @@ impl Replica {
         self.replicator.set_placement(placement);
     }
 
-    /// A split's child may get its slots with only two voters. If both then lose their disks, it must
-    /// not start again empty.
-    pub fn note_slots(&mut self, slots: &SlotMap) {
-        if (slots.roots()..slots.count()).contains(&self.shard.0) {
-            self.replicator.note_founded();
-        }
-    }
-
     /// Leaves only a tombstone on the disk.
     pub fn delete(self, local: &mut Local, out: &mut Out) {
         let (shard, tombstone) = (self.shard, self.replicator.log().tombstone());
@@ -150,17 +127,6 @@ impl Replica {
         message: ReplicaMessage,
     ) {
         match (message, &mut self.import) {
-            (ReplicaMessage::Charter(charter), _) => {
-                if let Some(unstarted) = &mut self.unstarted {
-                    unstarted.handle_charter(env, *charter);
-                }
-            }
-            (ReplicaMessage::Recover, _) => {
-                if env.view.is_unstarted_child(self.shard) {
-                    self.force_recovery(env.now.moment);
-                }
-            }
-            (ReplicaMessage::Log(_) | ReplicaMessage::Recheck, _) if self.unstarted.is_some() => {}
             (ReplicaMessage::Log(packet), _) => {
                 if packet.is_of_an_election() {
                     draw_fault(env, &mut self.replicator);
@@ -168,7 +134,20 @@ impl Replica {
                 self.replicate(env, local, out, |it, host, _| it.handle(host, from, packet));
             }
             (ReplicaMessage::Recheck, _) => self.recheck(env, local, out),
-            (ReplicaMessage::Pull(pull), _) => self.handle_pull(env, local, out, from, pull),
+            (ReplicaMessage::Pull(pull), _) => {
+                let feed = self.feeds.get_mut(&from).filter(|feed| feed.session() == pull.session);
+                if let Some(feed) = feed {
+                    feed.note_pull(env.now.moment, pull.chunk);
+                } else if pull.chunk == 0
+                    && self.state.head().index() >= pull.min_index
+                    && let Some(export) = self.export(pull.session, env.now.moment)
+                {
+                    self.feeds.insert(from, Feed::new(export, local.rng.random(), env.now.moment));
+                } else {
+                    let refusal = ReplicaMessage::NoSnapshot { session: pull.session };
+                    send(out, from, self.shard, refusal);
+                }
+            }
             (ReplicaMessage::Chunk(chunk), Some(import)) => {
                 import.handle_chunk(env, local, out, &self.replicator, *chunk);
             }
@@ -193,8 +172,8 @@ impl Replica {
         Some((self.leader.as_deref_mut()?, &mut self.state.tables))
     }
 
-    /// One pass, after the messages at hand have been handled. The order of its stages is only in
-    /// [`Replica::pass`] and [`Replica::advance`].
+    /// One pass, after the messages at hand have been handled. The order of its stages is only here
+    /// and in [`Replica::advance`].
     pub fn flush(
         &mut self,
         env: &Env,
@@ -202,34 +181,7 @@ impl Replica {
         out: &mut Out,
         scheduler: &mut Scheduler,
     ) {
-        self.pass(env, local, out, |it, local, out| it.advance(env, local, out, scheduler));
-    }
-
-    /// As [`Replica::flush`], but a leader only acts on new proofs, and logs and dispatches nothing.
-    pub fn forward(
-        &mut self,
-        env: &Env,
-        local: &mut Local,
-        out: &mut Out,
-        scheduler: &mut Scheduler,
-    ) {
-        match self.leader {
-            Some(_) => self.pass(env, local, out, |it, local, out| it.prove(env, local, out)),
-            None => self.flush(env, local, out, scheduler),
-        }
-    }
-
-    fn pass(
-        &mut self,
-        env: &Env,
-        local: &mut Local,
-        out: &mut Out,
-        work: impl FnOnce(&mut Self, &mut Local, &mut Out) -> Result<(), Damaged>,
-    ) {
         self.time_disk(env, local);
-        if self.unstarted.is_some() && !self.try_to_start(env, local, out) {
-            return;
-        }
         self.replicate(env, local, out, |it, host, read| {
             if it.is_due_to_campaign(host) {
                 draw_fault(env, it);
@@ -238,7 +190,7 @@ impl Replica {
         });
         self.poll_import(env, local, out);
         if !self.is_copying()
-            && let Err(damage) = work(self, local, out)
+            && let Err(damage) = self.advance(env, local, out, scheduler)
         {
             self.rebuild(env, local, out, &damage);
         }
@@ -247,19 +199,30 @@ impl Replica {
     }
 
     pub fn next_wake(&self, env: &Env, local: &Local) -> Moment {
-        if let Some(unstarted) = &self.unstarted {
-            return unstarted.next_wake();
-        }
         let own = match &self.import {
             Some(import) => import.next_wake(),
             None if self.is_damaged || self.has_entries_to_apply() => env.now.moment,
             None => {
-                let upkeep = self.upkeep.next_wake().min(self.split_upkeep.next_wake());
-                self.feeds.values().map(Feed::next_wake).fold(upkeep, Ord::min)
+                self.feeds.values().map(Feed::next_wake).fold(self.upkeep.next_wake(), Ord::min)
             }
         };
         let leader = self.leader.as_ref().map_or(Moment::NEVER, |leader| leader.next_wake(env));
         own.min(leader).min(self.replicator.next_wake(self.host(env, local).health))
+    }
+
+    /// A copy of the store as it is now, if this replica leads and takes requests.
+    pub fn export_if_leading(&mut self, now: Moment) -> Option<Export> {
+        self.leader.as_ref()?;
+        self.export(0, now)
+    }
+
+    /// The store is wrong. It is replaced with one that two other replicas agreed on.
+    pub fn rebuild(&mut self, env: &Env, local: &mut Local, out: &mut Out, damage: &Damaged) {
+        tracing::error!(shard = %self.shard, %damage, "a replica rebuilds its store");
+        out.counters.rebuilds += 1;
+        local.fitness.blame_self(env.now.moment);
+        self.discard_store();
+        self.start_over(env, local, out);
     }
 
     /// Proves what it can, logs what the leader has gathered, and applies new entries.
@@ -276,9 +239,8 @@ impl Replica {
         // The disk works while the entries are applied.
         self.submit(env, local);
         let voided = self.apply_log(env, local, out)?;
-        self.review_leader(env, local, out, voided);
+        self.review_leader(env, local, out, voided)?;
         self.prove(env, local, out)?;
-        self.reload_leader(env, local, out, scheduler)?;
         // A run starts from the state that the run before it left, so that must be applied.
         if let Some(leader) = &mut self.leader
             && self.state.applied() == self.replicator.log().last().index
@@ -286,8 +248,20 @@ impl Replica {
             leader.dispatch(env, &self.state.pending, scheduler, &mut self.state.tables, out)?;
         }
         self.upkeep.checkpoint(env, local, &mut self.state, &mut self.replicator);
-        self.split_upkeep.poll(env, (self.shard, &mut self.state), out)?;
         self.upkeep.scrub(env, &mut self.state)
+    }
+
+    fn serve_snapshots(&mut self, env: &Env, out: &mut Out) -> Result<(), Damaged> {
+        if self.feeds.is_empty() {
+            return Ok(());
+        }
+        self.feeds.retain(|_, feed| !feed.is_abandoned(env.now.moment));
+        for (to, feed) in &mut self.feeds {
+            if let Some(chunk) = feed.poll(env, self.state.head().index())? {
+                send(out, *to, self.shard, ReplicaMessage::Chunk(Box::new(chunk)));
+            }
+        }
+        Ok(())
     }
 
     /// As the leader, logs all that has gathered.
@@ -311,34 +285,22 @@ impl Replica {
         Ok(())
     }
 
-    /// A leader makes way if it has logged void items.
-    fn review_leader(&mut self, env: &Env, local: &mut Local, out: &mut Out, voided: u64) {
-        if voided > 0 && self.leader.is_some() {
-            out.counters.voided += voided;
-            local.fitness.blame_self(env.now.moment);
-            self.replicate(env, local, out, |it, _, _| it.relinquish());
-        }
-    }
-
-    /// When a split has changed the shard's slots, the leader loads its queues again in the same term.
-    /// It waits until all that it has logged is proven, so the store then holds all of that.
-    fn reload_leader(
+    /// A leader makes way if it has logged void items, or if a split has changed its slots.
+    fn review_leader(
         &mut self,
         env: &Env,
         local: &mut Local,
         out: &mut Out,
-        scheduler: &mut Scheduler,
+        voided: u64,
     ) -> Result<(), Damaged> {
         let Some(leader) = &mut self.leader else { return Ok(()) };
-        if leader.is_outdated(&mut self.state.tables)?
-            && self.state.head().index() == self.replicator.log().last().index
-        {
-            scheduler.cancel(self.shard);
-            let last = leader.leadership;
-            let next = Leadership { reloads: last.reloads + 1, ..last };
-            **leader =
-                Leader::take_office(env, (next, new_epoch(local)), &mut self.state.tables, out)?;
+        if voided > 0 {
+            out.counters.voided += voided;
+            local.fitness.blame_self(env.now.moment);
+        } else if !leader.is_outdated(&mut self.state.tables)? {
+            return Ok(());
         }
+        self.replicate(env, local, out, |it, _, _| it.relinquish());
         Ok(())
     }
 
@@ -404,9 +366,13 @@ impl Replica {
                 }
                 // An entry of this term is proven, so the store holds all that was ever committed.
                 None if self.replicator.may_propose() => {
-                    let leadership = Leadership::new(self.shard, proof.place.term, env.config.node);
-                    let leader =
-                        Leader::take_office(env, (leadership, new_epoch(local)), tables, out)?;
+                    let epoch = Epoch(local.rng.random_range(1..=u64::MAX));
+                    let leader = Leader::take_office(
+                        env,
+                        (self.shard, proof.place.term, epoch),
+                        tables,
+                        out,
+                    )?;
                     self.leader = Some(Box::new(leader));
                 }
                 None => {}
@@ -460,7 +426,7 @@ impl Replica {
                     self.recheck(env, local, out);
                 }
                 Action::LeaderServes(leader, term) => {
-                    out.learn_leader(Leadership::new(shard, term, leader));
+                    out.learn_leader(Leadership { shard, term, leader });
                 }
             }
         }
@@ -476,6 +442,53 @@ impl Replica {
     fn start_over(&mut self, env: &Env, local: &mut Local, out: &mut Out) {
         let stored = self.state.head().index();
         self.replicate(env, local, out, |it, host, _| it.start_over(host, stored));
+    }
+
+    fn discard_store(&mut self) {
+        (self.is_damaged, self.import) = (true, None);
+        self.feeds.clear();
+    }
+
+    fn poll_import(&mut self, env: &Env, local: &mut Local, out: &mut Out) {
+        if !self.is_copying() {
+            return;
+        }
+        let (now, log) = (env.now.moment, self.replicator.log());
+        // Another leader's log has reached this one after all.
+        self.import.take_if(|it| !self.is_damaged && it.began_at != log.last() && !it.is_saving());
+        if self.is_damaged && self.import.is_none() {
+            let (count, ended) = &mut self.rebuilds;
+            *count = if now - *ended > CURED_AFTER { 0 } else { *count };
+            let pause = count.checked_sub(1).map(|earlier| REBUILD.pause(earlier));
+            *count += 1;
+            self.import = Some(Import::new(local, log, 0, now + pause.unwrap_or_default()));
+        }
+        let Some(import) = &mut self.import else { return };
+        // The leader has more to do than the others, and is asked last.
+        let mut sources = self.replicator.peers();
+        sources.sort_by_key(|source| Some(*source) == self.replicator.leader());
+        let Some(Snapshot { head, membership, lineage, store }) =
+            import.poll(env, local, out, &sources)
+        else {
+            return;
+        };
+        tracing::info!(shard = %self.shard, index = head.index(), "a snapshot is installed");
+        self.state = new_state(env, self.shard, store, head);
+        (self.import, self.rebuilds.1) = (None, now);
+        self.upkeep = Upkeep::new(env, local, head.index());
+        self.feeds.clear();
+        self.is_damaged = head.index() < log.base().index;
+        if !self.is_damaged {
+            let snapshot = Checkpoint { id: head.last_entry(), membership };
+            self.replicate(env, local, out, |it, host, _| it.install(host, snapshot, lineage));
+        }
+    }
+
+    fn export(&mut self, session: u64, now: Moment) -> Option<Export> {
+        let membership = self.replicator.log().membership_at(self.state.head().index());
+        let membership = membership.filter(|_| !self.is_copying())?.clone();
+        let lineage = self.replicator.lineage_through(self.state.head().last_entry());
+        Some(Export::start(&mut self.state, membership, lineage, session, now))
     }
 
     /// Queues new log entries for the disk. They count as saved once `env.synced` reaches their ticket.
@@ -494,24 +507,16 @@ impl Replica {
             waited = Some(now - since);
         }
         let took = waited.map(|waited| local.disk.sync_time().unwrap_or(waited));
-        // A write that waits behind a backlog of others says nothing against the disk.
-        let blame = |wait: Duration| local.disk.sync_time().map_or(wait, |own| own.min(wait));
-        let wait = self.unsynced.front().map(|(_, since)| now - *since);
-        local.fitness.note_disk(now, took, wait.filter(|wait| *wait > SYNC_MEMORY).map(blame));
+        local.fitness.note_disk(now, took, self.unsynced.front().map(|(_, since)| *since));
     }
 
     fn host(&self, env: &Env, local: &Local) -> Host {
         let health = local.fitness.health(env.now.moment, local.is_fit(env), !self.can_apply());
-        Host {
-            now: env.now.moment,
-            resumed_at: env.resumed_at,
-            health,
-            is_placement_corroborated: env.is_view_corroborated,
-        }
+        Host { now: env.now.moment, resumed_at: env.resumed_at, health }
     }
 
     fn is_copying(&self) -> bool {
-        self.is_damaged || self.import.is_some() || self.unstarted.is_some()
+        self.is_damaged || self.import.is_some()
     }
 
     fn has_entries_to_apply(&self) -> bool {
@@ -522,32 +527,70 @@ impl Replica {
         !self.is_copying() && !self.needs_newer_build()
     }
 
-    /// Whether the next entry is of a version that this build cannot apply. A later leader may have
-    /// overwritten the entry at which the replica stopped, and then it can go on.
+    /// Unless that entry has since been replaced.
     fn needs_newer_build(&self) -> bool {
         let is_next = |id: LogId| id.index == self.state.applied() + 1;
         self.stopped_at.is_some_and(|id| is_next(id) && self.replicator.log().holds(id))
     }
 }
 
-fn new_epoch(local: &mut Local) -> Epoch {
-    Epoch(local.rng.random_range(1..=u64::MAX))
-}
-
 fn draw_fault(env: &Env, replicator: &mut Replicator) {
     replicator.set_misjudges_logs(env.config.faults.chance(FaultKind::MisjudgeLog, None).is_some());
 }
 
-fn new_state(env: &Env, shard: ShardId, store: Box<dyn Store>, head: Head) -> ShardState {
-    let store = FaultyStore::new(store, env.view.shape, env.config.faults.clone());
-    ShardState::new(shard, env.view.shape, Box::new(store), head).salted(env.view.salt())
+pub fn parse(logged: &LogEntry) -> Result<entry::Parts<'_>, Damaged> {
+    entry::parse(logged).ok_or_else(|| Damaged(format!("log entry {} is malformed", logged.index)))
 }
 
-fn send(out: &mut Out, to: NodeId, shard: ShardId, message: ReplicaMessage) {
-    out.send(to, Peer::Replica(shard, message));
+/// Gives the state machine the agreement in an entry's header, and then its payload.
+pub fn apply<'a>(
+    state: &'a mut ShardState,
+    id: LogId,
+    parts: entry::Parts,
+    is_leader: bool,
+) -> Result<&'a Applied, Damaged> {
+    let entry::Parts { header, mut payload, seal } = parts;
+    let mut blank = Vec::new();
+    if let Some(header) = header {
+        header.agreement.map(|agreement| state.agree(agreement)).transpose()?;
+        // To the state machine, an empty payload would be an entry of the first release.
+        if payload.is_empty() {
+            Entry::default().encode_into(&mut blank);
+            payload = &blank;
+        }
+    }
+    state.apply((id, seal), payload, is_leader)
 }
 
 /// What a voter's verdict on an entry is about: its digest, and each of its statements.
 fn total(applied: &Applied) -> Seal {
     applied.seals.iter().fold(applied.digest(), |sum, seal| sum + *seal)
+}
+
+fn new_state(
+    env: &Env,
+    shard: ShardId,
+    store: Box<dyn twinrun_proto::disk::Store>,
+    head: Head,
+) -> ShardState {
+    ShardState::new(shard, env.view.shape, store, head, env.config.faults.clone())
+        .salted(env.view.salt())
+}
+
+fn stored_head(head: &Head, membership: &Membership, lineage: &Lineage) -> Bytes {
+    lineage.wrap(&Checkpoint::wrap(membership, &head.encode()))
+}
+
+pub fn read_stored_head(
+    shard: ShardId,
+    stored: &[u8],
+) -> Result<(Head, Membership, Lineage), Damaged> {
+    let (lineage, rest) = Lineage::unwrap(stored)?;
+    let (membership, head) = Checkpoint::unwrap(rest)?;
+    let head = Head::decode(shard, head)?;
+    Ok((head, membership, lineage.unwrap_or_else(|| Lineage::unknown(head.last_entry()))))
+}
+
+fn send(out: &mut Out, to: NodeId, shard: ShardId, message: ReplicaMessage) {
+    out.send(to, Peer::Replica(shard, message));
 }

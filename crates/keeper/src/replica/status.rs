@@ -35,11 +35,6 @@ impl Replica {
         self.replicator.note_newcomer();
     }
 
-    /// As a split's child: its log has begun, and does not list this process as a voter.
-    pub fn is_left_out(&self) -> bool {
-        self.replicator.log().last().index > 0 && !self.replicator.is_voter()
-    }
-
     pub fn is_ready(&self, now: Moment, keeper: NodeId) -> bool {
         self.is_in_transit(now, keeper)
             || self.is_voting(now) && self.replicator.has_served_lately(now)
@@ -60,10 +55,6 @@ impl Replica {
         self.replicator.fork(now)
     }
 
-    pub fn is_doubted_by(&self, now: Moment, peer: NodeId) -> bool {
-        self.replicator.is_doubted_by(now, peer)
-    }
-
     /// See [`Replicator::set_abstains`](twinrun_replication::Replicator::set_abstains).
     pub fn set_abstains(&mut self, abstains: bool) {
         self.replicator.set_abstains(abstains);
@@ -71,7 +62,7 @@ impl Replica {
 
     /// An operator's override. Returns false if the replica is not waiting for anything.
     pub fn force_recovery(&mut self, now: Moment) -> bool {
-        if self.is_leaderless(now) && self.unstarted.is_none() {
+        if self.is_leaderless(now) {
             tracing::warn!(shard = %self.shard, "an operator forces recovery");
             self.replicator.force_election(now);
         }
@@ -92,7 +83,6 @@ impl Replica {
             role,
             term: self.replicator.term(),
             leader: self.replicator.leader().filter(|_| !self.is_leaderless(now)),
-            is_leaderless: self.is_leaderless(now),
             agreed: self.state.head().index(),
             open: self.leader.as_ref().map_or(0, |leader| leader.open() as u64),
         }
@@ -111,10 +101,9 @@ impl Replica {
                 "its disk or {}'s is from another run of the cluster: empty the wrong one",
                 view.name_of(peer)
             ),
-            Fork::Unwitnessed(peer) => format!(
-                "its disk is from another run of the cluster, or {}'s is old: empty the wrong one",
-                view.name_of(peer)
-            ),
+            Fork::Unwitnessed => {
+                "its disk is from another run of the cluster, or two others are old".into()
+            }
         })
     }
 

@@ -63,14 +63,12 @@ impl Upkeep {
         let logged = log.bytes_between(self.checkpointed, head.index());
         let is_due = env.now.moment >= self.checkpoint_at
             || logged as f64 >= tuning.checkpoint_bytes as f64 * self.jitter;
-        if (is_due && head.index() > self.checkpointed || state.tables.store.would_free_room())
+        if is_due
+            && head.index() > self.checkpointed
             && let Some(membership) = log.membership_at(head.index())
         {
             let lineage = replicator.lineage_through(head.last_entry());
-            state
-                .tables
-                .store
-                .checkpoint(super::envelopes::stored_head(&head, membership, &lineage));
+            state.tables.store.checkpoint(super::stored_head(&head, membership, &lineage));
             self.checkpointed = head.index();
             self.jitter = local.rng.random_range(0.75..1.0);
             self.checkpoint_at = env.now.moment + tuning.checkpoint_interval.mul_f64(self.jitter);
@@ -85,7 +83,7 @@ impl Upkeep {
             return Ok(());
         }
         let scrub = self.scrub.get_or_insert_with(|| {
-            let (scan, expected) = (state.tables.scan(), state.head().sum);
+            let (scan, expected) = (state.tables.store.scan(), state.head().sum);
             Scrub { scan, expected, found: Sum::default() }
         });
         self.scrub_at = env.now.moment + SCRUB_PACE;

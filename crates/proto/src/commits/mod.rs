@@ -3,10 +3,7 @@
 //! They are logged, and each answer is sealed as its entry is applied, so two replicas agree on it.
 
 mod cause;
-mod effects;
-mod filter;
 pub mod protocol_4;
-mod retention;
 
 use std::time::Duration;
 
@@ -14,9 +11,6 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use self::cause::Cause;
-pub use self::effects::{EffectOutcome, EffectsAsk, EffectsPart, IssuedEffect};
-pub use self::filter::{FeedFilter, FeedRange};
-pub use self::retention::Retention;
 use crate::names::check_identifier;
 use crate::slots::SlotRange;
 use crate::{Entity, Name, Seal, Timestamp};
@@ -28,7 +22,6 @@ pub const WATCH_TIME: Duration = Duration::from_secs(5);
 pub enum PastAsk {
     History(HistoryAsk),
     Feed(FeedAsk),
-    Effects(EffectsAsk),
 }
 
 impl PastAsk {
@@ -36,7 +29,6 @@ impl PastAsk {
     pub fn is_bounded(&self) -> bool {
         match self {
             Self::History(ask) => ask.entity.check().is_ok(),
-            Self::Effects(ask) => ask.entity.check().is_ok(),
             Self::Feed(ask) => ask
                 .filter
                 .entity_type
@@ -47,10 +39,8 @@ impl PastAsk {
 
     /// The answer may have fewer commits, although there are more.
     pub fn limit(&self) -> u32 {
-        match self {
-            Self::History(HistoryAsk { limit, .. }) | Self::Feed(FeedAsk { limit, .. }) => *limit,
-            Self::Effects(_) => crate::limits::SENDS as u32,
-        }
+        let (Self::History(HistoryAsk { limit, .. }) | Self::Feed(FeedAsk { limit, .. })) = self;
+        *limit
     }
 }
 
@@ -72,13 +62,10 @@ pub struct HistoryPart {
 }
 
 /// For the commits that the shard itself has made, oldest first.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FeedAsk {
     pub from: FeedPosition,
     pub filter: FeedFilter,
-    /// Whether [`FeedPosition::START`] stands for the oldest commit that is kept. A reader that has
-    /// already begun would otherwise miss what was dropped since.
-    pub is_beginning: bool,
     /// With 0, it asks only for the mark of `from`.
     pub limit: u32,
 }
@@ -115,6 +102,20 @@ pub struct FeedTip {
     pub owned: Option<SlotRange>,
 }
 
+/// The default lets every commit through.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedFilter {
+    pub entity_type: Option<Name>,
+    pub since: Timestamp,
+}
+
+impl FeedFilter {
+    pub fn lets_through(&self, entity: &str, at: Timestamp) -> bool {
+        let is_of = |kind: &Name| entity.split('/').next() == Some(kind);
+        at >= self.since && self.entity_type.as_ref().is_none_or(is_of)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PastCommit {
     pub entity: Name,
@@ -125,8 +126,4 @@ pub struct PastCommit {
     pub cause: Option<Name>,
     /// A canonical JSON array, or empty.
     pub events: Bytes,
-    /// It deleted its entity.
-    pub is_deletion: bool,
-    /// A later commit deleted its entity, so its handler, cause and events are gone.
-    pub is_erased: bool,
 }

@@ -3,8 +3,9 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::PastCommit;
 use crate::slots::SlotRange;
-use crate::{Entity, Name, Timestamp};
+use crate::{Entity, Timestamp};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CommitsAsk {
@@ -33,21 +34,4 @@ pub struct Commits {
     pub is_at_end: bool,
     /// The slots that the shard held when it answered.
     pub owned: Option<SlotRange>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PastCommit {
-    entity: Name,
-    version: u64,
-    at: Timestamp,
-    handler: Name,
-    cause: Option<Name>,
-    events: Bytes,
-}
-
-impl From<super::PastCommit> for PastCommit {
-    fn from(commit: super::PastCommit) -> Self {
-        let super::PastCommit { entity, version, at, handler, cause, events, .. } = commit;
-        Self { entity, version, at, handler, cause, events }
-    }
 }

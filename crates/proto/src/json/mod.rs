@@ -3,22 +3,17 @@
 //! Canonical text has no white space, sorted and distinct keys, and the shortest escapes. Numbers
 //! keep their digits, so that none loses precision.
 
-mod read;
 mod rewrite;
 mod write;
 
 use std::cell::Cell;
-use std::marker::PhantomData;
 
 use bytes::Bytes;
-use serde::de::{DeserializeSeed, IgnoredAny};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
+use serde::de::IgnoredAny;
 
 use self::write::Writer;
 use crate::limits::{NESTING, STATE_BYTES};
-
-/// Starts the names of the structs that stand for raw text, such as a `RawValue`.
-const RAW: &str = "$serde_json::private::";
 
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
@@ -68,31 +63,6 @@ pub fn encode_into<T: Serialize + ?Sized>(value: &T, out: &mut Vec<u8>) -> Resul
         out.extend_from_slice(&sorted);
     }
     Ok(())
-}
-
-/// Like `serde_json::from_slice`, and quicker on canonical text.
-#[inline]
-pub fn decode<'de, T: Deserialize<'de>>(text: &'de [u8]) -> serde_json::Result<T> {
-    decode_seed(PhantomData, text)
-}
-
-/// The seed is used a second time if the text is malformed or has white space.
-#[inline]
-pub fn decode_seed<'de, S: DeserializeSeed<'de> + Copy>(
-    seed: S,
-    text: &'de [u8],
-) -> serde_json::Result<S::Value> {
-    read::read(seed, text).map_or_else(|| decode_any_text(seed, text), Ok)
-}
-
-#[cold]
-fn decode_any_text<'de, S: DeserializeSeed<'de>>(
-    seed: S,
-    text: &'de [u8],
-) -> serde_json::Result<S::Value> {
-    let mut reader = serde_json::Deserializer::from_slice(text);
-    let value = seed.deserialize(&mut reader)?;
-    reader.end().map(|()| value)
 }
 
 /// Checks JSON text, and rewrites it in canonical form.

@@ -9,8 +9,11 @@ use serde::Serialize;
 use serde::ser::{self, Error as _, Serializer};
 use serde_json::{Error, Result};
 
-use super::{BadJson, RAW};
+use super::BadJson;
 use crate::limits::NESTING;
+
+/// Starts the names of the structs that stand for raw text, such as a `RawValue`.
+const RAW: &str = "$serde_json::private::";
 
 type Name = &'static str;
 

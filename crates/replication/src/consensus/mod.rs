@@ -20,7 +20,7 @@ pub use self::change::Change;
 use self::change::Knowledge;
 use self::election::Campaign;
 use self::follower::Follower;
-pub use self::progress::FollowerProgress;
+pub use self::progress::Progress;
 use crate::entry::{self, Election, Header, Vote};
 use crate::log::Reader;
 use crate::membership::{DiskId, ReplicaId};
@@ -49,7 +49,7 @@ pub enum Output {
 struct Leader {
     /// The index of the term's first entry.
     first: u64,
-    progress: BTreeMap<NodeId, FollowerProgress>,
+    progress: BTreeMap<NodeId, Progress>,
     /// These two are explained in [`Knowledge`].
     incumbents: Vec<ReplicaId>,
     before_demotion: Option<Membership>,
@@ -130,7 +130,7 @@ impl Consensus {
         if self.is_leader() { Some(self.me.node) } else { self.follower.leader }
     }
 
-    pub fn progress(&self, node: NodeId) -> Option<&FollowerProgress> {
+    pub fn progress(&self, node: NodeId) -> Option<&Progress> {
         self.leader.as_ref()?.progress.get(&node)
     }
 
@@ -479,10 +479,8 @@ impl Consensus {
         let (Some(campaign), Some(membership)) = (&self.campaign, self.log.membership()) else {
             return;
         };
+        let Some(victory) = campaign.victory(self.me, membership, &self.founders) else { return };
         let Candidacy { is_pre_vote, is_forced, .. } = campaign.candidacy;
-        // A keeper that the shard is leaving may have the only log that is left.
-        let founders = if is_forced { &self.holders } else { &self.founders };
-        let Some(victory) = campaign.victory(self.me, membership, founders) else { return };
         if is_pre_vote {
             return self.stand(false, is_forced.then(|| campaign.excused.clone()));
         }
@@ -512,7 +510,7 @@ impl Consensus {
         let Some(Leader { progress, .. }) = &mut self.leader else { return };
         progress.retain(|node, _| peers.contains(node));
         for peer in peers {
-            progress.entry(peer).or_insert_with(|| FollowerProgress::new(sent));
+            progress.entry(peer).or_insert_with(|| Progress::new(sent));
         }
     }
 

@@ -26,8 +26,8 @@ pub struct ElectionTimer {
     /// It has refused a candidate whose log is behind its own, and so need not wait for its turn.
     is_hurried: bool,
     /// Of every new term, and of those that no hand-over explains.
-    pub changes: ElectionChurn,
-    failures: ElectionChurn,
+    pub changes: Unrest,
+    failures: Unrest,
 }
 
 impl ElectionTimer {
@@ -127,12 +127,12 @@ fn random_wait(stretch: u32, rng: &mut impl Rng) -> Duration {
 /// Each change of leader throws away the work in hand, and the next may fare no better. So changes
 /// in quick succession double the time that a leader is given, and calm halves it.
 #[derive(Default)]
-pub struct ElectionChurn {
+pub struct Unrest {
     count: u32,
     last: Moment,
 }
 
-impl ElectionChurn {
+impl Unrest {
     /// What to multiply that time by.
     pub fn stretch(&self, now: Moment) -> u32 {
         1 << self.recent(now).saturating_sub(FREE_CHANGES)
@@ -149,13 +149,13 @@ impl ElectionChurn {
 
 #[test]
 fn only_changes_in_quick_succession_stretch_the_timeout() {
-    let (mut churn, mut now) = (ElectionChurn::default(), Moment::default());
+    let (mut unrest, mut now) = (Unrest::default(), Moment::default());
     let mut change_after = |pause| {
         now = now + pause;
-        churn.note(now);
-        churn.stretch(now)
+        unrest.note(now);
+        unrest.stretch(now)
     };
     assert_eq!([CALM; 4].map(&mut change_after), [1; 4]);
     assert_eq!([CALM / 5; 7].map(&mut change_after), [1, 2, 4, 8, 16, 32, 32]);
-    assert_eq!([0, 1, 4, 5].map(|spans| churn.stretch(now + CALM * spans)), [32, 16, 2, 1]);
+    assert_eq!([0, 1, 4, 5].map(|spans| unrest.stretch(now + CALM * spans)), [32, 16, 2, 1]);
 }

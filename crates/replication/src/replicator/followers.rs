@@ -6,7 +6,7 @@ use twinrun_proto::{Moment, NodeId};
 
 use super::Host;
 use crate::Log;
-use crate::consensus::FollowerProgress;
+use crate::consensus::Progress;
 use crate::membership::ReplicaId;
 use crate::message::{Fitness, Health};
 use crate::timing::{DEMOTE_AFTER, LAGGARD_PATIENCE, LEVEL_WITHIN, QUIET_BEAT, SUPERSEDE_AFTER};
@@ -16,7 +16,7 @@ const LAG_BYTES: u64 = 1 << 20;
 
 /// A replica at one moment, for the choice of a successor or of the next change of membership.
 #[derive(Clone, Copy, Debug)]
-pub struct ReplicaState {
+pub struct Sighting {
     pub node: NodeId,
     /// The process that answers for the node, once one has.
     pub replica: Option<ReplicaId>,
@@ -31,7 +31,7 @@ pub struct ReplicaState {
     pub fit_for: Duration,
 }
 
-impl ReplicaState {
+impl Sighting {
     /// Whether another process has been heard in place of this one.
     pub fn has_replaced(&self, replica: ReplicaId) -> bool {
         self.replica.is_some_and(|other| other.node == replica.node && other != replica)
@@ -41,9 +41,9 @@ impl ReplicaState {
 pub struct FollowerWatch {
     /// When it last answered, or else when the leader began to wait for that.
     heard: Moment,
-    /// For how long since then the leader has been awake to hear it, as of `observed_at`.
+    /// For how long since then the leader has been awake to hear it, as of `sighted_at`.
     silence: Duration,
-    observed_at: Moment,
+    sighted_at: Moment,
     /// Since when another process has answered for its node, while it has not.
     rival_since: Option<Moment>,
     health: Health,
@@ -62,7 +62,7 @@ impl FollowerWatch {
         Self {
             heard: now,
             silence: Duration::ZERO,
-            observed_at: now,
+            sighted_at: now,
             rival_since: None,
             health: Health::default(),
             fit_since: now,
@@ -71,10 +71,6 @@ impl FollowerWatch {
             advanced: (0, now),
             was_sent_entries: false,
         }
-    }
-
-    pub fn heard(&self) -> Moment {
-        self.heard
     }
 
     /// Whether to go over to another process that answers for this node. Of two that are both
@@ -89,7 +85,7 @@ impl FollowerWatch {
 
     pub fn note_ack(&mut self, now: Moment, durable: u64, applied: u64, health: Health) {
         (self.heard, self.rival_since) = (now, None);
-        (self.silence, self.observed_at) = (Duration::ZERO, now);
+        (self.silence, self.sighted_at) = (Duration::ZERO, now);
         if [health, self.health].iter().any(|it| it.fitness != Fitness::Fit) {
             self.fit_since = now;
         }
@@ -109,16 +105,16 @@ impl FollowerWatch {
     }
 
     /// A silence of up to `patience` is normal.
-    pub fn observe(
+    pub fn sight(
         &mut self,
-        (node, progress): (NodeId, &FollowerProgress),
+        (node, progress): (NodeId, &Progress),
         log: &Log,
         &Host { now, health: own, .. }: &Host,
         patience: Duration,
-    ) -> ReplicaState {
+    ) -> Sighting {
         // The leader's own pause counts for little, as answers may be waiting in its sockets. It
         // does not start the count again, or a leader that is often late would demote nobody.
-        self.silence += (now - std::mem::replace(&mut self.observed_at, now)).min(QUIET_BEAT);
+        self.silence += (now - std::mem::replace(&mut self.sighted_at, now)).min(QUIET_BEAT);
         let (last, silence) = (log.last().index, self.silence);
         if progress.durable < last {
             self.awaited.get_or_insert((last, now));
@@ -133,7 +129,7 @@ impl FollowerWatch {
         if !is_responsive || self.health.is_outpaced_by(own) {
             self.fit_since = now;
         }
-        ReplicaState {
+        Sighting {
             node,
             replica: progress.replica,
             silence,
@@ -152,10 +148,10 @@ pub(super) mod tests {
     use crate::membership::tests::replica;
 
     /// `"b1"` is well, `"b1-"` is behind, `"b1?"` has just fallen silent and `"b1!"` long ago.
-    pub fn replica_states(names: &str) -> Vec<ReplicaState> {
-        let state = |name: &str| {
+    pub fn sightings(names: &str) -> Vec<Sighting> {
+        let sight = |name: &str| {
             let (id, state) = (replica(&name[..2]), &name[2..]);
-            ReplicaState {
+            Sighting {
                 node: id.node,
                 replica: Some(id),
                 silence: Duration::from_millis(match state {
@@ -170,6 +166,6 @@ pub(super) mod tests {
                 fit_for: Duration::from_secs(60),
             }
         };
-        names.split_whitespace().map(state).collect()
+        names.split_whitespace().map(sight).collect()
     }
 }

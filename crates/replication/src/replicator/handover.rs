@@ -5,12 +5,10 @@ use std::time::Duration;
 use twinrun_proto::NodeId;
 use twinrun_proto::view::Placement;
 
-use super::followers::ReplicaState;
+use super::followers::Sighting;
 use crate::Membership;
 use crate::message::{Fitness, Health};
-use crate::timing::{
-    BUSY_PATIENCE, CHANGE_PATIENCE, OUTPACED_FOR, PREFERRED_WELL_FOR, SHORTEST_TENURE,
-};
+use crate::timing::{BUSY_PATIENCE, CHANGE_PATIENCE, PREFERRED_WELL_FOR, SHORTEST_TENURE};
 
 /// A disk is slow if a sync takes this long.
 const SLOW_SYNC_MS: u16 = 10;
@@ -39,9 +37,7 @@ pub struct Incumbent<'a> {
     pub node: NodeId,
     pub health: Health,
     pub tenure: Duration,
-    /// For how long its health has been much worse than a follower's, without a break.
-    pub outpaced_for: Duration,
-    /// See `ElectionChurn`.
+    /// See `Unrest`.
     pub stretch: u32,
     /// A group's first leader won only by starting first.
     pub is_first: bool,
@@ -52,10 +48,10 @@ pub struct Incumbent<'a> {
 }
 
 impl Incumbent<'_> {
-    pub fn successor(&self, followers: &[ReplicaState]) -> Option<NodeId> {
+    pub fn successor(&self, followers: &[Sighting]) -> Option<NodeId> {
         let Self { health, tenure, membership, placement, .. } = *self;
         let can_commit = membership.can_commit();
-        let could_win = |it: &&ReplicaState| {
+        let could_win = |it: &&Sighting| {
             it.replica.is_some_and(|replica| membership.is_voter(replica) || !can_commit)
         };
         let mut able = followers.iter().filter(could_win).filter(|it| it.is_responsive);
@@ -66,8 +62,8 @@ impl Incumbent<'_> {
         let is_wanted = |node| placement.replicas.contains(&node);
         let level = able.clone().filter(|it| can_commit && it.is_level);
         let level = level.filter(|it| is_wanted(it.node) || self.must_go);
-        let is_fit = |it: &ReplicaState| it.health.fitness == Fitness::Fit;
-        let rank = |it: &&ReplicaState| (is_fit(it), it.node == placement.preferred_node());
+        let is_fit = |it: &Sighting| it.health.fitness == Fitness::Fit;
+        let rank = |it: &&Sighting| (is_fit(it), it.node == placement.preferred_node());
         let mut fit = level.clone().filter(|it| is_fit(it));
 
         let successor = if !is_wanted(self.node) {
@@ -77,9 +73,7 @@ impl Incumbent<'_> {
         } else if able.all(|it| health.is_outpaced_by(it.health)) {
             let quickest = fit.min_by_key(|it| (it.health.is_stalling(), it.health.sync_ms));
             quickest.filter(|it| {
-                tenure > SHORTEST_TENURE * self.stretch
-                    && self.outpaced_for >= OUTPACED_FOR
-                    && !it.health.is_outpaced_by(health)
+                tenure > SHORTEST_TENURE * self.stretch && !it.health.is_outpaced_by(health)
             })
         } else {
             let probation = if self.is_first { BUSY_PATIENCE } else { PREFERRED_WELL_FOR };
@@ -98,7 +92,7 @@ impl Incumbent<'_> {
 mod tests {
     use super::*;
     use crate::membership::tests::{membership, replica};
-    use crate::replicator::followers::tests::replica_states;
+    use crate::replicator::followers::tests::sightings;
 
     #[test]
     fn a_leader_hands_over_only_to_a_voter_that_would_do_better() {
@@ -128,13 +122,12 @@ mod tests {
             ("abc", "b1- c1", [storeless, well, unfit], Some("c1")),
         ] {
             let nodes: [u8; 3] = wanted.as_bytes().try_into().unwrap();
-            let mut followers = replica_states(seen);
+            let mut followers = sightings(seen);
             (followers[0].health, followers[1].health) = (b, c);
             let incumbent = Incumbent {
                 node: replica("a1").node,
                 health: own,
                 tenure: Duration::from_secs(60),
-                outpaced_for: OUTPACED_FOR,
                 stretch: 1,
                 is_first: false,
                 must_go: false,
@@ -143,10 +136,6 @@ mod tests {
             };
             let expected = expected.map(|name| replica(name).node);
             assert_eq!(incumbent.successor(&followers), expected, "{wanted} {seen} {own:?}");
-            if [b, c].iter().any(|it| own.is_outpaced_by(*it)) && wanted == "abc" {
-                let briefly = Incumbent { outpaced_for: OUTPACED_FOR / 2, ..incumbent };
-                assert_eq!(briefly.successor(&followers), None, "a burst moves no leader");
-            }
         }
     }
 }

@@ -9,17 +9,15 @@ use twinrun_proto::{Moment, NodeId, limits};
 
 use super::Host;
 use super::allowance::Allowance;
-use super::followers::{FollowerWatch, ReplicaState};
+use super::followers::{FollowerWatch, Sighting};
 use super::handover::Incumbent;
 use super::reconcile::Survey;
 use super::tally::Tally;
 use crate::consensus::{Change, Consensus};
 use crate::log::Reader;
 use crate::membership::ReplicaId;
-use crate::message::{Body, Fitness, Piggyback};
-use crate::timing::{
-    BUSY_BEAT, BUSY_PATIENCE, HANDOVER_TIMEOUT, QUIET_AFTER, QUIET_BEAT, SUCCESSOR_SILENCE,
-};
+use crate::message::{Body, Fitness, Rider};
+use crate::timing::{BUSY_BEAT, BUSY_PATIENCE, HANDOVER_TIMEOUT, QUIET_AFTER, QUIET_BEAT};
 use crate::{Membership, entry};
 
 /// Why a leader cannot go on.
@@ -38,8 +36,6 @@ pub struct Leading {
     since: Moment,
     changed_at: Moment,
     busy_at: Moment,
-    /// When it was last seen that no follower is much quicker.
-    kept_pace_at: Moment,
     next_beat: Moment,
     /// When the membership and the choice of leader are next reviewed.
     review_at: Moment,
@@ -47,7 +43,7 @@ pub struct Leading {
     offered: u64,
     /// The index of the last agreement that it has logged.
     pub logged_agreement: u64,
-    /// For the piggybacks of the next appends.
+    /// For the riders of the next appends.
     pub repeat_after: Option<u64>,
     pub must_go: bool,
     handover: Option<(NodeId, Moment)>,
@@ -63,7 +59,6 @@ impl Leading {
             since: now,
             changed_at: now,
             busy_at: now,
-            kept_pace_at: now,
             next_beat: now + BUSY_BEAT,
             review_at: now,
             offered: first - 1,
@@ -91,7 +86,7 @@ impl Leading {
         self.next_beat = self.next_beat.min(now.next_multiple_of(BUSY_BEAT));
     }
 
-    pub fn piggyback(&self, to: NodeId, consensus: &Consensus, placement: &Placement) -> Piggyback {
+    pub fn rider(&self, to: NodeId, consensus: &Consensus, placement: &Placement) -> Rider {
         let has_no_predecessor = |replica: &ReplicaId| {
             let mut electors = consensus.log().live_memberships().flat_map(Membership::electors);
             electors.all(|elector| elector.node != to || elector == *replica)
@@ -99,7 +94,7 @@ impl Leading {
         let receiver = placement.is_moving().then(|| consensus.progress(to)?.replica).flatten();
         let cleared = receiver.filter(has_no_predecessor).map(|replica| replica.incarnation);
         let is_serving = self.tally.has_proven() && !self.is_handing_over();
-        Piggyback::Leader { is_serving, repeat_after: self.repeat_after, cleared }
+        Rider::Leader { is_serving, repeat_after: self.repeat_after, cleared }
     }
 
     pub fn next_wake(&self) -> Moment {
@@ -123,15 +118,9 @@ impl Leading {
     }
 
     /// After the consensus has handled an acknowledgement that was admitted.
-    pub fn note_ack(
-        &mut self,
-        now: Moment,
-        consensus: &Consensus,
-        from: ReplicaId,
-        piggyback: Piggyback,
-    ) {
-        let (Piggyback::Follower { verdicts, applied, health }, Some(progress)) =
-            (piggyback, consensus.progress(from.node))
+    pub fn note_ack(&mut self, now: Moment, consensus: &Consensus, from: ReplicaId, rider: Rider) {
+        let (Rider::Follower { verdicts, applied, health }, Some(progress)) =
+            (rider, consensus.progress(from.node))
         else {
             return;
         };
@@ -158,10 +147,8 @@ impl Leading {
         stretch: u32,
     ) -> Result<(), Exit> {
         let (now, me, shard) = (host.now, consensus.me(), consensus.log().shard());
-        if let Some((successor, since)) = self.handover {
-            let silence = now - self.watch(now, successor).heard().max(since).max(host.resumed_at);
-            let has_failed = silence > SUCCESSOR_SILENCE || now - since > HANDOVER_TIMEOUT;
-            return if has_failed { Err(Exit::StepDown) } else { Ok(()) };
+        if let Some((_, since)) = self.handover {
+            return if now - since > HANDOVER_TIMEOUT { Err(Exit::StepDown) } else { Ok(()) };
         }
         let Some(current) = consensus.log().membership() else { return Err(Exit::StepDown) };
         // While there are standbys, each acknowledgement may allow the next step.
@@ -173,13 +160,12 @@ impl Leading {
         self.review_at = now.next_multiple_of(BUSY_BEAT);
 
         let (current, holding) = (current.clone(), consensus.holding());
-        let replica_states = self.observe(host, consensus);
+        let sightings = self.sight(host, consensus);
         let survey = Survey {
             me,
             current: &current,
             placement,
-            is_placement_corroborated: host.is_placement_corroborated,
-            replica_states: &replica_states,
+            sightings: &sightings,
             holding: &holding,
             age: now - self.changed_at,
         };
@@ -192,14 +178,10 @@ impl Leading {
             tracing::info!(%shard, "a leader has lost its quorum");
             return Err(Exit::Campaign);
         }
-        if !replica_states.iter().any(|it| host.health.is_outpaced_by(it.health)) {
-            self.kept_pace_at = now;
-        }
         let incumbent = Incumbent {
             node: me.node,
             health: host.health,
             tenure: now - self.since,
-            outpaced_for: now - self.kept_pace_at,
             stretch,
             is_first: consensus.term() == 1,
             must_go: self.must_go,
@@ -213,9 +195,8 @@ impl Leading {
             self.note_busy(now);
         } else if (consensus.could_undo() || survey.awaits_demotion()) && !self.must_go {
             // A successor would start to count the silence again, and could not undo a demotion.
-        } else if let Some(successor) = incumbent.successor(&replica_states[1..]) {
-            let theirs = replica_states.iter().find(|it| it.node == successor).map(|it| it.health);
-            tracing::info!(%shard, ?successor, own = ?host.health, ?theirs, "a leader hands over");
+        } else if let Some(successor) = incumbent.successor(&sightings[1..]) {
+            tracing::info!(%shard, ?successor, "a leader hands over");
             self.handover = Some((successor, now));
             self.note_busy(now);
             self.next_beat = now;
@@ -283,9 +264,9 @@ impl Leading {
     }
 
     /// The leader first, and then its followers.
-    fn observe(&mut self, host: &Host, consensus: &Consensus) -> Vec<ReplicaState> {
+    fn sight(&mut self, host: &Host, consensus: &Consensus) -> Vec<Sighting> {
         let (now, me) = (host.now, consensus.me());
-        let mut replica_states = vec![ReplicaState {
+        let mut sightings = vec![Sighting {
             node: me.node,
             replica: Some(me),
             silence: Duration::ZERO,
@@ -301,15 +282,10 @@ impl Leading {
         for node in peers {
             if let Some(progress) = consensus.progress(node) {
                 let watch = self.watch(now, node);
-                replica_states.push(watch.observe(
-                    (node, progress),
-                    consensus.log(),
-                    host,
-                    patience,
-                ));
+                sightings.push(watch.sight((node, progress), consensus.log(), host, patience));
             }
         }
-        replica_states
+        sightings
     }
 
     fn watch(&mut self, now: Moment, node: NodeId) -> &mut FollowerWatch {

@@ -1,12 +1,11 @@
 //! One replica's part in its group: the [`Consensus`], and the timers and choices that drive it.
 
 mod allowance;
-mod campaigning;
 mod election_timer;
 mod followers;
+mod forks;
 mod handover;
 mod leading;
-mod lineage_checks;
 mod reconcile;
 mod results;
 mod tally;
@@ -19,16 +18,17 @@ use rand_chacha::ChaCha8Rng;
 use twinrun_proto::disk::{Damaged, LogId, LogWrite};
 use twinrun_proto::proof::{Agreement, Proof};
 use twinrun_proto::view::Placement;
-use twinrun_proto::{Incarnation, Moment, NodeId, Seal, TimelineId};
+use twinrun_proto::{HistoryId, Incarnation, Moment, NodeId, Seal};
 
 use self::election_timer::ElectionTimer;
+pub use self::forks::Fork;
+use self::forks::Forks;
 use self::leading::{Exit, Leading};
 use self::results::Results;
 use crate::consensus::{Consensus, Output, Peers};
-use crate::forks::Forks;
 use crate::log::Reader;
-use crate::membership::{DiskId, ReplicaId};
-use crate::message::{Body, Health, Message, Packet, Piggyback, Verdicts};
+use crate::membership::DiskId;
+use crate::message::{Body, Descent, Fitness, Health, Message, Packet, Rider, Verdicts};
 use crate::timing::*;
 use crate::{Checkpoint, Lineage, Log, Membership};
 
@@ -39,8 +39,6 @@ pub struct Host {
     /// When this thread last woke much later than it meant to. Nobody is blamed for silence before.
     pub resumed_at: Moment,
     pub health: Health,
-    /// It is not only this keeper's disk that says what the placement is.
-    pub is_placement_corroborated: bool,
 }
 
 #[derive(Debug)]
@@ -77,7 +75,7 @@ pub enum Standing {
 pub struct Replicator {
     consensus: Consensus,
     placement: Placement,
-    timeline: TimelineId,
+    history: HistoryId,
     results: Results,
     forks: Forks,
     abstains: bool,
@@ -94,7 +92,7 @@ pub struct Replicator {
     /// The same, for a leader that takes requests.
     served_at: Option<Moment>,
     fenced_at: Option<Moment>,
-    /// This replica, as it was when a leader last named it in [`Piggyback::Leader`].
+    /// This replica, as it was when a leader last named it in [`Rider::Leader`].
     cleared: Option<Incarnation>,
     /// The shard has begun to move here while the process was running.
     is_newcomer: bool,
@@ -102,8 +100,6 @@ pub struct Replicator {
     ack_at: Moment,
     acked: u64,
     is_forced: bool,
-    /// The group has had a log, although its placement may not show that it has had three voters.
-    was_founded: bool,
     /// A term that begins at or before this index may have been logged without an election.
     doubted: Option<u64>,
     rng: ChaCha8Rng,
@@ -113,14 +109,14 @@ pub struct Replicator {
 impl Replicator {
     /// `seed` must be new at each start, for the incarnation is drawn from it.
     pub fn new(
-        (node, timeline): (NodeId, TimelineId),
+        (node, history): (NodeId, HistoryId),
         log: Log,
         placement: Placement,
         now: Moment,
         seed: [u8; 32],
     ) -> Self {
         let mut rng = ChaCha8Rng::from_seed(seed);
-        let results = Results::new(timeline, log.committed().index);
+        let results = Results::new(history, log.committed().index);
         let forks = Forks::new(Lineage::unknown(log.committed()), &log);
         let mut consensus =
             Consensus::new(node, Incarnation(rng.random()), DiskId(rng.random()), log);
@@ -136,7 +132,7 @@ impl Replicator {
             term: consensus.term(),
             consensus,
             placement,
-            timeline,
+            history,
             results,
             forks,
             abstains: false,
@@ -152,19 +148,20 @@ impl Replicator {
             ack_at: Moment::NEVER,
             acked: 0,
             is_forced: false,
-            was_founded: false,
             doubted: Some(u64::MAX),
             rng,
             actions: VecDeque::new(),
         }
     }
 
-    pub fn log(&self) -> &Log {
-        self.consensus.log()
+    /// The checkpoint that the log continues has this lineage.
+    #[must_use]
+    pub fn descending_from(self, lineage: Lineage) -> Self {
+        Self { forks: Forks::new(lineage, self.log()), ..self }
     }
 
-    pub fn me(&self) -> ReplicaId {
-        self.consensus.me()
+    pub fn log(&self) -> &Log {
+        self.consensus.log()
     }
 
     pub fn term(&self) -> u64 {
@@ -235,6 +232,31 @@ impl Replicator {
         self.placement = placement;
     }
 
+    /// For a checkpoint or a snapshot that ends with this committed entry.
+    pub fn lineage_through(&self, last: LogId) -> Lineage {
+        self.forks.lineage_through(last)
+    }
+
+    /// False if a snapshot with this lineage may be from a fork.
+    pub fn may_install(&self, snapshot: &Lineage) -> bool {
+        self.forks.may_install(snapshot, self.leader().is_some() && !self.is_leader())
+    }
+
+    /// As of the last poll, which first checks whether this log's own entries explain a conflict.
+    pub fn fork(&self, now: Moment) -> Option<Fork> {
+        self.forks.fork(now, &self.consensus)
+    }
+
+    /// A disk that has forked in one shard has in all, also where nothing conflicts with it yet. So
+    /// while this is set the replica takes nothing in. Its keeper votes by [`Packet::abstention`].
+    pub fn set_abstains(&mut self, abstains: bool) {
+        self.abstains = abstains;
+    }
+
+    pub fn abstains(&self) -> bool {
+        self.abstains
+    }
+
     /// An injected fault. See [`Consensus::misjudges_logs`].
     pub fn set_misjudges_logs(&mut self, misjudges: bool) {
         self.consensus.misjudges_logs = misjudges;
@@ -242,11 +264,11 @@ impl Replicator {
 
     pub fn handle(&mut self, host: &Host, from: NodeId, packet: Packet) {
         let (now, shard) = (host.now, self.log().shard());
-        let Some((mut message, piggyback, descent)) = packet.open(shard, from) else {
+        let Some((mut message, rider, descent)) = packet.open(shard, from) else {
             return tracing::warn!(%shard, "a replica's message fails its seal");
         };
-        let is_of_this_log = match piggyback {
-            Piggyback::Abstention => self.forks.takes_abstention(&self.consensus, from),
+        let is_of_this_log = match rider {
+            Rider::Abstention => self.forks.takes_abstention(&self.consensus, from),
             _ => self.compare_lineages(now, (from, descent), &mut message),
         };
         if !is_of_this_log || self.abstains || !self.admits(now, from, &message) {
@@ -273,8 +295,8 @@ impl Replicator {
         if is_spoiler {
             self.timer.note_spoiled_election(now, self.rivals_ahead());
         }
-        match (piggyback, &mut self.leading, sender) {
-            (Piggyback::Leader { is_serving, repeat_after, cleared }, ..) if is_from_leader => {
+        match (rider, &mut self.leading, sender) {
+            (Rider::Leader { is_serving, repeat_after, cleared }, ..) if is_from_leader => {
                 if cleared == Some(self.consensus.me().incarnation) {
                     self.cleared = cleared;
                 }
@@ -287,8 +309,8 @@ impl Replicator {
                     self.actions.push_back(Action::LeaderServes(from, term));
                 }
             }
-            (piggyback, Some(leading), Some(sender)) if term == self.term => {
-                leading.note_ack(now, &self.consensus, sender, piggyback);
+            (rider, Some(leading), Some(sender)) if term == self.term => {
+                leading.note_ack(now, &self.consensus, sender, rider);
             }
             _ => {}
         }
@@ -405,6 +427,13 @@ impl Replicator {
         self.actions.pop_front()
     }
 
+    /// Whether the next [`poll`](Self::poll) may start an election.
+    pub fn is_due_to_campaign(&self, host: &Host) -> bool {
+        !self.is_leader()
+            && self.timer.has_expired(host.now)
+            && host.now >= self.campaign_at(host.health)
+    }
+
     pub fn next_wake(&self, health: Health) -> Moment {
         match &self.leading {
             Some(leading) => leading.next_wake(),
@@ -423,18 +452,10 @@ impl Replicator {
 
     /// The store has been replaced by a proven snapshot.
     pub fn install(&mut self, host: &Host, snapshot: Checkpoint, lineage: Lineage) {
-        self.results = Results::new(self.timeline, snapshot.id.index);
+        self.results = Results::new(self.history, snapshot.id.index);
         self.consensus.install(snapshot);
         self.forks.install(lineage, self.consensus.log());
         self.follow_consensus(host);
-    }
-
-    /// Begins the empty log of a split's child with the membership that its parent has committed.
-    pub fn begin_by_charter(&mut self, host: &Host, membership: Membership) {
-        let lineage = Lineage::chartered(&membership);
-        self.install(host, Checkpoint { id: LogId::FIRST, membership }, lineage);
-        let is_preferred = self.placement.preferred_node() == self.me().node;
-        self.timer.restart(if is_preferred { host.now } else { host.now + AWAIT_PREFERRED });
     }
 
     /// The entry at this index is damaged.
@@ -455,7 +476,7 @@ impl Replicator {
     pub fn start_over(&mut self, host: &Host, stored: u64) {
         self.consensus.step_down();
         self.follow_consensus(host);
-        self.results = Results::new(self.timeline, stored);
+        self.results = Results::new(self.history, stored);
         self.actions.push_back(Action::RollBack(stored));
     }
 
@@ -463,6 +484,16 @@ impl Replicator {
     /// is fit to lead, and otherwise steps down.
     pub fn relinquish(&mut self) {
         self.leading.iter_mut().for_each(|leading| leading.must_go = true);
+    }
+
+    /// An operator's override: elect a leader among those that answer. Commits that only the silent
+    /// replicas hold are lost.
+    pub fn force_election(&mut self, now: Moment) {
+        // An order that is repeated must not keep putting off this replica's turn. It would seem silent,
+        // and the others would do without it, even if its disk is the only one that has the commits.
+        if !std::mem::replace(&mut self.is_forced, true) {
+            self.timer.restart(now);
+        }
     }
 
     pub fn is_voter(&self) -> bool {
@@ -473,6 +504,26 @@ impl Replicator {
         let mut peers = self.consensus.peers();
         peers.retain(|peer| self.heard.get(peer).is_none_or(|heard| now - *heard > span));
         peers.into_vec()
+    }
+
+    /// False if the sender's log has forked from this one, or may have.
+    fn compare_lineages(
+        &mut self,
+        now: Moment,
+        (from, descent): (NodeId, Descent),
+        message: &mut Message,
+    ) -> bool {
+        self.forks.follow(self.consensus.log());
+        let ruling = self.forks.judge(now, &self.consensus, (from, descent), message);
+        if ruling.is_conflict {
+            // A term that was logged without an election looks like a fork too.
+            self.doubt_elections(self.log().last().index);
+        }
+        if ruling.needs_answer {
+            let answer = Message { term: self.term, body: Body::Lineage, entries: Vec::new() };
+            self.send(from, answer, Rider::None);
+        }
+        ruling.is_admitted
     }
 
     /// Whether the consensus should see a message. It must be safe whatever this says.
@@ -486,10 +537,7 @@ impl Replicator {
             let watched =
                 self.leading.as_ref().map_or(self.led_at.unwrap_or(heard), Leading::since);
             let is_vacant = now - heard.max(watched) > VACANT_AFTER;
-            // A rehearsal may have replaced a disk that production still counts on.
-            if !self.forks.is_in_doubt(self.log()) {
-                self.consensus.send(from, Body::Fenced { disk: sender.disk, is_vacant });
-            }
+            self.consensus.send(from, Body::Fenced { disk: sender.disk, is_vacant });
             return false;
         }
         match (&message.body, &mut self.leading) {
@@ -503,6 +551,14 @@ impl Replicator {
             }
             _ => true,
         }
+    }
+
+    /// Whether this asks for a vote that this replica must refuse: the term has had another
+    /// candidate, or this one's log has fallen behind since its pre-vote.
+    fn spoils_election(&self, message: &Message) -> bool {
+        let Body::RequestVote(candidacy) = message.body else { return false };
+        let is_behind = message.term > self.term && candidacy.last < self.log().last();
+        !candidacy.is_pre_vote && (message.term == self.term || is_behind)
     }
 
     fn handle_fenced(&mut self, now: Moment, disk: DiskId, is_vacant: bool) {
@@ -552,6 +608,48 @@ impl Replicator {
         }
     }
 
+    fn campaign(&mut self, host: &Host) {
+        let now = host.now;
+        // Empty disks that found the shard again would deny all that it has committed.
+        let would_found_again = self.placement.has_started && self.log().last().index == 0;
+        if self.is_forced && now - self.opened_at > EXCUSE_AFTER {
+            self.consensus.campaign(Some(self.silent_peers(now, EXCUSE_AFTER)));
+        } else if would_found_again {
+            // This only shows the peers that it is there.
+            let ask = Body::AskMembership(self.consensus.me(), LogId::default());
+            self.consensus.peers().into_iter().for_each(|it| self.consensus.send(it, ask.clone()));
+        } else {
+            self.consensus.campaign(None);
+        }
+        self.timer.restart(now + self.rng.random_range(CAMPAIGN_AGAIN));
+    }
+
+    /// The holders that may campaign.
+    fn contenders(&self) -> impl Iterator<Item = NodeId> {
+        self.placement.holders().filter(|holder| Some(*holder) != self.leader())
+    }
+
+    /// The order of campaigns differs between shards, to share out the load.
+    fn rivals_ahead(&self) -> u32 {
+        let (me, preferred) = (self.consensus.me().node, self.placement.preferred_node());
+        let parity = u32::from(self.log().shard().0 % 2);
+        let order = |node: NodeId| (node != preferred, node.0 ^ parity.wrapping_neg());
+        self.contenders().filter(|rival| order(*rival) < order(me)).count() as u32
+    }
+
+    /// No two holders share a turn. One that has no vote, or that keeps stalling, lets a whole round
+    /// of turns pass.
+    fn campaign_at(&self, health: Health) -> Moment {
+        let round = STAGGER * self.contenders().count() as u32;
+        let turn = STAGGER * self.rivals_ahead() + round * u32::from(!self.is_voter());
+        let delay = match health.fitness {
+            Fitness::Fit if !health.is_copying => round * health.is_stalling().into(),
+            Fitness::Fit | Fitness::Unfit => UNFIT_DELAY,
+            Fitness::Caught => CAUGHT_DELAY,
+        };
+        self.timer.campaign_at(turn, delay)
+    }
+
     /// One message for all that has been synced and applied, with the verdicts on it.
     fn acknowledge(&mut self, host: &Host) {
         let durable = self.consensus.durable();
@@ -562,8 +660,25 @@ impl Replicator {
         (self.ack_at, self.acked) = (Moment::NEVER, durable);
         if let Some((leader, message)) = self.consensus.acknowledgement() {
             let (applied, health) = (self.results.applied, host.health);
-            self.send(leader, message, Piggyback::Follower { verdicts, applied, health });
+            self.send(leader, message, Rider::Follower { verdicts, applied, health });
         }
+    }
+
+    /// Drops the log from the first entry, up to `through`, that begins a term and whose votes do not
+    /// bear it out. No follower has taken that entry, so nothing from there on is committed.
+    fn check_elections(&mut self, host: &Host, through: u64, read: Reader) {
+        let log = self.log();
+        let elections = log.uncommitted_elections(read).unwrap_or_default();
+        let unsound =
+            elections.iter().find(|it| it.first.index <= through && !it.is_sound(log.shard()));
+        if let Some(index) = unsound.map(|it| it.first.index) {
+            self.repair(host, index);
+            self.forks.forget_conflicts();
+        }
+    }
+
+    fn doubt_elections(&mut self, through: u64) {
+        self.doubted = self.doubted.max(Some(through));
     }
 
     /// Keeps the timers in step with the term and the role, and turns outputs into actions.
@@ -588,17 +703,17 @@ impl Replicator {
         while let Some(output) = self.consensus.poll_output() {
             match output {
                 Output::Send(to, message) => {
-                    let piggyback = match (&message.body, &self.leading) {
+                    let rider = match (&message.body, &self.leading) {
                         (Body::Append { .. }, Some(leading)) => {
-                            leading.piggyback(to, &self.consensus, &self.placement)
+                            leading.rider(to, &self.consensus, &self.placement)
                         }
                         (Body::Ack(..), _) => {
                             let (applied, health) = (self.results.applied, host.health);
-                            Piggyback::Follower { verdicts: Verdicts::new(), applied, health }
+                            Rider::Follower { verdicts: Verdicts::new(), applied, health }
                         }
-                        _ => Piggyback::None,
+                        _ => Rider::None,
                     };
-                    self.send(to, message, piggyback);
+                    self.send(to, message, rider);
                 }
                 Output::Cut(index) => {
                     self.results.roll_back(index - 1);
@@ -608,19 +723,16 @@ impl Replicator {
                     self.actions.push_back(Action::FetchSnapshot { min_index });
                 }
                 Output::Diverged => {
-                    self.results = Results::new(self.timeline, 0);
+                    self.results = Results::new(self.history, 0);
                     self.actions.push_back(Action::DiscardStore);
                 }
             }
         }
     }
 
-    fn send(&mut self, to: NodeId, message: Message, piggyback: Piggyback) {
-        let (Placement { has_started, joining, leaving, .. }, me) =
-            (&self.placement, self.consensus.me().node);
-        let has_had_log = *has_started && !joining.contains(&me) && !leaving.contains(&me);
-        let descent = self.forks.descent_for(self.log(), to, &message.body, has_had_log);
-        let packet = Packet::new(self.log().shard(), me, message, piggyback, descent);
+    fn send(&mut self, to: NodeId, message: Message, rider: Rider) {
+        let (shard, descent) = (self.log().shard(), self.forks.descent_for(to, &message.body));
+        let packet = Packet::new(shard, self.consensus.me().node, message, rider, descent);
         self.actions.push_back(Action::Send(to, packet));
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use twinrun_proto::view::{Placement, REPLICAS};
 
-use super::followers::ReplicaState;
+use super::followers::Sighting;
 use crate::Membership;
 use crate::consensus::Change;
 use crate::membership::{QUORUM, ReplicaId, Role};
@@ -14,9 +14,8 @@ pub struct Survey<'a> {
     pub me: ReplicaId,
     pub current: &'a Membership,
     pub placement: &'a Placement,
-    pub is_placement_corroborated: bool,
     /// Of every peer, and of the leader itself.
-    pub replica_states: &'a [ReplicaState],
+    pub sightings: &'a [Sighting],
     /// Who has the current membership on disk.
     pub holding: &'a [ReplicaId],
     /// For how long this leader has had that membership.
@@ -33,10 +32,7 @@ impl Survey<'_> {
         };
         let Placement { epoch, .. } = *self.placement;
         let adopt = || Change::Adopt { epoch, holders: self.placement.holders().collect() };
-        // A rehearsal's disk may have a placement that the directory never made. Once that was logged, no
-        // later leader would take the real one for current, and the shard would never regain a third voter.
-        let is_new = epoch > self.current.epoch && self.is_placement_corroborated;
-        change.or_else(|| is_new.then(adopt))
+        change.or_else(|| (epoch > self.current.epoch).then(adopt))
     }
 
     /// Whether a voter that a demotion has left indispensable has gone, or has a stuck disk.
@@ -54,7 +50,7 @@ impl Survey<'_> {
 
     /// Whether a voter has stopped answering, and is soon to be demoted.
     pub fn awaits_demotion(&self) -> bool {
-        let is_fading = |it: &ReplicaState| (CHANGE_PATIENCE..DEMOTE_AFTER).contains(&it.silence);
+        let is_fading = |it: &Sighting| (CHANGE_PATIENCE..DEMOTE_AFTER).contains(&it.silence);
         self.current.voters().count() == REPLICAS
             && self.current.voters().any(|voter| self.is(voter, is_fading))
     }
@@ -85,7 +81,7 @@ impl Survey<'_> {
             return Some(Change::Promote(vec![standby]));
         }
         // After an election, the third may simply not have answered yet.
-        let is_expected = |it: &ReplicaState| it.silence < CHANGE_PATIENCE && !it.health.is_copying;
+        let is_expected = |it: &Sighting| it.silence < CHANGE_PATIENCE && !it.health.is_copying;
         if self.age < CHANGE_PATIENCE && self.standbys().any(|it| self.is(it, is_expected)) {
             return None;
         }
@@ -105,10 +101,9 @@ impl Survey<'_> {
         let mut voters = self.current.voters();
         let voter = voters.clone().find(|it| is_gone(*it)).or(voters.find(|it| is_leaving(*it)))?;
         // A planned move can wait until the two that it relies on are as quick as the one that goes.
-        let leaver = self.replica_states.iter().find(|it| it.node == voter.node && !is_gone(voter));
-        let can_work = |it: &ReplicaState| {
-            let keeps_up =
-                |leaver: &ReplicaState| it.is_level && !it.health.holds_up(leaver.health);
+        let leaver = self.sightings.iter().find(|it| it.node == voter.node && !is_gone(voter));
+        let can_work = |it: &Sighting| {
+            let keeps_up = |leaver: &Sighting| it.is_level && !it.health.holds_up(leaver.health);
             it.is_responsive && !it.health.is_copying && leaver.is_none_or(keeps_up)
         };
         let mut rest = self.current.voters().filter(|other| *other != voter);
@@ -125,7 +120,7 @@ impl Survey<'_> {
             let has_vote = |voter: ReplicaId| voter.node == replica.node && Some(voter) != outgoing;
             !self.current.voters().any(has_vote) && !self.current.is_fenced(replica.disk)
         };
-        let level = self.replica_states.iter().filter(|it| it.is_level).filter_map(|it| it.replica);
+        let level = self.sightings.iter().filter(|it| it.is_level).filter_map(|it| it.replica);
         level.filter(is_free).find(|replica| is_informed && self.is_wanted(*replica))
     }
 
@@ -138,8 +133,8 @@ impl Survey<'_> {
     }
 
     /// Whether no other process has replaced this one, and it is seen to be like this.
-    fn is(&self, replica: ReplicaId, like: impl Fn(&ReplicaState) -> bool) -> bool {
-        let of_node = self.replica_states.iter().find(|it| it.node == replica.node);
+    fn is(&self, replica: ReplicaId, like: impl Fn(&Sighting) -> bool) -> bool {
+        let of_node = self.sightings.iter().find(|it| it.node == replica.node);
         of_node.is_some_and(|it| !it.has_replaced(replica) && like(it))
     }
 }
@@ -149,7 +144,7 @@ mod tests {
     use super::Change::*;
     use super::*;
     use crate::membership::tests::{membership, replica, replicas};
-    use crate::replicator::followers::tests::replica_states;
+    use crate::replicator::followers::tests::sightings;
 
     #[test]
     fn the_membership_follows_the_placement_and_who_is_there() {
@@ -179,37 +174,16 @@ mod tests {
             ("; a1 b1 c1 d1", "a1 b1 d1", "a1 b1 c1 d1", promote("a1 b1 d1")),
         ] {
             let wanted: Vec<_> = replicas(wanted).iter().map(|it| it.node).collect();
-            let (members, replica_states) = (membership(current), replica_states(seen));
+            let (members, sightings) = (membership(current), sightings(seen));
             let survey = Survey {
                 me: replica("a1"),
                 current: &members,
                 placement: &Placement::new(wanted.try_into().unwrap()),
-                is_placement_corroborated: true,
-                replica_states: &replica_states,
+                sightings: &sightings,
                 age: Duration::from_secs(1),
                 holding: &members.electors().collect::<Vec<_>>(),
             };
             assert_eq!(survey.next_change(), expected, "{current}, seeing {seen}");
-        }
-    }
-
-    #[test]
-    fn a_placement_that_only_the_leaders_disk_shows_is_not_adopted() {
-        let (members, replica_states) = (membership("a1 b1 c1"), replica_states("a1 b1 c1"));
-        let nodes: Vec<_> = members.voters().map(|it| it.node).collect();
-        let placement = Placement::new(nodes.try_into().unwrap());
-        for is_placement_corroborated in [false, true] {
-            let survey = Survey {
-                me: replica("a1"),
-                current: &members,
-                placement: &Placement { epoch: members.epoch + 1, ..placement.clone() },
-                is_placement_corroborated,
-                replica_states: &replica_states,
-                age: Duration::from_secs(1),
-                holding: &members.electors().collect::<Vec<_>>(),
-            };
-            let is_adopted = matches!(survey.next_change(), Some(Adopt { .. }));
-            assert_eq!(is_adopted, is_placement_corroborated);
         }
     }
 }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use twinrun_proto::disk::LogId;
 use twinrun_proto::proof::{Place, Quorum, Verdict};
-use twinrun_proto::{Seal, TimelineId};
+use twinrun_proto::{HistoryId, Seal};
 
 use crate::Membership;
 use crate::consensus::Consensus;
@@ -15,7 +15,7 @@ const VERDICTS_PER_MESSAGE: usize = 4096;
 
 #[derive(Default)]
 pub struct Results {
-    timeline: TimelineId,
+    history: HistoryId,
     /// Each entry, with the sum of the seals of its statements.
     totals: VecDeque<(LogId, Seal)>,
     /// The last entry that has been applied.
@@ -25,8 +25,8 @@ pub struct Results {
 }
 
 impl Results {
-    pub fn new(timeline: TimelineId, applied: u64) -> Self {
-        Self { timeline, applied, ..Self::default() }
+    pub fn new(history: HistoryId, applied: u64) -> Self {
+        Self { history, applied, ..Self::default() }
     }
 
     pub fn push(&mut self, id: LogId, total: Seal) {
@@ -56,7 +56,7 @@ impl Results {
     /// What a verdict on this entry is bound to.
     pub fn scope(&self, consensus: &Consensus, id: LogId, members: &Membership) -> (Place, Quorum) {
         let place = Place { shard: consensus.log().shard(), term: id.term, index: id.index };
-        (place, Quorum { timeline: self.timeline, membership: members.seal() })
+        (place, Quorum { history: self.history, membership: members.seal() })
     }
 
     /// This replica's verdicts on the entries that it has applied and synced since the last call.

@@ -10,23 +10,17 @@ use std::ops::Range;
 
 use twinrun_proto::disk::{Ballot, LogEntry, LogId, LogWrite, Tombstone};
 use twinrun_proto::view::Placement;
-use twinrun_proto::{Incarnation, Moment, NodeId, Seal, ShardId};
+use twinrun_proto::{Incarnation, NodeId, Seal, ShardId};
 use twinrun_replication::consensus::{Change, Consensus, Output};
-use twinrun_replication::forks::{Forks, Ruling};
-use twinrun_replication::membership::{DiskId, QUORUM, ReplicaId};
-use twinrun_replication::message::{Body, Descent, Message};
-use twinrun_replication::{Checkpoint, Lineage, Log, Membership, entry};
-
-/// What a rehearsal commits.
-const REHEARSED: &[u8] = b"rehearsed";
+use twinrun_replication::membership::DiskId;
+use twinrun_replication::message::{Body, Message};
+use twinrun_replication::{Checkpoint, Log, entry};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Disk {
     ballot: Ballot,
     pub entries: Vec<LogEntry>,
     tombstone: Tombstone,
-    /// In the head of a split's child.
-    charter: Option<Membership>,
 }
 
 impl Disk {
@@ -39,8 +33,7 @@ impl Disk {
     pub fn rolled_back(&self, count: usize) -> Self {
         let entries = self.entries[..count].to_vec();
         let term = entries.last().map_or(0, |entry| entry.term);
-        let charter = self.charter.clone().filter(|_| count > 0);
-        Self { ballot: Ballot { term, ..self.ballot }, entries, charter, ..Self::default() }
+        Self { ballot: Ballot { term, ..self.ballot }, entries, tombstone: Tombstone::default() }
     }
 }
 
@@ -48,8 +41,6 @@ impl Disk {
 pub struct Process {
     pub consensus: Consensus,
     pub disk: Disk,
-    /// Only where a rehearsal is possible. Elsewhere the consensus must be safe without them.
-    forks: Option<Forks>,
 }
 
 impl Process {
@@ -63,7 +54,7 @@ impl Process {
     }
 
     pub fn sync(&mut self) {
-        let Self { consensus, disk, .. } = self;
+        let Self { consensus, disk } = self;
         consensus.log_mut().submit(|writes| {
             for write in writes {
                 match write {
@@ -96,24 +87,6 @@ impl Process {
         self.take_messages()
     }
 
-    /// What goes with a message. The first three nodes have held the shard since it started.
-    fn descent_for(&mut self, to: NodeId, message: &Message) -> Descent {
-        let (has_had_log, Some(forks)) = (self.node().0 < 3, &mut self.forks) else {
-            return Descent::default();
-        };
-        forks.follow(self.consensus.log());
-        forks.descent_for(self.consensus.log(), to, &message.body, has_had_log)
-    }
-
-    /// No time passes, so nothing that a peer has shown is ever too old.
-    fn judge(&mut self, from: (NodeId, Descent), message: &mut Message) -> Ruling {
-        let Some(forks) = &mut self.forks else {
-            return Ruling { is_admitted: true, ..Ruling::default() };
-        };
-        forks.follow(self.consensus.log());
-        forks.judge(Moment(0), &self.consensus, from, message)
-    }
-
     fn take_messages(&mut self) -> Vec<(NodeId, Message)> {
         let sent = |output| if let Output::Send(to, it) = output { Some((to, it)) } else { None };
         std::iter::from_fn(|| self.consensus.poll_output()).filter_map(sent).collect()
@@ -123,16 +96,6 @@ impl Process {
     fn prefix(&self, index: u64) -> Vec<Seal> {
         self.disk.entries[..index as usize].iter().map(|it| Seal::of_bytes(&it.data)).collect()
     }
-}
-
-/// How a group's log begins.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-enum Origin {
-    Election,
-    /// A split's child. Its parent may still hear from each of these, whether or not it has ended.
-    Reporting(BTreeSet<ReplicaId>),
-    /// The parent's log holds one charter. That is the safety of a group that is already running.
-    Charter(Membership),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -147,35 +110,14 @@ pub struct Group {
     /// The longest log whose last entry has had the verdicts of two nodes, and that entry's ID.
     proven: (Vec<Seal>, LogId),
     pub has_contradiction: bool,
-    checks_lineages: bool,
-    origin: Origin,
 }
 
 impl Group {
-    fn of_empty_disks(origin: Origin, checks_lineages: bool) -> Self {
-        let (processes, starts, verdicts, proven, has_contradiction) = Default::default();
-        let mut group = Self {
-            processes,
-            nodes: 3,
-            starts,
-            verdicts,
-            proven,
-            has_contradiction,
-            checks_lineages,
-            origin,
-        };
-        (0..3).for_each(|node| group.start(node as usize, NodeId(node), Disk::default()));
-        group
-    }
-
-    /// A split's child that has no charter yet.
-    pub fn forking(checks_lineages: bool) -> Self {
-        Self::of_empty_disks(Origin::Reporting(BTreeSet::new()), checks_lineages)
-    }
-
     /// The first three nodes, with the first as their leader, and any others as empty learners.
-    pub fn founded(nodes: u32, checks_lineages: bool) -> Self {
-        let mut group = Self::of_empty_disks(Origin::Election, checks_lineages);
+    pub fn founded(nodes: u32) -> Self {
+        let (processes, starts, verdicts, proven, has_contradiction) = Default::default();
+        let mut group = Self { processes, nodes: 3, starts, verdicts, proven, has_contradiction };
+        (0..3).for_each(|node| group.start(node as usize, NodeId(node), Disk::default()));
         assert!(group.elect(0, &[1, 2]));
         group.settle(&[1, 2]);
         let all = group.processes.iter().map(|it| it.consensus.me()).collect();
@@ -189,73 +131,25 @@ impl Group {
         group
     }
 
-    /// Every list of voters that the parent could put in its charter now.
-    pub fn possible_charters(&self) -> Vec<Vec<ReplicaId>> {
-        let Origin::Reporting(reported) = &self.origin else { return Vec::new() };
-        let are_distinct = |voters: &[ReplicaId]| voters.is_sorted_by(|a, b| a.node < b.node);
-        let reported: Vec<_> = reported.iter().copied().collect();
-        crate::subsets(&reported).filter(|it| it.len() >= QUORUM && are_distinct(it)).collect()
-    }
-
-    pub fn grant_charter(&mut self, voters: Vec<ReplicaId>) {
-        self.origin = Origin::Charter(Membership::of_voters(voters));
-    }
-
-    /// Begins an empty log by the charter. A snapshot from before the child's first entry does the
-    /// same. Either may come at any time, any number of times, and to a process that is not listed.
-    pub fn begin(&mut self, at: usize) -> bool {
-        let Process { consensus, disk, forks } = &mut self.processes[at];
-        let (Origin::Charter(membership), true) = (&self.origin, disk.entries.is_empty()) else {
-            return false;
-        };
-        disk.charter = Some(membership.clone());
-        consensus.install(Checkpoint { id: LogId::FIRST, membership: membership.clone() });
-        if let Some(forks) = forks {
-            forks.install(Lineage::chartered(membership), consensus.log());
-        }
-        self.processes[at].sync();
-        true
-    }
-
-    /// A replica of a child takes no part without a log, until the child has been seen to run.
-    pub fn awaits_charter(&self, at: usize) -> bool {
-        self.origin != Origin::Election
-            && self.processes[at].disk.entries.is_empty()
-            && self.proven.1 <= LogId::FIRST
-    }
-
     /// Brings these followers level with the first process.
     pub fn settle(&mut self, followers: &[usize]) {
-        self.settle_with(0, followers);
-    }
-
-    pub fn settle_with(&mut self, leader: usize, followers: &[usize]) {
-        self.processes[leader].sync();
-        followers.iter().for_each(|follower| while self.replicate(leader, *follower) {});
+        self.processes[0].sync();
+        followers.iter().for_each(|follower| while self.replicate(0, *follower) {});
         self.count_verdicts();
     }
 
     /// Starts a process in place of the one at `slot`, or beside all the others.
     pub fn start(&mut self, slot: usize, node: NodeId, disk: Disk) {
         self.starts += 1;
-        let (checkpoint, lineage) =
-            disk.charter.clone().map_or_else(Default::default, |membership| {
-                let lineage = Lineage::chartered(&membership);
-                (Checkpoint { id: LogId::FIRST, membership }, lineage)
-            });
         let held = (disk.ballot, 1..disk.entries.len() as u64 + 1);
         let read = |range, _| Ok(disk.read(range));
-        let log =
-            Log::open(ShardId(0), held, checkpoint, usize::MAX, &read).succeeding(disk.tombstone);
+        let log = Log::open(ShardId(0), held, Checkpoint::default(), usize::MAX, &read)
+            .succeeding(disk.tombstone);
         let (incarnation, new_disk) = (Incarnation(self.starts), DiskId(100 + self.starts));
-        let forks = self.checks_lineages.then(|| Forks::new(lineage, &log));
         let mut process =
-            Process { consensus: Consensus::new(node, incarnation, new_disk, log), disk, forks };
+            Process { consensus: Consensus::new(node, incarnation, new_disk, log), disk };
         process.consensus.set_placement(&placement(self.nodes));
         process.sync();
-        if let Origin::Reporting(reported) = &mut self.origin {
-            reported.insert(process.consensus.me());
-        }
         self.processes.splice(slot..self.processes.len().min(slot + 1), [process]);
     }
 
@@ -265,43 +159,6 @@ impl Group {
         let (node, misjudges) = (process.node(), process.consensus.misjudges_logs);
         self.start(slot, node, disk);
         self.processes[slot].consensus.misjudges_logs = misjudges;
-    }
-
-    /// Starts copies of all the disks, and returns the one that wins their election. With no `partners`
-    /// the rehearsal ends there. Otherwise they become its fellow voters, and commit a request.
-    pub fn rehearse(&self, winner: usize, partners: &[usize]) -> Option<Disk> {
-        let (mut copy, nodes) = (self.clone(), 0..self.nodes as usize);
-        // No process of the rehearsal is one of production's.
-        copy.starts += 1000;
-        nodes.clone().for_each(|at| copy.start_like(at, at, self.processes[at].disk.clone()));
-        // It finishes a split by itself, with a charter of its own if the copies had none.
-        let is_own_charter = matches!(copy.origin, Origin::Reporting(_));
-        if is_own_charter {
-            copy.grant_charter(nodes.clone().map(|it| copy.processes[it].consensus.me()).collect());
-        }
-        nodes.clone().for_each(|at| _ = copy.begin(at));
-        let others: Vec<_> = nodes.filter(|it| *it != winner).collect();
-        copy.elect(winner, &others);
-        copy.processes[winner].consensus.is_leader().then_some(())?;
-        copy.settle_with(winner, partners);
-        if !partners.is_empty() {
-            let voters =
-                partners.iter().chain([&winner]).map(|it| copy.processes[*it].consensus.me());
-            let promotion = Change::Promote(voters.collect());
-            (is_own_charter || copy.change(winner, &promotion)).then_some(())?;
-            copy.settle_with(winner, partners);
-            copy.change(winner, &Change::Nominate(None));
-            copy.processes[winner].consensus.propose(None, 0, |data| data.extend(REHEARSED));
-            copy.settle_with(winner, partners);
-        }
-        Some(copy.processes.swap_remove(winner).disk)
-    }
-
-    /// Whether any node but this one has taken a rehearsal's request.
-    pub fn has_adopted_rehearsal(&self, faulty: NodeId) -> bool {
-        let sound = self.processes.iter().filter(|it| it.node() != faulty);
-        let mut entries = sound.flat_map(|it| &it.disk.entries);
-        entries.any(|it| it.data.windows(REHEARSED.len()).any(|part| part == REHEARSED))
     }
 
     /// Campaigns among these voters, and again if their answers show a higher term. Returns whether
@@ -373,8 +230,7 @@ impl Group {
     /// Whether every leader of a later term than the last proven entry's holds that entry.
     pub fn leaders_hold_what_is_proven(&self) -> bool {
         let (_, id) = self.proven;
-        let mut later = self.leaders().filter(|it| it.term() > id.term);
-        id.index == 0 || later.all(|leader| leader.log().holds(id))
+        self.leaders().filter(|it| it.term() > id.term).all(|leader| leader.log().holds(id))
     }
 
     pub fn has_two_leaders_in_a_term(&self) -> bool {
@@ -410,31 +266,20 @@ impl Group {
 
     /// Hands `to` those of the messages that are for its node, and `from` the answers.
     fn exchange(&mut self, from: usize, to: usize, messages: &[(NodeId, Message)]) {
-        let [sender, node] = [from, to].map(|it| self.processes[it].node());
+        let (sender, receiver) = (self.processes[from].node(), &mut self.processes[to]);
+        let node = receiver.node();
         let mut is_following = false;
         for (_, message) in messages.iter().filter(|(to, _)| *to == node) {
-            is_following |= self.deliver(from, to, message.clone());
+            is_following |= receiver.consensus.handle(sender, message.clone());
         }
-        let receiver = &mut self.processes[to];
         receiver.sync();
         let mut answers = receiver.take_messages();
         answers.extend(receiver.consensus.acknowledgement().filter(|_| is_following));
+        let asker = &mut self.processes[from];
         for (_, answer) in answers.into_iter().filter(|(to, _)| *to == sender) {
-            self.deliver(to, from, answer);
+            asker.consensus.handle(node, answer);
         }
-        self.processes[from].take_messages();
-    }
-
-    /// Returns whether the receiver takes the sender for its leader.
-    fn deliver(&mut self, from: usize, to: usize, mut message: Message) -> bool {
-        let [sender, node] = [from, to].map(|it| self.processes[it].node());
-        let descent = self.processes[from].descent_for(node, &message);
-        let receiver = &mut self.processes[to];
-        let ruling = receiver.judge((sender, descent), &mut message);
-        if ruling.needs_answer {
-            receiver.consensus.send(sender, Body::Lineage);
-        }
-        ruling.is_admitted && receiver.consensus.handle(sender, message)
+        asker.take_messages();
     }
 }
 

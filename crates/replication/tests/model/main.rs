@@ -1,8 +1,7 @@
 //! Checks the rules for elections, restarts and changes of membership, on the real consensus code.
 //!
 //! Any process may restart at any time, or delete its replica and start a new one. One node is
-//! faulty: it may also come back with an old or empty disk or one from a rehearsal, run twice at
-//! once, or misjudge logs.
+//! faulty: it may also come back with an old or empty disk, run twice at once, or misjudge logs.
 //! `cargo test` searches every order of a few such events.
 //! `cargo test --release -p twinrun-replication --test model -- --ignored` goes deeper.
 
@@ -13,7 +12,7 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 use twinrun_replication::consensus::Change;
-use twinrun_replication::membership::{ReplicaId, Role};
+use twinrun_replication::membership::Role;
 
 use self::group::{Disk, Group};
 
@@ -26,7 +25,6 @@ struct Budget {
     changes: u8,
     restarts: u8,
     deletions: u8,
-    rehearsals: u8,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -51,14 +49,11 @@ enum Start {
     ElectedByThree,
     /// After that, with a twin, the leader alone has dropped as many standbys as it may.
     Abandoned,
-    /// A split's child, before its parent has named its voters.
-    Forking,
 }
 
 impl Start {
     /// Where the long random runs begin.
-    const WANDERED: [Self; 7] = [
-        Self::Forking,
+    const WANDERED: [Self; 6] = [
         Self::ThreeVoters,
         Self::TwoVoters,
         Self::Moving,
@@ -70,7 +65,6 @@ impl Start {
     fn nodes(self) -> u32 {
         match self {
             Self::ThreeVoters | Self::Cloned { .. } | Self::TwoVoters | Self::Dropped => 3,
-            Self::Forking => 3,
             _ => 4,
         }
     }
@@ -101,8 +95,6 @@ struct State {
     group: Group,
     faulty: usize,
     budget: Budget,
-    /// The faulty node's disk as a rehearsal has left it, until the node boots on it.
-    rehearsed: Option<Disk>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -128,15 +120,6 @@ enum Step {
     },
     /// The shard leaves this process's node and returns. Safety must not rest on when it does.
     Delete(usize),
-    /// Copies of the disks run by themselves. See [`Group::rehearse`].
-    Rehearse {
-        partners: Vec<usize>,
-    },
-    BootFromRehearsal,
-    /// A split's parent names its child's first voters.
-    Charter(Vec<ReplicaId>),
-    /// See [`Group::begin`].
-    Begin(usize),
 }
 
 impl Model for Rules {
@@ -144,9 +127,8 @@ impl Model for Rules {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        let mut group = Group::founded(self.start.nodes(), self.budget.rehearsals > 0);
+        let mut group = Group::founded(self.start.nodes());
         match self.start {
-            Start::Forking => group = Group::forking(self.budget.rehearsals > 0),
             Start::ThreeVoters | Start::Cloned { has_restart: false } => {}
             Start::Cloned { has_restart: true } => {
                 let third = group.processes[2].clone();
@@ -189,13 +171,11 @@ impl Model for Rules {
                 let original = group.processes[faulty].clone();
                 group.start(group.processes.len(), original.node(), original.disk);
             }
-            State { group, faulty, budget: self.budget, rehearsed: None }
+            State { group, faulty, budget: self.budget }
         };
         let suspects = match self.start {
             // With three voters, the two followers are alike.
             Start::ThreeVoters | Start::Cloned { .. } => 0..2,
-            // All three are alike.
-            Start::Forking => 0..1,
             // Only this voter is in both elections. `deeper` tries each node, from `Demoted`.
             Start::Abandoned | Start::Dropped => 1..2,
             _ => 0..group.processes.len(),
@@ -203,29 +183,14 @@ impl Model for Rules {
         suspects.map(with_faulty).collect()
     }
 
-    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
-        let State { group, faulty, budget, rehearsed } = state;
+    fn actions(&self, State { group, faulty, budget }: &State, steps: &mut Vec<Step>) {
         let processes = &group.processes;
-        if budget.rehearsals > 0 {
-            let others: Vec<_> =
-                (0..self.start.nodes() as usize).filter(|it| it != faulty).collect();
-            steps.extend(
-                subsets(&others).chain([Vec::new()]).map(|partners| Step::Rehearse { partners }),
-            );
-        }
-        steps.extend(rehearsed.is_some().then_some(Step::BootFromRehearsal));
-        steps.extend(group.possible_charters().into_iter().map(Step::Charter));
-        let is_forking = matches!(self.start, Start::Forking);
-        // The faulty node may have a view from a rehearsal, in which the child has started.
-        let takes_part = |at: &usize| at == faulty || !group.awaits_charter(*at);
         let has_twin =
             processes.iter().filter(|it| it.node() == processes[*faulty].node()).count() > 1;
         for (at, process) in processes.iter().enumerate() {
-            let others = (0..processes.len()).filter(|it| processes[*it].node() != process.node());
-            let others: Vec<_> = others.filter(takes_part).collect();
-            steps
-                .extend((is_forking && process.disk.entries.is_empty()).then_some(Step::Begin(at)));
-            if budget.elections > 0 && takes_part(&at) {
+            let others: Vec<_> =
+                (0..processes.len()).filter(|it| processes[*it].node() != process.node()).collect();
+            if budget.elections > 0 {
                 steps.extend(subsets(&others).map(|voters| Step::Elect { candidate: at, voters }));
             }
             if process.consensus.is_leader() {
@@ -242,7 +207,7 @@ impl Model for Rules {
             let whole = process.disk.entries.len();
             if budget.restarts > 0 && process.node() == processes[*faulty].node() && !self.misjudges
             {
-                for kept in (usize::from(!is_forking)..=whole).map(Some).chain([None]) {
+                for kept in (1..=whole).map(Some).chain([None]) {
                     steps.push(Step::Start { like: at, is_twin: false, kept });
                     steps.extend((!has_twin).then_some(Step::Start {
                         like: at,
@@ -258,7 +223,7 @@ impl Model for Rules {
 
     fn next_state(&self, state: &State, step: Step) -> Option<State> {
         let mut next = state.clone();
-        let State { group, faulty, budget, rehearsed } = &mut next;
+        let State { group, budget, .. } = &mut next;
         match step {
             Step::Elect { candidate, voters } => {
                 group.elect(candidate, &voters).then(|| budget.elections -= 1)?;
@@ -284,13 +249,6 @@ impl Model for Rules {
                 group.start_like(at, at, group.processes[at].deleted());
                 budget.deletions -= 1;
             }
-            Step::Rehearse { partners } => {
-                *rehearsed = Some(group.rehearse(*faulty, &partners)?);
-                budget.rehearsals -= 1;
-            }
-            Step::BootFromRehearsal => group.start_like(*faulty, *faulty, rehearsed.take()?),
-            Step::Charter(voters) => group.grant_charter(voters),
-            Step::Begin(at) => group.begin(at).then_some(())?,
         }
         if !self.has_slow_leaders {
             group.processes.iter_mut().for_each(|process| process.sync());
@@ -310,13 +268,7 @@ impl Model for Rules {
             Property::always("a term has one leader", |_, it: &State| {
                 !it.group.has_two_leaders_in_a_term()
             }),
-            // A rehearsal uses production's IDs again. It is lineages that keep those logs apart.
-            Property::always("equal IDs mean equal logs", |rules: &Self, it: &State| {
-                rules.budget.rehearsals > 0 || it.group.logs_match()
-            }),
-            Property::always("no rehearsal is adopted", |_, it: &State| {
-                !it.group.has_adopted_rehearsal(it.group.processes[it.faulty].node())
-            }),
+            Property::always("equal IDs mean equal logs", |_, it: &State| it.group.logs_match()),
             // Without this, a model in which nothing could happen would pass.
             Property::sometimes(PROGRESS, |_, it: &State| it.group.proven_term() > 1),
         ]
@@ -350,17 +302,13 @@ fn changes(group: &Group, leader: usize) -> Vec<Change> {
 }
 
 fn rules(start: Start, [elections, changes, restarts]: [u8; 3]) -> Rules {
-    let budget = Budget { elections, changes, restarts, deletions: 0, rehearsals: 0 };
+    let budget = Budget { elections, changes, restarts, deletions: 0 };
     Rules { start, budget, misjudges: false, has_slow_leaders: false }
 }
 
 impl Rules {
     fn with_deletions(self, deletions: u8) -> Self {
         Self { budget: Budget { deletions, ..self.budget }, ..self }
-    }
-
-    fn with_rehearsal(self) -> Self {
-        Self { budget: Budget { rehearsals: 1, ..self.budget }, ..self }
     }
 }
 
@@ -379,8 +327,11 @@ fn search(rules: Rules) {
 }
 
 /// Long random runs, which reach what the budgets of a full search cannot.
-fn wander(rules: Rules, starts: Vec<State>, runs: u64) {
-    let invariants = &rules.properties()[..5];
+fn wander(start: Start, misjudges: bool, runs: u64) {
+    let rules = Rules { misjudges, has_slow_leaders: true, ..rules(start, [6, 14, 4]) };
+    let invariants = &rules.properties()[..4];
+    // Few elections can be won once replicas have been deleted, so half of the runs delete none.
+    let starts = [rules, rules.with_deletions(2)].map(|it| it.init_states()).concat();
     for (seed, mut state) in (0..runs).zip(starts.into_iter().cycle()) {
         let (dice, mut taken) = (&mut ChaCha8Rng::seed_from_u64(seed), Vec::new());
         for _ in 0..400 {
@@ -388,12 +339,9 @@ fn wander(rules: Rules, starts: Vec<State>, runs: u64) {
             rules.actions(&state, &mut steps);
             // Faults and elections are many to choose from, and would all be spent at the start.
             let weight = |step: &Step| match step {
-                Step::Start { .. }
-                | Step::Delete(_)
-                | Step::Rehearse { .. }
-                | Step::BootFromRehearsal => 1,
+                Step::Start { .. } | Step::Delete(_) => 1,
                 Step::Elect { .. } => 4,
-                Step::Change { .. } | Step::Charter(_) | Step::Begin(_) => 12,
+                Step::Change { .. } => 12,
                 Step::Replicate { .. } | Step::Sync(_) => 60,
             };
             let Ok(step) = steps.choose_weighted(dice, weight) else { break };
@@ -409,18 +357,11 @@ fn wander(rules: Rules, starts: Vec<State>, runs: u64) {
 
 fn wander_from_each_start(runs: u64) {
     for start in Start::WANDERED {
-        let rules = Rules { has_slow_leaders: true, ..rules(start, [6, 14, 4]) };
+        wander(start, false, runs);
         // A node that misjudges logs has none of the other faults.
-        let misjudging = (!start.has_twin()).then_some(Rules { misjudges: true, ..rules });
-        for rules in misjudging.into_iter().chain([rules]) {
-            // Few elections can be won once replicas have been deleted, so half of the runs delete none.
-            wander(
-                rules,
-                [rules, rules.with_deletions(2)].map(|it| it.init_states()).concat(),
-                runs,
-            );
+        if !start.has_twin() {
+            wander(start, true, runs);
         }
-        wander(rules.with_rehearsal(), rules.with_rehearsal().init_states(), runs);
     }
 }
 
@@ -490,7 +431,7 @@ fn a_node_that_misjudges_logs() {
 #[test]
 fn a_node_that_misjudges_logs_adds_nothing_to_the_real_leaders_term() {
     let (leader, old_voter, faulty, newcomer) = (0, 1, 2, 3);
-    let mut group = Group::founded(4, false);
+    let mut group = Group::founded(4);
     let [voter, successor] = [faulty, newcomer].map(|it| group.processes[it].consensus.me());
     let demotion = Change::Demote { voter, successor: Some(successor) };
     for change in [demotion, Change::Promote(vec![successor])] {
@@ -524,51 +465,6 @@ fn a_node_that_misjudges_logs_adds_nothing_to_the_real_leaders_term() {
 }
 
 #[test]
-fn a_disk_from_a_rehearsal() {
-    for start in [Start::ThreeVoters, Start::TwoVoters] {
-        search(rules(start, [1, 1, 0]).with_rehearsal());
-        search(rules(start, [1, 0, 1]).with_rehearsal());
-    }
-}
-
-#[test]
-fn the_child_of_a_split() {
-    search(rules(Start::Forking, [2, 0, 1]));
-    search(rules(Start::Forking, [1, 1, 1]));
-    search(rules(Start::Forking, [1, 0, 1]).with_rehearsal());
-}
-
-#[test]
-fn a_voter_that_never_had_the_charter_helps_to_outlast_an_old_or_empty_disk() {
-    let mut group = Group::forking(true);
-    let old = group.processes[0].disk.clone();
-    group.grant_charter(group.processes.iter().map(|it| it.consensus.me()).collect());
-    assert!(group.begin(0) && group.begin(1) && group.elect(0, &[1]));
-    group.settle(&[1]);
-    for wrong in [Disk::default(), old] {
-        let mut group = group.clone();
-        let disks = [wrong, group.processes[1].disk.clone(), group.processes[2].disk.clone()];
-        disks.into_iter().enumerate().for_each(|(at, disk)| group.start_like(at, at, disk));
-        assert!(group.elect(1, &[0, 2]));
-    }
-}
-
-/// The second such election leaves no voter, as a unanimous one does. But the absent voter did not vote
-/// in it, so its longer log is no sign of a rehearsal.
-#[test]
-fn a_winner_by_three_of_four_restarts_and_needs_no_witness() {
-    let rules = rules(Start::Demoted { has_twin: false }, [0, 0, 0]).with_rehearsal();
-    let mut group = rules.init_states().swap_remove(0).group;
-    assert!(group.elect(1, &[2, 3]));
-    group.settle_with(1, &[0, 2, 3]);
-    let promotion = Change::Promote(vec![group.processes[3].consensus.me()]);
-    assert!(group.change(1, &promotion) && group.elect(2, &[0, 3]));
-    group.processes.iter_mut().for_each(|process| process.sync());
-    group.start_like(2, 2, group.processes[2].disk.clone());
-    assert!(group.elect(2, &[0, 1, 3]));
-}
-
-#[test]
 fn long_runs() {
     wander_from_each_start(400);
 }
@@ -584,17 +480,5 @@ fn deeper() {
     search(rules(Start::Demoted { has_twin: false }, [1, 1, 1]));
     search(rules(Start::Demoted { has_twin: true }, [2, 1, 0]));
     search(Rules { misjudges: true, ..rules(Start::ThreeVoters, [3, 1, 0]) });
-    search(rules(Start::ThreeVoters, [1, 1, 1]).with_rehearsal());
-    search(rules(Start::TwoVoters, [1, 1, 1]).with_rehearsal());
-    search(rules(Start::Forking, [1, 1, 2]));
-    search(rules(Start::Forking, [2, 0, 0]).with_rehearsal());
     wander_from_each_start(100_000);
-}
-
-/// A known fault, which the manual lists under the limits of replication. Once it is fixed, this belongs in `deeper`.
-#[test]
-#[ignore = "takes minutes"]
-#[should_panic(expected = "no rehearsal is adopted")]
-fn two_copies_of_a_rehearsals_disk_can_bring_its_commits_in() {
-    search(rules(Start::Forking, [2, 0, 1]).with_rehearsal());
 }

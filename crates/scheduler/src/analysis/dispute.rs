@@ -2,7 +2,9 @@
 
 use twinrun_proto::divergence::Cause;
 use twinrun_proto::evidence::{Disagreement, Testimony, is_off_tape};
-use twinrun_proto::outcome::{AttemptId, Ending, Execution, Member, Outcome, input_seal};
+use twinrun_proto::outcome::{
+    AttemptId, Ending, Execution, FORBIDDEN_CALL, Member, Outcome, input_seal,
+};
 use twinrun_proto::request::Record;
 use twinrun_proto::worker::{Replay, Report, Step};
 use twinrun_proto::{BuildId, Entity, Name, NodeId, Seal, codec};
@@ -133,10 +135,11 @@ impl Dispute {
     }
 }
 
-/// A library may keep trying such a call for a while after its first use in a process, so a worker that
-/// has just started differs from the rest with nothing wrong in its machine.
+/// A library may make such a call only on its first use in a process, so a worker that has just
+/// started differs from the rest with nothing wrong in its machine.
 pub fn is_forbidden_call(report: &Report) -> bool {
-    ending(&report.outcome).is_some_and(|ending| ending.forbidden_call().is_some())
+    let ending = ending(&report.outcome);
+    matches!(ending, Some(Ending::Fail { message }) if message.starts_with(FORBIDDEN_CALL))
 }
 
 fn ending(outcome: &[u8]) -> Option<Ending> {

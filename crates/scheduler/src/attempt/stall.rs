@@ -51,7 +51,7 @@ impl CrewAttempt {
         }
         self.make_up_numbers(cx, &standings);
         if self.is_open() && self.age.is_roll_call_due(&mut cx.pool) {
-            for copy in (0..self.copies.len()).filter(|copy| self.awaits_report_from(*copy)) {
+            for copy in (0..self.copies.len()).filter(|copy| self.is_owed_by(*copy)) {
                 cx.pool.send(self.copies[copy].node(), ToWorker::RollCall(self.id()));
             }
         }
@@ -62,7 +62,7 @@ impl CrewAttempt {
         let standing = |(at, copy): (usize, &Assignment)| {
             let presence = copy.presence(pool);
             let ailing = presence == Presence::Present
-                && self.awaits_report_from(at)
+                && self.is_owed_by(at)
                 && (copy.is_silent(pool, pool.patience.for_answers())
                     || pool.get(copy.node()).is_some_and(|worker| worker.has_lapsed()));
             let stopped = ailing && copy.has_stopped(pool);
@@ -91,7 +91,7 @@ impl CrewAttempt {
         is_silent
     }
 
-    fn awaits_report_from(&self, copy: usize) -> bool {
+    fn is_owed_by(&self, copy: usize) -> bool {
         self.open_runs().any(|(_, run)| run.report_of(copy).is_none())
     }
 
@@ -173,7 +173,7 @@ impl CrewAttempt {
     fn is_unusually_late(&self, cx: &mut Context, short: &[Short]) -> bool {
         let firsts = short.iter().filter_map(|it| self.runs[it.run].as_ref()?.first_report);
         let first = firsts.map(|first| first.at).min();
-        first.is_none_or(|first| cx.pool.clock.reached(first + cx.pool.patience.for_chains()))
+        first.is_none_or(|first| cx.pool.clock.reached(first + cx.pool.patience.unusual_lag()))
     }
 
     fn shortfall(&self, cx: &mut Context, index: usize, standings: &[Standing]) -> Option<Short> {

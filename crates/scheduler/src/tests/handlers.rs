@@ -12,8 +12,6 @@ thread_local! {
     pub static HOST: Cell<(usize, u64)> = const { Cell::new((0, 0)) };
     /// The workers that have not yet run `set_up_lazily` since they started, one bit for each.
     pub static NEW_HOSTS: Cell<u32> = const { Cell::new(0) };
-    /// Those of them that are running it now.
-    pub static TRIED_BY: Cell<u32> = const { Cell::new(0) };
     static ENTROPY: Cell<Seal> = const { Cell::new(Seal(1)) };
 }
 
@@ -103,12 +101,10 @@ async fn ask_on_odd_hosts(cx: Context<Counter>, n: u64) -> Result<()> {
     Ok(())
 }
 
-/// Uses a library that opens a socket in a new process, and does without it once that has failed an
-/// invocation. Starting over does not get a handler past it.
+/// Uses a library that opens a socket on its first use in a process, and does without if it cannot.
 async fn set_up_lazily(cx: Context<Counter>, n: u64) -> Result<u64> {
     let this_host = 1 << HOST.get().0;
-    if NEW_HOSTS.get() & this_host != 0 {
-        TRIED_BY.set(TRIED_BY.get() | this_host);
+    if NEW_HOSTS.replace(NEW_HOSTS.get() & !this_host) & this_host != 0 {
         drop(std::net::UdpSocket::bind("127.0.0.1:0"));
     }
     add(cx, n).await

@@ -15,7 +15,7 @@ use twinrun_proto::view::Node;
 use twinrun_proto::worker::{FromWorker, ToWorker};
 use twinrun_proto::{Incarnation, Moment, Now, Timestamp};
 
-use super::handlers::{self, HOST, NEW_HOSTS, TRIED_BY};
+use super::handlers::{self, HOST};
 
 /// An entity whose handlers crash. The worker names the request, and takes no more work.
 pub const CRASHES: &str = "crashes";
@@ -121,7 +121,6 @@ impl Host {
                 self.receive(now, message);
             }
             self.collect(now);
-            NEW_HOSTS.set(NEW_HOSTS.get() & !TRIED_BY.take());
         }
         sent
     }

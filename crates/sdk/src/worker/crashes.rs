@@ -47,10 +47,6 @@ pub fn flagging<T>(flag: &AtomicBool, users_code: impl FnOnce() -> T) -> T {
     users_code()
 }
 
-pub fn is_in_users_code() -> bool {
-    !FLAG.get().is_null()
-}
-
 /// Ends a process in which a thread has crashed. The usual way would wait for any lock that the
 /// thread took in `exit`.
 pub fn exit() -> ! {

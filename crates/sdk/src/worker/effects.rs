@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use twinrun_client::Client;
 use twinrun_handler::claims::{Claimed, Claims, LISTEN_TIME, Permit};
 use twinrun_net::{Node, Sender};
-use twinrun_proto::effect::{ClaimReport, Fate, Token, Unsent};
+use twinrun_proto::effect::{ClaimReport, Fate, Unsent};
 use twinrun_proto::worker::{FromWorker, ToWorker};
 
 use super::threads::spawn_thread;
@@ -74,7 +74,9 @@ impl Effects {
                 let (link, mut claims) = (&link.on_channel(channel), self.claims.lock());
                 tell(link, claims.inquire(link.clone(), token, key));
             }
-            ToWorker::Forget(tokens) => forget(&self.claims, &tokens.open().unwrap_or_default()),
+            ToWorker::Forget(tokens) => {
+                self.claims.lock().forget(&tokens.open().unwrap_or_default())
+            }
             other => return Some(other),
         }
         None
@@ -144,7 +146,7 @@ impl EffectSender {
             let push = async |report: ClaimReport| {
                 let token = report.token;
                 if client.admin().report_claim(report).await.is_ok() {
-                    forget(&self.claims, &[token]);
+                    self.claims.lock().forget(&[token]);
                 }
             };
             join_all(reports.into_iter().map(push)).await;
@@ -156,15 +158,6 @@ impl EffectSender {
         if let Some((link, report)) = change(&mut claims) {
             tell(&link, report);
         }
-    }
-}
-
-/// The reports of these claims are committed. Chaos reads the line that this logs, to tell whether a
-/// worker that it killed had already reported.
-fn forget(claims: &Mutex<Claims<Link>>, tokens: &[Token]) {
-    let answered_late = claims.lock().forget(tokens);
-    for effect in answered_late {
-        tracing::warn!(%effect, "a late answer has been reported");
     }
 }
 

@@ -1,7 +1,7 @@
 //! What a worker's threads share under one lock: the frontend, its links, and the pools.
 //!
-//! Writes and wakings come back as [`Calls`], for the thread to make once it has let go of the lock.
-//! Only the [`Lookout`] is set with it held, so that no thread clears what another has just set.
+//! Nothing here makes a system call. Those that are needed come back as [`Calls`], for the thread to
+//! make once it has let go of the lock.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::thread::Thread;
@@ -13,7 +13,6 @@ use twinrun_net::{Batcher, Due, Sender};
 use twinrun_proto::worker::{FromWorker, ToWorker};
 use twinrun_proto::{Moment, Now};
 
-use super::lookout::Lookout;
 use super::pool::{Held, Pool};
 
 /// Runs that wait on a thread which another has held for this long are handed back to their keepers.
@@ -33,8 +32,8 @@ pub struct Front {
     pub read_at: Moment,
     /// Lookups and work for threads, which only the main thread can start.
     pub tasks: Vec<Output>,
-    /// It is set from the first run until every thread is at rest.
-    pub lookout: Lookout,
+    /// Whether the main thread looks here at each tick.
+    pub is_watched: bool,
 }
 
 /// Each channel of a keeper's connection is one of its threads, and a link of its own to the frontend.
@@ -54,10 +53,10 @@ pub struct Calls {
 }
 
 impl Front {
-    pub fn new(frontend: Frontend, cores: u16, lookout: Lookout) -> Self {
+    pub fn new(frontend: Frontend, cores: u16) -> Self {
         let pools = [0, Pool::SIZE].map(|first| Pool::new(first, cores));
-        let (keepers, listener, read_at, tasks) = Default::default();
-        Self { frontend, pools, keepers, listener, read_at, tasks, lookout }
+        let (keepers, listener, read_at, tasks, is_watched) = Default::default();
+        Self { frontend, pools, keepers, listener, read_at, tasks, is_watched }
     }
 
     pub fn pool(&mut self, executor: ExecutorId) -> &mut Pool {
@@ -119,18 +118,6 @@ impl Front {
         self.listener.take_if(|listener| *listener == executor);
     }
 
-    pub fn is_at_rest(&self) -> bool {
-        self.pools.iter().all(Pool::is_at_rest)
-    }
-
-    /// For a thread that is about to leave the links for some runs. It may put off the main thread's
-    /// next look only if no other thread is in a run, which might be a slow one.
-    pub fn note_leaving_links(&mut self, now: Moment) {
-        if !self.lookout.is_set() || !self.pools.iter().any(Pool::has_running) {
-            self.lookout.postpone(now);
-        }
-    }
-
     /// Whether the links have gone unread for this long.
     pub fn is_deaf(&self, now: Moment, span: Duration) -> bool {
         self.listener.is_none() && now - self.read_at >= span
@@ -158,8 +145,11 @@ impl Front {
         if self.listener.is_none() && turns.is_costly() && !turns.is_at_rest() {
             turns.rouse_any().into_iter().for_each(|thread| self.wake(thread, &mut calls));
         }
-        calls.wakes_main =
-            !self.tasks.is_empty() || self.pools.iter().any(|pool| pool.vacancy(now).is_some());
+        let needs_watching = !self.is_watched && !self.pools.iter().all(Pool::is_at_rest);
+        self.is_watched |= needs_watching;
+        calls.wakes_main = needs_watching
+            || !self.tasks.is_empty()
+            || self.pools.iter().any(|pool| pool.vacancy(now).is_some());
         calls
     }
 

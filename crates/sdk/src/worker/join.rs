@@ -8,7 +8,7 @@ use twinrun_net::{Node, Retries};
 use twinrun_proto::view;
 
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
-/// A keeper of another timeline may dial without pause.
+/// A keeper of another history may dial without pause.
 const SURVEY_PAUSE: Duration = Duration::from_secs(1);
 /// A cluster that has never heard of this worker does not dial it.
 const SURVEY_AT_LEAST_EVERY: Duration = Duration::from_secs(30);
@@ -25,24 +25,24 @@ pub async fn join(node: Node, description: view::Node) {
         }
         tokio::select! {
             () = retries.wait() => {}
-            // A keeper that knows this worker can tell it the timeline, if its seeds cannot.
-            () = node.await_stranger(), if node.timeline().is_none() => {}
+            // A keeper that knows this worker can tell it the history, if its seeds cannot.
+            () = node.await_stranger(), if node.history().is_none() => {}
         }
     }
     tracing::info!("joined the cluster");
 }
 
-/// Returns once this worker's timeline has no keeper that serves, and another has. That happens when
+/// Returns once this worker's history has no keeper that serves, and another has. That happens when
 /// a cluster is founded again with the same credentials, or when the worker met a stray keeper first.
 ///
 /// Meanwhile it joins again whenever the directory has the wrong build for this worker.
-pub async fn await_another_timeline(node: Node, description: view::Node) {
-    let ours = node.await_timeline().await;
+pub async fn await_another_history(node: Node, description: view::Node) {
+    let ours = node.await_history().await;
     loop {
         let _ = tokio::time::timeout(SURVEY_AT_LEAST_EVERY, node.await_stranger()).await;
         let (dialer, contacts) = (node.dialer(), node.contacts());
-        let serves = |survey: &Survey, timeline| {
-            survey.best(timeline).is_some_and(|(_, keeper)| keeper.is_serving())
+        let serves = |survey: &Survey, history| {
+            survey.best(history).is_some_and(|(_, keeper)| keeper.is_serving())
         };
         let survey =
             Survey::take(&dialer, &contacts, SURVEY_PAUSE, |it| serves(it, Some(ours))).await;

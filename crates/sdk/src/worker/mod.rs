@@ -8,13 +8,11 @@
 //! | effects | claimed effects, so that a handler that hangs cannot lose a bank's answer |
 
 mod args;
-mod backtraces;
 mod cost;
 mod crashes;
 mod effects;
 mod front;
 mod join;
-mod lookout;
 mod pool;
 mod process;
 mod program;

@@ -140,10 +140,6 @@ impl Pool {
         self.asleep.len() == self.threads.len() && self.queue.is_empty()
     }
 
-    pub fn has_running(&self) -> bool {
-        self.threads.iter().any(|slot| slot.running.is_some())
-    }
-
     /// How long the oldest run that has not started has waited.
     pub fn backlog(&self, now: Moment) -> Duration {
         self.queue.front().map_or(Duration::ZERO, |(arrived, _)| now - *arrived)
@@ -228,56 +224,11 @@ fn threads_for(runs: usize, cost: Duration, cores: usize) -> usize {
     cores.min(1 + (work / WORK_PER_THREAD.as_nanos()) as usize)
 }
 
-#[cfg(test)]
-mod tests {
-    use super::super::watchdog::Watchdog;
-    use super::*;
-
-    const CHEAP: Duration = Duration::from_micros(5);
-    const DEAR: Duration = Duration::from_millis(1);
-
-    #[test]
-    fn threads_follow_the_work_that_is_queued() {
-        assert_eq!(threads_for(100, CHEAP, 32), 1);
-        assert_eq!(threads_for(5000, CHEAP, 32), 3);
-        assert_eq!(threads_for(5000, CHEAP, 2), 2);
-        assert_eq!(threads_for(1, DEAR, 32), 32);
-    }
-
-    /// Of eight threads on four cores, so many are in runs and the rest sleep.
-    fn pool(cost: Duration, queued_runs: usize, running: u16) -> Pool {
-        let mut pool = Pool { cost, queued_runs, ..Pool::new(0, 4) };
-        for executor in (0..8).map(ExecutorId) {
-            pool.add(std::thread::current(), Watchdog::new(0).watch(Duration::MAX));
-            match executor.0 < running {
-                true => pool.note_running(executor, Moment(0), None),
-                false => pool.note_asleep(executor),
-            }
-        }
-        pool
-    }
-
-    #[test]
-    fn only_threads_that_will_have_a_run_and_a_core_are_woken() {
-        let just_begun = Duration::ZERO;
-        // The cost of a run, how many are queued, how many have begun and when, and the threads to wake.
-        for case @ (cost, queued, running, since, woken) in [
-            (CHEAP, 0, 0, just_begun, 0),
-            (CHEAP, 100, 0, just_begun, 1),
-            (CHEAP, 100, 1, just_begun, 0),
-            (CHEAP, 5000, 1, just_begun, 2),
-            (CHEAP, 100, 1, SLOW, 0),
-            (CHEAP, 100, 1, SURELY_SLOW, 1),
-            (CHEAP, 0, 1, SURELY_SLOW, 0),
-            (DEAR, 1, 0, just_begun, 1),
-            (DEAR, 2, 1, just_begun, 2),
-            (DEAR, 100, 1, just_begun, 3),
-            (DEAR, 100, 4, just_begun, 0),
-            (DEAR, 100, 4, SLOW, 4),
-        ] {
-            let mut pool = pool(cost, queued, running);
-            let roused = std::iter::from_fn(|| pool.rouse(Moment(0) + since));
-            assert_eq!(roused.count(), woken, "{case:?}");
-        }
-    }
+#[test]
+fn threads_follow_the_work_that_is_queued() {
+    let (cheap, costly) = (Duration::from_micros(5), Duration::from_millis(1));
+    assert_eq!(threads_for(100, cheap, 32), 1);
+    assert_eq!(threads_for(5000, cheap, 32), 3);
+    assert_eq!(threads_for(5000, cheap, 2), 2);
+    assert_eq!(threads_for(1, costly, 32), 32);
 }

@@ -14,14 +14,14 @@ use twinrun_proto::outcome::Member;
 use twinrun_proto::view::Role;
 
 use super::args::{MOST_THREADS, WorkerArgs};
+use super::crashes;
 use super::effects::Effects;
-use super::join::{await_another_timeline, join};
+use super::join::{await_another_history, join};
 use super::program::Program;
 use super::runner::Runner;
 use super::serving::Setting;
 use super::threads::runtime;
 use super::watchdog::{Alarm, Watchdog};
-use super::{backtraces, crashes};
 use crate::service::Services;
 
 /// A worker that no keeper has dialled joins again this often, in case the directory was restored.
@@ -55,7 +55,6 @@ pub fn run(app: App, services: Services, args: WorkerArgs) -> anyhow::Result<()>
     let program = Program::current()?;
     runtime()?.block_on(async {
         let mut stop = pin!(shutdown_signal());
-        backtraces::prepare();
         let node = Node::start(args.node, Role::Worker)?;
         let description = node.describe(Some(program.build));
         let member = Member { node: node.id(), machine: description.machine_id() };
@@ -83,7 +82,7 @@ pub fn run(app: App, services: Services, args: WorkerArgs) -> anyhow::Result<()>
         let start_joining = || tokio::spawn(join(node.clone(), description.clone()));
         let alarm = tokio::select! {
             () = &mut stop => None,
-            () = await_another_timeline(node.clone(), description.clone()) => Some(Alarm::AnotherHistory),
+            () = await_another_history(node.clone(), description.clone()) => Some(Alarm::AnotherHistory),
             alarm = process.serve(start_joining) => Some(alarm),
         };
         match process.drain(alarm).await? {

@@ -11,7 +11,8 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use tokio::task::{AbortHandle, spawn_local};
-use twinrun_handler::boundary::{Boundary, Exemptions, Links};
+use tokio::time::timeout;
+use twinrun_handler::boundary::{Boundary, Links};
 use twinrun_handler::engine::{Notice, Output, TaskId};
 use twinrun_net::{Connection, LINK_FLAGS, outbox};
 use twinrun_proto::incident::Harm;
@@ -20,14 +21,16 @@ use twinrun_proto::worker::{FromWorker, ToWorker};
 use twinrun_proto::{Moment, Seal, limits};
 
 use super::front::{Calls, Front, HELD};
-use super::lookout::{Lookout, Summons};
+use super::pool::Pool;
 use super::serving::{KeeperLink, Setting, Shared};
 use super::threads::{WorkPool, boundary, spawn_confined};
 use super::turns::count_lookups;
 use crate::service::Call;
 
-/// How long the links may go unread.
-const DEAF_FOR: Duration = Duration::from_millis(1);
+/// How often the handler threads are looked at, and how long the links may go unread.
+const TICK: Duration = Duration::from_millis(1);
+/// Ticks go on for this long after the last work, so that steady work never has to start them.
+const WATCH_AFTER_WORK: Duration = Duration::from_millis(20);
 
 pub struct Runner {
     shared: Arc<Shared>,
@@ -42,17 +45,12 @@ pub struct Runner {
 impl Runner {
     /// Runs on the caller's runtime.
     pub fn start(setting: Setting) -> std::io::Result<Rc<Self>> {
-        let (lookout, summons) = Lookout::new()?;
-        let timer = lookout.descriptor();
-        let shared = Arc::new(Shared::new(setting, lookout)?);
+        let shared = Arc::new(Shared::new(setting)?);
         let links = Links { poller: shared.links.descriptor(), flags: LINK_FLAGS };
-        let serving =
-            Exemptions { links: Some(links), timer: Some(timer), ..Exemptions::default() };
-        let (work, boundary) =
-            (WorkPool::new(boundary(Exemptions::default())?)?, boundary(serving)?);
+        let (work, boundary) = (WorkPool::new(boundary(None)?)?, boundary(Some(links))?);
         let (connections, tasks, finished) = Default::default();
         let runner = Rc::new(Self { shared, boundary, connections, tasks, finished, work });
-        spawn_local(or_abort(runner.clone().watch(summons)));
+        spawn_local(or_abort(runner.clone().watch()));
         Ok(runner)
     }
 
@@ -98,11 +96,11 @@ impl Runner {
         self.shared.front.lock().frontend.is_idle()
     }
 
-    async fn watch(self: Rc<Self>, summons: Summons) {
-        let (mut tasks, mut next_inspection) = (Vec::new(), Moment(0));
+    async fn watch(self: Rc<Self>) {
+        let (mut tasks, mut next_inspection, mut busy_at) = (Vec::new(), Moment(0), Moment(0));
         loop {
             let now = self.shared.now().moment;
-            let calls = {
+            let (calls, is_watched) = {
                 let front = &mut self.shared.front.lock();
                 for (task, observed) in self.finished.borrow_mut().drain(..) {
                     let executor = task.executor();
@@ -112,24 +110,24 @@ impl Runner {
                     next_inspection = now + HELD / 4;
                     front.give_up_on_held_threads(now);
                 }
-                if front.is_deaf(now, DEAF_FOR) {
+                if front.is_deaf(now, TICK) {
                     self.shared.read(front, Duration::ZERO);
                 }
                 let calls = front.flush(now);
                 self.start_threads(front, now);
                 std::mem::swap(&mut front.tasks, &mut tasks);
-                if !front.is_at_rest() {
-                    front.lookout.renew(self.shared.now().moment);
-                }
-                calls
+                let is_at_rest = front.pools.iter().all(Pool::is_at_rest);
+                busy_at = if is_at_rest { busy_at.max(front.read_at) } else { now };
+                front.is_watched = now - busy_at < WATCH_AFTER_WORK;
+                (calls, front.is_watched)
             };
             self.shared.make(Calls { wakes_main: false, ..calls });
             count_lookups(tasks.len());
             tasks.drain(..).for_each(|task| self.perform(task));
-            tokio::select! {
-                biased;
-                () = self.shared.bell.notified() => {}
-                () = summons.wait() => {}
+            if is_watched {
+                let _ = timeout(TICK, self.shared.bell.notified()).await;
+            } else {
+                self.shared.bell.notified().await;
             }
         }
     }

@@ -19,7 +19,6 @@ use twinrun_proto::worker::FromWorker;
 use super::cost::CostMeter;
 use super::effects::Effects;
 use super::front::{Calls, Front, runs_turns};
-use super::lookout::Lookout;
 use super::watchdog::{Pulse, Watchdog};
 use crate::service::Services;
 
@@ -59,10 +58,10 @@ enum Job {
 type Locked<'a> = MutexGuard<'a, Front>;
 
 impl Shared {
-    pub fn new(setting: Setting, lookout: Lookout) -> std::io::Result<Self> {
+    pub fn new(setting: Setting) -> std::io::Result<Self> {
         let frontend =
             Frontend::new(setting.identity, setting.cores, setting.node.faults().clone());
-        let front = Mutex::new(Front::new(frontend, setting.cores, lookout));
+        let front = Mutex::new(Front::new(frontend, setting.cores));
         Ok(Self { setting, front, links: Poller::new()?, bell: Notify::new() })
     }
 
@@ -92,10 +91,7 @@ impl Shared {
                 },
             };
             let (began, is_costly) = (now, pool.is_costly());
-            if running_since.is_none() {
-                front.note_leaving_links(began.moment);
-            }
-            front.pool(id).note_running(id, began.moment, run);
+            pool.note_running(id, began.moment, run);
             let calls = is_costly.then(|| front.staff(began.moment));
             let spent = MutexGuard::unlocked(front, || {
                 calls.into_iter().for_each(|calls| self.make(calls));
@@ -158,9 +154,6 @@ impl Shared {
         let listens = front.note_asleep(id);
         // The flush may rouse this very thread. Its bell or its token then ends the wait at once.
         self.flush(front);
-        if front.is_at_rest() {
-            front.lookout.clear();
-        }
         match listens {
             true => self.read(front, longest),
             false => MutexGuard::unlocked(front, || std::thread::park_timeout(longest)),

@@ -7,7 +7,7 @@ use std::thread::Thread;
 
 use tokio::runtime::{Builder, LocalOptions, LocalRuntime, Runtime};
 use tokio::task::JoinHandle;
-use twinrun_handler::boundary::{Boundary, Exemptions, STACK_BYTES};
+use twinrun_handler::boundary::{Boundary, Exemptions, Links, STACK_BYTES};
 
 use super::turns::take_turns;
 
@@ -57,8 +57,8 @@ fn or_abort(run: impl FnOnce()) {
 }
 
 /// The boundary for threads that must be able to wake the runtimes and pollers which exist by now.
-pub fn boundary(others: Exemptions) -> io::Result<Boundary> {
-    Boundary::new(&Exemptions { wakers: eventfds()?, ..others })
+pub fn boundary(links: Option<Links>) -> io::Result<Boundary> {
+    Boundary::new(&Exemptions { wakers: eventfds()?, links })
 }
 
 /// A runtime is woken by a write to its eventfd, and tokio does not tell which that is.

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use twinrun_handler::engine::Activity;
+use twinrun_handler::engine::Progress;
 use twinrun_proto::Seal;
 use twinrun_proto::incident::Harm;
 
@@ -46,7 +46,7 @@ pub struct Pulse {
     beats: AtomicU64,
     /// The thread that last ran it.
     thread: AtomicI32,
-    progress: OnceLock<Arc<Activity>>,
+    progress: OnceLock<Arc<Progress>>,
     /// For work on a thread: the request that it belongs to.
     request: OnceLock<Seal>,
     /// Set by the thread itself, which then stops for good.
@@ -190,7 +190,7 @@ impl Pulse {
     }
 
     /// Takes each step of an engine as a sign of life, so that a long batch is not a hang.
-    pub fn follow(&self, progress: Arc<Activity>) {
+    pub fn follow(&self, progress: Arc<Progress>) {
         let _ = self.progress.set(progress);
     }
 

@@ -1,10 +1,10 @@
-//! Reads the files of Twinrun 0.1, which knew of no timeline.
+//! Reads the files of Twinrun 0.1, which knew of no history.
 
 use twinrun_net::config::Config;
 use twinrun_proto::divergence::Divergence;
-use twinrun_proto::timeline::Beginning;
+use twinrun_proto::history::Beginning;
 use twinrun_proto::view::View;
-use twinrun_proto::{Name, Seal, TimelineId};
+use twinrun_proto::{HistoryId, Name, Seal};
 
 use super::{DataDir, OWNER, VIEW};
 
@@ -21,15 +21,15 @@ impl DataDir {
         Some(reports.into_iter().map(twinrun_shard::migration::divergence::report).collect())
     }
 
-    /// Each keeper works out the timeline alone, so it must follow from what all of them store.
+    /// Each keeper works out the history alone, so it must follow from what all of them store.
     /// Two clusters with the same credentials still differ in the microsecond at which their first
-    /// worker joined. A keeper that never heard of a worker leaves the timeline to its peers.
+    /// worker joined. A keeper that never heard of a worker leaves the history to its peers.
     pub(super) fn view_in_format_1(&self, cluster: &str, config: &Config) -> View {
         let saved = self.load::<twinrun_released::view::View>(VIEW, FORMAT);
         let view =
             saved.map_or_else(|| config.founding_view(), twinrun_shard::migration::view::view);
         let first_joined = view.builds.registered.values().min();
-        let timeline = first_joined.map(|at| TimelineId(Seal::of(&(cluster, at)).0));
-        View { timeline: timeline.unwrap_or_default(), beginning: Beginning::Migration, ..view }
+        let history = first_joined.map(|at| HistoryId(Seal::of(&(cluster, at)).0));
+        View { history: history.unwrap_or_default(), beginning: Beginning::Migration, ..view }
     }
 }

@@ -14,8 +14,8 @@ fn config() -> Config {
     Config { copies: 3, shards: Some(1), founders, seeds: vec![], tokens: vec![], revoked: vec![] }
 }
 
-fn view(timeline: u64) -> View {
-    View { timeline: TimelineId(timeline), ..config().founding_view() }
+fn view(history: u64) -> View {
+    View { history: HistoryId(history), ..config().founding_view() }
 }
 
 #[test]
@@ -35,11 +35,11 @@ fn another_nodes_folder_is_refused() {
 }
 
 #[test]
-fn no_damage_makes_a_folder_forget_its_timeline() {
+fn no_damage_makes_a_folder_forget_its_history() {
     let folder = tempfile::tempdir().unwrap();
     let (dir, ours) = (DataDir::at(folder.path()), keeper("a", "keeper-0"));
     dir.enter(&ours, &view(7)).unwrap();
-    for (file, past) in [(OWNER, Past::Member(view(7))), (VIEW, Past::Viewless(TimelineId(7)))] {
+    for (file, past) in [(OWNER, Past::Member(view(7))), (VIEW, Past::Viewless(HistoryId(7)))] {
         let path = folder.path().join(file);
         let intact = fs::read(&path).unwrap();
         for bit in 0..intact.len() * 8 {

@@ -42,7 +42,6 @@ struct Keeper {
     node: Node,
     lanes: Lanes,
     workers: FirstExpiry,
-    data_dir: std::path::PathBuf,
 }
 
 impl Keeper {
@@ -53,7 +52,6 @@ impl Keeper {
             worker_expires: self.workers.borrow().clone(),
             rejected_files: self.node.rejected_files(),
             vain_reads: twinrun_storage::vain_reads(),
-            disk_bytes: twinrun_storage::room(&self.data_dir).ok(),
             last_disk_damage: twinrun_storage::last_damage(),
         }
     }
@@ -76,12 +74,7 @@ impl Server {
     ) -> io::Result<Self> {
         _ = node.http_answers().set(twinrun_http::invocation_answers);
         let workers = certificates::follow_workers(node.clone(), lanes.watch_view());
-        let keeper = Keeper {
-            node: node.clone(),
-            lanes: lanes.clone(),
-            workers,
-            data_dir: args.data_dir.clone(),
-        };
+        let keeper = Keeper { node: node.clone(), lanes: lanes.clone(), workers };
         let count = twinrun_net::cores().div_ceil(CORES_PER_THREAD).max(THREADS_MIN);
         let apis: Vec<Arc<OnceLock<Api>>> = (0..count).map(|_| Arc::default()).collect();
         let runtimes = apis.iter().map(|api| {

@@ -1,7 +1,7 @@
 //! A lane's loop: take everything at hand, handle it, flush once, send.
 //!
-//! A batch is what arrived since the pass before, so it is one message on an idle keeper and grows
-//! with the load. Between passes a busy lane sleeps, or polls if it has a [core](super::cores) of its own.
+//! A batch is what arrived since the turn before, so it is one message on an idle keeper and grows
+//! with the load.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -10,32 +10,23 @@ use std::time::{Duration, Instant};
 use tokio::sync::watch;
 use twinrun_keeper::{Config, Input, Lane, Output, Tuning};
 use twinrun_net::{Throttle, write_due_links};
-use twinrun_proto::Now;
 use twinrun_proto::disk::Disk;
 use twinrun_proto::divergence::Divergence;
 use twinrun_proto::view::View;
 
-use super::cores::Claim;
-use super::inbox::{Inbox, Mail};
+use super::inbox::Mail;
 use super::{Condition, Delivery, Shared};
 use crate::network::{Senders, Source};
 
-/// The bounds on the time from one pass of a busy lane to the next. Between them it rests for twice as
-/// long as it worked. Each pass's log entry, dispatch and batches of sends have a fixed cost, here and on every
+/// The bounds on the time from one turn of a busy lane to the next. Between them it rests for as long as
+/// it worked. Each turn's log entry, dispatch and batches of sends have a fixed cost, here and on every
 /// node that gets them, so a lane that never rested would spend most of its time on that.
-const PASS: (Duration, Duration) = (Duration::from_micros(500), Duration::from_micros(2500));
-/// The same for a lane with a core of its own. Only new batches wait for it.
-const POLLING_PASS: Duration = Duration::from_millis(1);
-/// Looking more often would mostly contend for the locks that the lanes share.
-const POLL_EVERY: Duration = Duration::from_micros(100);
+const TURN: (Duration, Duration) = (Duration::from_micros(500), Duration::from_micros(1500));
 
 pub(super) struct Driver<'a> {
     shared: &'a Shared,
     number: u16,
     pub lane: Lane,
-    inbox: &'a Inbox,
-    mail: Mail,
-    claim: Claim<'a>,
     senders: Senders,
     /// For what this lane reads from the links, and what it sends to its own keeper.
     delivery: Delivery<'a>,
@@ -63,7 +54,6 @@ impl<'a> Driver<'a> {
             router: shared.inboxes.router.clone(),
             bookings: shared.bookings.clone(),
             forked: shared.forked.clone(),
-            store_forks: shared.store_forks.clone(),
             versions: node.versions(),
             incarnation: node.incarnation(),
             seed: rand::random(),
@@ -75,9 +65,6 @@ impl<'a> Driver<'a> {
             number,
             view_version: view.version,
             lane: Lane::new(config, view, disk, node.clock().now()),
-            inbox: shared.inboxes.of(number),
-            mail: Mail::default(),
-            claim: shared.cores.claim(),
             senders: Senders::new(shared.network.clone(), number),
             delivery: shared.inboxes.delivery(),
             itself: Source::itself(node.id()),
@@ -89,76 +76,39 @@ impl<'a> Driver<'a> {
     }
 
     pub fn run(mut self) {
-        let clock = self.shared.node.clock();
-        let mut passes = Throttle::new(PASS.0);
+        let (clock, inbox) = (self.shared.node.clock(), self.shared.inboxes.of(self.number));
+        let (network, mut mail) = (&self.shared.network, Mail::default());
+        let mut turns = Throttle::new(TURN.0);
         loop {
             let began = Instant::now();
-            let now = self.pass(Lane::flush);
-            let (wake, ended) = (self.lane.next_wake(), Instant::now());
-            let leads = !self.lane.is_drained();
-            self.claim.review(ended, leads);
-            // A timer can wait for the next pass, but work that is left over does not.
-            let is_done = wake > now.moment;
-            if self.claim.has_core() {
-                self.poll_until(if is_done { began + POLLING_PASS } else { ended });
-                self.inbox.take(ended, &mut self.mail);
-                continue;
+            let now = clock.now();
+            if !self.is_draining && self.shared.is_draining.load(Ordering::Relaxed) {
+                self.is_draining = true;
+                self.lane.drain();
             }
-            passes.spend_for(began, (3 * (ended - began)).clamp(PASS.0, PASS.1));
-            // A lane that leads nothing never rests, as the leaders have batched its work already.
-            if let Some(next) = passes.blocked_until(ended).filter(|_| is_done && leads) {
-                write_due_links();
-                std::thread::sleep(next.saturating_duration_since(Instant::now()));
-                self.serve_links();
-            }
-            self.inbox.take(clock.instant(wake), &mut self.mail);
-        }
-    }
-
-    /// Handles the mail, ends with `finish`, and sends what that gives. Returns the time that it went by.
-    fn pass(&mut self, finish: fn(&mut Lane, Now, &mut Vec<Output>)) -> Now {
-        let (began, now) = (Instant::now(), self.shared.node.clock().now());
-        if !self.is_draining && self.shared.is_draining.load(Ordering::Relaxed) {
-            self.is_draining = true;
-            self.lane.drain();
-        }
-        self.mail.open(&self.shared.network, |input| {
-            if let Input::ClientGone(client) = input {
-                self.senders.forget_client(client);
-            }
-            self.lane.handle(now, input);
-        });
-        finish(&mut self.lane, now, &mut self.outputs);
-        self.publish();
-        self.send_outputs();
-        self.claim.note_work(began.elapsed());
-        now
-    }
-
-    /// Keeps the core until the next batch is due, and meanwhile moves along those that have begun.
-    fn poll_until(&mut self, next_batch: Instant) {
-        loop {
-            self.serve_links();
-            let now = Instant::now();
-            if now >= next_batch {
-                return;
-            }
-            if self.inbox.is_woken() {
-                self.inbox.take(now, &mut self.mail);
-                self.pass(Lane::forward);
-            } else {
-                let next_look = next_batch.min(now + POLL_EVERY);
-                while Instant::now() < next_look {
-                    // The kernel may have put another thread here all the same.
-                    std::thread::yield_now();
+            mail.open(network, |input| {
+                if let Input::ClientGone(client) = input {
+                    self.senders.forget_client(client);
                 }
-            }
-        }
-    }
+                self.lane.handle(now, input);
+            });
+            self.lane.flush(now, &mut self.outputs);
+            self.publish();
+            self.send_outputs();
 
-    fn serve_links(&mut self) {
-        write_due_links();
-        self.shared.network.read_for_lanes(&mut self.delivery);
+            let (wake, ended) = (self.lane.next_wake(), Instant::now());
+            turns.spend_for(began, (2 * (ended - began)).clamp(TURN.0, TURN.1));
+            // A timer can wait for the next turn, but work that is left over does not. A lane that
+            // leads nothing never rests, as the leaders have batched its work already.
+            let may_rest = wake > now.moment && !self.lane.is_drained();
+            if let Some(turn) = turns.blocked_until(ended).filter(|_| may_rest) {
+                write_due_links();
+                std::thread::sleep(turn.saturating_duration_since(Instant::now()));
+                write_due_links();
+                network.read_for_lanes(&mut self.delivery);
+            }
+            inbox.take(clock.instant(wake), &mut mail);
+        }
     }
 
     fn send_outputs(&mut self) {

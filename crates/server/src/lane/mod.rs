@@ -1,6 +1,5 @@
 //! Lanes on threads. A lane holds some of the keeper's shards.
 
-mod cores;
 mod driver;
 mod inbox;
 
@@ -11,11 +10,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use tokio::sync::watch;
 use twinrun_keeper::Router;
 use twinrun_net::{Connection, Node};
-use twinrun_proto::timeline::Standing;
+use twinrun_proto::history::Standing;
 use twinrun_proto::view::View;
 use twinrun_storage::Storage;
 
-use self::cores::Cores;
 use self::driver::Driver;
 pub(crate) use self::inbox::{Delivery, Inboxes};
 use crate::data_dir::DataDir;
@@ -40,10 +38,8 @@ struct Shared {
     node: Node,
     inboxes: Arc<Inboxes>,
     network: Arc<Network>,
-    cores: Cores,
     bookings: twinrun_keeper::Bookings,
     forked: twinrun_keeper::Forked,
-    store_forks: twinrun_keeper::StoreForks,
     conditions: watch::Sender<Vec<Condition>>,
     /// The newest that any lane has.
     view: watch::Sender<Arc<View>>,
@@ -66,10 +62,8 @@ impl Lanes {
             node: node.clone(),
             network: Network::start(node, inboxes.clone(), newest.subscribe())?,
             inboxes,
-            cores: Cores::new()?,
             bookings: Default::default(),
             forked: Default::default(),
-            store_forks: Default::default(),
             conditions: watch::Sender::new(vec![Condition::Recovering; count]),
             view: newest,
             is_draining: AtomicBool::new(false),
@@ -123,7 +117,7 @@ impl Lanes {
     pub fn standing(&self) -> Standing {
         let view = self.view();
         match self.0.forked.is_outvoted(self.0.node.clock().now().moment) {
-            true => Standing::Viewless(view.timeline),
+            true => Standing::Viewless(view.history),
             false => Standing::Member { view, is_serving: self.are_ready() && self.holds_shards() },
         }
     }

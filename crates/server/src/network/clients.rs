@@ -2,12 +2,10 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::RwLock;
 use tokio::sync::Semaphore;
-use tokio::time::timeout;
 use twinrun_keeper::{ClientId, Input};
 use twinrun_net::budget::Budget;
 use twinrun_net::{Connection, Peer, Sender, ops, outbox};
@@ -20,8 +18,6 @@ use crate::permission;
 
 /// Questions for other nodes that one link may have open. Each holds a socket.
 const RELAYS_PER_CLIENT: usize = 1024;
-/// How long a keeper may take to get a view that another keeper has.
-const VIEW_LAG: Duration = Duration::from_millis(500);
 /// Past this many links, one that shows only a token is closed at once.
 const LINKS: usize = 4096;
 /// What all those links together may have half read or waiting to be written.
@@ -97,9 +93,6 @@ impl Client {
 }
 
 async fn ask_node(network: Arc<Network>, target: NodeId, ask: NodeAsk) -> Reply {
-    // The client may have heard of a node that has just joined before this keeper has.
-    let mut views = network.view.clone();
-    _ = timeout(VIEW_LAG, views.wait_for(|view| view.nodes.contains_key(&target))).await;
     let Some(target) = network.view().nodes.get(&target).cloned() else {
         return Reply::Admin(Box::new(AdminAnswer::NotFound("there is no such node".into())));
     };

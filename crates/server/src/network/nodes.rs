@@ -26,7 +26,7 @@ const PROBES: u32 = 3;
 const SOUND_AFTER: Duration = Duration::from_secs(1);
 /// Five of a transfer's nine hops are between keepers, and those links are few. So together they may be
 /// written this often, which is sooner than other links are.
-const PEER_WRITE_EVERY: Duration = Duration::from_micros(400);
+const PEER_WRITE_EVERY: Duration = Duration::from_micros(200);
 
 #[derive(Default)]
 pub(super) struct Nodes {

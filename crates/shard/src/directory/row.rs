@@ -18,14 +18,14 @@ pub struct ViewRow(Option<Box<Slot<View>>>);
 impl ViewRow {
     pub fn publish(&mut self, cx: &mut Context, leaders: View, seal: Seal) -> Result<(), Halt> {
         ensure(Statement::seal(&leaders) == seal, "a damaged view")?;
-        let (timeline, beginning) = (leaders.timeline, leaders.beginning);
+        let (history, beginning) = (leaders.history, leaders.beginning);
         // Shards have acted on the newer view. Going back could forget a split, and a shard with it.
         let stored = self.view(cx)?;
         stored.take_if(|stored| stored.version < leaders.version);
         let view = stored.get_or_insert(leaders);
-        // A view that the release stored names no timeline.
-        if view.timeline == Default::default() {
-            (view.timeline, view.beginning) = (timeline, beginning);
+        // A view that the release stored names no history.
+        if view.history == Default::default() {
+            (view.history, view.beginning) = (history, beginning);
         }
         Ok(())
     }

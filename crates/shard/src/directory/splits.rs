@@ -1,11 +1,10 @@
 //! Starts, cancels and finishes splits, one at a time. [`crate::split`] does the work in between.
 
 use twinrun_proto::slots::{Cancellation, Split, SplitOrder};
-use twinrun_proto::version::Version;
 use twinrun_proto::view::{Placement, View};
 use twinrun_proto::{Sealed, ShardId};
 
-/// Adds the child as an empty shard, on its parent's keepers.
+/// Adds the child as an empty shard, on its parent's keepers, unless there is a spare.
 pub fn begin(view: &mut View, parent: ShardId, offset: u16) -> Result<(), String> {
     let range = view.slots.range_of(parent).ok_or(format!("there is no shard {parent}"))?;
     let is_done = view.slots.family(range.root).any(|shard| {
@@ -28,11 +27,7 @@ pub fn begin(view: &mut View, parent: ShardId, offset: u16) -> Result<(), String
     // Another keeper leads it, so the load is shared at once.
     keepers.rotate_left(1 + usize::from(child.0) % 2);
     view.placement.entry(child).or_insert(Placement::new(keepers));
-    let split = Split { parent, child, offset };
-    view.splitting = match view.protocol {
-        Version::FIRST => SplitOrder::Finish(Sealed::new(split)),
-        _ => SplitOrder::fork(split, view.version + 1),
-    };
+    view.splitting = SplitOrder::Proceed(Sealed::new(Split { parent, child, offset }));
     Ok(())
 }
 
@@ -45,32 +40,24 @@ pub fn finish(view: &mut View, child: ShardId) -> Result<(), String> {
 }
 
 pub fn cancel(view: &mut View, split: Split) -> Result<(), String> {
-    let is_ordered = matches!(view.splitting, SplitOrder::Fork(_)) && view.split() == Some(split);
-    if is_ordered && view.is_forking(split.child) {
+    if view.splitting == SplitOrder::Proceed(Sealed::new(split)) {
         let cancellation =
-            Cancellation { split, timeline: view.timeline, view_version: view.version };
+            Cancellation { split, history: view.history, view_version: view.version };
         view.splitting = SplitOrder::Cancel(Sealed::new(cancellation));
     }
     Ok(())
 }
 
-/// A child that was never started has no log, so the next split can use its number again.
+/// The child stays. Were it deleted, a keeper that missed this view would take its old replica for
+/// one of the next child, which has the same number.
 pub fn end_cancellation(
     view: &mut View,
     cancellation: &Sealed<Cancellation>,
     was_too_late: bool,
 ) -> Result<(), String> {
-    let is_awaited = view.splitting == SplitOrder::Cancel(cancellation.clone());
-    let Some(Cancellation { split, view_version, .. }) =
-        cancellation.clone().open().filter(|_| is_awaited)
-    else {
-        return Ok(());
-    };
-    if was_too_late {
-        view.splitting = SplitOrder::fork(split, view_version);
-    } else {
-        view.splitting = SplitOrder::None;
-        view.placement.remove(&split.child);
+    if view.splitting == SplitOrder::Cancel(cancellation.clone()) {
+        let split = view.split().filter(|_| was_too_late);
+        view.splitting = split.map(Sealed::new).map_or(SplitOrder::None, SplitOrder::Proceed);
     }
     Ok(())
 }

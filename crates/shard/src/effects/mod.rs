@@ -12,7 +12,6 @@
 //! hear the outcome: a decisive answer ends in that handler's commit, and any other in a [`Ruling`].
 
 mod holds;
-mod outcomes;
 mod settlement;
 #[cfg(test)]
 mod tests;
@@ -32,14 +31,13 @@ use twinrun_proto::time::WitnessedTime;
 use twinrun_proto::{Name, NodeId, codec};
 
 pub use self::holds::Withdrawn;
-pub(crate) use self::outcomes::issued_effects;
 pub use self::settlement::check_settlement;
 use self::timing::{LONGEST_RETRY_AFTER, PERSISTENT_ATTEMPTS, RECLAIM, RESEND};
 use crate::admitted::Admitted;
 use crate::context::{Context, Halt, ensure};
 use crate::entry::{Deduplication, EffectStep};
 use crate::output::{AnyStatement, AttemptResult, Note};
-use crate::rows::{ClaimStage, EffectRow, OpenClaim, Received, Stage};
+use crate::rows::{EffectRow, OpenClaim, Progress, Received, Stage};
 use crate::sends::Outbox;
 
 /// Changes effects and holds. Handlers hear of an effect by sends to their own entity.
@@ -52,8 +50,7 @@ pub struct Effects<'a, 'e> {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Row {
     Keep,
-    /// With whether it was performed, unless it was withdrawn before it was sent.
-    Close(Option<bool>),
+    Close,
 }
 
 impl Effects<'_, '_> {
@@ -106,7 +103,7 @@ impl Effects<'_, '_> {
                     EffectStep::GiveUp(_) if row.wants_claim() => this.stop_sending(row),
                     EffectStep::TimeOut(_) => {
                         if let Some(withdrawn) = this.time_out(row)? {
-                            return end(this, withdrawn).map(|()| Row::Close(None));
+                            return end(this, withdrawn).map(|()| Row::Close);
                         }
                     }
                     EffectStep::Report(_) | EffectStep::GiveUp(_) => {}
@@ -179,15 +176,10 @@ impl Effects<'_, '_> {
         change: impl FnOnce(&mut Self, &mut EffectRow) -> Result<Row, Damaged>,
     ) -> Result<(), Damaged> {
         let mut slot = self.cx.tables.open(&key)?;
-        if let Some(row) = &mut slot.row {
-            let next = match change(self, row)? {
-                Row::Keep => self.advance_effect(row)?,
-                closed => closed,
-            };
-            if let Row::Close(performed) = next {
-                performed.map_or(Ok(()), |performed| outcomes::record(self.cx, row, performed))?;
-                slot.row = None;
-            }
+        if let Some(row) = &mut slot.row
+            && (change(self, row)? == Row::Close || self.advance_effect(row)? == Row::Close)
+        {
+            slot.row = None;
         }
         self.cx.tables.save(&slot);
         self.cx.output.note(Note::Effect(key));
@@ -232,7 +224,7 @@ impl Effects<'_, '_> {
             it.service == row.effect.service && row.fits_window(granted, it.window_s)
         });
         if row.wants_claim() && (!row.may_have_happened() || is_deduplicated) {
-            row.claims.push(OpenClaim { token, granted, progress: ClaimStage::Sending });
+            row.claims.push(OpenClaim { token, granted, progress: Progress::Sending });
             row.first_sent.get_or_insert(granted);
             (row.attempts, row.last_sender) = (row.attempts + 1, Some(token.worker));
             let Effect { service, request, timeout, trace, .. } = row.effect.clone();
@@ -252,7 +244,7 @@ impl Effects<'_, '_> {
 
     fn record_fate(&mut self, row: &mut EffectRow, token: Token, fate: Fate) {
         let at = row.claims.iter().position(|it| it.token == token).expect("the report is news");
-        let (sender, was_on_time) = (token.worker, row.claims[at].progress == ClaimStage::Sending);
+        let (sender, was_on_time) = (token.worker, row.claims[at].progress == Progress::Sending);
         let failed = AttemptResult::Failed { is_repeat: row.attempts > 1 };
         if fate.is_final() {
             row.claims.remove(at);
@@ -260,12 +252,12 @@ impl Effects<'_, '_> {
         match fate {
             Fate::InFlight => {}
             Fate::Overdue => {
-                row.claims[at].progress = ClaimStage::Overdue;
+                row.claims[at].progress = Progress::Overdue;
                 row.detail = "there was no answer within the timeout".into();
                 self.note_attempt(row, sender, failed);
             }
             Fate::SenderLost => {
-                row.claims[at].progress = ClaimStage::SenderLost;
+                row.claims[at].progress = Progress::SenderLost;
                 row.detail = "its worker's process has ended".into();
             }
             Fate::Answered(answer) => {
@@ -363,7 +355,7 @@ impl Effects<'_, '_> {
             self.note_attempt(row, sender, result);
         }
         match row.deferred.take().filter(|settlement| settlement.performed != performed) {
-            None => Row::Close(Some(performed)),
+            None => Row::Close,
             Some(settlement) => {
                 let why = "the entity acted on the service's answer, and a handler says otherwise";
                 self.list_conflict(row, settlement, why);

@@ -132,7 +132,7 @@ impl Effects<'_, '_> {
             self.list_conflict(row, settlement, why);
         } else if performed && settlement.by == BY_HANDLER && row.claims.is_empty() {
             // For a service that reports by webhook this is how every effect ends.
-            return Ok(Row::Close(Some(true)));
+            return Ok(Row::Close);
         }
         Ok(Row::Keep)
     }

@@ -1,6 +1,5 @@
 //! The format of a log entry.
 
-mod atomic;
 pub(crate) mod packing;
 mod sends;
 pub(crate) mod split;
@@ -19,18 +18,9 @@ use twinrun_proto::version::Version;
 use twinrun_proto::view::{Change, View};
 use twinrun_proto::{BuildId, Entity, InvocationId, Name, Seal, Timestamp, codec};
 
-pub use self::atomic::Atomic;
 pub use self::sends::{Receiving, Sending};
 pub use self::writer::{EncodedTurn, EntryWriter};
-use crate::rows::{ErasureKey, TimerKey};
-
-/// A log item that drops and erases some of what is due.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Sweep {
-    pub(crate) time: WitnessedTime,
-    /// Replicas store rows at different moments, so they cannot list these for themselves.
-    pub(crate) erasures: Vec<ErasureKey>,
-}
+use crate::rows::TimerKey;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Entry {
@@ -119,9 +109,6 @@ pub enum Item {
         padded: Name,
     },
     Past(twinrun_proto::commits::PastAsk),
-    Atomic(Atomic),
-    Retention(twinrun_proto::Sealed<twinrun_proto::commits::Retention>),
-    Sweep(Sweep),
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]

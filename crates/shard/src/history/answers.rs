@@ -1,14 +1,14 @@
 //! Answers questions about past commits. They are items in the log, like reads.
 
-use twinrun_proto::Sealed;
 use twinrun_proto::admin::AdminAnswer;
-use twinrun_proto::commits::{FeedAsk, FeedPart, HistoryAsk, HistoryPart, PastAsk};
+use twinrun_proto::commits::{FeedAsk, FeedPart, FeedPosition, HistoryAsk, HistoryPart, PastAsk};
 use twinrun_proto::disk::Damaged;
+use twinrun_proto::{Sealed, Timestamp};
 
+use super::feed;
 use super::gathered::Gathered;
 use super::page::Commit;
 use super::reader::latest;
-use super::{feed, marks};
 use crate::context::Context;
 
 pub fn past_commits(cx: &mut Context, asked: PastAsk) -> Result<AdminAnswer, Damaged> {
@@ -16,8 +16,6 @@ pub fn past_commits(cx: &mut Context, asked: PastAsk) -> Result<AdminAnswer, Dam
         PastAsk::History(asked) if !cx.layout().owns(&asked.entity) => Ok(moving()),
         PastAsk::History(asked) => history_part(cx, asked),
         PastAsk::Feed(asked) => feed_part(cx, asked),
-        PastAsk::Effects(asked) if !cx.layout().owns(&asked.entity) => Ok(moving()),
-        PastAsk::Effects(asked) => crate::effects::issued_effects(cx, asked),
     }
 }
 
@@ -38,17 +36,18 @@ fn history_part(cx: &mut Context, asked: HistoryAsk) -> Result<AdminAnswer, Dama
 }
 
 fn feed_part(cx: &mut Context, asked: FeedAsk) -> Result<AdminAnswer, Damaged> {
-    let (tables, shard, roots) = (&mut *cx.tables, cx.entry.shard, cx.entry.shape.shards);
-    let Some(start) = feed::start(tables, shard, &asked)? else {
-        return Ok(AdminAnswer::NotFound("commits after the cursor are no longer kept".into()));
+    let (tables, shard, since) = (&mut *cx.tables, cx.entry.shard, asked.filter.since);
+    let start = match asked.from {
+        FeedPosition::START if since > Timestamp(0) => feed::seek(tables, shard, since)?,
+        from => from,
     };
-    let is_wanted = |it: &Commit| asked.filter.lets_through(it.entity, it.at, roots);
     let mut found = Gathered::with_room(asked.limit);
-    let Some((next, is_at_end)) = feed::scan(tables, shard, start, is_wanted, &mut found)? else {
+    let Some((next, is_at_end)) = feed::scan(tables, shard, start, &asked.filter, &mut found)?
+    else {
         return Ok(not_kept());
     };
-    let from_mark = marks::mark(tables, shard, asked.from)?;
-    let next_mark = if next == asked.from { from_mark } else { marks::mark(tables, shard, next)? };
+    let from_mark = feed::mark(tables, shard, asked.from)?;
+    let next_mark = if next == asked.from { from_mark } else { feed::mark(tables, shard, next)? };
     let (commits, owned) = (found.commits, cx.layout().owned);
     let part = FeedPart { asked, from_mark, commits, next, next_mark, is_at_end, owned };
     Ok(AdminAnswer::Feed(Sealed::new(part)))

@@ -1,15 +1,19 @@
 //! A shard's part of the change feed: its own pages, in order.
+//!
+//! A shard that loses commits fills the same places again with others. So a place comes with a
+//! *mark*, which is a seal over the commits before it on its page and on the page before. Each commit
+//! has its time to the microsecond, so a reader whose mark still fits has read this shard's past.
 
 use std::time::Duration;
 
-use twinrun_proto::commits::{FeedAsk, FeedPosition};
-use twinrun_proto::disk::Damaged;
-use twinrun_proto::{ShardId, Timestamp};
+use twinrun_proto::commits::{FeedFilter, FeedPosition};
+use twinrun_proto::disk::{Damaged, Row, Table};
+use twinrun_proto::{Seal, ShardId, Timestamp};
 
 use super::gathered::Gathered;
 use super::page::Commit;
-use super::reader::{page, parse};
-use crate::rows::{KeptPagesKey, OpenPage, OpenPageKey, PageId};
+use super::reader::{page, page_bytes, parse};
+use crate::rows::{Key, OpenPage, OpenPageKey, PageId};
 use crate::tables::Tables;
 
 /// Pages are only roughly in the order of time: clocks differ, and a commit is dated before it waits
@@ -21,32 +25,13 @@ pub fn end(tables: &mut Tables) -> Result<FeedPosition, Damaged> {
     tables.get(&OpenPageKey)?.map_or(Ok(FeedPosition::START), |open| open.end())
 }
 
-/// Where to read for this question, or `None` if a commit that it wants has been dropped.
-pub fn start(
-    tables: &mut Tables,
-    shard: ShardId,
-    asked: &FeedAsk,
-) -> Result<Option<FeedPosition>, Damaged> {
-    let (kept, since) = (tables.get(&KeptPagesKey(shard))?.unwrap_or_default(), asked.filter.since);
-    let oldest = FeedPosition { page: kept.first(), read: 0 };
-    Ok(match asked.from {
-        FeedPosition::START if since > Timestamp(0) => match kept.dropped {
-            Some(dropped) if dropped.latest >= since => None,
-            _ => Some(seek(tables, shard, since)?),
-        },
-        FeedPosition::START if asked.is_beginning => Some(oldest),
-        from if kept.dropped.is_some_and(|dropped| dropped.end == from) => Some(oldest),
-        from => (from.page >= oldest.page).then_some(from),
-    })
-}
-
 /// Gathers the commits from `from` on. Gives where it stopped, and whether that is the end, or
 /// `None` if the shard has no such place.
 pub fn scan(
     tables: &mut Tables,
     shard: ShardId,
     from: FeedPosition,
-    is_wanted: impl Fn(&Commit) -> bool,
+    filter: &FeedFilter,
     found: &mut Gathered,
 ) -> Result<Option<(FeedPosition, bool)>, Damaged> {
     let (open, mut at) = (open_page(tables)?, from);
@@ -55,7 +40,7 @@ pub fn scan(
             for commit in commits.iter().skip(at.read) {
                 if found.is_full() {
                     break;
-                } else if is_wanted(commit) {
+                } else if filter.lets_through(commit.entity, commit.at) {
                     found.add(commit);
                 }
                 at.read += 1;
@@ -77,7 +62,7 @@ pub fn scan(
     Ok(None)
 }
 
-/// A place that lies before the commits from this time on. A page that was dropped counts as early.
+/// A place that lies before the commits from this time on.
 pub fn seek(tables: &mut Tables, shard: ShardId, time: Timestamp) -> Result<FeedPosition, Damaged> {
     let (mut low, mut high) = (0, open_page(tables)?);
     let mut is_early = |number| {
@@ -105,10 +90,68 @@ pub fn seek(tables: &mut Tables, shard: ShardId, time: Timestamp) -> Result<Feed
     Ok(FeedPosition { page: low, read: 0 })
 }
 
-impl OpenPage {
-    pub(super) fn end(&self) -> Result<FeedPosition, Damaged> {
-        Ok(FeedPosition { page: self.id.number, read: parse(&self.commits)?.len() })
+/// Of a place that the shard has.
+pub fn mark(tables: &mut Tables, shard: ShardId, at: FeedPosition) -> Result<Seal, Damaged> {
+    let mut seal = |number, count| {
+        let of_first = |bytes: &[u8]| {
+            let (_, rest) = parse(bytes, count)?;
+            Ok(Seal::of_bytes(&bytes[..bytes.len() - rest.len()]))
+        };
+        page_bytes(tables, PageId { shard, number }, of_first).map(|it| it.unwrap_or(no_commits()))
+    };
+    let before = at.page.checked_sub(1).map_or(Ok(no_commits()), |it| seal(it, usize::MAX))?;
+    Ok(mark_of(shard, at, before, seal(at.page, at.read)?))
+}
+
+/// Finds the end of a shard's feed among its rows, which may come in any order.
+pub struct FeedEnd {
+    shard: ShardId,
+    open: Option<(FeedPosition, Seal)>,
+    /// The number and seal of its last full page.
+    last_full: Option<(u64, Seal)>,
+}
+
+impl FeedEnd {
+    pub fn new(shard: ShardId) -> Self {
+        Self { shard, open: None, last_full: None }
     }
+
+    pub fn note(&mut self, Row { table, key, value }: &Row) -> Result<(), Damaged> {
+        if *table == Table::Book && key[..] == OpenPageKey.raw()[..] {
+            let open = OpenPageKey::decode(value)?;
+            self.open = Some((open.end()?, Seal::of_bytes(&open.commits)));
+        } else if *table == Table::History
+            && let Some(id) = PageId::of_key(key).filter(|id| id.shard == self.shard)
+        {
+            self.last_full = self.last_full.max(Some((id.number, Seal::of_bytes(value))));
+        }
+        Ok(())
+    }
+
+    /// The place and its mark.
+    pub fn found(&self) -> (FeedPosition, Seal) {
+        let (at, open) = self.open.unwrap_or_default();
+        let before = self.last_full.map_or(no_commits(), |(_, seal)| seal);
+        (at, mark_of(self.shard, at, before, open))
+    }
+}
+
+impl OpenPage {
+    fn end(&self) -> Result<FeedPosition, Damaged> {
+        Ok(FeedPosition { page: self.id.number, read: parse(&self.commits, usize::MAX)?.0.len() })
+    }
+}
+
+/// A cursor keeps only the sum of its marks, to which a shard that is yet to be read adds nothing.
+fn mark_of(shard: ShardId, at: FeedPosition, page_before: Seal, own_page: Seal) -> Seal {
+    match at {
+        FeedPosition::START => Seal::default(),
+        _ => Seal::of(&(shard, at, page_before, own_page)),
+    }
+}
+
+fn no_commits() -> Seal {
+    Seal::of_bytes(&[])
 }
 
 fn open_page(tables: &mut Tables) -> Result<u64, Damaged> {

@@ -7,9 +7,8 @@ use twinrun_proto::Entity;
 use twinrun_proto::commits::PastCommit;
 use twinrun_proto::disk::Damaged;
 
-use super::page::{Commit, Kind};
-use super::reader::walk;
-use crate::rows::Position;
+use super::page::Commit;
+use super::reader::{Position, walk};
 use crate::tables::Tables;
 
 /// These bound how long one question keeps a replica from the commits behind it.
@@ -51,9 +50,7 @@ impl Gathered {
             version: commit.version,
             at: commit.at,
             handler: commit.handler.into(),
-            cause: commit.cause().map(Into::into),
-            is_deletion: commit.is_deletion(),
-            is_erased: matches!(commit.kind, Kind::Erased { .. }),
+            cause: commit.cause.map(Into::into),
             events: Bytes::copy_from_slice(commit.events),
         });
     }

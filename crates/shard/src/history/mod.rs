@@ -1,6 +1,6 @@
 //! The history of commits: one append-only sequence of pages for each shard.
 //!
-//! A page holds consecutive commits, of any entities, and once full is a row that only a deletion changes. So a
+//! A page holds consecutive commits, of any entities, and once full is a row that never changes. So a
 //! commit costs a copy into a buffer and a twentieth of a row, and the pages in order are the shard's
 //! change feed. Each commit names its entity, and with it its slot.
 //!
@@ -8,12 +8,8 @@
 //! follow from the versions: see [`Links`]. There is no index to keep up.
 
 mod answers;
-pub(crate) mod deletion;
-#[cfg(test)]
-mod ending_tests;
 mod feed;
 mod gathered;
-mod marks;
 mod page;
 mod protocol_4;
 mod reader;
@@ -22,11 +18,9 @@ mod tests;
 mod writer;
 
 pub(crate) use self::answers::past_commits;
-pub use self::feed::end as feed_end;
+pub use self::feed::{FeedEnd, end as feed_end};
 pub use self::gathered::ANSWER_BYTES;
-pub use self::marks::FeedEnd;
 pub use self::page::Commit;
 pub(crate) use self::protocol_4::commits_of_protocol_4;
-pub(crate) use self::reader::{follow, parse};
 pub(crate) use self::writer::Writer;
 pub use crate::rows::{Links, OpenPage, PageId};

@@ -3,17 +3,16 @@
 
 use bytes::Bytes;
 use twinrun_proto::admin::AdminAnswer;
-use twinrun_proto::commits::FeedPosition;
 use twinrun_proto::commits::protocol_4::{Commits, CommitsAsk, Scope};
+use twinrun_proto::commits::{FeedFilter, FeedPosition};
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::{Entity, Sealed, Timestamp, codec};
 
 use super::answers::{moving, not_kept};
 use super::feed;
 use super::gathered::Gathered;
-use super::reader::latest;
+use super::reader::{Position, latest};
 use crate::context::Context;
-use crate::rows::Position;
 
 /// Where to go on, and whether that is the end. `None` if the question's `from` leads nowhere.
 type Next = Option<(Bytes, bool)>;
@@ -28,7 +27,7 @@ pub fn commits_of_protocol_4(cx: &mut Context, asked: CommitsAsk) -> Result<Admi
         Scope::Shard => of_shard(cx, &asked.from, &mut found)?,
     };
     let Some((next, is_at_end)) = next else { return Ok(not_kept()) };
-    let (commits, owned) = (found.commits.into_iter().map(Into::into).collect(), cx.layout().owned);
+    let (commits, owned) = (found.commits, cx.layout().owned);
     Ok(AdminAnswer::Commits(Sealed::new(Commits { asked, commits, next, is_at_end, owned })))
 }
 
@@ -54,6 +53,6 @@ fn of_entity(
 fn of_shard(cx: &mut Context, from: &[u8], found: &mut Gathered) -> Result<Next, Damaged> {
     let from = if from.is_empty() { Ok(FeedPosition::START) } else { codec::decode(from) };
     let Ok(from) = from else { return Ok(None) };
-    let stop = feed::scan(cx.tables, cx.entry.shard, from, |_| true, found)?;
+    let stop = feed::scan(cx.tables, cx.entry.shard, from, &FeedFilter::default(), found)?;
     Ok(stop.map(|(next, is_at_end)| (codec::encode(&next), is_at_end)))
 }

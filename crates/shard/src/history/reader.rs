@@ -2,12 +2,20 @@
 
 use std::ops::ControlFlow;
 
+use serde::{Deserialize, Serialize};
 use twinrun_proto::Entity;
 use twinrun_proto::disk::{Damaged, Table};
 
 use super::page::{Commit, LEVEL_BITS};
-use crate::rows::{Links, OpenPageKey, PageId, Position};
+use crate::rows::{Links, OpenPageKey, PageId};
 use crate::tables::Tables;
+
+/// Where one of an entity's commits is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position {
+    pub version: u64,
+    pub page: PageId,
+}
 
 /// The entity's latest commit that is early enough, as all before it must be too. If there is none,
 /// gives the last version whose commit is not kept, or else 0.
@@ -32,8 +40,7 @@ pub fn latest(
                 level = level.min(links.len().saturating_sub(1));
             }
             _ if level > 0 => level -= 1,
-            Some(_) => return Ok(Ok(position)),
-            None => break,
+            _ => return Ok(Ok(position)),
         }
     }
     Ok(Err(version))
@@ -73,7 +80,14 @@ pub fn page<T>(
     id: PageId,
     mut look: impl FnMut(&[Commit]) -> T,
 ) -> Result<Option<T>, Damaged> {
-    let mut look = |bytes: &[u8]| Ok(look(&parse(bytes)?));
+    page_bytes(tables, id, |bytes| Ok(look(&parse(bytes, usize::MAX)?.0)))
+}
+
+pub fn page_bytes<T>(
+    tables: &mut Tables,
+    id: PageId,
+    mut look: impl FnMut(&[u8]) -> Result<T, Damaged>,
+) -> Result<Option<T>, Damaged> {
     match tables.read_bytes(Table::History, &id.key(), |value| value.map(&mut look))? {
         Some(looked) => looked.map(Some),
         None => {
@@ -83,19 +97,20 @@ pub fn page<T>(
     }
 }
 
-pub fn parse(mut rest: &[u8]) -> Result<Vec<Commit<'_>>, Damaged> {
+/// The first `count` commits of a page, and the bytes after them.
+pub fn parse(mut rest: &[u8], count: usize) -> Result<(Vec<Commit<'_>>, &[u8]), Damaged> {
     let mut commits = Vec::with_capacity(rest.len() / 48);
-    while !rest.is_empty() {
+    while !rest.is_empty() && commits.len() < count {
         let commit;
         (commit, rest) = postcard::take_from_bytes(rest)
             .map_err(|error| Damaged(format!("a page of history: {error}")))?;
         commits.push(commit);
     }
-    Ok(commits)
+    Ok((commits, rest))
 }
 
 /// The latest commit on this level that is no later than `version`.
-pub fn follow(version: u64, links: &Links, level: usize) -> Option<Position> {
+fn follow(version: u64, links: &Links, level: usize) -> Option<Position> {
     let (page, bits) = (*links.get(level)?, LEVEL_BITS * level as u32);
     let version = version.checked_shr(bits)? << bits;
     (version > 0).then_some(Position { version, page })

@@ -40,7 +40,7 @@ fn versions(rig: &mut Rig, entity: &Entity) -> Vec<u64> {
     while let Some(start) = next {
         let visit = |commit: &Commit| {
             let version = commit.version;
-            assert_eq!(commit.cause(), Some(&format!("key-{version}")[..]));
+            assert_eq!(commit.cause, Some(&format!("key-{version}")[..]));
             assert_eq!(
                 (commit.handler, commit.events),
                 ("deposit", format!("[{version}]").as_bytes())

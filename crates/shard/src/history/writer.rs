@@ -4,8 +4,7 @@ use twinrun_proto::commits::Cause;
 use twinrun_proto::disk::{Damaged, Table};
 use twinrun_proto::request::RecordRef;
 
-use super::deletion;
-use super::page::{Kind, LEVEL_BITS, PAGE_BYTES};
+use super::page::{LEVEL_BITS, PAGE_BYTES};
 use crate::context::Context;
 use crate::in_place::{CommitRef, Put, put_links};
 use crate::rows::{Links, OpenPage, OpenPageKey, PageId};
@@ -29,10 +28,6 @@ impl Writer {
         commit: &CommitRef,
         links: &mut Links,
     ) -> Result<(), Damaged> {
-        let is_deletion = commit.record.value.is_empty();
-        if is_deletion {
-            deletion::begin(cx, entity, &commit.record, std::mem::take(links))?;
-        }
         let page = self.open_page(cx)?;
         let (out, RecordRef { version, at, .. }) = (&mut page.commits, commit.record);
         let levels = 1 + (version.trailing_zeros() / LEVEL_BITS) as usize;
@@ -40,9 +35,6 @@ impl Writer {
         out.put_varint(version);
         out.put_word(at.0);
         out.put_bytes(commit.handler.as_bytes());
-        if is_deletion {
-            out.push(Kind::DELETION_TAG);
-        }
         out.push(cause.is_some().into());
         if let Some([key, separator, origin]) = cause.map(|it| it.pieces(entity)) {
             out.put_varint((key.len() + separator.len() + origin.len()) as u64);

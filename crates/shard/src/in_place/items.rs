@@ -21,6 +21,11 @@ const ACCEPT: [u8; 2] = [7, 0];
 /// A damaged count must not allocate much.
 const MOST_RESERVED: usize = 1024;
 
+pub enum Decoded<'e> {
+    Current(EntryRef<'e>),
+    Released(twinrun_released::Entry),
+}
+
 /// An [`Entry`](crate::entry::Entry) that borrows from its encoding, and from an arena.
 pub struct EntryRef<'e> {
     pub version: Version,
@@ -49,22 +54,33 @@ pub struct TurnRef<'a> {
     encoded_request: &'a [u8],
 }
 
-impl<'e> EntryRef<'e> {
+impl<'e> Decoded<'e> {
     /// Reads all of an entry before any of it is applied. `hasher` is the store's.
-    pub fn decode(
+    pub fn read(
         index: u64,
         content: &'e [u8],
         hasher: Hasher,
         arena: &'e Bump,
     ) -> Result<Self, Damaged> {
         let damaged = |why: &str| Damaged(format!("log entry {index}: {why}"));
-        let mut rest = Cursor(content);
-        let version = rest.decode().ok_or_else(|| damaged("its version is malformed"))?;
-        let content = packing::unpack(rest.0, arena).map_err(|why| damaged(&why))?;
-        let entry = Self::read(version, Cursor(content), hasher, arena);
-        entry.ok_or_else(|| damaged("an item is malformed"))
+        match content {
+            // The release began each term with an empty entry.
+            [] => Ok(Self::Released(Default::default())),
+            [twinrun_released::FORMAT, rest @ ..] => {
+                codec::decode(rest).map(Self::Released).map_err(|it| damaged(&it.to_string()))
+            }
+            _ => {
+                let mut rest = Cursor(content);
+                let version = rest.decode().ok_or_else(|| damaged("its version is malformed"))?;
+                let content = packing::unpack(rest.0, arena).map_err(|why| damaged(&why))?;
+                let entry = EntryRef::read(version, Cursor(content), hasher, arena);
+                entry.map(Self::Current).ok_or_else(|| damaged("an item is malformed"))
+            }
+        }
     }
+}
 
+impl<'e> EntryRef<'e> {
     fn read(
         version: Version,
         mut rest: Cursor<'e>,

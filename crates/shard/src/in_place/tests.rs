@@ -197,7 +197,7 @@ proptest! {
         let (entry, arena) = (Entry { at: Timestamp(at), items, ..Entry::default() }, Bump::new());
         let mut data = Vec::new();
         entry.encode_into(&mut data);
-        let Ok(read) = EntryRef::decode(1, &data, Default::default(), &arena) else {
+        let Ok(Decoded::Current(read)) = Decoded::read(1, &data, Default::default(), &arena) else {
             panic!("it is refused")
         };
         assert_eq!((read.version, read.at, read.items.len()), (entry.version, entry.at, entry.items.len()));
@@ -212,7 +212,7 @@ proptest! {
         let at = at.index(content.len());
         if is_cut { content.truncate(at) } else { content[at] = byte }
         let (uncompressed, arena) = ([&[5, 0], &content[..]].concat(), Bump::new());
-        let is_read = EntryRef::decode(1, &uncompressed, Default::default(), &arena).is_ok();
+        let is_read = Decoded::read(1, &uncompressed, Default::default(), &arena).is_ok();
         assert_eq!(is_read, codec::decode::<(Timestamp, Vec<Item>)>(&content).is_ok());
     }
 

@@ -13,8 +13,6 @@
 
 pub mod divergence;
 mod effects;
-mod padded_keys;
-mod replay;
 mod sends;
 pub mod view;
 
@@ -29,9 +27,6 @@ use twinrun_proto::{ShardId, codec};
 use twinrun_released as released;
 use twinrun_released::rows::BookRow;
 
-pub use self::padded_keys::paddings_of;
-pub(crate) use self::padded_keys::unpad;
-pub(crate) use self::replay::is_released_entry;
 use crate::rows::{BookKey, HoldKey, Key, Strikes, StrikesKey, ViewKey};
 use crate::tables::Tables;
 

@@ -15,7 +15,7 @@ use twinrun_released::view as released;
 
 pub fn view(old: released::View) -> View {
     View {
-        timeline: Default::default(),
+        history: Default::default(),
         beginning: Default::default(),
         version: old.version,
         protocol: Version::FIRST,

@@ -82,12 +82,12 @@ pub enum Stage {
 pub struct OpenClaim {
     pub token: Token,
     pub granted: Timestamp,
-    pub progress: ClaimStage,
+    pub progress: Progress,
 }
 
 /// It only moves forward.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum ClaimStage {
+pub enum Progress {
     Sending,
     Overdue,
     SenderLost,
@@ -105,8 +105,8 @@ impl OpenClaim {
     pub fn fenced_at(&self, timeout: Duration) -> Timestamp {
         let silent = self.granted + claim_lifetime(timeout) + CLOCK_SKEW + TRANSMIT_TIME;
         match self.progress {
-            ClaimStage::SenderLost => silent,
-            ClaimStage::Sending | ClaimStage::Overdue => {
+            Progress::SenderLost => silent,
+            Progress::Sending | Progress::Overdue => {
                 silent.max(self.granted + timeout + LATE_ANSWER)
             }
         }
@@ -155,12 +155,12 @@ impl EffectRow {
 
     /// Whether an attempt has ended or timed out without showing that it was not performed.
     pub fn is_in_doubt(&self) -> bool {
-        self.maybe_performed || self.claims.iter().any(|it| it.progress != ClaimStage::Sending)
+        self.maybe_performed || self.claims.iter().any(|it| it.progress != Progress::Sending)
     }
 
     /// Whether an attempt is within its timeout, or an answer waits to be judged.
     pub fn is_busy(&self) -> bool {
-        !self.answers.is_empty() || self.claims.iter().any(|it| it.progress == ClaimStage::Sending)
+        !self.answers.is_empty() || self.claims.iter().any(|it| it.progress == Progress::Sending)
     }
 
     pub fn wants_claim(&self) -> bool {
@@ -186,8 +186,8 @@ impl EffectRow {
         let claim = self.claims.iter().find(|claim| claim.token == report.token);
         claim.is_some_and(|claim| match report.fate {
             Fate::InFlight => false,
-            Fate::Overdue => claim.progress < ClaimStage::Overdue,
-            Fate::SenderLost => claim.progress < ClaimStage::SenderLost,
+            Fate::Overdue => claim.progress < Progress::Overdue,
+            Fate::SenderLost => claim.progress < Progress::SenderLost,
             Fate::Answered(_) | Fate::Unsent(_) | Fate::Unanswered { .. } => true,
         })
     }
@@ -225,25 +225,5 @@ impl EffectRow {
             request,
             settlement,
         }
-    }
-}
-
-pub struct ClosedEffectKey(pub EffectKey);
-
-/// All that is kept of an effect once its entity has heard the outcome.
-#[derive(Serialize, Deserialize)]
-pub struct ClosedEffect {
-    pub service: Name,
-    pub performed: bool,
-    pub attempts: u32,
-    pub settlement: Option<Settlement>,
-}
-
-impl super::Key for ClosedEffectKey {
-    type Row = ClosedEffect;
-    const TABLE: twinrun_proto::disk::Table = twinrun_proto::disk::Table::History;
-
-    fn raw(&self) -> super::RawKey {
-        super::key::beside_pages(b'e', &self.0)
     }
 }

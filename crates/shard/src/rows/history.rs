@@ -27,13 +27,6 @@ impl PageId {
     }
 }
 
-/// Where one of an entity's commits is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Position {
-    pub version: u64,
-    pub page: PageId,
-}
-
 /// Where an entity's earlier commits are. Link `k` is the page of the latest one whose version is a
 /// multiple of 32^k. The list ends early if that commit is older than the history.
 pub type Links = SmallVec<[PageId; 4]>;

@@ -4,7 +4,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use smallvec::SmallVec;
 use twinrun_proto::disk::{Damaged, Table};
-use twinrun_proto::{Entity, ShardId, codec};
+use twinrun_proto::{Entity, codec};
 
 pub type RawKey = SmallVec<[u8; 32]>;
 
@@ -46,12 +46,6 @@ impl<K: BookKey> Key for K {
     fn entity(row: &K::Row) -> Option<&Entity> {
         <K as BookKey>::entity(row)
     }
-}
-
-/// A key for a row that is seldom read, and so stays on the disk in the table of the history. A
-/// page's key begins with the shard that wrote it, which is never the directory.
-pub(super) fn beside_pages(kind: u8, key: &impl Serialize) -> RawKey {
-    codec::with_encoded(&(ShardId::DIRECTORY.0.to_be_bytes(), kind, key), RawKey::from_slice)
 }
 
 pub(crate) fn decode<R: DeserializeOwned>(value: &[u8]) -> Result<R, Damaged> {

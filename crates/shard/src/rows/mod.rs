@@ -2,43 +2,35 @@
 
 mod effects;
 mod history;
+mod home;
 mod ids;
 mod key;
-mod loans;
-mod owner;
-mod retention;
 mod sends;
 mod split;
-mod timers;
 
 use serde::{Deserialize, Serialize};
 use twinrun_proto::disk::{Damaged, Table};
 use twinrun_proto::effect::EffectKey;
-use twinrun_proto::outcome::Crew;
+use twinrun_proto::outcome::{Crew, Outgoing};
 use twinrun_proto::positions::Positions;
 use twinrun_proto::request::{Purpose, Request, Subject};
 use twinrun_proto::slots::Slot;
 use twinrun_proto::stream::Epoch;
 use twinrun_proto::tape::Tape;
 use twinrun_proto::view::View;
-use twinrun_proto::{BuildId, Entity, InvocationId, Seal};
+use twinrun_proto::{BuildId, Entity, InvocationId, Name, Seal};
 
-pub use self::effects::{
-    ClaimStage, ClosedEffect, ClosedEffectKey, EffectRow, OpenClaim, Received, Stage,
-};
-pub use self::history::{Links, OpenPage, PageId, Position};
-pub use self::ids::{IdRow, Refused};
+pub use self::effects::{EffectRow, OpenClaim, Progress, Received, Stage};
+pub use self::history::{Links, OpenPage, PageId};
+pub use self::home::Home;
+pub use self::ids::IdRow;
 pub(crate) use self::key::decode;
 pub use self::key::{BookKey, Key, RawKey};
-pub use self::loans::{Borrowed, BorrowedKey, Delegation, DelegationKey, Loan, LoanKey};
-pub use self::owner::RowOwner;
-pub use self::retention::*;
 pub use self::sends::*;
 pub use self::split::{
-    CancellationKey, Charter, CharterKey, ChildReplica, ForkId, KeptKey, Layout, LayoutKey, Phase,
-    Salvage, SalvageKey, Splitting, SplittingKey,
+    Attempt, CancellationKey, Inheritance, InheritanceKey, Layout, LayoutKey, Phase, Splitting,
+    SplittingKey,
 };
-pub use self::timers::{LiveTimer, LiveTimerKey, Timer, TimerKey};
 
 /// Each kind of row must say what a split does with it.
 macro_rules! book {
@@ -58,15 +50,13 @@ macro_rules! book {
             }
         })*
 
-        pub(crate) const STAYING_PREFIXES: &[u8] = &[$($prefix),*];
-
-        fn owner_in_book(key: &[u8], value: Option<&[u8]>, roots: u16) -> Result<RowOwner, Damaged> {
+        fn home_in_book(key: &[u8], value: Option<&[u8]>, roots: u16) -> Result<Home, Damaged> {
             Ok(match (key.first(), value) {
                 $((Some($moved), Some(value)) => {
-                    RowOwner::of_entity(&decode::<$moved_row>(value)?.$($entity).+, roots)
+                    Home::of_entity(&decode::<$moved_row>(value)?.$($entity).+, roots)
                 })*
-                (Some($($moved)|* | $($copied)|*), _) => RowOwner::Both,
-                $((Some($prefix), _))|* => RowOwner::Shard,
+                (Some($($moved)|* | $($copied)|*), _) => Home::Both,
+                $((Some($prefix), _))|* => Home::Shard,
                 _ => return Err(Damaged(format!("the book has a row {key:?} of no known kind"))),
             })
         }
@@ -77,7 +67,6 @@ book! {
     stays {
         b'D' InterventionKey => twinrun_proto::admin::InterventionRecord,
         b'E' EpochKey => Epoch,
-        b'G' KeptKey => twinrun_proto::slots::SlotRange,
         b'H' OpenPageKey => OpenPage,
         b'I' InboundKey => Inbound,
         b'L' LossesKey => Losses,
@@ -86,34 +75,25 @@ book! {
         b'P' PastStreamKey => u64,
         b'R' ReleasedKey => Positions,
         b'S' BatchKey => Unacknowledged,
-        b'V' SalvageKey => Salvage,
         b'X' SplittingKey => Splitting,
-        b'Y' CharterKey => Charter,
+        b'Y' InheritanceKey => Inheritance,
         b'Z' CancellationKey => twinrun_proto::slots::Cancellation,
         b'v' ViewKey => View,
     }
     is_copied {
         b'd' StrikesKey => Strikes,
-        b'i' ReplyHorizonKey => twinrun_proto::Timestamp,
-        b'g' ErasureKey => Erasure,
-        b'k' KeptPagesKey => KeptPages,
-        b'r' RetentionKey => twinrun_proto::commits::Retention,
     }
     moves {
         b'Q' QueuedKey => Queued: send.to,
         b'W' OutstandingKey => Outstanding: send.from,
-        b'b' BorrowedKey<'_> => Borrowed: host,
         b'c' UncancelledKey<'_> => Uncancelled: entity,
         b'e' EffectKey => EffectRow: entity,
         b'h' HoldKey<'_> => Hold: entity,
-        b'j' DelegationKey => Delegation: request.subject.entity,
-        b'l' LoanKey<'_> => Loan: entity,
-        b'n' LiveTimerKey<'_> => LiveTimer: entity,
         b't' TimerKey => Timer: from,
     }
 }
 
-impl RowOwner {
+impl Home {
     /// `value` is `None` for a row that has been deleted.
     pub fn of(table: Table, key: &[u8], value: Option<&[u8]>, roots: u16) -> Result<Self, Damaged> {
         Ok(match table {
@@ -125,7 +105,7 @@ impl RowOwner {
                 value.and_then(|it| IdRow::offset(key, it)).map_or(Self::Both, Self::Slot)
             }
             Table::History => Self::Both,
-            Table::Book => owner_in_book(key, value, roots)?,
+            Table::Book => home_in_book(key, value, roots)?,
         })
     }
 }
@@ -145,6 +125,25 @@ pub struct OpenPageKey;
 
 #[derive(Serialize)]
 pub struct ViewKey;
+
+/// Sorts by due time.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct TimerKey {
+    #[serde(with = "postcard::fixint::be")]
+    pub due: u64,
+    /// The log index and the count within that entry, which make the key unique.
+    pub set: (u64, u32),
+}
+
+/// A delayed send. It gets its position only when it fires, so that it leaves no gap until then.
+#[derive(Serialize, Deserialize)]
+pub struct Timer {
+    pub key: TimerKey,
+    pub from: Entity,
+    pub send: Outgoing,
+    /// The idempotency key of the client's invocation that led to it.
+    pub cause: Option<Name>,
+}
 
 #[derive(Serialize)]
 pub struct HoldKey<'a>(pub &'a Entity);

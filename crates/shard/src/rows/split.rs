@@ -3,9 +3,8 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use twinrun_proto::proof::Statement;
 use twinrun_proto::slots::{Slot, SlotMap, SlotRange};
-use twinrun_proto::{Entity, Incarnation, NodeId, Seal, ShardId};
+use twinrun_proto::{Entity, ShardId};
 
 use crate::sum::Sum;
 
@@ -54,8 +53,7 @@ pub struct Splitting {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Phase {
-    /// Only in a split that release 0.2 ordered. `listed` is the sum of the rows that the current
-    /// leader has listed.
+    /// `listed` is the sum of the rows that the current leader has listed.
     Copying {
         listed: Sum,
     },
@@ -71,69 +69,38 @@ pub enum Phase {
     Adopting {
         end: u64,
     },
-    Adopted,
-    Forking(ForkId),
-    /// The child has its charter, and takes the changes since the fork.
-    CatchingUp,
+    Pruning,
+    Claiming(Attempt),
+    /// The child is empty, and the leader has yet to start its list.
+    Claimed(Attempt),
+    /// The stream to the child must be acknowledged up to this position.
+    Cancelling {
+        end: u64,
+    },
 }
 
 impl Phase {
+    /// Whether only the parent and the child know of the split, which may thus be cancelled.
+    pub fn is_before_handover(&self) -> bool {
+        matches!(self, Self::Claiming(_) | Self::Claimed(_) | Self::Copying { .. })
+    }
+
+    /// Whether a split may begin, or begin again.
+    pub fn may_claim(&self) -> bool {
+        self.is_before_handover() || *self == Self::Pruning
+    }
+
     pub(crate) fn ships_changes(&self) -> bool {
-        !matches!(self, Self::Adopting { .. } | Self::Adopted)
+        use Phase::{Claimed, Copying, Draining, Rerouting};
+        matches!(self, Claimed(_) | Copying { .. } | Rerouting { .. } | Draining { .. })
     }
 }
 
-/// Names the rows of a parent as they were just before one of its entries.
+/// Tells the child's answer to this claim from a late answer to an earlier one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ForkId {
-    /// Of the order that it was made for.
+pub struct Attempt {
+    pub term: u64,
     pub view_version: u64,
-    /// Of that entry.
-    pub index: u64,
-    pub sum: Sum,
-}
-
-impl ForkId {
-    /// It holds for the forks of different parents too, as the directory orders one split at a time.
-    pub fn is_after(self, other: Self) -> bool {
-        (self.view_version, self.index) > (other.view_version, other.index)
-    }
-}
-
-/// The charter of this shard's latest child.
-#[derive(Serialize)]
-pub struct CharterKey;
-
-/// A parent's word on how its child begins: with the rows of which fork, and with which voters.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Charter {
-    pub child: ShardId,
-    pub sum: Sum,
-    /// In the order of their nodes.
-    pub voters: Vec<ChildReplica>,
-}
-
-/// One process's replica of a child, on one disk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ChildReplica {
-    pub node: NodeId,
-    pub disk: u64,
-    pub incarnation: Incarnation,
-}
-
-impl Charter {
-    /// A head has room only for the seal of the voters.
-    pub(crate) fn seal_of(child: ShardId, sum: Sum, voters: Seal) -> Seal {
-        Seal::of(&(Self::TAG, child, sum, voters))
-    }
-}
-
-impl Statement for Charter {
-    const TAG: u8 = 30;
-
-    fn seal(&self) -> Seal {
-        Self::seal_of(self.child, self.sum, Seal::of(&self.voters))
-    }
 }
 
 /// The last cancellation that a parent has carried out. A leader whose view is older than that must
@@ -141,19 +108,23 @@ impl Statement for Charter {
 #[derive(Serialize)]
 pub struct CancellationKey;
 
-/// The slots whose rows this shard still keeps. The rows of all others have been shed: they are not
-/// in its sum, although its store may still have them. A shard that has shed none has no such row.
 #[derive(Serialize)]
-pub struct KeptKey;
+pub struct InheritanceKey;
 
-/// Only a shard that has lost commits, or whose child has, has such a row.
-#[derive(Serialize)]
-pub struct SalvageKey;
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Salvage {
-    /// How many forced recoveries this shard's leaders have acted on.
-    pub recoveries: u64,
-    /// Its children may lack the rows of the slots that it has released, so it sheds none yet.
-    pub is_under_way: bool,
+/// Whose rows a shard with no slots holds. One that no parent has claimed has no such row. It takes
+/// anyone's, as a parent of release 0.2 made no claim.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Inheritance {
+    /// It takes no rows, and deletes those that it has.
+    Clearing {
+        /// The index of the entry that began this.
+        since: u64,
+        /// The sum of the rows that the current leader has listed.
+        listed: Sum,
+        /// Who is to be told at the end.
+        claim: Option<(ShardId, Attempt)>,
+    },
+    From(ShardId),
+    /// It has been disowned, and is empty.
+    Spare,
 }

@@ -66,14 +66,6 @@ impl<'e> Inbox<'e> {
         Ok(received)
     }
 
-    pub fn find_queued(
-        &mut self,
-        cx: &mut Context,
-        id: SendId,
-    ) -> Result<Option<Received<'e>>, Damaged> {
-        self.queue.find(cx, id)
-    }
-
     /// Ends a send that has committed, or that had nothing to do.
     #[inline]
     pub fn end_committed(&mut self, cx: &mut Context, received: &Received) -> Result<(), Damaged> {
@@ -275,7 +267,7 @@ impl<'e> Inbox<'e> {
         self.report(received, Some(reason));
     }
 
-    pub fn set_aside(&mut self, cx: &mut Context, received: &Received, parked: Parked) {
+    fn set_aside(&mut self, cx: &mut Context, received: &Received, parked: Parked) {
         self.queue.mark_parked(cx, received, parked);
         cx.output.note(SendNote::Parked(received.id));
     }

@@ -1,10 +1,10 @@
 //! An operator bounces, discards or retries a send, and the shard keeps a record of it.
 
+use twinrun_proto::Seal;
 use twinrun_proto::admin::{AdminAnswer, Intervention, InterventionRecord, SendAction};
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::proof::{Conclusion, End};
 use twinrun_proto::request::Purpose;
-use twinrun_proto::{Entity, Seal};
 
 use super::inbox::Inbox;
 use super::outbox::Outbox;
@@ -66,9 +66,6 @@ fn carry_out(
         (SendAction::Bounce, _) => "an operator bounced it",
         (SendAction::Discard, _) => "an operator discarded it",
     };
-    if let Purpose::Timer(timer) = received.send.purpose {
-        super::timers::end(cx, &Entity::decoded(received.send.to), timer)?;
-    }
     let (request, end) = (Seal::default(), End::Declined { reason: reason.into() });
     let slot = cx.tables.open(&id.invocation())?;
     cx.tables.replace(&slot, Some(&Conclusion { request, attempts: 0, end, orphans: Vec::new() }));
@@ -103,9 +100,6 @@ fn objection(received: &Received, action: SendAction) -> Option<&'static str> {
             if matches!(purpose, Purpose::Outcome(_) | Purpose::Repair(_)) =>
         {
             Some("an effect waits for this handler; deploy a build that can run it, and retry it")
-        }
-        _ if matches!(purpose, Purpose::Hosted | Purpose::Loan) && received.parked().is_none() => {
-            Some("this send is a step of an atomic call, which ends by itself")
         }
         SendAction::Bounce if bounce.is_none() => Some("this send has no bounce handler"),
         _ => None,

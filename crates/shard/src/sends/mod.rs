@@ -14,7 +14,7 @@ mod interventions;
 mod outbox;
 mod progress;
 mod queue;
-pub(crate) mod timers;
+mod timers;
 
 pub(crate) use self::inbox::{Cursors, Inbox};
 pub use self::intake::{Intake, intake, taken_of};

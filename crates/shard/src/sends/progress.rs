@@ -52,7 +52,7 @@ pub(crate) fn progress(
 /// Why an invocation did not commit, for its sender.
 pub(crate) fn refusal(end: &End) -> Option<String> {
     match end {
-        End::Committed { .. } | End::Dropped { .. } => None,
+        End::Committed { .. } => None,
         End::Declined { reason } => Some(reason.clone()),
         End::Cancelled => Some("cancelled".into()),
         End::Diverged { .. } => Some("diverged".into()),

@@ -6,18 +6,18 @@ use std::time::Duration;
 use twinrun_proto::disk::{Row, Table};
 use twinrun_proto::outcome::{Ending, Outgoing};
 use twinrun_proto::proof::{Place, Proof, Proven, Statement};
-use twinrun_proto::slots::{Cancellation, ForkOrder, SlotMap, SlotRange, Split};
+use twinrun_proto::slots::{Cancellation, SlotMap, Split};
 use twinrun_proto::stream::{Batch, Epoch};
 use twinrun_proto::view::Shape;
 use twinrun_proto::{Entity, Sealed};
-use twinrun_proto::{Incarnation, InvocationId, NodeId};
+use twinrun_proto::{InvocationId, NodeId};
 
 use super::*;
+use crate::AnyStatement;
 use crate::entry::Item;
 use crate::rig::{Rig, account, request};
-use crate::rows::{BatchKey, QueuedKey, TimerKey};
+use crate::rows::{QueuedKey, TimerKey};
 use crate::sends::{Receiving, Sending};
-use crate::{AnyStatement, Head, Sum};
 
 const SHAPE: Shape = Shape { copies: 3, shards: 2 };
 const PARENT: ShardId = ShardId(0);
@@ -29,13 +29,7 @@ struct Shards {
     rigs: [Rig; 3],
     /// By sender and receiver.
     on_their_way: BTreeMap<(ShardId, ShardId), VecDeque<Proven<Batch>>>,
-    /// As a leader does, it holds back the child's stream until the charter.
-    withheld: Option<Vec<Proven<Batch>>>,
-    /// The parent's latest, and its rows.
-    fork: Option<(ForkId, Vec<Row>)>,
 }
-
-const SPLIT: Split = Split { parent: PARENT, child: CHILD, offset: OFFSET };
 
 /// An entity that this shard has after the split.
 fn entity_of(shard: ShardId) -> Entity {
@@ -57,7 +51,7 @@ fn send(to: &Entity, number: u8, delay: Option<Duration>) -> Outgoing {
 impl Shards {
     fn new() -> Self {
         let rigs = [PARENT, OTHER, CHILD].map(|shard| Rig::of(shard, SHAPE));
-        let mut shards = Self { rigs, on_their_way: BTreeMap::new(), withheld: None, fork: None };
+        let mut shards = Self { rigs, on_their_way: BTreeMap::new() };
         for shard in [PARENT, OTHER, CHILD] {
             shards.apply(shard, Item::Sending(Sending::Epoch(Epoch(7))));
         }
@@ -71,19 +65,9 @@ impl Shards {
     /// Returns whether the item passed its checks. Receipts arrive at once.
     fn apply(&mut self, shard: ShardId, item: Item) -> bool {
         let applied = self.rig(shard).apply(vec![item]);
-        if let Some((_, id, rows)) = self.rig(shard).state.take_fork() {
-            self.fork = Some((id, rows.downcast_ref::<Vec<Row>>().unwrap().clone()));
-            self.withheld = Some(Vec::new());
-        }
         let mut receipts = Vec::new();
         for statement in applied.statements {
             match statement {
-                AnyStatement::Batch(batch)
-                    if batch.stream.to == CHILD && self.withheld.is_some() =>
-                {
-                    self.withheld.get_or_insert_default().push(proven(shard, batch));
-                }
-                AnyStatement::Charter(charter) => self.start_child(&proven(shard, *charter)),
                 AnyStatement::Batch(batch) => {
                     let stream = self.on_their_way.entry((shard, batch.stream.to)).or_default();
                     stream.push_back(proven(shard, batch));
@@ -120,63 +104,43 @@ impl Shards {
         }
     }
 
-    fn fork(&mut self) -> ForkId {
-        assert!(self.step(Step::Fork(Sealed::new(ForkOrder { split: SPLIT, view_version: 1 }))));
-        self.fork.as_ref().unwrap().0
+    fn claim(&mut self, parent: ShardId, view_version: u64) {
+        let split = Sealed::new(Split { parent, child: CHILD, offset: OFFSET });
+        let attempt = Attempt { term: 1, view_version };
+        assert!(self.apply(parent, Item::Split(Step::Claim(split, attempt))));
     }
 
-    /// Each of the child's replicas reports this fork as saved. Returns whether the child starts.
-    fn report(&mut self, forks: &[Option<ForkId>]) -> bool {
-        let report = |(node, &fork)| {
-            let replica = ChildReplica { node: NodeId(node), disk: 9, incarnation: Incarnation(9) };
-            Sealed::new(ChildReport { child: CHILD, replica, fork, is_saved: true })
-        };
-        assert!(self.step(Step::Charter((0..).zip(forks).map(report).collect())));
-        self.withheld.is_none()
-    }
-
-    fn start_child(&mut self, charter: &Proven<Charter>) {
-        let (head, (_, rows)) = (Head::of_charter(charter), self.fork.take().unwrap());
-        assert!(head.is_valid(CHILD) && !head.is_valid(OTHER));
-        *self.rig(CHILD) = Rig::holding(CHILD, SHAPE, head, &rows);
-        self.apply(CHILD, Item::Sending(Sending::Epoch(Epoch(7))));
-        self.on_their_way.insert((PARENT, CHILD), self.withheld.take().unwrap().into());
-    }
-
-    /// Takes the split as far as the parent's telling the shards to reroute.
     fn begin(&mut self) {
-        let fork = self.fork();
-        assert!(self.report(&[Some(fork); 2]) && self.step(Step::Reroute));
+        self.claim(PARENT, 1);
+        self.clear_child();
+    }
+
+    fn clear_child(&mut self) {
+        self.deliver_but(None);
+        assert!(self.list_on(CHILD, |_| false));
+        self.deliver_but(None);
     }
 
     fn cancel(&mut self, view_version: u64) {
-        let cancellation =
-            Cancellation { split: SPLIT, timeline: Default::default(), view_version };
+        let split = Split { parent: PARENT, child: CHILD, offset: OFFSET };
+        let cancellation = Cancellation { split, history: Default::default(), view_version };
         assert!(self.step(Step::Cancel(Sealed::new(cancellation))));
     }
 
-    fn shed_report(&mut self, shard: ShardId, node: u32) -> ShedReport {
-        let tables = &mut self.rig(shard).state.tables;
-        let surplus = tables.surplus().unwrap().unwrap();
-        let mut sum = tables.add_up(surplus);
-        std::iter::repeat_with(|| sum.report(NodeId(node)).unwrap()).flatten().next().unwrap()
-    }
-
-    fn shed(&mut self, shard: ShardId, reports: [ShedReport; 2]) -> bool {
-        self.apply(shard, Item::Split(Step::Shed(reports.map(Sealed::new))))
-    }
-
-    /// Lists the parent's rows but for those that `omit` picks. Returns whether that was accepted.
     fn list(&mut self, omit: impl Fn(&Row) -> bool) -> bool {
-        let (rows, sum) = (self.rig(PARENT).store.rows(), self.rig(PARENT).state.head().sum);
-        let listed = rows.into_iter().filter(|row| !omit(row)).map(Listed::from).collect();
-        [Step::StartList, Step::List(listed), Step::EndList(sum)]
-            .into_iter()
-            .all(|it| self.step(it))
+        self.list_on(PARENT, omit)
     }
 
-    fn phase(&mut self) -> Option<Phase> {
-        self.rig(PARENT).state.tables.get(&SplittingKey).unwrap().map(|it| it.phase)
+    /// Lists a shard's rows but for those that `omit` picks. Returns whether that was accepted.
+    fn list_on(&mut self, shard: ShardId, omit: impl Fn(&Row) -> bool) -> bool {
+        let (rows, sum) = (self.rig(shard).store.rows(), self.rig(shard).state.head().sum);
+        let listed = rows.into_iter().filter(|row| !omit(row)).map(Listed::from).collect();
+        let steps = [Step::StartList, Step::List(listed), Step::EndList(sum)];
+        steps.into_iter().all(|step| self.apply(shard, Item::Split(step)))
+    }
+
+    fn phase(&mut self) -> Phase {
+        self.rig(PARENT).state.tables.get(&SplittingKey).unwrap().unwrap().phase
     }
 
     fn finish(&mut self) {
@@ -212,9 +176,9 @@ fn each_row_ends_with_one_owner_whenever_it_was_written() {
         }
     };
     write(&mut shards, "before");
-    let fork = shards.fork();
+    shards.begin();
+    assert!(shards.list(|_| false));
     write(&mut shards, "meanwhile");
-    assert!(shards.report(&[Some(fork), None, Some(fork)]) && shards.step(Step::Reroute));
     shards.deliver_but(None);
     assert_eq!([shards.timers(PARENT), shards.timers(CHILD)], [4, 0]);
     assert!(!shards.commit(CHILD, &moves, "early", vec![]));
@@ -225,73 +189,22 @@ fn each_row_ends_with_one_owner_whenever_it_was_written() {
     assert!(!shards.commit(CHILD, &moves, "meanwhile", vec![]), "its ID is used");
     assert!(shards.commit(CHILD, &moves, "after", vec![]));
     assert_eq!(shards.rig(CHILD).record(&moves).unwrap().version, 3);
+    assert!(shards.rig(CHILD).record(&stays).is_none() && !shards.has_id(CHILD, &stays, "before"));
 
-    for (shard, own, other) in [(PARENT, &stays, &moves), (CHILD, &moves, &stays)] {
-        let reports = [1, 2].map(|node| shards.shed_report(shard, node));
-        assert!(shards.commit(shard, own, "between the sum and the step", vec![]));
-        // The rig checks that the rows which are left add up. A repeat must not subtract again.
-        assert!(shards.shed(shard, reports) && shards.shed(shard, reports));
-        assert!(
-            shards.rig(shard).record(other).is_none() && !shards.has_id(shard, other, "before")
-        );
-        assert!(shards.has_id(shard, own, "before") && shards.timers(shard) == 2);
-    }
-}
-
-#[test]
-fn the_other_half_is_added_up_only_once_the_parent_has_drained() {
-    let mut shards = Shards::new();
-    shards.begin();
-    shards.deliver_but(None);
-    assert!(shards.apply(PARENT, Item::Sending(Sending::Probe(OTHER))));
-    assert!(shards.step(Step::Release));
-    let tables = &mut shards.rig(PARENT).state.tables;
-    let surplus = tables.surplus().unwrap();
-    assert_eq!((surplus.is_some(), tables.settled_surplus()), (true, Ok(None)));
-    shards.deliver_but(None);
-    assert_eq!(shards.rig(PARENT).state.tables.settled_surplus(), Ok(surplus));
-}
-
-#[test]
-fn rows_are_shed_only_by_a_sum_that_two_replicas_have_found() {
-    let (mut shards, moves) = (Shards::new(), entity_of(CHILD));
-    assert!(shards.commit(PARENT, &moves, "key", vec![]));
-    shards.begin();
-    shards.finish();
-    let [one, other] = [1, 2].map(|node| shards.shed_report(PARENT, node));
-    assert!(!shards.shed(PARENT, [one, one]));
-    assert!(!shards.shed(PARENT, [ShedReport { sum: Sum(1), ..one }, other]));
-
-    let owned = SlotRange { last: 0, ..one.surplus.owned };
-    let too_much = |it: ShedReport| ShedReport { surplus: Surplus { owned, ..it.surplus }, ..it };
-    assert!(shards.shed(PARENT, [one, other].map(too_much)));
-    assert_eq!(shards.rig(PARENT).state.tables.surplus(), Ok(Some(one.surplus)));
-}
-
-#[test]
-fn a_child_starts_only_once_two_replicas_have_saved_the_latest_fork() {
-    let (mut shards, moves) = (Shards::new(), entity_of(CHILD));
-    let earlier = shards.fork();
-    assert!(shards.commit(PARENT, &moves, "between the forks", vec![]));
-    let latest = shards.fork();
-    for forks in [[Some(latest), None], [Some(latest), Some(earlier)], [Some(earlier); 2]] {
-        assert!(!shards.report(&forks), "{forks:?}");
-    }
-    assert!(shards.report(&[Some(latest); 2]));
-
-    // Neither comes in time now, and the rig would take a second charter for a second child.
-    assert!(shards.step(Step::Fork(Sealed::new(ForkOrder { split: SPLIT, view_version: 2 }))));
-    assert!(shards.report(&[Some(latest); 3]) && shards.fork.is_none());
-    assert!(shards.step(Step::Reroute));
-    shards.finish();
-    assert!(shards.owns(CHILD, &moves) && shards.has_id(CHILD, &moves, "between the forks"));
+    // Even a leader that names every row prunes only those that have moved.
+    let rows = shards.rig(PARENT).store.rows().into_iter().map(|row| (row.table, row.key));
+    assert!(shards.step(Step::Prune(rows.collect())));
+    assert!(
+        shards.rig(PARENT).record(&moves).is_none() && !shards.has_id(PARENT, &moves, "before")
+    );
+    assert!(shards.has_id(PARENT, &stays, "before") && shards.timers(PARENT) == 2);
 }
 
 #[test]
 fn a_list_that_omits_a_row_is_void() {
     let (mut shards, moves) = (Shards::new(), entity_of(CHILD));
     assert!(shards.commit(PARENT, &moves, "key", vec![]));
-    assert!(shards.step(Step::Begin(Sealed::new(SPLIT))));
+    shards.begin();
     assert!(!shards.list(|row| row.table == Table::State));
     assert!(shards.list(|_| false));
 }
@@ -301,6 +214,7 @@ fn the_parent_keeps_its_slots_until_it_has_every_send_that_was_addressed_to_it()
     let (mut shards, sender, moves) = (Shards::new(), entity_of(OTHER), entity_of(CHILD));
     assert!(shards.commit(OTHER, &sender, "first", vec![send(&moves, 1, None)]));
     shards.begin();
+    assert!(shards.list(|_| false));
     shards.deliver_but(Some((OTHER, PARENT)));
     assert!(shards.commit(OTHER, &sender, "second", vec![send(&moves, 2, None)]));
     shards.deliver_but(Some((OTHER, PARENT)));
@@ -314,6 +228,7 @@ fn the_parent_keeps_its_slots_until_it_has_every_send_that_was_addressed_to_it()
 fn the_child_adopts_its_slots_only_once_their_earlier_sends_have_been_taken() {
     let (mut shards, receiver, moves) = (Shards::new(), entity_of(OTHER), entity_of(CHILD));
     shards.begin();
+    assert!(shards.list(|_| false));
     shards.deliver_but(None);
     assert!(shards.commit(PARENT, &moves, "first", vec![send(&receiver, 1, None)]));
     assert!(shards.step(Step::Release));
@@ -327,35 +242,58 @@ fn the_child_adopts_its_slots_only_once_their_earlier_sends_have_been_taken() {
 }
 
 #[test]
-fn a_split_that_release_0_2_ordered_copies_its_rows() {
+fn a_split_that_release_0_2_began_goes_on_without_a_claim() {
     let (mut shards, moves) = (Shards::new(), entity_of(CHILD));
     assert!(shards.commit(PARENT, &moves, "key", vec![]));
-    assert!(shards.step(Step::Begin(Sealed::new(SPLIT))) && shards.list(|_| false));
+    let split = Split { parent: PARENT, child: CHILD, offset: OFFSET };
+    assert!(shards.step(Step::Begin(Sealed::new(split))) && shards.list(|_| false));
     shards.finish();
     assert!(shards.owns(CHILD, &moves) && shards.has_id(CHILD, &moves, "key"));
 }
 
 #[test]
-fn a_cancelled_split_leaves_nothing_on_the_stream_for_a_later_child() {
+fn a_cancelled_split_leaves_nothing_in_the_child_for_the_next_parent() {
     let (mut shards, moves) = (Shards::new(), entity_of(CHILD));
-    let fork = shards.fork();
-    assert!(shards.commit(PARENT, &moves, "queued for the child", vec![]));
-    let batches = |it: &mut Shards| it.rig(PARENT).state.tables.all::<BatchKey>().unwrap().count();
-    assert_eq!(batches(&mut shards), 1);
+    shards.begin();
+    let timer = send(&moves, 0, Some(Duration::from_secs(1)));
+    assert!(shards.commit(PARENT, &moves, "copied", vec![timer]));
     shards.cancel(1);
-    assert_eq!((shards.phase(), batches(&mut shards)), (None, 0));
-    assert!(!shards.report(&[Some(fork); 3]));
+    assert!(matches!(shards.phase(), Phase::Cancelling { .. }) && !shards.list(|_| false));
+    shards.deliver_but(None);
+    assert_eq!(shards.phase(), Phase::Pruning);
+    assert!(shards.rig(CHILD).record(&moves).is_some());
+    assert!(shards.commit(PARENT, &moves, "later", vec![]));
+
+    shards.claim(OTHER, 3);
+    shards.deliver_but(None);
+    assert!(!shards.list_on(CHILD, |row| row.table == Table::State), "a row is left");
+    shards.clear_child();
+    let home = |row: &Row| Home::of(row.table, &row.key, Some(&row.value), SHAPE.shards).unwrap();
+    assert!(shards.rig(CHILD).store.rows().iter().all(|row| home(row) == Home::Shard));
+    assert!(shards.list_on(OTHER, |_| false));
 }
 
 #[test]
-fn a_cancellation_does_nothing_once_the_child_has_its_charter_or_to_a_later_attempt() {
+fn a_cancellation_does_nothing_once_the_handover_has_begun_or_to_a_later_attempt() {
     let (mut shards, moves) = (Shards::new(), entity_of(CHILD));
     shards.cancel(0);
-    let fork = shards.fork();
+    shards.begin();
     shards.cancel(0);
-    assert!(shards.report(&[Some(fork); 2]));
+    assert!(shards.list(|_| false));
     shards.cancel(1);
-    assert!(shards.step(Step::Reroute));
     shards.finish();
     assert!(shards.owns(CHILD, &moves));
+}
+
+#[test]
+fn the_answer_to_an_earlier_claim_does_not_start_the_copy() {
+    let mut shards = Shards::new();
+    shards.claim(PARENT, 1);
+    shards.deliver_but(None);
+    assert!(shards.list_on(CHILD, |_| false));
+    shards.claim(PARENT, 2);
+    shards.deliver_but(None);
+    assert!(!shards.list(|_| false), "the child would delete these rows");
+    shards.clear_child();
+    assert!(shards.list(|_| false));
 }

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use smallvec::SmallVec;
 use twinrun_proto::disk::{self, Damaged, Hasher, Row, Store, Table};
+use twinrun_proto::fault::{FaultKind, Faults};
 use twinrun_proto::proof::Conclusion;
 use twinrun_proto::{Entity, InvocationId, Seal, codec};
 
@@ -17,16 +18,15 @@ use self::overlay::Overlay;
 pub use self::state::{State, decode_state};
 use crate::address::{Address, EntityRef, IdRef};
 use crate::rows::{
-    BookKey, DelegationKey, Hold, HoldKey, IdRow, Key, Layout, LayoutKey, LoanKey, RawKey, Refused,
-    StrikesKey, decode,
+    BookKey, Hold, HoldKey, IdRow, Key, Layout, LayoutKey, RawKey, StrikesKey, decode,
 };
 use crate::sum::{Sum, row_digest};
 
+// Seeded alike in every process, so that a simulation replays exactly.
+type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
+
 /// How many keys to [`Tables::warm`] at a time: about as many cache misses as a core overlaps.
 pub const WARM_KEYS: usize = 32;
-
-/// The kinds of row that keep an invocation from its turn.
-const LOCKS: [u8; 3] = [HoldKey::PREFIX, LoanKey::PREFIX, DelegationKey::PREFIX];
 
 /// A row that was read in order to be changed. Write it back before opening the same key again.
 pub(crate) struct Slot<R> {
@@ -52,8 +52,6 @@ pub struct Tables {
     overlay: Overlay,
     /// Of the rows as the overlay shows them.
     pub sum: Sum,
-    /// As it was before the entry that is being applied.
-    pub(crate) sum_before_entry: Sum,
     /// Of the store alone.
     pub stored_sum: Sum,
     /// As the overlay shows it. `None` until it has been read.
@@ -61,21 +59,25 @@ pub struct Tables {
     /// What a shard's layout is while it has no such row.
     unsplit: Arc<Layout>,
     /// `None` until the store has been asked.
-    may_have_locks: Option<bool>,
+    may_have_holds: Option<bool>,
+    faults: Faults,
+    /// Earlier records, kept only while the `stale_state` fault needs them.
+    earlier: Map<Entity, Bytes>,
 }
 
 impl Tables {
-    pub fn new(store: Box<dyn Store>, sum: Sum, unsplit: Layout) -> Self {
+    pub fn new(store: Box<dyn Store>, sum: Sum, unsplit: Layout, faults: Faults) -> Self {
         Self {
             hasher: store.hasher(),
             store,
             overlay: Overlay::default(),
             sum,
-            sum_before_entry: sum,
             stored_sum: sum,
             layout: None,
             unsplit: unsplit.into(),
-            may_have_locks: None,
+            may_have_holds: None,
+            faults,
+            earlier: Map::default(),
         }
     }
 
@@ -95,7 +97,6 @@ impl Tables {
 
     pub(crate) fn begin_entry(&mut self, index: u64) {
         self.overlay.begin_entry(index);
-        self.sum_before_entry = self.sum;
     }
 
     /// Stores the changes of entries up to `index`, which left the rows with this sum.
@@ -111,18 +112,12 @@ impl Tables {
     }
 
     /// The rows that the entry being applied has changed so far, in the order of their last changes.
-    pub(crate) fn changed_by_last_entry(
-        &self,
-    ) -> impl Iterator<Item = (Table, &[u8], Option<&[u8]>)> {
+    pub(crate) fn changed_by_last_entry(&self) -> impl Iterator<Item = (Table, Bytes)> {
         self.overlay.changed_by_last_entry()
     }
 
     pub(crate) fn hasher(&self) -> Hasher {
         self.hasher
-    }
-
-    pub(crate) fn roots(&self) -> u16 {
-        self.unsplit.routes.roots()
     }
 
     pub(crate) fn locate<'a>(&self, entity: &'a Entity) -> EntityRef<'a> {
@@ -135,11 +130,6 @@ impl Tables {
         let row =
             self.read_bytes(K::TABLE, &key.raw(), |value| value.map(K::decode).transpose())?;
         self.unless_foreign::<K>(row?)
-    }
-
-    /// A row as the store has it, whoever it belongs to.
-    pub fn get_agreed<K: Key>(&mut self, key: &K) -> Result<Option<K::Row>, Damaged> {
-        self.store.get(K::TABLE, &key.raw())?.as_deref().map(K::decode).transpose()
     }
 
     /// The length of a row's encoding, or 0 if it is absent.
@@ -203,13 +193,6 @@ impl Tables {
         self.write(self.address(K::TABLE, &key.raw()), 0, write).0
     }
 
-    /// Writes a row, whether or not there is one.
-    pub(crate) fn put<K: Key>(&mut self, key: &K, row: &K::Row) -> Result<(), Damaged> {
-        let slot = self.open_with(key, |_| Ok(()))?;
-        self.write_row(slot.address(), slot.digest, Some(row));
-        Ok(())
-    }
-
     /// Deletes a row without decoding it.
     pub(crate) fn remove<K: Key>(&mut self, key: &K) -> Result<(), Damaged> {
         let slot = self.open_with(key, |_| Ok(()))?;
@@ -225,44 +208,37 @@ impl Tables {
     }
 
     pub fn hold(&mut self, entity: &Entity) -> Result<Option<Hold>, Damaged> {
-        if self.may_have_locks()? { self.get(&HoldKey(entity)) } else { Ok(None) }
+        if self.may_have_holds()? { self.get(&HoldKey(entity)) } else { Ok(None) }
     }
 
+    /// Every turn asks, and in most shards no entity is ever held.
     #[inline]
-    pub(crate) fn is_lent(&mut self, entity: &str) -> Result<bool, Damaged> {
-        Ok(self.may_have_locks()? && self.size_of(&LoanKey(entity))? > 0)
-    }
-
-    /// Whether there may be a row of one of the kinds in [`LOCKS`]. Every turn asks, and most shards
-    /// never have one.
-    #[inline]
-    pub(crate) fn may_have_locks(&mut self) -> Result<bool, Damaged> {
-        self.may_have_locks.map_or_else(|| self.look_for_locks(), Ok)
-    }
-
-    #[cold]
-    fn look_for_locks(&mut self) -> Result<bool, Damaged> {
-        let mut is_found = false;
-        for prefix in LOCKS {
-            is_found |= !self.store.book(&[prefix][..]..&[prefix + 1][..], 1)?.is_empty();
+    pub(crate) fn may_have_holds(&mut self) -> Result<bool, Damaged> {
+        if let Some(known) = self.may_have_holds {
+            return Ok(known);
         }
-        Ok(*self.may_have_locks.insert(is_found))
+        let holds = self.store.book(&[HoldKey::PREFIX][..]..&[HoldKey::PREFIX + 1][..], 1)?;
+        Ok(*self.may_have_holds.insert(!holds.is_empty()))
     }
 
-    /// Opens a row of one of the kinds in [`LOCKS`], in order to make it.
-    pub(crate) fn open_lock<K: BookKey>(&mut self, key: &K) -> Result<Slot<K::Row>, Damaged> {
-        self.may_have_locks = Some(true);
-        self.open(key)
+    pub(crate) fn open_hold(&mut self, entity: &Entity) -> Result<Slot<Hold>, Damaged> {
+        self.may_have_holds = Some(true);
+        self.open(&HoldKey(entity))
     }
 
-    pub fn conclusion(&mut self, id: InvocationId) -> Result<Option<Conclusion>, Damaged> {
-        self.get(&id)
+    pub fn conclusion(
+        &mut self,
+        entity: &Entity,
+        id: InvocationId,
+    ) -> Result<Option<Conclusion>, Damaged> {
+        let found = self.get(&id)?;
+        Ok(found.filter(|_| self.faults.chance(FaultKind::ForgetId, Some(entity)).is_none()))
     }
 
     #[inline]
-    pub(crate) fn is_concluded(&mut self, id: &IdRef) -> Result<bool, Damaged> {
-        let decode = |value: Option<&[u8]>| value.map(InvocationId::decode).transpose();
-        Ok(self.read(Table::Ids, id.key(), decode)??.is_some())
+    pub(crate) fn is_concluded(&mut self, entity: EntityRef, id: &IdRef) -> Result<bool, Damaged> {
+        Ok(self.read(Table::Ids, id.key(), |value| value.is_some())?
+            && self.conclusion(&entity.to_entity(), id.id)?.is_some())
     }
 
     /// Fetches rows into the processor's cache together, which is far quicker than one by one.
@@ -328,9 +304,9 @@ impl Tables {
         old: Option<&[u8]>,
         new: Option<&[u8]>,
     ) {
-        // `look_for_locks` asks only the store, which would not know of one that is written here.
-        if table == Table::Book && key.first().is_some_and(|prefix| LOCKS.contains(prefix)) {
-            self.may_have_locks = Some(true);
+        // `hold` asks only the store, which would not know of a hold that is written here.
+        if table == Table::Book && key.first() == Some(&HoldKey::PREFIX) {
+            self.may_have_holds = Some(true);
         }
         let address = self.address(table, key);
         let old = row_digest(address.seal, old);
@@ -364,16 +340,14 @@ impl Tables {
         entity: &Entity,
         id: InvocationId,
         conclusion: &Conclusion,
-        refused: Option<Refused>,
     ) {
-        let tail = IdRow::tail(self.locate(entity).slot(self.unsplit.routes.roots()));
-        self.insert_with(&id, |out| {
-            codec::encode_into(&(conclusion, tail), out);
-            refused.inspect(|refused| codec::encode_into(refused, out));
+        let id = IdRef::new(id, self.hasher);
+        self.insert_conclusion_with(self.locate(entity), &id, |out| {
+            codec::encode_into(conclusion, out)
         });
     }
 
-    /// The same for a commit, whose conclusion's encoding `write` appends. Returns that encoding.
+    /// The same, for a conclusion whose encoding `write` appends. Returns that encoding.
     #[inline]
     pub(crate) fn insert_conclusion_with(
         &mut self,
@@ -381,7 +355,7 @@ impl Tables {
         id: &IdRef,
         write: impl FnOnce(&mut Vec<u8>),
     ) -> &[u8] {
-        let tail = IdRow::tail(entity.slot(self.roots()));
+        let tail = IdRow::tail(entity.slot(self.unsplit.routes.roots()));
         let (row, _) = self.write(Address::new(Table::Ids, id.key()), 0, |out| {
             write(out);
             out.extend_from_slice(&tail);
@@ -447,5 +421,15 @@ impl Tables {
                 stored.as_deref()
             }
         }))
+    }
+}
+
+impl twinrun_released::Rows for Tables {
+    fn get(&mut self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, Damaged> {
+        self.read_bytes(table, key, |value| value.map(<[u8]>::to_vec))
+    }
+
+    fn replace(&mut self, table: Table, key: &[u8], old: Option<&[u8]>, new: Option<&[u8]>) {
+        self.replace_bytes(table, key, old, new);
     }
 }

@@ -8,6 +8,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use bytes::Bytes;
 use twinrun_proto::disk::{Key, Store, Table};
 
 /// How many stored layers are kept for reuse, and the largest that is.
@@ -92,10 +93,10 @@ impl Overlay {
     }
 
     /// The rows that the entry being applied has changed so far, once each.
-    pub fn changed_by_last_entry(&self) -> impl Iterator<Item = (Table, &[u8], Option<&[u8]>)> {
+    pub fn changed_by_last_entry(&self) -> impl Iterator<Item = (Table, Bytes)> {
         self.layers.back().into_iter().flat_map(|layer| {
             let latest = layer.changes.iter().filter(|change| change.replaced_by == NEVER);
-            latest.map(|change| (change.table, layer.key(change).bytes, layer.value(change)))
+            latest.map(|change| (change.table, Bytes::copy_from_slice(layer.key(change).bytes)))
         })
     }
 
@@ -283,7 +284,7 @@ mod tests {
     use proptest::test_runner::RngSeed;
 
     use super::*;
-    use crate::MemoryStore;
+    use crate::rig::MemoryStore;
 
     #[derive(Clone, Debug)]
     enum Step {

@@ -2,7 +2,9 @@
 //!
 //! A row that release 0.1 wrote ends after the record, and so has no history yet.
 
+use bytes::Bytes;
 use twinrun_proto::disk::{Damaged, Table};
+use twinrun_proto::fault::FaultKind;
 use twinrun_proto::request::{Record, RecordRef};
 use twinrun_proto::{Entity, Seal};
 
@@ -11,6 +13,9 @@ use crate::address::EntityRef;
 use crate::in_place::{self, Cursor};
 use crate::rows::Links;
 use crate::sum::row_digest;
+
+/// How many earlier rows the `stale_state` fault remembers.
+const EARLIER_ROWS: usize = 10_000;
 
 /// What a turn needs of an entity's row. Read it again after any write to that row.
 #[derive(Default)]
@@ -109,7 +114,37 @@ impl Tables {
         entity: EntityRef,
         look: impl FnOnce(Option<&[u8]>) -> T,
     ) -> Result<T, Damaged> {
-        self.read(Table::State, entity.address().key, look)
+        let key = entity.address().key;
+        if [FaultKind::FlipState, FaultKind::StaleState].iter().any(|it| self.faults.is_armed(*it))
+            && let Some(row) = self.get_raw(Table::State, key.bytes)?
+            && let Some(damaged) = self.expose_to_faults(&entity.to_entity(), row)?
+        {
+            self.store.write(Table::State, key, damaged.as_deref());
+            return Ok(look(damaged.as_deref()));
+        }
+        self.read(Table::State, key, look)
+    }
+
+    /// What an injected fault turns the stored row into. It stays so until it is repaired.
+    #[cold]
+    fn expose_to_faults(
+        &mut self,
+        entity: &Entity,
+        row: Bytes,
+    ) -> Result<Option<Option<Bytes>>, Damaged> {
+        let links = parse(self.locate(entity), &row)?.links;
+        if let Some(hit) = self.faults.chance(FaultKind::FlipState, Some(entity)) {
+            let record = hit.corrupt(&row[..row.len() - links.len()]);
+            return Ok(Some(Some([&record, links].concat().into())));
+        }
+        if self.faults.chance(FaultKind::StaleState, Some(entity)).is_some() {
+            // Failing a remembered one, the oldest valid value of any entity is its absence.
+            return Ok(Some(self.earlier.remove(entity).filter(|earlier| *earlier != row)));
+        }
+        if self.faults.is_armed(FaultKind::StaleState) && self.earlier.len() < EARLIER_ROWS {
+            self.earlier.entry(entity.clone()).or_insert(row);
+        }
+        Ok(None)
     }
 }
 

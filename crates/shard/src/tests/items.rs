@@ -81,7 +81,6 @@ fn recall(key: &str) -> Item {
 
 fn summary(applied: &Applied) -> String {
     let end = |end: &End| match end {
-        End::Dropped { .. } => "dropped".into(),
         End::Committed { version, .. } => format!("committed {version}"),
         End::Declined { reason } => format!("declined {reason}"),
         End::Cancelled => "cancelled".into(),

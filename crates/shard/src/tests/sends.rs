@@ -3,6 +3,7 @@
 use twinrun_proto::NodeId;
 use twinrun_proto::client::Sends;
 use twinrun_proto::commits::Cause;
+use twinrun_proto::fault::Faults;
 use twinrun_proto::outcome::{Commit, Ending, Outgoing};
 use twinrun_proto::proof::{Place, Proof, Proven, Statement};
 use twinrun_proto::request::Subject;
@@ -76,7 +77,7 @@ fn what_a_replica_keeps_between_entries_changes_no_verdict() {
         ("nothing", |_, _| {}),
         ("a restart", |rig, _| {
             let (store, head) = (Box::new(rig.store.clone()), *rig.state.head());
-            rig.state = ShardState::new(SHARD, SHAPE, store, head);
+            rig.state = ShardState::new(SHARD, SHAPE, store, head, Faults::new(0));
         }),
         ("an entry that is replaced", |rig, batch| {
             let deposit = credit(rig, &request(&account("cy"), "lost").subject);

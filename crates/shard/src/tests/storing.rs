@@ -1,6 +1,7 @@
 //! What reaches the store, and when: agreements, replaced entries, and the migration.
 
 use twinrun_proto::disk::{LogId, Row, Store, Table};
+use twinrun_proto::fault::Faults;
 use twinrun_proto::outcome::Ending;
 use twinrun_proto::proof::{Agreement, Place, Proof};
 use twinrun_proto::{NodeId, Seal, codec};
@@ -68,7 +69,7 @@ fn released_rig() -> Rig {
     let stored = codec::encode(&(released::FORMAT, head));
     let head = Head::decode(SHARD, &stored).unwrap();
     assert_eq!((head.is_released(), head.encode()), (true, stored));
-    rig.state = ShardState::new(SHARD, SHAPE, Box::new(rig.store.clone()), head);
+    rig.state = ShardState::new(SHARD, SHAPE, Box::new(rig.store.clone()), head, Faults::new(0));
     rig
 }
 

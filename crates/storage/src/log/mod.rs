@@ -8,7 +8,6 @@ mod index;
 mod recovery;
 mod segment;
 mod supply;
-mod sync_timer;
 mod writer;
 
 use std::io;
@@ -16,7 +15,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use twinrun_proto::ShardId;
@@ -24,7 +23,6 @@ use twinrun_proto::disk::{Ballot, Damaged, LogEntry, LogWrite, Tombstone};
 
 use self::index::Index;
 use self::supply::Supply;
-use self::sync_timer::SyncTimer;
 use self::writer::{Job, Writer};
 use crate::threads::Worker;
 use crate::volume::Volume;
@@ -32,26 +30,31 @@ use crate::{Options, Wake};
 
 pub struct Log {
     index: Arc<Mutex<Index>>,
-    timer: Arc<SyncTimer>,
     writer: Worker<Job>,
 }
 
 /// How far one lane's writes are durable.
-pub struct Durability {
+pub struct Progress {
     synced: AtomicU64,
+    sync_micros: AtomicU64,
     wake: Wake,
 }
 
-impl Durability {
+impl Progress {
     pub fn new(wake: Wake) -> Self {
-        Self { synced: AtomicU64::new(0), wake }
+        Self { synced: AtomicU64::new(0), sync_micros: AtomicU64::new(0), wake }
     }
 
     pub fn synced(&self) -> u64 {
         self.synced.load(Ordering::Acquire)
     }
 
-    fn advance(&self, ticket: u64) {
+    pub fn sync_time(&self) -> Duration {
+        Duration::from_micros(self.sync_micros.load(Ordering::Relaxed))
+    }
+
+    fn advance(&self, ticket: u64, took: Duration) {
+        self.sync_micros.store(took.as_micros() as u64, Ordering::Relaxed);
         self.synced.store(ticket, Ordering::Release);
         (self.wake)();
     }
@@ -76,19 +79,14 @@ impl Log {
             options,
             segment_bytes,
         );
-        let timer = writer.timer.clone();
-        Ok(Self { index, timer, writer: Worker::spawn("log-writer", |jobs| writer.run(jobs))? })
-    }
-
-    pub fn sync_time(&self) -> Duration {
-        self.timer.latency(Instant::now())
+        Ok(Self { index, writer: Worker::spawn("log-writer", |jobs| writer.run(jobs))? })
     }
 
     pub fn held(&self, shard: ShardId) -> (Ballot, Range<u64>) {
         self.index.lock().held(shard)
     }
 
-    pub fn write(&self, writes: Vec<(ShardId, LogWrite)>, lane: Arc<Durability>, ticket: u64) {
+    pub fn write(&self, writes: Vec<(ShardId, LogWrite)>, lane: Arc<Progress>, ticket: u64) {
         self.writer.send(Job::Write { writes, lane, ticket });
     }
 

@@ -8,11 +8,10 @@ use parking_lot::Mutex;
 use twinrun_proto::ShardId;
 use twinrun_proto::disk::{LogEntry, LogWrite, Tombstone};
 
-use super::Durability;
+use super::Progress;
 use super::index::Index;
 use super::segment::{End, Placed, Record, Segment};
 use super::supply::Supply;
-use super::sync_timer::SyncTimer;
 use crate::Options;
 use crate::damage;
 use crate::frame;
@@ -33,7 +32,7 @@ const MOVE_BYTES_PER_BATCH: usize = 128 << 10;
 const READERS_PATIENCE: Duration = Duration::from_secs(1);
 
 pub enum Job {
-    Write { writes: Vec<(ShardId, LogWrite)>, lane: Arc<Durability>, ticket: u64 },
+    Write { writes: Vec<(ShardId, LogWrite)>, lane: Arc<Progress>, ticket: u64 },
     Remove(ShardId, Tombstone),
 }
 
@@ -49,14 +48,13 @@ pub struct Writer {
     file_bytes: u64,
     end: End,
     batch: Batch,
-    pub timer: Arc<SyncTimer>,
 }
 
 #[derive(Default)]
 struct Batch {
     buffer: Vec<u8>,
     records: Vec<Placed>,
-    tickets: Vec<(Arc<Durability>, u64)>,
+    tickets: Vec<(Arc<Progress>, u64)>,
 }
 
 impl Writer {
@@ -79,7 +77,6 @@ impl Writer {
             file_bytes: 0,
             end,
             batch,
-            timer: Arc::default(),
         }
     }
 
@@ -145,24 +142,22 @@ impl Writer {
                 break;
             }
         }
+        let started = Instant::now();
         if !self.batch.buffer.is_empty() {
-            self.timer.start(Instant::now(), self.batch.buffer.len());
             self.save(&segment)?;
-            self.timer.stop(Instant::now());
         }
+        let took = started.elapsed();
 
         let mut index = self.index.lock();
         self.batch.records.drain(..).for_each(|placed| index.apply(placed));
         let retired = index.retire_below(floor);
         drop(index);
-        self.batch.tickets.drain(..).for_each(|(lane, ticket)| lane.advance(ticket));
+        self.batch.tickets.drain(..).for_each(|(lane, ticket)| lane.advance(ticket, took));
         self.supply.take_back(retired);
         Ok(())
     }
 
     fn start_segment(&mut self) -> Result<Arc<Segment>, Closed> {
-        // A disk that hangs here is as slow as one that hangs in the write that follows.
-        self.timer.start(Instant::now(), 0);
         let number = self.end.number + 1;
         let file = self.volume.retry("start a log segment", || self.supply.take(number))?;
         self.file_bytes = self.volume.retry("start a log segment", || file.metadata())?.len();

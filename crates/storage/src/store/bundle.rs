@@ -169,33 +169,16 @@ impl Bundle {
         matches!(self.guide, Guide::Spilled(_))
     }
 
-    /// Only the thread that joins bundles may call this, as it takes the bundle away from joining.
-    pub fn mark_wasteful(&self) {
-        self.runs.iter().for_each(|run| run.file.mark_wasteful());
-    }
-
-    pub fn is_wasteful(&self) -> bool {
-        self.runs[0].file.is_wasteful()
-    }
-
     fn can_grow(&self) -> bool {
         let runs = self.runs.len();
         let is_small = self.bytes() < runs as u64 * SMALL_RUN_BYTES;
-        self.is_spilled()
-            && !self.is_wasteful()
-            && runs < if is_small { SMALL_RUNS_WHEN_FULL } else { RUNS_WHEN_FULL }
+        self.is_spilled() && runs < if is_small { SMALL_RUNS_WHEN_FULL } else { RUNS_WHEN_FULL }
     }
 
     /// `Some(None)` is a deletion.
     pub fn get(&self, key: Key) -> Result<Option<Option<Vec<u8>>>, Damaged> {
         let mut newest_first = self.runs_of(key.hash).into_iter().rev();
         newest_first.find_map(|run| self.runs[run].get(key).transpose()).transpose()
-    }
-
-    /// Whether any run after the one at this place has a row or a deletion with this key.
-    pub fn has_after(&self, run: usize, key: Key) -> Result<bool, Damaged> {
-        let mut later = self.runs_of(key.hash).into_iter().filter(|later| *later > run);
-        Ok(later.find_map(|later| self.runs[later].get(key).transpose()).transpose()?.is_some())
     }
 
     /// If many of the lookups will go to the disk, this starts all their reads at once.

@@ -1,11 +1,11 @@
 //! The immutable part of a store, which its lane shares with the background threads.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use twinrun_proto::ShardId;
-use twinrun_proto::disk::{Damaged, Hasher, Key, RowFn, Table};
+use twinrun_proto::disk::{Damaged, Hasher, Key, Table};
 
 use super::bundle::Bundle;
 use super::changes::Changes;
@@ -65,15 +65,9 @@ pub struct Layers {
     pub frozen_bytes: AtomicUsize,
     /// Of the keys and values of the live state rows, when a table was last frozen.
     pub state_bytes: AtomicU64,
-    /// The most that `state_bytes` has been since all of the state's runs were last merged.
-    pub state_bytes_peak: AtomicU64,
     pub is_saving: AtomicBool,
-    /// Since the last checkpoint began, a rewrite has left files that only that checkpoint needs.
-    pub has_reclaimed: AtomicBool,
     /// Set when the lane has dropped the store, so that no more is written for it.
     pub is_abandoned: AtomicBool,
-    /// Picks the rows that merges leave out.
-    pub is_unwanted: Mutex<Option<RowFn<bool>>>,
     damage: OnceLock<Damaged>,
 }
 
@@ -85,11 +79,8 @@ impl Layers {
             tables: tables.map(Mutex::new),
             frozen_bytes: AtomicUsize::new(0),
             state_bytes: AtomicU64::new(0),
-            state_bytes_peak: AtomicU64::new(0),
             is_saving: AtomicBool::new(false),
-            has_reclaimed: AtomicBool::new(false),
             is_abandoned: AtomicBool::new(false),
-            is_unwanted: Mutex::default(),
             damage: OnceLock::new(),
         }
     }
@@ -111,16 +102,16 @@ impl Layers {
     }
 
     pub fn push_frozen(&self, table: Table, changes: Arc<Changes>) {
+        self.frozen_bytes.fetch_add(changes.bytes(), Ordering::Relaxed);
         self.tables[table as usize].lock().push(Layer::Frozen(changes));
     }
 
-    /// Puts `bundle` in the place of the adjacent layers that it was made from, unless it is empty.
+    /// Puts `bundle` in the place of the adjacent layers that it was made from.
     pub fn replace(&self, table: Table, sources: &[Layer], bundle: Bundle) {
         let mut layers = self.tables[table as usize].lock();
         let start = layers.iter().position(|layer| layer.is(&sources[0]));
         let start = start.expect("a layer is replaced by one thread only");
-        let bundle = Arc::new(bundle);
-        let new = (bundle.rows() > 0).then(|| Layer::Saved(bundle.clone()));
+        let new = [Layer::Saved(Arc::new(bundle))];
         let _freed_after_the_lock: Vec<_> =
             layers.splice(start..start + sources.len(), new).collect();
         drop(layers);

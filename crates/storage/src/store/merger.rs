@@ -7,15 +7,14 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 
-use twinrun_proto::disk::{Damaged, Table};
+use twinrun_proto::disk::Table;
 
 use super::bundle::{Bundle, SMALL_RUN_BYTES, due_to_join, split_settled};
+use super::home::folder;
 use super::index_cache::IndexCache;
 use super::layers::{Layer, Layers, is_resident};
-use super::reclaim::{Stacked, WASTE_BYTES_MIN, is_worth_freeing};
 use super::recycler::Recycler;
 use super::run_writer::{Failure, RunPlan, Urgency};
-use super::store_dir::folder;
 use crate::threads::{Worker, give_way};
 use crate::volume::Volume;
 
@@ -32,17 +31,7 @@ const STORED_PER_LIVE: Range<f64> = 1.7..2.5;
 /// Bounds the room that one merge needs, and the size of a footer.
 const MERGE_BYTES_MAX: u64 = 32 << 30;
 
-/// A rewrite that frees room may write this much even when the disk is full.
-const RESERVE_BYTES_MAX: u64 = 32 << 20;
-
-type Job = (Weak<Layers>, Table, Occasion);
-
-#[derive(Clone, Copy, PartialEq)]
-enum Occasion {
-    Spill,
-    /// Or a store's opening. Only then are its bundles sampled for waste.
-    Checkpoint,
-}
+type Job = (Weak<Layers>, Table);
 
 /// One thread merges the resident tables and one the others, whose merges can take minutes. So no
 /// table is ever merged by two threads.
@@ -63,58 +52,38 @@ impl Mergers {
             let (volume, recycler) = (volume.clone(), recycler.clone());
             let merger =
                 Merger { stores: stores.to_owned(), volume, recycler, cache: cache.clone() };
-            spawn("store-merger", move |layers, table, occasion| {
-                if occasion == Occasion::Checkpoint {
-                    merger.reclaim(layers, table)?;
-                }
-                merger.merge_if_due(layers, table)
-            })
+            spawn("store-merger", move |layers, table| merger.merge_if_due(layers, table))
         };
         let (of_ids, cache) = (spawn_merger()?, cache.clone());
-        let bundler = spawn("store-bundler", move |layers, table, occasion| {
-            if occasion == Occasion::Checkpoint {
-                for stacked in Stacked::each(&layers.bundles(table)) {
-                    if stacked.needed_if_wasteful(layers, table)?.is_some() {
-                        stacked.bundle.mark_wasteful();
-                    }
-                }
-            }
+        let bundler = spawn("store-bundler", move |layers, table| {
             while let Some(parts) = due_to_join(&layers.bundles(table)) {
                 layers.replace(table, &as_layers(parts), Bundle::join(parts));
             }
             cache.fit();
-            of_ids.send((Arc::downgrade(layers), table, occasion));
-            Ok(())
+            of_ids.send((Arc::downgrade(layers), table));
         })?;
         Ok(Self { resident: spawn_merger()?, bundler })
     }
 
     pub fn consider(&self, layers: &Arc<Layers>, table: Table) {
         let first = if is_resident(table) { &self.resident } else { &self.bundler };
-        first.send((Arc::downgrade(layers), table, Occasion::Spill));
-    }
-
-    pub fn look_for_waste(&self, layers: &Arc<Layers>) {
-        for table in Table::ALL.into_iter().filter(|table| !is_resident(*table)) {
-            self.bundler.send((Arc::downgrade(layers), table, Occasion::Checkpoint));
-        }
+        first.send((Arc::downgrade(layers), table));
     }
 }
 
 /// A thread that does `work` for the stores that are still in use.
 fn spawn(
     name: &str,
-    work: impl Fn(&Arc<Layers>, Table, Occasion) -> Result<(), Damaged> + Send + 'static,
+    work: impl Fn(&Arc<Layers>, Table) + Send + 'static,
 ) -> io::Result<Worker<Job>> {
     Worker::<Job>::spawn(name, move |jobs| {
         give_way();
-        for (layers, table, occasion) in jobs {
+        for (layers, table) in jobs {
             if let Some(layers) = layers.upgrade()
                 && !layers.is_abandoned.load(Ordering::Relaxed)
                 && layers.check().is_ok()
-                && let Err(damage) = work(&layers, table, occasion)
             {
-                layers.report(damage);
+                work(&layers, table);
             }
         }
     })
@@ -132,42 +101,8 @@ struct Merger {
 }
 
 impl Merger {
-    fn merge_if_due(&self, layers: &Layers, table: Table) -> Result<(), Damaged> {
-        let Some((sources, is_oldest)) = self.choose(layers, table) else { return Ok(()) };
-        if table == Table::State && is_oldest {
-            if is_mostly_deleted(layers, &sources) {
-                sources.iter().for_each(|bundle| bundle.mark_wasteful());
-            }
-            layers.state_bytes_peak.store(0, Ordering::Relaxed);
-        }
-        self.rewrite(layers, table, &sources, is_oldest, None)
-    }
-
-    /// Rewrites the wasteful bundles, oldest first, so that deletions have nothing left to hide.
-    fn reclaim(&self, layers: &Layers, table: Table) -> Result<(), Damaged> {
-        for bundle in layers.bundles(table).iter().filter(|bundle| bundle.is_wasteful()) {
-            let bundles = layers.bundles(table);
-            let is_it = |it: &Stacked| it.bundle.runs[0].file.id == bundle.runs[0].file.id;
-            if let Some(stacked) = Stacked::each(&bundles).find(is_it)
-                && let Some(needed) = stacked.needed_if_wasteful(layers, table)?
-                && (needed <= RESERVE_BYTES_MAX || self.volume.can_spare(needed))
-            {
-                let sources = std::slice::from_ref(stacked.bundle);
-                self.rewrite(layers, table, sources, false, Some(&stacked))?;
-            }
-        }
-        Ok(())
-    }
-
-    fn rewrite(
-        &self,
-        layers: &Layers,
-        table: Table,
-        bundles: &[Arc<Bundle>],
-        is_oldest: bool,
-        reclaims: Option<&Stacked>,
-    ) -> Result<(), Damaged> {
-        let (sources, is_unwanted) = (as_layers(bundles), layers.is_unwanted.lock().clone());
+    fn merge_if_due(&self, layers: &Layers, table: Table) {
+        let Some((sources, is_oldest)) = self.choose(layers, table) else { return };
         let plan = RunPlan {
             volume: &self.volume,
             recycler: &self.recycler,
@@ -175,28 +110,16 @@ impl Merger {
             urgency: Urgency::Optional,
             is_searched: !is_resident(table),
             keeps_deletions: !is_oldest,
-            leaves_out: &|key, value| is_unwanted.as_ref().is_some_and(|it| it(table, key, value)),
-            reclaims,
         };
-        let merged = match plan.write(&sources, layers.hasher) {
-            Ok(bundle) => bundle,
-            Err(Failure::Damaged(damage)) => return Err(damage),
-            Err(Failure::GaveUp) => return Ok(()),
-        };
-        let before: u64 = bundles.iter().map(|bundle| bundle.row_bytes()).sum();
-        let freed = before.saturating_sub(merged.row_bytes());
-        layers.replace(table, &sources, self.cache.admit(table, merged));
-        // An ordinary merge may drop the waste before any sample has found it.
-        if !is_resident(table) && is_worth_freeing(freed, before) {
-            bundles.iter().for_each(|bundle| bundle.mark_wasteful());
+        match plan.write(&sources, layers.hasher) {
+            Ok(bundle) => layers.replace(table, &sources, self.cache.admit(table, bundle)),
+            Err(Failure::Damaged(damage)) => layers.report(damage),
+            Err(Failure::GaveUp) => {}
         }
-        let was_wasteful = bundles.iter().any(|bundle| bundle.is_wasteful());
-        layers.has_reclaimed.fetch_or(was_wasteful, Ordering::Release);
-        Ok(())
     }
 
-    /// The bundles to merge, and whether they include the table's oldest.
-    fn choose(&self, layers: &Layers, table: Table) -> Option<(Vec<Arc<Bundle>>, bool)> {
+    /// The layers to merge, and whether they include the table's oldest.
+    fn choose(&self, layers: &Layers, table: Table) -> Option<(Vec<Layer>, bool)> {
         let bundles = layers.bundles(table);
         let (settled, _) = split_settled(&bundles);
         let sizes: Vec<u64> = settled.iter().map(|bundle| bundle.bytes()).collect();
@@ -211,7 +134,7 @@ impl Merger {
         let full_bundle =
             (0..settled.len()).find(|&at| settled[at].is_spilled() && fits(sizes[at]));
         let range = start.map(|start| start..settled.len()).or(full_bundle.map(|at| at..at + 1))?;
-        Some((settled[range.clone()].to_vec(), range.start == 0))
+        Some((as_layers(&settled[range.clone()]), range.start == 0))
     }
 }
 
@@ -227,14 +150,6 @@ fn is_stale(layers: &Layers, table: Table, bundles: &[Arc<Bundle>]) -> bool {
     // The seed differs on each replica.
     let limit = start + (end - start) * (layers.hasher.seed as f64 / u64::MAX as f64);
     bundles.len() >= RUNS_PER_REWRITE_MIN && stored as f64 >= limit * live as f64
-        || table == Table::State && is_mostly_deleted(layers, bundles)
-}
-
-/// Whether the state has shrunk. Its oldest run has each row once, so updates alone never make it so.
-fn is_mostly_deleted(layers: &Layers, bundles: &[Arc<Bundle>]) -> bool {
-    let live = layers.state_bytes.load(Ordering::Relaxed);
-    let peak = layers.state_bytes_peak.load(Ordering::Relaxed);
-    matches!(bundles, [oldest, _, ..] if oldest.row_bytes().max(peak) > 2 * live + WASTE_BYTES_MIN)
 }
 
 /// Chooses the oldest run of a merge, which takes all newer runs too. `sizes` is oldest first.

@@ -7,19 +7,17 @@
 //! State and book rows are also held in memory, so their runs are only ever read in sequence. IDs
 //! are looked up in their runs, and a locator in memory says in which.
 
-mod background;
 mod bits;
 mod book;
 mod bundle;
 mod changes;
-mod fork;
+mod home;
 mod index_cache;
 mod layers;
 mod locator;
 mod merge;
 mod merger;
 mod page;
-mod reclaim;
 mod recycler;
 mod row;
 mod row_map;
@@ -28,7 +26,6 @@ mod run_writer;
 mod saver;
 mod scan;
 mod shard_store;
-mod store_dir;
 mod tables;
 mod tournament;
 
@@ -42,15 +39,13 @@ use std::sync::mpsc::channel;
 use parking_lot::Mutex;
 use twinrun_proto::ShardId;
 
-pub use self::fork::load_fork;
+use self::home::{Home, Loaded};
 use self::index_cache::IndexCache;
 pub use self::index_cache::vain_reads;
 use self::merger::Mergers;
 use self::recycler::Recycler;
 use self::saver::{Job, Saver};
 pub use self::shard_store::ShardStore;
-pub use self::store_dir::Loaded;
-use self::store_dir::StoreDir;
 use crate::damage;
 use crate::threads::{Starter, Worker, give_way, map_parallel};
 use crate::volume::{Volume, sync_all};
@@ -66,8 +61,6 @@ pub struct Stores {
     /// All of a shard's jobs go to the same one.
     savers: Vec<Worker<Job>>,
     scanners: Starter,
-    dir: PathBuf,
-    recycler: Arc<Recycler>,
     spill_bytes: usize,
     pub cache: Arc<IndexCache>,
 }
@@ -81,27 +74,25 @@ impl Stores {
     ) -> io::Result<Self> {
         sync_all(&File::open(&dir)?);
         let recycler = Arc::new(Recycler::open(&dir, volume)?);
-        let store_dirs = map_parallel(shards_in(&dir)?, LOADERS, |shard| {
-            let store_dir = StoreDir::recover(&dir, shard, &recycler).unwrap_or_else(|error| {
+        let homes = map_parallel(shards_in(&dir)?, LOADERS, |shard| {
+            let home = Home::recover(&dir, shard, &recycler).unwrap_or_else(|error| {
                 damage::report!(shard = shard.0, %error, "cannot read the store; it starts empty");
-                StoreDir::new(&dir, shard)
+                Home::new(&dir, shard)
             });
-            (shard, store_dir)
+            (shard, home)
         });
-        let stored: Vec<_> =
-            store_dirs.iter().flat_map(|(_, store_dir)| store_dir.footprints()).collect();
+        let stored: Vec<_> = homes.iter().flat_map(|(_, home)| home.footprints()).collect();
         let cache = Arc::new(IndexCache::new(cache_bytes, &stored));
-        let recovered = map_parallel(store_dirs, LOADERS, |(shard, store_dir)| {
-            ((shard, Some(store_dir.load(&cache))), (shard, store_dir))
+        let recovered = map_parallel(homes, LOADERS, |(shard, home)| {
+            ((shard, Some(home.load(&cache))), (shard, home))
         });
-        let (known, mut store_dirs): (_, BTreeMap<_, _>) = recovered.into_iter().unzip();
+        let (known, mut homes): (_, BTreeMap<_, _>) = recovered.into_iter().unzip();
         let mergers = Arc::new(Mergers::spawn(&dir, volume, &recycler, &cache)?);
         let spawn_saver = |number| {
-            let store_dirs =
-                store_dirs.extract_if(.., |shard, _| saver_of(*shard) == number).collect();
+            let homes = homes.extract_if(.., |shard, _| saver_of(*shard) == number).collect();
             let (dir, volume, mergers) = (dir.clone(), volume.clone(), mergers.clone());
             let (owners, recycler, cache) = (BTreeMap::new(), recycler.clone(), cache.clone());
-            let saver = Saver { dir, volume, store_dirs, owners, mergers, recycler, cache };
+            let saver = Saver { dir, volume, homes, owners, mergers, recycler, cache };
             Worker::spawn("store-saver", |jobs| {
                 give_way();
                 saver.run(jobs)
@@ -109,7 +100,7 @@ impl Stores {
         };
         let savers = (0..SAVERS).map(spawn_saver).collect::<io::Result<_>>()?;
         let scanners = Starter::spawn("store-scan")?;
-        Ok(Self { known: Mutex::new(known), savers, scanners, dir, recycler, spill_bytes, cache })
+        Ok(Self { known: Mutex::new(known), savers, scanners, spill_bytes, cache })
     }
 
     fn queue(&self, shard: ShardId, job: Job) {
@@ -151,7 +142,7 @@ fn shards_in(dir: &Path) -> io::Result<Vec<ShardId>> {
     for entry in fs::read_dir(dir)? {
         let path = entry?.path();
         let shard = path.file_name().and_then(|name| name.to_str()?.parse().ok()).map(ShardId);
-        shards.extend(shard.filter(|&shard| path == store_dir::folder(dir, shard)));
+        shards.extend(shard.filter(|&shard| path == home::folder(dir, shard)));
     }
     Ok(shards)
 }

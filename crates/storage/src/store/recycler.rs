@@ -2,12 +2,11 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::store_dir;
+use super::home;
 use crate::directory::{delete_numbered_files, numbered_file};
 use crate::spares::Spares;
 use crate::volume::{self, Volume};
@@ -33,14 +32,10 @@ impl Recycler {
     }
 
     /// Nothing may read the file any more, and no saved manifest may list it.
-    pub fn keep(&self, id: u64, path: &Path, file: &File, is_worth_reusing: bool) {
-        // A spare is overwritten or cut short, and the other half of a split may still read this one.
-        if !file.metadata().is_ok_and(|it| it.nlink() == 1) {
-            return volume::delete(path);
-        }
+    pub fn keep(&self, id: u64, path: &Path, file: &File) {
         // A shard that has moved away will write no more.
-        let is_in_use = path.with_file_name(store_dir::MANIFEST).exists();
-        let time = if is_in_use && is_worth_reusing { KEEP_FOR } else { Duration::ZERO };
+        let is_in_use = path.with_file_name(home::MANIFEST).exists();
+        let time = if is_in_use { KEEP_FOR } else { Duration::ZERO };
         let spare = numbered_file(&self.dir, id, EXTENSION);
         match file.try_clone().and_then(|file| fs::rename(path, &spare).map(|()| file)) {
             Ok(file) => self.spares.keep(spare, file, Some(time)),
@@ -55,15 +50,15 @@ fn a_file_is_reused_only_by_a_run_that_nearly_fills_it() {
     let volume = Arc::new(Volume::new(dir.path()).unwrap());
     let recycler = Recycler::open(dir.path(), &volume).unwrap();
     let take = |name, bytes| recycler.take(&dir.path().join(name), bytes).unwrap();
-    take(store_dir::MANIFEST, 0);
+    take(home::MANIFEST, 0);
     let old = take("old", 0);
     old.set_len(3000).unwrap();
-    recycler.keep(7, &dir.path().join("old"), &old, true);
+    recycler.keep(7, &dir.path().join("old"), &old);
 
     assert_eq!(take("small", 1000).metadata().unwrap().len(), 0);
     assert_eq!(take("fitting", 2500).metadata().unwrap().len(), 3000);
     assert_eq!(take("too late", 2500).metadata().unwrap().len(), 0);
-    recycler.keep(8, &dir.path().join("fitting"), &old, true);
+    recycler.keep(8, &dir.path().join("fitting"), &old);
     volume.close();
     drop(recycler);
     assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 3);

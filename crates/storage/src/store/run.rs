@@ -4,12 +4,12 @@
 //! block | block | ... | footer
 //! ```
 //!
-//! Each is a frame, salted with the random ID that the file was first given. The manifest says where the footer is, and
+//! Each is a frame, salted with the file's random ID. The manifest says where the footer is, and
 //! a trailer in the same frame gives the run's format. A block is compressed with LZ4, which about
 //! halves it.
 
 use std::fmt::Display;
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -36,13 +36,9 @@ pub const EXTENSION: &str = "run";
 /// So only background threads may drop one.
 pub struct RunFile {
     pub id: u64,
-    /// The same as `id`, unless this is a link to another shard's run.
-    pub salt: u64,
     pub file: File,
     path: PathBuf,
     is_saved: AtomicBool,
-    /// It is due to be rewritten for the sake of its room, and so is not worth keeping as a spare.
-    is_wasteful: AtomicBool,
     recycler: Arc<Recycler>,
 }
 
@@ -52,65 +48,21 @@ impl RunFile {
         let id = rand::random();
         let path = numbered_file(dir, id, EXTENSION);
         let file = recycler.take(&path, bytes)?;
-        Ok(Self {
-            id,
-            salt: id,
-            file,
-            path,
-            is_saved: false.into(),
-            is_wasteful: false.into(),
-            recycler: recycler.clone(),
-        })
+        Ok(Self { id, file, path, is_saved: false.into(), recycler: recycler.clone() })
     }
 
-    pub fn open_saved(
-        dir: &Path,
-        id: u64,
-        salt: u64,
-        recycler: &Arc<Recycler>,
-    ) -> io::Result<Self> {
+    pub fn open_saved(dir: &Path, id: u64, recycler: &Arc<Recycler>) -> io::Result<Self> {
         let path = numbered_file(dir, id, EXTENSION);
         let file = volume::open(&path)?;
-        Ok(Self {
-            id,
-            salt,
-            file,
-            path,
-            is_saved: true.into(),
-            is_wasteful: false.into(),
-            recycler: recycler.clone(),
-        })
-    }
-
-    /// The same file in another shard's folder. It gets a new name, because an earlier fork may have
-    /// a link there that it is about to delete.
-    pub fn link_into(&self, dir: &Path, recycler: &Arc<Recycler>) -> Result<Self, Damaged> {
-        let id = rand::random();
-        let path = numbered_file(dir, id, EXTENSION);
-        // Some file systems have no hard links.
-        let copy = |_| fs::copy(&self.path, &path).and_then(|_| File::open(&path)?.sync_all());
-        let linked = fs::hard_link(&self.path, &path).or_else(copy);
-        let opened = linked.and_then(|()| Self::open_saved(dir, id, self.salt, recycler));
-        opened.inspect(|file| file.set_saved(false)).map_err(|error| {
-            volume::delete(&path);
-            Damaged(format!("cannot link {:?} into {dir:?}: {error}", self.path))
-        })
+        Ok(Self { id, file, path, is_saved: true.into(), recycler: recycler.clone() })
     }
 
     pub fn set_saved(&self, is_saved: bool) {
         self.is_saved.store(is_saved, Ordering::Relaxed);
     }
 
-    pub fn mark_wasteful(&self) {
-        self.is_wasteful.store(true, Ordering::Release);
-    }
-
-    pub fn is_wasteful(&self) -> bool {
-        self.is_wasteful.load(Ordering::Acquire)
-    }
-
     pub fn place(&self, offset: u64) -> Place {
-        Place { salt: self.salt, offset }
+        Place { salt: self.id, offset }
     }
 
     fn damaged(&self, cause: impl Display) -> Damaged {
@@ -135,7 +87,7 @@ impl RunFile {
 impl Drop for RunFile {
     fn drop(&mut self) {
         if !*self.is_saved.get_mut() {
-            self.recycler.keep(self.id, &self.path, &self.file, !self.is_wasteful());
+            self.recycler.keep(self.id, &self.path, &self.file);
         }
     }
 }
@@ -187,18 +139,6 @@ impl Run {
 
     pub fn bytes(&self) -> u64 {
         self.info.footer.end
-    }
-
-    /// Without its footer.
-    pub fn block_bytes(&self) -> u64 {
-        self.info.footer.start
-    }
-
-    /// The rows of the span that holds this byte of the file, which is before the footer.
-    pub fn rows_around(&self, offset: u64) -> Result<Bytes, Damaged> {
-        let after = self.blocks.partition_point(|block| block.offset <= offset);
-        let span = self.offset_of(after - 1)..self.offset_of(after);
-        self.rows_in(&self.file.read(span.clone())?, span.start)
     }
 
     /// The same run with less of its index in memory. `stride` is a multiple of the present one.

@@ -10,7 +10,6 @@ use super::bundle::{Bundle, Guide};
 use super::layers::Layer;
 use super::locator;
 use super::merge::{Source, merge};
-use super::reclaim::{Stacked, WASTE_BYTES_MIN};
 use super::recycler::Recycler;
 use super::row;
 use super::run::{BlockStart, Footer, Run, RunFile, RunInfo, Trailer};
@@ -60,10 +59,6 @@ pub struct RunPlan<'a> {
     pub is_searched: bool,
     /// False when there are no older rows left for a deletion to hide.
     pub keeps_deletions: bool,
-    /// Picks rows by their key and value. It must pick every version of a row, or none.
-    pub leaves_out: &'a dyn Fn(&[u8], &[u8]) -> bool,
-    /// For a rewrite that leaves out this bundle's waste. It may use the disk's reserve.
-    pub reclaims: Option<&'a Stacked<'a>>,
 }
 
 impl RunPlan<'_> {
@@ -88,13 +83,8 @@ impl RunPlan<'_> {
             unwritten: Vec::new(),
             written: 0,
         };
-        let is_waste = |key: Key, is_deletion| {
-            self.reclaims.map_or(Ok(false), |it| it.is_waste(key, is_deletion))
-        };
         merge(&sources, hasher, |key, value| match value {
             None if !self.keeps_deletions => Ok(()),
-            Some(value) if (self.leaves_out)(key.bytes, value) => Ok(()),
-            _ if is_waste(key, value.is_none())? => Ok(()),
             _ => writer.add(key, value),
         })?;
         writer.finish()
@@ -105,9 +95,7 @@ impl RunPlan<'_> {
             Urgency::Needed | Urgency::Overdue => {
                 Ok(self.volume.retry("write a checkpoint", step)?)
             }
-            Urgency::Optional
-                if self.volume.is_closed() || self.reclaims.is_none() && self.volume.is_full() =>
-            {
+            Urgency::Optional if self.volume.is_closed() || self.volume.is_full() => {
                 Err(Failure::GaveUp)
             }
             Urgency::Optional => step().map_err(|error| {
@@ -195,11 +183,6 @@ impl RunWriter<'_> {
             &[],
         );
         self.write_out()?;
-        // The file may be a spare that was chosen for all the rows of the sources.
-        let length = self.file.file.metadata().map_or(0, |metadata| metadata.len());
-        if length > self.written + self.written / 2 + WASTE_BYTES_MIN {
-            self.plan.attempt(|| self.file.file.set_len(self.written))?;
-        }
         let info =
             RunInfo { id: self.file.id, rows: self.rows, footer: footer_start..self.written };
         let run =

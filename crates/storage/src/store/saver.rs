@@ -11,15 +11,15 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use twinrun_proto::ShardId;
-use twinrun_proto::disk::{RowFn, Table};
+use twinrun_proto::disk::Table;
 
 use super::changes::Changes;
+use super::home::{Home, Loaded};
 use super::index_cache::IndexCache;
 use super::layers::{Layer, Layers, is_resident};
 use super::merger::Mergers;
 use super::recycler::Recycler;
 use super::run_writer::{Failure, RunPlan, Urgency};
-use super::store_dir::{Loaded, StoreDir};
 use crate::Wake;
 use crate::volume::{Closed, Volume};
 
@@ -41,8 +41,6 @@ pub enum Job {
         takes_over: bool,
         wake: Wake,
     },
-    /// Lets merges drop these rows. It waits its turn, so that no earlier checkpoint lacks them.
-    Shed(Arc<Layers>, RowFn<bool>),
     Load(ShardId, Sender<Loaded>),
     Remove(ShardId),
     /// Frees something that is too large to free on a lane.
@@ -52,7 +50,7 @@ pub enum Job {
 pub struct Saver {
     pub dir: PathBuf,
     pub volume: Arc<Volume>,
-    pub store_dirs: BTreeMap<ShardId, StoreDir>,
+    pub homes: BTreeMap<ShardId, Home>,
     pub owners: BTreeMap<ShardId, Weak<Layers>>,
     pub mergers: Arc<Mergers>,
     pub recycler: Arc<Recycler>,
@@ -87,28 +85,26 @@ impl Saver {
                     if layers.check().is_err() {
                         return Ok(());
                     }
-                    self.store_dir(layers.shard).save(&volume, &layers, head)?;
-                    self.mergers.look_for_waste(&layers);
+                    self.home(layers.shard).save(&volume, &layers, head)?;
                 }
                 layers.is_saving.store(false, Ordering::Release);
                 wake();
             }
-            Job::Shed(layers, is_unwanted) => *layers.is_unwanted.lock() = Some(is_unwanted),
             Job::Load(shard, reply) => {
                 let cache = self.cache.clone();
-                _ = reply.send(self.store_dir(shard).load(&cache));
+                _ = reply.send(self.home(shard).load(&cache));
             }
             Job::Remove(shard) => {
                 self.owners.remove(&shard);
-                self.store_dir(shard).clear(&volume)?;
+                self.home(shard).clear(&volume)?;
             }
             Job::Discard(garbage) => drop(garbage),
         }
         Ok(())
     }
 
-    fn store_dir(&mut self, shard: ShardId) -> &mut StoreDir {
-        self.store_dirs.entry(shard).or_insert_with(|| StoreDir::new(&self.dir, shard))
+    fn home(&mut self, shard: ShardId) -> &mut Home {
+        self.homes.entry(shard).or_insert_with(|| Home::new(&self.dir, shard))
     }
 
     fn is_owner(&self, layers: &Arc<Layers>) -> bool {
@@ -117,7 +113,8 @@ impl Saver {
 
     fn adopt(&mut self, layers: &Arc<Layers>) {
         self.owners.insert(layers.shard, Arc::downgrade(layers));
-        self.mergers.look_for_waste(layers);
+        self.mergers.consider(layers, Table::Ids);
+        self.mergers.consider(layers, Table::History);
     }
 
     fn spill(
@@ -135,12 +132,10 @@ impl Saver {
         let plan = RunPlan {
             volume: &volume,
             recycler: &recycler,
-            dir: self.store_dir(layers.shard).prepare(&volume)?,
+            dir: self.home(layers.shard).prepare(&volume)?,
             urgency,
             is_searched: !is_resident(table),
             keeps_deletions: true,
-            leaves_out: &|_, _| false,
-            reclaims: None,
         };
         let bytes = changes.bytes();
         let sources = [Layer::Frozen(changes)];

@@ -8,15 +8,12 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use twinrun_proto::ShardId;
-use twinrun_proto::disk::{Damaged, Hasher, Key, Row, RowFn, Scan, Store, StoreFork, Table, Task};
+use twinrun_proto::disk::{Damaged, Hasher, Key, Row, Scan, Store, Table};
 
-use super::background::add_up;
-use super::changes::Changes;
-use super::fork::Fork;
-use super::layers::{Layer, Layers, is_resident};
+use super::home::Loaded;
+use super::layers::{Layers, is_resident};
 use super::saver::Job;
 use super::scan::LayerScan;
-use super::store_dir::Loaded;
 use super::tables::Tables;
 use crate::{Shared, Wake};
 
@@ -40,20 +37,11 @@ impl ShardStore {
         (Self { layers, tables, is_staged: false, wake, shared }, head)
     }
 
-    /// `loaded` is empty, or a fork of another store.
-    pub fn stage(shared: Arc<Shared>, loaded: Loaded, wake: Wake) -> Self {
-        let Loaded { layers, tables, .. } = loaded;
-        shared.stores.mark_in_use(layers.shard);
+    pub fn stage(shared: Arc<Shared>, shard: ShardId, wake: Wake) -> Self {
+        shared.stores.mark_in_use(shard);
+        let Loaded { layers, tables, .. } = Loaded::empty(shard);
         shared.stores.cache.track(&layers);
-        let store = Self { layers, tables, is_staged: true, wake, shared };
-        for table in Table::ALL {
-            for layer in store.layers.of(table) {
-                if let Layer::Frozen(changes) = layer {
-                    store.spill(table, changes);
-                }
-            }
-        }
-        store
+        Self { layers, tables, is_staged: true, wake, shared }
     }
 
     fn queue(&self, job: Job) {
@@ -63,15 +51,8 @@ impl ShardStore {
     /// Turns a table's changes into a layer, in constant time, and has it written.
     fn freeze(&mut self, table: Table) {
         let Some(changes) = self.tables.take_changes(table).map(Arc::new) else { return };
+        self.layers.state_bytes.store(self.tables.state_bytes(), Ordering::Relaxed);
         self.layers.push_frozen(table, changes.clone());
-        self.spill(table, changes);
-    }
-
-    fn spill(&self, table: Table, changes: Arc<Changes>) {
-        let state_bytes = self.tables.state_bytes();
-        self.layers.state_bytes.store(state_bytes, Ordering::Relaxed);
-        self.layers.state_bytes_peak.fetch_max(state_bytes, Ordering::Relaxed);
-        self.layers.frozen_bytes.fetch_add(changes.bytes(), Ordering::Relaxed);
         let (layers, wake) = (self.layers.clone(), self.wake.clone());
         self.queue(Job::Spill { layers, table, changes, wake });
     }
@@ -119,7 +100,6 @@ impl Store for ShardStore {
 
     fn checkpoint(&mut self, head: Bytes) {
         self.freeze_all();
-        self.layers.has_reclaimed.store(false, Ordering::Release);
         self.layers.is_saving.store(true, Ordering::Release);
         let (layers, wake) = (self.layers.clone(), self.wake.clone());
         let takes_over = mem::take(&mut self.is_staged);
@@ -128,10 +108,6 @@ impl Store for ShardStore {
 
     fn is_saving(&self) -> bool {
         self.layers.is_saving.load(Ordering::Acquire)
-    }
-
-    fn would_free_room(&self) -> bool {
-        self.layers.has_reclaimed.load(Ordering::Acquire)
     }
 
     fn check(&self) -> Result<(), Damaged> {
@@ -144,32 +120,12 @@ impl Store for ShardStore {
     }
 
     fn state_bytes(&self) -> u64 {
-        if self.tables.is_evicting() { 0 } else { self.tables.state_bytes() }
+        self.tables.state_bytes()
     }
 
     fn scan(&mut self) -> Box<dyn Scan> {
         self.freeze_all();
         Box::new(LayerScan::start(&self.layers, self.wake.clone(), &self.shared.stores.scanners))
-    }
-
-    fn fork(&mut self) -> StoreFork {
-        self.freeze_all();
-        Arc::new(Fork::of(&self.layers, self.shared.clone()))
-    }
-
-    fn add_up(&mut self, term: RowFn<u64>) -> Box<dyn Task<u64>> {
-        self.freeze_all();
-        Box::new(add_up(&self.shared, &self.layers, term))
-    }
-
-    fn shed(&mut self, is_unwanted: RowFn<bool>) {
-        self.queue(Job::Shed(self.layers.clone(), is_unwanted.clone()));
-        self.tables.shed(is_unwanted);
-    }
-
-    fn evict(&mut self) -> bool {
-        self.tables.evict();
-        self.tables.is_evicting()
     }
 }
 

@@ -26,15 +26,13 @@ pub enum Step {
     Merge(Merge),
     /// Time each handler and read alone, through the Rust client, HTTP and the command line
     Timings(Timings),
-    /// Time the last 1,000 movements of an account with very many, beside one with only those
-    History(History),
 }
 
 #[derive(clap::Args)]
 pub struct Run {
     #[arg(long, default_value = "halvard")]
     pub mix: Mix,
-    /// How the deposit, transfer and atomic mixes choose accounts
+    /// How the deposit and transfer mixes choose accounts
     #[arg(long, default_value = "zipf")]
     pub keys: Keys,
     #[command(flatten)]
@@ -54,18 +52,12 @@ pub struct Run {
     /// Send the load over HTTP, in place of the Rust client
     #[arg(long)]
     pub http: bool,
-    /// Have one consumer follow the change feed during the load, as so many ranges side by side
-    #[arg(long, value_name = "RANGES", num_args = 0..=1, default_missing_value = "1", value_parser = value_parser!(u16).range(1..))]
-    pub feed: Option<u16>,
     /// Search from --rate for the highest rate with p99 within 20 ms
     #[arg(long, conflicts_with = "scenario")]
     pub sweep: bool,
     /// Inject a fault under --rate, or else under 70% of the rate that a sweep finds
-    #[arg(long, value_name = "NAME")]
+    #[arg(long, value_name = "NAME", conflicts_with = "cluster")]
     pub scenario: Option<Scenario>,
-    /// The most that the cluster commits in a second, for `overload` and `soak` [default: measured]
-    #[arg(long, value_name = "R", requires = "scenario", value_parser = value_parser!(u32).range(1..=10_000_000))]
-    pub peak: Option<u32>,
     /// Write an SVG plot here [default for a sweep or a scenario: its name, in this folder]
     #[arg(long, value_name = "FILE")]
     pub plot: Option<PathBuf>,
@@ -95,9 +87,6 @@ pub struct Run {
     /// Where this part's figures and books go
     #[arg(long, value_name = "FILE", requires = "part", help_heading = RUNNING)]
     pub save: Option<PathBuf>,
-    /// Only list what the scenario does to processes: milliseconds after the warm-up, node, action
-    #[arg(long, requires_all = ["scenario", "cluster", "seed"], help_heading = RUNNING)]
-    pub timetable: bool,
     #[command(flatten)]
     pub own: OwnCluster,
 }
@@ -186,21 +175,6 @@ pub struct Timings {
     pub own: OwnCluster,
 }
 
-#[derive(clap::Args)]
-pub struct History {
-    /// How many movements the busy account is given
-    #[arg(long, value_name = "N", default_value_t = 1_000_000, value_parser = value_parser!(u32).range(1000..))]
-    pub movements: u32,
-    /// Calls for each figure
-    #[arg(long, value_name = "N", default_value_t = 200, value_parser = value_parser!(u32).range(1..))]
-    pub samples: u32,
-    /// End with one line of JSON
-    #[arg(long)]
-    pub json: bool,
-    #[command(flatten)]
-    pub own: OwnCluster,
-}
-
 fn share(text: &str) -> Result<f64, &'static str> {
     text.parse().ok().filter(|it| (0.0..=1.0).contains(it)).ok_or("expected a number from 0 to 1")
 }
@@ -213,12 +187,11 @@ impl Population {
 
 impl Run {
     pub fn options(&self) -> anyhow::Result<Options> {
-        let Self { mix, keys, house_share, opening, http, feed, threads, .. } = *self;
+        let Self { mix, keys, house_share, opening, http, threads, .. } = *self;
         let seed = self.seed.unwrap_or_else(|| rand::random::<u32>().into());
         let workload =
             Workload { mix, keys, house_share, seed, accounts: self.accounts.accounts()? };
-        let part = self.part.unwrap_or(Part::WHOLE);
-        Ok(Options { workload, opening, http, feed, threads, part })
+        Ok(Options { workload, opening, http, threads, part: self.part.unwrap_or(Part::WHOLE) })
     }
 }
 

@@ -8,14 +8,13 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{bail, ensure};
 use serde::Serialize;
-use twinrun_bench::report::{BySecond, Figures, Report};
-use twinrun_bench::scenario::{LOAD_FACTOR, Load, Played, Scenario};
+use twinrun_bench::report::{Figures, Report};
+use twinrun_bench::scenario::{LOAD_FACTOR, Load, Scenario};
 use twinrun_bench::workload::{Mix, Schedule, Workload};
-use twinrun_bench::{Bench, Measured, Options, Site, parts, plot, statements, sweep, timings};
-use twinrun_client::Client;
+use twinrun_bench::{Bench, Measured, Options, Site, parts, plot, sweep, timings};
 
 pub use self::args::Args;
-use self::args::{Fund, History, Merge, Run, Step, Timings};
+use self::args::{Fund, Merge, Run, Step, Timings};
 
 const RATE: u32 = 5000;
 const SECONDS: u32 = 10;
@@ -29,7 +28,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             Some(Step::Fund(args)) => fund(args).await,
             Some(Step::Merge(args)) => merge(args).await,
             Some(Step::Timings(args)) => time(args).await,
-            Some(Step::History(args)) => time_history(args).await,
         }
     })
 }
@@ -61,22 +59,13 @@ async fn load(args: Run) -> anyhow::Result<()> {
             args.own.start(|it| args.scenario.into_iter().for_each(|s| s.configure(it))).await?
         }
     };
-    let rate = args.rate.first().copied().unwrap_or(RATE);
-    let load = Load { rate, seconds: args.seconds, peak: args.peak };
-    if let Some(scenario) = args.scenario.filter(|_| args.timetable) {
-        let view = Client::connect(&site.access()).await?.admin().directory_view().await?;
-        let steps = scenario.timetable(&view, options.workload.seed, load);
-        steps.iter().for_each(|step| println!("{step}"));
-        return Ok(());
-    }
     let bench = Bench::open(site, options).await?;
-    if let (Some(start), Some(file)) = (args.start_at, &args.save) {
-        return part(&bench, args.scenario, load, start, file).await;
-    }
+    let rate = args.rate.first().copied().unwrap_or(RATE);
     if let Some(scenario) = args.scenario {
-        let rate = if args.rate.is_empty() { usual_rate(&bench).await? } else { rate };
-        let (measured, played) = scenario.play(&bench, Load { rate, ..load }, None).await?;
-        return judge(&bench, measured, played, args.plot, args.json).await;
+        return play(&bench, scenario, &args).await;
+    }
+    if let (Some(start), Some(file)) = (args.start_at, &args.save) {
+        return part(&bench, Schedule::steady(rate, seconds), start, file).await;
     }
     let mut stages = Vec::new();
     if args.sweep {
@@ -92,57 +81,39 @@ async fn load(args: Run) -> anyhow::Result<()> {
     conclude(&bench, &stages, plot, args.json).await
 }
 
-async fn usual_rate(bench: &Bench) -> anyhow::Result<u32> {
-    let stages = sweep::search(bench, RATE, PROBE_SECONDS).await?;
-    let best = sweep::headline(&stages);
-    ensure!(best.is_sustained(), "no rate holds p99 within 20 ms here; pass --rate");
-    Ok((f64::from(best.schedule.highest_rate()) * LOAD_FACTOR) as u32)
-}
-
-async fn judge(
-    bench: &Bench,
-    measured: Measured,
-    Played { scenario, events, findings }: Played,
-    plot: Option<PathBuf>,
-    json: bool,
-) -> anyhow::Result<()> {
-    print!("{}", BySecond(&measured, &events));
-    let mut report = Report::new(bench, std::slice::from_ref(&measured), bench.audit().await);
+async fn play(bench: &Bench, scenario: Scenario, args: &Run) -> anyhow::Result<()> {
+    let rate = match args.rate.first() {
+        Some(rate) => *rate,
+        None => {
+            let stages = sweep::search(bench, RATE, PROBE_SECONDS).await?;
+            let best = sweep::headline(&stages);
+            ensure!(best.is_sustained(), "no rate holds p99 within 20 ms here; pass --rate");
+            (f64::from(best.schedule.highest_rate()) * LOAD_FACTOR) as u32
+        }
+    };
+    let played = scenario.play(bench, Load { rate, seconds: args.seconds }).await?;
+    print!("{played}");
+    let mut report =
+        Report::new(bench, std::slice::from_ref(&played.measured), bench.audit().await);
+    let missed = played.requirements.iter().filter(|it| it.is_missed()).count();
     let mut plotted = Ok(());
     if report.figures.is_some() {
-        report.requirements = [findings, scenario.judge(&measured)].concat();
-        let file = plot.unwrap_or_else(|| format!("{scenario}.svg").into());
-        let title = format!("{scenario}: {} invocations a second", measured.schedule.rates[0]);
-        plotted = plot::timeline(&file, &title, &measured, &events);
+        report.requirements = played.requirements;
+        let file = args.plot.clone().unwrap_or_else(|| format!("{scenario}.svg").into());
+        let title = format!("{scenario}: {rate} invocations a second");
+        plotted = plot::timeline(&file, &title, &played.measured, &played.events);
     }
-    show(&report, json)?;
+    show(&report, args.json)?;
     ensure!(report.figures.is_some(), "the audit failed");
-    let missed = report.requirements.iter().filter(|it| it.is_missed()).count();
     ensure!(missed == 0, "{missed} of the scenario's requirements were missed");
     plotted
 }
 
-async fn part(
-    bench: &Bench,
-    scenario: Option<Scenario>,
-    load: Load,
-    start: u32,
-    file: &Path,
-) -> anyhow::Result<()> {
-    let start = UNIX_EPOCH + Duration::from_secs(start.into());
-    let (measured, played) = match scenario {
-        Some(scenario) => {
-            let (measured, played) = scenario.play(bench, load, Some(start)).await?;
-            (measured, Some(played))
-        }
-        None => {
-            let schedule = Schedule::steady(load.rate, load.seconds.unwrap_or(SECONDS));
-            let mut stage = bench.prepare(schedule).await?;
-            stage.start_at(start)?;
-            (bench.run(&stage).await?, None)
-        }
-    };
-    parts::save(bench, &measured, played, file)?;
+async fn part(bench: &Bench, schedule: Schedule, start: u32, file: &Path) -> anyhow::Result<()> {
+    let mut stage = bench.prepare(schedule).await?;
+    stage.start_at(UNIX_EPOCH + Duration::from_secs(start.into()))?;
+    let measured = bench.run(&stage).await?;
+    parts::save(bench, &measured, file)?;
     println!(
         "this part, not audited: {}",
         Figures::new(&measured, &bench.books.accounts).summary()
@@ -157,21 +128,13 @@ async fn fund(Fund { cluster, accounts, part, threads }: Fund) -> anyhow::Result
 }
 
 async fn merge(args: Merge) -> anyhow::Result<()> {
-    let (bench, measured, played) = parts::merge(Site::attach(&args.cluster)?, &args.parts).await?;
-    match played {
-        Some(played) => judge(&bench, measured, played, args.plot, args.json).await,
-        None => conclude(&bench, &[measured], args.plot, args.json).await,
-    }
+    let (bench, measured) = parts::merge(Site::attach(&args.cluster)?, &args.parts).await?;
+    conclude(&bench, &[measured], args.plot, args.json).await
 }
 
 async fn time(args: Timings) -> anyhow::Result<()> {
     let site = args.own.start(twinrun_bench::serve_specimens).await?;
     show(&timings::measure(&site, &std::env::current_exe()?, args.samples).await?, args.json)
-}
-
-async fn time_history(args: History) -> anyhow::Result<()> {
-    let site = args.own.start(|_| {}).await?;
-    show(&statements::measure(&site, args.movements, args.samples).await?, args.json)
 }
 
 async fn conclude(

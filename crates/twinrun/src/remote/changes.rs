@@ -8,7 +8,6 @@ use serde::Serialize;
 use twinrun_client::admin::{CommitReport, FeedCursor, PAGE_ITEMS};
 use twinrun_client::{Client, Error};
 use twinrun_http::Problem;
-use twinrun_proto::commits::FeedRange;
 
 use super::output::{Output, remark};
 
@@ -26,9 +25,6 @@ pub struct Args {
     /// Only the entities of this type
     #[arg(long = "type", value_name = "TYPE")]
     entity_type: Option<String>,
-    /// Only the Nth of so many equal shares of the entities, as in 2/4
-    #[arg(long, value_name = "N/COUNT")]
-    range: Option<FeedRange>,
     /// Wait for more, and do not end
     #[arg(long)]
     follow: bool,
@@ -44,12 +40,8 @@ struct Line<'a> {
 }
 
 pub async fn run(args: Args, client: Client, _: Output) -> anyhow::Result<()> {
-    let mut cursor = FeedCursor::chosen(
-        args.cursor,
-        args.since.as_deref(),
-        args.entity_type.as_deref(),
-        args.range,
-    )?;
+    let mut cursor =
+        FeedCursor::chosen(args.cursor, args.since.as_deref(), args.entity_type.as_deref())?;
     // The first page does not wait, so that a failure cannot move a start of `now`.
     let mut wait = Duration::ZERO;
     loop {

@@ -17,7 +17,6 @@ const BOUNCED: i32 = 7;
 const PENDING: i32 = 8;
 const CANCELLED: i32 = 9;
 const TOO_LATE: i32 = 10;
-const REPLY_DROPPED: i32 = 11;
 /// `EX_TEMPFAIL`.
 const TRY_AGAIN: i32 = 75;
 
@@ -41,7 +40,6 @@ pub fn report(error: anyhow::Error, output: Output) -> i32 {
     match problem.code {
         Code::Bounced => BOUNCED,
         Code::Cancelled => CANCELLED,
-        Code::ReplyDropped => REPLY_DROPPED,
         Code::Declined => DECLINED,
         Code::Diverged | Code::HandlerFailed => REJECTED,
         Code::NotFound | Code::CursorExpired => NOT_FOUND,

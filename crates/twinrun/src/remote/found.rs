@@ -2,7 +2,7 @@
 
 use serde_json::json;
 use twinrun_client::FoundError;
-use twinrun_client::proto::timeline::NotFounded;
+use twinrun_client::proto::history::NotFounded;
 use twinrun_http::{Code, Problem};
 
 use super::{Output, Target};
@@ -14,8 +14,8 @@ keep it out of scripts that run at boot. Keepers that are restored or upgraded d
 pub struct Args {}
 
 pub async fn run(target: &Target, output: Output) -> anyhow::Result<()> {
-    let timeline = match target.access()?.found(target.wait).await {
-        Ok(timeline) => timeline.to_string(),
+    let history = match target.access()?.found(target.wait).await {
+        Ok(history) => history.to_string(),
         Err(FoundError::Connect(error)) => return Err(error.into()),
         Err(FoundError::NotFounded(why)) => {
             let code = match why {
@@ -26,7 +26,6 @@ pub async fn run(target: &Target, output: Output) -> anyhow::Result<()> {
             return Err(Problem::new(code, why).into());
         }
     };
-    output.show(&json!({"history": timeline}), || {
-        format!("founded a cluster with timeline {timeline}")
-    })
+    output
+        .show(&json!({"history": history}), || format!("founded a cluster with timeline {history}"))
 }

@@ -15,10 +15,7 @@ mod invoke;
 mod machine;
 mod node;
 mod output;
-mod query;
-mod read;
 mod recover;
-mod retention;
 mod sends;
 mod service;
 mod settlements;
@@ -43,16 +40,10 @@ pub enum Command {
     Cancel(Remote<cancel::Args>),
     /// Read an entity's state, or the outcome of an invocation
     Get(Remote<get::Args>),
-    /// Run a read-only handler on an entity
-    Query(Remote<query::Args>),
-    /// Read several entities as of one instant
-    Read(Remote<read::Args>),
     /// Write an entity's commits as JSON Lines
     History(Remote<history::Args>),
     /// Write the change feed as JSON Lines
     Changes(Remote<changes::Args>),
-    /// Show or set how long commits and replies are kept
-    Retention(Remote<retention::Args>),
     /// Show the health of every node, and the cluster's counters
     Status(Remote<status::Args>),
     /// List and settle effects in doubt
@@ -103,11 +94,8 @@ pub fn run(command: Command) -> ! {
         Command::Invoke(remote) => remote.run_about(|args| Some(&args.entity), invoke::run),
         Command::Cancel(remote) => remote.run_about(|args| Some(&args.entity), cancel::run),
         Command::Get(remote) => remote.run_about(|args| Some(&args.entity), get::run),
-        Command::Query(remote) => remote.run_about(|args| Some(&args.entity), query::run),
-        Command::Read(remote) => remote.run(read::run),
         Command::History(remote) => remote.run_about(|args| Some(&args.entity), history::run),
         Command::Changes(remote) => remote.run(changes::run),
-        Command::Retention(remote) => remote.run(retention::run),
         Command::Status(remote) => remote.run(status::run),
         Command::Effects(remote) => remote.run(effects::run),
         Command::Sends(remote) => remote.run(sends::run),

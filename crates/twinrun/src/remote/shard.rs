@@ -25,7 +25,7 @@ enum Action {
     Split {
         #[arg(required_unless_present = "cancel")]
         shard: Option<u16>,
-        /// Call off the split that is under way, unless its new shard has started
+        /// Call off the split that is under way, unless its handover has begun
         #[arg(long, conflicts_with = "shard")]
         cancel: bool,
     },
@@ -60,7 +60,7 @@ async fn split(client: &Client, shard: ShardId, output: Output) -> anyhow::Resul
         Ok(child) => child?,
         Err(_) => {
             remark(
-                "The split goes on. `twinrun status` shows if a shard has no leader, and \
+                "The split goes on. `twinrun status` shows if it waits for a keeper, and \
                  `twinrun shard split --cancel` calls it off.",
             );
             admin.await_split(shard, first_slot).await?

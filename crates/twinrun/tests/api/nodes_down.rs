@@ -62,25 +62,6 @@ fn a_keeper_that_is_cut_off_answers_nothing_stale_and_can_be_healed_through_itse
 }
 
 #[test]
-fn a_keeper_that_alone_reaches_no_worker_is_unwell_by_every_account() {
-    let mut rig = Rig::faulty(2, 4);
-    let cut = |node| json!({"node": node, "kind": "cut", "peers": ["workers"]});
-    let await_health = |rig: &Rig, status| {
-        eventually(&format!("{status}"), || (rig.get("/healthz").status == status).then_some(()));
-    };
-    rig.keepers = vec!["keeper-1".into()];
-    rig.post("/v1/faults", cut("keeper-1")).ok();
-    await_health(&rig, 503);
-    assert_eq!(rig.state_of("keeper-1"), "slow");
-    let risks = crate::cli::run(&rig, 1, "node safe-to-stop keeper-0");
-    assert!(risks.contains("with keeper-1, which"), "{risks}");
-
-    // Once no keeper reaches the workers, the fault is theirs.
-    rig.post("/v1/faults", cut("keepers")).ok();
-    await_health(&rig, 200);
-}
-
-#[test]
 fn with_no_quorum_the_outcome_is_unknown_and_a_repeat_finds_it() {
     let mut rig = Rig::start(|_| {});
     rig.fund("alice", 10);

@@ -1,7 +1,7 @@
 //! What a restore keeps of idempotency keys and of effect keys.
 //!
 //! `padded-keys.tar.gz` is a backup by release 0.1, whose command line had deposited 1 to
-//! `account/alice` under each of [`STORED_KEYS`] in turn.
+//! `account/alice` under the key `"trailing "` and then under `" leading"`.
 
 use std::fs::File;
 
@@ -12,8 +12,6 @@ use tempfile::TempDir;
 use crate::site::Site;
 
 const PADDED_KEYS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/backup/padded-keys.tar.gz");
-const STORED_KEYS: [&str; 5] =
-    ["trailing ", " leading", "  two", "column                  ", "     right  "];
 
 fn deposit_by_http(site: &Site, key: &str) -> Value {
     let manifest = site.cluster.manifest();
@@ -32,17 +30,10 @@ fn a_key_that_the_first_release_stored_with_a_space_does_not_run_again_over_http
     tar::Archive::new(GzDecoder::new(File::open(PADDED_KEYS).unwrap())).unpack(&dir).unwrap();
     let adjust = |it: &mut twinrun_local::Options| (it.copies, it.shards) = (None, None);
     let site = Site::restore(&dir.path().join("backup"), &dir.path().join("new"), adjust);
-    for (key, version) in STORED_KEYS.into_iter().zip(1..) {
+    for (key, version) in [("trailing ", 1), (" leading", 2), ("trailing ", 1), ("another ", 3)] {
         assert_eq!(deposit_by_http(&site, key)["version"], version, "{key:?}");
     }
-    // These are as a proxy passes them on.
-    for (key, version) in [("trailing", 1), ("leading", 2), ("two", 3), ("trailing", 1)] {
-        assert_eq!(deposit_by_http(&site, key)["version"], version, "{key:?}");
-    }
-    for new_key in ["another   ", "another"] {
-        assert_eq!(deposit_by_http(&site, new_key)["version"], 6, "{new_key:?}");
-    }
-    assert_eq!(site.balance("alice"), 6);
+    assert_eq!(site.balance("alice"), 3);
 }
 
 #[test]

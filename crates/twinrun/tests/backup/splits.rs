@@ -107,67 +107,76 @@ fn a_split_keeps_ids_timers_and_effects_with_their_keys() {
 }
 
 #[test]
-fn a_split_with_a_keeper_down_ends_and_stops_neither_the_others_nor_backups() {
+fn a_split_that_waits_for_a_keeper_stops_neither_the_others_nor_backups_and_can_be_cancelled() {
     let dir = TempDir::new().unwrap();
     let mut site = Site::start(&dir.path().join("old"), |_| {});
     let load = Load::start(&site);
     site.cluster.kill("keeper-2").unwrap();
-    let admin = site.client.admin();
-    let slot = site.runtime.block_on(admin.split(ShardId(0))).unwrap();
-    let assert_nothing_has_stopped = |backup: &str| {
-        site.backup(&dir.path().join(backup));
-        assert_eq!(Export::of(&dir.path().join(backup)).money(), MONEY);
-        eventually("the survivors are ready", || {
-            is_ready(&site, "keeper-0") && is_ready(&site, "keeper-1")
+    std::thread::scope(|scope| {
+        let split = scope.spawn(|| site.try_run(&[&"shard", &"split", &"0"]));
+        eventually("the split is ordered", || {
+            site.runtime.block_on(site.client.admin().directory_view()).unwrap().split().is_some()
         });
-        let status = site.run("status --json");
-        assert!(!status.contains("no leader"), "{status}");
-    };
-    assert_nothing_has_stopped("during");
-    assert_eq!(site.runtime.block_on(admin.await_split(ShardId(0), slot)).unwrap(), ShardId(4));
-    assert_nothing_has_stopped("after");
-    let late = site.try_run(&[&"shard", &"split", &"--cancel"]);
-    assert!(late.unwrap_err().contains("no split is under way"));
+        // A failure must not leave the command waiting.
+        let checks = scope.spawn(|| {
+            site.backup(&dir.path().join("waiting"));
+            assert_eq!(Export::of(&dir.path().join("waiting")).money(), MONEY);
+            eventually("the survivors are ready", || {
+                is_ready(&site, "keeper-0") && is_ready(&site, "keeper-1")
+            });
+            let status = site.run("status --json");
+            assert!(
+                status.contains("the split of shard 0 waits") && !status.contains("no leader"),
+                "{status}"
+            );
+        });
+        let checked = checks.join();
+        site.run("shard split --cancel");
+        checked.unwrap();
+        assert!(split.join().unwrap().unwrap_err().contains("was cancelled"));
+    });
+    let again = site.try_run(&[&"shard", &"split", &"--cancel"]);
+    assert!(again.unwrap_err().contains("no split is under way"));
+    assert_eq!((shards(&site), site.export().money()), (4, MONEY));
 
     site.cluster.restart("keeper-2").unwrap();
-    site.cluster.wait_until_ready().unwrap();
     site.run("shard split 1");
-    assert_eq!((shards(&site), site.export().money(), load.errors()), (6, MONEY, 0));
+    assert_eq!((shards(&site), site.export().money(), load.errors()), (5, MONEY, 0));
 }
 
 #[test]
-fn a_split_that_is_cancelled_after_its_fork_leaves_nothing_in_the_way_of_the_next() {
+fn a_split_that_is_cancelled_in_its_copy_leaves_a_spare_that_a_restore_keeps() {
     let dir = TempDir::new().unwrap();
     // With fewer shards than keepers, the load would start a split of its own.
-    let mut old = Site::start(&dir.path().join("old"), |options| options.shards = Some(3));
-    let load = Load::start(&old);
-    // The parent then waits a while for a third fork, which leaves time to cancel.
-    old.cluster.kill("keeper-2").unwrap();
+    let old = Site::start(&dir.path().join("old"), |options| options.shards = Some(3));
+    let (load, admin) = (Load::start(&old), old.client.admin());
+    // A cancellation takes one commit to reach the parent, and a split takes many to reach its handover.
+    old.run("fault inject keepers slow_disk --ms 50");
     let mut count = 3;
-    // The cancellation races the charter, and must say truly which of them won.
+    // The cancellation races the handover, and must say truly which of them won.
     eventually("a cancellation is in time", || {
         load.await_more();
-        std::thread::scope(|scope| {
-            let split = scope.spawn(|| old.try_run(&[&"shard", &"split", &"0"]));
-            let fork = dir.path().join(format!("old/keeper-0/stores/{count}/manifest"));
-            eventually("a fork is saved", || fork.exists());
-            let is_cancelled = old.try_run(&[&"shard", &"split", &"--cancel"]).is_ok();
-            let split = split.join().unwrap();
-            assert_eq!(is_cancelled, split.as_ref().is_err_and(|it| it.contains("was cancelled")));
-            assert_ne!(is_cancelled, split.is_ok());
-            count += usize::from(split.is_ok());
-            is_cancelled
-        })
+        let slot = old.runtime.block_on(admin.split(ShardId(0))).unwrap();
+        eventually("the child starts", || {
+            !old.runtime
+                .block_on(admin.directory_view())
+                .unwrap()
+                .is_unstarted_child(ShardId(count))
+        });
+        let is_cancelled = old.runtime.block_on(admin.cancel_split()).is_ok();
+        let has_split = old.runtime.block_on(admin.await_split(ShardId(0), slot)).is_ok();
+        assert_ne!(is_cancelled, has_split);
+        count += u16::from(has_split);
+        is_cancelled
     });
-    assert_eq!(shards(&old), count);
+    old.run("fault clear");
     let backup = dir.path().join("backup");
     old.backup(&backup);
-    old.cluster.restart("keeper-2").unwrap();
     old.run("shard split 1");
     assert_eq!((old.export().money(), load.errors()), (MONEY, 0));
     drop((load, old));
 
     let new = Site::restore(&backup, &dir.path().join("new"), |_| {});
     new.run("shard split 1");
-    assert_eq!((shards(&new), new.export().money()), (count + 1, MONEY));
+    assert_eq!((shards(&new), new.export().money()), (usize::from(count) + 1, MONEY));
 }

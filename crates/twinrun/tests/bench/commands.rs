@@ -94,37 +94,20 @@ async fn every_mix_passes_on_a_cluster_that_has_balances_already() {
         "--mix deposit --opening read",
         "--mix hot --opening read",
         "--mix transfer --keys uniform",
-        "--mix atomic --opening read",
-        "--mix atomic --http",
-        "--mix atomic-hot-payer",
     ] {
         audited(dir, &format!("{line} {options}"));
     }
-    let followed =
-        audited(dir, "bench --cluster cluster.json --accounts 200 --rate 200 --seconds 3 --feed 3");
-    assert!(followed["feed"]["commits_per_s"].as_u64() > Some(0), "{followed}");
     let wrongly_assumed = failure(dir, &format!("{line} --mix deposit --opening assume"));
     assert!(wrongly_assumed.contains("the audit failed"), "{wrongly_assumed}");
 }
 
 #[tokio::test]
 async fn parts_are_merged_and_audited_together() {
-    run_in_parts("--mix halvard").await;
-}
-
-#[tokio::test]
-async fn atomic_payments_are_audited_across_parts() {
-    assert!(run_in_parts("--mix atomic --feed").await["feed"].is_object());
-}
-
-async fn run_in_parts(options: &str) -> Value {
     let site = small_cluster().await;
     let dir = site.cluster_file().parent().unwrap();
     success(twinrun(dir, "bench fund --cluster cluster.json --accounts 200").output().unwrap());
     let start = UNIX_EPOCH.elapsed().unwrap().as_secs() + 8;
-    let line = format!(
-        "bench --cluster cluster.json {LOAD} {options} --opening assume --start-at {start}"
-    );
+    let line = format!("bench --cluster cluster.json {LOAD} --opening assume --start-at {start}");
     let part = |index| twinrun(dir, &format!("{line} --part {index}/2 --save {index}")).spawn();
     for running in [part(0), part(1)] {
         success(running.unwrap().wait_with_output().unwrap());
@@ -137,7 +120,6 @@ async fn run_in_parts(options: &str) -> Value {
     let whole = std::fs::read(dir.join("1")).unwrap();
     std::fs::write(dir.join("cut"), &whole[..whole.len() - 1]).unwrap();
     assert!(merge("0 cut").contains("damaged or cut short"));
-    report
 }
 
 #[test]

@@ -3,10 +3,10 @@
 mod copies;
 mod credentials;
 mod dev;
+mod histories;
 mod init;
 mod joining;
 mod membership;
 mod restarts;
 mod support;
 mod survivors;
-mod timelines;

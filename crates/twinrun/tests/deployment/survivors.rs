@@ -165,6 +165,7 @@ fn a_keeper_that_knows_only_dead_founders_rejoins() {
         let http = Http::of(cluster.manifest(), keeper);
         eventually("it has rejoined", || http.get("/healthz").0 == 200);
         deposit_everywhere(&http, round);
-        assert_eq!(http.state_of(keeper), "up");
+        // A keeper is rightly `slow` for as long as one of its shards holds an election.
+        eventually("it is up", || http.state_of(keeper) == "up");
     }
 }

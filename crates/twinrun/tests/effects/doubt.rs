@@ -56,11 +56,6 @@ fn a_removed_worker_that_wakes_to_a_payment_lists_a_conflict() {
     site.cluster.signal(&sender, Signal::CONT).unwrap();
     eventually("the conflict is listed", || site.listed(Conflict).len() == 1);
     assert_eq!(site.payouts(), 1);
-
-    // Chaos goes by this line.
-    let log = &site.cluster.manifest().node(&sender).unwrap().log;
-    let line = format!("a late answer has been reported effect={}", effect.key);
-    eventually("the worker logs that", || std::fs::read_to_string(log).unwrap().contains(&line));
 }
 
 #[test]

@@ -1,7 +1,6 @@
 //! What handlers can do, on a real cluster of separate processes.
 
 mod builds;
-mod calls;
 mod lab;
 mod mistakes;
 mod sends;

@@ -55,17 +55,6 @@ async fn libraries_set_themselves_up_on_new_workers_while_payments_run() {
 }
 
 #[tokio::test]
-async fn a_library_that_opens_a_socket_on_first_use_fares_alike_on_new_and_old_workers() {
-    let lab = Lab::start(6, &[]).await;
-    // Each library meets a crew of new workers first, and then mixed crews.
-    for n in 0..40_u8 {
-        let input = (Act::SocketOnFirstUse(n / 10), n >= 20);
-        committed::<()>(lab.invoke(&n.to_string(), "trespass", n, input).await);
-    }
-    assert_eq!(lab.counter("divergences").await, 0);
-}
-
-#[tokio::test]
 async fn a_write_that_would_not_read_back_is_refused_and_the_entity_stays_usable() {
     let lab = Lab::start(3, &[]).await;
     let invoke = async |invocation| lab.client.invoke::<()>(invocation).await.unwrap();

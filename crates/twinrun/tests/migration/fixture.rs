@@ -30,11 +30,8 @@ pub struct Fixture {
 
 impl Fixture {
     pub fn unpack(release: &'static str) -> Self {
-        Self::unpack_file(release, &format!("release-{release}"))
-    }
-
-    pub fn unpack_file(release: &'static str, name: &str) -> Self {
-        let file = format!("{}/tests/migration/{name}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+        let file =
+            format!("{}/tests/migration/release-{release}.tar.gz", env!("CARGO_MANIFEST_DIR"));
         let dir = TempDir::new().unwrap();
         tar::Archive::new(GzDecoder::new(File::open(file).unwrap())).unpack(&dir).unwrap();
         Self { release, dir }
@@ -140,7 +137,7 @@ pub fn view(site: &Site) -> Arc<View> {
 }
 
 /// The fields that the release's export has, of every entity, send, timer and effect.
-pub fn essence(export: &[Value]) -> BTreeSet<String> {
+fn essence(export: &[Value]) -> BTreeSet<String> {
     let fields = |line: &Value| match line["type"].as_str().unwrap() {
         "entity" => Some("type entity version schema state"),
         "send" | "timer" => Some("type due from to handler input"),

@@ -2,7 +2,6 @@
 
 mod answers;
 mod cases;
-mod early_splits;
 mod fixture;
 mod history;
 #[allow(dead_code)]

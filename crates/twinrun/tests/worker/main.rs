@@ -191,29 +191,3 @@ async fn an_answer_that_can_never_be_read_is_not_worth_a_resend() {
     payout.write_all(b"220 this is not HTTP\r\n\r\n").await.unwrap();
     assert!(matches!(link.fate().await, Fate::Unanswered { setback: Setback::Unreadable, .. }));
 }
-
-#[tokio::test]
-async fn the_first_panic_s_backtrace_is_printed_by_another_thread() {
-    use tokio::io::{AsyncBufReadExt, BufReader};
-
-    let mut rig = Rig::start(&[]).await;
-    rig.cluster.kill(WORKER).unwrap();
-    let argv = &rig.cluster.manifest().node(WORKER).unwrap().argv;
-    let mut command = tokio::process::Command::new(&argv[0]);
-    command.args(&argv[1..]).env("RUST_BACKTRACE", "1").stderr(std::process::Stdio::piped());
-    let mut worker = command.kill_on_drop(true).spawn().unwrap();
-    let mut log = BufReader::new(worker.stderr.take().unwrap()).lines();
-    let mut await_line = async |text: &str| {
-        while !eventually(log.next_line()).await.unwrap().unwrap().contains(text) {}
-    };
-    let link = rig.link().await;
-    rig.dispatch(&link, "panic");
-    for text in ["a handler panicked at", "of the first handler that panicked", "twinrun_handler::"]
-    {
-        await_line(text).await;
-    }
-    rig.dispatch(&link, "panic");
-    for text in ["panicked at", "stack backtrace:", "twinrun_handler::"] {
-        await_line(text).await;
-    }
-}

@@ -12,10 +12,10 @@ use twinrun_net::{Connection, Node, NodeArgs, Purpose, Receiver, Sender};
 use twinrun_proto::admin::{AdminAsk, ShardAsk};
 use twinrun_proto::client::{Ask, Call, Reply, ToClient};
 use twinrun_proto::effect::{Claim, ClaimReport, EffectKey, Fate, Token};
+use twinrun_proto::history::{Standing, StandingAsk, StandingReply};
 use twinrun_proto::outcome::AttemptId;
 use twinrun_proto::proof::{Place, Proof, Proven, Statement};
 use twinrun_proto::request::{Origin, Request};
-use twinrun_proto::timeline::{Standing, StandingAsk, StandingReply};
 use twinrun_proto::view::{Role, Shape, View};
 use twinrun_proto::worker::{Dispatch, FromWorker, Pong, Run, Stamp, StepSpec, ToWorker};
 use twinrun_proto::{InvocationId, NodeId, Seal, Sealed, ShardId, Timestamp};
@@ -49,10 +49,10 @@ fn view_of(keeper: &Node) -> View {
     View::founding(Shape { copies: 2, shards: 8 }, vec![keeper.describe(None)])
 }
 
-/// Gives the worker a timeline to belong to.
+/// Gives the worker a history to belong to.
 async fn tell_standing(keeper: Node, other_links: mpsc::UnboundedSender<Connection>) {
     let view = view_of(&keeper);
-    keeper.bind(view.timeline);
+    keeper.bind(view.history);
     let standing = Standing::Member { view: view.into(), is_serving: true };
     let mut listener = keeper.listen().await.unwrap();
     loop {

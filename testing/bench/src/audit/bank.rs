@@ -1,11 +1,8 @@
 //! Talks to the mock banks, of which a cluster may use several.
 
-use std::collections::HashMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use twinrun_mocks::bank::{Behaviour, Delay, Entry, LogPage, Stats};
 
@@ -18,13 +15,11 @@ pub struct Banks {
     ca_pem: String,
     /// Each bank's URL, and how long its log was before the run.
     pub logs: Vec<(String, usize)>,
-    /// By URL. Their connections stay open, as a bank that holds many payouts may accept no more.
-    webs: Mutex<HashMap<String, Arc<Web>>>,
 }
 
 impl Banks {
     pub(crate) fn new(ca_pem: &str, logs: Vec<(String, usize)>) -> Self {
-        Self { ca_pem: ca_pem.into(), logs, webs: Mutex::default() }
+        Self { ca_pem: ca_pem.into(), logs }
     }
 
     /// What the banks have logged so far belongs to earlier runs.
@@ -87,14 +82,6 @@ impl Banks {
         Ok(sum)
     }
 
-    fn web(&self, url: &str) -> anyhow::Result<Arc<Web>> {
-        let mut webs = self.webs.lock();
-        if !webs.contains_key(url) {
-            webs.insert(url.into(), Web::new(url, &self.ca_pem)?.into());
-        }
-        Ok(webs[url].clone())
-    }
-
     async fn ask<T: DeserializeOwned>(
         &self,
         method: &'static str,
@@ -104,36 +91,12 @@ impl Banks {
     ) -> anyhow::Result<T> {
         let uri = format!("{}{path}", url.trim_end_matches('/'));
         let asking = async {
-            let web = self.web(url)?;
+            let web = Web::new(url, &self.ca_pem)?;
             let request = Request { method, path: &[path], idempotency_key: None, body };
             let response = tokio::time::timeout(ANSWER_TIME, web.send(&request)).await??;
             ensure!(response.status == 200, "it answered {}", response.status);
             Ok(serde_json::from_slice(response.body())?)
         };
         asking.await.with_context(|| format!("the audit needs a `twinrun mocks` bank at {uri}"))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use tokio::io::copy_bidirectional;
-    use tokio::net::{TcpListener, TcpStream};
-    use twinrun_mocks::bank;
-
-    use super::*;
-
-    #[tokio::test]
-    async fn a_bank_that_accepts_no_more_connections_still_takes_orders() {
-        let bank = bank::start(([127, 0, 0, 1], 0).into(), bank::DELAY).unwrap();
-        let door = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let (url, address) = (format!("http://{}", door.local_addr().unwrap()), bank.address());
-        tokio::spawn(async move {
-            let (mut only, _) = door.accept().await?;
-            drop(door);
-            copy_bidirectional(&mut only, &mut TcpStream::connect(address).await?).await
-        });
-        let banks = Banks::from_now("", &[url]).await.unwrap();
-        banks.set_delay(Duration::from_secs(10)).await.unwrap();
-        banks.set_delay(bank::DELAY).await.unwrap();
     }
 }

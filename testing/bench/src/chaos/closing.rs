@@ -27,7 +27,7 @@ pub async fn complete(
     history: &mut History,
     lanes: &Lanes,
     banks: &Banks,
-    deaths: impl FnOnce() -> anyhow::Result<Deaths>,
+    deaths: &Deaths,
     findings: &Findings,
 ) -> anyhow::Result<()> {
     let admin = lanes.0[0].client.admin();
@@ -58,7 +58,7 @@ pub async fn complete(
     if !troubled.is_empty() {
         sleep(LATE_ANSWER).await;
     }
-    let (paid, deaths) = (paid(&history.bank), deaths()?);
+    let paid = paid(&history.bank);
     for state in
         [EffectState::Pending, EffectState::Unknown, EffectState::Conflict, EffectState::Settled]
     {
@@ -74,7 +74,7 @@ pub async fn complete(
                         .note(format!("{key} of {account} was paid after its sender was fenced"));
                 }
                 if let (Some(sender), Some(Some(held))) = (&effect.claimed_by, troubled.get(&key))
-                    && deaths.silenced_sender(sender, &effect.key, held)
+                    && deaths.silenced_sender(sender, held)
                 {
                     history.unheard.push(key.clone());
                 }
@@ -143,7 +143,7 @@ pub async fn settle_unknown(admin: &Admin, banks: &Banks) -> anyhow::Result<()> 
     Ok(())
 }
 
-pub async fn effects(admin: &Admin, state: EffectState) -> anyhow::Result<Vec<EffectReport>> {
+async fn effects(admin: &Admin, state: EffectState) -> anyhow::Result<Vec<EffectReport>> {
     let page = |at: twinrun_client::admin::Cursor| {
         insist(move || admin.effects(state, at.clone(), PAGE_ITEMS))
     };
@@ -171,7 +171,7 @@ fn bank_request(entry: Entry) -> Result<BankRequest, String> {
 }
 
 async fn read_accounts(history: &History, lanes: &Lanes) -> anyhow::Result<Vec<(Name, State)>> {
-    let mut named: BTreeSet<_> = history.opening.iter().map(|(account, _)| account).collect();
+    let mut named = BTreeSet::new();
     for call in &history.calls {
         named.insert(&call.account);
         named.extend(call.operation.credits().into_iter().map(|(to, _)| to));

@@ -4,20 +4,12 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
-/// What a worker logs, with the effect's key, once a keeper has committed its report of a late answer.
-const REPORTED: &str = "a late answer has been reported";
-/// A worker that has not reported this long after the bank's answer is at fault, whether or not it then
-/// dies. That allows for a pause of the worker, and then an election.
+/// A worker that lives this long after the bank's answer has reported it. That allows for a pause of
+/// the worker, and then an election.
 const TIME_TO_REPORT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Default)]
-pub struct Deaths {
-    by_node: BTreeMap<String, Vec<Death>>,
-    /// The lines of the workers' logs that say that a report is committed.
-    reports: Vec<String>,
-    /// For each effect, the workers that were seen to hold its claim, in order, and when each last was.
-    senders: BTreeMap<String, Vec<(String, SystemTime)>>,
-}
+pub struct Deaths(BTreeMap<String, Vec<Death>>);
 
 #[derive(Clone)]
 struct Death {
@@ -28,46 +20,29 @@ struct Death {
 
 impl Deaths {
     pub fn note_kill(&mut self, node: &str, at: SystemTime) {
-        self.by_node.entry(node.into()).or_default().push(Death { at, replaced: None });
+        self.0.entry(node.into()).or_default().push(Death { at, replaced: None });
     }
 
     pub fn note_start(&mut self, node: &str, at: SystemTime) {
-        for death in self.by_node.get_mut(node).into_iter().flatten() {
+        for death in self.0.get_mut(node).into_iter().flatten() {
             death.replaced.get_or_insert(at);
         }
     }
 
     pub fn retain(&mut self, nodes: &[String]) {
-        self.by_node.retain(|node, _| nodes.contains(node));
-    }
-
-    pub fn note_log(&mut self, log: &str) {
-        self.reports.extend(log.lines().filter(|line| line.contains(REPORTED)).map(String::from));
-    }
-
-    /// `worker` had the effect's latest claim at some time since `at`.
-    pub fn note_sender(&mut self, effect: String, worker: String, at: SystemTime) {
-        let senders = self.senders.entry(effect).or_default();
-        senders.pop_if(|(last, _)| *last == worker);
-        senders.push((worker, at));
+        self.0.retain(|node, _| nodes.contains(node));
     }
 
     pub fn is_empty(&self) -> bool {
-        self.by_node.is_empty()
+        self.0.is_empty()
     }
 
-    /// Whether the very process that sent an effect, which the bank `held` for this time, died before
-    /// it had reported the answer. What a process has written can arrive just after its death.
-    ///
-    /// The cluster names only the `last` sender, which may have made a repeat while the bank held the
-    /// first request. So the first that was seen during that time is taken, if any was.
-    pub fn silenced_sender(&self, last: &str, effect: &str, held: &Range<SystemTime>) -> bool {
-        let mut seen = self.senders.get(effect).into_iter().flatten();
-        let worker = seen.find(|(_, at)| *at > held.start).map_or(last, |(worker, _)| worker);
-        let mut deaths = self.by_node.get(worker).into_iter().flatten();
+    /// Whether the very process that sent a request, which the bank `held` for this time, died before
+    /// it could report the answer. What a process has written can arrive just after its death.
+    pub fn silenced_sender(&self, worker: &str, held: &Range<SystemTime>) -> bool {
+        let mut deaths = self.0.get(worker).into_iter().flatten();
         let of_sender = deaths.find(|death| death.replaced.is_none_or(|next| next > held.start));
         of_sender.is_some_and(|death| death.at < held.end + TIME_TO_REPORT)
-            && !self.reports.iter().any(|line| line.contains(effect))
     }
 }
 
@@ -85,29 +60,6 @@ fn only_the_senders_death_between_its_claim_and_its_report_is_an_excuse() {
         let mut deaths = Deaths::default();
         deaths.note_kill(worker, at(killed));
         deaths.note_start(worker, at(started));
-        let excuses = |deaths: &Deaths| deaths.silenced_sender("sender", "e1", &(at(100)..at(168)));
-        deaths.note_log(&format!("WARN {REPORTED} effect=e2\nINFO another line effect=e1\n"));
-        assert_eq!(excuses(&deaths), is_excused, "{killed}");
-        // A death after the report is no excuse, however soon it follows the answer.
-        deaths.note_log(&format!("WARN {REPORTED} effect=e1\n"));
-        assert!(!excuses(&deaths), "{killed}");
-    }
-}
-
-#[test]
-fn the_death_of_a_worker_that_sent_an_earlier_or_a_later_attempt_is_no_excuse() {
-    let at = |second| SystemTime::UNIX_EPOCH + Duration::from_secs(second);
-    for (killed, is_excused) in [("earlier", false), ("sender", true), ("later", false)] {
-        let mut deaths = Deaths::default();
-        for (worker, second) in [("earlier", 99), ("sender", 101), ("sender", 129), ("later", 131)]
-        {
-            deaths.note_sender("e1".into(), worker.into(), at(second));
-        }
-        deaths.note_kill(killed, at(140));
-        assert_eq!(
-            deaths.silenced_sender("later", "e1", &(at(100)..at(168))),
-            is_excused,
-            "{killed}"
-        );
+        assert_eq!(deaths.silenced_sender("sender", &(at(100)..at(168))), is_excused, "{killed}");
     }
 }

@@ -1,14 +1,11 @@
 //! Real processes under load and faults, with every answer checked against the promises.
 //!
-//! [`workload`] and [`circles`] draw requests, each [`caller`] sends them and records what came back,
-//! a [`consumer`] follows the change feed, the [`nemesis`] breaks things meanwhile, and [`closing`]
-//! completes the record once it has stopped.
+//! [`workload`] draws requests, each [`caller`] sends them and records what came back, the
+//! [`nemesis`] breaks things meanwhile, and [`closing`] completes the record once it has stopped.
 //! [`twinrun_check`] judges that record. What is wrong on its face goes straight to [`Findings`].
 
 mod caller;
-mod circles;
 mod closing;
-mod consumer;
 mod deaths;
 mod exchange;
 mod findings;
@@ -16,7 +13,6 @@ mod nemesis;
 mod report;
 mod workload;
 
-use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -25,7 +21,6 @@ use twinrun_check::History;
 use twinrun_client::proto::view::Role;
 
 use self::caller::Caller;
-use self::consumer::Consumer;
 use self::exchange::Exchange;
 use self::findings::Findings;
 pub use self::nemesis::FaultSet;
@@ -54,12 +49,11 @@ pub struct Options {
     pub faults: Vec<FaultSet>,
 }
 
-/// `site` must be a new cluster of our own that allows faults. `program` is `twinrun`.
-pub async fn run(site: &Site, program: &Path, options: Options) -> anyhow::Result<Report> {
+/// `site` must be a new cluster of our own that allows faults.
+pub async fn run(site: &Site, options: Options) -> anyhow::Result<Report> {
     let (access, findings) = (site.access(), Arc::new(Findings::default()));
     let lanes = Lanes::start(site, options.rate.div_ceil(RATE_PER_THREAD) as usize).await?;
     let banks = Banks::from_now(&access.ca, site.banks()?).await?;
-    let opening = circles::open(&lanes.0[0].client).await?;
     let (start, mut callers, mut offering) = (Instant::now(), Vec::new(), Vec::new());
     for (number, lane) in lanes.0.iter().enumerate() {
         let exchange = Exchange::new(lane.client.clone(), Http::new(site)?, findings.clone());
@@ -70,8 +64,6 @@ pub async fn run(site: &Site, program: &Path, options: Options) -> anyhow::Resul
         callers.push(caller);
     }
 
-    let consumer = Consumer::new(program.into(), site.cluster_file().into());
-    let consuming = tokio::spawn(consumer.follow_until((start + options.duration).into()));
     let nemesis = Nemesis::new(site, &callers[0], &findings)?;
     let status = |elapsed: Duration| {
         let open: usize = callers.iter().map(|caller| caller.open()).sum();
@@ -87,25 +79,16 @@ pub async fn run(site: &Site, program: &Path, options: Options) -> anyhow::Resul
         try_join_all(offering).await?;
         anyhow::Ok(harm)
     };
-    let mut harm = showing(status, troubled).await?;
+    let harm = showing(status, troubled).await?;
 
     let view = lanes.0[0].client.view();
     let machines = view.with_role(Role::Worker).map(|(id, node)| (id, node.machine_id())).collect();
-    let (copies, circles) = (view.shape.copies.into(), circles::all().collect());
-    let mut history = History { copies, machines, opening, circles, ..History::default() };
+    let mut history = History { copies: view.shape.copies.into(), machines, ..History::default() };
     for caller in &callers {
         caller.finish_into(&mut history, &findings).await;
     }
-    closing::complete(&mut history, &lanes, &banks, || nemesis.deaths_of_workers(), &findings)
+    closing::complete(&mut history, &lanes, &banks, &nemesis.deaths_of_workers(), &findings)
         .await?;
-    let caught_up = async { consuming.await??.catch_up().await };
-    match caught_up.await {
-        Ok(Consumer { commits, kills, .. }) => {
-            harm.other_faults.insert("feed consumer killed".into(), kills);
-            history.feed = Some(commits);
-        }
-        Err(error) => findings.note(format!("the feed's consumer failed: {error:#}")),
-    }
     nemesis.look_around().await?;
     eprintln!("checking {} calls", history.calls.len());
     Ok(Report::new(&options, &history, harm, &findings))

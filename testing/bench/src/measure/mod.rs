@@ -1,12 +1,10 @@
 //! What a stage measures. Everything here can be merged across threads and machines.
 
-mod consumer;
 mod latencies;
 mod tally;
 mod usage;
 mod watch;
 
-pub use consumer::{Consumed, consume};
 pub use latencies::{Latencies, Millis};
 pub use tally::{Second, Tally};
 pub use usage::{Meter, Sample, Usage};

@@ -87,15 +87,6 @@ impl Tally {
         }
     }
 
-    /// Adds what another machine has measured.
-    pub fn merge_part(&mut self, other: &Self) {
-        if let (Some(mine), Some(theirs)) = (&mut self.watch, &other.watch) {
-            mine.keep_silences(theirs);
-        }
-        self.merge(other);
-    }
-
-    /// Adds what another thread has measured, by the same clock.
     pub fn merge(&mut self, other: &Self) {
         for (mine, theirs) in self.seconds.iter_mut().zip(&other.seconds) {
             mine.latencies.merge(&theirs.latencies);

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use twinrun_client::proto::ShardId;
-use twinrun_client::proto::slots::SlotMap;
 
 use super::Latencies;
 use crate::workload::{Account, Accounts, Operation, Schedule};
@@ -13,11 +12,9 @@ use crate::workload::{Account, Accounts, Operation, Schedule};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Watch {
     accounts: Accounts,
-    slots: SlotMap,
+    shards: u16,
     /// For each watched shard and each millisecond, whether one of its invocations committed.
     served: BTreeMap<ShardId, Vec<bool>>,
-    /// The longest silence that a part saw by itself, once parts have been merged.
-    silence_of_parts: Duration,
     /// For each second, the invocations that need no watched shard.
     pub bystanders: Vec<Latencies>,
 }
@@ -25,18 +22,13 @@ pub struct Watch {
 impl Watch {
     pub fn new(
         accounts: Accounts,
-        slots: SlotMap,
+        shards: u16,
         watched: &BTreeSet<ShardId>,
         schedule: &Schedule,
     ) -> Self {
         let seconds = schedule.rates.len();
         let served = watched.iter().map(|shard| (*shard, vec![false; seconds * 1000])).collect();
-        let bystanders = vec![Latencies::default(); seconds];
-        Self { accounts, slots, served, silence_of_parts: Duration::ZERO, bystanders }
-    }
-
-    pub fn shards(&self) -> BTreeSet<ShardId> {
-        self.served.keys().copied().collect()
+        Self { accounts, shards, served, bystanders: vec![Latencies::default(); seconds] }
     }
 
     pub(super) fn observe(
@@ -46,7 +38,7 @@ impl Watch {
         served_at: Option<Duration>,
         note: impl Fn(&mut Latencies),
     ) {
-        let shard_of = |account: Account| self.slots.shard_of(&self.accounts.entity(account));
+        let shard_of = |account: Account| self.accounts.entity(account).shard(self.shards);
         let (own, payee) = (shard_of(operation.account), operation.payee.map(shard_of));
         match self.served.get_mut(&own) {
             Some(served) => {
@@ -63,12 +55,6 @@ impl Watch {
         }
     }
 
-    /// Must come before the merge with another machine's watch. Their clocks differ, so the successes
-    /// of each would fill the other's silence.
-    pub(super) fn keep_silences(&mut self, other: &Self) {
-        self.silence_of_parts = self.longest_silence().max(other.longest_silence());
-    }
-
     pub(super) fn merge(&mut self, other: &Self) {
         for (mine, theirs) in self.served.values_mut().zip(other.served.values()) {
             mine.iter_mut().zip(theirs).for_each(|(mine, theirs)| *mine |= theirs);
@@ -79,15 +65,13 @@ impl Watch {
     /// The longest time for which some watched shard gave its callers no success.
     pub fn longest_silence(&self) -> Duration {
         let silences = self.served.values().flat_map(|served| served.split(|served| *served));
-        let longest = silences.map(<[bool]>::len).max().unwrap_or(0);
-        Duration::from_millis(longest as u64).max(self.silence_of_parts)
+        Duration::from_millis(silences.map(<[bool]>::len).max().unwrap_or(0) as u64)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::measure::Tally;
     use crate::workload::Kind;
 
     #[test]
@@ -95,12 +79,7 @@ mod tests {
         let accounts = Accounts::new("a", 100).unwrap();
         let on = |shard| (0..100).find(|a| accounts.entity(*a).shard(2).0 == shard).unwrap();
         let (hit, spared) = (on(0), on(1));
-        let mut watch = Watch::new(
-            accounts,
-            SlotMap::unsplit(2),
-            &[ShardId(0)].into(),
-            &Schedule::steady(1, 1),
-        );
+        let mut watch = Watch::new(accounts, 2, &[ShardId(0)].into(), &Schedule::steady(1, 1));
         for ms in 0..1000 {
             let at = Some(Duration::from_millis(ms));
             let mut observe = |account, payee, at| {
@@ -113,19 +92,5 @@ mod tests {
         }
         assert_eq!(watch.longest_silence(), Duration::from_millis(250));
         assert_eq!(watch.bystanders[0].count(), 1000);
-    }
-
-    #[test]
-    fn parts_whose_clocks_differ_do_not_hide_an_outage() {
-        let part = |outage: std::ops::Range<usize>| {
-            let (accounts, schedule) = (Accounts::new("a", 1).unwrap(), Schedule::steady(1, 1));
-            let mut watch = Watch::new(accounts, SlotMap::unsplit(1), &[].into(), &schedule);
-            watch.served.insert(ShardId(0), (0..1000).map(|ms| !outage.contains(&ms)).collect());
-            Tally::new(&schedule, Some(watch))
-        };
-        let mut whole = part(300..500);
-        whole.merge_part(&part(480..730));
-        whole.merge_part(&part(100..320));
-        assert_eq!(whole.watch.unwrap().longest_silence(), Duration::from_millis(250));
     }
 }

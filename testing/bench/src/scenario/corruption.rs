@@ -3,74 +3,80 @@
 use std::time::{Duration, Instant};
 
 use twinrun_client::admin::FaultOrder;
-use twinrun_client::proto::NodeId;
 use twinrun_client::proto::fault::FaultKind;
-use twinrun_client::proto::view::{Role, View};
+use twinrun_client::proto::view::Role;
 
 use super::script::{LENGTH, ONSET, SECONDS};
-use super::{Findings, Requirement, Script};
+use super::{Load, Played, Requirement, Script};
+use crate::Bench;
 use crate::measure::Millis;
+use crate::workload::Schedule;
 
 const POLL: Duration = Duration::from_millis(10);
 const RARE: f64 = 1e-4;
 
 /// Both times count from before the fault was injected and up to the poll that saw the change, so
 /// they err on the long side.
-pub async fn constant(script: &Script<'_>) -> Findings {
+pub async fn constant(bench: &Bench, load: Load) -> anyhow::Result<Played> {
+    let script = Script::new(bench, Schedule::steady(load.rate, load.seconds(SECONDS))).await?;
     let worker = script.victim(Role::Worker);
-    script.at(0.0).await;
-    let first = script.counters().await?;
-    script.at(ONSET).await;
-    let before = script.counters().await?;
-    let usual = extra_executions(script, |name| before[name].saturating_sub(first[name]));
-    script.note(format!("{worker} corrupts every write"));
-    let began = script.inject(FaultOrder::new(&worker, FaultKind::FlipWrite)).await?;
-    let (quarantined, last_work) =
-        tokio::join!(until_quarantined(script, &worker), last_work(script, &worker));
-    let since = |at: Option<Instant>| at.map_or(Millis::INFINITE, |at| (at - began).into());
-    let after = script.counters().await?;
-    let count = |name: &str| after[name].saturating_sub(before[name]);
-    let extra = extra_executions(script, count);
-    Ok(vec![
-        Requirement::within("its last new work", since(last_work?), Millis(100.0)),
-        Requirement::within("quarantined everywhere", since(quarantined), Millis(1000.0)),
-        Requirement::new(
-            "extra executions under 1% over 10 s",
-            format!("{extra:.3}%"),
-            extra < 1.0,
-        ),
-        Requirement::shown("extra executions before the fault", format!("{usual:.3}%")),
-        Requirement::shown("divergences", count("divergences")),
-        innocents(script, &worker).await?,
-    ])
+    let faults = async {
+        script.at(ONSET).await;
+        let before = script.counters().await?;
+        script.note(format!("{worker} corrupts every write"));
+        let began = script.inject(FaultOrder::new(&worker, FaultKind::FlipWrite)).await?;
+        let (quarantined, last_work) =
+            tokio::join!(until_quarantined(&script, &worker), last_work(&script, &worker));
+        let since = |at: Option<Instant>| at.map_or(Millis::INFINITE, |at| (at - began).into());
+        let after = script.counters().await?;
+        let count = |name: &str| after[name].saturating_sub(before[name]);
+        let extra = extra_executions(&script, count);
+        Ok(vec![
+            Requirement::within("its last new work", since(last_work?), Millis(100.0)),
+            Requirement::within("quarantined everywhere", since(quarantined), Millis(1000.0)),
+            Requirement::new(
+                "extra executions under 1% over 10 s",
+                format!("{extra:.3}%"),
+                extra < 1.0,
+            ),
+            Requirement::shown("divergences", count("divergences")),
+        ])
+    };
+    let (measured, mut requirements) = script.play(faults).await?;
+    requirements
+        .extend([Requirement::no_errors(&measured.tally), innocents(&script, &worker).await?]);
+    Ok(script.finish(measured, requirements))
 }
 
-/// Long enough for about ten flips, were the worker left alone.
-pub fn seconds_for_rare(view: &View, rate: u32) -> u32 {
+pub async fn rare(bench: &Bench, load: Load) -> anyhow::Result<Played> {
+    // Long enough for about ten flips, were the worker left alone.
+    let view = bench.client.view();
     let in_crews = f64::from(view.shape.copies) / view.with_role(Role::Worker).count() as f64;
-    ((ONSET + 10.0 / (f64::from(rate) * in_crews * RARE)) as u32).clamp(SECONDS, 600)
-}
-
-pub async fn rare(script: &Script<'_>) -> Findings {
+    let seconds = (ONSET + 10.0 / (f64::from(load.rate) * in_crews * RARE)) as u32;
+    let schedule = Schedule::steady(load.rate, load.seconds(seconds.clamp(SECONDS, 600)));
+    let script = Script::new(bench, schedule).await?;
     let worker = script.victim(Role::Worker);
-    script.at(ONSET).await;
-    script.note(format!("{worker} corrupts 1 write in 10,000"));
-    script
-        .inject(FaultOrder { rate: RARE, ..FaultOrder::new(&worker, FaultKind::FlipWrite) })
-        .await?;
-    let quarantined = until_quarantined(script, &worker).await.is_some();
-    script.end().await;
+    let faults = async {
+        script.at(ONSET).await;
+        script.note(format!("{worker} corrupts 1 write in 10,000"));
+        let order = FaultOrder::new(&worker, FaultKind::FlipWrite);
+        script.inject(FaultOrder { rate: RARE, ..order }).await?;
+        Ok(until_quarantined(&script, &worker).await.is_some())
+    };
+    let (measured, quarantined) = script.play(faults).await?;
     let divergences = script.counters().await?["divergences"];
     let state = if quarantined { "quarantined" } else { "still at work" };
-    Ok(vec![
+    let requirements = vec![
         Requirement::new(
             "quarantined by its third divergence",
             format!("{state} after {divergences}"),
             quarantined && divergences <= 3,
         ),
-        Requirement::shown("their causes, oldest first", causes(script).await?),
-        innocents(script, &worker).await?,
-    ])
+        Requirement::shown("their causes, oldest first", causes(&script).await?),
+        Requirement::no_errors(&measured.tally),
+        innocents(&script, &worker).await?,
+    ];
+    Ok(script.finish(measured, requirements))
 }
 
 /// `None` if the load ends first.
@@ -110,14 +116,8 @@ async fn causes(script: &Script<'_>) -> anyhow::Result<String> {
     Ok(reports.iter().rev().map(|report| report.cause).collect::<Vec<_>>().join(", "))
 }
 
-/// It also cures and releases the guilty worker, as the cluster may be used again.
 async fn innocents(script: &Script<'_>, guilty: &str) -> anyhow::Result<Requirement> {
-    script.end().await;
     let mut others = script.quarantined().await?;
-    script.admin.clear_faults().await?;
-    if others.extract_if(.., |worker| worker == guilty).count() > 0 {
-        let view = script.bench.client.view();
-        script.admin.release(&view.nodes[&NodeId::of(guilty)].machine).await?;
-    }
+    others.retain(|worker| worker != guilty);
     Ok(Requirement::none_quarantined(&others))
 }

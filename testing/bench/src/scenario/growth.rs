@@ -8,30 +8,42 @@ use tokio::time::{Instant, sleep};
 use twinrun_client::Client;
 use twinrun_client::proto::view::{Role, View};
 
-use super::script::{ONSET, POLL};
-use super::{Findings, Requirement, Script};
+use super::script::ONSET;
+use super::{Load, Played, Requirement, Script};
+use crate::Bench;
 use crate::measure::Millis;
+use crate::workload::Schedule;
 
 pub const KEEPERS: usize = 12;
+const SECONDS: u32 = 90;
 /// For each of the two ways.
 const LIMIT: Duration = Duration::from_secs(300);
+const POLL: Duration = Duration::from_millis(250);
 
-pub async fn play(script: &Script<'_>) -> Findings {
-    let bench = script.bench;
+pub async fn play(bench: &Bench, load: Load) -> anyhow::Result<Played> {
+    let script = Script::new(bench, Schedule::steady(load.rate, load.seconds(SECONDS))).await?;
     let (founders, first_shards) = (script.nodes(Role::Keeper), bench.client.view().slots.count());
     let all: Vec<_> =
         bench.site.processes()?.manifest().keepers().map(|it| it.name.clone()).collect();
     let newcomers: Vec<_> = all.into_iter().filter(|name| !founders.contains(name)).collect();
-    script.at(ONSET).await;
-    let grown = grow(script, &newcomers).await?;
-    let shrunk = shrink(script, &newcomers).await?;
+    let grow_and_shrink = async {
+        script.at(ONSET).await;
+        let grown = grow(&script, &newcomers).await?;
+        let shrunk = shrink(&script, &newcomers).await?;
+        Ok((grown, shrunk, script.is_running()))
+    };
+    let (measured, (grown, shrunk, was_loaded)) = script.play(grow_and_shrink).await?;
+
     let shards = bench.client.view().slots.count();
-    Ok(vec![
+    let requirements = vec![
         Requirement::within("each keeper leads a shard", grown, Millis::from(LIMIT)),
         Requirement::shown("shards", format!("{first_shards}, and then {shards}")),
         Requirement::within("the newcomers are gone", shrunk, Millis::from(LIMIT)),
-        Requirement::outlasted(script.is_running()),
-    ])
+        Requirement::new("the load (--seconds) outlasts both", was_loaded, was_loaded),
+        Requirement::shown("the worst one-second p99, ms", measured.tally.worst_second_p99()),
+        Requirement::no_errors(&measured.tally),
+    ];
+    Ok(script.finish(measured, requirements))
 }
 
 async fn grow(script: &Script<'_>, newcomers: &[String]) -> anyhow::Result<Duration> {

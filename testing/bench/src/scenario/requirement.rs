@@ -2,12 +2,12 @@
 
 use std::fmt;
 
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
 use crate::LATENCY_GOAL;
 use crate::measure::{Millis, Tally};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize)]
 pub struct Requirement {
     pub what: String,
     pub measured: String,
@@ -29,16 +29,6 @@ impl Requirement {
         let text =
             if measured == Millis::INFINITE { "never".into() } else { format!("{measured} ms") };
         Self::new(format!("{what} within {limit} ms"), text, measured.0 <= limit)
-    }
-
-    pub fn all(what: &str, each_is_met: impl IntoIterator<Item = bool>) -> Self {
-        let all = Vec::from_iter(each_is_met);
-        let met = all.iter().filter(|is_met| **is_met).count();
-        Self::new(what, format!("{met} of {}", all.len()), met == all.len())
-    }
-
-    pub fn outlasted(is_still_loaded: bool) -> Self {
-        Self::new("the load (--seconds) outlasts it", is_still_loaded, is_still_loaded)
     }
 
     pub fn no_errors(tally: &Tally) -> Self {

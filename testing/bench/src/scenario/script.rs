@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 use anyhow::bail;
 use futures_util::future::join_all;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use twinrun_client::admin::{Admin, FaultOrder};
 use twinrun_client::calls::Destination;
 use twinrun_client::proto::NodeId;
@@ -15,6 +14,7 @@ use twinrun_client::proto::view::{Role, View};
 use twinrun_client::{Answer, Patience, Question};
 use twinrun_local::Signal;
 
+use super::{Played, Requirement};
 use crate::workload::Schedule;
 use crate::{Bench, Measured, Stage};
 
@@ -23,12 +23,9 @@ pub const ONSET: f64 = 4.0;
 /// How long a passing fault lasts.
 pub const LENGTH: f64 = 10.0;
 /// Long enough to show the recovery too.
-pub const SECONDS: u32 = 20;
-/// How long the cluster has to get round a fault that does not stop a node outright.
-pub const SETTLING: Duration = Duration::from_secs(2);
-pub const POLL: Duration = Duration::from_millis(100);
+pub const SECONDS: u32 = 18;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Event {
     pub at_s: f64,
     pub what: String,
@@ -39,15 +36,13 @@ pub struct Script<'a> {
     pub admin: Admin,
     pub stage: Stage,
     events: Mutex<Vec<Event>>,
-    first_counters: BTreeMap<String, u64>,
 }
 
 impl<'a> Script<'a> {
     pub async fn new(bench: &'a Bench, schedule: Schedule) -> anyhow::Result<Self> {
         let admin = bench.client.admin();
         admin.directory_view().await?;
-        let (first_counters, events) = (admin.cluster().await?.counters, Mutex::default());
-        Ok(Self { bench, admin, stage: bench.prepare(schedule).await?, events, first_counters })
+        Ok(Self { bench, admin, stage: bench.prepare(schedule).await?, events: Mutex::default() })
     }
 
     /// Runs the load and `faults` side by side, until both have ended.
@@ -58,23 +53,17 @@ impl<'a> Script<'a> {
         tokio::try_join!(self.bench.run(&self.stage), faults)
     }
 
-    pub fn into_events(self) -> Vec<Event> {
-        self.events.into_inner()
+    pub fn finish(&self, measured: Measured, requirements: Vec<Requirement>) -> Played {
+        Played { measured, events: self.events.lock().clone(), requirements }
     }
 
     pub async fn at(&self, second: f64) {
-        tokio::time::sleep(Duration::from_secs_f64((second - self.now()).max(0.0))).await;
+        tokio::time::sleep_until((self.stage.zero() + Duration::from_secs_f64(second)).into())
+            .await;
     }
 
-    /// Waits until no more load is sent.
-    pub async fn end(&self) {
-        self.at(self.stage.schedule.rates.len() as f64).await;
-    }
-
-    /// It is negative until the warm-up has ended.
     pub fn now(&self) -> f64 {
-        let (zero, now) = (self.stage.zero(), Instant::now());
-        (now - zero).as_secs_f64() - (zero - now).as_secs_f64()
+        self.stage.zero().elapsed().as_secs_f64()
     }
 
     pub fn is_running(&self) -> bool {
@@ -91,7 +80,7 @@ impl<'a> Script<'a> {
     }
 
     pub fn victim(&self, role: Role) -> String {
-        victim(&self.bench.client.view(), role, self.bench.options.workload.seed)
+        victim(self.bench, role)
     }
 
     pub async fn pause(&self, node: &str, length: Duration) -> anyhow::Result<()> {
@@ -100,20 +89,17 @@ impl<'a> Script<'a> {
         self.bench.site.processes()?.signal(node, Signal::CONT)
     }
 
+    /// Only sends the signal: waiting for a large process to go would hold up the measuring.
+    pub fn kill(&self, node: &str) -> anyhow::Result<()> {
+        self.note(format!("{node} killed"));
+        self.bench.site.processes()?.signal(node, Signal::KILL)
+    }
+
     /// Returns when it was asked for, which is no later than when it took hold.
     pub async fn inject(&self, order: FaultOrder) -> anyhow::Result<Instant> {
         let asked = Instant::now();
         self.admin.inject(&order).await?;
         Ok(asked)
-    }
-
-    pub async fn inject_for_a_while(&self, order: FaultOrder, what: String) -> anyhow::Result<()> {
-        self.at(ONSET).await;
-        self.note(format!("{}: {what}", order.node));
-        self.inject(order).await?;
-        self.at(ONSET + LENGTH).await;
-        self.note("the fault ends".into());
-        Ok(self.admin.clear_faults().await.map(drop)?)
     }
 
     /// How often faults have fired on this worker. Asking all nodes would take too long to time by.
@@ -130,13 +116,8 @@ impl<'a> Script<'a> {
         }
     }
 
-    /// Since the script began. They are too low if a keeper has stopped meanwhile.
     pub async fn counters(&self) -> anyhow::Result<BTreeMap<String, u64>> {
-        let mut counters = self.admin.cluster().await?.counters;
-        for (count, first) in counters.values_mut().zip(self.first_counters.values()) {
-            *count = count.saturating_sub(*first);
-        }
-        Ok(counters)
+        Ok(self.admin.cluster().await?.counters)
     }
 
     /// The workers that the directory holds in quarantine.
@@ -160,12 +141,13 @@ impl<'a> Script<'a> {
     }
 }
 
-pub fn victim(view: &View, role: Role, seed: u64) -> String {
-    let mut nodes = nodes(view, role);
-    nodes.swap_remove(seed as usize % nodes.len())
+/// The seed picks it.
+pub fn victim(bench: &Bench, role: Role) -> String {
+    let mut nodes = nodes(&bench.client.view(), role);
+    nodes.swap_remove(bench.options.workload.seed as usize % nodes.len())
 }
 
-pub fn nodes(view: &View, role: Role) -> Vec<String> {
+fn nodes(view: &View, role: Role) -> Vec<String> {
     view.with_role(role).map(|(_, node)| node.name.to_string()).collect()
 }
 

@@ -10,8 +10,9 @@ use twinrun_client::admin::FaultOrder;
 use twinrun_client::proto::fault::FaultKind;
 use twinrun_client::proto::view::Role;
 
-use super::{Findings, Load, Requirement, Script};
+use super::{Load, Played, Requirement, Script};
 use crate::workload::Schedule;
+use crate::{Bench, sweep};
 
 const SECONDS: u32 = 3600;
 /// A fault starts this often, and ends before the next.
@@ -19,30 +20,33 @@ const PERIOD_S: u32 = 5;
 /// The seconds of each minute that have three times the peak load.
 const FLOODED: std::ops::Range<u32> = 29..33;
 
-pub fn schedule(Load { rate, seconds, .. }: Load, peak: u32) -> Schedule {
-    let rate = |second| if FLOODED.contains(&(second % 60)) { 3 * peak } else { rate };
-    Schedule { warmup: 1, rates: (0..seconds.unwrap_or(SECONDS)).map(rate).collect() }
-}
-
-pub async fn play(script: &Script<'_>) -> Findings {
-    let seconds = script.stage.schedule.rates.len() as u32;
-    let mut rng = ChaCha8Rng::seed_from_u64(script.bench.options.workload.seed);
-    // Looked for throughout, in case a quarantine is lifted again.
-    let mut quarantined = BTreeSet::new();
-    for period in 0..seconds / PERIOD_S {
-        script.at(f64::from(period * PERIOD_S)).await;
-        disturb(script, &mut rng).await?;
-        quarantined.extend(script.quarantined().await?);
-    }
-    script.end().await;
+pub async fn play(bench: &Bench, load: Load) -> anyhow::Result<Played> {
+    let seconds = load.seconds.unwrap_or(SECONDS);
+    let capacity = sweep::capacity(bench, load.rate).await?;
+    let rate = |second| if FLOODED.contains(&(second % 60)) { 3 * capacity } else { load.rate };
+    let schedule = Schedule { warmup: 1, rates: (0..seconds).map(rate).collect() };
+    let script = Script::new(bench, schedule).await?;
+    let mut rng = ChaCha8Rng::seed_from_u64(bench.options.workload.seed);
+    let faults = async {
+        // Looked for throughout, in case a quarantine is lifted again.
+        let mut quarantined = BTreeSet::new();
+        for period in 0..seconds / PERIOD_S {
+            script.at(f64::from(period * PERIOD_S)).await;
+            disturb(&script, &mut rng).await?;
+            quarantined.extend(script.quarantined().await?);
+        }
+        Ok(quarantined)
+    };
+    let (measured, mut quarantined) = script.play(faults).await?;
     quarantined.extend(script.quarantined().await?);
     let counters = script.counters().await?;
-    Ok(vec![
+    let requirements = vec![
         Requirement::none_quarantined(&Vec::from_iter(quarantined)),
         Requirement::shown("seconds", seconds),
         Requirement::shown("divergences", counters["divergences"]),
         Requirement::shown("invocations abandoned", counters["abandoned"]),
-    ])
+    ];
+    Ok(script.finish(measured, requirements))
 }
 
 async fn disturb(script: &Script<'_>, rng: &mut impl Rng) -> anyhow::Result<()> {

@@ -30,17 +30,9 @@ impl Accounts {
         self.count
     }
 
-    /// One more account, which is never funded. The atomic mixes close it, and then try to pay it.
-    pub fn closed(&self) -> Account {
-        self.count
-    }
-
     pub fn name(&self, account: Account) -> CompactString {
         let mut name = CompactString::new(&self.prefix);
-        match account == self.closed() {
-            true => name.push_str("closed"),
-            false => name.push_str(itoa::Buffer::new().format(account)),
-        }
+        name.push_str(itoa::Buffer::new().format(account));
         name
     }
 
@@ -48,7 +40,7 @@ impl Accounts {
         Entity::new("account", &self.name(account)).expect("the prefix was checked")
     }
 
-    /// The inverse of [`Self::name`], for the funded accounts.
+    /// The inverse of [`Self::name`].
     pub fn number(&self, name: &str) -> Option<Account> {
         let account = name.strip_prefix(&self.prefix)?.parse().ok()?;
         (account < self.count && self.name(account) == name).then_some(account)

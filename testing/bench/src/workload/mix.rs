@@ -18,19 +18,9 @@ pub enum Mix {
     Hot,
     /// Transfers alone
     Transfer,
-    /// Atomic payments to a merchant, each with a fee for the house account
-    Atomic,
-    /// The same payments, with the house account as the payer of all
-    AtomicHotPayer,
 }
 
-impl Mix {
-    pub fn is_atomic(self) -> bool {
-        matches!(self, Self::Atomic | Self::AtomicHotPayer)
-    }
-}
-
-/// How every mix but `halvard` chooses accounts.
+/// How the `deposit` and `transfer` mixes choose accounts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum Keys {
@@ -69,7 +59,6 @@ pub(super) struct Dealer {
     payers: Popularity,
     payees: Popularity,
     house: Account,
-    closed: Account,
     house_share: f64,
     read_share: f64,
 }
@@ -82,35 +71,23 @@ impl Dealer {
         let uniform = keys == Keys::Uniform && mix != Mix::Halvard;
         let payees = Popularity::new(accounts, if uniform { 0.0 } else { 0.99 }, rng);
         let payers = match mix {
-            Mix::Halvard | Mix::Atomic | Mix::AtomicHotPayer => {
-                Popularity::new(accounts, if uniform { 0.0 } else { 0.8 }, rng)
-            }
+            Mix::Halvard => Popularity::new(accounts, 0.8, rng),
             _ => payees.clone(),
         };
         let reads = workload.reads_per_invocation();
-        let (closed, read_share) = (accounts.closed(), reads / (1.0 + reads));
-        Self { mix, payers, payees, house, closed, house_share, read_share }
+        Self { mix, payers, payees, house, house_share, read_share: reads / (1.0 + reads) }
     }
 
     pub fn deal(&self, rng: &mut impl Rng) -> Operation {
         let amount = rng.random_range(1..=10_000);
         let (kind, account, payee) = match self.mix {
             Mix::Halvard => return self.halvard(amount, rng),
-            Mix::Atomic | Mix::AtomicHotPayer => return self.payment(amount + 1, rng),
             Mix::Deposit => (Kind::Deposit, self.payees.draw(rng), None),
             Mix::Hot if rng.random() => (Kind::Deposit, self.house, None),
             Mix::Hot => (Kind::Withdraw, self.house, None),
             Mix::Transfer => (Kind::Transfer, self.payers.draw(rng), Some(self.payees.draw(rng))),
         };
         Operation::new(kind, account, payee, amount)
-    }
-
-    fn payment(&self, amount: i64, rng: &mut impl Rng) -> Operation {
-        let merchant = if rng.random_ratio(1, 100) { self.closed } else { self.payees.draw(rng) };
-        match (self.mix, self.payers.draw(rng)) {
-            (Mix::AtomicHotPayer, other) => Operation::payment(self.house, merchant, other, amount),
-            (_, payer) => Operation::payment(payer, merchant, self.house, amount),
-        }
     }
 
     fn halvard(&self, amount: i64, rng: &mut impl Rng) -> Operation {
@@ -182,19 +159,6 @@ mod tests {
         assert_near(payees[1].1, 0.8 * zipf_top_share(0.99));
         let payers = operations.iter().filter(|operation| operation.kind != Kind::Deposit);
         assert_near(top(payers.map(|operation| operation.account))[0].1, zipf_top_share(0.8));
-    }
-
-    #[test]
-    fn the_atomic_mixes_have_their_stated_shape() {
-        let payments = deal(&million(Mix::Atomic, 7));
-        let merchants = || payments.iter().filter_map(|payment| payment.payee);
-        assert_near(shares(merchants())[&1_000_000], 0.01);
-        assert_near(top(merchants())[0].1, 0.99 * zipf_top_share(0.99));
-        assert_near(top(payments.iter().map(|it| it.account))[0].1, zipf_top_share(0.8));
-        for (payment, turned) in payments.iter().zip(deal(&million(Mix::AtomicHotPayer, 7))) {
-            assert_eq!([payment.fee_payee, Some(turned.account)], [payments[0].fee_payee; 2]);
-            assert!(payment.credits().all(|(_, amount)| amount > 0));
-        }
     }
 
     #[test]

@@ -16,8 +16,6 @@ pub enum Kind {
     Withdraw,
     Payout,
     PayoutNow,
-    Pay,
-    Close,
     Read,
 }
 
@@ -31,8 +29,6 @@ impl Kind {
             Self::Withdraw => "withdraw",
             Self::Payout => "payout",
             Self::PayoutNow => "payout_now",
-            Self::Pay => "pay",
-            Self::Close => "close",
             Self::Read => "read",
         }
     }
@@ -42,10 +38,8 @@ impl Kind {
 pub struct Operation {
     pub kind: Kind,
     pub account: Account,
-    /// Who is credited, for a transfer, an authorization or a payment.
+    /// Who is credited, for a transfer or an authorization.
     pub payee: Option<Account>,
-    /// Who gets a payment's second leg, which is a part of the amount.
-    pub fee_payee: Option<Account>,
     pub amount: i64,
     /// The idempotency key. It is never seeded, or a second run would only replay the first.
     pub key: Uuid,
@@ -55,24 +49,7 @@ impl Operation {
     pub fn new(kind: Kind, account: Account, payee: Option<Account>, amount: i64) -> Self {
         let key =
             uuid::Builder::from_random_bytes(rand::random::<u128>().to_ne_bytes()).into_uuid();
-        Self { kind, account, payee, fee_payee: None, amount, key }
-    }
-
-    /// A `pay` with two legs. The amount is at least 2.
-    pub fn payment(payer: Account, merchant: Account, fee_payee: Account, amount: i64) -> Self {
-        Self { fee_payee: Some(fee_payee), ..Self::new(Kind::Pay, payer, Some(merchant), amount) }
-    }
-
-    /// Who is credited, and with how much. A fee is 3%, rounded up.
-    pub fn credits(&self) -> impl Iterator<Item = (Account, i64)> + use<> {
-        let fee = self.fee_payee.map(|payee| (payee, (3 * self.amount + 99) / 100));
-        let rest = self.amount - fee.map_or(0, |(_, fee)| fee);
-        self.payee.map(|payee| (payee, rest)).into_iter().chain(fee)
-    }
-
-    /// Every account that it names.
-    pub fn accounts(&self) -> impl Iterator<Item = Account> + use<> {
-        [Some(self.account), self.payee, self.fee_payee].into_iter().flatten()
+        Self { kind, account, payee, amount, key }
     }
 
     /// Where a payout goes. The bank refuses one in twenty, so that refunds are audited too.
@@ -88,22 +65,10 @@ impl Operation {
             Kind::Transfer => [r#","to":""#, &payee, r#""}"#],
             Kind::Authorize => [r#","currency":"EUR","merchant":""#, &payee, r#""}"#],
             Kind::Payout | Kind::PayoutNow => [r#","destination":""#, self.destination(), r#""}"#],
-            Kind::Pay => return self.legs(accounts),
-            Kind::Close => return Bytes::from_static(b"{}"),
             Kind::Read => return Bytes::new(),
         };
         let mut digits = itoa::Buffer::new();
         [r#"{"amount":"#, digits.format(self.amount), before, text, after].concat().into()
-    }
-
-    fn legs(&self, accounts: &Accounts) -> Bytes {
-        let (mut body, mut digits) = (String::with_capacity(128), itoa::Buffer::new());
-        for (payee, amount) in self.credits() {
-            let before = if body.is_empty() { r#"{"legs":["# } else { "," };
-            let (amount, payee) = (digits.format(amount), accounts.name(payee));
-            body.extend([before, r#"{"amount":"#, amount, r#","to":""#, &payee, r#""}"#]);
-        }
-        (body + "]}").into()
     }
 
     pub fn invocation(&self, accounts: &Accounts) -> Invocation {
@@ -129,10 +94,8 @@ mod tests {
     #[test]
     fn bodies_are_canonical() {
         let accounts = Accounts::new("a", 9).unwrap();
-        let kinds = [Kind::Transfer, Kind::Authorize, Kind::Deposit, Kind::Payout];
-        let operations = kinds.map(|kind| Operation::new(kind, 1, Some(2), 30));
-        for operation in operations.into_iter().chain([Operation::payment(1, 2, 3, 30)]) {
-            let body = operation.body(&accounts);
+        for kind in [Kind::Transfer, Kind::Authorize, Kind::Deposit, Kind::Payout] {
+            let body = Operation::new(kind, 1, Some(2), 30).body(&accounts);
             assert_eq!(canonicalize(&body).unwrap(), body);
         }
     }

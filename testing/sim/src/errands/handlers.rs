@@ -61,31 +61,23 @@ pub fn app(worker: Host) -> App {
     let whim = move |cx: Context<Desk>, slip: Slip| async move {
         stamp(&cx, "Whim", &slip).await.map(|()| answer)
     };
-    [
-        super::order::register,
-        super::floods::register,
-        crate::purses::register,
-        crate::fees::register,
-        crate::diaries::register,
-    ]
-    .into_iter()
-    .fold(twinrun_ledger::app(), |app, register| register(app))
-    .public("Timer", timer)
-    .public("Offer", offer)
-    .public("Knock", knock)
-    .public("Open", open)
-    .public("Survey", survey)
-    .public("Whim", whim)
-    .public("Panic", panic)
-    .public("Wire", wire)
-    .public("Relay", relay)
-    .public("Webhook", webhook)
-    .outcome("told", told)
-    .repair("orphaned", orphaned)
-    .internal("ring", ring)
-    .internal("consider", consider)
-    .internal("enter", enter)
-    .bounce("returned", returned)
+    super::floods::register(super::order::register(twinrun_ledger::app()))
+        .public("Timer", timer)
+        .public("Offer", offer)
+        .public("Knock", knock)
+        .public("Open", open)
+        .public("Survey", survey)
+        .public("Whim", whim)
+        .public("Panic", panic)
+        .public("Wire", wire)
+        .public("Relay", relay)
+        .public("Webhook", webhook)
+        .outcome("told", told)
+        .repair("orphaned", orphaned)
+        .internal("ring", ring)
+        .internal("consider", consider)
+        .internal("enter", enter)
+        .bounce("returned", returned)
 }
 
 pub async fn stamp(cx: &Context<Desk>, what: &str, slip: &Slip) -> Result<()> {

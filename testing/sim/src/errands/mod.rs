@@ -11,9 +11,9 @@ mod order;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+pub(crate) use handlers::Desk;
 use handlers::Slip;
 pub(crate) use handlers::app;
-pub(crate) use handlers::{Desk, Poll};
 use rand::Rng;
 use twinrun_check::{BankRequest, PayoutOutcome};
 use twinrun_client::calls::Patience;

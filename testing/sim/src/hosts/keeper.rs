@@ -6,19 +6,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
-use twinrun_keeper::{Bookings, ClientId, Config, Forked, Input, Lane, Output, Router, StoreForks};
+use twinrun_keeper::{Bookings, ClientId, Config, Forked, Input, Lane, Output, Router};
 use twinrun_proto::fault::{FaultKind, Faults};
 use twinrun_proto::version::Versions;
 use twinrun_proto::view::View;
-use twinrun_proto::{Incarnation, Moment, Now};
+use twinrun_proto::{Incarnation, Moment};
 
 use super::Chore;
 use crate::disk::{LaneDisk, SharedDrive};
 use crate::network::{Message, Packet};
 use crate::plan::Plan;
 use crate::world::{Host, Mail, Port, World};
-
-type Finish = fn(&mut Lane, Now, &mut Vec<Output>);
 
 pub struct Keeper {
     pub host: Host,
@@ -33,8 +31,6 @@ pub struct Keeper {
     router: Router,
     clients: BTreeSet<u64>,
     is_saving: bool,
-    /// Its lanes have cores of their own, and act on each input while a batch gathers.
-    is_polling: bool,
 }
 
 struct Thread {
@@ -44,7 +40,7 @@ struct Thread {
 
 impl Keeper {
     pub fn new(host: Host, faults: Faults) -> Self {
-        let (drive, was_corrupt, threads, clients, is_saving, is_polling) = Default::default();
+        let (drive, was_corrupt, threads, clients, is_saving) = Default::default();
         Self {
             host,
             drive,
@@ -55,7 +51,6 @@ impl Keeper {
             router: Router::new(1),
             clients,
             is_saving,
-            is_polling,
         }
     }
 
@@ -64,8 +59,7 @@ impl Keeper {
         let (node, incarnation) = (world.process(self.host).id, Incarnation(world.dice.random()));
         // A keeper may come back on a machine of another size.
         self.router = Router::new(world.dice.random_range(1..=plan.most_lanes));
-        self.is_polling = !plan.batching.is_zero() && world.dice.random();
-        let (bookings, forked, store_forks): (Bookings, Forked, StoreForks) = Default::default();
+        let (bookings, forked): (Bookings, Forked) = Default::default();
         for lane in self.router.lanes() {
             let (bookings, forked) = (bookings.clone(), forked.clone());
             let (seed, faults, tuning) =
@@ -77,7 +71,6 @@ impl Keeper {
                 router,
                 bookings,
                 forked,
-                store_forks: store_forks.clone(),
                 versions: self.versions,
                 incarnation,
                 seed,
@@ -146,8 +139,8 @@ impl Keeper {
                 self.drive.lock().sync(port.lane, ticket);
                 own
             }
-            Mail::Chore(Chore::Listen(sender)) => {
-                inputs.extend(world.listen(sender, self.host));
+            Mail::Chore(Chore::Listen(speaker)) => {
+                inputs.extend(world.listen(speaker, self.host));
                 all
             }
             Mail::Chore(Chore::Stalled(span)) => {
@@ -169,9 +162,6 @@ impl Keeper {
             if plan.batching.is_zero() {
                 self.flush(world, plan, self.host.port(number));
             } else {
-                if self.is_polling {
-                    self.finish_pass(world, plan, self.host.port(number), Lane::forward);
-                }
                 world.wake_at(self.host.port(number), now.moment + plan.batching);
             }
         }
@@ -195,14 +185,10 @@ impl Keeper {
     }
 
     fn flush(&mut self, world: &mut World, plan: &Plan, port: Port) {
-        self.finish_pass(world, plan, port, Lane::flush);
-        world.wake_at(port, self.threads[usize::from(port.lane)].lane.next_wake());
-    }
-
-    fn finish_pass(&mut self, world: &mut World, plan: &Plan, port: Port, finish: Finish) {
         let Thread { lane, is_syncing, .. } = &mut self.threads[usize::from(port.lane)];
         let mut outputs = Vec::new();
-        finish(lane, world.clocks(self.host), &mut outputs);
+        lane.flush(world.clocks(self.host), &mut outputs);
+        world.wake_at(port, lane.next_wake());
         for output in outputs {
             match output {
                 Output::Lane(to, survey) => {

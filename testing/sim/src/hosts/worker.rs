@@ -16,7 +16,6 @@ use twinrun_proto::view::Node;
 use twinrun_proto::worker::{FromWorker, ToWorker};
 
 use super::Chore;
-use crate::marks;
 use crate::network::Message;
 use crate::outside::Outside;
 use crate::world::{Host, Mail, World};
@@ -128,12 +127,8 @@ impl Running {
             (mail, Some(backlog)) => backlog.push(mail),
             (Mail::Packet(packet), _) => {
                 let link = packet.link();
-                match packet.message {
-                    Message::ToWorker(message) => self.receive(world, outside, link, message),
-                    // A garbled view lists it as a keeper. A real link would check its certificate.
-                    Message::Peer(_) if marks::count_of("fault: garbled") > 0 => {}
-                    _ => unreachable!("only keepers' messages for workers reach one"),
-                }
+                let Message::ToWorker(message) = packet.message else { unreachable!() };
+                self.receive(world, outside, link, message);
             }
             (Mail::Lost { host, .. }, _) => {
                 for link in self.links.extract_if(.., |l| world.is_broken(*l, host, self.host)) {

@@ -1,6 +1,5 @@
 //! The hardest known orders of events, one script each. Each ends with the full audit.
 
-mod calls;
 mod cancels;
 mod clocks;
 mod effects;
@@ -10,7 +9,6 @@ mod failover;
 mod lineages;
 mod membership;
 mod moves;
-mod recoveries;
 mod rehearsals;
 mod round_trips;
 mod sends;

@@ -1,24 +1,18 @@
 //! Splits that meet a dead keeper, a cancellation, a restore or a shard that has lost commits.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use twinrun_check::Operation;
 use twinrun_proto::{NodeId, ShardId};
-use twinrun_sim::{Cluster, Failure, Image, Plan, Trouble};
+use twinrun_sim::{Cluster, Failure, Plan, Trouble};
 
 use crate::{SECOND, SEEDS, count};
 
 fn busy(seed: u64, keepers: usize) -> Cluster {
-    start(seed, keepers, |_| {})
-}
-
-fn start(seed: u64, keepers: usize, adjust: impl FnOnce(&mut Plan)) -> Cluster {
     let mut plan = Plan::calm(seed);
     (plan.keepers, plan.accounts, plan.shape.shards) = (keepers, 20, 2);
     plan.tuning.chunk_bytes = 2000;
     plan.tuning.split.rate_with_idle_keepers = f64::INFINITY;
-    adjust(&mut plan);
     let mut cluster = Cluster::start(plan);
     cluster.fund();
     cluster.await_calls();
@@ -47,36 +41,14 @@ fn no_call_waits_long_for_a_split() -> Result<(), Failure> {
 }
 
 #[test]
-fn a_split_holds_one_election_and_copies_no_store() -> Result<(), Failure> {
-    (0..SEEDS).try_for_each(|seed| {
-        let mut cluster = busy(seed, 3);
-        cluster.run_for(SECOND);
-        let elections = count(&cluster, "a leader takes office");
-        // Every other seed splits a shard that logs nothing else.
-        cluster.load(300 * (seed % 2) as usize, Duration::ZERO, SECOND);
-        cluster.split(ShardId(0), 1 << 15);
-        assert!(cluster.run_until(SECOND, |it| it.shard_count() == 3), "seed {seed}");
-        cluster.run_for(SECOND / 2);
-        assert_eq!(count(&cluster, "a leader takes office"), elections + 1, "seed {seed}");
-        cluster.run_for(20 * SECOND);
-        let counts = ["a shard begins to split", "a snapshot is installed"];
-        assert_eq!(counts.map(|it| count(&cluster, it)), [1, 0], "seed {seed}");
-        assert_eq!(count(&cluster, "a replica sheds the other half of a split"), 6, "seed {seed}");
-        cluster.audit()
-    })
-}
-
-#[test]
-fn a_split_ends_without_a_dead_keeper_which_is_then_replaced() -> Result<(), Failure> {
+fn a_new_shard_that_was_placed_on_a_dead_keeper_starts_without_it() -> Result<(), Failure> {
     (0..SEEDS).try_for_each(|seed| {
         let mut cluster = busy(seed, 4);
         let dead = cluster.keepers()[1];
         cluster.kill(dead);
         cluster.split(ShardId(0), 1 << 15);
         cluster.load(200, SECOND, 5 * SECOND);
-        // With odd seeds, the child must follow its parent's move before it has started.
-        let is_done = seed % 2 == 1 || cluster.run_until(5 * SECOND, |it| it.shard_count() == 3);
-        assert!(is_done, "seed {seed}");
+        cluster.run_for(2 * SECOND);
         cluster.evacuate(dead, true);
         let has_left = |it: &Cluster| {
             let mut placements = it.views().flat_map(|view| view.placement.values());
@@ -111,62 +83,13 @@ fn a_new_shard_outlasts_the_absence_of_its_dead_keepers_successor() -> Result<()
         let is_new = |nth: &usize| after.contains(&node(nth)) && !before.contains(&node(nth));
         let successor = keepers[(0..keepers.len()).find(is_new).unwrap()];
 
+        // With yet another successor, the first election would wait for the dead keeper too.
         cluster.kill(successor);
         cluster.run_for(8 * SECOND);
         cluster.restart(successor);
         assert!(cluster.run_until(30 * SECOND, |it| it.shard_count() == 3), "seed {seed}");
         cluster.audit()
     })
-}
-
-/// The fault comes a little later with each seed, from the order to the end of the split.
-#[test]
-fn a_split_outlasts_a_crash_of_all_keepers_and_an_old_or_empty_disk_at_every_step()
--> Result<(), Failure> {
-    let mut started = BTreeSet::new();
-    for seed in 0..120 {
-        let mut cluster = busy(seed, 3);
-        cluster.run_for(SECOND);
-        let keepers = cluster.keepers();
-        let faulty = keepers[seed as usize / 3 % 3];
-        let disks = [None, Some(cluster.image(faulty)), Some(Image::default())];
-        cluster.load(200, Duration::ZERO, SECOND / 2);
-        cluster.split(ShardId(0), 1 << 15);
-        cluster.run_for(SECOND / 100_000 * (seed * seed) as u32);
-        started.insert((count(&cluster, "a split's child starts") > 0, cluster.shard_count()));
-        keepers.iter().for_each(|keeper| cluster.cut_power(*keeper));
-        if let Some(disk) = disks[seed as usize % 3].clone() {
-            cluster.swap_disk(faulty, disk);
-        }
-        keepers.iter().for_each(|keeper| cluster.restart(*keeper));
-        cluster.audit()?;
-        assert_eq!(cluster.shard_count(), 3, "seed {seed}");
-    }
-    assert_eq!(started, [(false, 2), (true, 2), (true, 3)].into());
-    Ok(())
-}
-
-#[test]
-fn a_keeper_that_catches_up_past_the_fork_by_snapshot_copies_the_child_too() -> Result<(), Failure>
-{
-    let mut copies = 0;
-    for seed in 0..2 * SEEDS {
-        let mut cluster = start(seed, 3, |plan| {
-            (plan.tuning.checkpoint_bytes, plan.tuning.retained_log_bytes) = (2000, 0);
-        });
-        let absent = cluster.keepers()[seed as usize % 3];
-        cluster.run_for(SECOND);
-        cluster.kill(absent);
-        cluster.split(ShardId(0), 1 << 15);
-        cluster.load(600, Duration::ZERO, 8 * SECOND);
-        cluster.run_for(SECOND * [1, 2, 8][seed as usize / 3 % 3]);
-        cluster.restart(absent);
-        cluster.audit()?;
-        copies += u64::from(count(&cluster, "a snapshot is installed") >= 2);
-        assert_eq!(cluster.shard_count(), 3, "seed {seed}");
-    }
-    assert!(copies >= SEEDS / 2, "only {copies} runs copied both halves");
-    Ok(())
 }
 
 #[test]
@@ -221,7 +144,7 @@ fn the_survivors_stay_ready_whenever_a_keeper_fails_around_the_start_of_a_split(
 }
 
 #[test]
-fn a_split_is_cancelled_at_any_step_before_its_charter_and_another_shard_takes_the_childs_number()
+fn a_split_is_cancelled_at_any_step_before_its_handover_and_another_shard_takes_its_child()
 -> Result<(), Failure> {
     let mut cancelled = 0;
     for seed in 0..8 * SEEDS {
@@ -243,22 +166,4 @@ fn a_split_is_cancelled_at_any_step_before_its_charter_and_another_shard_takes_t
     }
     assert!((SEEDS..8 * SEEDS).contains(&cancelled), "{cancelled} were in time");
     Ok(())
-}
-
-#[test]
-fn a_keeper_that_loses_its_disk_as_the_child_starts_is_ready_only_once_another_may()
--> Result<(), Failure> {
-    (0..3 * SEEDS).try_for_each(|seed| {
-        let mut cluster = busy(seed, 3);
-        cluster.run_for(SECOND);
-        cluster.split(ShardId(0), 1 << 15);
-        assert!(cluster.run_until(SECOND, |it| count(it, "a split's child starts") > 0));
-        for keeper in cluster.keepers().into_iter().cycle().skip(seed as usize).take(2) {
-            cluster.cut_power(keeper);
-            cluster.swap_disk(keeper, cluster.rejoined_disk());
-            cluster.restart(keeper);
-            assert!(cluster.run_until(30 * SECOND, |it| it.is_ready(keeper)), "seed {seed}");
-        }
-        cluster.audit()
-    })
 }

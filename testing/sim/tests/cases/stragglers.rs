@@ -171,7 +171,7 @@ fn a_lane_believes_in_a_leader_that_never_was() -> Result<(), Failure> {
 
     // As if the term had been damaged before it was sealed. The keeper named is not leading by then.
     let leader = NodeId::of("keeper-3");
-    let rumour = Sealed::new(Leadership::new(ShardId::DIRECTORY, 1_000_000, leader));
+    let rumour = Sealed::new(Leadership { shard: ShardId::DIRECTORY, term: 1_000_000, leader });
     cluster.tamper(move |_, to, message| {
         if let Some(announced) = message.pointer_mut("/Leader").filter(|_| to == outsider) {
             *announced = serde_json::to_value(&rumour).unwrap();

@@ -6,9 +6,9 @@ use std::str::FromStr;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use twinrun_proto::commits::{FeedFilter, FeedPosition, FeedRange};
+use twinrun_proto::commits::{FeedFilter, FeedPosition};
 use twinrun_proto::names::check_identifier;
-use twinrun_proto::{Seal, ShardId, TimelineId, Timestamp, codec};
+use twinrun_proto::{HistoryId, Seal, ShardId, Timestamp, codec};
 
 use crate::Error;
 use crate::admin::paging::{parse_cursor, show_cursor};
@@ -21,7 +21,7 @@ pub(super) const NOW: Timestamp = Timestamp(u64::MAX);
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(into = "Stored", from = "Stored")]
 pub struct FeedCursor {
-    pub(super) timeline: Option<TimelineId>,
+    pub(super) history: Option<HistoryId>,
     /// Of each shard that is being read. A new shard is read only once its parent has been read past
     /// the split, which keeps each entity's commits in order.
     pub(super) positions: BTreeMap<ShardId, FeedPosition>,
@@ -40,7 +40,7 @@ impl FeedCursor {
 
     /// Leaves out the commits before this time.
     pub fn since(time: Timestamp) -> Self {
-        Self { filter: FeedFilter { since: time, ..FeedFilter::default() }, ..Self::default() }
+        Self { filter: FeedFilter { since: time, entity_type: None }, ..Self::default() }
     }
 
     /// What a request's parameters select. `since` is `now` or an RFC 3339 time, and like any start
@@ -49,24 +49,13 @@ impl FeedCursor {
         cursor: Option<Self>,
         since: Option<&str>,
         entity_type: Option<&str>,
-        range: Option<FeedRange>,
     ) -> Result<Self, Error> {
         let start = match since {
             Some("now") => Self::now(),
             Some(time) => Self::since(parse_rfc3339(time)?),
             None => Self::default(),
         };
-        let cursor = entity_type.into_iter().try_fold(cursor.unwrap_or(start), Self::of_type)?;
-        range.into_iter().try_fold(cursor, Self::of_range)
-    }
-
-    /// Leaves out the entities of other ranges, as does every cursor that follows from it. So several
-    /// consumers can share the feed, and can all start from one cursor.
-    pub fn of_range(mut self, range: FeedRange) -> Result<Self, Error> {
-        match self.filter.range.get_or_insert(range) {
-            kept if *kept == range => Ok(self),
-            kept => Err(Error::bad_request(format_args!("the cursor follows the range {kept}"))),
-        }
+        entity_type.into_iter().try_fold(cursor.unwrap_or(start), Self::of_type)
     }
 
     /// Leaves out the entities of other types, as does every cursor that follows from it.
@@ -80,7 +69,7 @@ impl FeedCursor {
 
     /// After all the commits in a backup, given the end of each of its shards and that end's mark.
     pub fn after_cut(
-        timeline: TimelineId,
+        history: HistoryId,
         ends: impl Iterator<Item = (ShardId, (FeedPosition, Seal))>,
     ) -> Self {
         let (mut positions, mut marks) = (BTreeMap::new(), Seal::default());
@@ -89,7 +78,7 @@ impl FeedCursor {
             positions.insert(shard, end);
             marks = marks + mark;
         }
-        Self { timeline: Some(timeline), positions, marks: Some(marks), ..Self::default() }
+        Self { history: Some(history), positions, marks: Some(marks), ..Self::default() }
     }
 }
 
@@ -98,9 +87,9 @@ impl FeedCursor {
 enum Stored {
     /// This and the next are the two cases of the `Option` that a cursor of release 0.2 begins with.
     Unused(BTreeMap<ShardId, Bytes>, u16),
-    Unmarked(TimelineId, BTreeMap<ShardId, Bytes>, u16),
+    Unmarked(HistoryId, BTreeMap<ShardId, Bytes>, u16),
     Marked {
-        timeline: Option<TimelineId>,
+        history: Option<HistoryId>,
         /// By shard, so that each takes a few bytes: 1 plus its page, or else 0, and its `read`.
         positions: Vec<(u64, usize)>,
         marks: Option<Seal>,
@@ -110,13 +99,13 @@ enum Stored {
 }
 
 impl From<FeedCursor> for Stored {
-    fn from(FeedCursor { timeline, positions: by_shard, marks, filter, turn }: FeedCursor) -> Self {
+    fn from(FeedCursor { history, positions: by_shard, marks, filter, turn }: FeedCursor) -> Self {
         let mut positions = Vec::new();
         for (shard, FeedPosition { page, read }) in by_shard {
             positions.resize(shard.0.into(), (0, 0));
             positions.push((page.saturating_add(1), read));
         }
-        Self::Marked { timeline, positions, marks, filter, turn }
+        Self::Marked { history, positions, marks, filter, turn }
     }
 }
 
@@ -124,19 +113,19 @@ impl From<Stored> for FeedCursor {
     fn from(stored: Stored) -> Self {
         match stored {
             Stored::Unused(..) => Self::default(),
-            Stored::Unmarked(timeline, positions, turn) => {
+            Stored::Unmarked(history, positions, turn) => {
                 // It had no bytes for the start of a shard.
                 let decode =
                     |(shard, at): (_, Bytes)| (shard, codec::decode(&at).unwrap_or_default());
                 let positions = positions.into_iter().map(decode).collect();
-                Self { timeline: Some(timeline), positions, turn, ..Self::default() }
+                Self { history: Some(history), positions, turn, ..Self::default() }
             }
-            Stored::Marked { timeline, positions, marks, filter, turn } => {
+            Stored::Marked { history, positions, marks, filter, turn } => {
                 let decode = |(shard, (page, read)): (u16, (u64, usize))| {
                     Some((ShardId(shard), FeedPosition { page: page.checked_sub(1)?, read }))
                 };
                 let positions = (0..=u16::MAX).zip(positions).filter_map(decode).collect();
-                Self { timeline, positions, marks, filter, turn }
+                Self { history, positions, marks, filter, turn }
             }
         }
     }
@@ -164,7 +153,7 @@ mod tests {
     fn a_cursor_of_2520_shards_with_4_gb_of_commits_each_fits_in_a_url() {
         let end = (FeedPosition { page: 2_000_000, read: 19 }, Seal(1));
         let ends = (0..2521).filter(|shard| *shard != 7).map(|shard| (ShardId(shard), end));
-        let cursor = FeedCursor::after_cut(TimelineId(1), ends);
+        let cursor = FeedCursor::after_cut(HistoryId(1), ends);
         let text = cursor.to_string();
         assert!(text.len() < 14_000, "{} bytes", text.len());
         assert_eq!(text.parse::<FeedCursor>().unwrap().positions, cursor.positions);
@@ -174,9 +163,9 @@ mod tests {
     fn a_cursor_of_the_last_release_keeps_its_place() {
         let positions =
             [(ShardId(0), Bytes::new()), (ShardId(3), codec::encode(&(300u64, 5usize)))];
-        let text = show_cursor(&(Some(TimelineId(9)), BTreeMap::from(positions), 4u16));
+        let text = show_cursor(&(Some(HistoryId(9)), BTreeMap::from(positions), 4u16));
         let cursor: FeedCursor = text.parse().unwrap();
-        assert_eq!((cursor.timeline, cursor.marks), (Some(TimelineId(9)), None));
+        assert_eq!((cursor.history, cursor.marks), (Some(HistoryId(9)), None));
         let expected = [(0, FeedPosition::START), (3, FeedPosition { page: 300, read: 5 })];
         assert_eq!(cursor.positions, expected.map(|(shard, at)| (ShardId(shard), at)).into());
     }

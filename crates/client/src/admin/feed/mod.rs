@@ -1,7 +1,6 @@
 //! The change feed, which is read from every shard.
 
 mod cursor;
-mod lineage;
 mod watches;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,15 +12,12 @@ use futures_util::future::try_join_all;
 use futures_util::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep};
 use twinrun_proto::admin::{AdminAnswer, ShardAsk};
-use twinrun_proto::commits::{
-    FeedAsk, FeedFilter, FeedPart, FeedPosition, FeedTip, PastAsk, PastCommit,
-};
-use twinrun_proto::slots::{SlotMap, SlotRange};
+use twinrun_proto::commits::{FeedAsk, FeedPart, FeedTip, PastAsk, PastCommit};
+use twinrun_proto::slots::{Slot, SlotMap, SlotRange};
 use twinrun_proto::{Seal, ShardId, Timestamp};
 
 pub use self::cursor::FeedCursor;
 use self::cursor::NOW;
-use self::lineage::{children, is_overtaken};
 pub(crate) use self::watches::Watches;
 use super::Admin;
 use super::commits::{CommitPage, has_room, opened};
@@ -36,8 +32,6 @@ const PAUSE: Duration = Duration::from_millis(50);
 struct Reading<'a> {
     admin: &'a Admin,
     cursor: FeedCursor,
-    /// The cursor is new, and starts at each shard's oldest commit that is kept.
-    is_beginning: bool,
     limit: u32,
     commits: Vec<PastCommit>,
     /// Of the cursor's positions. Empty until the shards have first answered.
@@ -68,7 +62,7 @@ impl Admin {
         give_up: impl Future<Output = ()>,
     ) -> Result<CommitPage<FeedCursor>, Error> {
         check_limit(limit)?;
-        let mut reading = Reading::begin(self, cursor, limit).await?;
+        let mut reading = Reading::begin(self, cursor, limit)?;
         reading.fill().await?;
         reading.await_commits(give_up).await?;
         let more = !reading.is_at_end();
@@ -94,28 +88,17 @@ impl Admin {
 }
 
 impl<'a> Reading<'a> {
-    async fn begin(admin: &'a Admin, mut cursor: FeedCursor, limit: u32) -> Result<Self, Error> {
-        let mut view = admin.client.view();
-        let is_beginning = cursor.timeline.is_none() && cursor.filter.since == Timestamp(0);
-        if *cursor.timeline.get_or_insert(view.timeline) != view.timeline {
+    fn begin(admin: &'a Admin, mut cursor: FeedCursor, limit: u32) -> Result<Self, Error> {
+        let view = admin.client.view();
+        if *cursor.history.get_or_insert(view.history) != view.history {
             let why = "the cursor is from before a restore, or of another cluster";
             return Err(Error::NotFound(why.into()));
         }
-        if cursor.positions.keys().any(|shard| view.slots.range_of(*shard).is_none()) {
-            view = admin.directory_view().await?;
-        }
-        let wanted = view.slots.shards().filter(|it| is_wanted(&cursor.filter, &view.slots, *it));
-        let (roots, split_off): (Vec<_>, Vec<_>) = wanted.partition(|it| it.0 < view.slots.roots());
-        // A shard that has dropped commits goes on doing so, and cannot wait for its parent to be read.
-        let oldest = FeedAsk { is_beginning: true, ..FeedAsk::default() };
-        let asks = split_off.into_iter().filter(|_| is_beginning);
-        let parts = try_join_all(asks.map(|shard| admin.ask_feed(shard, oldest.clone()))).await?;
-        let cut = parts.into_iter().filter(|(_, part)| part.next != FeedPosition::START);
-        for shard in roots.into_iter().chain(cut.map(|(shard, _)| shard)) {
-            cursor.positions.entry(shard).or_default();
+        for root in (0..view.slots.roots()).map(ShardId) {
+            cursor.positions.entry(root).or_default();
         }
         let (commits, marks, tips) = Default::default();
-        Ok(Self { admin, cursor, is_beginning, limit, commits, marks, tips })
+        Ok(Self { admin, cursor, limit, commits, marks, tips })
     }
 
     fn is_at_end(&self) -> bool {
@@ -178,23 +161,13 @@ impl<'a> Reading<'a> {
             shards.truncate(room);
         }
         let share = (room / shards.len()).max(1) as u32;
-        let is_beginning = std::mem::take(&mut self.is_beginning);
         let asks = shards.into_iter().enumerate().map(|(nth, (&shard, &from))| {
             let limit = if nth < room { share } else { 0 };
-            self.admin
-                .ask_feed(shard, FeedAsk { from, filter: filter.clone(), is_beginning, limit })
+            self.admin.ask_feed(shard, FeedAsk { from, filter: filter.clone(), limit })
         });
         let parts = try_join_all(asks).await?;
         self.check_marks(&parts)?;
-        let slots = &self.admin.client.view().slots;
-        for (shard, FeedPart { mut commits, next, next_mark, is_at_end, owned, .. }) in parts {
-            // The cursor was made for all ranges. This shard's mark has now been checked with the rest.
-            if !is_wanted(&self.cursor.filter, slots, shard) {
-                self.cursor.positions.remove(&shard);
-                continue;
-            }
-            let is_begun = |shard| self.cursor.positions.contains_key(&shard);
-            commits.retain(|commit| !is_overtaken(slots, shard, &commit.entity, is_begun));
+        for (shard, FeedPart { commits, next, next_mark, is_at_end, owned, .. }) in parts {
             self.commits.extend(commits);
             self.cursor.positions.insert(shard, next);
             self.marks.insert(shard, next_mark);
@@ -232,12 +205,37 @@ impl<'a> Reading<'a> {
     }
 }
 
-/// Whether the shard may hold entities of the filter's range.
-fn is_wanted(filter: &FeedFilter, slots: &SlotMap, shard: ShardId) -> bool {
-    let both = filter.range.zip(slots.range_of(shard));
-    both.is_none_or(|(range, owned)| range.overlaps(owned.root, slots.roots()))
-}
-
 fn sum(marks: impl Iterator<Item = Seal>) -> Seal {
     marks.fold(Seal::default(), |sum, mark| sum + mark)
+}
+
+/// The shards that split off this one, each with its first slot.
+fn children(slots: &SlotMap, parent: ShardId) -> impl Iterator<Item = (ShardId, Slot)> {
+    // A family is in the order of its slots, and shards are numbered in the order of their making.
+    let family: Vec<_> =
+        slots.range_of(parent).into_iter().flat_map(|it| slots.family(it.root)).collect();
+    (0..family.len()).filter_map(move |at| {
+        let (child, range) = (family[at], slots.range_of(family[at])?);
+        let is_ours = family[..at].iter().rfind(|older| **older < child) == Some(&parent);
+        is_ours.then_some((child, Slot { root: range.root, offset: range.first }))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_shard_is_the_child_of_the_one_that_it_split_off() {
+        let mut slots = SlotMap::unsplit(2);
+        let splits = [(0, 100), (2, 200), (0, 50), (1, 9), (4, 70), (2, 150)];
+        let made =
+            splits.map(|(parent, at)| (parent, slots.split(ShardId(parent), at).unwrap(), at));
+        for parent in slots.shards() {
+            let found: BTreeSet<_> =
+                children(&slots, parent).map(|(it, slot)| (it, slot.offset)).collect();
+            let own = made.iter().filter(|(of, ..)| *of == parent.0);
+            assert_eq!(found, own.map(|(_, child, at)| (*child, *at)).collect());
+        }
+    }
 }

@@ -16,12 +16,12 @@ use twinrun_proto::worker::ToWorker;
 use twinrun_proto::{Incarnation, Moment, Name, NodeId, Now, Sealed, ShardId};
 use twinrun_shard::AttemptResult;
 use twinrun_shard::entry::{Deduplication, EffectStep};
-use twinrun_shard::rows::{ClaimStage, EffectRow, Stage};
+use twinrun_shard::rows::{EffectRow, Progress, Stage};
 
+use super::coordinator::{Demand, Grant, Message};
 use super::queue::{Ask, Queue};
 use super::timing::{FIRST_INQUIRY, SILENT_SENDER};
 use crate::Map;
-use crate::peer::{Demand, EffectMessage, Grant};
 
 /// A new leader that finds more effects waiting for one service releases them gradually.
 const BACKLOG: usize = 64;
@@ -39,14 +39,12 @@ pub enum Action {
     Log(EffectStep),
     Worker(NodeId, ToWorker),
     /// With the number of earlier messages in a row that the coordinator has not answered.
-    Coordinator(EffectMessage, u32),
+    Coordinator(Message, u32),
 }
 
 pub struct Claims {
     shard: ShardId,
     term: u64,
-    /// Where its tokens and demands start counting, past all that the term has had before.
-    first_number: u64,
     watches: Map<EffectKey, Watch>,
     schedule: BTreeSet<(Moment, EffectKey)>,
     queues: BTreeMap<Name, Queue>,
@@ -88,9 +86,8 @@ impl Watch {
 
 impl Claims {
     pub fn new(now: Now, shard: ShardId, term: u64, rows: impl Iterator<Item = EffectRow>) -> Self {
-        let (first_number, watches, schedule, queues, tokens, forgettable) = Default::default();
-        let mut claims =
-            Self { shard, term, first_number, watches, schedule, queues, tokens, forgettable };
+        let (watches, schedule, queues, tokens, forgettable) = Default::default();
+        let mut claims = Self { shard, term, watches, schedule, queues, tokens, forgettable };
         let mut waiting = BTreeMap::<Name, usize>::new();
         for row in rows {
             *waiting.entry(row.effect.service.clone()).or_default() +=
@@ -132,18 +129,11 @@ impl Claims {
     }
 
     pub fn handle_grant(&mut self, grant: &Grant) {
-        let (term, number) = grant.number;
-        if let Some(queue) = self.queues.get_mut(&grant.service).filter(|_| term == self.term)
-            && let Some(number) = number.checked_sub(self.first_number)
+        if let Some(queue) =
+            self.queues.get_mut(&grant.service).filter(|_| grant.number.0 == self.term)
         {
-            queue.handle_grant(&Grant { number: (term, number), ..grant.clone() });
+            queue.handle_grant(grant);
         }
-    }
-
-    /// A worker refuses a token that it has seen, and the coordinator a demand that is not the latest.
-    #[must_use]
-    pub fn after_reloads(self, reloads: u16) -> Self {
-        Self { first_number: u64::from(reloads) << 48, ..self }
     }
 
     /// `now.wall` must be a time that other machines bear out.
@@ -253,7 +243,7 @@ impl Claims {
                 queue.ready.push_front(key);
                 return queue.note_no_worker(now.moment);
             };
-            let next = self.tokens.entry((worker, incarnation)).or_insert(self.first_number);
+            let next = self.tokens.entry((worker, incarnation)).or_default();
             let token =
                 Token { worker, incarnation, shard: self.shard, term: self.term, number: *next };
             *next += 1;
@@ -276,15 +266,14 @@ impl Claims {
             let demand = Demand {
                 service,
                 shard: self.shard,
-                number: (self.term, self.first_number + number),
+                number: (self.term, number),
                 wanted,
                 in_flight,
             };
-            actions
-                .push(Action::Coordinator(EffectMessage::Demand(Sealed::new(demand)), unanswered));
+            actions.push(Action::Coordinator(Message::Demand(Sealed::new(demand)), unanswered));
         }
         if let Some(results) = queue.take_results(now) {
-            actions.push(Action::Coordinator(EffectMessage::Results(service.clone(), results), 0));
+            actions.push(Action::Coordinator(Message::Results(service.clone(), results), 0));
         }
     }
 
@@ -347,7 +336,7 @@ fn check_claims(
     let (key, timeout) = (row.key, row.effect.timeout);
     // Nothing more can be sent under these. A worker that hears an answer brings it unasked.
     let open = row.claims.len();
-    row.claims.retain(|it| it.progress == ClaimStage::Sending || now.wall < it.fenced_at(timeout));
+    row.claims.retain(|it| it.progress == Progress::Sending || now.wall < it.fenced_at(timeout));
     row.maybe_performed |= row.claims.len() < open;
 
     for claim in &row.claims {
@@ -356,10 +345,10 @@ fn check_claims(
         let is_removed = view.removed.get(&token.worker).is_some_and(|at| *at > claim.granted);
         let is_silent = now.moment - *claim_known > timeout.saturating_add(SILENT_SENDER);
         let fate = match claim.progress {
-            ClaimStage::SenderLost => continue,
+            Progress::SenderLost => continue,
             _ if is_removed || workers.is_gone(token.worker, token.incarnation) => Fate::SenderLost,
-            ClaimStage::Sending if is_silent => Fate::Overdue,
-            ClaimStage::Sending | ClaimStage::Overdue => continue,
+            Progress::Sending if is_silent => Fate::Overdue,
+            Progress::Sending | Progress::Overdue => continue,
         };
         actions.push(Action::Log(EffectStep::Report(ClaimReport::new(token, key, fate))));
     }

@@ -10,7 +10,7 @@ mod senders;
 mod tests;
 mod timing;
 
-use twinrun_proto::client::{Leadership, Reply};
+use twinrun_proto::client::Reply;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::{ClaimReport, EffectKey, Fate, Unsent};
 use twinrun_proto::{Incarnation, Moment, NodeId, Now, Sealed, ShardId};
@@ -20,12 +20,12 @@ use twinrun_shard::entry::{EffectStep, Item};
 
 use self::claims::{Action, Claims, Workers};
 use self::coordinator::Coordinator;
-use self::senders::Avoidance;
+pub use self::coordinator::Message;
 use self::timing::AVOID_SENDER;
 use super::proposal::Proposal;
 use crate::env::Env;
 use crate::out::{Asker, Out};
-use crate::peer::{EffectMessage, Peer};
+use crate::peer::Peer;
 
 /// Roughly the encoded size of a step that holds no answer.
 const STEP_BYTES: usize = 64;
@@ -104,42 +104,31 @@ pub struct Effects {
 impl Effects {
     pub fn load(
         env: &Env,
-        Leadership { shard, term, reloads, .. }: Leadership,
+        (shard, term): (ShardId, u64),
         tables: &mut Tables,
     ) -> Result<Self, Damaged> {
-        let claims =
-            Claims::new(now(env), shard, term, tables.all::<EffectKey>()?).after_reloads(reloads);
+        let claims = Claims::new(now(env), shard, term, tables.all::<EffectKey>()?);
         Ok(Self { claims, coordinator: Coordinator::new(env.now.moment) })
     }
 
-    pub fn handle_message(
-        &mut self,
-        env: &Env,
-        from: NodeId,
-        message: EffectMessage,
-        out: &mut Out,
-    ) {
+    pub fn handle_message(&mut self, env: &Env, from: NodeId, message: Message, out: &mut Out) {
         match message {
-            EffectMessage::Grant(grant) => {
+            Message::Grant(grant) => {
                 grant.open().iter().for_each(|it| self.claims.handle_grant(it))
             }
-            EffectMessage::Demand(demand) => {
+            Message::Demand(demand) => {
                 let Some(demand) = demand.open() else { return };
                 let (shard, policy) = (demand.shard, env.view.policy(&demand.service));
                 if let Some(grant) = self.coordinator.grant(env.now.moment, policy, demand) {
-                    out.send(from, Peer::Effects(shard, EffectMessage::Grant(Sealed::new(grant))));
+                    out.send(from, Peer::Effects(shard, Message::Grant(Sealed::new(grant))));
                 }
             }
-            EffectMessage::Results(service, results) => {
+            Message::Results(service, results) => {
                 let bad =
                     self.coordinator.compare_senders(env.now.moment, service.clone(), &results);
-                for (sender, Avoidance { pause, is_proven }) in bad {
+                for (sender, pause) in bad {
                     let worker = env.view.name_of(sender);
-                    if is_proven {
-                        tracing::warn!(worker, %service, ?pause, "a sender fares far worse than its peers");
-                    } else {
-                        tracing::debug!(worker, %service, ?pause, "a sender is passed over");
-                    }
+                    tracing::warn!(worker, %service, ?pause, "a sender fares far worse than its peers");
                     out.broadcast(&Peer::AvoidSender(Sealed::new((sender, pause))));
                 }
             }

@@ -7,9 +7,9 @@ use twinrun_proto::effect::EffectKey;
 use twinrun_proto::view::ServicePolicy;
 use twinrun_proto::{Moment, NodeId};
 
+use super::coordinator::Grant;
 use super::pacer::Pacer;
 use super::timing::{NO_WORKER, PERMIT_PAUSE, PERMIT_RETRY, RESULTS_EVERY};
-use crate::peer::Grant;
 
 /// How many of one shard's effects may be at a service at once, whatever its limits. It bounds
 /// how many an outage can leave unknown.

@@ -11,14 +11,13 @@ use twinrun_proto::view::{Node, Role, ServicePolicy, Shape, View};
 use twinrun_proto::{Incarnation, InvocationId, Moment, NodeId, Now, ShardId, Timestamp};
 use twinrun_shard::AttemptResult;
 use twinrun_shard::entry::EffectStep;
-use twinrun_shard::rows::{ClaimStage, EffectRow, OpenClaim, Stage};
+use twinrun_shard::rows::{EffectRow, OpenClaim, Progress, Stage};
 
 use super::claims::{Action, Claims, Workers};
-use super::coordinator::Coordinator;
+use super::coordinator::{Coordinator, Demand};
 use super::pacer::Pacer;
 use super::senders::Senders;
 use super::timing::RESULTS_EVERY;
-use crate::peer::Demand;
 
 const SHARD: ShardId = ShardId(0);
 
@@ -62,7 +61,7 @@ fn a_leader_logs_what_each_row_needs_and_says_why_it_waits() {
     let pausing = EffectRow { not_before: at(5000).wall, ..open.clone() };
     let token =
         Token { worker: NodeId(9), incarnation: Incarnation(1), shard: SHARD, term: 1, number: 0 };
-    let claims = vec![OpenClaim { token, granted: Timestamp(0), progress: ClaimStage::Sending }];
+    let claims = vec![OpenClaim { token, granted: Timestamp(0), progress: Progress::Sending }];
     let claimed = EffectRow { claims, ..open.clone() };
 
     for (row, policy, is_gone, ms, logged, reason) in [
@@ -186,10 +185,11 @@ fn shards_share_a_limit_evenly_and_never_pass_it() {
 fn only_a_sender_that_is_far_worse_than_its_peers_is_avoided() {
     type Succeeds = fn(u32, u32) -> bool;
     // Whether each of six senders succeeds in each round, and the first round in which one is avoided.
+    // There are ten attempts a second.
     let cases: [(Succeeds, Option<u32>); 6] = [
-        (|sender, _| sender != 0, Some(2)),
-        (|sender, round| sender != 0 || round < 50, Some(52)),
-        (|sender, round| sender != 0 || round % 2 == 0, Some(5)),
+        (|sender, _| sender != 0, Some(3)),
+        (|sender, round| sender != 0 || round < 50, Some(54)),
+        (|sender, round| sender != 0 || round % 2 == 0, Some(9)),
         (|sender, round| (sender + round) % 5 != 0, None),
         (|sender, round| sender != 0 || round % 20 != 0, None),
         (|_, round| round < 50, None),
@@ -198,7 +198,8 @@ fn only_a_sender_that_is_far_worse_than_its_peers_is_avoided() {
         let mut senders = Senders::default();
         let mut attempts = (0..100).flat_map(|round| (0..6).map(move |sender| (sender, round)));
         let avoided = attempts.find(|&(sender, round)| {
-            senders.note(Moment(0), NodeId(sender), succeeds(sender, round)).is_some()
+            let now = at(100 * u64::from(6 * round + sender)).moment;
+            senders.note(now, NodeId(sender), succeeds(sender, round)).is_some()
         });
         assert_eq!(avoided, expected.map(|round| (0, round)), "case {nth}");
     }
@@ -212,72 +213,39 @@ struct Payouts {
     seed: u64,
 }
 
-/// The time at which a payout's result reaches the coordinator, in its batch.
-fn heard_at(ms: u64) -> u64 {
-    (ms + 1).next_multiple_of(RESULTS_EVERY.as_millis() as u64)
-}
-
-/// What became of some payouts. Times are in milliseconds.
-#[derive(Debug, Default)]
-struct Sending {
-    /// When each payout of worker 0 was sent.
-    by_first_worker: Vec<u64>,
-    /// The payouts that were meant for an avoided worker, and went to another.
-    passed_on: u64,
-    /// The workers that were accused, and when.
-    accused: Vec<(u32, u64)>,
-}
-
 impl Payouts {
-    /// The first worker to be accused, and when, if suspects go on sending. `fails` gives the chance
-    /// that a worker's payout fails at a time in milliseconds.
-    fn first_accused(self, seconds: u64, fails: impl Fn(u32, u64) -> f64) -> Option<(u32, u64)> {
+    /// The first worker to be avoided, and when. `fails` gives the chance that a worker's payout
+    /// fails at a time in milliseconds.
+    fn first_avoided(self, seconds: u64, fails: impl Fn(u32, u64) -> f64) -> Option<(u32, u64)> {
         let (mut senders, mut random) = (Senders::default(), ChaCha8Rng::seed_from_u64(self.seed));
         (0..seconds * self.per_s).find_map(|nth| {
             let (worker, ms) = (random.random_range(0..self.workers), 1000 * nth / self.per_s);
             let is_success = !random.random_bool(fails(worker, ms));
-            let avoidance = senders.note(at(heard_at(ms)).moment, NodeId(worker), is_success)?;
-            avoidance.is_proven.then_some((worker, heard_at(ms)))
+            // Results reach the coordinator in batches.
+            let heard = (ms + 1).next_multiple_of(RESULTS_EVERY.as_millis() as u64);
+            senders.note(at(heard).moment, NodeId(worker), is_success).map(|_| (worker, heard))
         })
-    }
-
-    /// As keepers send them: a worker gets none from when it is heard to be avoided.
-    fn send(self, seconds: u64, fails: impl Fn(u32, u64) -> f64) -> Sending {
-        let (mut senders, mut random) = (Senders::default(), ChaCha8Rng::seed_from_u64(self.seed));
-        let (mut sending, mut avoided) = (Sending::default(), vec![0..0; self.workers as usize]);
-        for ms in (0..seconds * self.per_s).map(|nth| 1000 * nth / self.per_s) {
-            let draws = std::iter::repeat_with(|| random.random_range(0..self.workers));
-            let (skipped, worker) =
-                draws.enumerate().find(|(_, it)| !avoided[*it as usize].contains(&ms)).unwrap();
-            sending.passed_on += u64::from(skipped > 0);
-            sending.by_first_worker.extend((worker == 0).then_some(ms));
-            let (heard, is_success) = (heard_at(ms), !random.random_bool(fails(worker, ms)));
-            if let Some(it) = senders.note(at(heard).moment, NodeId(worker), is_success) {
-                avoided[worker as usize] = heard..heard + it.pause.as_millis() as u64;
-                sending.accused.extend(it.is_proven.then_some((worker, heard)));
-            }
-        }
-        sending
     }
 }
 
 #[test]
-fn sound_senders_are_not_accused_however_many_payouts_the_bank_refuses() {
+fn sound_senders_are_not_avoided_however_many_payouts_the_bank_refuses() {
     let loads =
         [(2400, 6, 3600), (2400, 600, 300), (50_000, 15, 30), (100, 6, 3600), (10, 6, 3600)];
     for (per_s, workers, seconds) in loads {
         for (seed, share) in [(1, 0.002), (2, 0.05), (3, 0.3)] {
             let payouts = Payouts { per_s, workers, seed };
-            assert_eq!(payouts.first_accused(seconds, |_, _| share), None, "{payouts:?}");
+            assert_eq!(payouts.first_avoided(seconds, |_, _| share), None, "{payouts:?}");
         }
     }
 }
 
+/// It has seen few failures so far, which makes its level lenient.
 #[test]
-fn a_new_coordinator_accuses_no_sound_sender() {
+fn a_new_coordinator_avoids_no_sound_sender() {
     for seed in 0..500 {
         let payouts = Payouts { per_s: 2400, workers: 6, seed };
-        assert_eq!(payouts.first_accused(2, |_, _| 0.05), None, "{payouts:?}");
+        assert_eq!(payouts.first_avoided(2, |_, _| 0.05), None, "{payouts:?}");
     }
 }
 
@@ -286,55 +254,20 @@ fn an_outage_is_not_held_against_the_sender_that_meets_it_first() {
     for (seed, per_s) in (0..100).zip([10, 100, 2400].into_iter().cycle()) {
         let payouts = Payouts { per_s, workers: 6, seed };
         let outages = |_, ms| if ms % 10_000 < 9000 { 0.0 } else { 1.0 };
-        assert_eq!(payouts.first_accused(30, outages), None, "{payouts:?}");
+        assert_eq!(payouts.first_avoided(30, outages), None, "{payouts:?}");
     }
 }
 
 #[test]
-fn a_sender_that_spoils_every_payout_is_accused_within_five_seconds_among_refusals() {
+fn a_sender_that_spoils_every_payout_is_out_within_five_seconds_among_refusals() {
     let loads = [(50_000, 6, 2), (2400, 6, 300), (2400, 200, 60), (100, 15, 3600), (30, 6, 3600)];
     for (per_s, workers, sound_for_s) in loads {
         for seed in 0..5 {
             let (payouts, onset) = (Payouts { per_s, workers, seed }, 1000 * sound_for_s);
             let fails = |worker, ms| if worker == 0 && ms >= onset { 1.0 } else { 0.05 };
-            let accused = payouts.first_accused(sound_for_s + 5, fails);
-            let is_in_time = accused.is_some_and(|(worker, ms)| worker == 0 && ms > onset);
-            assert!(is_in_time, "{payouts:?}: {accused:?}");
+            let avoided = payouts.first_avoided(sound_for_s + 5, fails);
+            let is_in_time = avoided.is_some_and(|(worker, ms)| worker == 0 && ms > onset);
+            assert!(is_in_time, "{payouts:?}: {avoided:?}");
         }
-    }
-}
-
-#[test]
-fn suspicion_accuses_no_sound_sender_and_moves_few_payouts() {
-    for (per_s, workers, seconds) in [(2400, 6, 1800), (2400, 3, 1800), (10, 6, 86_400)] {
-        for (seed, share) in [(1, 0.002), (2, 0.05), (3, 0.3)] {
-            let payouts = Payouts { per_s, workers, seed };
-            let Sending { passed_on, accused, .. } = payouts.send(seconds, |_, _| share);
-            assert_eq!(accused, [], "{payouts:?}");
-            let one_workers = seconds * per_s / u64::from(workers);
-            assert!(2 * passed_on < one_workers, "{payouts:?}: {passed_on} of {one_workers}");
-        }
-    }
-}
-
-/// One that happens to be given only two or three payouts in that time cannot be told from the rest.
-#[test]
-fn at_ten_payouts_a_second_a_bad_sender_is_out_within_five_seconds_among_refusals() {
-    let is_in_time = |&seed: &u64| {
-        let fails = |worker, ms| if worker == 0 && ms >= 600_000 { 1.0 } else { 0.05 };
-        let sent = Payouts { per_s: 10, workers: 6, seed }.send(615, fails).by_first_worker;
-        sent.last() < Some(&605_000)
-    };
-    let in_time = (0..300).filter(is_in_time).count();
-    assert!(in_time >= 285, "{in_time} of 300");
-}
-
-#[test]
-fn a_bad_sender_that_sends_little_is_accused_in_the_end_and_tried_ever_more_rarely() {
-    for seed in 0..20 {
-        let fails = |worker, _| if worker == 0 { 1.0 } else { 0.05 };
-        let sending = Payouts { per_s: 10, workers: 6, seed }.send(3600, fails);
-        let (first, _) = sending.accused[0];
-        assert!(first == 0 && sending.by_first_worker.len() <= 30, "{sending:?}");
     }
 }

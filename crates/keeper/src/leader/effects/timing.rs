@@ -50,7 +50,10 @@ pub const WAITING_LAPSES: Duration = ms(100);
 pub const IN_FLIGHT_LAPSES: Duration = ms(5000);
 /// How often a shard tells the coordinator how its senders have fared.
 pub const RESULTS_EVERY: Duration = ms(100);
-/// The time over which the rate of a service's failures is averaged.
-pub const FAILURES_FADE: Duration = ms(60_000);
+/// The time over which false accusations of senders are bounded.
+pub const FAILURES_FADE: Duration = ms(3_600_000);
+/// How long gathering evidence against a bad sender may take. The more attempts a sender makes in
+/// this time, the more evidence is needed.
+pub const SENDER_PATIENCE: Duration = ms(4000);
 /// How long a bad sender is avoided, by how often it was before. Each return spoils a few effects.
 pub const AVOID_SENDER: Backoff = Backoff::new(ms(60_000), ms(3_600_000));

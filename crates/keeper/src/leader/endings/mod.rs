@@ -6,16 +6,14 @@ mod waits;
 
 use std::sync::Arc;
 
-use twinrun_proto::atomic::Wanted;
 use twinrun_proto::client::Reply;
 use twinrun_proto::disk::Damaged;
-use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::evidence::Disagreement;
 use twinrun_proto::fault::FaultKind;
 use twinrun_proto::incident::Incident;
-use twinrun_proto::outcome::{Ending, Outcome};
+use twinrun_proto::outcome::Ending;
 use twinrun_proto::time::WitnessedTime;
-use twinrun_proto::{InvocationId, codec, limits};
+use twinrun_proto::{InvocationId, limits};
 use twinrun_scheduler::{
     Agreed, Crew, Ended, PreludeEnd, Retry, RunEnded, Scheduler, Stop, Ticket, Witnesses,
 };
@@ -32,7 +30,6 @@ use crate::env::Env;
 use crate::out::Out;
 
 const CANNOT_RESUME: &str = "this build cannot resume the invocation";
-const CALLS_KEEP_CHANGING: &str = "the handler calls other entities each time that it is run";
 
 pub struct Endings<'a, G> {
     pub env: &'a Env,
@@ -145,9 +142,9 @@ impl<G: Guessed> Endings<'_, G> {
         if let Some(step) = void_from {
             (agreed, stop) = (&agreed[..agreed.len().min(step - logged)], Stop::Together);
         }
-        // The steps after a send that turns out to need a prelude or a loan may have passed it, so they run again.
+        // The steps after a send that turns out to need a prelude may have passed it, so they run again.
         let is_passed = |(slot, step): (&Slot, &Agreed)| {
-            matches!(step.uncommitted.as_deref(), Some(Ending::NeedsPrelude | Ending::Borrow(_)))
+            matches!(step.uncommitted.as_deref(), Some(Ending::NeedsPrelude))
                 && self.queues.open[*slot].sender.is_some()
         };
         let passed = slots.iter().zip(agreed).position(is_passed);
@@ -207,19 +204,15 @@ impl<G: Guessed> Endings<'_, G> {
         invocation.agreed = self.env.now.moment;
         self.out.counters.early_sends += u64::from(invocation.is_guess);
         self.scheduler.note_agreed(&invocation.request);
-        if let Some(Ending::Borrow(wanted)) = agreed.uncommitted.as_deref() {
-            self.borrow(slot, Wanted::clone(wanted));
-            return Ok(());
-        }
-        self.queues.release_loans(slot);
-        let (invocation, mut suspended) = (&mut self.queues.open[slot], None);
+        let mut suspended = None;
         match agreed.uncommitted.as_deref() {
             None => self.out.counters.committed += 1,
-            Some(ending @ (Ending::Decline { .. } | Ending::Fail { .. } | Ending::Joint(_))) => {
-                count_end(self.env, &invocation.request, ending, self.out)
+            Some(Ending::Decline { .. }) => self.out.counters.declined += 1,
+            Some(Ending::Fail { message }) => {
+                self.out.counters.failed += 1;
+                self.out.meter.record_error(self.env.now.wall, &invocation.request, message);
             }
             Some(Ending::Rule(_)) => {}
-            Some(Ending::Answer { .. }) => self.out.counters.reads += 1,
             Some(Ending::Suspend { .. }) => {
                 (invocation.is_suspended, invocation.prelude) = (true, None);
                 suspended = Some(Box::new(invocation.request.decode()));
@@ -235,7 +228,6 @@ impl<G: Guessed> Endings<'_, G> {
                 return Ok(());
             }
         }
-        invocation.is_ending = suspended.is_none();
         let request = &invocation.request;
         let hit = self.env.config.faults.chance(FaultKind::FlipEntry, Some(request.entity()));
         let corrupted = hit.map(|hit| hit.corrupt(&agreed.outcome));
@@ -248,14 +240,6 @@ impl<G: Guessed> Endings<'_, G> {
         };
         self.proposal.push_turn(witnesses, request.send_id(), turn);
         Ok(())
-    }
-
-    fn borrow(&mut self, slot: Slot, wanted: Wanted) {
-        if self.queues.borrow_for(self.env, slot, wanted) {
-            return self.queues.keep_place(slot);
-        }
-        self.queues.release_loans(slot);
-        self.put_off(slot, &unavailable(CALLS_KEEP_CHANGING), CALLS_KEEP_CHANGING.into());
     }
 
     fn expire(&mut self, slot: Slot, by: &Witnesses, agreed: &Agreed, time: WitnessedTime) {
@@ -367,9 +351,7 @@ pub fn turn_away(
     proposal: &mut Proposal,
     out: &mut Out,
 ) {
-    let Some(slot) = queues.open.find(id) else { return };
-    if let Some(send) = queues.open[slot].request.send_id() {
-        queues.open[slot].is_ending = true;
+    if let Some(send) = queues.open.find(id).and_then(|slot| queues.open[slot].request.send_id()) {
         reason.truncate(reason.floor_char_boundary(limits::MESSAGE_BYTES));
         let park = Item::Receiving(Receiving::Park { send, reason });
         return proposal.push_sized(park, limits::MESSAGE_BYTES);
@@ -379,22 +361,6 @@ pub fn turn_away(
         // Another request under the same ID has not been tried yet, and should come again.
         let is_same = *seal == invocation.request.seal();
         out.refuse(*asker, *seal, if is_same { reply.clone() } else { Reply::Garbled });
-    }
-}
-
-fn count_end(env: &Env, request: &EncodedRequest, ending: &Ending, out: &mut Out) {
-    match ending {
-        Ending::Decline { .. } => out.counters.declined += 1,
-        Ending::Fail { message } => {
-            out.counters.failed += 1;
-            out.meter.record_error(env.now.wall, request, message);
-        }
-        Ending::Joint(joint) => {
-            if let Ok(own) = codec::decode::<Outcome>(&joint.own.outcome) {
-                count_end(env, request, &own.ending, out);
-            }
-        }
-        _ => out.counters.committed += 1,
     }
 }
 

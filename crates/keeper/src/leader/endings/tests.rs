@@ -1,22 +1,22 @@
 //! One entity's queue and the endings of its runs, with a script in place of crews and other shards.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use twinrun_proto::disk::Table;
+use twinrun_proto::disk::{Key, Row, Scan, Store, Table};
 use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::fault::Faults;
 use twinrun_proto::outcome::{AttemptId, Member};
-use twinrun_proto::request::{Origin, Purpose, Record, Request, Subject};
+use twinrun_proto::request::{Origin, Purpose, Request, Subject};
 use twinrun_proto::stream::{Epoch, PendingSend, SendId, StreamId};
 use twinrun_proto::tape::Tape;
 use twinrun_proto::version::Versions;
 use twinrun_proto::view::{Node, Role, Shape, View};
-use twinrun_proto::{
-    BuildId, Entity, Incarnation, MachineId, Moment, NodeId, Now, Seal, ShardId, codec,
-};
-use twinrun_shard::{Head, MemoryStore, ShardState};
+use twinrun_proto::{BuildId, Entity, Incarnation, MachineId, Moment, NodeId, Now, Seal, ShardId};
+use twinrun_shard::{Head, ShardState};
 
 use super::*;
 use crate::leader::sends::{ArrivingSend, Guesser};
@@ -71,53 +71,9 @@ fn runs_are_logged_in_order_once_confirmed_and_void_steps_run_again() {
         ("call:1 call:2 go a:pc go prelude go", "a=1,2 log:2 b=1"),
         ("send:1 send:2 go a:pc go prelude go", "a=1,2 b=1,2"),
     ] {
-        assert_eq!(Rig::after(script).story.join(" "), story, "{script}");
-    }
-}
-
-/// These scripts have more words:
-///
-/// | Word | What happens |
-/// | --- | --- |
-/// | `pause:1`, `resume` | An operator pauses the handler of send 1, or resumes all handlers. |
-/// | `grow` | The entity's state becomes large. |
-/// | `backlog`, `proven` | Megabytes of the log are on their way to the replicas, or have arrived. |
-/// | `background:1`, `room:1` | A send comes that no caller waits for, or so many such may run. |
-#[test]
-fn a_run_waits_for_a_paused_handler_for_bytes_and_for_room() {
-    for (script, story) in [
-        // A paused send holds up its sender's later ones, and no call.
-        ("pause:2 send:1 send:2 send:3 go", "a=1"),
-        ("pause:1 send:1 send:2 call:3 go", "a=3"),
-        ("room:1 pause:2 send:1 send:2 send:3 go a:c go resume go", "a=1 log:1 b=2,3"),
-        // Only a large state waits for the log to drain.
-        ("backlog call:1 go", "a=1"),
-        ("grow backlog call:1 go", ""),
-        ("grow backlog call:1 go call:2 go proven go", "a=1,2"),
-        // Sends that nobody waits for have a limit of their own.
-        ("room:0 background:1 go", ""),
-        ("room:0 background:1 call:2 go", "a=2"),
-        ("room:0 send:1 go", "a=1"),
-        ("room:1 background:1 background:2 go a:c go", "a=1 log:1 b=2"),
-        // A run leaves half of that room to other entities.
-        ("room:0 background:1 background:2 go room:2 go", "a=1"),
-        ("room:0 background:1 background:2 go room:4 go", "a=1,2"),
-    ] {
-        assert_eq!(Rig::after(script).story.join(" "), story, "{script}");
-    }
-}
-
-/// With `end:1`, the log ends call 1 although this leader has not logged its turn. That happens when a
-/// shard has lost the commit that delegated a call, and the host's outcome then arrives.
-#[test]
-fn a_call_that_the_log_ends_leaves_its_line_and_its_run() {
-    for (script, story) in [
-        ("call:1 call:2 end:1 go", "a=2"),
-        ("call:1 call:2 call:3 go end:2 a:ccc go", "a=1,2,3 log:1 b=3"),
-        ("guess:1 call:2 go a:cc end:2 prove:1 go", "a=1,2 log:1"),
-        ("call:1 go a:p end:1 prelude go", "a=1"),
-    ] {
-        assert_eq!(Rig::after(script).story.join(" "), story, "{script}");
+        let mut rig = Rig::new();
+        script.split(' ').for_each(|word| rig.play(word));
+        assert_eq!(rig.story.join(" "), story, "{script}");
     }
 }
 
@@ -130,7 +86,8 @@ fn a_leader_holds_nothing_once_every_invocation_is_closed() {
         "call:1 go a:p cancel:1",
         "call:1 go cancel:1 a:c",
     ] {
-        let mut rig = Rig::after(script);
+        let mut rig = Rig::new();
+        script.split(' ').for_each(|word| rig.play(word));
         std::mem::take(&mut rig.logged).into_iter().for_each(|id| drop(rig.queues.close(id)));
         rig.play("go");
         assert!(rig.queues.is_vacant(), "{script}");
@@ -146,7 +103,6 @@ struct Rig {
     waits: Waits,
     proposal: Proposal,
     out: Out,
-    unproven_bytes: usize,
     runs: Vec<RunId>,
     logged: Vec<InvocationId>,
     story: Vec<String>,
@@ -174,7 +130,6 @@ fn number_of(Subject { origin, .. }: &Subject) -> String {
     match origin {
         Origin::Client { key } => key.to_string(),
         Origin::Send { position, .. } => position.to_string(),
-        other => unreachable!("the rig makes no {other:?}"),
     }
 }
 
@@ -198,7 +153,6 @@ impl Rig {
             router: Router::new(1),
             bookings: Default::default(),
             forked: Default::default(),
-            store_forks: Default::default(),
             versions: Versions::OF_THIS_BUILD,
             incarnation,
             seed,
@@ -211,10 +165,9 @@ impl Rig {
             incarnation,
             seed,
             bookings: Default::default(),
-            faults,
+            faults: faults.clone(),
         };
-        let mut state =
-            ShardState::new(OFFICE.0, shape, Box::<MemoryStore>::default(), Head::default());
+        let mut state = ShardState::new(OFFICE.0, shape, Box::new(NoRows), Head::default(), faults);
         let (guesses, waits, runs, logged, story) = Default::default();
         Self {
             scheduler: Scheduler::new(&scheduling, view.clone(), now),
@@ -225,17 +178,10 @@ impl Rig {
             state,
             guesses,
             waits,
-            unproven_bytes: 0,
             runs,
             logged,
             story,
         }
-    }
-
-    fn after(script: &str) -> Self {
-        let mut rig = Self::new();
-        script.split(' ').for_each(|word| rig.play(word));
-        rig
     }
 
     fn play(&mut self, word: &str) {
@@ -255,27 +201,9 @@ impl Rig {
                 self.guesses.0.insert(send, now + PROOFS_DUE);
                 self.queues.add_guess(now, ArrivingSend::new(send, &pending(word)));
             }
-            "background" => {
-                let pending = PendingSend { is_direct: false, ..pending(word) };
-                assert!(self.queues.add_fresh_send(now, ArrivingSend::new(send, &pending)));
-            }
-            "room" => self.queues.limit_background(object.parse().unwrap()),
-            "pause" | "resume" => {
-                let paused = (verb == "pause").then(|| format!("account/send:{object}").into());
-                Arc::make_mut(&mut self.env.view).paused_handlers = paused.into_iter().collect();
-            }
-            "grow" => {
-                let record =
-                    Record::new(&entity(), 1, 1, self.env.now.wall, vec![b'1'; 4096].into());
-                let (key, row) = (entity(), codec::encode(&record));
-                self.state.tables.store.put(Table::State, key.as_str().as_bytes(), Some(&row));
-            }
-            "backlog" => self.unproven_bytes = 8 << 20,
-            "proven" => self.unproven_bytes = 0,
             "prove" => drop(self.guesses.0.remove(&send)),
             "late" => self.env.now.moment = now + PROOFS_DUE,
             "cancel" => drop(self.queues.withdraw_call(InvocationId::of(&entity(), object))),
-            "end" => drop(self.queues.close(InvocationId::of(&entity(), object))),
             "go" => self.start_runs(),
             "prelude" => {
                 let by = Member { node: NodeId(2), machine: MachineId(2) };
@@ -307,9 +235,7 @@ impl Rig {
     }
 
     fn start_runs(&mut self) {
-        self.queues
-            .dispatch(&self.env, self.unproven_bytes, &mut self.scheduler, &mut self.state.tables)
-            .unwrap();
+        self.queues.dispatch(&self.env, 0, &mut self.scheduler, &mut self.state.tables).unwrap();
         for (id, run) in &self.queues.runs {
             if !self.runs.contains(&id) {
                 let number =
@@ -356,4 +282,37 @@ fn ended(ticket: Ticket, endings: &str) -> RunEnded {
     let attempt = AttemptId { shard: ticket.shard, term: ticket.term, number: 1 };
     let witnesses = Arc::new(Witnesses { attempt, build: BuildId(1), crew: Crew::new() });
     RunEnded { ticket, witnesses, input: Bytes::new(), agreed: agreed.collect(), stop }
+}
+
+/// Nothing is applied here, so the store stays empty.
+struct NoRows;
+
+impl Store for NoRows {
+    fn read(&mut self, _: Table, _: Key) -> Result<Option<Cow<'_, [u8]>>, Damaged> {
+        Ok(None)
+    }
+
+    fn write(&mut self, _: Table, _: Key, _: Option<&[u8]>) {}
+
+    fn book(&mut self, _: Range<&[u8]>, _: usize) -> Result<Vec<Row>, Damaged> {
+        Ok(Vec::new())
+    }
+
+    fn checkpoint(&mut self, _: Bytes) {}
+
+    fn is_saving(&self) -> bool {
+        false
+    }
+
+    fn check(&self) -> Result<(), Damaged> {
+        Ok(())
+    }
+
+    fn is_congested(&self) -> bool {
+        false
+    }
+
+    fn scan(&mut self) -> Box<dyn Scan> {
+        unreachable!("queues scan nothing")
+    }
 }

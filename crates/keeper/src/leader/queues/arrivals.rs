@@ -6,7 +6,7 @@ use twinrun_proto::{Entity, Moment};
 use twinrun_shard::rows::Queued;
 
 use super::queue::{LONGEST_RUN, WaitingSend};
-use super::{Loans, Queues, name_of};
+use super::{Queues, name_of};
 use crate::leader::invocation::{Invocation, LARGE_BYTES, Sender};
 use crate::leader::sends::{ArrivingSend, Guesser};
 
@@ -21,10 +21,6 @@ impl Queues {
         if !self.layout.owns(&send.to) {
             return false;
         }
-        if Loans::takes(&send) {
-            self.loans.add_send(send);
-            return true;
-        }
         let is_kept = send.body.len() <= LARGE_BYTES
             // Release 0.1 may have run it already, which the replicas find when they take the batch.
             && send.id.stream.epoch != Epoch::RELEASED
@@ -37,10 +33,7 @@ impl Queues {
     }
 
     pub fn add_stored_send(&mut self, Queued { id, send, .. }: Queued) {
-        match ArrivingSend::new(id, &send) {
-            send if Loans::takes(&send) => self.loans.add_send(send),
-            send => self.add_row(&send),
-        }
+        self.add_row(&ArrivingSend::new(id, &send));
     }
 
     /// An operator may end this send, so it must run only if its row is still there.
@@ -80,7 +73,6 @@ impl Guesser for Queues {
     /// A prelude would ask an outside service on behalf of a send that may never exist.
     fn may_guess(&self, send: &ArrivingSend) -> bool {
         self.layout.owns(&send.to)
-            && !Loans::takes(send)
             && self.would_run_soon(send)
             && !self.preludes.is_expected(|| EncodedRequest::kind_of(&send.to, send.handler))
     }
@@ -90,17 +82,26 @@ impl Guesser for Queues {
     }
 
     fn withdraw_guess(&mut self, send: SendId, to: &Entity) {
-        if self.close(send.invocation()).is_some() {
-            return;
-        }
+        let opened = self.open.find(send.invocation());
+        self.close(send.invocation());
         let Some(queue) = self.entities.find(to.into()) else { return };
-        let is_it = |(_, waiting): &(Sender, WaitingSend)| matches!(*waiting, WaitingSend::Fresh(slot) if self.open[slot].request.send_id() == Some(send));
+        let is_it = |(_, waiting): &(Sender, WaitingSend)| match *waiting {
+            WaitingSend::Fresh(slot) => self.open[slot].request.send_id() == Some(send),
+            WaitingSend::Open(slot) => Some(slot) == opened,
+            WaitingSend::Stored(_) => false,
+        };
         let mut lines = self.entities[queue].waiting_sends();
         let waiting = lines.find_map(|line| line.remove(line.iter().rposition(is_it)?));
         drop(lines);
-        if let Some((_, WaitingSend::Fresh(slot))) = waiting {
-            self.open.discard(slot);
-            self.entities.list_as_ready(queue);
+        match (waiting, opened) {
+            (Some((_, waiting)), _) => {
+                if let WaitingSend::Fresh(slot) = waiting {
+                    self.open.discard(slot);
+                }
+                self.entities.list_as_ready(queue);
+            }
+            (None, Some(slot)) => self.void_step(queue, slot),
+            (None, None) => {}
         }
     }
 }

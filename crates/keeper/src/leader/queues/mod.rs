@@ -9,13 +9,11 @@
 //! | `entities`, `queue` | What waits for each entity, and which of it goes into its next run. |
 //! | `arrivals` | Queues sends, proven or guessed. |
 //! | `preludes` | Follows the invocations that look something up before their turn. |
-//! | `loans` | Lends and borrows the entities of atomic calls. |
 //! | `starting` | Hands runs to the scheduler, as far as the shard has room. |
 //! | `runs` | Follows each run until it is confirmed or void. |
 
 mod arrivals;
 mod entities;
-mod loans;
 mod open;
 mod preludes;
 mod queue;
@@ -34,8 +32,6 @@ use twinrun_shard::rows::{HoldKey, StrikesKey};
 use twinrun_shard::split::Layout;
 
 use self::entities::{Entities, Named, QueueId};
-use self::loans::Loans;
-pub use self::loans::NeedId;
 use self::open::Open;
 pub use self::open::Slot;
 use self::preludes::Preludes;
@@ -49,7 +45,6 @@ const DIRECT_SHARE: usize = 4;
 pub struct Queues {
     pub open: Open,
     pub runs: SlotMap<RunId, Running>,
-    pub loans: Loans,
     entities: Entities,
     preludes: Preludes,
     /// The shard, and this leader's term.
@@ -89,7 +84,6 @@ impl Queues {
         let mut this = Self {
             open: Open::default(),
             runs: SlotMap::default(),
-            loans: Loans::default(),
             entities: Entities::default(),
             preludes: Preludes::default(),
             office,
@@ -112,16 +106,13 @@ impl Queues {
             this.open.insert(Invocation { is_suspended: true, ..invocation });
             this.wake(hold.entity);
         }
-        this.load_loans(now, tables)?;
         Ok(this)
     }
 
-    /// How many invocations a new call would wait among: in its entity's queue, in their preludes, or
-    /// for other entities.
+    /// How many invocations a new call would wait among: in its entity's queue, or in their preludes.
     pub fn waiting_beside(&self, request: &EncodedRequest) -> usize {
         let queue = self.entities.find(Named(request.entity(), request.entity_hash()));
         let calls = queue.map_or(0, |queue| self.entities[queue].calls.len());
-        let calls = calls.max(self.loans.waiting_beside(request));
         let preludes = self.preludes.running.len();
         let is_among_them = preludes > LONGEST_RUN && self.preludes.is_expected(|| request.kind());
         if is_among_them { calls.max(preludes) } else { calls }
@@ -134,28 +125,15 @@ impl Queues {
         self.go_on(scheduler, slot);
     }
 
-    /// Closes an invocation wherever it is, so that nothing more of it is logged.
+    /// Closes an invocation whose end is logged.
     #[inline]
     pub fn close(&mut self, id: InvocationId) -> Option<Invocation> {
         let (slot, invocation) = self.open.remove(id)?;
-        invocation.rare.as_ref().inspect(|rare| self.forget_caller(rare));
-        if invocation.is_away || !invocation.is_ending {
-            self.take_out_of_queue(slot, &invocation);
+        if invocation.is_away {
+            let sends = &mut self.entities.wake(name_of(&invocation)).sends;
+            sends.retain(|(_, send)| *send != WaitingSend::Open(slot));
         }
         Some(invocation)
-    }
-
-    /// Takes a closed invocation out of its entity's line, and out of any run.
-    #[cold]
-    fn take_out_of_queue(&mut self, slot: Slot, invocation: &Invocation) {
-        let Some(id) = self.entities.find(name_of(invocation)) else { return };
-        let queue = &mut self.entities[id];
-        match invocation.sender {
-            Some(_) => queue.sends.retain(|(_, send)| *send != WaitingSend::Open(slot)),
-            None => queue.calls.retain(|waiting| *waiting != slot),
-        }
-        self.entities.list_as_ready(id);
-        self.void_step(id, slot);
     }
 
     /// Closes an invocation that has no outcome, so that it may come again.
@@ -167,12 +145,16 @@ impl Queues {
         Some(invocation)
     }
 
-    /// Closes a client's call. One that has issued an inline effect, or is delegated, must go on, and stays.
+    /// Closes a client's call wherever it is, so that nothing more of it is logged. One that has issued
+    /// an inline effect must go on, and stays.
     pub fn withdraw_call(&mut self, id: InvocationId) -> Option<Invocation> {
         self.open.strikes.remove(&id);
-        let slot = self.open.find(id).filter(|slot| !self.open[*slot].is_underway())?;
+        let slot = self.open.find(id).filter(|slot| !self.open[*slot].is_suspended)?;
+        let call = self.close(id)?;
         self.preludes.running.retain(|_, (prelude, _)| *prelude != slot);
-        self.close(id)
+        self.entities.wake(name_of(&call)).calls.retain(|waiting| *waiting != slot);
+        self.void_step(self.entities.find(name_of(&call))?, slot);
+        Some(call)
     }
 
     /// A retry that had to wait may start.

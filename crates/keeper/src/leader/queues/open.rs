@@ -25,8 +25,6 @@ pub struct Open {
     by_id: HashTable<(InvocationId, Slot)>,
     /// How many open ones are sends that run in order.
     sends: usize,
-    /// How many are calls that were delegated long ago.
-    pub(super) discounted: usize,
     /// The size of the large bodies of clients' calls, together.
     large_bytes: usize,
     /// Logged divergences of invocations that are not open.
@@ -40,7 +38,7 @@ impl Open {
 
     /// How many are clients' calls, and so take up their room.
     pub fn calls(&self) -> usize {
-        self.by_id.len() - self.sends - self.discounted
+        self.by_id.len() - self.sends
     }
 
     pub fn large_bytes(&self) -> usize {

@@ -36,7 +36,7 @@ pub struct Queue {
     /// It waits in line for the shard to have room for its next send.
     pub is_starved: bool,
     /// The most steps in its next run. It shrinks when copies stop runs early.
-    pub run_limit: usize,
+    pub stride: usize,
     /// It waits in line for the shard to have room for a run on a large state.
     pub awaits_bytes: bool,
     /// The size of the entity's state when it was last read.
@@ -101,7 +101,7 @@ impl Queue {
             running: SmallVec::new(),
             is_ready: false,
             is_starved: false,
-            run_limit: LONGEST_RUN,
+            stride: LONGEST_RUN,
             awaits_bytes: false,
             state_bytes: 0,
             paused: None,
@@ -113,7 +113,7 @@ impl Queue {
     #[inline]
     pub fn reuse(&mut self, entity: Entity, hash: Seal) {
         (self.entity, self.hash) = (entity, hash);
-        (self.run_limit, self.state_bytes, self.sends_go_first) = (LONGEST_RUN, 0, false);
+        (self.stride, self.state_bytes, self.sends_go_first) = (LONGEST_RUN, 0, false);
         self.calls.shrink_to(KEPT_CAPACITY);
         self.sends.shrink_to(KEPT_CAPACITY);
     }
@@ -162,14 +162,14 @@ impl Queue {
     pub fn take_run(&mut self, open: &mut impl Opener) -> Result<Steps, Damaged> {
         let mut steps = Steps::default();
         let is_shared = !self.calls.is_empty() && !self.sends.is_empty();
-        let half = if is_shared { self.run_limit.div_ceil(2) } else { self.run_limit };
+        let half = if is_shared { self.stride.div_ceil(2) } else { self.stride };
         self.sends_go_first = !self.sends_go_first;
         if self.sends_go_first {
             self.take_sends(&mut steps, half, open)?;
-            self.take_calls(&mut steps, self.run_limit, open);
+            self.take_calls(&mut steps, self.stride, open);
         } else {
             self.take_calls(&mut steps, half, open);
-            self.take_sends(&mut steps, self.run_limit, open)?;
+            self.take_sends(&mut steps, self.stride, open)?;
         }
         Ok(steps)
     }
@@ -221,10 +221,6 @@ impl Queue {
             }
             if invocation.is_away || is_blocked {
                 passed.push((sender, WaitingSend::Open(slot)));
-            } else if invocation.request.is_timer() && !self.running.is_empty() {
-                // A run that is not logged yet may cancel it, so it waits until there is none.
-                passed.push((sender, WaitingSend::Open(slot)));
-                steps.is_closed = true;
             } else if steps.add(slot, invocation) {
                 steps.sends[class as usize] += 1;
             } else {
@@ -326,7 +322,7 @@ mod tests {
     #[test]
     fn a_run_keeps_each_senders_order_and_shares_itself_between_calls_and_sends() {
         // The second run is taken once every prelude is over and every handler is resumed.
-        for (waiting, run_limit, room, runs) in [
+        for (waiting, stride, room, runs) in [
             ("a1 b1 a2", 8, 8, ["a1 b1 a2", ""]),
             ("a1? a2 b1", 8, 8, ["b1", "a1? a2"]),
             ("a1 a2! b1 a3", 8, 8, ["a1 b1", "a2! a3"]),
@@ -336,7 +332,7 @@ mod tests {
             ("a1 c1", 8, 0, ["c1", ""]),
         ] {
             let (mut queue, mut script) = (
-                Queue { run_limit, ..Queue::new("account/ann".parse().unwrap(), Seal(0)) },
+                Queue { stride, ..Queue::new("account/ann".parse().unwrap(), Seal(0)) },
                 Script { room, ..Script::default() },
             );
             waiting.split(' ').for_each(|name| script.add(&mut queue, name));

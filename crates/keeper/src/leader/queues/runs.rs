@@ -41,8 +41,6 @@ pub struct Running {
     pub bytes: usize,
     /// It may stop early, or its replicas may not write what its crew did, so no run may follow it.
     pub is_closed: bool,
-    /// It runs on borrowed states, which must not be returned meanwhile.
-    pub has_loans: bool,
     /// `None` while it is at its crew.
     pub back: Option<Box<RunEnded>>,
 }
@@ -89,15 +87,11 @@ impl RunId {
 }
 
 impl Running {
-    /// Whether a run that started from it would probably be void. Its tapes would not show what this one
-    /// writes to borrowed states.
+    /// Whether a run that started from it would probably be void.
     fn is_doubtful(&self) -> bool {
         let is_short =
             |it: &RunEnded| it.stop != Stop::Together || it.agreed.len() != self.steps.len();
-        self.is_closed
-            || self.has_loans
-            || self.void_from.is_some()
-            || self.back.as_deref().is_some_and(is_short)
+        self.is_closed || self.void_from.is_some() || self.back.as_deref().is_some_and(is_short)
     }
 }
 
@@ -162,7 +156,7 @@ impl Queues {
         let Remainder { untried, stopped_after, is_whole } = remainder;
         let queue = &mut self.entities[id];
         queue.running.remove(0);
-        queue.run_limit = (stopped_after.unwrap_or(queue.run_limit) * 2).clamp(1, LONGEST_RUN);
+        queue.stride = (stopped_after.unwrap_or(queue.stride) * 2).clamp(1, LONGEST_RUN);
         let mut again = std::mem::take(&mut self.keeping_place);
         again.extend_from_slice(untried);
         if !is_whole {
@@ -192,8 +186,8 @@ impl Queues {
     pub(super) fn start_of_next(&self, id: QueueId, scheduler: &Scheduler) -> Option<Start> {
         let queue = &self.entities[id];
         let Some(&last) = queue.running.last() else { return Some(Start::Stored) };
-        // A low limit means that its copies have lately stopped early.
-        if queue.is_empty() || queue.running.len() >= MOST_RUNS || queue.run_limit < LONGEST_RUN {
+        // A short stride means that its copies have lately stopped early.
+        if queue.is_empty() || queue.running.len() >= MOST_RUNS || queue.stride < LONGEST_RUN {
             return None;
         }
         let (mut steps, mut sends) = (0, [0, 0]);

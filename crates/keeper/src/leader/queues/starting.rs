@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use twinrun_proto::disk::{Damaged, Table};
 use twinrun_proto::limits::BATCH_BYTES;
-use twinrun_proto::request::Purpose;
 use twinrun_proto::{Moment, ShardId};
 use twinrun_scheduler::{Input, Job, JobStep, Past, Recording, Scheduler};
 use twinrun_shard::rows::{Parked, Queued, QueuedKey, Retry, Suspended};
@@ -47,7 +46,6 @@ impl Queues {
         tables: &mut Tables,
     ) -> Result<(), Damaged> {
         self.unproven_bytes = unproven_bytes;
-        self.check_loans(env.now.moment, tables)?;
         if self.paused_handlers != env.view.paused_handlers {
             self.paused_handlers = env.view.paused_handlers.clone();
             self.resume_all();
@@ -122,12 +120,9 @@ impl Queues {
             return Ok(());
         }
         let Some(start) = self.start_of_next(id, scheduler) else { return Ok(()) };
-        let hold = tables.hold(&self.entities[id].entity)?;
-        if hold.is_none() && !self.may_run_beside_loans(env, id) {
-            return Ok(());
-        }
         let Self { open, preludes, room, entities, office, .. } = self;
         let queue = &mut entities[id];
+        let hold = tables.hold(&queue.entity)?;
         if hold.is_some() && !queue.running.is_empty() {
             return Ok(());
         }
@@ -152,7 +147,7 @@ impl Queues {
             return Ok(());
         }
         self.room.0.iter_mut().zip(sends).for_each(|(room, sends)| *room -= sends as isize);
-        let (logged, void_from, bytes, has_loans, back) = Default::default();
+        let (logged, void_from, bytes, back) = Default::default();
         let run = self.runs.insert(Running {
             queue: id,
             steps: slots,
@@ -161,7 +156,6 @@ impl Queues {
             sends,
             bytes,
             is_closed,
-            has_loans,
             back,
         });
         self.entities[id].running.push(run);
@@ -180,18 +174,12 @@ impl Queues {
         scheduler: &mut Scheduler,
         tables: &mut Tables,
     ) -> Result<Option<usize>, Damaged> {
-        let (run, steps) = (&mut self.runs[id], &mut self.job_steps);
+        let (run, steps) = (&self.runs[id], &mut self.job_steps);
         for slot in &run.steps {
-            let Invocation { request, prelude, started, rare, .. } = &mut self.open[*slot];
+            let Invocation { request, prelude, started, .. } = &mut self.open[*slot];
             *started = now;
-            let mut recording = prelude.clone();
-            if let Some(need) = rare.as_ref().and_then(|rare| rare.need) {
-                recording = Some(self.loans.tape_for(need, prelude.as_deref(), tables)?);
-                run.has_loans = true;
-            }
-            steps.push(JobStep { request: request.clone(), recording });
+            steps.push(JobStep { request: request.clone(), recording: prelude.clone() });
         }
-        let run = &self.runs[id];
         let mut past = self.open[run.steps[0]].past();
         let resuming;
         if let Some(suspended) = resumed {
@@ -270,8 +258,14 @@ impl Opening<'_> {
         self.open[slot].rare().resumable_since = Some(suspended.tape.latest_reading());
         Ok(Some(slot))
     }
+}
 
-    fn open_send(&mut self, send: WaitingSend) -> Result<Option<Slot>, Damaged> {
+impl Opener for Opening<'_> {
+    fn get(&self, slot: Slot) -> &Invocation {
+        &self.open[slot]
+    }
+
+    fn open(&mut self, send: WaitingSend) -> Result<Option<Slot>, Damaged> {
         let slot = match send {
             WaitingSend::Open(slot) => return Ok(Some(slot)),
             WaitingSend::Fresh(slot) => slot,
@@ -296,24 +290,6 @@ impl Opening<'_> {
             self.preludes.start(self.office, slot, invocation, self.room, self.scheduler);
         }
         Ok(Some(slot))
-    }
-}
-
-impl Opener for Opening<'_> {
-    fn get(&self, slot: Slot) -> &Invocation {
-        &self.open[slot]
-    }
-
-    fn open(&mut self, send: WaitingSend) -> Result<Option<Slot>, Damaged> {
-        let slot = self.open_send(send)?;
-        if let Some(timer) =
-            slot.map(|slot| &mut self.open[slot]).filter(|it| it.request.is_timer())
-            && let Some(Purpose::Timer(id)) = timer.request.decode().subject.purpose()
-            && !self.tables.is_timer_live(timer.request.entity(), id)?
-        {
-            timer.rare().is_cancelled = true;
-        }
-        Ok(slot)
     }
 
     fn is_paused(&mut self, send: &WaitingSend) -> Result<bool, Damaged> {

@@ -21,14 +21,13 @@ use twinrun_shard::sends::{Intake, Receiving, intake, taken_of};
 use super::ArrivingSend;
 use super::awaited::Awaited;
 use super::guesses::{BATCHES_PER_SENDER, Guesses};
-use super::messages::Outgoing;
+use super::messages::{Outgoing, StreamMessage, Waiters};
 use super::replies::Replies;
 use crate::Map;
 use crate::leader::proposal::Proposal;
 use crate::leader::queues::Queues;
 use crate::leader::timing::{ACCEPT_WITHIN, FORGET_REPLY_AFTER, RETRY_PARKED};
-use crate::out::Out;
-use crate::peer::{Caller, StreamMessage, Waiters};
+use crate::out::{Caller, Out};
 
 /// How many queued sends a new leader reads in one flush, so that a backlog cannot stall its lane.
 const LOADED_AT_A_TIME: usize = 4096;

@@ -14,9 +14,8 @@ use twinrun_proto::{Moment, ShardId};
 use twinrun_shard::Tables;
 use twinrun_shard::rows::OutstandingKey;
 
-use super::messages::Outgoing;
+use super::messages::{Outgoing, StreamMessage};
 use crate::leader::timing::INQUIRE_EVERY;
-use crate::peer::StreamMessage;
 
 /// How many sends are asked about in one flush.
 const AT_A_TIME: usize = 1024;

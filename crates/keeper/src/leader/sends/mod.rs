@@ -33,9 +33,11 @@ pub use self::arriving::ArrivingSend;
 pub use self::guesses::Guesser;
 pub use self::inbox::Inbox;
 use self::inquiries::Inquiries;
+pub use self::messages::Envelope;
 use self::messages::Outgoing;
+use self::messages::StreamMessage;
 pub use self::outbox::Outbox;
-pub use self::replies::DueReply;
+pub use self::replies::Owed;
 use self::replies::{Known, Replies};
 use super::brake::Brake;
 use super::load::Load;
@@ -44,7 +46,6 @@ use super::queues::Queues;
 use crate::Map;
 use crate::env::Env;
 use crate::out::Out;
-use crate::peer::{Envelope, StreamMessage};
 
 pub struct Sends {
     shard: ShardId,
@@ -55,7 +56,7 @@ pub struct Sends {
     /// What the parts have for other shards, until [`Sends::flush`] addresses it.
     outgoing: Vec<Outgoing>,
     /// The keeper that last spoke for each shard, and so gets the answers.
-    source_leaders: Map<ShardId, NodeId>,
+    speakers: Map<ShardId, NodeId>,
     /// The last entry whose batches are announced.
     announced: u64,
 }
@@ -74,7 +75,7 @@ impl Sends {
             replies: Replies::new(env.config.faults.clone()),
             inbox: Inbox::new(),
             outgoing: Vec::new(),
-            source_leaders: Map::default(),
+            speakers: Map::default(),
             announced: 0,
         })
     }
@@ -91,7 +92,7 @@ impl Sends {
 
         let Self { outbox, inbox, outgoing, .. } = self;
         let now = env.now.moment;
-        self.source_leaders.insert(from, keeper);
+        self.speakers.insert(from, keeper);
         match message {
             Announcement(..) | Offer(..) | Confirmation(..) | Inquiry(_) if env.is_disk_full => {}
             Announcement(batch, seal) => inbox.handle_announcement(now, batch, seal, queues),
@@ -129,7 +130,6 @@ impl Sends {
                 outbox.handle_report(report, proposal)
             }
             Flooded => brake.note_flooded_receiver(now),
-            Loans(signals) => queues.loans.add_signals(signals),
             Gap => outbox.handle_gap(from, outgoing),
             Receipt(..) | Report(_) => {
                 tracing::warn!(shard = %self.shard, "a receipt fails its proof")
@@ -142,12 +142,12 @@ impl Sends {
     /// Tells every shard that has been in touch that this one is flooded.
     pub fn warn_senders(&mut self, out: &mut Out) {
         let warn = |&to| Outgoing::Answer { to, message: StreamMessage::Flooded };
-        self.outgoing.extend(self.source_leaders.keys().map(warn));
+        self.outgoing.extend(self.speakers.keys().map(warn));
         self.flush(out);
     }
 
     pub fn handle_new_leader(&mut self, shard: ShardId, proposal: &mut Proposal, out: &mut Out) {
-        self.source_leaders.remove(&shard);
+        self.speakers.remove(&shard);
         self.outbox.handle_new_leader(shard, proposal, &mut self.outgoing);
         self.flush(out);
     }
@@ -189,7 +189,7 @@ impl Sends {
     pub fn repeat(
         &mut self,
         now: Moment,
-        due: DueReply,
+        owed: Owed,
         tables: &mut Tables,
         proposal: &mut Proposal,
         out: &mut Out,
@@ -205,7 +205,7 @@ impl Sends {
                 None => Known::Settled,
             })
         };
-        self.replies.repeat(now, due, known, proposal, out)
+        self.replies.repeat(now, owed, known, proposal, out)
     }
 
     pub fn poll(
@@ -249,7 +249,7 @@ impl Sends {
                     (to, None, 0, StreamMessage::Confirmation(seal, proof, waiters))
                 }
                 Outgoing::Ask { to, silences, message } => (to, None, silences, message),
-                Outgoing::Answer { to, message } => (to, self.source_leaders.get(&to), 0, message),
+                Outgoing::Answer { to, message } => (to, self.speakers.get(&to), 0, message),
             };
             out.send_stream(keeper.copied(), silences, Envelope { from: self.shard, to, message });
         }

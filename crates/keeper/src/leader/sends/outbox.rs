@@ -13,14 +13,13 @@ use twinrun_proto::stream::{Batch, Content, Epoch, Receipt, Report};
 use twinrun_proto::{Moment, Seal, ShardId, codec, limits};
 use twinrun_shard::Tables;
 use twinrun_shard::entry::Item;
-use twinrun_shard::rows::{Outbound, OutboundKey, Phase, SplittingKey};
+use twinrun_shard::rows::OutboundKey;
 use twinrun_shard::sends::Sending;
 
 use super::guesses::LARGEST_GUESS_BYTES;
-use super::messages::Outgoing;
+use super::messages::{Outgoing, StreamMessage};
 use crate::leader::proposal::Proposal;
 use crate::leader::timing::{ACKNOWLEDGE_EVERY, ACKNOWLEDGE_UNFINISHED_AFTER, OFFER_AGAIN};
-use crate::peer::StreamMessage;
 
 /// How much a stream may have on its way. It bounds what a burst adds to one of its receiver's entries.
 const WINDOW_SENDS: u64 = 1024;
@@ -32,8 +31,6 @@ pub struct Outbox {
     streams: BTreeMap<ShardId, Stream>,
     /// No stream has anything to do before this.
     due: Moment,
-    /// A split's child that has no charter. Its stream may yet be deleted, so none of it may leave.
-    withheld: Option<ShardId>,
 }
 
 struct Stream {
@@ -60,7 +57,7 @@ struct Stream {
 
 impl Outbox {
     pub fn new(epoch: Epoch) -> Self {
-        Self { epoch, streams: BTreeMap::new(), due: Moment::NEVER, withheld: None }
+        Self { epoch, streams: BTreeMap::new(), due: Moment::NEVER }
     }
 
     /// Begins a new epoch. It must be the first thing that a leader logs.
@@ -71,40 +68,14 @@ impl Outbox {
     ) -> Result<Self, Damaged> {
         proposal.push_first(Item::Sending(Sending::Epoch(epoch)), 0);
         let mut outbox = Self::new(epoch);
-        let forking = tables.get(&SplittingKey)?.filter(|it| matches!(it.phase, Phase::Forking(_)));
-        outbox.withheld = forking.map(|splitting| splitting.child);
         for (key, row) in tables.list::<OutboundKey>(&[], usize::MAX)? {
             let to = codec::decode(&key[1..]).map_err(|error| Damaged(error.to_string()))?;
-            if outbox.withheld != Some(to) {
-                outbox.resume(to, row, proposal);
-                proposal.push(Item::Sending(Sending::Probe(to)));
-            }
+            let mut stream = Stream { next: row.next, ..Stream::new(to, row.acknowledged) };
+            stream.refill(proposal);
+            proposal.push(Item::Sending(Sending::Probe(to)));
+            outbox.streams.insert(to, stream);
         }
         Ok(outbox)
-    }
-
-    pub fn withhold(&mut self, child: ShardId) {
-        self.withheld = Some(child);
-    }
-
-    /// The child has its charter, or the split is cancelled and there is no such stream.
-    pub fn stop_withholding(
-        &mut self,
-        tables: &mut Tables,
-        proposal: &mut Proposal,
-    ) -> Result<(), Damaged> {
-        if let Some(to) = self.withheld.take()
-            && let Some(row) = tables.get_agreed(&OutboundKey(to))?
-        {
-            self.resume(to, row, proposal);
-        }
-        Ok(())
-    }
-
-    fn resume(&mut self, to: ShardId, row: Outbound, proposal: &mut Proposal) {
-        let mut stream = Stream { next: row.next, ..Stream::new(to, row.acknowledged) };
-        stream.refill(proposal);
-        self.streams.insert(to, stream);
     }
 
     /// Takes a batch that the log has proven, for the first time or again.
@@ -117,9 +88,6 @@ impl Outbox {
         outgoing: &mut Vec<Outgoing>,
     ) {
         let (to, first) = (batch.statement.stream.to, batch.statement.first);
-        if self.withheld == Some(to) {
-            return;
-        }
         let stream = self.streams.entry(to).or_insert_with(|| Stream::new(to, first));
         stream.next = stream.next.max(batch.statement.end());
         let announced =
@@ -256,11 +224,6 @@ impl Outbox {
 
     pub fn latest_receipt(&self, to: ShardId) -> Option<&Proven<Receipt>> {
         self.streams.get(&to)?.receipt.as_ref().filter(|it| self.is_current(&it.statement))
-    }
-
-    /// Whether that shard has taken any batch that this leader has offered.
-    pub fn has_answered(&self, to: ShardId) -> bool {
-        self.streams.get(&to).is_some_and(|stream| stream.receipt.is_some())
     }
 
     /// Whether that shard takes batches about as fast as they are made.

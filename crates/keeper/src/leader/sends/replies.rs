@@ -21,17 +21,17 @@ use twinrun_shard::rows::OutstandingKey;
 use twinrun_shard::sends::sends_of;
 
 use super::awaited::Awaited;
+use super::messages::Waiters;
 use crate::leader::load::Load;
 use crate::leader::proposal::Proposal;
 use crate::leader::timing::{FORGET_REPLY_AFTER, SWEEP_REPLIES_EVERY, WAITING_REPLY_COUNTS_FOR};
-use crate::out::{Asker, Out};
-use crate::peer::{Caller, Waiters};
+use crate::out::{Asker, Caller, Out};
 use crate::{ClientId, Map, Output, tighten};
 
 pub type Askers = SmallVec<[Asker; 1]>;
 
 /// A proven outcome, and who is to be given it.
-pub struct DueReply {
+pub struct Owed {
     /// With the seal that it was given when its entry was applied.
     pub outcome: (Concluded, Seal),
     pub entity: Entity,
@@ -77,8 +77,8 @@ impl Replies {
     }
 
     /// For an invocation that has just ended.
-    pub fn conclude(&mut self, now: Moment, due: DueReply, out: &mut Out) {
-        let DueReply { outcome, entity, askers } = due;
+    pub fn conclude(&mut self, now: Moment, owed: Owed, out: &mut Out) {
+        let Owed { outcome, entity, askers } = owed;
         let Concluded { id, ref conclusion, ref sends } = outcome.0;
         if *sends != Sends::Pending {
             return self.give(outcome, &entity, &askers);
@@ -99,7 +99,7 @@ impl Replies {
     pub fn repeat<'a>(
         &mut self,
         now: Moment,
-        DueReply { outcome, entity, askers }: DueReply,
+        Owed { outcome, entity, askers }: Owed,
         mut known: impl FnMut(OutstandingKey) -> Result<Known<'a>, Damaged>,
         proposal: &mut Proposal,
         out: &mut Out,

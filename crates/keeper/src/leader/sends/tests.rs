@@ -14,10 +14,9 @@ use twinrun_shard::sends::Sending;
 
 use super::ArrivingSend;
 use super::guesses::{Guesser, Guesses};
-use super::messages::Outgoing;
+use super::messages::{Outgoing, StreamMessage};
 use super::outbox::Outbox;
 use crate::leader::proposal::Proposal;
-use crate::peer::StreamMessage;
 
 const STREAM: StreamId = StreamId { from: ShardId(0), to: ShardId(1), epoch: Epoch(7) };
 

@@ -2,28 +2,29 @@
 
 use std::future::poll_fn;
 use std::io;
-use std::mem::MaybeUninit;
 use std::net::SocketAddr;
-use std::pin::Pin;
-use std::task::{Context, Poll, ready};
+use std::pin::pin;
 use std::time::Duration;
 
-use futures_util::FutureExt;
+use bytes::Bytes;
+use futures_util::future::BoxFuture;
+use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
+use hyper::client::conn::http1::{self, SendRequest};
+use hyper_util::rt::TokioIo;
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpStream, lookup_host};
-use tokio::task::unconstrained;
 use tokio::time::{Instant, timeout, timeout_at};
 use twinrun_handler::http::HttpResponse;
 use twinrun_proto::effect::TRANSMIT_TIME;
+use twinrun_proto::limits;
 
-use super::answer::Reader;
-use super::request::Outgoing;
+use super::fenced::{Fence, Fenced};
+use super::message::{self, Outgoing};
 use super::tls::{Tls, is_certificate_alert};
 use crate::service::{Call, Failure};
 
-/// The most that one read takes.
-const READ_BYTES: usize = 16 << 10;
+const HEAD_BYTES: usize = 64 << 10;
 /// A connection that waits long for an answer is probed, so that no firewall forgets it.
 const KEEPALIVE: Duration = Duration::from_secs(60);
 
@@ -33,11 +34,20 @@ pub struct Endpoint {
     pub tls: Option<Tls>,
 }
 
-pub struct Connection(Box<dyn Stream>);
+pub struct Connection {
+    sender: SendRequest<Full<Bytes>>,
+    socket: Socket,
+    fence: Fence,
+}
 
-trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+pub enum Exchange {
+    Answered(HttpResponse),
+    /// The connection turned out to be closed before any of this request was written.
+    Closed(Outgoing),
+}
 
-impl<S: AsyncRead + AsyncWrite + Send + Unpin> Stream for S {}
+/// hyper's reading and writing, or `None` once that has ended.
+struct Socket(Option<BoxFuture<'static, hyper::Result<()>>>);
 
 impl Connection {
     pub async fn open(endpoint: &Endpoint, patience: Duration) -> io::Result<Self> {
@@ -73,114 +83,77 @@ impl Connection {
         stream.set_zero_linger()?;
         SockRef::from(&stream).set_tcp_user_timeout(Some(TRANSMIT_TIME))?;
         SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
-        Ok(Self(match &endpoint.tls {
-            None => Box::new(stream),
-            Some(tls) => Box::new(tls.connect(stream).await?),
-        }))
+        match &endpoint.tls {
+            None => Self::over(stream).await,
+            Some(tls) => Self::over(tls.connect(stream).await?).await,
+        }
     }
 
-    /// A connection with no request on it has nothing to read, unless the server has given it up.
-    pub fn is_open(&mut self) -> bool {
-        unconstrained(self.0.read(&mut [0])).now_or_never().is_none()
+    async fn over(
+        stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    ) -> io::Result<Self> {
+        let (mut http, fence) = (http1::Builder::new(), Fence::default());
+        let stream = Fenced { stream, fence: fence.clone() };
+        // Copying a small request beside its head is cheaper than a vectored write.
+        let handshake = http.max_buf_size(HEAD_BYTES).writev(false).handshake(TokioIo::new(stream));
+        let (sender, socket) = handshake.await.map_err(io::Error::other)?;
+        Ok(Self { sender, socket: Socket(Some(Box::pin(socket))), fence })
     }
 
-    /// Gives the answer, and this connection if it can carry another request.
-    ///
-    /// It reads while it writes, because a server may refuse a large request before it has read it all.
-    pub async fn exchange(
-        mut self,
-        request: Outgoing,
-        call: &Call,
-    ) -> Result<(HttpResponse, Option<Self>), Failure> {
-        call.check_claim()?;
-        let (mut reader, mut unsent) = (Reader::new(request.is_head), &request.bytes[..]);
-        let mut is_sent = false;
-        poll_fn(|context| {
-            let sending =
-                if is_sent { Poll::Pending } else { self.send(context, &mut unsent, call) };
-            is_sent |= matches!(sending, Poll::Ready(Ok(())));
-            match (self.receive(context, &mut reader), sending) {
-                (Poll::Pending, Poll::Ready(Err(error))) => Poll::Ready(Err(broken(error))),
-                (received, _) => received,
+    pub fn is_open(&self) -> bool {
+        self.socket.0.is_some()
+    }
+
+    pub async fn exchange(&mut self, request: Outgoing, call: &Call) -> Result<Exchange, Failure> {
+        let Self { sender, socket, fence } = self;
+        fence.lock().clone_from(&call.claim);
+        let exchange = async {
+            // The socket is polled before this, and so has seen any close that came while it idled.
+            if sender.ready().await.is_err() {
+                return Ok(Exchange::Closed(request));
             }
-        })
-        .await?;
-        let reusable = (is_sent && reader.is_reusable()).then_some(self);
-        Ok((reader.into_answer(), reusable))
-    }
-
-    /// A process can freeze at any point between taking a claim and the last byte of its request, so the
-    /// check that counts is the one just before each write. Reading goes on, for a late answer's sake.
-    fn send(
-        &mut self,
-        context: &mut Context,
-        unsent: &mut &[u8],
-        call: &Call,
-    ) -> Poll<io::Result<()>> {
-        loop {
-            if call.check_claim().is_err() {
-                return Poll::Ready(Err(io::Error::other(
-                    "the claim expired while it was being sent",
-                )));
-            }
-            if !unsent.is_empty() {
-                match ready!(Pin::new(&mut self.0).poll_write(context, unsent))? {
-                    0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
-                    written => *unsent = &unsent[written..],
+            call.check_claim()?;
+            let (head, body) = match sender.try_send_request(request).await {
+                Ok(response) => response.into_parts(),
+                Err(mut error) => {
+                    let unwritten = error.take_message().map(Exchange::Closed);
+                    return unwritten.ok_or_else(|| unanswered(error.into_error()));
                 }
-            }
-            if unsent.is_empty() {
-                return Pin::new(&mut self.0).poll_flush(context);
-            }
-        }
-    }
-
-    fn receive(&mut self, context: &mut Context, reader: &mut Reader) -> Poll<Result<(), Failure>> {
-        let mut room = [MaybeUninit::uninit(); READ_BYTES];
-        loop {
-            let mut arrived = ReadBuf::uninit(&mut room);
-            ready!(Pin::new(&mut self.0).poll_read(context, &mut arrived)).map_err(broken)?;
-            if reader.push(arrived.filled())? {
-                return Poll::Ready(Ok(()));
-            }
-        }
+            };
+            let body = Limited::new(body, limits::BODY_BYTES).collect().await.map_err(broken)?;
+            Ok(Exchange::Answered(message::answer(&head, body.to_bytes())))
+        };
+        socket.drive(exchange).await
     }
 }
 
-fn broken(error: io::Error) -> Failure {
-    match is_certificate_alert(&error) {
-        true => Failure::Unsent(error.to_string()),
-        false => Failure::Unknown(format!("the connection broke: {error}")),
+impl Socket {
+    async fn drive<T>(&mut self, work: impl Future<Output = T>) -> T {
+        let mut work = pin!(work);
+        poll_fn(|context| {
+            // Dropping it fails whatever still waits on it, so its own error is not needed.
+            self.0.take_if(|socket| socket.as_mut().poll(context).is_ready());
+            work.as_mut().poll(context)
+        })
+        .await
     }
 }
 
-#[tokio::test]
-async fn writes_stop_when_the_claim_expires_and_reads_go_on() {
-    use std::sync::Arc;
-    use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-
-    use tokio::io::AsyncWriteExt;
-
-    use crate::service::ClaimCheck;
-
-    for (request, is_answered) in [("PO", true), ("POST", false)] {
-        let ((stream, mut server), has_expired) =
-            (tokio::io::duplex(2), Arc::new(AtomicBool::new(false)));
-        let expiry = has_expired.clone();
-        let claim = Some(ClaimCheck(Arc::new(move || expiry.load(SeqCst))));
-        let (call, mut received) = (Call { claim, ..Call::lookup() }, Vec::new());
-        let request = Outgoing { bytes: request.into(), is_head: false };
-        let mut exchange = Box::pin(Connection(Box::new(stream)).exchange(request, &call));
-        assert!((&mut exchange).now_or_never().is_none());
-        has_expired.store(true, SeqCst);
-        let (answer, _) = tokio::join!(async { exchange.await.map(drop) }, async {
-            received.push(server.read_u8().await.unwrap());
-            let _ = server.write_all(b"HTTP/1.0 204\r\n\r\n").await;
-            server.read_to_end(&mut received).await
-        });
-        assert_eq!((answer.is_ok(), &received[..]), (is_answered, &b"PO"[..]), "{answer:?}");
-        assert!(!matches!(answer, Err(Failure::Unsent(_))));
+fn unanswered(error: hyper::Error) -> Failure {
+    match () {
+        () if is_certificate_alert(&error) => {
+            Failure::Unsent(format!("{:#}", anyhow::Error::new(error)))
+        }
+        () if error.is_parse() => Failure::unreadable(error),
+        () => broken(error.into()),
     }
+}
+
+fn broken(error: Box<dyn std::error::Error + Send + Sync>) -> Failure {
+    if error.is::<LengthLimitError>() {
+        return Failure::too_large();
+    }
+    Failure::Unknown(format!("{:#}", anyhow::Error::from_boxed(error)))
 }
 
 #[tokio::test]

@@ -1,24 +1,24 @@
 //! The built-in HTTP(S) service.
 //!
-//! A request is written and its answer read inside the caller's own future. The usual clients run each
-//! connection on a task of its own, which may go on writing after its caller has given up.
+//! It uses hyper's connections directly. hyper-util's pooled client runs each connection on a task
+//! of its own, which may go on writing after its caller has given up, and so cannot be fenced.
 
-mod answer;
 mod connection;
+mod fenced;
+mod message;
 mod pool;
-mod request;
 mod tls;
 
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use http::Uri;
-use http::header::{self, HeaderMap, HeaderName, HeaderValue};
+use hyper::Uri;
+use hyper::header::{HeaderMap, HeaderName, HeaderValue};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use twinrun_handler::http::{HttpRequest, HttpResponse};
 
-use self::connection::{Connection, Endpoint};
+use self::connection::{Connection, Endpoint, Exchange};
 use self::pool::Pool;
 use self::tls::Tls;
 use super::{Call, Failure, Service};
@@ -84,11 +84,6 @@ impl Http {
     /// Adds a header to every request. It reaches no tape and no log.
     pub fn header(mut self, name: &str, value: &str) -> Result<Self, BadHttpService> {
         let name = HeaderName::try_from(name).map_err(bad)?;
-        if [header::CONTENT_LENGTH, header::TRANSFER_ENCODING].contains(&name) {
-            return Err(bad(format_args!(
-                "{name} depends on each request's body, and cannot be set"
-            )));
-        }
         let mut value = HeaderValue::try_from(value)
             .map_err(|_| bad(format_args!("the value of {name} holds a control character")))?;
         value.set_sensitive(true);
@@ -132,22 +127,13 @@ impl Http {
         http.header("host", authority.as_str())
     }
 
-    /// A server need not say that it will close, when it was asked to.
-    fn asks_to_close(&self) -> bool {
-        self.headers
-            .get(header::CONNECTION)
-            .is_some_and(|it| it.as_bytes().eq_ignore_ascii_case(b"close"))
-    }
-
     /// Gives up well before an effect's deadline, while the effect is still provably unsent.
     async fn connect(&self, call: &Call) -> Result<Connection, Failure> {
         let left = call.effect.map(|e| e.deadline.saturating_duration_since(Instant::now()) / 2);
         let patience = left.unwrap_or(CONNECT_TIME).min(CONNECT_TIME);
-        let mut connection = Box::pin(Connection::open(&self.endpoint, patience))
+        Box::pin(Connection::open(&self.endpoint, patience))
             .await
-            .map_err(|error| Failure::Unsent(format!("cannot connect: {error}")))?;
-        let closed = || Failure::Unsent("the server closed the connection".into());
-        connection.is_open().then_some(connection).ok_or_else(closed)
+            .map_err(|error| Failure::Unsent(format!("cannot connect: {error}")))
     }
 }
 
@@ -166,23 +152,32 @@ impl Service for Http {
     type Answer = HttpResponse;
 
     async fn call(&self, request: HttpRequest, call: &Call) -> Result<HttpResponse, Failure> {
-        let request = request::encode(request, call, &self.prefix, &self.headers)
+        let mut request = message::outgoing(request, call, &self.prefix, &self.headers)
             .map_err(Failure::unsendable)?;
-        let (pooled, lease) = match call.effect {
-            Some(_) => (self.pool.take(EFFECT_IDLE_MAX), None),
-            None => {
-                let (pooled, lease) = self.pool.wait().await;
-                (pooled, Some(lease))
+        loop {
+            let (pooled, lease) = match call.effect {
+                Some(_) => (self.pool.take(EFFECT_IDLE_MAX), None),
+                None => {
+                    let (pooled, lease) = self.pool.wait().await;
+                    (pooled, Some(lease))
+                }
+            };
+            let reused = pooled.is_some();
+            let mut connection = match pooled {
+                Some(connection) => connection,
+                None => self.connect(call).await?,
+            };
+            match connection.exchange(request, call).await? {
+                Exchange::Answered(answer) => {
+                    self.pool.put(connection, lease);
+                    return Ok(answer);
+                }
+                // Not a retry: hyper gives a request back only if it never began to encode it.
+                Exchange::Closed(unwritten) if reused => request = unwritten,
+                Exchange::Closed(_) => {
+                    return Err(Failure::Unsent("the server closed the connection".into()));
+                }
             }
-        };
-        let connection = match pooled {
-            Some(connection) => connection,
-            None => self.connect(call).await?,
-        };
-        let (answer, reusable) = connection.exchange(request, call).await?;
-        if let Some(connection) = reusable.filter(|_| !self.asks_to_close()) {
-            self.pool.put(connection, lease);
         }
-        Ok(answer)
     }
 }

@@ -57,17 +57,9 @@ struct Idle {
 
 impl Pool {
     pub fn take(&self, idle_max: Duration) -> Option<Connection> {
-        let local = self.0.get()?;
-        let mut idle = local.idle.lock();
-        loop {
-            let is_fresh = |(since, _): &mut (Instant, _)| since.elapsed() < idle_max;
-            let (_, mut connection) = idle.connections.pop_back_if(is_fresh)?;
-            if connection.is_open() {
-                return Some(connection);
-            }
-            // Like any other that a lookup has lost, it may be replaced at once.
-            local.vacancies.fetch_add(1, Relaxed);
-        }
+        let mut idle = self.0.get()?.idle.lock();
+        let fresh = idle.connections.pop_back_if(|(since, _)| since.elapsed() < idle_max);
+        fresh.map(|(_, connection)| connection)
     }
 
     /// Waits for an idle connection, or gives `None` once the caller may open a new one.
@@ -83,9 +75,9 @@ impl Pool {
                 return (None, Lease(local));
             }
             let now = Instant::now();
-            let debt = paid_at.map_or(Duration::ZERO, |at| at.duration_since(now));
-            if debt < OPENING * BURST {
-                *paid_at = Some(now + debt + OPENING);
+            let owed = paid_at.map_or(Duration::ZERO, |at| at.duration_since(now));
+            if owed < OPENING * BURST {
+                *paid_at = Some(now + owed + OPENING);
                 return (None, Lease(local));
             }
             let _ = timeout(OPENING, local.returned.notified()).await;
@@ -93,6 +85,9 @@ impl Pool {
     }
 
     pub fn put(&self, connection: Connection, lease: Option<Lease>) {
+        if !connection.is_open() {
+            return;
+        }
         std::mem::forget(lease);
         let Local { idle: shared, returned, .. } = self.0.get_or_default();
         returned.notify_one();

@@ -114,10 +114,13 @@ impl Tls {
 }
 
 /// Whether the server ended the handshake over the client's certificate, and so has read no request.
-pub fn is_certificate_alert(error: &io::Error) -> bool {
+pub fn is_certificate_alert(error: &(dyn std::error::Error + 'static)) -> bool {
     use AlertDescription as Alert;
 
-    error.get_ref().and_then(|cause| cause.downcast_ref()).is_some_and(|error| {
+    let causes = std::iter::successors(Some(error), |error| error.source());
+    let mut alerts =
+        causes.filter_map(|it| it.downcast_ref::<io::Error>()?.get_ref()?.downcast_ref());
+    alerts.any(|error| {
         matches!(
             error,
             rustls::Error::AlertReceived(

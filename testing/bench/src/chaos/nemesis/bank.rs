@@ -1,14 +1,13 @@
 //! The bank misbehaves, and an operator settles what is in doubt, while the other faults go on.
 
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use tokio::time::{sleep, timeout_at};
-use twinrun_client::proto::admin::EffectState;
 use twinrun_mocks::bank::Behaviour;
 
 use super::{Dice, Nemesis};
 use crate::audit::Banks;
-use crate::chaos::closing::{effects, settle_unknown};
+use crate::chaos::closing::settle_unknown;
 use crate::load::insist;
 
 /// Longer than an effect's timeout and the wait for a late answer, so that an operator can refund a
@@ -59,21 +58,6 @@ impl Nemesis<'_> {
         tokio::select! {
             ended = episodes => ended,
             never = operator => never,
-            never = self.watch_senders() => never,
-        }
-    }
-
-    /// Notes who is sending each effect, as only that worker's death excuses a lost answer.
-    async fn watch_senders(&self) -> anyhow::Result<()> {
-        loop {
-            let asked = SystemTime::now();
-            for effect in effects(&self.hands.admin, EffectState::Pending).await.unwrap_or_default()
-            {
-                if let Some(worker) = effect.claimed_by {
-                    self.hands.deaths.lock().note_sender(effect.key, worker, asked);
-                }
-            }
-            sleep(Duration::from_secs(1)).await;
         }
     }
 

@@ -76,12 +76,6 @@ impl<'a> Hands<'a> {
         nodes.map(|node| node.name.clone()).collect()
     }
 
-    /// What all the processes of this name have logged.
-    pub fn log_of(&self, node: &str) -> anyhow::Result<String> {
-        let log = std::fs::read(&self.manifest.node(node)?.log)?;
-        Ok(String::from_utf8_lossy(&log).into_owned())
-    }
-
     pub fn data_dir(&self, keeper: &str) -> anyhow::Result<PathBuf> {
         self.manifest.node(keeper)?.data_dir.clone().context("only a keeper has a disk")
     }

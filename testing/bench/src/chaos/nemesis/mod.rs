@@ -215,14 +215,10 @@ impl<'a> Nemesis<'a> {
     }
 
     /// A kill is the only thing that the nemesis does to the cluster that may leave a payout in doubt.
-    pub fn deaths_of_workers(&self) -> anyhow::Result<Deaths> {
-        let (mut deaths, workers) =
-            (self.hands.deaths.lock().clone(), self.hands.names(Role::Worker));
-        deaths.retain(&workers);
-        for worker in &workers {
-            deaths.note_log(&self.hands.log_of(worker)?);
-        }
-        Ok(deaths)
+    pub fn deaths_of_workers(&self) -> Deaths {
+        let mut deaths = self.hands.deaths.lock().clone();
+        deaths.retain(&self.hands.names(Role::Worker));
+        deaths
     }
 
     /// Returns with every node running and no fault left.

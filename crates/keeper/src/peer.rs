@@ -1,0 +1,60 @@
+//! Messages between keepers' lanes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use twinrun_proto::admin::CutId;
+use twinrun_proto::client::Leadership;
+use twinrun_proto::view::{Change, View};
+use twinrun_proto::{NodeId, Seal, Sealed, ShardId};
+
+use crate::directory::Census;
+use crate::leader::{EffectMessage, Envelope};
+use crate::replica::ReplicaMessage;
+
+/// Opaque to the shell, which only carries it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PeerMessage(pub(crate) Peer);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Peer {
+    /// Between the replicas of one shard.
+    Replica(ShardId, ReplicaMessage),
+    Stream(Envelope),
+    /// A stream's message on its way from `origin` to `target`, by way of a third keeper.
+    Relayed {
+        origin: NodeId,
+        target: NodeId,
+        envelope: Box<Envelope>,
+    },
+    /// Tries the direct link while streams take a detour. Answered with `Pong`.
+    Ping,
+    Pong,
+    /// Announces a new leader, or redirects an offer or a change.
+    /// Sealed, as one with a damaged term would outrank every later one.
+    Leader(Sealed<Leadership>),
+    /// For the directory's leader, which answers `Changed`.
+    Change {
+        number: u64,
+        change: Box<Change>,
+    },
+    Changed {
+        number: u64,
+    },
+    /// For the directory's leader.
+    Census(Census),
+    /// Whichever of the two has the newer view sends it to the other. The seal is of the sender's.
+    ViewVersion((u64, Seal)),
+    View {
+        view: Arc<View>,
+        seal: Seal,
+    },
+    /// The marker of a backup's cut. What the sender says after it is not in the cut.
+    /// Sealed because it is passed on: damaged markers would each start a cut, and never die out.
+    Cut(Sealed<CutId>),
+    /// For this shard's leader, about the limits and senders of effects.
+    Effects(ShardId, EffectMessage),
+    /// This worker should send no effects for so long.
+    AvoidSender(Sealed<(NodeId, Duration)>),
+}

@@ -1,0 +1,42 @@
+//! What the replicas of one shard say to each other.
+
+use serde::{Deserialize, Serialize};
+use twinrun_proto::Sealed;
+use twinrun_proto::disk::Row;
+use twinrun_replication::{Lineage, Membership, Packet};
+use twinrun_shard::Head;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ReplicaMessage {
+    Log(Packet),
+    /// The replicas disagree, or the receiver served bad rows: apply the overlay again and scrub.
+    Recheck,
+    Pull(Pull),
+    Chunk(Box<Chunk>),
+    NoSnapshot {
+        session: u64,
+    },
+}
+
+/// Asks for a snapshot from this chunk on. Chunk 0 starts one, at `min_index` or later.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Pull {
+    pub session: u64,
+    pub chunk: u64,
+    pub min_index: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Chunk {
+    pub session: u64,
+    /// Drawn at random for each scan of the store. A source that has lost a session begins it again, and
+    /// its rows then come in another order, even if the head is the same.
+    pub scan: u64,
+    pub number: u64,
+    pub head: Head,
+    /// The one in force at the head, whose proof names it.
+    pub membership: Membership,
+    pub lineage: Sealed<Lineage>,
+    /// `None` after the last rows.
+    pub rows: Option<Vec<Row>>,
+}

@@ -1,0 +1,220 @@
+//! A shard's folder: its runs, and the manifest that says which of them are its checkpoint.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use twinrun_proto::ShardId;
+use twinrun_proto::disk::{Damaged, Hasher, Table};
+
+use super::bundle::{Bundle, Footprint};
+use super::index_cache::IndexCache;
+use super::layers::{Layer, Layers, PerTable, is_resident};
+use super::recycler::Recycler;
+use super::run::{self, Run, RunFile, RunInfo};
+use super::tables::Tables;
+use crate::damage;
+use crate::directory::{FORMAT, OLDEST_FORMAT, numbered_file, numbered_files};
+use crate::frame::{self, Place};
+use crate::volume::{self, Closed, Volume, sync_all};
+
+pub const MANIFEST: &str = "manifest";
+/// Joining holds its parts and its result at once, and all shards load together. So the rest is
+/// left to the bundler, which takes one shard at a time.
+const RUNS_JOINED_AT_THE_START: usize = if cfg!(test) { 3 } else { 16 };
+
+#[derive(Serialize, Deserialize)]
+pub struct Manifest {
+    format: u32,
+    hasher: Hasher,
+    head: Bytes,
+    /// For each table, oldest first.
+    runs: PerTable<Vec<RunInfo>>,
+}
+
+impl Manifest {
+    /// The shard is the salt, so a manifest is valid in its own folder only.
+    fn place(shard: ShardId) -> Place {
+        Place { salt: shard.0.into(), offset: 0 }
+    }
+
+    pub fn parse(bytes: &[u8], shard: ShardId) -> Option<Self> {
+        // Format 2 ends before the list of history runs, and a zero is an empty list.
+        let body = [frame::parse(bytes, Self::place(shard))?, &[0]].concat();
+        let manifest: Self = postcard::from_bytes(&body).ok()?;
+        (OLDEST_FORMAT..=FORMAT).contains(&manifest.format).then_some(manifest)
+    }
+}
+
+/// A store's content, ready for a lane.
+pub struct Loaded {
+    pub layers: Arc<Layers>,
+    pub tables: Tables,
+    pub head: Option<Bytes>,
+}
+
+impl Loaded {
+    pub fn empty(shard: ShardId) -> Self {
+        let hasher = Hasher { seed: rand::random() };
+        let layers = Arc::new(Layers::new(shard, hasher, Default::default()));
+        Self { layers, tables: Tables::new(hasher), head: None }
+    }
+}
+
+pub struct Home {
+    shard: ShardId,
+    dir: PathBuf,
+    manifest: Option<Manifest>,
+    /// Kept until the next checkpoint. If the manifest is damaged, these are all the runs.
+    files: Vec<Arc<RunFile>>,
+}
+
+pub fn folder(stores: &Path, shard: ShardId) -> PathBuf {
+    stores.join(shard.0.to_string())
+}
+
+impl Home {
+    pub fn new(stores: &Path, shard: ShardId) -> Self {
+        Self { shard, dir: folder(stores, shard), manifest: None, files: Vec::new() }
+    }
+
+    fn manifest_file(&self) -> PathBuf {
+        self.dir.join(MANIFEST)
+    }
+
+    /// Reads the manifest and deletes the runs that no checkpoint came to include.
+    pub fn recover(stores: &Path, shard: ShardId, recycler: &Arc<Recycler>) -> io::Result<Self> {
+        let mut home = Self::new(stores, shard);
+        // A process that was killed may not have synced the rename of its last manifest.
+        sync_all(&File::open(&home.dir)?);
+        let read = fs::read(home.manifest_file());
+        let is_missing = read.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::NotFound);
+        home.manifest = read.ok().and_then(|bytes| Manifest::parse(&bytes, shard));
+        let ids = numbered_files(&home.dir, run::EXTENSION)?;
+        // A store has none until its first checkpoint, although it may already have spilled runs.
+        if home.manifest.is_none() && !is_missing {
+            let path = home.manifest_file();
+            damage::report!(?path, "the manifest is damaged; the store starts empty");
+        }
+        for id in ids {
+            let is_needed = match &home.manifest {
+                Some(manifest) => manifest.runs.iter().flatten().any(|run| run.id == id),
+                None => !is_missing,
+            };
+            if !is_needed {
+                volume::delete(&numbered_file(&home.dir, id, run::EXTENSION));
+                continue;
+            }
+            match RunFile::open_saved(&home.dir, id, recycler) {
+                Ok(file) => home.files.push(Arc::new(file)),
+                Err(error) => damage::report!(dir = ?home.dir, %error, "cannot open run {id:x}"),
+            }
+        }
+        Ok(home)
+    }
+
+    /// Those of the checkpoint's runs that the cache must find room for.
+    pub fn footprints(&self) -> impl Iterator<Item = Footprint> {
+        let tables = self.manifest.iter().flat_map(|it| Table::ALL.into_iter().zip(&it.runs));
+        let searched = tables.filter(|(table, _)| !is_resident(*table));
+        searched.flat_map(|(_, runs)| runs).map(Footprint::of_stored)
+    }
+
+    /// The saved checkpoint, or an empty store if there is none or it is damaged.
+    pub fn load(&self, cache: &IndexCache) -> Loaded {
+        let Some(manifest) = &self.manifest else { return Loaded::empty(self.shard) };
+        self.load_intact(manifest, cache).unwrap_or_else(|damage| {
+            damage::report!(shard = self.shard.0, %damage, "the store starts empty");
+            Loaded::empty(self.shard)
+        })
+    }
+
+    fn load_intact(&self, manifest: &Manifest, cache: &IndexCache) -> Result<Loaded, Damaged> {
+        let mut tables: PerTable<Vec<Layer>> = Default::default();
+        for ((table, layers), runs) in Table::ALL.into_iter().zip(&mut tables).zip(&manifest.runs) {
+            let open = |info: &RunInfo| {
+                let _turn = cache.loading_turn(info.footer.end - info.footer.start);
+                Ok(Arc::new(cache.admit(table, self.open_run(info)?)))
+            };
+            for some in runs.chunks(RUNS_JOINED_AT_THE_START) {
+                let bundles = some.iter().map(open).collect::<Result<Vec<_>, Damaged>>()?;
+                for alike in bundles.chunk_by(|a, b| a.is_spilled() && b.is_spilled()) {
+                    layers.push(Layer::Saved(match alike {
+                        [alone] => alone.clone(),
+                        several => Arc::new(Bundle::join(several)),
+                    }));
+                }
+            }
+        }
+        let layers = Arc::new(Layers::new(self.shard, manifest.hasher, tables));
+        cache.track(&layers);
+        Ok(Loaded { tables: Tables::load(&layers)?, layers, head: Some(manifest.head.clone()) })
+    }
+
+    fn open_run(&self, info: &RunInfo) -> Result<Bundle, Damaged> {
+        let file = self.files.iter().find(|file| file.id == info.id);
+        let missing = || Damaged(format!("{:?} lacks run {:016x}", self.dir, info.id));
+        Run::open(file.ok_or_else(missing)?.clone(), info.clone())
+    }
+
+    /// Creates the folder if this is the shard's first file.
+    pub fn prepare(&self, volume: &Volume) -> Result<&Path, Closed> {
+        volume.retry("create a shard's folder", || {
+            if !self.dir.is_dir() {
+                let parent = File::open(self.dir.parent().expect("a folder is inside `stores`"))?;
+                volume::create_folder(&self.dir)?;
+                sync_all(&parent);
+            }
+            Ok(self.dir.as_path())
+        })
+    }
+
+    /// Makes the runs that `layers` has now the shard's checkpoint.
+    pub fn save(&mut self, volume: &Volume, layers: &Layers, head: Bytes) -> Result<(), Closed> {
+        let runs = Table::ALL.map(|table| layers.runs(table));
+        let infos = runs.each_ref().map(|runs| runs.iter().map(|run| run.info.clone()).collect());
+        let manifest = Manifest { format: FORMAT, hasher: layers.hasher, head, runs: infos };
+        let mut bytes = Vec::new();
+        frame::append(&mut bytes, Manifest::place(self.shard), &manifest, &[]);
+
+        let draft = self.prepare(volume)?.join("manifest.new");
+        volume.retry("write a checkpoint", || {
+            let dir = File::open(&self.dir)?;
+            let file = volume::create(&draft)?;
+            volume.write(&file, &bytes, 0)?;
+            sync_all(&file);
+            // The runs' names must be durable before a manifest that lists them is.
+            sync_all(&dir);
+            fs::rename(&draft, self.manifest_file())?;
+            sync_all(&dir);
+            Ok(())
+        })?;
+        self.manifest = Some(manifest);
+        self.keep_only(runs.iter().flatten().map(|run| run.file.clone()).collect());
+        Ok(())
+    }
+
+    /// Deletes the checkpoint. The empty folder stays, for a store that may still be writing.
+    pub fn clear(&mut self, volume: &Volume) -> Result<(), Closed> {
+        volume.retry("delete a checkpoint", || {
+            if self.manifest_file().try_exists()? {
+                let dir = File::open(&self.dir)?;
+                fs::remove_file(self.manifest_file())?;
+                sync_all(&dir);
+            }
+            Ok(())
+        })?;
+        self.manifest = None;
+        self.keep_only(Vec::new());
+        Ok(())
+    }
+
+    fn keep_only(&mut self, files: Vec<Arc<RunFile>>) {
+        self.files.iter().for_each(|file| file.set_saved(false));
+        files.iter().for_each(|file| file.set_saved(true));
+        self.files = files;
+    }
+}

@@ -1,0 +1,89 @@
+//! Every restore starts a history of its own.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::Path;
+
+use serde_json::json;
+use tempfile::TempDir;
+use twinrun_local::Cluster;
+use twinrun_net::provision::Folder;
+
+use crate::refusals::restore_keeper;
+use crate::site::{Site, eventually, options};
+
+const KEEPERS: [&str; 3] = ["keeper-0", "keeper-1", "keeper-2"];
+
+fn restore(backup: &Path, folder: &Folder, dir: &Path, keeper: &str) {
+    let _ = fs::remove_dir_all(dir.join(keeper));
+    restore_keeper(backup, folder, keeper, &dir.join(keeper)).unwrap();
+}
+
+fn history(site: &Site) -> twinrun_proto::HistoryId {
+    site.client.view().history
+}
+
+#[test]
+fn keepers_restored_from_different_backups_refuse_each_other() {
+    let dir = TempDir::new().unwrap();
+    let at = |name: &str| dir.path().join(name);
+    let old = Site::start(&at("old"), |_| {});
+    old.fund("alice", 100);
+    old.backup(&at("monday"));
+    old.invoke("account/alice transfer", "rent", json!({"to": "bob", "amount": 30}));
+    old.backup(&at("tuesday"));
+    drop(old);
+
+    let (folder, _) = Cluster::configure(&options(&at("new"))).unwrap();
+    for (keeper, backup) in KEEPERS.into_iter().zip(["monday", "monday", "tuesday"]) {
+        restore(&at(backup), &folder, &at("new"), keeper);
+    }
+    let refusal = Cluster::start(options(&at("new"))).err().unwrap().to_string();
+    assert!(refusal.contains("must never be mixed"), "{refusal}");
+
+    restore(&at("monday"), &folder, &at("new"), "keeper-2");
+    let mut new = Site::start(&at("new"), |_| {});
+    assert_eq!([new.balance("alice"), new.balance("bob")], [100, 0]);
+
+    // Nor does it join once the others have started.
+    new.cluster.kill("keeper-2").unwrap();
+    restore(&at("tuesday"), &folder, &at("new"), "keeper-2");
+    new.cluster.restart("keeper-2").unwrap();
+    let refusal = new.cluster.wait_until_ready().unwrap_err().to_string();
+    assert!(refusal.contains("must never be mixed"), "{refusal}");
+    assert_eq!([new.balance("alice"), new.balance("bob")], [100, 0]);
+}
+
+#[test]
+fn only_the_effects_of_a_clients_invocation_have_the_same_key_after_a_restore() {
+    let dir = TempDir::new().unwrap();
+    let at = |name: &str| dir.path().join(name);
+    // Gives the keys of a client's payout and of a timer's.
+    let pay = |site: &Site, amount: u64| {
+        site.run("service resume *");
+        site.invoke("account/a payout", "same", json!({"amount": 1, "destination": "elsewhere"}));
+        eventually("the client's is paid", || site.payouts() == 1);
+        site.invoke("specimen/s wire_later", "same", json!(amount));
+        eventually("the timer's is paid", || site.payouts() == 2);
+        <[String; 2]>::try_from(site.payout_keys()).unwrap()
+    };
+    let mut seen = Vec::new();
+    for (name, amount) in [("unrelated", 1), ("old", 2)] {
+        let site = Site::start(&at(name), |_| {});
+        site.fund("a", 100);
+        site.backup(&at(&format!("{name}.backup")));
+        seen.push((history(&site), pay(&site, amount)));
+    }
+    // Both restores have the same backup, configuration and credentials.
+    let (folder, _) = Cluster::configure(&options(&at("new"))).unwrap();
+    for amount in [3, 4] {
+        KEEPERS.iter().for_each(|it| restore(&at("old.backup"), &folder, &at("new"), it));
+        let site = Site::start(&at("new"), |_| {});
+        seen.push((history(&site), pay(&site, amount)));
+    }
+
+    let histories: BTreeSet<_> = seen.iter().map(|(history, _)| history).collect();
+    let keys = |nth: usize| seen.iter().map(|(_, keys)| &keys[nth]).collect::<BTreeSet<_>>().len();
+    assert_eq!((histories.len(), keys(0), keys(1)), (4, 2, 4), "{seen:?}");
+    assert!(seen[2..].iter().all(|(_, keys)| keys[0] == seen[1].1[0]), "{seen:?}");
+}

@@ -1,0 +1,134 @@
+//! Two clusters that share credentials, names and addresses are still never taken for one.
+
+use std::fs;
+use std::path::Path;
+use std::thread::sleep;
+use std::time::Duration;
+
+use twinrun_local::{Cluster, Options};
+
+use crate::support::{
+    Http, TWINRUN, Traffic, eventually, free_address, run_with, small_cluster, twinrun,
+};
+
+const FOUNDERS: [&str; 3] = ["keeper-0", "keeper-1", "keeper-2"];
+/// Far longer than three empty keepers took to found a cluster when they could.
+const A_WHILE: Duration = Duration::from_secs(2);
+
+fn found(dir: &Path) -> Result<String, String> {
+    twinrun(dir, &["found", "--cluster", ".", "--wait", "60"])
+}
+
+fn data_dir<'a>(cluster: &'a Cluster, keeper: &str) -> &'a Path {
+    cluster.manifest().node(keeper).unwrap().data_dir.as_ref().unwrap()
+}
+
+fn restart_empty(cluster: &mut Cluster, keepers: &[&str]) {
+    keepers.iter().for_each(|keeper| cluster.kill(keeper).unwrap());
+    for keeper in keepers {
+        let _ = fs::remove_dir_all(data_dir(cluster, keeper));
+        cluster.restart(keeper).unwrap();
+    }
+}
+
+#[test]
+fn empty_founders_wait_for_one_command_which_cannot_be_repeated() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut cluster = small_cluster(dir.path());
+    let http = Http::of(cluster.manifest(), "keeper-1");
+    assert_eq!(http.deposit("alice", "1").0, 200);
+    assert!(found(dir.path()).unwrap_err().contains("already founded"));
+    assert_eq!(http.balance("alice"), 1);
+
+    restart_empty(&mut cluster, &FOUNDERS);
+    sleep(A_WHILE);
+    assert_eq!(http.get("/healthz").0, 0);
+    let waiting = twinrun(dir.path(), &["status", "--cluster", "."]).unwrap_err();
+    assert!(waiting.contains("waits for `twinrun found`"), "{waiting}");
+    let reader = ["found", "--cluster", ".", "--token-file", "config/tokens/invoke.token"];
+    assert!(twinrun(dir.path(), &reader).unwrap_err().contains("admin scope"));
+    cluster.kill("keeper-2").unwrap();
+    let early = twinrun(dir.path(), &["found", "--cluster", ".", "--wait", "0"]).unwrap_err();
+    assert!(early.contains("keeper-2 does not answer"), "{early}");
+
+    cluster.restart("keeper-2").unwrap();
+    let outcomes = std::thread::scope(|scope| {
+        [(); 4].map(|()| scope.spawn(|| found(dir.path()))).map(|it| it.join().unwrap())
+    });
+    assert_eq!(outcomes.iter().filter(|it| it.is_ok()).count(), 1, "{outcomes:?}");
+    // The workers still have the first history, and restart to take this one.
+    eventually("the new cluster serves", || http.deposit("bob", "1").0 == 200);
+    assert_eq!(http.get("/v1/entities/account/alice").0, 404);
+}
+
+#[test]
+fn removed_founders_with_empty_disks_found_no_second_cluster() {
+    let dir = tempfile::tempdir().unwrap();
+    let founded = small_cluster(dir.path());
+    assert_eq!(Http::of(founded.manifest(), "keeper-0").deposit("alice", "1").0, 200);
+    founded.stop();
+    let grown = Options { keepers: 6, workers: 7, ..Options::new(TWINRUN, dir.path()) };
+    let mut cluster = Cluster::start(grown).unwrap();
+    for founder in FOUNDERS {
+        twinrun(dir.path(), &["node", "--cluster", ".", "drain", founder]).unwrap();
+    }
+    for founder in FOUNDERS {
+        cluster.kill(founder).unwrap();
+        twinrun(dir.path(), &["node", "--cluster", ".", "remove", founder]).unwrap();
+    }
+
+    restart_empty(&mut cluster, &FOUNDERS);
+    // Their only seeds are the founders.
+    (0..7).for_each(|n| cluster.restart(&format!("worker-{n}")).unwrap());
+    sleep(A_WHILE);
+    for founder in FOUNDERS {
+        let status = Http::of(cluster.manifest(), founder).get("/v1/entities/account/alice").0;
+        assert_ne!(status, 404, "{founder} has founded a second cluster");
+    }
+    assert!(found(dir.path()).unwrap_err().contains("already founded"));
+    let http = Http::of(cluster.manifest(), "keeper-5");
+    assert_eq!(http.deposit("alice", "2").1["result"]["balance"], 2);
+}
+
+#[test]
+fn a_keeper_of_an_earlier_cluster_with_the_same_credentials_changes_nothing() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut cluster = small_cluster(dir.path());
+    // Its view is then far newer than the next cluster's, and ends with the bank paused.
+    for _ in 0..20 {
+        for action in ["resume", "pause"] {
+            twinrun(dir.path(), &["service", "--cluster", ".", action, "bank"]).unwrap();
+        }
+    }
+    cluster.kill("keeper-0").unwrap();
+    let earlier = dir.path().join("earlier");
+    fs::rename(data_dir(&cluster, "keeper-0"), &earlier).unwrap();
+    restart_empty(&mut cluster, &FOUNDERS);
+    found(dir.path()).unwrap();
+    let http = Http::of(cluster.manifest(), "keeper-1");
+    eventually("the new cluster serves", || http.deposit("alice", "1").0 == 200);
+    cluster.wait_until_ready().unwrap();
+
+    // It boots beside its namesake, and then in its place.
+    let (node, traffic) =
+        (cluster.manifest().node("keeper-0").unwrap().clone(), Traffic::start(&http));
+    let disk = ("--data-dir", earlier.to_str().unwrap());
+    let beside =
+        run_with(&node, &[disk, ("--listen", &free_address()), ("--http", &free_address())]);
+    sleep(A_WHILE);
+    drop(beside);
+    cluster.terminate("keeper-0").unwrap();
+    let _instead = run_with(&node, &[disk]);
+    let stray = Http::of(cluster.manifest(), "keeper-0");
+    eventually("it is up, and not healthy", || stray.get("/healthz").0 == 503);
+    cluster.restart("worker-0").unwrap();
+    for _ in 0..10 {
+        let read = twinrun(dir.path(), &["get", "--cluster", ".", "account/alice"]).unwrap();
+        assert!(read.contains("balance"), "{read}");
+    }
+    eventually("the worker is back", || http.state_of("worker-0") == "up");
+    traffic.assert_undisturbed();
+    let services = twinrun(dir.path(), &["service", "--cluster", ".", "list"]).unwrap();
+    assert!(!services.contains("bank"), "the earlier view has spread: {services}");
+    assert_eq!(stray.get("/healthz").0, 503);
+}

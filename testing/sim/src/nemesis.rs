@@ -1,0 +1,608 @@
+//! Strikes a cluster at random, in the middle of its work.
+//!
+//! Crashes, pauses and network trouble may hit any number of nodes at once. Wrong bytes, wrong
+//! clocks and lost disks hit one machine at a time, as the promises assume. The exception is
+//! [`Trouble::Epidemic`], in which every worker is wrong, each in its own way.
+
+use std::time::Duration;
+
+use rand::Rng;
+use twinrun_client::calls::Patience;
+use twinrun_proto::admin::EffectState;
+use twinrun_proto::fault::{Fault, FaultKind, Pattern};
+use twinrun_proto::view::Placement;
+use twinrun_proto::{BuildId, Moment};
+
+use crate::plan::pick;
+use crate::{Cluster, Damage, Host, Image, Rehearsal, Services, Trouble, Weather, marks};
+
+const KEEPER_CORRUPTIONS: [FaultKind; 7] = {
+    use FaultKind::*;
+    [FlipState, StaleState, ForgetId, FlipEntry, FalseMatch, FlipReply, MisjudgeLog]
+};
+
+const WORKER_CORRUPTIONS: [FaultKind; 7] = {
+    use FaultKind::*;
+    [FlipRead, FlipWrite, FlipCall, WrongResult, FlipEffect, FlipOutcome, FlipLate]
+};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+type Undo = Box<dyn FnOnce(&mut Cluster)>;
+
+struct Nemesis<'a> {
+    cluster: &'a mut Cluster,
+    undos: Vec<(Moment, Undo)>,
+    /// The keeper whose data is, or last was, not to be trusted.
+    suspect: Host,
+    /// Its harm may lie unnoticed, so no other keeper can take its place.
+    suspect_is_fixed: bool,
+    /// From then on, an old build runs only by mistake and for a while.
+    is_finishing_upgrade: bool,
+    bad_worker: Host,
+    bad_clock: Host,
+    /// Each keeper's disk at some earlier time.
+    backups: Vec<Image>,
+}
+
+pub(crate) fn torment(cluster: &mut Cluster) {
+    cluster.fund();
+    let (keepers, workers, nodes) = (cluster.keepers(), cluster.workers(), cluster.nodes());
+    let dice = &mut cluster.world.dice;
+    let (suspect, bad_worker, bad_clock) =
+        (pick(dice, &keepers), pick(dice, &workers), pick(dice, &nodes));
+    let backups = keepers.iter().map(|keeper| cluster.image(*keeper)).collect();
+    let undos = Vec::new();
+    let mut nemesis = Nemesis {
+        cluster,
+        undos,
+        suspect,
+        suspect_is_fixed: false,
+        is_finishing_upgrade: false,
+        bad_worker,
+        bad_clock,
+        backups,
+    };
+    for _ in 0..nemesis.cluster.plan.rounds {
+        nemesis.round();
+    }
+    nemesis.pass(Duration::from_millis(300));
+    // A node that was told to drain must still be restarted.
+    while let Some((_, undo)) = nemesis.undos.pop() {
+        undo(nemesis.cluster);
+    }
+}
+
+impl Nemesis<'_> {
+    /// A trickle of calls, a burst, and a strike while the burst is under way.
+    fn round(&mut self) {
+        let (gap, burst) = (self.span(), self.pick(&[1, 4, 4, 20]));
+        let in_flight = 6 * (self.cluster.plan.latency + self.cluster.plan.sync);
+        self.cluster.load(3, Duration::ZERO, gap);
+        self.cluster.load(burst, gap, gap + in_flight);
+        let into_burst = in_flight.mul_f32(self.cluster.world.dice.random_range(0.0..2.0));
+        self.pass(gap + into_burst);
+
+        // Recoveries, elections and the like take a moment, which a random time would seldom hit.
+        let (notable, lurk) = (marks::notable(), self.span() * self.pick(&[0, 2]));
+        let is_stirring = self.pass_until(lurk, |_| marks::notable() > notable);
+        let stirring = is_stirring.then_some(self.cluster.last_host);
+
+        let keeper = self.pick(&self.cluster.keepers());
+        self.backups[keeper.index()] = self.cluster.image(keeper);
+        let trouble = self.pick(&self.cluster.plan.troubles.clone());
+        self.cluster.head_events(|_| "simulator".into());
+        let target = self.pick(&[keeper, stirring.unwrap_or(keeper)]);
+        self.strike(
+            trouble,
+            if self.cluster.keepers().contains(&target) { target } else { keeper },
+        );
+        self.cluster.load(3, Duration::ZERO, in_flight);
+    }
+
+    fn pass(&mut self, span: Duration) {
+        self.pass_until(span, |_| false);
+    }
+
+    fn pass_until(&mut self, span: Duration, is_done: impl Fn(&Cluster) -> bool) -> bool {
+        let end = self.cluster.world.now + span;
+        self.undos.sort_by_key(|(at, _)| std::cmp::Reverse(*at));
+        loop {
+            let next = self.undos.last().map_or(end, |(at, _)| end.min(*at));
+            if self.cluster.run_until(next - self.cluster.world.now, &is_done) {
+                return true;
+            }
+            let Some((_, undo)) = self.undos.pop_if(|(at, _)| *at <= end) else { return false };
+            self.cluster.head_events(|_| "simulator".into());
+            undo(self.cluster);
+        }
+    }
+
+    fn strike(&mut self, trouble: Trouble, keeper: Host) {
+        let worker = self.busy_worker();
+        let node = self.pick(&[keeper, keeper, worker]);
+        match trouble {
+            Trouble::KeeperCrash => self.crash(keeper),
+            Trouble::KeeperPause => self.pause(keeper),
+            Trouble::KeeperDrain => {
+                self.cluster.drain(keeper);
+                let takes = self.span();
+                self.pass(takes);
+                self.crash(keeper);
+            }
+            Trouble::Evacuation => self.evacuate(keeper),
+            Trouble::Restore => {
+                if self.cluster.back_up_and_restore() {
+                    // A real keeper on one of the earlier disks would be refused by every link.
+                    let keepers = self.cluster.keepers().into_iter();
+                    self.backups = keepers.map(|keeper| self.cluster.image(keeper)).collect();
+                }
+            }
+            Trouble::Split => self.split(),
+            Trouble::Clone | Trouble::OldMachine => self.run_twice(keeper, trouble),
+            Trouble::Rehearsal => self.boot_from_rehearsal(keeper),
+            Trouble::Blackout => {
+                for keeper in self.cluster.keepers() {
+                    self.cluster.cut_power(keeper);
+                    self.later(move |it| it.restart(keeper));
+                }
+            }
+            Trouble::WorkerCrash => self.crash(worker),
+            Trouble::WorkerPause => self.pause(worker),
+            Trouble::Upgrade => self.upgrade(node),
+            Trouble::Deployment => self.deploy(),
+            Trouble::Scribbling => {
+                let host =
+                    if node == worker { self.bad_worker } else { self.lasting_suspect(keeper) };
+                self.cluster.note_corrupt(host);
+                self.cluster.world.network.scribbler = Some((host, self.pick(&[0.02, 0.3])));
+                self.later(|it| it.world.network.scribbler = None);
+            }
+            Trouble::PausedBank => {
+                self.cluster.set_bank_paused(true);
+                self.later(|it| it.set_bank_paused(false));
+            }
+            Trouble::Isolation => {
+                self.cluster.isolate(&[node]);
+                self.heal_later();
+            }
+            Trouble::NoWorkers => {
+                let reached = self.pick(&[0, 1]);
+                self.cluster.cut_from_workers(keeper, reached);
+                self.heal_later();
+            }
+            Trouble::Partition => self.partition(),
+            Trouble::SeveredPair => {
+                let pair = [keeper, self.pick(&self.cluster.keepers())];
+                self.cluster.sever(pair);
+                self.heal_later();
+            }
+            Trouble::PausedHandler => {
+                let name = self.cluster.pause_some_handler();
+                self.later(move |cluster| cluster.set_handler_paused(name, false));
+            }
+            Trouble::ImpatientOperator => self.cluster.retry_parked_sends(),
+            Trouble::LargeWork => self.cluster.fill_sacks(8, 4, 100_000),
+            Trouble::BrokenLinks => {
+                let host = self.pick(&[node, node, self.cluster.clients[0].host]);
+                if self.cluster.world.process(host).is_alive() {
+                    tracing::info!(?host, "fault: broken links");
+                    self.cluster.world.break_links(host);
+                }
+            }
+            Trouble::BadWeather => {
+                let [loss, duplication, reordering] =
+                    [(); 3].map(|()| self.pick(&[0.0, 0.02, 0.2]));
+                let detour = self.span();
+                self.weather(Weather { loss, duplication, reordering, detour, garbling: 0.0 });
+            }
+            Trouble::Garbling => {
+                let garbling = self.pick(&[0.003, 0.03, 0.2]);
+                self.weather(Weather { garbling, ..Weather::default() });
+            }
+            Trouble::SlowDisk => self.delay(keeper, FaultKind::SlowDisk),
+            Trouble::Stall => self.delay(worker, FaultKind::Stall),
+            Trouble::FailedSyncs => {
+                for keeper in self.cluster.keepers() {
+                    self.cluster.load(3, Duration::ZERO, Duration::ZERO);
+                    self.cluster.fail_sync(keeper);
+                    self.cluster.restart(keeper);
+                    let rest = self.span();
+                    self.pass(rest);
+                }
+            }
+            Trouble::FullDisk => {
+                self.cluster.set_disk_full(keeper, true);
+                self.later(move |it| it.set_disk_full(keeper, false));
+            }
+            Trouble::OldDisk | Trouble::EmptyDisk => {
+                let keeper = self.next_suspect(keeper);
+                let backup = (trouble == Trouble::OldDisk).then(|| &self.backups[keeper.index()]);
+                self.cluster.swap_disk(keeper, backup.cloned().unwrap_or_default());
+                self.later(move |it| it.restart(keeper));
+            }
+            Trouble::DamagedDisk => {
+                let (keeper, damage) = (self.lasting_suspect(keeper), self.pick(&Damage::ALL));
+                // A log is read back only for a peer that has fallen behind.
+                if damage == Damage::UnreadableEntry {
+                    let laggard = self.pick(&self.cluster.keepers());
+                    self.crash(laggard);
+                    self.cluster.load(5, Duration::ZERO, Duration::ZERO);
+                    self.pass(20 * (self.cluster.plan.latency + self.cluster.plan.sync));
+                }
+                self.cluster.damage_disk(keeper, damage);
+                self.later(move |it| it.restart(keeper));
+            }
+            Trouble::KeeperCorruption => self.corrupt_keeper(keeper),
+            Trouble::WorkerCorruption => self.corrupt_worker(),
+            Trouble::Epidemic => {
+                let fault = self.corruption(&WORKER_CORRUPTIONS, true);
+                let workers = self.cluster.workers();
+                workers.iter().for_each(|worker| self.cluster.inject(*worker, fault.clone()));
+                self.later(move |it| workers.into_iter().for_each(|w| it.clear_faults(w)));
+            }
+            Trouble::MachineClock => self.jump_clocks(),
+            // Only one machine may have a wrong clock.
+            Trouble::ClockSkew if self.cluster.plan.shares_machine => self.jump_clocks(),
+            Trouble::ClockSkew => {
+                let (host, ms) = (self.bad_clock, self.pick(&[300, 4000, 6000, 3_600_000]));
+                let skew_us = self.pick(&[1000, -1000]) * ms;
+                tracing::info!(?host, skew_us, "fault: clock skew");
+                self.cluster.world.process_mut(host).skew_us = skew_us;
+                self.later(move |it| it.world.process_mut(host).skew_us = 0);
+            }
+            Trouble::BadServices => self.spoil_services(),
+            Trouble::BankGateway => {
+                self.cluster.spoil_gateway();
+                self.later(|it| it.set_services(Services::SOUND));
+            }
+            Trouble::StallingBank => {
+                let settle_after = self.cluster.stall_bank();
+                self.pass(settle_after);
+                self.settle_in_haste();
+            }
+            Trouble::DamagingSender => {
+                tracing::info!("fault: a damaging sender");
+                let damaging_sender = Some(self.bad_worker);
+                self.cluster.set_services(Services { damaging_sender, ..Services::SOUND });
+                self.later(|it| it.set_services(Services::SOUND));
+            }
+            Trouble::FrozenSender => {
+                if let Some(sender) = self.cluster.freeze_a_sender() {
+                    self.pass(62 * SECOND);
+                    self.settle_in_haste();
+                    self.later(move |it| it.resume(sender));
+                }
+            }
+            Trouble::BankLimits => self.cluster.change_bank_limits(),
+            Trouble::HastyOperator => self.settle_in_haste(),
+        }
+    }
+
+    fn jump_clocks(&mut self) {
+        self.cluster.set_timers(2, 12 * SECOND);
+        let (hosts, lull) = (self.cluster.shared_machine(), self.span());
+        self.pass(lull);
+        let jump_ms = self.pick(&[4000, 6000, 70_000, 8 * 86_400_000]);
+        let (wall, monotonic) = self.pick(&[(1, 0), (-1, 0), (1, 1), (0, 1)]);
+        self.cluster.skew_clocks(&hosts, wall * jump_ms);
+        self.cluster.leap_clocks(&hosts, monotonic * Duration::from_millis(jump_ms as u64));
+        self.later(move |it| it.skew_clocks(&hosts, 0));
+    }
+
+    /// The other keepers are then cut off in turn, so that each may side with another process.
+    fn run_twice(&mut self, keeper: Host, trouble: Trouble) {
+        let keeper = self.lasting_suspect(keeper);
+        let disk = self.cluster.image(keeper);
+        if trouble == Trouble::OldMachine {
+            self.cluster.swap_disk(keeper, Image::default());
+            self.cluster.restart(keeper);
+            let span = self.span();
+            self.pass(span);
+        }
+        let mut diverted = self.cluster.keepers();
+        diverted.extend(self.cluster.clients.iter().map(|client| client.host));
+        diverted.retain(|host| *host != keeper && self.cluster.world.happens(0.5));
+        let fickleness = self.pick(&[0.0, 0.0, 0.05, 1.0]);
+        self.cluster.start_twin(keeper, disk, &diverted, fickleness);
+        for _ in 0..self.pick(&[0, 2, 4]) {
+            let (others, span) = (self.cluster.keepers(), self.span() + SECOND / 5);
+            let [one, other] = [(); 2].map(|()| self.pick(&others));
+            match self.pick(&[true, false]) {
+                true => self.cluster.pause(one),
+                false => [[one, other], [other, one]]
+                    .iter()
+                    .for_each(|[a, b]| self.cluster.block(&[*a], &[*b])),
+            }
+            self.cluster.load(8, Duration::ZERO, span);
+            self.pass(span);
+            self.cluster.resume(one);
+            self.cluster.heal();
+        }
+        self.later(Cluster::stop_twin);
+    }
+
+    /// Moves the shards off a keeper. Sometimes another is drained next, so that they return to it.
+    fn evacuate(&mut self, keeper: Host) {
+        self.strike_during_move(keeper);
+        if self.cluster.world.happens(0.3) {
+            let is_at_rest =
+                |it: &Cluster| !it.newest_view().placement.values().any(Placement::is_moving);
+            self.pass_until(2 * SECOND, is_at_rest);
+            self.cluster.evacuate(keeper, false);
+            let next = self.pick(&self.cluster.keepers());
+            self.strike_during_move(next);
+        }
+    }
+
+    fn strike_during_move(&mut self, drained: Host) {
+        self.cluster.evacuate(drained, true);
+        // The balancer looks once a second, and the next strike should meet what it starts.
+        let placement = self.cluster.newest_view().placement.clone();
+        let has_moved = |it: &Cluster| it.views().any(|view| view.placement != placement);
+        self.cluster.load(10, Duration::ZERO, 2 * SECOND);
+        // The voters change within a few round trips, which a strike at a random time would miss.
+        if self.pass_until(2 * SECOND, has_moved) && self.cluster.world.happens(0.5) {
+            let demotions = || marks::count_of("a voter is demoted");
+            let before = demotions();
+            self.pass_until(SECOND, |_| demotions() != before);
+            let lag = self.pick(&[0, 1, 3]) * (self.cluster.plan.latency + self.cluster.plan.sync);
+            self.pass(lag);
+        }
+        for _ in 0..self.pick(&[1, 1, 2]) {
+            let trouble = self.pick(&self.cluster.plan.troubles.clone());
+            if trouble != Trouble::Evacuation {
+                let other = self.pick(&self.cluster.keepers());
+                self.strike(trouble, other);
+            }
+        }
+        let at = self.cluster.world.now + SECOND * self.pick(&[0, 2, 5]);
+        self.undos.push((at, Box::new(move |it| it.evacuate(drained, false))));
+    }
+
+    /// An operator ends this by emptying the disk, or by putting the right one back.
+    fn boot_from_rehearsal(&mut self, keeper: Host) {
+        let keeper = self.lasting_suspect(keeper);
+        let (starts, deposits) = (self.pick(&[1, 1, 2, 5]), self.pick(&[0, 1, 4]));
+        let recovers = self.cluster.world.happens(0.1);
+        let rehearsal =
+            Rehearsal { starts, deposits, recovers, loses: None, settles_on: Some(keeper) };
+        let copy = self.cluster.rehearse(rehearsal).swap_remove(keeper.index());
+        // Such a disk beside a sound one can be the very same pair as a sound disk beside an old one,
+        // from which a shard must recover. `docs/guarantees.md` states this limit.
+        if copy.has_shard_with_two_voters() {
+            return tracing::info!("a rehearsal that ended with two voters is not used");
+        }
+        for _ in 0..self.pick(&[0, 1, 1, 3]) {
+            self.disturb_keepers();
+        }
+        let own = self.cluster.image(keeper);
+        self.cluster.swap_disk(keeper, copy);
+        for _ in 0..self.pick(&[1, 1, 3]) {
+            self.cluster.restart(keeper);
+            self.disturb_keepers();
+        }
+        let disk = self.pick(&[own, Image::default()]);
+        self.cluster.swap_disk(keeper, disk);
+        self.later(move |it| it.restart(keeper));
+    }
+
+    /// Mostly a fault that leads to an election, and then some calls.
+    fn disturb_keepers(&mut self) {
+        use Trouble::{Blackout, Isolation, KeeperCrash, KeeperPause, SeveredPair};
+        if self.cluster.world.happens(0.7) {
+            let trouble = self.pick(&[Blackout, Isolation, KeeperCrash, KeeperPause, SeveredPair]);
+            let keeper = self.pick(&self.cluster.keepers());
+            self.strike(trouble, keeper);
+        }
+        let (span, calls) = (self.span() + self.span(), self.pick(&[0, 1, 8]));
+        self.cluster.load(calls, Duration::ZERO, span);
+        self.pass(span);
+    }
+
+    /// The handover takes a few round trips, which calls and troubles at random times would miss.
+    fn split(&mut self) {
+        let begun = || marks::count_of("a shard begins to split");
+        let before = begun();
+        self.cluster.split_somewhere();
+        if self.cluster.world.happens(0.8) {
+            self.pass_until(2 * SECOND, |_| begun() != before);
+        }
+        let span = self.pick(&[10, 40, 100]) * (self.cluster.plan.latency + self.cluster.plan.sync);
+        self.cluster.load(20, Duration::ZERO, span);
+        self.cluster.deal(30, 2 * span);
+        let into_split = span.mul_f32(self.cluster.world.dice.random());
+        self.pass(into_split);
+        let [keeper, other] = [(); 2].map(|()| self.pick(&self.cluster.keepers()));
+        match self.pick(&self.cluster.plan.troubles.clone()) {
+            Trouble::Split | Trouble::Evacuation => {}
+            trouble if self.cluster.world.happens(0.5) => self.strike(trouble, keeper),
+            _ => {
+                self.cluster.block(&[keeper], &[other]);
+                self.heal_later();
+            }
+        }
+    }
+
+    fn crash(&mut self, host: Host) {
+        self.pick(&[Cluster::kill, Cluster::cut_power])(self.cluster, host);
+        self.later(move |it| it.restart(host));
+    }
+
+    fn pause(&mut self, host: Host) {
+        self.cluster.pause(host);
+        // Now and then, a sender sleeps through the timeout of its effect.
+        if self.cluster.sender() == Some(host) && self.cluster.world.happens(0.1) {
+            self.pass(Duration::from_secs(33));
+            self.settle_in_haste();
+        }
+        self.later(move |it| it.resume(host));
+    }
+
+    fn deploy(&mut self) {
+        let build = BuildId(self.cluster.world.now.0);
+        for worker in self.cluster.workers() {
+            if self.cluster.world.happens(0.6) {
+                self.cluster.drain(worker);
+                self.later(move |it| it.deploy(worker, build));
+            }
+        }
+    }
+
+    fn upgrade(&mut self, node: Host) {
+        if self.is_finishing_upgrade {
+            self.cluster.install(node, false);
+            self.later(move |it| it.install(node, true));
+        } else if self.cluster.world.happens(0.7) {
+            let is_next = self.pick(&[true, true, false]);
+            self.cluster.install(node, is_next);
+        } else {
+            for node in self.cluster.nodes() {
+                self.cluster.install(node, true);
+                let rest = self.span() / 4;
+                self.cluster.load(1, Duration::ZERO, rest);
+                self.pass(rest);
+            }
+            self.is_finishing_upgrade = self.cluster.world.happens(0.6);
+            if self.is_finishing_upgrade {
+                self.pass(SECOND);
+                self.cluster.finish_upgrade();
+            }
+        }
+    }
+
+    fn partition(&mut self) {
+        let hosts = (0..self.cluster.world.processes.len() as u16).map(Host);
+        let (near, far): (Vec<_>, Vec<_>) = hosts.partition(|_| self.cluster.world.happens(0.4));
+        self.cluster.block(&near, &far);
+        if self.cluster.world.happens(0.5) {
+            self.cluster.block(&far, &near);
+        }
+        self.heal_later();
+    }
+
+    fn heal_later(&mut self) {
+        if self.cluster.world.happens(0.5) {
+            self.cluster.world.network.held.get_or_insert_default();
+        }
+        self.later(Cluster::heal);
+    }
+
+    fn weather(&mut self, weather: Weather) {
+        tracing::info!(?weather, "fault: bad weather");
+        self.cluster.world.network.weather = weather;
+        self.later(|it| it.world.network.weather = Weather::default());
+    }
+
+    fn delay(&mut self, host: Host, kind: FaultKind) {
+        let (ms, rate) = (self.pick(&[3, 30, 400]), self.pick(&[0.1, 1.0]));
+        self.inject(host, Fault { ms, rate, ..Fault::always(kind) });
+    }
+
+    fn corrupt_keeper(&mut self, keeper: Host) {
+        let (keeper, fault) =
+            (self.lasting_suspect(keeper), self.corruption(&KEEPER_CORRUPTIONS, false));
+        // A misjudged log does harm only in an election, and only if that log is behind.
+        if fault.kind == FaultKind::MisjudgeLog {
+            let (other, span) = (self.pick(&self.cluster.keepers()), self.span());
+            let laggard = self.pick(&[keeper, other]);
+            self.cluster.isolate(&[laggard]);
+            self.cluster.load(5, Duration::ZERO, span);
+            self.pass(span);
+            self.cluster.heal();
+            self.inject(keeper, Fault::always(fault.kind));
+            let leader = self.pick(&self.cluster.keepers());
+            return self.pause(leader);
+        }
+        // A comparison can pass wrongly only if there is a mismatch to miss.
+        if fault.kind == FaultKind::FalseMatch {
+            let kind = self.pick(&WORKER_CORRUPTIONS[..4]);
+            let mismatch = Fault { pattern: Pattern::Mask, ..Fault::always(kind) };
+            self.inject(self.bad_worker, mismatch);
+        }
+        self.inject(keeper, fault);
+    }
+
+    fn corrupt_worker(&mut self) {
+        let is_one_of_many = self.cluster.plan.troubles.contains(&Trouble::Epidemic);
+        let fault = self.corruption(&WORKER_CORRUPTIONS, is_one_of_many);
+        self.inject(self.bad_worker, fault);
+    }
+
+    /// Only masks are sure to differ between machines.
+    fn corruption(&mut self, kinds: &[FaultKind], is_one_of_many: bool) -> Fault {
+        let patterns = [Pattern::Mask, Pattern::Bit, Pattern::Zero];
+        let pattern = self.pick(if is_one_of_many { &patterns[..1] } else { &patterns });
+        let account = Cluster::account(&self.cluster.random_account());
+        let entity = self.pick(&[None, None, Some(account)]);
+        let (rate, count) = (self.pick(&[0.1, 0.5, 1.0]), self.pick(&[None, None, Some(1)]));
+        Fault { rate, count, entity, pattern, ..Fault::always(self.pick(kinds)) }
+    }
+
+    fn inject(&mut self, host: Host, fault: Fault) {
+        self.cluster.inject(host, fault);
+        self.later(move |it| it.clear_faults(host));
+    }
+
+    fn spoil_services(&mut self) {
+        let mut share = || self.pick(&[0.0, 0.0, 0.3, 1.0]);
+        let services = Services {
+            risk_fails: share(),
+            bank_unreachable: share(),
+            bank_fails: share(),
+            bank_hangs_up: share(),
+            bank_late: self.pick(&[0.0, 0.0, 0.0, 0.0, 0.3]),
+            connect: Duration::from_millis(self.pick(&[1, 100])),
+            risk: Duration::from_millis(self.pick(&[1, 30, 600])),
+            bank: Duration::from_millis(self.pick(&[1, 600])),
+            ..Services::SOUND
+        };
+        tracing::info!(?services, "fault: bad services");
+        self.cluster.set_services(services);
+        self.later(|it| it.set_services(Services::SOUND));
+    }
+
+    fn settle_in_haste(&mut self) {
+        let patience = Patience::yielding(Duration::from_millis(50));
+        let state = self.pick(&[EffectState::Unknown, EffectState::Unknown, EffectState::Orphaned]);
+        for effect in self.cluster.effects_within(patience, state).unwrap_or_default() {
+            let presumes = state == EffectState::Unknown && self.cluster.world.happens(0.5);
+            self.cluster.settle(patience, &effect, presumes);
+        }
+    }
+
+    /// The suspect changes only once the last one has recovered all that it lost.
+    fn next_suspect(&mut self, keeper: Host) -> Host {
+        if !self.suspect_is_fixed && self.cluster.is_ready(self.suspect) {
+            self.suspect = keeper;
+        }
+        self.suspect
+    }
+
+    fn lasting_suspect(&mut self, keeper: Host) -> Host {
+        let keeper = self.next_suspect(keeper);
+        self.suspect_is_fixed = true;
+        keeper
+    }
+
+    fn busy_worker(&mut self) -> Host {
+        let any = self.pick(&self.cluster.workers());
+        self.pick(&[any, self.cluster.sender().unwrap_or(any)])
+    }
+
+    fn later(&mut self, undo: impl FnOnce(&mut Cluster) + 'static) {
+        let times = if self.cluster.world.happens(0.02) { 20 } else { 2 };
+        let at = self.cluster.world.now + times * self.span();
+        self.undos.push((at, Box::new(undo)));
+    }
+
+    /// From less than a round trip to more than an election.
+    fn span(&mut self) -> Duration {
+        let longest = Duration::from_millis(self.pick(&[2, 30, 300, 300, 1000]));
+        longest.mul_f32(self.cluster.world.dice.random())
+    }
+
+    fn pick<T: Clone>(&mut self, choices: &[T]) -> T {
+        pick(&mut self.cluster.world.dice, choices)
+    }
+}
