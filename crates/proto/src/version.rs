@@ -8,7 +8,8 @@
 //! | --- | --- |
 //! | 3 | Release 0.1. It cannot roll, and its data is migrated after a full stop. |
 //! | 4 | Release 0.2. Ranges, and the cluster's version. Its links are not spoken, and its entries are still applied. |
-//! | 5 | The first that later builds can roll from. |
+//! | 5 | Release 0.3. Its links are not spoken, and its entries are still applied. |
+//! | 6 | The first that later builds can roll from. |
 
 use std::fmt;
 
@@ -20,8 +21,9 @@ pub struct Version(pub u16);
 impl Version {
     /// The first that a cluster can have. A migrated one starts here.
     pub const FIRST: Self = Self(4);
-    /// What a cluster of the first version becomes when its keepers start again after a full stop.
     pub const SECOND: Self = Self(5);
+    /// What a cluster of an earlier version becomes when its keepers start again after a full stop.
+    pub const THIRD: Self = Self(6);
 }
 
 impl Default for Version {
@@ -38,7 +40,7 @@ pub struct Versions {
 }
 
 impl Versions {
-    pub const OF_THIS_BUILD: Self = Self { oldest: Version::SECOND, newest: Version::SECOND };
+    pub const OF_THIS_BUILD: Self = Self { oldest: Version::THIRD, newest: Version::THIRD };
 
     /// As the next build will have them, for rehearsing an upgrade.
     #[must_use]
@@ -64,7 +66,9 @@ impl Versions {
     pub fn check(self, cluster: Version) -> Result<(), String> {
         let advice = match cluster {
             _ if self.includes(cluster) => return Ok(()),
+            // The directory's log may hold the joins of release 0.3's own full stop.
             Version::FIRST if self.includes(Version::SECOND) => return Ok(()),
+            Version::FIRST | Version::SECOND if self.includes(Version::THIRD) => return Ok(()),
             _ if cluster > self.newest => "run a newer build, as a finished upgrade is final",
             _ => "first upgrade the cluster with a build that speaks both",
         };

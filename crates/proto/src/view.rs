@@ -1,6 +1,8 @@
 //! The directory's picture of the cluster. Every keeper holds a copy and works from it, so shards
 //! keep serving while the directory is down.
 
+mod encoding;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
@@ -21,6 +23,7 @@ pub const REPLICAS: usize = 3;
 pub const OTHER_SERVICES: &str = "*";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct View {
     pub history: HistoryId,
     pub beginning: Beginning,
@@ -51,7 +54,14 @@ pub struct View {
     /// Raised when so many machines look guilty that the directory has stopped quarantining them.
     pub alarm: Option<Alarm>,
     pub builds: Builds,
+    /// The `encoding` module writes it after the other fields.
+    #[serde(skip)]
+    pub added: Added,
 }
+
+/// The fields that a view has from [`Version::THIRD`] on. In an earlier one they are the defaults.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Added {}
 
 /// Where the directory wants a shard. Who votes is in the shard's own log, and its leader changes
 /// that, one safe step at a time, until it matches.
@@ -342,6 +352,7 @@ impl View {
             remands: BTreeMap::new(),
             alarm: None,
             builds: Builds::default(),
+            added: Added::default(),
         }
     }
 

@@ -14,9 +14,9 @@ use crate::{Error, Result};
 
 /// The version of the newest files under the directory. Older ones are read as they are.
 ///
-/// Format 3 adds the history table to the manifest. Format 4 has the same files, and keeps release 0.2
-/// from opening logs and rows that it cannot read.
-pub const FORMAT: u32 = 4;
+/// Format 3 adds the history table to the manifest. Formats 4 and 5 have the same files, and keep
+/// earlier releases from opening logs and rows that they cannot read.
+pub const FORMAT: u32 = 5;
 /// The first format that was released.
 pub const OLDEST_FORMAT: u32 = 2;
 

@@ -4,6 +4,7 @@ use twinrun_proto::Seal;
 use twinrun_proto::admin::AdminAnswer;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::proof::Statement;
+use twinrun_proto::version::Version;
 use twinrun_proto::view::{Change, View};
 
 use crate::context::{Context, Halt, ensure};
@@ -33,6 +34,10 @@ impl ViewRow {
     pub fn change(&mut self, cx: &mut Context, change: &Change) -> Result<AdminAnswer, Halt> {
         let view = self.view(cx)?.as_mut().ok_or(Halt::Void("a change before any view"))?;
         let mut changed = view.clone();
+        // The first change after a full stop may set a field that earlier versions do not store.
+        if cx.entry.version >= Version::THIRD {
+            changed.protocol = changed.protocol.max(Version::THIRD);
+        }
         if let Err(why) = super::apply(&mut changed, change, cx.entry.at) {
             return Ok(AdminAnswer::Refused(why));
         }

@@ -23,6 +23,11 @@ macro_rules! for_each_release {
             fn release_0_2() {
                 $case(&Fixture::unpack("0.2"));
             }
+
+            #[test]
+            fn release_0_3() {
+                $case(&Fixture::unpack("0.3"));
+            }
         }
     )*};
 }

@@ -1,0 +1,59 @@
+//! A view's encoding depends on its own `protocol`. One that an earlier release stored or logged
+//! must encode to the same bytes again, or its seal would not hold.
+
+use std::fmt;
+
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::ser::SerializeTuple;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::View;
+use crate::version::Version;
+
+#[derive(Serialize)]
+struct OriginalFieldsOf<'a>(#[serde(with = "View")] &'a View);
+
+#[derive(Deserialize)]
+struct OriginalFields(#[serde(with = "View")] View);
+
+impl View {
+    fn stores_added(&self) -> bool {
+        self.protocol >= Version::THIRD
+    }
+}
+
+impl Serialize for View {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut parts = serializer.serialize_tuple(1 + usize::from(self.stores_added()))?;
+        parts.serialize_element(&OriginalFieldsOf(self))?;
+        if self.stores_added() {
+            parts.serialize_element(&self.added)?;
+        }
+        parts.end()
+    }
+}
+
+impl<'de> Deserialize<'de> for View {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_tuple(2, Parts)
+    }
+}
+
+struct Parts;
+
+impl<'de> Visitor<'de> for Parts {
+    type Value = View;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a view")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<View, A::Error> {
+        let OriginalFields(mut view) =
+            parts.next_element()?.ok_or_else(|| Error::invalid_length(0, &self))?;
+        if view.stores_added() {
+            view.added = parts.next_element()?.ok_or_else(|| Error::invalid_length(1, &self))?;
+        }
+        Ok(view)
+    }
+}
