@@ -8,6 +8,7 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use futures_util::future::LocalBoxFuture;
 use schemars::JsonSchema;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 use twinrun_proto::catalog::{Catalog, Signature};
 use twinrun_proto::limits::BODY_BYTES;
@@ -73,8 +74,11 @@ impl App {
     }
 
     /// Adds a handler that clients and sends may invoke.
+    ///
+    /// The input is `Serialize` too, because a send may come from another build. Its input is
+    /// encoded again, to check that this build has read all of it.
     #[must_use]
-    pub fn public<S: State, I: DeserializeOwned + 'static>(
+    pub fn public<S: State, I: Serialize + DeserializeOwned + 'static>(
         self,
         name: &'static str,
         handler: impl Handler<S, I>,
@@ -85,7 +89,7 @@ impl App {
     /// Like [`Self::public`], and `GET /v1/openapi.json` also gives callers the schemas of the
     /// handler's input and result.
     #[must_use]
-    pub fn public_with_schema<S: State, I: DeserializeOwned + JsonSchema + 'static, H>(
+    pub fn public_with_schema<S: State, I: Serialize + DeserializeOwned + JsonSchema + 'static, H>(
         self,
         name: &'static str,
         handler: H,
@@ -102,7 +106,7 @@ impl App {
 
     /// Adds a handler that only sends and timers may invoke.
     #[must_use]
-    pub fn internal<S: State, I: DeserializeOwned + 'static>(
+    pub fn internal<S: State, I: Serialize + DeserializeOwned + 'static>(
         self,
         name: &'static str,
         handler: impl Handler<S, I>,
@@ -112,7 +116,7 @@ impl App {
 
     /// Adds a handler that hears that one of the entity's sends was declined.
     #[must_use]
-    pub fn bounce<S: State, I: DeserializeOwned + 'static>(
+    pub fn bounce<S: State, I: Serialize + DeserializeOwned + 'static>(
         self,
         name: &'static str,
         handler: impl Handler<S, Bounced<I>>,

@@ -48,12 +48,14 @@ pub struct Bounced<I> {
 /// Decodes a request's body, or says how the invocation ends without the user's code.
 pub(crate) type Decode<I> = fn(&Invocation) -> Result<I, Box<Ending>>;
 
-pub(crate) fn json_input<I: DeserializeOwned>(invocation: &Invocation) -> Result<I, Box<Ending>> {
+pub(crate) fn json_input<I: Serialize + DeserializeOwned>(
+    invocation: &Invocation,
+) -> Result<I, Box<Ending>> {
     let request = &invocation.step.request;
     match request.subject.purpose() {
         None => crate::key::from_client(|| client_input(&request.body)),
         // Another build may have made this send. It is parked until a build can read all of it.
-        Some(_) => lossless::read_input(&request.body).map_err(malformed),
+        Some(_) => lossless::read(&request.body).map_err(malformed),
     }
 }
 
@@ -104,11 +106,11 @@ fn is_struct<I: DeserializeOwned>() -> bool {
     is_struct
 }
 
-pub(crate) fn bounce_input<I: DeserializeOwned>(
+pub(crate) fn bounce_input<I: Serialize + DeserializeOwned>(
     invocation: &Invocation,
 ) -> Result<Bounced<I>, Box<Ending>> {
     let Bounce { to, body, reason, .. } = binary(invocation)?;
-    Ok(Bounced { to, input: lossless::read_input(&body).map_err(malformed)?, reason })
+    Ok(Bounced { to, input: lossless::read(&body).map_err(malformed)?, reason })
 }
 
 /// The user's code runs only on news that decides the effect. Any other ends in a ruling.

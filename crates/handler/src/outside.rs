@@ -30,7 +30,7 @@ pub trait Lookup: 'static {
 /// A change to the outside world, which happens at most once.
 ///
 /// The value is stored with the effect, and handed back in its [`Outcome`].
-pub trait Effect: Serialize + DeserializeOwned + 'static {
+pub trait Effect: Serialize + DeserializeOwned + PartialEq + 'static {
     /// The name under which workers know the service.
     const SERVICE: &'static str;
     /// With no answer by then, the effect is unknown.

@@ -13,7 +13,9 @@ use crate::invocation::Invocation;
 use crate::lossless;
 
 /// The state of one type of entity. It is stored as JSON, and starts as its `Default`.
-pub trait State: Serialize + DeserializeOwned + Default + 'static {
+///
+/// A handler commits only if the state that is read back from its JSON is equal to it.
+pub trait State: Serialize + DeserializeOwned + PartialEq + Default + 'static {
     /// The entity type, such as `account`.
     const TYPE: &'static str;
 

@@ -52,11 +52,11 @@ impl Wire for Bytes {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Json<T>(pub T);
 
-impl<T: Serialize + DeserializeOwned> Wire for Json<T> {
+impl<T: Serialize + DeserializeOwned + PartialEq> Wire for Json<T> {
     fn to_bytes(&self) -> Result<Bytes, BadWire> {
         let encoded = json::encode(&self.0).map_err(BadWire::new)?;
         // The worker that calls the service decodes it again.
-        lossless::check_state(&self.0, &encoded)
+        lossless::check(&self.0, &encoded)
             .map_err(|loss| BadWire(format!("the JSON would not read back whole: {loss}")))?;
         Ok(encoded)
     }

@@ -22,7 +22,7 @@ impl State for Tally {
 
 type Cx = Context<Tally>;
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 struct Ring(u64);
 
 impl Effect for Ring {
@@ -195,7 +195,7 @@ fn an_error_after_an_inline_effect_is_final_and_is_repaired() {
 
 #[test]
 fn state_migrates_forwards_only() {
-    #[derive(Default, Serialize, Deserialize)]
+    #[derive(Default, PartialEq, Serialize, Deserialize)]
     struct Total(u64);
 
     impl State for Total {

@@ -25,7 +25,7 @@ const NOW: Now = Now { moment: Moment(0), wall: Timestamp(1_000_000_000) };
 const LEAD: u32 = 1;
 const FOLLOWER: u32 = 2;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, PartialEq, Serialize, Deserialize)]
 struct Sum(u64);
 
 impl State for Sum {

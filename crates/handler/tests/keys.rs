@@ -5,7 +5,7 @@ use serde_json::json;
 use twinrun_handler::author::{App, Bounced, Context, Key, Result, State};
 use twinrun_handler::testing::TestKit;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, PartialEq, Serialize, Deserialize)]
 struct Counter {
     count: u32,
     bounced: u32,

@@ -12,11 +12,14 @@ use twinrun_handler::{
     App, Bounced, Bytes, Context, DAY, Effect, Error, Finding, Outcome, Result, State,
 };
 
-trait Data: Serialize + DeserializeOwned + Default + Clone + Send + Sync + 'static {}
-impl<T: Serialize + DeserializeOwned + Default + Clone + Send + Sync + 'static> Data for T {}
+trait Data: Serialize + DeserializeOwned + PartialEq + Default + Clone + Send + Sync + 'static {}
+impl<T: Serialize + DeserializeOwned + PartialEq + Default + Clone + Send + Sync + 'static> Data
+    for T
+{
+}
 
 /// Holds any type under test, as state and as an effect.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Holder<T, const SCHEMA: u32 = 1> {
     held: T,
 }
@@ -42,7 +45,7 @@ impl<T: Data> Effect for Holder<T> {
 
 /// Defines serde types with the derives that every case needs.
 macro_rules! data {
-    ($($item:item)*) => {$(#[derive(Clone, Debug, Default, Serialize, Deserialize)] $item)*};
+    ($($item:item)*) => {$(#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)] $item)*};
 }
 
 async fn receive<T: Data>(_: Context<Holder<T>>, _: Holder<T>) -> Result<()> {
@@ -169,7 +172,7 @@ mod twins {
         #[serde(untagged)]
         pub(super) enum Pair { #[default] None, Credit(u64, u8), Debit(u64, u8) }
         #[serde(untagged)]
-        #[derive(PartialEq, Eq, PartialOrd, Ord)]
+        #[derive(Eq, PartialOrd, Ord)]
         pub(super) enum Single { #[default] None, Credit(String), Debit(String) }
         #[serde(untagged)]
         pub(super) enum Unit { #[default] Credit, Debit }
@@ -231,6 +234,43 @@ fn variants_that_come_back_or_only_say_where_a_value_is_kept_are_accepted() {
     accepted((Cow::Borrowed(&DEBITS[0]), Cow::Borrowed(&DEBITS[..]), Cow::Borrowed("text")));
 }
 
+/// Leaves a field out of `==`, as scratch space or a type without `PartialEq` needs.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Uncompared<T>(T);
+
+impl<T> PartialEq for Uncompared<T> {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+#[test]
+fn a_loss_that_serde_does_not_show_is_refused() {
+    fn is_small(number: &u64) -> bool {
+        *number < 100
+    }
+    data! {
+        struct Dust { #[serde(default, skip_serializing_if = "is_small")] amount: u64 }
+        struct Hidden { #[serde(default, skip_serializing)] amount: u64 }
+        struct Flat { #[serde(flatten)] inner: Hidden }
+        #[serde(tag = "kind")]
+        enum Tagged { #[default] None, Debit { #[serde(default, skip_serializing)] amount: u64 } }
+        struct Skipped { #[serde(skip)] amount: u64 }
+    }
+    let cause = "that is read back is not equal";
+    refused(Some(twins::Named::Debit { amount: 50 }), cause);
+    refused(Box::new(Some(twins::Single::Debit("50".into()))), cause);
+    refused(Dust { amount: 50 }, cause);
+    refused(Flat { inner: Hidden { amount: 50 } }, cause);
+    refused(Tagged::Debit { amount: 50 }, cause);
+    refused(Skipped { amount: 50 }, cause);
+}
+
+#[test]
+fn a_loss_that_equality_does_not_show_is_refused() {
+    refused(Uncompared(Some(None::<u8>)), "`held` is Some(..), and reads back as None");
+}
+
 #[test]
 fn attributes_that_lose_nothing_are_accepted() {
     data! {
@@ -238,11 +278,11 @@ fn attributes_that_lose_nothing_are_accepted() {
         struct Usual {
             #[serde(alias = "funds", alias = "cash")] open_balance: u128,
             #[serde(default, skip_serializing_if = "is_zero", alias = "charge")] fee: u64,
-            #[serde(skip)] #[allow(dead_code)] scratch: u64,
+            #[serde(skip)] scratch: Uncompared<u64>,
             rate: f32,
             by_id: HashMap<u32, Option<i128>>,
-            queue: BinaryHeap<u8>,
-            raw: Option<Box<RawValue>>,
+            queue: Uncompared<BinaryHeap<u8>>,
+            raw: Uncompared<Option<Box<RawValue>>>,
             any: Value,
         }
         struct Flat { id: u8, #[serde(flatten)] rest: HashMap<String, f64> }
@@ -254,11 +294,11 @@ fn attributes_that_lose_nothing_are_accepted() {
     }
     accepted(Usual {
         open_balance: u128::MAX,
-        scratch: 5,
+        scratch: Uncompared(5),
         rate: 0.1,
         by_id: (0..20).map(|id| (id, Some(i128::MIN))).collect(),
-        queue: (0..20).collect(),
-        raw: Some(RawValue::from_string(r#"{ "b": 1, "a": 2 }"#.into()).unwrap()),
+        queue: Uncompared((0..20).collect()),
+        raw: Uncompared(Some(RawValue::from_string(r#"{ "b": 1, "a": 2 }"#.into()).unwrap())),
         any: json!({"a": [1, -2, 0.5, null]}),
         ..Usual::default()
     });
@@ -311,7 +351,7 @@ fn stored_data_is_not_dropped_without_a_migration() {
     unreadable::<Renamed>(r#"{"balance":5000}"#, "`held.balance` is stored");
     unreadable::<Original>(r#"{"balance":1,"frozen":true}"#, "`held.frozen` is stored");
     unreadable::<Original>(r#"{"balance":1,"holds":[]}"#, "`held.holds` is stored");
-    unreadable::<Flat>(r#"{"balance":1,"limit":{"day":7}}"#, "`held.limit.day` is stored");
+    unreadable::<Flat>(r#"{"balance":1,"limit":{"day":7}}"#, "`held.limit` is stored");
     unreadable::<Both>(r#"{"a":{"balance":0},"b":{"balance":0}}"#, "`held.b.balance` is stored");
     unreadable::<Moved>(r#"{"old":[{"balance":1,"fee":2}]}"#, "`held.old[0].fee` is stored");
     unreadable::<Vec<Tagged>>(
@@ -322,6 +362,63 @@ fn stored_data_is_not_dropped_without_a_migration() {
     unreadable::<BTreeSet<u8>>("[5,5]", "`held` would shrink from 2 to 1");
     unreadable::<f64>("9007199254740993", "`held` would change from 9007199254740993");
     unreadable::<f32>("0.1234567890123", "`held` would change from");
+}
+
+data! {
+    /// `charge` has become `fee`, and only one variant has the alias.
+    #[serde(tag = "kind")]
+    enum Line {
+        #[default] None,
+        Credit { #[serde(default, alias = "charge")] fee: u64 },
+        Debit { #[serde(default)] fee: u64 },
+    }
+    #[derive(Eq, PartialOrd, Ord)]
+    enum Currency { #[default] #[serde(alias = "Euro")] Eur, #[serde(other)] Other }
+}
+
+#[test]
+fn one_place_that_is_kept_does_not_excuse_another_that_looks_like_it() {
+    let (credit, debit) = (r#"{"charge":30,"kind":"Credit"}"#, r#"{"charge":250,"kind":"Debit"}"#);
+    for credits in [1, 5000] {
+        let stored = format!("[{}{debit}]", format!("{credit},").repeat(credits));
+        unreadable::<Vec<Line>>(&stored, &format!("`held[{credits}].charge` is stored"));
+    }
+    let stored = r#"[{"balance":5},{"balance":9007199254740993}]"#;
+    data!(
+        struct Rounded {
+            #[serde(alias = "balance")]
+            funds: f64,
+        }
+    );
+    unreadable::<Vec<Rounded>>(stored, "`held[1].balance` would change");
+}
+
+#[test]
+fn a_key_of_a_map_is_neither_replaced_nor_merged() {
+    type Purse<T> = BTreeMap<Currency, T>;
+    unreadable::<Purse<u64>>(r#"{"Eur":5,"Hrk":900}"#, "`held.Hrk` is stored");
+    unreadable::<Purse<u64>>(
+        r#"{"Eur":5,"Euro":5}"#,
+        "`held.Euro` is stored, and this build would merge",
+    );
+    unreadable::<Purse<Currency>>(r#"{"Eur":"Other","Euro":"Eur"}"#, "is stored");
+    assert_eq!(read::<Purse<u64>>(r#"{"Euro":5}"#).unwrap(), r#"{"Eur":5}"#);
+}
+
+#[test]
+fn an_alias_needs_no_migration_however_the_state_is_nested() {
+    type Months<T> = BTreeMap<String, BTreeMap<String, Vec<T>>>;
+    data! {
+        struct Notes { lines: Vec<String>, title: String }
+        struct Diary<T> { months: Months<T>, notes: Notes }
+    }
+    let entries = |day: u64| (0..10).map(|n| Original { balance: day * n }).collect();
+    let days = || (1..=30).map(|day| (day.to_string(), entries(day))).collect();
+    let notes = Notes { lines: vec!["a line".into(); 5000], title: "x".repeat(50_000) };
+    let diary =
+        Diary { months: (1..=12).map(|month| (month.to_string(), days())).collect(), notes };
+    let stored = serde_json::to_string(&diary).unwrap();
+    assert!(read::<Diary<Aliased>>(&stored).unwrap() == stored.replace("balance", "funds"));
 }
 
 #[test]
@@ -393,17 +490,35 @@ fn an_explicit_migration_may_drop_data_and_never_gets_a_rounded_integer() {
     assert!(why.contains("`total` has more than 64 bits") && why.contains("migrate_text"), "{why}");
 }
 
-#[test]
-fn pending_work_waits_for_a_build_that_reads_all_of_it() {
+/// Work that holds `old` is parked under a build that has `lossy`, and runs under one that has `whole`.
+#[track_caller]
+fn waits_for_a_fit_build(old: impl Data, lossy: impl Data, whole: impl Data, cause: &str) {
     for way in ["timer", "effect", "bounce"] {
-        let mut kit = kit(writer(Original { balance: 5000 }));
+        let mut kit = kit(writer(old.clone()));
         kit.invoke("holder/a", "write", way).unwrap();
-        kit.deploy(writer(Renamed::default()));
+        kit.deploy(writer(lossy.clone()));
         kit.advance(DAY);
         let [parked] = kit.parked() else { panic!("the {way} was not parked") };
-        assert!(parked.why.to_string().contains("held.balance"), "{parked:?}");
-        kit.deploy(writer(Aliased::default()));
+        assert!(parked.why.to_string().contains(cause), "{parked:?}");
+        kit.deploy(writer(whole.clone()));
         kit.advance(DAY);
         assert!(kit.parked().is_empty(), "{:?}", kit.parked());
     }
+}
+
+#[test]
+fn pending_work_waits_for_a_build_that_reads_all_of_it() {
+    data! {
+        struct Flat<T> { #[serde(flatten)] inner: T }
+        #[serde(untagged)]
+        enum Untagged<T> { #[default] None, Some(T) }
+    }
+    let (old, lossy, whole) = (Original { balance: 5000 }, Renamed::default(), Aliased::default());
+    let cause = "held.balance";
+    waits_for_a_fit_build(old.clone(), lossy.clone(), whole.clone(), cause);
+    waits_for_a_fit_build(old.clone(), Flat { inner: lossy.clone() }, whole.clone(), cause);
+    waits_for_a_fit_build(old, Untagged::Some(lossy), Untagged::Some(whole), cause);
+    let debit = json!({"kind": "Debit", "charge": 250});
+    waits_for_a_fit_build(debit, Line::None, Value::Null, "held.charge");
+    waits_for_a_fit_build(json!("Hrk"), Currency::Eur, String::new(), "`held` is stored");
 }

@@ -15,7 +15,7 @@ pub const HOLD_TIME: Duration = DAY.saturating_mul(7);
 /// Keeps the state far below its size limit.
 const MAX_HOLDS: usize = 100;
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Card {
     /// Includes what is held.
     pub balance: u64,
@@ -33,7 +33,7 @@ impl State for Card {
     const TYPE: &'static str = "card";
 }
 
-#[derive(Debug, Serialize, Deserialize, JsonSchema)]
+#[derive(Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Hold {
     pub merchant: Key,
@@ -86,20 +86,20 @@ pub(crate) struct Held {
     hold: u64,
 }
 
-#[derive(Deserialize, JsonSchema)]
+#[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Capture {
     hold: u64,
     amount: NonZeroU64,
 }
 
-#[derive(Deserialize, JsonSchema)]
+#[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Limit {
     per_day: u64,
 }
 
-#[derive(Deserialize, JsonSchema)]
+#[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Close {}
 

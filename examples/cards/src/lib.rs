@@ -31,7 +31,7 @@ pub fn app() -> App {
 }
 
 /// In minor units.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize, JsonSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 struct Money {
     amount: NonZeroU64,

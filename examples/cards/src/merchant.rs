@@ -10,7 +10,7 @@ use twinrun_sdk::{Bounced, Context, Effect, Finding, Key, Outcome, Result, State
 use crate::card::receive_refund;
 use crate::{Money, add, subtract};
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Merchant {
     pub balance: u64,
     pub bounced_refunds: u64,
@@ -20,14 +20,14 @@ impl State for Merchant {
     const TYPE: &'static str = "merchant";
 }
 
-#[derive(Deserialize, JsonSchema)]
+#[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Refund {
     card: Key,
     amount: NonZeroU64,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 pub(crate) struct CashOut {
     merchant: String,
     amount: NonZeroU64,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use twinrun_sdk::{App, Context, Key, Result, State};
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Purse<const SCHEMA: u32> {
     pub stored: u64,
 }

@@ -26,7 +26,7 @@ use std::collections::HashMap;
 use serde::{Deserialize, Serialize};
 use twinrun_sdk::{App, State};
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Specimen {
     /// How often each thing has happened to this entity.
     pub tally: HashMap<String, u64>,

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use twinrun_sdk::{App, Context, Result, State};
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Locker {
     #[serde(flatten)]
     holds: BTreeMap<u32, u64>,
@@ -17,7 +17,7 @@ impl State for Locker {
     const TYPE: &'static str = "locker";
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 struct Fee {
     #[serde(skip_deserializing)]
     fee: u64,
@@ -42,7 +42,7 @@ async fn charged(_: Context<Locker>, _: Fee) -> Result<()> {
     Ok(())
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, PartialEq, Serialize, Deserialize)]
 struct Vault {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     balance: Option<u64>,
@@ -54,7 +54,7 @@ impl State for Vault {
 }
 
 /// Has no migration, although `balance` has become `funds`.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, PartialEq, Serialize, Deserialize)]
 struct RenamedVault {
     #[serde(default)]
     funds: u64,

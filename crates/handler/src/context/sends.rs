@@ -13,7 +13,6 @@ use super::Context;
 use crate::app::Invoker;
 use crate::handler::{Bounced, Handler};
 use crate::invocation::{Call, Invocation, text};
-use crate::lossless;
 use crate::state::State;
 
 impl<S: State> Context<S> {
@@ -22,7 +21,7 @@ impl<S: State> Context<S> {
     /// A send that does not commit is parked and offered again, unless it is declined and has a
     /// [bounce handler](Sent::bounce). An invalid key fails the invocation, so take keys from
     /// callers as [`Key`](crate::Key).
-    pub fn send<T: State, I: Serialize + DeserializeOwned, H: Handler<T, I>>(
+    pub fn send<T: State, I: Serialize + DeserializeOwned + PartialEq, H: Handler<T, I>>(
         &self,
         key: &str,
         _handler: H,
@@ -31,7 +30,7 @@ impl<S: State> Context<S> {
         let invocation = &*self.invocation;
         let to = invocation.require(Entity::new(T::TYPE, key));
         let handler = invocation.name_of::<H>(Invoker::Send);
-        let mut body = invocation.encode_checked("a send's input", &input, lossless::check_input);
+        let mut body = invocation.encode_checked("a send's input", &input);
         if let Some(damage) = invocation.chance(FaultKind::FlipCall) {
             body = damage.json(&body);
         }
@@ -45,7 +44,7 @@ impl<S: State> Context<S> {
     }
 
     /// Sets a durable timer: invokes `handler` on this entity once `delay` has passed.
-    pub fn send_after<I: Serialize + DeserializeOwned>(
+    pub fn send_after<I: Serialize + DeserializeOwned + PartialEq>(
         &self,
         delay: Duration,
         handler: impl Handler<S, I>,

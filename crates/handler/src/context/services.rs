@@ -14,7 +14,6 @@ use crate::app::Invoker;
 use crate::error::Unavailable;
 use crate::handler::Handler;
 use crate::invocation::{Call, Invocation, Question, ShowWire, finding_of};
-use crate::lossless;
 use crate::outside::{Effect, Lookup, Outcome, rule};
 use crate::state::State;
 use crate::wire::Wire;
@@ -127,7 +126,7 @@ fn prepare<E: Effect>(
     on_orphan: Option<Name>,
 ) -> effect::Effect {
     let request = encode_request(invocation, E::SERVICE, &effect.request());
-    let memo = invocation.encode_checked("an effect", effect, lossless::check_state);
+    let memo = invocation.encode_checked("an effect", effect);
     invocation.hold(request.len() + memo.len());
     let ordinal = invocation.writes.borrow_mut().next_ordinal();
     let (service, timeout) = (E::SERVICE.into(), E::TIMEOUT);

@@ -25,6 +25,7 @@ pub(crate) use player::{Ended, Outside, Played, Player, Role, Seals};
 use rand_chacha::ChaCha12Rng;
 pub(crate) use reads::{Question, ShowWire, finding_of};
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 pub(crate) use stage::Stage;
 use twinrun_proto::effect::Salt;
 use twinrun_proto::fault::{FaultKind, Faults};
@@ -36,7 +37,7 @@ use twinrun_proto::{Entity, Name, Seal, Timestamp, json};
 
 use crate::app::{App, Invoker};
 use crate::error::fail;
-use crate::lossless::Loss;
+use crate::lossless::{self, Loss};
 
 /// What all the invocations of one engine share.
 pub(crate) struct Host {
@@ -208,16 +209,15 @@ impl Invocation {
         }
     }
 
-    /// Encodes the input of a send or the like, which `check` must find to read back whole.
-    pub fn encode_checked<T: Serialize>(
+    /// Encodes the input of a send or the like, which must read back whole.
+    pub fn encode_checked<T: Serialize + DeserializeOwned + PartialEq>(
         &self,
         what: &str,
         value: &T,
-        check: impl FnOnce(&T, &[u8]) -> Result<(), Loss>,
     ) -> Bytes {
         self.with_scratch(|scratch| {
             let encoded = self.encode(what, value, BODY_BYTES, scratch);
-            self.require_lossless(what, check(value, encoded));
+            self.require_lossless(what, lossless::check(value, encoded));
             Bytes::copy_from_slice(encoded)
         })
     }

@@ -59,10 +59,9 @@ fn check_struct(
         }
     });
     match first_unwritten.filter(|_| !is_sound) {
-        Some(path) => Err(Loss::at(
-            &path,
-            "is read but never written; if it is only scratch space, mark it #[serde(skip)]",
-        )),
+        Some(path) => {
+            Err(Loss::at(&path, "is read but never written; remove its #[serde(skip_serializing)]"))
+        }
         None => Ok(()),
     }
 }

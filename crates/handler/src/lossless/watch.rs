@@ -9,20 +9,14 @@ use std::mem::discriminant;
 
 use serde::de::value::StrDeserializer;
 use serde::de::{
-    Deserialize, DeserializeOwned, DeserializeSeed, Deserializer, EnumAccess, Error, MapAccess,
-    SeqAccess, VariantAccess, Visitor,
+    DeserializeOwned, DeserializeSeed, Deserializer, EnumAccess, Error, MapAccess, SeqAccess,
+    VariantAccess, Visitor,
 };
 use smallvec::SmallVec;
 
 use super::variants::Buffered;
 
 type Name = &'static str;
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum UnknownFields {
-    Ignore,
-    Refuse,
-}
 
 /// A struct or a struct variant, as its `Deserialize` describes it.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -43,8 +37,8 @@ impl Struct {
     }
 }
 
+#[derive(Default)]
 pub(super) struct Notes {
-    unknown: UnknownFields,
     structs: RefCell<SmallVec<[Struct; 4]>>,
     /// Stops decoding at this struct, to ask which of its fields has this name.
     question: Option<(Struct, Name)>,
@@ -57,13 +51,7 @@ pub(super) struct Notes {
 
 impl Notes {
     #[inline]
-    pub fn new(unknown: UnknownFields) -> Self {
-        let (structs, question, answer, buffered, has_buffer) = Default::default();
-        Self { unknown, structs, question, answer, buffered, has_buffer }
-    }
-
-    #[inline]
-    pub fn watch<D>(&self, inner: D) -> Watch<'_, D> {
+    fn watch<D>(&self, inner: D) -> Watch<'_, D> {
         Watch { inner, notes: self, within: "" }
     }
 
@@ -91,7 +79,7 @@ impl Notes {
 
     /// A number that stands for the field which has this name, in a struct that `text` contains.
     pub fn identify<T: DeserializeOwned>(text: &[u8], within: Struct, name: Name) -> Option<u64> {
-        let notes = Self { question: Some((within, name)), ..Self::new(UnknownFields::Ignore) };
+        let notes = Self { question: Some((within, name)), ..Self::default() };
         drop(notes.decode::<T>(text));
         notes.answer.get()
     }
@@ -172,6 +160,7 @@ impl<'de, X: Deserializer<'de>> Deserializer<'de> for Watch<'_, X> {
         deserialize_u8() deserialize_u16() deserialize_u32() deserialize_u64() deserialize_u128()
         deserialize_str() deserialize_string() deserialize_bytes() deserialize_byte_buf()
         deserialize_identifier() deserialize_option() deserialize_unit() deserialize_seq()
+        deserialize_ignored_any()
         deserialize_map() deserialize_tuple(length: usize) deserialize_unit_struct(name: Name)
         deserialize_newtype_struct(name: Name) deserialize_tuple_struct(name: Name, length: usize)
     }
@@ -211,17 +200,6 @@ impl<'de, X: Deserializer<'de>> Deserializer<'de> for Watch<'_, X> {
     ) -> Result<V::Value, X::Error> {
         let visitor = Watch { within: name, ..self.wrap(visitor) };
         self.inner.deserialize_enum(name, variants, visitor)
-    }
-
-    fn deserialize_ignored_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, X::Error> {
-        if self.notes.unknown == UnknownFields::Ignore || self.within.is_empty() {
-            return self.inner.deserialize_ignored_any(visitor);
-        }
-        // With `#[serde(tag)]`, a struct writes its own name into a field that it never reads.
-        if serde_json::Value::deserialize(self.inner)? == self.within {
-            return visitor.visit_unit();
-        }
-        Err(Error::custom(format_args!("{} does not read this field", self.within)))
     }
 }
 

@@ -15,7 +15,7 @@ thread_local! {
     static ENTROPY: Cell<Seal> = const { Cell::new(Seal(1)) };
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, PartialEq, Serialize, Deserialize)]
 struct Counter {
     total: u64,
 }

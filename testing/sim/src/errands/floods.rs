@@ -15,7 +15,7 @@ use crate::hosts::{Job, Purpose};
 use crate::plan::pick;
 use crate::workload::PATIENT;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, PartialEq, Serialize, Deserialize)]
 struct Sack {
     sand: String,
 }

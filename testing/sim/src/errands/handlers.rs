@@ -14,7 +14,7 @@ use twinrun_proto::{Name, Seal, Timestamp};
 
 use crate::Host;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Slip {
     pub id: usize,
     pub to: Name,
@@ -22,7 +22,7 @@ pub struct Slip {
     pub due: Timestamp,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, PartialEq, Serialize, Deserialize)]
 pub struct Desk {
     pub stamps: Vec<(Name, usize)>,
     /// Each effect whose outcome a handler learned, and whether it was performed.

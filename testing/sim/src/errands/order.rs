@@ -19,13 +19,13 @@ use crate::{Cluster, Failure, marks};
 
 const PILES: [&str; 2] = ["p0", "p1"];
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 struct Card {
     desk: Name,
     number: usize,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, PartialEq, Serialize, Deserialize)]
 struct Pile {
     cards: usize,
     /// The highest card from each desk.

@@ -1,0 +1,123 @@
+//! Takes JSON text apart by one level, and puts it together again. Numbers keep their digits.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
+use serde_json::value::RawValue;
+
+use super::Loss;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Kind {
+    Object,
+    Array,
+}
+
+#[derive(Clone)]
+pub(super) struct Member<'a> {
+    /// Empty for an element of an array.
+    pub key: String,
+    pub text: Cow<'a, str>,
+}
+
+/// An object, whose members are sorted by key, or an array.
+#[derive(Clone)]
+pub(super) struct Parts<'a> {
+    pub kind: Kind,
+    pub members: Vec<Member<'a>>,
+}
+
+impl<'a> Parts<'a> {
+    /// Gives `None` for a scalar.
+    pub fn of(text: &'a str) -> Result<Option<Self>, Loss> {
+        let member = |key, value: &'a RawValue| Member { key, text: value.get().into() };
+        Ok(match text.as_bytes().first() {
+            Some(b'{') => {
+                let members: BTreeMap<String, &RawValue> = serde_json::from_str(text)?;
+                let members = members.into_iter().map(|(key, value)| member(key, value)).collect();
+                Some(Self { kind: Kind::Object, members })
+            }
+            Some(b'[') => {
+                let elements: Vec<&RawValue> = serde_json::from_str(text)?;
+                let members = elements.into_iter().map(|it| member(String::new(), it)).collect();
+                Some(Self { kind: Kind::Array, members })
+            }
+            _ => None,
+        })
+    }
+
+    pub fn get(&self, key: &str) -> Option<&str> {
+        let index = self.members.binary_search_by(|member| member.key.as_str().cmp(key)).ok()?;
+        Some(&self.members[index].text)
+    }
+
+    /// A member's step in a path, such as `.balance` or `[3]`.
+    pub fn step(&self, index: usize) -> String {
+        match self.kind {
+            Kind::Object => format!(".{}", self.members[index].key),
+            Kind::Array => format!("[{index}]"),
+        }
+    }
+
+    pub fn to_owned_text(&self) -> Parts<'static> {
+        let own = |it: &Member| Member { key: it.key.clone(), text: it.text.to_string().into() };
+        Parts { kind: self.kind, members: self.members.iter().map(own).collect() }
+    }
+
+    /// The same kind of container, with only this member.
+    pub fn only(&self, index: usize) -> Self {
+        Self { kind: self.kind, members: vec![self.members[index].clone()] }
+    }
+
+    /// The text before and after the value of one member.
+    pub fn around(&self, index: usize) -> (String, String) {
+        let (open, close) = if self.kind == Kind::Object { ('{', '}') } else { ('[', ']') };
+        let label = |member: &Member| match self.kind {
+            Kind::Object => format!("{}:", serde_json::Value::from(&*member.key)),
+            Kind::Array => String::new(),
+        };
+        let (mut before, mut after) = (String::from(open), String::new());
+        for member in &self.members[..index] {
+            before.extend([&label(member), &*member.text, ","]);
+        }
+        before.push_str(&label(&self.members[index]));
+        for member in &self.members[index + 1..] {
+            after.extend([",", &label(member), &*member.text]);
+        }
+        after.push(close);
+        (before, after)
+    }
+
+    /// There must be at least one member.
+    pub fn text(&self) -> String {
+        let (before, after) = self.around(0);
+        [&before, &*self.members[0].text, &after].concat()
+    }
+}
+
+pub(super) fn is_number(text: &str) -> bool {
+    text.starts_with(|first: char| first == '-' || first.is_ascii_digit())
+}
+
+fn is_integer(text: &str) -> bool {
+    is_number(text) && !text.contains(['.', 'e', 'E'])
+}
+
+/// Whether two spellings, such as `5` and `5.0`, are exactly one number.
+pub(super) fn is_same_number(a: &str, b: &str) -> bool {
+    let exact = |text: &str| {
+        let float = text.parse::<f64>().ok();
+        float.filter(|float| !is_integer(text) || format!("{float:.0}") == text)
+    };
+    exact(a).is_some() && exact(a) == exact(b)
+}
+
+/// The first integer in this text that a `serde_json::Value` would round to a float.
+pub(crate) fn wide_integer(text: &str, path: &str) -> Option<Loss> {
+    let Some(parts) = Parts::of(text).ok()? else {
+        let fits = text.parse::<u64>().is_ok() || text.parse::<i64>().is_ok();
+        return (is_integer(text) && !fits).then(|| Loss::at(path, "has more than 64 bits"));
+    };
+    (parts.members.iter().enumerate())
+        .find_map(|(index, it)| wide_integer(&it.text, &format!("{path}{}", parts.step(index))))
+}

@@ -1,0 +1,189 @@
+//! A place in stored text, where a different value can be tried to see whether the type notices.
+//!
+//! Only the whole type can be decoded, and a large state may have tens of thousands of places to try.
+//! So each place is tried within an excerpt of the text, which leaves out as much of the rest as the
+//! type allows. An excerpt is used only if the value comes out of it as it does out of the whole.
+
+use std::cell::{Cell, OnceCell};
+use std::fmt::Display;
+use std::rc::Rc;
+
+use super::Loss;
+use super::parts::{Kind, Parts};
+
+/// The trials of one stored value may decode this much in all, which takes about a second.
+const TRIAL_BYTES: usize = 128 << 20;
+/// Leaving out a value of this length saves less than it costs to find out whether that works.
+const SHORT_BYTES: usize = 64;
+
+/// Decodes text as the type in question and encodes it again, if it can.
+pub(super) type Rewrite<'a> = &'a dyn Fn(&str) -> Option<Rc<str>>;
+
+pub(super) struct Trials<'a> {
+    rewrite: Rewrite<'a>,
+    spent: Cell<usize>,
+}
+
+impl<'a> Trials<'a> {
+    pub fn new(rewrite: Rewrite<'a>) -> Self {
+        Self { rewrite, spent: Cell::new(0) }
+    }
+}
+
+/// The text on both sides of a value.
+#[derive(Default)]
+struct Frame {
+    before: String,
+    after: String,
+}
+
+impl Frame {
+    /// The frame of a member of the container that this one frames.
+    fn enter(&self, parts: &Parts, index: usize) -> Self {
+        let (before, after) = parts.around(index);
+        Self { before: self.before.clone() + &before, after: after + &self.after }
+    }
+}
+
+struct Excerpt {
+    frame: Frame,
+    /// What it is rewritten as, with the stored value in the frame.
+    rewritten: Rc<str>,
+}
+
+pub(super) struct Place<'a> {
+    pub old: &'a str,
+    /// What the value is rewritten as, if it has been found again.
+    pub new: Option<&'a str>,
+    within: Option<(&'a Container<'a>, usize)>,
+    excerpt: OnceCell<Excerpt>,
+    trials: &'a Trials<'a>,
+}
+
+/// A place that holds an object or an array.
+pub(super) struct Container<'a> {
+    pub place: &'a Place<'a>,
+    pub parts: Parts<'a>,
+    /// The parts, each cut down as far as the type allows.
+    shortened: OnceCell<Parts<'static>>,
+}
+
+impl<'a> Container<'a> {
+    pub fn new(place: &'a Place<'a>, parts: Parts<'a>) -> Self {
+        Self { place, parts, shortened: OnceCell::new() }
+    }
+
+    pub fn member(&'a self, index: usize, new: Option<&'a str>) -> Place<'a> {
+        let (old, trials) = (&self.parts.members[index].text, self.place.trials);
+        Place { old, new, within: Some((self, index)), excerpt: OnceCell::new(), trials }
+    }
+
+    /// Whether the type notices this edit of the members.
+    pub fn notices(&self, edit: impl FnOnce(&mut Parts)) -> Result<bool, Loss> {
+        let mut edited = self.parts.clone();
+        edit(&mut edited);
+        self.place.notices(&edited.text())
+    }
+
+    fn excerpt_for(&self, index: usize, member: &Place) -> Result<Excerpt, Loss> {
+        let outer = self.place.excerpt()?;
+        if let Some(new) =
+            member.new.filter(|_| self.place.old.len() - member.old.len() > SHORT_BYTES)
+        {
+            let if_faithful = |frame: Frame| -> Result<_, Loss> {
+                let rewritten = member.rewrite(&frame, member.old)?.filter(|it| it.contains(new));
+                Ok(rewritten.map(|rewritten| Excerpt { frame, rewritten }))
+            };
+            // A map or a list decodes with one member, and a struct needs its other fields.
+            if let Some(alone) = if_faithful(outer.frame.enter(&self.parts.only(index), 0))? {
+                return Ok(alone);
+            }
+            let shorten = || self.place.shorten_members(&outer.frame, &self.parts);
+            let shortened = get_or_try_init(&self.shortened, shorten)?;
+            if let Some(among_short) = if_faithful(outer.frame.enter(shortened, index))? {
+                return Ok(among_short);
+            }
+        }
+        let frame = outer.frame.enter(&self.parts, index);
+        Ok(Excerpt { frame, rewritten: outer.rewritten.clone() })
+    }
+}
+
+impl<'a> Place<'a> {
+    pub fn whole(old: &'a str, new: &'a str, trials: &'a Trials) -> Self {
+        let excerpt = Excerpt { frame: Frame::default(), rewritten: new.into() };
+        Self { old, new: Some(new), within: None, excerpt: excerpt.into(), trials }
+    }
+
+    pub fn loss(&self, what: impl Display) -> Loss {
+        Loss::at(&self.path(), what)
+    }
+
+    /// Whether the type refuses this other value here, or would store something else for it.
+    pub fn notices(&self, other: &str) -> Result<bool, Loss> {
+        let Excerpt { frame, rewritten } = self.excerpt()?;
+        Ok(self.rewrite(frame, other)?.as_ref() != Some(rewritten))
+    }
+
+    fn path(&self) -> String {
+        let path = |(outer, index): (&Container, _)| outer.place.path() + &outer.parts.step(index);
+        self.within.map(path).unwrap_or_default()
+    }
+
+    fn excerpt(&self) -> Result<&Excerpt, Loss> {
+        get_or_try_init(&self.excerpt, || {
+            let (container, index) = self.within.expect("the whole is its own excerpt");
+            container.excerpt_for(index, self)
+        })
+    }
+
+    fn rewrite(&self, frame: &Frame, value: &str) -> Result<Option<Rc<str>>, Loss> {
+        let Trials { rewrite, spent } = self.trials;
+        let text = [&frame.before, value, &frame.after].concat();
+        spent.update(|spent| spent + text.len());
+        if spent.get() > TRIAL_BYTES {
+            return Err(self.loss("is one of too many changes to check"));
+        }
+        Ok(rewrite(&text))
+    }
+
+    fn shorten_members(&self, frame: &Frame, parts: &Parts) -> Result<Parts<'static>, Loss> {
+        let mut parts = parts.to_owned_text();
+        for index in 0..parts.members.len() {
+            let text = &parts.members[index].text;
+            if text.len() > SHORT_BYTES {
+                parts.members[index].text = self.shorten(&frame.enter(&parts, index), text)?.into();
+            }
+        }
+        Ok(parts)
+    }
+
+    /// A short value that decodes where this long one does, or else the long one.
+    fn shorten(&self, frame: &Frame, long: &str) -> Result<String, Loss> {
+        let parts = Parts::of(long)?;
+        let empty = match parts.as_ref().map(|parts| parts.kind) {
+            Some(Kind::Object) => "{}",
+            Some(Kind::Array) => "[]",
+            None => "\"\"",
+        };
+        if self.rewrite(frame, empty)?.is_some() {
+            return Ok(empty.into());
+        }
+        let Some(all) = parts.filter(|parts| !parts.members.is_empty()) else {
+            return Ok(long.into());
+        };
+        let first = all.only(0);
+        let kept = if self.rewrite(frame, &first.text())?.is_some() { first } else { all };
+        Ok(self.shorten_members(frame, &kept)?.text())
+    }
+}
+
+fn get_or_try_init<T>(
+    cell: &OnceCell<T>,
+    make: impl FnOnce() -> Result<T, Loss>,
+) -> Result<&T, Loss> {
+    match cell.get() {
+        Some(made) => Ok(made),
+        None => make().map(|made| cell.get_or_init(|| made)),
+    }
+}
