@@ -8,7 +8,7 @@ on it in CI. Tests that were aimed at 0.3's promises then found losses and wrong
 ## The decision
 
 `8e97e64` holds all of that work, with its journal. `76daf2c` returns the tree to 0.3's. Its bug fixes come back one at a time, each with its test and its own file here.
-Mending the newer tree was rejected: it adds about 25,000 lines that nobody had tried to break, to a ledger.
+Mending the newer tree was rejected: it adds about 22,000 lines of Rust that nobody had tried to break, to a ledger.
 
 ## A full stop, where 0.3 promised a rolling upgrade
 

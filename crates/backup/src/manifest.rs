@@ -1,6 +1,6 @@
 //! The file that describes a backup. It is written last, so a folder without it is incomplete.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use anyhow::{Context, ensure};
@@ -33,6 +33,9 @@ pub struct Manifest {
     /// A restored cluster carries on with it.
     pub split: Option<Split>,
     pub services: BTreeMap<Name, ServicePolicy>,
+    /// Formats 1 to 3 have none, and it is left out of their seals as the salt is.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub paused_handlers: BTreeSet<Name>,
     /// The seal of each shard's head. With no split, one more than `slots` has is that of a spare.
     pub heads: Vec<Seal>,
 }
@@ -98,6 +101,7 @@ impl From<Format1> for Manifest {
             cluster,
             history: None,
             salt: None,
+            paused_handlers: BTreeSet::new(),
             taken,
             copies: shape.copies,
             slots,

@@ -7,7 +7,7 @@
 //! No history is drawn here. The keepers agree on a new one when they first meet, so two restores
 //! of one backup are two histories.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -16,7 +16,6 @@ use rayon::prelude::*;
 use twinrun_keeper::image::restored_log;
 use twinrun_net::Identity;
 use twinrun_net::config::Config;
-use twinrun_net::provision::private_folder;
 use twinrun_proto::disk::{Disk, LogWrite};
 use twinrun_proto::history::Beginning;
 use twinrun_proto::view::{OTHER_SERVICES, View};
@@ -39,9 +38,12 @@ impl Backup {
     pub fn restore(&self, keeper: &Keeper) -> anyhow::Result<()> {
         self.check_fit(keeper)?;
         let Keeper { identity, config, data_dir: path } = keeper;
-        private_folder(path)?;
         let data_dir = DataDir::at(path);
+        // A keeper that waits in this folder writes to it under the same lock.
+        let lock = data_dir.lock()?;
+        check_empty(path)?;
         data_dir.begin_restore()?;
+        drop(lock);
         let storage = Storage::open(path, Default::default())?;
 
         let view = self.first_view(config);
@@ -60,7 +62,7 @@ impl Backup {
     }
 
     fn check_fit(&self, keeper: &Keeper) -> anyhow::Result<()> {
-        let Keeper { identity: Identity { cluster, name, .. }, config, data_dir } = keeper;
+        let Keeper { identity: Identity { cluster, name, .. }, config, .. } = keeper;
         ensure!(
             *cluster != self.manifest.cluster,
             "these credentials are of the cluster that was backed up, whose nodes must never meet \
@@ -70,22 +72,15 @@ impl Backup {
             config.founders.iter().any(|founder| founder.name == *name),
             "{name} is not among the configuration's founders; it needs no restore"
         );
-        if data_dir.try_exists()? {
-            let shown = data_dir.display();
-            let mut entries =
-                data_dir.read_dir().with_context(|| format!("cannot read {shown}"))?;
-            let is_empty =
-                entries.all(|entry| entry.is_ok_and(|it| it.file_name() == "lost+found"));
-            ensure!(is_empty, "{shown} is not empty, and a restore overwrites nothing");
-        }
         Ok(())
     }
 
-    /// The founding view, with every service paused.
+    /// The founding view, with every service paused, and the handlers that were.
     fn first_view(&self, config: &Config) -> View {
         let mut view = config.view_with(self.manifest.slots.clone(), self.manifest.split);
         view.beginning = Beginning::of_backup(Seal::of(&self.manifest), self.manifest.salt);
         view.place_spare(self.manifest.shards());
+        view.paused_handlers = self.manifest.paused_handlers.clone();
         view.services = self.manifest.services.clone();
         view.services.entry(OTHER_SERVICES.into()).or_default();
         view.services
@@ -107,6 +102,14 @@ impl Backup {
         let effects = &self.cut.surveys()[usize::from(shard.0)].held().effects;
         Ok(restored_log(shard, &head, effects, self.manifest.taken))
     }
+}
+
+fn check_empty(data_dir: &Path) -> anyhow::Result<()> {
+    let shown = data_dir.display();
+    let mut entries = data_dir.read_dir().with_context(|| format!("cannot read {shown}"))?;
+    let is_empty = entries.all(|entry| entry.is_ok_and(|it| it.file_name() == "lost+found"));
+    ensure!(is_empty, "{shown} is not empty, and a restore overwrites nothing");
+    Ok(())
 }
 
 /// Storage would wait for room for ever.

@@ -104,6 +104,7 @@ async fn attempt(source: &Source, dir: &Path) -> anyhow::Result<Backup> {
         slots: view.slots.clone(),
         split,
         services: view.services.clone(),
+        paused_handlers: view.paused_handlers.clone(),
         heads: parts.iter().map(|part| part.head.seal()).collect(),
     };
     manifest.write(dir)?;

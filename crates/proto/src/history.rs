@@ -29,6 +29,10 @@ impl fmt::Debug for HistoryId {
     }
 }
 
+/// Tells one restore of a keeper's disk from every other, even of the same backup.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoreId(#[serde(with = "crate::word")] pub u64);
+
 /// The data that a history starts with.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Beginning {
@@ -55,6 +59,10 @@ impl Beginning {
             Self::Founding(salt) | Self::SaltedBackup(_, salt) => Some(salt),
             Self::Empty | Self::Backup(_) | Self::Migration => None,
         }
+    }
+
+    pub fn is_backup(self) -> bool {
+        matches!(self, Self::Backup(_) | Self::SaltedBackup(..))
     }
 
     pub fn may_be_from_release_0_1(self) -> bool {
@@ -87,7 +95,7 @@ pub type StandingReply = Sealed<Result<Standing, NotFounded>>;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Standing {
     /// It has none yet. `founding` is the seal of what its configuration would found.
-    Waiting { holds: Beginning, founding: Seal },
+    Waiting { holds: Beginning, restore: Option<RestoreId>, founding: Seal },
     /// `is_serving` says that its replicas have leaders, which a stray keeper's never do.
     Member { view: Arc<View>, is_serving: bool },
     /// It has a history, and waits for a peer to replace its damaged view.

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::effect::Salt;
 use crate::evidence::Evidence;
-use crate::history::Beginning;
+use crate::history::{Beginning, RestoreId};
 use crate::outcome::AttemptId;
 use crate::slots::{Cancellation, SlotMap, Split, SplitOrder};
 use crate::version::{Version, Versions};
@@ -61,7 +61,10 @@ pub struct View {
 
 /// The fields that a view has from [`Version::THIRD`] on. In an earlier one they are the defaults.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Added {}
+pub struct Added {
+    /// The restored disks that this history began with. No other restored disk may join it.
+    pub restores: BTreeMap<NodeId, RestoreId>,
+}
 
 /// Where the directory wants a shard. Who votes is in the shard's own log, and its leader changes
 /// that, one safe step at a time, until it matches.

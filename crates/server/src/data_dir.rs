@@ -5,6 +5,7 @@
 //! written three times: in `owner`, in `view`, and as the name of an empty file.
 
 mod format_1;
+mod lock;
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};

@@ -7,7 +7,7 @@
 //! One keeper draws the history, after it has seen that no founder has one, and the others then
 //! join it like any newcomer. So two commands at once, or a crash halfway, still make one history.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -18,7 +18,8 @@ use twinrun_client::survey::{self, Survey, Witness};
 use twinrun_net::config::{Config, FOUNDING};
 use twinrun_net::{Connection, Listener, Node, Peer, Retries, Scope};
 use twinrun_proto::effect::Salt;
-use twinrun_proto::history::{Beginning, NotFounded, Standing, StandingAsk};
+use twinrun_proto::history::{Beginning, NotFounded, RestoreId, Standing, StandingAsk};
+use twinrun_proto::version::Version;
 use twinrun_proto::view::{Role, View};
 use twinrun_proto::{HistoryId, NodeId, Sealed};
 
@@ -70,10 +71,10 @@ impl Newcomer {
         loop {
             let survey = self.survey(|it| it.witnesses.iter().any(|it| self.settles_it(it))).await;
             let mut view = self.view.lock().await;
-            if view.is_none()
-                && let Some(chosen) = self.choose(&survey, began.elapsed())?
-            {
-                *view = Some(self.enter(chosen)?);
+            if view.is_none() {
+                self.check_still_empty()?;
+                let chosen = self.choose(&survey, began.elapsed())?;
+                *view = chosen.map(|chosen| self.enter(chosen)).transpose()?;
             }
             if let Some(view) = view.as_ref() {
                 return Ok(view.clone());
@@ -90,22 +91,40 @@ impl Newcomer {
 
     async fn answer(self, link: Connection) {
         answer(link, async |ask| match ask {
-            StandingAsk::Tell => Ok(self.standing()),
+            StandingAsk::Tell => self.standing().map_err(refused),
             StandingAsk::Found => self.found().await,
         })
         .await;
     }
 
     /// It never waits for the lock: a keeper that holds its own may be surveying this one.
-    fn standing(&self) -> Standing {
-        match (self.view.try_lock().ok().and_then(|view| view.clone()), self.past.history()) {
+    fn standing(&self) -> anyhow::Result<Standing> {
+        let view = self.view.try_lock().ok().and_then(|view| view.clone());
+        Ok(match (view, self.past.history()) {
             (Some(view), _) => Standing::Member { view, is_serving: false },
             (None, Some(history)) => Standing::Viewless(history),
-            (None, None) => Standing::Waiting {
-                holds: self.past.holds(),
-                founding: self.config.founding_seal(),
-            },
+            (None, None) => {
+                self.check_still_empty()?;
+                let (holds, restore) = (self.past.holds(), self.restore());
+                Standing::Waiting { holds, restore, founding: self.config.founding_seal() }
+            }
+        })
+    }
+
+    /// Fails if the disk held nothing at the start, and holds something now.
+    fn check_still_empty(&self) -> anyhow::Result<()> {
+        if *self.past == Past::Nothing
+            && self.data_dir.past(&self.node.identity(), &self.config)? != Past::Nothing
+        {
+            return Err(self.data_dir.changed());
         }
+        Ok(())
+    }
+
+    /// The restore that filled this disk, if no history has begun on it.
+    fn restore(&self) -> Option<RestoreId> {
+        let Past::Unstarted(view) = &*self.past else { return None };
+        view.added.restores.get(&self.node.id()).copied()
     }
 
     fn settles_it(&self, witness: &Witness) -> bool {
@@ -123,6 +142,7 @@ impl Newcomer {
                 || waited > LONE_WITNESS_WAIT;
             if is_credible {
                 self.check_fit(view.beginning, &witness.address)?;
+                self.check_began_here(view, &witness.address)?;
             }
             return Ok(is_credible.then(|| View::clone(view)));
         }
@@ -134,7 +154,23 @@ impl Newcomer {
         };
         let is_first = self.founders().find(|it| holders.contains(it)) == Some(self.node.id());
         let may_start = is_first && self.check_founders(survey).is_ok() && has_every_shard();
-        Ok(may_start.then(|| with_new_history(View::clone(view))))
+        let mut view = View::clone(view);
+        view.added.restores = restores(survey);
+        Ok(may_start.then(|| with_new_history(view)))
+    }
+
+    /// An earlier restore of the same backup has the same beginning. Its history has moved on, and
+    /// its services may have been resumed.
+    fn check_began_here(&self, theirs: &View, address: &str) -> anyhow::Result<()> {
+        let began_with = theirs.added.restores.get(&self.node.id());
+        ensure!(
+            self.restore().is_none_or(|ours| began_with == Some(&ours)),
+            "the keeper at {address} has timeline {}, which began without this restored disk; \
+             two restores must never be mixed, so restore that keeper again if it is left over \
+             from an earlier one, or else empty this keeper's data directory",
+            theirs.history
+        );
+        Ok(())
     }
 
     /// The waiting keepers whose disks hold the same data as this one's.
@@ -187,7 +223,7 @@ impl Newcomer {
         let beginning = Beginning::Founding(Salt::new(rand::random_range(1..=u64::MAX)));
         let founded =
             self.enter(with_new_history(View { beginning, ..self.config.founding_view() }));
-        let founded = founded.map_err(|error| NotFounded::Refused(format!("{error:#}")))?;
+        let founded = founded.map_err(refused)?;
         *view = Some(founded.clone());
         Ok(Standing::Member { view: founded, is_serving: false })
     }
@@ -225,6 +261,9 @@ impl Newcomer {
     fn enter(&self, view: View) -> anyhow::Result<Arc<View>> {
         let (has, says) = (view.shape.copies, self.config.copies);
         ensure!(has == says, "the cluster runs {has} copies, and the configuration says {says}");
+        // Storage has locked any folder that held something.
+        let _lock = (*self.past == Past::Nothing).then(|| self.data_dir.lock()).transpose()?;
+        self.check_still_empty()?;
         // A restart writes nothing here, as its disk may be full.
         if !matches!(*self.past, Past::Member(_)) || !self.data_dir.is_bound() {
             self.data_dir.enter(&self.node.identity(), &view)?;
@@ -268,6 +307,33 @@ async fn answer(
     }
     // A large view takes more than one write, so the link stays until the other end hangs up.
     let _ = timeout(ASK_TIME, receiver.recv()).await;
+}
+
+/// Gives a restored disk its ID, before anyone hears of it. It is drawn here and not by the
+/// restore, so that each copy of a freshly restored disk gets its own.
+pub fn identify_restore(past: &mut Past, data_dir: &DataDir, node: &Node) -> anyhow::Result<()> {
+    if let Past::Unstarted(view) = past
+        && view.beginning.is_backup()
+        && view.added.restores.is_empty()
+    {
+        // An earlier release may have made the restore, and its views store no such ID.
+        view.protocol = view.protocol.max(Version::THIRD);
+        view.added.restores.insert(node.id(), RestoreId(rand::random()));
+        data_dir.enter(&node.identity(), view)?;
+    }
+    Ok(())
+}
+
+fn restores(survey: &Survey) -> BTreeMap<NodeId, RestoreId> {
+    let restore = |witness: &Witness| match witness.standing {
+        Standing::Waiting { restore, .. } => Some((witness.keeper, restore?)),
+        _ => None,
+    };
+    survey.witnesses.iter().filter_map(restore).collect()
+}
+
+fn refused(error: anyhow::Error) -> NotFounded {
+    NotFounded::Refused(format!("{error:#}"))
 }
 
 fn with_new_history(view: View) -> View {

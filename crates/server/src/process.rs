@@ -14,7 +14,7 @@ use twinrun_storage::Storage;
 
 use crate::data_dir::{DataDir, Past};
 use crate::disk_faults::storage_options;
-use crate::founding::{Newcomer, answer_as_member};
+use crate::founding::{Newcomer, answer_as_member, identify_restore};
 use crate::lane::Lanes;
 use crate::listing::keep_listed;
 use crate::{Args, http, threads};
@@ -34,13 +34,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let config = node.config().context("the configuration is loaded at the start")?;
 
     let data_dir = DataDir::at(&args.data_dir);
-    let past = data_dir.past(&node.identity(), &config)?;
+    let mut past = data_dir.past(&node.identity(), &config)?;
     if let Past::Member(view) = &past {
         node.adopt_version(view.protocol)?;
     }
     // The ports stay closed while this loads, which tells the peers not to wait for us. A folder
     // that holds nothing is left untouched until the keeper has a history.
     let storage = (past != Past::Nothing).then(|| open_storage(&args, &node)).transpose()?;
+    identify_restore(&mut past, &data_dir, &node)?;
 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let served = runtime.block_on(async {
@@ -74,6 +75,7 @@ async fn serve(
     listener: Listener,
     told_to_stop: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
+    let disk_replaced = data_dir.replaced();
     let http_listener = twinrun_net::bind(args.http)?;
     let lanes = Lanes::start(&node, storage, &data_dir, view)?;
     let http = http::Server::start(args, http_listener, &node, &lanes)?;
@@ -84,6 +86,7 @@ async fn serve(
     tokio::select! {
         () = told_to_stop => {}
         left_behind = follow_version(&node, lanes.watch_view()) => return left_behind,
+        error = disk_replaced => return Err(error),
     }
     tracing::info!("draining");
     let drain = async {

@@ -87,3 +87,47 @@ fn only_the_effects_of_a_clients_invocation_have_the_same_key_after_a_restore() 
     assert_eq!((histories.len(), keys(0), keys(1)), (4, 2, 4), "{seen:?}");
     assert!(seen[2..].iter().all(|(_, keys)| keys[0] == seen[1].1[0]), "{seen:?}");
 }
+
+#[test]
+fn a_restored_keeper_does_not_join_an_earlier_restore_of_the_same_backup() {
+    let dir = TempDir::new().unwrap();
+    let at = |name: &str| dir.path().join(name);
+    Site::start(&at("old"), |_| {}).backup(&at("backup"));
+    let (folder, _) = Cluster::configure(&options(&at("new"))).unwrap();
+    let restore = |keeper| restore(&at("backup"), &folder, &at("new"), keeper);
+
+    KEEPERS.into_iter().for_each(restore);
+    let drill = Site::start(&at("new"), |_| {});
+    drill.run("service resume *");
+    let drills_history = history(&drill);
+    drop(drill);
+
+    KEEPERS[..2].iter().copied().for_each(restore);
+    let refusal = Cluster::start(options(&at("new"))).err().unwrap().to_string();
+    assert!(refusal.contains("began without this restored disk"), "{refusal}");
+
+    restore(KEEPERS[2]);
+    let new = Site::start(&at("new"), |_| {});
+    assert_ne!(history(&new), drills_history);
+    assert!(new.client.view().policy("bank").paused);
+}
+
+#[test]
+fn a_handler_that_was_paused_in_the_backup_stays_paused() {
+    let dir = TempDir::new().unwrap();
+    let at = |name: &str| dir.path().join(name);
+    let old = Site::start(&at("old"), |_| {});
+    old.fund("alice", 100);
+    old.run("handler pause account/credit");
+    old.submit("account/alice transfer", "rent", json!({"to": "bob", "amount": 30}));
+    eventually("the debit commits", || old.balance("alice") == 70);
+    old.backup(&at("backup"));
+    drop(old);
+
+    let new = Site::restore(&at("backup"), &at("new"), |_| {});
+    assert!(new.run("handler").contains("account/credit"));
+    eventually("the credit is listed", || new.run("sends").contains("account/bob"));
+    assert_eq!(new.balance("bob"), 0);
+    new.run("handler resume account/credit");
+    eventually("the credit arrives", || new.balance("bob") == 30);
+}

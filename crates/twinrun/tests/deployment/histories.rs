@@ -61,6 +61,53 @@ fn empty_founders_wait_for_one_command_which_cannot_be_repeated() {
     assert_eq!(http.get("/v1/entities/account/alice").0, 404);
 }
 
+/// Returns once the keeper has ended by itself, and has said why.
+fn assert_stops_at_the_change(cluster: &mut Cluster, keeper: &str) {
+    eventually("the keeper stops", || {
+        cluster.reap();
+        cluster.processes().all(|(name, _)| name != keeper)
+    });
+    let log = fs::read_to_string(&cluster.manifest().node(keeper).unwrap().log).unwrap();
+    assert!(log.contains("has changed since this keeper started"), "{log}");
+}
+
+#[test]
+fn nothing_is_founded_over_disks_that_were_mounted_late() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut cluster = small_cluster(dir.path());
+    let http = Http::of(cluster.manifest(), "keeper-1");
+    assert_eq!(http.deposit("alice", "1").0, 200);
+    FOUNDERS.iter().for_each(|keeper| cluster.kill(keeper).unwrap());
+    let volume = |keeper: &str| dir.path().join(format!("volume-of-{keeper}"));
+    for keeper in FOUNDERS {
+        fs::rename(data_dir(&cluster, keeper), volume(keeper)).unwrap();
+        cluster.restart(keeper).unwrap();
+    }
+    eventually("every keeper waits", || {
+        let waiting = twinrun(dir.path(), &["status", "--cluster", "."]).unwrap_err();
+        waiting.matches("waits for `twinrun found`").count() == FOUNDERS.len()
+    });
+
+    FOUNDERS.iter().for_each(|it| fs::rename(volume(it), data_dir(&cluster, it)).unwrap());
+    twinrun(dir.path(), &["found", "--cluster", ".", "--wait", "1"]).unwrap_err();
+    FOUNDERS.iter().for_each(|keeper| assert_stops_at_the_change(&mut cluster, keeper));
+    FOUNDERS.iter().for_each(|keeper| cluster.restart(keeper).unwrap());
+    cluster.wait_until_ready().unwrap();
+    assert_eq!(http.balance("alice"), 1);
+}
+
+#[test]
+fn a_serving_keeper_stops_when_another_disk_takes_the_place_of_its_own() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut cluster = small_cluster(dir.path());
+    let (disk, other) = (data_dir(&cluster, "keeper-0").to_owned(), dir.path().join("other"));
+    fs::create_dir(&other).unwrap();
+    // A mount swaps the two in one step, and leaves no moment at which the path leads nowhere.
+    let (here, flags) = (rustix::fs::CWD, rustix::fs::RenameFlags::EXCHANGE);
+    rustix::fs::renameat_with(here, &disk, here, &other, flags).unwrap();
+    assert_stops_at_the_change(&mut cluster, "keeper-0");
+}
+
 #[test]
 fn removed_founders_with_empty_disks_found_no_second_cluster() {
     let dir = tempfile::tempdir().unwrap();
