@@ -221,6 +221,10 @@ pub trait Store: Send {
         0
     }
 
+    /// Has the saved checkpoint's files checked in the background, apart from the rows that a scan
+    /// reads. [`Store::check`] then fails if a restart could not load them.
+    fn verify_checkpoint(&mut self) {}
+
     /// Every row as it is now, once each, in any order, unaffected by later puts.
     fn scan(&mut self) -> Box<dyn Scan>;
 }

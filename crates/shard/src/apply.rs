@@ -124,6 +124,10 @@ impl<'e> Parts<'_, 'e> {
                 ensure(cx.layout().owns(&entity), FOREIGN_QUESTION)?;
                 keys::recall(cx, entity, id, nonce)?
             }
+            Item::RecallPadded { entity, padded } => {
+                ensure(cx.layout().owns(&entity), FOREIGN_QUESTION)?;
+                keys::recall_padded(cx, entity, &padded)?
+            }
             Item::Cancel(cancellation) => keys::cancel(cx, cancellation)?,
             Item::Unpad { request, padded } => keys::unpad(cx, &request, &padded)?,
             Item::Split(step) => split::step(cx, self.split, outbox, history, step)?,

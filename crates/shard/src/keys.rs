@@ -14,10 +14,13 @@ use crate::tables::Tables;
 /// The spellings under which release 0.1 may have stored a key that now arrives without its spaces.
 ///
 /// HTTP drops the spaces round a header's value before a keeper sees it. IDs are hashes, so they cannot
-/// be searched, and each spelling costs every new invocation a lookup. These are the likely slips.
+/// be searched, and each spelling costs every new invocation a lookup. These have up to four spaces.
 pub fn paddings_of(key: &str) -> impl Iterator<Item = Name> {
-    let paddings = [("", " "), (" ", ""), (" ", " "), ("", "  ")];
-    paddings.into_iter().map(move |(before, after)| [before, key, after].into_iter().collect())
+    const SPACES: &str = "    ";
+    let counts = (1..=SPACES.len()).flat_map(|all| (0..=all).map(move |it| (it, all - it)));
+    counts.map(move |(before, after)| {
+        [&SPACES[..before], key, &SPACES[..after]].into_iter().collect()
+    })
 }
 
 impl Tables {
@@ -42,15 +45,32 @@ pub fn recall(
     nonce: Seal,
 ) -> Result<(), Damaged> {
     let answer = match cx.tables.conclusion(&entity, id)? {
-        Some(conclusion) => {
-            let root = entity.shard(cx.entry.shape.shards);
-            let sends = sends::progress(cx.tables, root, &conclusion)?;
-            Answer::Concluded(entity, Concluded { id, conclusion, sends })
-        }
+        Some(conclusion) => concluded(cx, entity, id, conclusion)?,
         None => Answer::Unused(Unused { id, nonce }),
     };
     cx.output.answer(answer);
     Ok(())
+}
+
+/// Answers a recall or a cancellation with the outcome that its key has under the spelling `padded`.
+pub fn recall_padded(cx: &mut Context, entity: Entity, padded: &Name) -> Result<(), Halt> {
+    let stored = cx.tables.conclusion(&entity, InvocationId::of(&entity, padded))?;
+    let stored = stored.ok_or(Halt::Void("a recall of no padded key"))?;
+    let id = InvocationId::of(&entity, padded.trim_matches(' '));
+    let answer = concluded(cx, entity, id, stored)?;
+    cx.output.answer(answer);
+    Ok(())
+}
+
+fn concluded(
+    cx: &mut Context,
+    entity: Entity,
+    id: InvocationId,
+    conclusion: Conclusion,
+) -> Result<Answer, Damaged> {
+    let root = entity.shard(cx.entry.shape.shards);
+    let sends = sends::progress(cx.tables, root, &conclusion)?;
+    Ok(Answer::Concluded(entity, Concluded { id, conclusion, sends }))
 }
 
 /// A cancelled key has an ID row like any other, so whatever keeps an ID from running twice keeps

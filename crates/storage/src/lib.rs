@@ -23,6 +23,7 @@ use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use twinrun_proto::disk::Disk;
 
@@ -69,12 +70,18 @@ pub type BeforeSync = dyn Fn(&File, Range<u64>) -> io::Result<()> + Send + Sync;
 struct Sizes {
     segment_bytes: u64,
     spill_bytes: usize,
+    /// The pause between two scrubs of the log.
+    scrub_interval: Duration,
 }
 
 impl Sizes {
     /// Replicas store the same bytes. With one spill size, all three would spill at the same moment.
     fn production() -> Self {
-        Self { segment_bytes: 64 << 20, spill_bytes: rand::random_range(10 << 20..16 << 20) }
+        Self {
+            segment_bytes: 64 << 20,
+            spill_bytes: rand::random_range(10 << 20..16 << 20),
+            scrub_interval: Duration::from_secs(600),
+        }
     }
 }
 
@@ -114,7 +121,7 @@ impl Storage {
         let load = || {
             let volume = Arc::new(Volume::new(dir)?);
             let cache_bytes = options.index_cache_bytes.unwrap_or_else(|| memory::limit() / 8);
-            let log = Log::open(directory.log(), &volume, options, sizes.segment_bytes)?;
+            let log = Log::open(directory.log(), &volume, options, sizes)?;
             let stores = Stores::open(directory.stores(), &volume, sizes.spill_bytes, cache_bytes)?;
             Ok((volume, log, stores))
         };

@@ -37,6 +37,11 @@ impl<Job: Send + 'static> Worker<Job> {
         Ok(Self { jobs, _thread: Joined(Some(thread)) })
     }
 
+    /// Whoever holds one must be dropped before this worker is.
+    pub fn sender(&self) -> Sender<Job> {
+        self.jobs.clone()
+    }
+
     pub fn send(&self, job: Job) {
         self.jobs.send(job).expect("a worker runs until its queue is closed");
     }

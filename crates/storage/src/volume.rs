@@ -2,6 +2,7 @@
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Read};
+use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
@@ -222,6 +223,19 @@ pub fn read_durable(mut file: &File, buffer: &mut Vec<u8>) -> io::Result<()> {
     fadvise(file, 0, None, Advice::DontNeed)?;
     buffer.clear();
     file.read_to_end(buffer).map(drop)
+}
+
+/// Reads a synced part of a file from the device and by its path, as a restart would. `None` means
+/// that the file is gone, short or unreadable. An error, such as too many open files, shows no damage.
+pub fn reread(path: &Path, part: Range<u64>) -> io::Result<Option<Vec<u8>>> {
+    let file = match File::open(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        file => file?,
+    };
+    let length = part.end - part.start;
+    fadvise(&file, part.start, length.try_into().ok(), Advice::DontNeed)?;
+    let mut bytes = vec![0; length as usize];
+    Ok(file.read_exact_at(&mut bytes, part.start).ok().map(|()| bytes))
 }
 
 /// Deletes a file that nothing refers to. One that stays is found again at the next start.

@@ -101,7 +101,10 @@ impl Admin {
             if is_under_way && matches!(view.splitting, SplitOrder::Cancel(_)) {
                 tokio::time::sleep(SPLIT_POLL).await;
             } else if is_under_way || view.slots.next_shard() > split.child {
-                let why = format!("it is too late: shard {} has begun its handover", split.parent);
+                let why = format!(
+                    "it is too late: shard {} has begun its handover, or has been through a forced recovery and cannot rule that out",
+                    split.parent
+                );
                 return Err(Error::Conflict(why));
             } else {
                 return Ok(split);

@@ -13,9 +13,10 @@ use twinrun_proto::request::Cancellation;
 use twinrun_proto::{Entity, InvocationId, Moment, Name, Seal, limits, names};
 use twinrun_scheduler::Scheduler;
 use twinrun_shard::entry::Item;
-use twinrun_shard::{Tables, WARM_KEYS, paddings_of};
+use twinrun_shard::{Tables, WARM_KEYS};
 
 use super::invocation::{Invocation, is_large};
+use super::padded_keys;
 use super::proposal::Proposal;
 use super::questions::disk_is_full;
 use super::queues::Queues;
@@ -70,6 +71,12 @@ impl Admission {
         (queues, proposal): (&mut Queues, &mut Proposal),
         out: &mut Out,
     ) -> Result<(), Damaged> {
+        if let EntityAsk::Recall { entity, key, .. }
+        | EntityAsk::Cancel(Cancellation { entity, key, .. }) = &ask
+            && padded_keys::answer(env, asker, (entity, key), (queues, tables), proposal, out)?
+        {
+            return Ok(());
+        }
         match ask {
             EntityAsk::Invoke(request) => match check(&request) {
                 Ok(()) => self.arrivals.push((asker, request)),
@@ -139,7 +146,8 @@ impl Admission {
                     || tables.conclusion(request.entity(), id)?.is_some()
                 {
                     repeat(env, asker, (request.entity().clone(), id), tables, proposal, out)?;
-                } else if let Some(padded) = padded_key(env, &request, queues, tables)? {
+                } else if let Some(padded) = padded_keys::of_request(env, &request, queues, tables)?
+                {
                     let entity = request.entity().clone();
                     if queues.open.contains(InvocationId::of(&entity, &padded)) {
                         out.reply(asker, still_running());
@@ -178,28 +186,6 @@ fn repeat(
     Ok(())
 }
 
-/// The key with spaces round it under which release 0.1 began this request, if it did.
-fn padded_key(
-    env: &Env,
-    request: &EncodedRequest,
-    queues: &Queues,
-    tables: &mut Tables,
-) -> Result<Option<Name>, Damaged> {
-    if !env.view.beginning.may_be_from_release_0_1() {
-        return Ok(None);
-    }
-    for padded in request.idempotency_key().into_iter().flat_map(paddings_of) {
-        let id = InvocationId::of(request.entity(), &padded);
-        if queues.open.contains(id)
-            || tables.size_of(&id)? > 0
-                && tables.conclusion_under(&padded, &request.decode())?.is_some()
-        {
-            return Ok(Some(padded));
-        }
-    }
-    Ok(None)
-}
-
 /// Why a new call is not started, if it is not.
 fn refusal(env: &Env, limit: usize, queues: &Queues, request: &EncodedRequest) -> Option<Reply> {
     // No entity, and no slow lookup, gets more than is left over for all the others.
@@ -230,7 +216,7 @@ fn portion(in_office: Duration, waiting: usize) -> usize {
     }
 }
 
-fn still_running() -> Reply {
+pub(super) fn still_running() -> Reply {
     Reply::Unavailable { message: "this invocation is still running".into() }
 }
 

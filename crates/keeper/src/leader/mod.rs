@@ -24,6 +24,7 @@ mod invocation;
 mod listing;
 mod load;
 mod operator;
+mod padded_keys;
 mod proposal;
 mod questions;
 mod queues;

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use twinrun_proto::proof::Proven;
 use twinrun_proto::stream::{Batch, SendId, StreamId};
 use twinrun_proto::{InvocationId, Moment, ShardId, limits};
+use twinrun_replication::consensus::TERMS_PER_RECOVERY;
 use twinrun_scheduler::Witnesses;
 use twinrun_shard::entry::{self, EncodedTurn, EntryWriter, Item};
 use twinrun_shard::sends::Receiving;
@@ -54,6 +55,12 @@ impl Proposal {
             questions,
             ending: BTreeSet::new(),
         }
+    }
+
+    /// Whether the shard has ever been through a forced recovery. If so, a missing row does not show
+    /// that other shards never heard of it.
+    pub fn may_have_lost_commits(&self) -> bool {
+        self.term >= TERMS_PER_RECOVERY
     }
 
     pub fn push(&mut self, item: Item) {

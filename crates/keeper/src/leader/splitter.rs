@@ -175,7 +175,7 @@ impl Splitter {
                 (self.attempt, self.work, self.reports) = (Some(attempt), Work::Idle, 0);
             }
             (Some(_), SplitOrder::Cancel(sealed)) => {
-                if let Some(was_too_late) = self.cancel(it.now, sealed, phase, tables, proposal)? {
+                if let Some(was_too_late) = self.cancel(it, sealed, phase, tables, proposal)? {
                     let change =
                         Change::EndCancellation { cancellation: sealed.clone(), was_too_late };
                     self.report(it.now, change, out);
@@ -233,7 +233,7 @@ impl Splitter {
     /// Once the log has settled the matter, says whether the cancellation came too late.
     fn cancel(
         &mut self,
-        now: Moment,
+        it: &Surroundings,
         sealed: &Sealed<Cancellation>,
         phase: Option<&Phase>,
         tables: &mut Tables,
@@ -244,18 +244,28 @@ impl Splitter {
         if tables.all::<LayoutKey>()?.any(|agreed| agreed.routes.next_shard() > split.child) {
             return Ok(Some(true));
         }
+        // This log may lack a handover, which other shards would have heard of and never go back on.
+        if proposal.may_have_lost_commits() && !it.view.is_unstarted_child(split.child) {
+            // The copy starts again, as an operator cancels when the child has lost rows.
+            self.give_up_attempt();
+            return Ok(Some(true));
+        }
         if tables.all::<CancellationKey>()?.any(|agreed| agreed.covers(history, view_version)) {
-            self.rests_until = now + REST_AFTER_CANCELLED_SPLIT;
+            self.rests_until = it.now + REST_AFTER_CANCELLED_SPLIT;
             return Ok((!matches!(phase, Some(Phase::Cancelling { .. }))).then_some(false));
         }
         if self.cancelled.replace(cancellation) != Some(cancellation) {
             tracing::info!(shard = %self.shard, "a shard is asked to cancel its split");
             proposal.push(Item::Split(Step::Cancel(sealed.clone())));
-            if self.attempt.take().is_some() {
-                self.work = Work::Idle;
-            }
+            self.give_up_attempt();
         }
         Ok(None)
+    }
+
+    fn give_up_attempt(&mut self) {
+        if self.attempt.take().is_some() {
+            self.work = Work::Idle;
+        }
     }
 
     /// As a child, lists the rows that its replicas are to delete.

@@ -83,6 +83,7 @@ impl Upkeep {
             return Ok(());
         }
         let scrub = self.scrub.get_or_insert_with(|| {
+            state.tables.store.verify_checkpoint();
             let (scan, expected) = (state.tables.store.scan(), state.head().sum);
             Scrub { scan, expected, found: Sum::default() }
         });

@@ -109,6 +109,11 @@ pub enum Item {
         padded: Name,
     },
     Past(twinrun_proto::commits::PastAsk),
+    /// Answers for a key with the outcome that release 0.1 stored under the spelling `padded`.
+    RecallPadded {
+        entity: Entity,
+        padded: Name,
+    },
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,6 +6,7 @@ use twinrun_proto::positions::Positions;
 use twinrun_proto::proof::{Conclusion, Statement};
 use twinrun_proto::request::{Bounce, Purpose};
 use twinrun_proto::stream::{Epoch, PendingSend, Receipt, Report, SendId, StreamId, TrackedSend};
+use twinrun_proto::version::Version;
 use twinrun_proto::{Entity, Seal, ShardId, codec};
 
 use super::by_shard::ByShard;
@@ -286,6 +287,10 @@ impl<'e> Inbox<'e> {
         if cx.layout().routes.shard_of(&send.to) != cx.entry.shard
             || self.queue.find(cx, send.id)?.is_some()
         {
+            return Ok(());
+        }
+        // A shard inherits sends only from older ones. This one went to a child that may still hold it.
+        if stream.to > cx.entry.shard && cx.entry.version >= Version::THIRD {
             return Ok(());
         }
         let mut refusal = refusal_of(cx, send.id)?;

@@ -7,7 +7,8 @@ use twinrun_proto::disk::{Row, Table};
 use twinrun_proto::outcome::{Ending, Outgoing};
 use twinrun_proto::proof::{Place, Proof, Proven, Statement};
 use twinrun_proto::slots::{Cancellation, SlotMap, Split};
-use twinrun_proto::stream::{Batch, Epoch};
+use twinrun_proto::stream::{Batch, Epoch, StreamId, TrackedSend};
+use twinrun_proto::version::Version;
 use twinrun_proto::view::Shape;
 use twinrun_proto::{Entity, Sealed};
 use twinrun_proto::{InvocationId, NodeId};
@@ -283,6 +284,17 @@ fn a_cancellation_does_nothing_once_the_handover_has_begun_or_to_a_later_attempt
     shards.cancel(1);
     shards.finish();
     assert!(shards.owns(CHILD, &moves));
+}
+
+/// The parent is as it would be after losing the commits of a handover that others have heard of.
+#[test]
+fn a_parent_does_not_vouch_for_a_send_that_went_to_its_child() {
+    let (mut shards, to) = (Shards::new(), entity_of(CHILD));
+    shards.rig(PARENT).version = Version::THIRD;
+    let id = StreamId { from: OTHER, to: CHILD, epoch: Epoch(7) }.at(0);
+    let send = Box::new(TrackedSend { id, from: entity_of(OTHER), to });
+    let applied = shards.rig(PARENT).apply(vec![Item::Receiving(Receiving::Report(send))]);
+    assert!(!applied.statements.iter().any(|it| matches!(it, AnyStatement::Report(_))));
 }
 
 #[test]

@@ -38,17 +38,21 @@ struct Location {
 struct Usage {
     segment: Arc<Segment>,
     live_bytes: u64,
+    /// Where its durable records end, or 0 before the first.
+    end: u64,
     /// For each shard, bounds on the indexes of its live entries in this segment.
     spans: BTreeMap<u16, Range<u64>>,
 }
 
 impl Index {
     pub fn push_segment(&mut self, segment: Arc<Segment>) {
-        self.segments.push_back(Usage { segment, live_bytes: 0, spans: BTreeMap::new() });
+        self.segments.push_back(Usage { segment, live_bytes: 0, end: 0, spans: BTreeMap::new() });
     }
 
     /// Applies a durable record of the newest segment.
     pub fn apply(&mut self, placed: Placed) {
+        self.segments.back_mut().expect("a record is in a segment").end =
+            placed.offset + u64::from(placed.bytes);
         match placed.record {
             Record::Entry { shard, index, .. } => {
                 let entries = &mut self.shard(shard).entries;
@@ -174,6 +178,16 @@ impl Index {
 
     pub fn segment_count(&self) -> usize {
         self.segments.len()
+    }
+
+    pub fn segment_numbers(&self) -> Vec<u64> {
+        self.segments.iter().map(|usage| usage.segment.number).collect()
+    }
+
+    /// A segment that is part of the log and has durable records, and where those end.
+    pub fn durable_part(&self, number: u64) -> Option<(Arc<Segment>, u64)> {
+        let usage = self.segments.get(number.checked_sub(self.oldest_segment()?)? as usize)?;
+        (usage.end > 0).then(|| (usage.segment.clone(), usage.end))
     }
 
     /// Oldest first.

@@ -6,6 +6,7 @@
 
 mod index;
 mod recovery;
+mod scrub;
 mod segment;
 mod supply;
 mod writer;
@@ -22,14 +23,17 @@ use twinrun_proto::ShardId;
 use twinrun_proto::disk::{Ballot, Damaged, LogEntry, LogWrite, Tombstone};
 
 use self::index::Index;
+use self::scrub::Scrub;
 use self::supply::Supply;
 use self::writer::{Job, Writer};
 use crate::threads::Worker;
 use crate::volume::Volume;
-use crate::{Options, Wake};
+use crate::{Options, Sizes, Wake};
 
 pub struct Log {
     index: Arc<Mutex<Index>>,
+    /// Dropped first, as it keeps the writer's queue open.
+    _scrub: Worker<()>,
     writer: Worker<Job>,
 }
 
@@ -65,11 +69,11 @@ impl Log {
         dir: PathBuf,
         volume: &Arc<Volume>,
         options: Options,
-        segment_bytes: u64,
+        Sizes { segment_bytes, scrub_interval, .. }: Sizes,
     ) -> io::Result<Self> {
         let recovered = recovery::recover(&dir)?;
         let index = Arc::new(Mutex::new(recovered.index));
-        let mut supply = Supply::new(dir, volume, segment_bytes)?;
+        let mut supply = Supply::new(dir.clone(), volume, segment_bytes)?;
         supply.take_back(recovered.retired);
         let writer = Writer::new(
             index.clone(),
@@ -79,7 +83,10 @@ impl Log {
             options,
             segment_bytes,
         );
-        Ok(Self { index, writer: Worker::spawn("log-writer", |jobs| writer.run(jobs))? })
+        let writer = Worker::spawn("log-writer", |jobs| writer.run(jobs))?;
+        let scrub =
+            Scrub { dir, index: index.clone(), writer: writer.sender(), interval: scrub_interval };
+        Ok(Self { index, _scrub: Worker::spawn("log-scrub", |closed| scrub.run(closed))?, writer })
     }
 
     pub fn held(&self, shard: ShardId) -> (Ballot, Range<u64>) {

@@ -71,6 +71,12 @@ impl Supply {
         }
     }
 
+    pub fn delete(&self, retired: Vec<Arc<Segment>>) {
+        retired
+            .iter()
+            .for_each(|it| volume::delete(&numbered_file(&self.dir, it.number, EXTENSION)));
+    }
+
     pub fn awaits_readers(&self) -> bool {
         !self.in_use.is_empty()
     }

@@ -32,8 +32,14 @@ const MOVE_BYTES_PER_BATCH: usize = 128 << 10;
 const READERS_PATIENCE: Duration = Duration::from_secs(1);
 
 pub enum Job {
-    Write { writes: Vec<(ShardId, LogWrite)>, lane: Arc<Progress>, ticket: u64 },
+    Write {
+        writes: Vec<(ShardId, LogWrite)>,
+        lane: Arc<Progress>,
+        ticket: u64,
+    },
     Remove(ShardId, Tombstone),
+    /// Moves the entries out of this damaged segment and all before it, so that they leave the log.
+    Vacate(u64),
 }
 
 pub struct Writer {
@@ -48,6 +54,8 @@ pub struct Writer {
     file_bytes: u64,
     end: End,
     batch: Batch,
+    /// The newest segment that was found damaged, or 0.
+    damaged: u64,
 }
 
 #[derive(Default)]
@@ -77,6 +85,7 @@ impl Writer {
             file_bytes: 0,
             end,
             batch,
+            damaged: 0,
         }
     }
 
@@ -110,7 +119,11 @@ impl Writer {
 
     fn can_shrink(&self) -> bool {
         let index = self.index.lock();
-        index.oldest_needed_segment() > index.oldest_segment() || self.is_sparse(&index)
+        index.oldest_needed_segment() > index.oldest_segment() || self.must_move_entries(&index)
+    }
+
+    fn must_move_entries(&self, index: &Index) -> bool {
+        index.oldest_segment().is_some_and(|oldest| oldest <= self.damaged) || self.is_sparse(index)
     }
 
     /// True when a few entries of quiet shards hold on to many segments.
@@ -127,7 +140,11 @@ impl Writer {
 
     fn write_batch(&mut self, jobs: impl Iterator<Item = Job>) -> Result<(), Closed> {
         let segment = match &self.segment {
-            Some(segment) if self.end.offset < self.segment_bytes => segment.clone(),
+            Some(segment)
+                if self.end.offset < self.segment_bytes && segment.number > self.damaged =>
+            {
+                segment.clone()
+            }
             _ => self.start_segment()?,
         };
         if self.end.offset > self.segment_bytes / 8 {
@@ -153,7 +170,10 @@ impl Writer {
         let retired = index.retire_below(floor);
         drop(index);
         self.batch.tickets.drain(..).for_each(|(lane, ticket)| lane.advance(ticket, took));
-        self.supply.take_back(retired);
+        // A damaged file is not written again.
+        let (damaged, sound) = retired.into_iter().partition(|it| it.number <= self.damaged);
+        self.supply.delete(damaged);
+        self.supply.take_back(sound);
         Ok(())
     }
 
@@ -187,7 +207,7 @@ impl Writer {
 
     fn add_stragglers(&mut self) {
         let mut index = self.index.lock();
-        if !self.is_sparse(&index) {
+        if !self.must_move_entries(&index) {
             return;
         }
         let stragglers = index.take_stragglers(MOVE_BYTES_PER_BATCH);
@@ -208,6 +228,7 @@ impl Writer {
 
     fn add_job(&mut self, job: Job) {
         match job {
+            Job::Vacate(segment) => self.damaged = self.damaged.max(segment),
             Job::Remove(ShardId(shard), tombstone) => {
                 self.add(Record::Tombstone { shard, tombstone }, &[]);
                 self.add(Record::Remove { shard }, &[]);

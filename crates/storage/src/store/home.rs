@@ -160,6 +160,27 @@ impl Home {
         Run::open(file.ok_or_else(missing)?.clone(), info.clone())
     }
 
+    /// The first of the checkpoint's files that a restart could not open. A scan reads only the runs'
+    /// blocks, through files that are already open.
+    pub fn damaged_file(&self) -> io::Result<Option<PathBuf>> {
+        let Some(manifest) = &self.manifest else { return Ok(None) };
+        let path = self.manifest_file();
+        let bytes = volume::reread(&path, 0..fs::metadata(&path).map_or(0, |it| it.len()))?;
+        if bytes.and_then(|bytes| Manifest::parse(&bytes, self.shard)).is_none() {
+            return Ok(Some(path));
+        }
+        for RunInfo { id, footer, .. } in manifest.runs.iter().flatten() {
+            let path = numbered_file(&self.dir, *id, run::EXTENSION);
+            let place = Place { salt: *id, offset: footer.start };
+            if volume::reread(&path, footer.clone())?
+                .is_none_or(|it| frame::parse(&it, place).is_none())
+            {
+                return Ok(Some(path));
+            }
+        }
+        Ok(None)
+    }
+
     /// Creates the folder if this is the shard's first file.
     pub fn prepare(&self, volume: &Volume) -> Result<&Path, Closed> {
         volume.retry("create a shard's folder", || {

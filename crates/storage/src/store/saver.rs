@@ -11,7 +11,7 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use twinrun_proto::ShardId;
-use twinrun_proto::disk::Table;
+use twinrun_proto::disk::{Damaged, Table};
 
 use super::changes::Changes;
 use super::home::{Home, Loaded};
@@ -43,6 +43,8 @@ pub enum Job {
     },
     Load(ShardId, Sender<Loaded>),
     Remove(ShardId),
+    /// Checks this store's saved checkpoint, which no other job can replace meanwhile.
+    Verify(Arc<Layers>),
     /// Frees something that is too large to free on a lane.
     Discard(Box<dyn Send>),
 }
@@ -98,6 +100,7 @@ impl Saver {
                 self.owners.remove(&shard);
                 self.home(shard).clear(&volume)?;
             }
+            Job::Verify(layers) => self.verify(&layers),
             Job::Discard(garbage) => drop(garbage),
         }
         Ok(())
@@ -105,6 +108,18 @@ impl Saver {
 
     fn home(&mut self, shard: ShardId) -> &mut Home {
         self.homes.entry(shard).or_insert_with(|| Home::new(&self.dir, shard))
+    }
+
+    fn verify(&mut self, layers: &Arc<Layers>) {
+        if self.is_owner(layers) {
+            match self.home(layers.shard).damaged_file() {
+                Ok(None) => {}
+                Ok(Some(path)) => layers.report(Damaged(format!("{path:?} is damaged or missing"))),
+                Err(error) => {
+                    tracing::warn!(shard = layers.shard.0, %error, "cannot scrub a store")
+                }
+            }
+        }
     }
 
     fn is_owner(&self, layers: &Arc<Layers>) -> bool {

@@ -114,6 +114,10 @@ impl Store for ShardStore {
         self.layers.check()
     }
 
+    fn verify_checkpoint(&mut self) {
+        self.queue(Job::Verify(self.layers.clone()));
+    }
+
     fn is_congested(&self) -> bool {
         let waiting = self.layers.frozen_bytes.load(Ordering::Relaxed);
         waiting >= CONGESTED_SPILLS * self.shared.stores.spill_bytes

@@ -7,6 +7,7 @@ mod index_cache;
 mod log;
 mod merges;
 mod privacy;
+mod scrub;
 mod store;
 
 use std::collections::BTreeMap;
@@ -23,7 +24,7 @@ use twinrun_proto::disk::{Damaged, Disk, LogEntry, LogWrite, Scan, Store, Table}
 
 use crate::{Options, Sizes, Storage};
 
-const TINY: Sizes = Sizes { segment_bytes: 4096, spill_bytes: 2048 };
+const TINY: Sizes = Sizes { segment_bytes: 4096, spill_bytes: 2048, scrub_interval: Duration::MAX };
 const SHARD: ShardId = ShardId(7);
 
 type Rows = BTreeMap<(Table, Bytes), Bytes>;

@@ -1,7 +1,8 @@
 //! What a restore keeps of idempotency keys and of effect keys.
 //!
 //! `padded-keys.tar.gz` is a backup by release 0.1, whose command line had deposited 1 to
-//! `account/alice` under the key `"trailing "` and then under `" leading"`.
+//! `account/alice` under the key `"trailing "` and then under `" leading"`. `wide-keys.tar.gz` is the
+//! same for `"three"` with three spaces after it, and `"column"` with 26.
 
 use std::fs::File;
 
@@ -11,7 +12,12 @@ use tempfile::TempDir;
 
 use crate::site::Site;
 
-const PADDED_KEYS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/backup/padded-keys.tar.gz");
+fn restored(fixture: &str, dir: &TempDir) -> Site {
+    let file = format!("{}/tests/backup/{fixture}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    tar::Archive::new(GzDecoder::new(File::open(file).unwrap())).unpack(dir).unwrap();
+    let adjust = |it: &mut twinrun_local::Options| (it.copies, it.shards) = (None, None);
+    Site::restore(&dir.path().join("backup"), &dir.path().join("new"), adjust)
+}
 
 fn deposit_by_http(site: &Site, key: &str) -> Value {
     let manifest = site.cluster.manifest();
@@ -27,13 +33,31 @@ fn deposit_by_http(site: &Site, key: &str) -> Value {
 #[test]
 fn a_key_that_the_first_release_stored_with_a_space_does_not_run_again_over_http() {
     let dir = TempDir::new().unwrap();
-    tar::Archive::new(GzDecoder::new(File::open(PADDED_KEYS).unwrap())).unpack(&dir).unwrap();
-    let adjust = |it: &mut twinrun_local::Options| (it.copies, it.shards) = (None, None);
-    let site = Site::restore(&dir.path().join("backup"), &dir.path().join("new"), adjust);
+    let site = restored("padded-keys", &dir);
     for (key, version) in [("trailing ", 1), (" leading", 2), ("trailing ", 1), ("another ", 3)] {
         assert_eq!(deposit_by_http(&site, key)["version"], version, "{key:?}");
     }
     assert_eq!(site.balance("alice"), 3);
+}
+
+#[test]
+fn recall_and_cancel_find_a_key_that_the_first_release_stored_with_spaces() {
+    let dir = TempDir::new().unwrap();
+    let site = restored("wide-keys", &dir);
+    site.run("get account/alice --key three");
+    let refusal = site.try_run(&[&"cancel", &"account/alice", &"three"]).unwrap_err();
+    assert!(refusal.contains("too late"), "{refusal}");
+    assert_eq!(deposit_by_http(&site, "three   ")["version"], 1);
+    assert_eq!(site.balance("alice"), 2);
+}
+
+/// A known issue: the README lists it.
+#[test]
+#[should_panic(expected = "it ran again")]
+fn a_key_that_the_first_release_stored_with_many_spaces_does_not_run_again_over_http() {
+    let dir = TempDir::new().unwrap();
+    let site = restored("wide-keys", &dir);
+    assert_eq!(deposit_by_http(&site, &format!("{:32}", "column"))["version"], 2, "it ran again");
 }
 
 #[test]

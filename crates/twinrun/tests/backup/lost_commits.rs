@@ -123,3 +123,19 @@ fn a_shard_that_lost_commits_reuses_no_send_position_and_no_effect_key() {
     eventually("the second wire is paid", || site.payouts() == 2);
     assert_eq!(site.payout_keys().into_iter().collect::<BTreeSet<_>>().len(), 2);
 }
+
+#[test]
+fn a_shard_that_lost_its_first_sends_to_another_lists_them_and_can_be_backed_up() {
+    let dir = TempDir::new().unwrap();
+    let mut site =
+        Site::start(dir.path(), |options| (options.keepers, options.shards) = (5, Some(5)));
+    let (payer, payee) = (key_in(&site, "account", 0), key_in(&site, "account", 2));
+    site.fund(&payer, 1000);
+    site.cluster.kill("keeper-2").unwrap();
+    assert_eq!(transfer(&site, (&payer, &payee), "lost", Duration::from_secs(60)), TRANSFERS);
+    lose_two_disks(&mut site, dir.path());
+    accept_the_loss(&mut site);
+
+    eventually("the loss is listed", || site.run("sends").contains("lost the commits"));
+    site.backup(&dir.path().join("backup"));
+}

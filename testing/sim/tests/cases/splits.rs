@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use twinrun_check::Operation;
 use twinrun_proto::{NodeId, ShardId};
-use twinrun_sim::{Cluster, Failure, Plan, Trouble};
+use twinrun_sim::{Cluster, Failure, Image, Plan, Trouble};
 
 use crate::{SECOND, SEEDS, count};
 
@@ -116,6 +116,31 @@ fn after_a_recovery_that_lost_commits_every_200_is_credited() -> Result<(), Fail
         let mut plan = Plan::random(seed);
         (plan.loses_commits, plan.troubles) = (true, vec![Trouble::KeeperCrash, Trouble::Split]);
         twinrun_sim::run(plan).1
+    })
+}
+
+#[test]
+fn a_parent_that_may_have_lost_its_handover_refuses_to_cancel() -> Result<(), Failure> {
+    (0..SEEDS).try_for_each(|seed| {
+        let mut cluster = busy(seed, 3);
+        cluster.run_for(SECOND);
+        let keepers = cluster.keepers();
+        keepers.iter().for_each(|keeper| cluster.kill(*keeper));
+        keepers[1..].iter().for_each(|keeper| cluster.swap_disk(*keeper, Image::default()));
+        keepers.iter().for_each(|keeper| cluster.restart(*keeper));
+        for shard in [ShardId::DIRECTORY, ShardId(0), ShardId(1)] {
+            keepers.iter().for_each(|keeper| cluster.force_replica(*keeper, shard));
+        }
+        assert!(cluster.run_until(30 * SECOND, |it| keepers.iter().all(|k| it.is_ready(*k))));
+
+        cluster.load(300, Duration::ZERO, SECOND / 2);
+        cluster.await_calls();
+        cluster.split(ShardId(0), 1 << 15);
+        assert!(cluster.run_until(9 * SECOND, |it| count(it, "a shard begins to split") > 0));
+        cluster.cancel_split();
+        assert!(cluster.run_until(9 * SECOND, |it| !it.is_splitting()), "seed {seed}");
+        assert_eq!(cluster.shard_count(), 3, "seed {seed}");
+        cluster.audit()
     })
 }
 

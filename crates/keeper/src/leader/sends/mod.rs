@@ -217,6 +217,7 @@ impl Sends {
     ) -> Result<(), Damaged> {
         let now = env.now.moment;
         self.replies.poll(now);
+        self.outbox.probe_forgotten_streams(&env.view, proposal);
         self.outbox.poll(now, proposal);
         self.inquiries.poll(now, &env.view.slots, tables, &mut self.outgoing)?;
         self.inbox.poll(now, tables, queues)?;

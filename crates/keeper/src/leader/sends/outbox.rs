@@ -10,6 +10,7 @@ use std::ops::Range;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::proof::Proven;
 use twinrun_proto::stream::{Batch, Content, Epoch, Receipt, Report};
+use twinrun_proto::view::View;
 use twinrun_proto::{Moment, Seal, ShardId, codec, limits};
 use twinrun_shard::Tables;
 use twinrun_shard::entry::Item;
@@ -31,6 +32,8 @@ pub struct Outbox {
     streams: BTreeMap<ShardId, Stream>,
     /// No stream has anything to do before this.
     due: Moment,
+    /// The version of the view whose shards have all been probed.
+    probed: Option<u64>,
 }
 
 struct Stream {
@@ -57,7 +60,7 @@ struct Stream {
 
 impl Outbox {
     pub fn new(epoch: Epoch) -> Self {
-        Self { epoch, streams: BTreeMap::new(), due: Moment::NEVER }
+        Self { epoch, streams: BTreeMap::new(), due: Moment::NEVER, probed: None }
     }
 
     /// Begins a new epoch. It must be the first thing that a leader logs.
@@ -76,6 +79,20 @@ impl Outbox {
             outbox.streams.insert(to, stream);
         }
         Ok(outbox)
+    }
+
+    /// A shard that has lost commits may have lost whole streams with them. Their receivers list
+    /// what is missing when they get a probe.
+    pub fn probe_forgotten_streams(&mut self, view: &View, proposal: &mut Proposal) {
+        if proposal.may_have_lost_commits()
+            && self.probed.replace(view.version) != Some(view.version)
+        {
+            let is_unknown =
+                |to: &_| !self.streams.contains_key(to) && !view.is_unstarted_child(*to);
+            for to in view.shards().filter(is_unknown) {
+                proposal.push(Item::Sending(Sending::Probe(to)));
+            }
+        }
     }
 
     /// Takes a batch that the log has proven, for the first time or again.

@@ -1,0 +1,70 @@
+//! Finds what release 0.1 stored under an idempotency key with spaces round it, which every
+//! interface now drops. Invoking, recalling and cancelling all look under the same spellings.
+
+use twinrun_proto::disk::Damaged;
+use twinrun_proto::encoded_request::EncodedRequest;
+use twinrun_proto::{Entity, InvocationId, Name};
+use twinrun_shard::entry::Item;
+use twinrun_shard::{Tables, paddings_of};
+
+use super::admission::still_running;
+use super::proposal::Proposal;
+use super::queues::Queues;
+use crate::env::Env;
+use crate::out::{Asker, Out};
+
+/// The key with spaces round it under which release 0.1 began this request, if it did.
+pub fn of_request(
+    env: &Env,
+    request: &EncodedRequest,
+    queues: &Queues,
+    tables: &mut Tables,
+) -> Result<Option<Name>, Damaged> {
+    for padded in request.idempotency_key().into_iter().flat_map(|key| spellings(env, key)) {
+        let id = InvocationId::of(request.entity(), &padded);
+        if queues.open.contains(id)
+            || tables.size_of(&id)? > 0
+                && tables.conclusion_under(&padded, &request.decode())?.is_some()
+        {
+            return Ok(Some(padded));
+        }
+    }
+    Ok(None)
+}
+
+/// Answers a recall or a cancellation whose key is used only under another spelling, and says
+/// whether it did.
+pub fn answer(
+    env: &Env,
+    asker: Asker,
+    (entity, key): (&Entity, &str),
+    (queues, tables): (&Queues, &mut Tables),
+    proposal: &mut Proposal,
+    out: &mut Out,
+) -> Result<bool, Damaged> {
+    let plain = InvocationId::of(entity, key);
+    for padded in spellings(env, key) {
+        let id = InvocationId::of(entity, &padded);
+        let is_open = queues.open.contains(id);
+        if !is_open && tables.conclusion(entity, id)?.is_none() {
+            continue;
+        }
+        if queues.open.contains(plain) || tables.conclusion(entity, plain)?.is_some() {
+            break;
+        } else if is_open {
+            out.reply(asker, still_running());
+        } else {
+            let item = Item::RecallPadded { entity: entity.clone(), padded };
+            proposal.ask(env, (asker, tables.size_of(&id)?), item, out);
+        }
+        return Ok(true);
+    }
+    Ok(false)
+}
+
+/// A key that comes with spaces of its own is spelt exactly.
+fn spellings(env: &Env, key: &str) -> impl Iterator<Item = Name> {
+    let may_be_padded =
+        env.view.beginning.may_be_from_release_0_1() && key.trim_matches(' ') == key;
+    may_be_padded.then(|| paddings_of(key)).into_iter().flatten()
+}
