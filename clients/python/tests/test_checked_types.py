@@ -1,16 +1,20 @@
 """Calls with the types of a handler's input and result."""
 
+import json
 import os
+import string
 import subprocess
 import sys
 from dataclasses import dataclass
 from pathlib import Path
 
+import pydantic
 import pytest
 from cluster import TOKEN, URLS
 from proxy import direct
 
 from twinrun import Client, Handler, UnexpectedResult
+from twinrun._operations import invoke
 
 # Under `--strict`, mypy fails on an `ignore` that is not needed.
 TYPED_PROGRAM = """
@@ -61,3 +65,17 @@ def test_a_result_of_another_type_still_says_that_it_committed(
     with pytest.raises(UnexpectedResult, match="committed") as unexpected:
         client.invoke(account, Handler("deposit", Change, Change), Change(1), key="k")
     assert unexpected.value.committed.result == {"balance": 1}
+
+
+class Order(pydantic.BaseModel):
+    steps: list[str]
+    tags: dict[int, list[frozenset[str]]]
+
+
+def test_a_set_is_sent_in_the_same_order_by_every_process() -> None:
+    letters = list(string.ascii_lowercase)
+    order = Order(steps=letters[::-1], tags={1: [frozenset(letters)]})
+    handlers: list[str | Handler[Order, Order]] = ["order", Handler("order", Order, Order)]
+    for handler in handlers:
+        sent = json.loads(invoke("till/a", handler, order, "k").body)
+        assert sent == {"steps": letters[::-1], "tags": {"1": [letters]}}

@@ -162,3 +162,23 @@ def test_ten_thousand_payments_add_up_while_a_keeper_is_killed() -> None:
     ]
     assert [it.version for it in feed] == list(range(1, payments + 1))
     assert sum(it.events[0]["amount"] for it in feed) == total
+
+
+def test_a_refusal_says_nothing_of_an_earlier_attempt_whose_answer_was_lost(
+    proxies: Proxies, account: str
+) -> None:
+    unknown = pytest.raises(twinrun.Unavailable, match="the outcome is unknown")
+    with Client(proxies.faulty(lose_answer), TOKEN) as client, unknown:
+        client.invoke(account, "deposit", {"amount": "no number"}, key="k")
+
+
+def test_a_proxys_error_page_after_a_write_has_run_leads_to_a_resend(
+    proxies: Proxies, account: str
+) -> None:
+    def show_error_page(request: httpx.Request) -> httpx.Response:
+        direct.send(request)
+        return httpx.Response(404, text="<h1>Not Found</h1>")
+
+    with Client(proxies.faulty(direct.send, show_error_page)[-1], TOKEN) as client:
+        assert client.get(account) is None
+        assert client.invoke(account, "deposit", {"amount": 7}, key="k").version == 1

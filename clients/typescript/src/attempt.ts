@@ -31,6 +31,7 @@ export type Ending = { answer: Answer } | Failure;
 export class Attempt implements Dispatcher.DispatchHandler {
   #sent: Record<string, string> = {};
   #controller?: Dispatcher.DispatchController;
+  #isWrite = false;
   #isWithdrawn = false;
   #status = 0;
   #headers: IncomingHttpHeaders = {};
@@ -42,6 +43,7 @@ export class Attempt implements Dispatcher.DispatchHandler {
   send(operation: Operation, authorization: string, waitMs: number): void {
     const { method, target, key, body, isImmediate } = operation;
     const headers = (this.#sent = requestHeaders(operation));
+    this.#isWrite = operation.isWrite ?? false;
     headers.authorization = authorization;
     headers['content-type'] = 'application/json';
     // A compressed answer would no longer match its digests.
@@ -87,10 +89,12 @@ export class Attempt implements Dispatcher.DispatchHandler {
     if (!isAnswerTo(this.#sent, status, this.#headers, body)) {
       // A keeper binds its 404 to the path that it got, which is another one if the URL has a path.
       const isStranger = !this.#headers['twinrun-answer-digest'] || this.keeper.prefix !== '';
+      // A stranger's answer may be a proxy's error page, for a keeper that died while it ran the request.
       return isStranger && STRANGERS_STATUSES.includes(status)
-        ? { why: `its answer (${status}) is not from Twinrun's API`, mayHaveRun: false, isWrongUrl: true }
+        ? { why: `its answer (${status}) is not from Twinrun's API`, mayHaveRun: this.#isWrite, isWrongUrl: !this.keeper.hasAnswered }
         : { why: `its answer (${status}) failed the digest check`, mayHaveRun: true };
     }
+    this.keeper.hasAnswered = true;
     const answer = decode(body.toString()) as Answer;
     if (status !== 429 && status !== 503) return { answer };
     return { why: answer.detail ?? '', mayHaveRun: status === 503, leastPauseMs: 1000 * (Number(this.#headers['retry-after']) || 0) };

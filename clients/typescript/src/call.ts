@@ -18,6 +18,9 @@ const LONGEST_BACKOFF_MS = 2000;
 /** `setTimeout` fires at once if it is given more. */
 const LONGEST_TIMER_MS = 2 ** 31 - 1;
 
+/** The problems that hold for a key whatever other attempts do. Any other speaks for one attempt. */
+const FINAL_CODES = ['bounced', 'cancelled', 'declined', 'diverged', 'handler_failed', 'key_reused'];
+
 /** One operation's attempts, of which several may be open at once. The first answer counts. */
 export class Call {
   readonly #deadline: number;
@@ -54,7 +57,7 @@ export class Call {
     if (this.#answer) return this.#answer;
     signal?.throwIfAborted();
     const causes = [...(this.#failures ?? [])].map(([{ url }, { why }]) => `${url}: ${why}`).join('; ');
-    if (this.#isMisconfigured()) throw new Misconfigured(`no URL leads to a keeper that is trusted: ${causes}`);
+    if (this.#hasOnlyWrongUrls() && this.#mayHaveRun === 0) throw new Misconfigured(`no URL leads to a keeper that is trusted: ${causes}`);
     throw new Unavailable(`${this.#mayHaveRun > 0 ? 'the outcome is unknown' : 'this call started nothing'}: ${causes}`);
   }
 
@@ -94,7 +97,7 @@ export class Call {
   #note(attempt: Attempt, ending: Ending): void {
     this.#open = this.#open.filter((other) => other !== attempt);
     if ('why' in ending) this.#noteFailure(attempt.keeper, ending);
-    else if (ending.answer.code === 'unauthorized' || ending.answer.code === 'forbidden') this.#noteDenial(attempt.keeper, ending.answer);
+    else if (this.operation.isWrite && ending.answer.code && !FINAL_CODES.includes(ending.answer.code)) this.#noteRefusal(attempt.keeper, ending.answer);
     else this.#noteAnswer(attempt.keeper, ending.answer);
   }
 
@@ -110,16 +113,16 @@ export class Call {
   #noteFailure(keeper: Keeper, failure: Failure): void {
     this.#record(keeper, failure);
     this.keepers.move(keeper, this.keepers.after(keeper));
-    if (this.#isMisconfigured()) this.#end();
+    if (this.#hasOnlyWrongUrls() && this.#open.length === 0) this.#end();
     // A 503 may be the trouble of this keeper alone, so the others are asked at once.
     else if (failure.mayHaveRun && this.keepers.all.some((other) => !this.#failures?.has(other))) this.#sendLater(0);
     else this.#sendLater(failure.leastPauseMs ?? 0);
   }
 
-  /** A denial says nothing of other attempts, so `Refused` could be a false promise. */
-  #noteDenial(keeper: Keeper, problem: Answer): void {
+  /** A refusal says nothing of other attempts, so `Refused` could be a false promise. */
+  #noteRefusal(keeper: Keeper, problem: Answer): void {
     this.#record(keeper, { why: problem.detail ?? '', mayHaveRun: false });
-    if (!this.#answer && (this.#mayHaveRun === 0 || !this.operation.isWrite)) this.#answer = problem;
+    if (!this.#answer && this.#mayHaveRun === 0) this.#answer = problem;
     else if (this.#open.length > 0) return this.#awaitDeadline();
     this.#end();
   }
@@ -129,8 +132,8 @@ export class Call {
     if (!failure.mayHaveRun) this.#mayHaveRun -= 1;
   }
 
-  #isMisconfigured(): boolean {
-    return this.#mayHaveRun === 0 && this.keepers.all.every((keeper) => this.#failures?.get(keeper)?.isWrongUrl);
+  #hasOnlyWrongUrls(): boolean {
+    return this.keepers.all.every((keeper) => this.#failures?.get(keeper)?.isWrongUrl);
   }
 
   #sendLater(leastPauseMs: number): void {

@@ -21,7 +21,10 @@ function plain(part: unknown): unknown {
   if (typeof part === 'number' && !(Math.abs(part) <= Number.MAX_SAFE_INTEGER)) {
     throw new RangeError(`the number ${part} may not be exact; give an integer over 2^53 as a bigint`);
   }
-  if (typeof part !== 'object' || part === null || Array.isArray(part) || 'toJSON' in part) return part;
+  if (typeof part !== 'object' || part === null) return part;
+  // `lossless-json` would call it after this check, where `JSON.stringify` calls it before.
+  if ('toJSON' in part && typeof part.toJSON === 'function') return plain((part.toJSON as () => unknown).call(part));
+  if (Array.isArray(part)) return part;
   if (part instanceof Map) return fields(part);
   if (part instanceof Set) return [...(part as Set<unknown>)];
   // Built-in objects such as promises and typed arrays would be written as `{}`, or as their indices.

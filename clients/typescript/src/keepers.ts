@@ -16,6 +16,8 @@ export class Keeper {
   readonly prefix: string;
   /** When it last sent anything to any call, by `performance.now()`. */
   heardAt = 0;
+  /** Whether a keeper's answer has ever come from this URL. */
+  hasAnswered = false;
 
   constructor(readonly url: string, ca: string | undefined) {
     const parsed = URL.parse(url);

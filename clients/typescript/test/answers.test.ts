@@ -32,6 +32,12 @@ test('a Map is sent as an object, and a value with no JSON form is not sent', as
   }
 });
 
+test('what toJSON gives is checked and converted like any other value', async () => {
+  await assert.rejects(client.invoke(newAccount(), 'deposit', { amount: { toJSON: () => 2 ** 53 } }, { key }), RangeError);
+  const body = { toJSON: () => new Map([['amount', { toJSON: () => 3 }]]) };
+  assert.deepEqual((await client.invoke(newAccount(), 'deposit', body, { key })).result, { balance: 3 });
+});
+
 test('any key reaches the cluster as it is', async () => {
   for (const name of ['a/b?c#d', '100% é+😀', '../x', ' %2e%2e ']) {
     await client.invoke(`account/payer ${name}`, 'deposit', { amount: 2 }, { key: 'funds' });

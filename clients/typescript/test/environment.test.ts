@@ -32,8 +32,10 @@ test('a certificate that is not trusted is named', async (t) => {
 });
 
 test('a URL that leads to no keeper is named', async (t) => {
-  const [stranger = ''] = await faulty(t, [() => Promise.resolve(new Response('<h1>Not Found</h1>', { status: 404 }))]);
+  const [stranger = ''] = await faulty(t, Array.from({ length: 9 }, () => () => Promise.resolve(new Response('<h1>Not Found</h1>', { status: 404 }))));
   for (const url of [stranger, `${urls[0]}/v1`, urls[0]!.replace('http:', 'https:')]) {
-    await assert.rejects(deposit(new Client(url, token)), (error) => error instanceof Misconfigured && error.message.includes(url));
+    await assert.rejects(new Client(url, token).get(newAccount()), (error) => error instanceof Misconfigured && error.message.includes(url));
   }
+  // A proxy's error page looks the same, and may follow a write that ran.
+  await assert.rejects(deposit(new Client(stranger, token)), /Unavailable.*not from Twinrun/);
 });

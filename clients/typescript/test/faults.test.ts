@@ -51,6 +51,18 @@ async function changesNothing(t: TestContext, fault: Fault): Promise<void> {
 }
 
 for (const [name, fault] of Object.entries(faults)) test(`${name} changes nothing`, (t) => changesNothing(t, fault));
+test('a refusal says nothing of an earlier attempt whose answer was lost', async (t) => {
+  const faulty = await faultyClient(t, [() => Promise.reject(new Error('the connection broke'))]);
+  await assert.rejects(faulty.invoke(newAccount(), 'deposit', { amount: 'no number' }, { key: 'k' }), /Unavailable.*the outcome is unknown/);
+});
+
+test('a proxy\'s error page after a write has run leads to a resend', async (t) => {
+  const errorPage: Fault = (request) => fetch(request).then(() => new Response('<h1>Not Found</h1>', { status: 404 }));
+  const [proxied, account] = [new Client((await faulty(t, [fetch, errorPage])).slice(-1), token), newAccount()];
+  assert.equal(await proxied.get(account), null);
+  assert.equal((await proxied.invoke(account, 'deposit', { amount: 7 }, { key: 'k' })).version, 1);
+});
+
 test('the answer to another request changes nothing', (t) => changesNothing(t, answerAnotherRequest(t)));
 
 test('the answer to an earlier read is not taken', async (t) => {

@@ -319,6 +319,46 @@ fn a_damaged_term_does_not_hide_later_leaders() {
 }
 
 #[test]
+fn a_refusal_is_believed_only_once_every_send_is_known_to_have_started_nothing() {
+    let refusals = [
+        Reply::refused(Refusal::BadRequest, "no".into()),
+        Reply::Forbidden { message: "no".into() },
+    ];
+    let is_believed = |first: Option<Reply>, second: Option<Reply>, refusal: &Reply| {
+        let mut rig = Rig::new();
+        let call = rig.submit(deposit(5));
+        first.into_iter().for_each(|reply| rig.reply(0, &call, reply));
+        rig.announce(1, led_by(1, 2));
+        assert_eq!(rig.resent(&call), [link(1)]);
+        if let Some(reply) = second {
+            rig.announce(1, led_by(1, 3));
+            assert_eq!(rig.resent(&call), [link(1)]);
+            rig.reply(1, &call, reply);
+        }
+        rig.reply(1, &call, refusal.clone());
+        rig.wait(11 * SECOND);
+        !matches!(rig.outcome().unwrap_err(), Error::Unavailable(_))
+    };
+    for refusal in &refusals {
+        let redirect = || Some(Reply::NotLeader(None));
+        for second in [None, Some(Reply::Joined), Some(refusal.clone())] {
+            assert!(!is_believed(None, second.clone(), refusal), "{second:?}, {refusal:?}");
+            assert!(is_believed(redirect(), second.clone(), refusal), "{second:?}, {refusal:?}");
+        }
+    }
+}
+
+#[test]
+fn equal_hash_sets_make_the_same_request() {
+    let seal = |input: &_| Invocation::new(alice(), "tag", "key", input).unwrap().request().seal();
+    let tags = || -> std::collections::HashSet<String> { ('a'..='z').map(String::from).collect() };
+    let sorted: Vec<_> = ('a'..='z').map(String::from).collect();
+    let expected =
+        Invocation::new(alice(), "tag", "key", &[Some(sorted)]).unwrap().request().seal();
+    assert_eq!([seal(&[Some(tags())]), seal(&[Some(tags())])], [expected; 2]);
+}
+
+#[test]
 fn overloaded_is_said_only_if_no_send_may_have_started() {
     let overloaded_after = |before: fn(&mut Rig, &Call)| {
         let mut rig = Rig::new();

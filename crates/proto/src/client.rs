@@ -98,6 +98,8 @@ pub enum Reply {
     Full,
     /// A split is handing this over to another shard. Ask again, by a newer view.
     Moving,
+    /// This call is already running, and its earlier send will be answered.
+    Joined,
 }
 
 impl Ask {
@@ -133,7 +135,7 @@ impl Reply {
         use Reply::*;
         let request = match self {
             View(_, seal) => return Seal(number).then(*seal),
-            Refused { .. } | Garbled | Overloaded | Full | Forbidden { .. } => request,
+            Refused { .. } | Garbled | Overloaded | Full | Forbidden { .. } | Joined => request,
             Unavailable { .. } | NotLeader(_) | Admin(_) | Moving => None,
         };
         Seal::of(&(number, request, self))

@@ -57,7 +57,8 @@ class Attempt:
             return _broken(error)
         status, body = response.status, b"".join(pieces)
         if not _digests.is_answer_to(headers, status, response.headers, body):
-            return _unbound(self.keeper, response)
+            return _unbound(self.keeper, response, operation.is_read)
+        self.keeper.has_answered = True
         answer: Answer = json.loads(body.decode())
         if status in (429, 503):
             pause = response.headers.get("retry-after", "")
@@ -73,10 +74,11 @@ def _broken(error: Exception) -> Failure:
     return Failure(f"{type(error).__name__}: {error}", not is_unsent, is_wrong_url=is_wrong_url)
 
 
-def _unbound(keeper: Keeper, response: aiohttp.ClientResponse) -> Failure:
+def _unbound(keeper: Keeper, response: aiohttp.ClientResponse, is_read: bool) -> Failure:
     # A keeper binds its 404 to the path that it got, which is another one if the URL has a path.
     is_stranger = "twinrun-answer-digest" not in response.headers or URL(keeper.url).path != "/"
     if is_stranger and response.status in STRANGERS_STATUSES:
         why = f"its answer ({response.status}) is not from Twinrun's API"
-        return Failure(why, may_have_run=False, is_wrong_url=True)
+        # It may be a proxy's error page, for a keeper that died while it ran the request.
+        return Failure(why, may_have_run=not is_read, is_wrong_url=not keeper.has_answered)
     return Failure(f"its answer ({response.status}) failed the digest check", may_have_run=True)

@@ -22,6 +22,8 @@ LATEST_HEDGE_S = 2.0
 GRACE_S = 2.0
 FIRST_BACKOFF_S = 0.05
 LONGEST_BACKOFF_S = 2.0
+# The problems that hold for a key whatever other attempts do. Any other speaks for one attempt.
+FINAL_CODES = ("bounced", "cancelled", "declined", "diverged", "handler_failed", "key_reused")
 NO_ANSWER = Failure("no answer in time", may_have_run=True)
 
 
@@ -67,7 +69,7 @@ class Call(Generic[T]):
         if self._answer is not None:
             return self._operation.decode(self._answer)
         causes = "; ".join(f"{keeper.url}: {it.why}" for keeper, it in self._failures.items())
-        if self._is_misconfigured():
+        if self._has_only_wrong_urls() and not self._may_have_run:
             raise Misconfigured(f"no URL leads to a keeper that is trusted: {causes}")
         outcome = "the outcome is unknown" if self._may_have_run else "this call started nothing"
         raise Unavailable(f"{outcome}: {causes}")
@@ -131,10 +133,10 @@ class Call(Generic[T]):
             self._end()
         elif isinstance(outcome, Failure):
             self._note_failure(keeper, outcome)
-        elif outcome.get("code") in ("unauthorized", "forbidden"):
-            self._note_denial(keeper, outcome)
-        else:
+        elif self._operation.is_read or outcome.get("code") in (None, *FINAL_CODES):
             self._note_answer(keeper, outcome)
+        else:
+            self._note_refusal(keeper, outcome)
 
     def _note_answer(self, keeper: Keeper, answer: Answer) -> None:
         self._keepers.move(self._first, keeper)
@@ -151,7 +153,7 @@ class Call(Generic[T]):
         self._failures[keeper] = failure
         self._may_have_run -= not failure.may_have_run
         self._keepers.move(keeper, self._keepers.after(keeper))
-        if self._is_misconfigured():
+        if self._has_only_wrong_urls() and not self._open:
             self._end()
         elif failure.may_have_run and len(self._failures) < len(self._keepers.all):
             # A 503 may be the trouble of this keeper alone, so the others are asked at once.
@@ -159,19 +161,18 @@ class Call(Generic[T]):
         else:
             self._send_later(failure.least_pause)
 
-    def _note_denial(self, keeper: Keeper, problem: Answer) -> None:
-        """A denial says nothing of other attempts, so `Refused` could be a false promise."""
+    def _note_refusal(self, keeper: Keeper, problem: Answer) -> None:
+        """A refusal says nothing of other attempts, so `Refused` could be a false promise."""
         self._failures[keeper] = Failure(problem["detail"], may_have_run=False)
         self._may_have_run -= 1
-        if self._answer is None and (not self._may_have_run or self._operation.is_read):
+        if self._answer is None and not self._may_have_run:
             self._answer = problem
         elif self._open:
             return self._wake(self._deadline, self._end)
         self._end()
 
-    def _is_misconfigured(self) -> bool:
-        wrong_urls = sum(failure.is_wrong_url for failure in self._failures.values())
-        return not self._may_have_run and wrong_urls == len(self._keepers.all)
+    def _has_only_wrong_urls(self) -> bool:
+        return sum(it.is_wrong_url for it in self._failures.values()) == len(self._keepers.all)
 
     def _send_later(self, least_pause: float) -> None:
         earliest, latest = self._loop.time() + least_pause, self._deadline - self._silence

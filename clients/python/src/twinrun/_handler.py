@@ -1,9 +1,11 @@
 """A handler's name, together with the types of its input and its result."""
 
 from dataclasses import replace
+from functools import partial
 from typing import Any, Generic, TypeVar
 
 from ._errors import UnexpectedResult
+from ._models import json_form
 from ._results import Committed, Result
 
 Input = TypeVar("Input")
@@ -23,7 +25,7 @@ class Handler(Generic[Input, Result]):
 
     def encode(self, body: Input) -> object:
         checked = self._input.validate_python(body, strict=True)
-        return self._input.dump_python(checked, mode="json", by_alias=True, warnings="error")
+        return json_form(partial(self._input.dump_python, checked, warnings="error"))
 
     def decode(self, committed: Committed[Any]) -> Committed[Result]:
         try:

@@ -22,6 +22,8 @@ class Keeper:
     url: str
     heard_at: float = 0.0
     """When it last sent anything to any call, by the event loop's clock."""
+    has_answered: bool = False
+    """Whether a keeper's answer has ever come from this URL."""
 
 
 class Keepers:

@@ -222,7 +222,10 @@ impl<T> Calls<T> {
             open.obstacle = "the call or its reply was damaged on its way".into();
             return self.retry_later(now, number);
         }
-        self.progress.note_reply(open, now);
+        // It overtakes the replies to earlier calls, and so says nothing of those.
+        if !matches!(reply, Reply::Joined) {
+            self.progress.note_reply(open, now);
+        }
         match (reply, open.destination) {
             (Reply::Moving, _) => self.await_split(now, link, number),
             (Reply::NotLeader(Some(hint)), Destination::Leader(shard))

@@ -44,6 +44,9 @@ pub(super) struct Open<T> {
     pub tries: u32,
     /// Sends of which no keeper has said that they started nothing.
     live_sends: u32,
+    /// How many of those were redirected, refused or joined to an earlier one. A refusal is believed
+    /// once that is all of them.
+    idle_sends: u32,
     /// The commit, while its sends are on their way.
     pending: Option<Outcome>,
     /// The shard and position of each of its sends that no receipt has covered.
@@ -98,6 +101,7 @@ impl<T> Open<T> {
             sent_at: now,
             tries: 0,
             live_sends: 0,
+            idle_sends: 0,
             pending: None,
             unproven: SmallVec::new(),
             early_receipts: Vec::new(),
@@ -160,15 +164,18 @@ impl<T> Open<T> {
 
     /// Takes a reply whose seal holds.
     pub fn judge_reply(&mut self, reply: Reply) -> Next {
+        use Reply::{Joined, Moving, NotLeader};
+        self.idle_sends += u32::from(matches!(reply, Joined | Moving | NotLeader(_)));
         match (reply, &self.call.ask) {
+            (Joined, _) => Next::Wait,
             (Reply::View(view, _), Ask::Subscribe) => Next::Finish(Ok(Answer::View(view))),
             (Reply::Admin(answer), Ask::Admin(_)) => Next::Finish(Ok(Answer::Admin(answer))),
             (Reply::View(..) | Reply::Admin(_), _) => self.distrust(),
             (Reply::Refused { .. }, ask) if cannot_be_refused(ask) => {
                 self.retry("the call was damaged on its way")
             }
-            (Reply::Refused { why, message }, _) => self.fail(Error::Refused { why, message }),
-            (Reply::Forbidden { message }, _) => self.fail(Error::Forbidden(message)),
+            (Reply::Refused { why, message }, _) => self.refused(Error::Refused { why, message }),
+            (Reply::Forbidden { message }, _) => self.refused(Error::Forbidden(message)),
             (Reply::Overloaded | Reply::Full, _) => self.overloaded(),
             (Reply::Unavailable { message }, _) if self.insists => self.retry(message),
             (Reply::Unavailable { message }, _) => self.fail(Error::Unavailable(message)),
@@ -176,9 +183,8 @@ impl<T> Open<T> {
                 self.live_sends = self.live_sends.saturating_sub(1);
                 self.retry("the request was damaged on its way")
             }
-            (Reply::Moving, _) => self.retry("its shard is splitting"),
-            // A deposed leader says this of work that it had started, so the send stays live.
-            (Reply::NotLeader(_), _) => self.retry("the shard has no leader in reach"),
+            (Moving, _) => self.retry("its shard is splitting"),
+            (NotLeader(_), _) => self.retry("the shard has no leader in reach"),
         }
     }
 
@@ -243,6 +249,19 @@ impl<T> Open<T> {
             }
             _ => Next::Finish(Ok(Answer::Concluded(outcome))),
         }
+    }
+
+    /// A refusal speaks for one send only. Another may lie at a paused keeper, or have run already.
+    fn refused(&mut self, refusal: Error) -> Next {
+        self.idle_sends += 1;
+        if matches!(self.call.ask, Ask::Invoke(_) | Ask::Cancel(_))
+            && self.idle_sends < self.live_sends
+        {
+            self.obstacle =
+                format!("an earlier send may have started, though the last got: {refusal}").into();
+            return Next::Wait;
+        }
+        self.fail(refusal)
     }
 
     fn overloaded(&mut self) -> Next {

@@ -139,7 +139,9 @@ impl Admission {
                     let open = &mut queues.open[slot];
                     if open.askers.len() >= ASKERS {
                         out.reply(asker, still_running());
-                    } else if !open.askers.contains(&(asker, seal)) {
+                    } else if open.askers.contains(&(asker, seal)) {
+                        out.refuse(asker, seal, Reply::Joined);
+                    } else {
                         open.askers.push((asker, seal));
                     }
                 } else if proposal.ending.contains(&id)

@@ -54,8 +54,25 @@ pub fn with_encoded<T: Serialize + ?Sized, R>(
 /// Like [`encode`], but appends the text to `out`. After an error, `out` may hold a part of it.
 #[inline]
 pub fn encode_into<T: Serialize + ?Sized>(value: &T, out: &mut Vec<u8>) -> Result<(), BadJson> {
+    write(value, out, false)
+}
+
+/// Like [`encode`], and whatever the order of their hash sets. That differs in each process, and a
+/// caller that restarts must make the same request again.
+pub fn encode_with_sorted_sets<T: Serialize + ?Sized>(value: &T) -> Result<Vec<u8>, BadJson> {
+    let mut out = Vec::new();
+    write(value, &mut out, true).map(|()| out)
+}
+
+#[inline]
+fn write<T: Serialize + ?Sized>(
+    value: &T,
+    out: &mut Vec<u8>,
+    sorts_sets: bool,
+) -> Result<(), BadJson> {
     let start = out.len();
     let mut writer = Writer::new(out);
+    writer.sorts_sets = sorts_sets;
     value.serialize(&mut writer).map_err(BadJson::new)?;
     if writer.needs_rewrite {
         let sorted = rewrite::rewrite(&out[start..])?;

@@ -3,6 +3,7 @@
 //! A struct's field names are constants, so with these methods inlined the compiler escapes them
 //! and checks their order. Floats, escapes, the keys of maps and raw text are left to `serde_json`.
 
+use std::any::type_name;
 use std::ops::Range;
 
 use serde::Serialize;
@@ -22,12 +23,13 @@ pub(super) struct Writer<'a> {
     depth: usize,
     /// A key was not above the one before it, or the value brought text of its own.
     pub needs_rewrite: bool,
+    pub sorts_sets: bool,
 }
 
 impl<'a> Writer<'a> {
     #[inline]
     pub fn new(out: &'a mut Vec<u8>) -> Self {
-        Self { out, depth: 0, needs_rewrite: false }
+        Self { out, depth: 0, needs_rewrite: false, sorts_sets: false }
     }
 
     #[inline(always)]
@@ -174,6 +176,27 @@ impl<'w, 'a> Serializer for &'w mut Writer<'a> {
         self.enter_variant(name)?;
         value.serialize(&mut *self)?;
         self.leave("}")
+    }
+
+    /// Serde has no type for sets. It passes the whole collection here, so its name tells.
+    #[inline]
+    fn collect_seq<I: IntoIterator<Item: Serialize>>(self, items: I) -> Result<()> {
+        let is_hash_set =
+            || type_name::<I>().split('<').next().is_some_and(|it| it.ends_with("HashSet"));
+        if self.sorts_sets && is_hash_set() {
+            let encoded = items.into_iter().map(|item| super::encode_with_sorted_sets(&item));
+            let mut encoded: Vec<_> =
+                encoded.collect::<std::result::Result<_, _>>().map_err(Error::custom)?;
+            encoded.sort();
+            self.enter("[")?;
+            self.out.extend(encoded.join(&b','));
+            return self.leave("]");
+        }
+        let mut array = self.serialize_seq(None)?;
+        items
+            .into_iter()
+            .try_for_each(|item| ser::SerializeSeq::serialize_element(&mut array, &item))?;
+        ser::SerializeSeq::end(array)
     }
 
     #[inline]

@@ -1,0 +1,13 @@
+# `toJSON` skipped TypeScript's checks, and a set made a repeat another request
+
+**Found by** a model that tested release 0.3.
+
+**How it showed.** An amount of 9007199254740993 from a `toJSON` committed as 9007199254740992, and a `Map` or `Set` from one was sent as `{}`. A Python program that repeated a committed call with a `set[str]` after a restart got `KeyReused`.
+
+**Cause.** `lossless-json` calls `toJSON` after the replacer that holds the checks. Pydantic writes a set in hash order, which differs in each process, and so does serde for a `HashSet`.
+
+**Fix.** The replacer calls `toJSON` itself. Python sorts each array that is a set in the model's Python form, and refuses a set within a set. The Rust client sorts a `HashSet`, which it knows by its type's name, as serde has no type for sets.
+
+**Cost.** Python dumps a model twice. A call with a set that an earlier client made is still another request to this one.
+
+**Tests.** `equal_hash_sets_make_the_same_request` in `crates/client/tests/calls.rs`, `test_a_set_is_sent_in_the_same_order_by_every_process`, and "what toJSON gives is checked and converted like any other value".
