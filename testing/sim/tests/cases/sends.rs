@@ -93,7 +93,13 @@ fn assert_ann_is_served(cluster: &mut Cluster, span: Duration) {
 
 #[test]
 fn two_accounts_that_wait_for_a_silent_bank_hold_up_nobody_else() -> Result<(), Failure> {
-    let mut plan = Plan::calm(0);
+    (0..SEEDS).try_for_each(serve_ann_beside_two_waiting_accounts)
+}
+
+fn serve_ann_beside_two_waiting_accounts(seed: u64) -> Result<(), Failure> {
+    let mut plan = Plan::calm(seed);
+    // The accounts must share a shard throughout. A split would part them, and has its own limit.
+    plan.tuning.split.rate_with_idle_keepers = f64::INFINITY;
     // Each is sent as large a share of this as 9,000 credits are of the default.
     plan.tuning.open_invocations = 1024;
     let mut cluster = Cluster::start(plan);
