@@ -107,7 +107,10 @@ pub(crate) fn refuse(why: Refusal, cause: impl Display) -> Ending {
 
 /// The failure that a panic with this payload gives.
 pub(crate) fn panicked(payload: &(dyn Any + Send)) -> Ending {
+    fail(format_args!("the handler panicked: {}", panic_text(payload)))
+}
+
+pub(crate) fn panic_text(payload: &(dyn Any + Send)) -> &str {
     let owned = || payload.downcast_ref::<String>().map(String::as_str);
-    let text = payload.downcast_ref::<&str>().copied().or_else(owned);
-    fail(format_args!("the handler panicked: {}", text.unwrap_or("(no message)")))
+    payload.downcast_ref::<&str>().copied().or_else(owned).unwrap_or("(no message)")
 }

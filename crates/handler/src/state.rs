@@ -8,7 +8,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::error::{Error, Result};
+use crate::error::{Error, Result, panic_text};
 use crate::invocation::Invocation;
 use crate::lossless;
 
@@ -60,8 +60,12 @@ thread_local! {
 
 pub(crate) fn decode<S: State>(schema: u32, stored: &[u8]) -> Result<S> {
     let migrate = || S::migrate_text(schema, str::from_utf8(stored)?);
+    let decoded = catch_unwind(|| if schema == S::SCHEMA { read(stored) } else { migrate() })
+        .unwrap_or_else(|panic| {
+            Err(Error::retry(format_args!("it panicked: {}", panic_text(&*panic))))
+        });
     // A corrected build may be able to read it, so the ID is not used up.
-    if schema == S::SCHEMA { read(stored) } else { migrate() }.map_err(|error: Error| {
+    decoded.map_err(|error: Error| {
         let cause = error.message();
         Error::retry(format_args!("cannot read {} state of schema {schema}: {cause}", S::TYPE))
     })

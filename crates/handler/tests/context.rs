@@ -1,11 +1,13 @@
 //! The runtime calls, as a handler's author meets them.
 
+mod bell;
 mod echo;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use bell::Ring;
 use echo::Echo;
 use serde::{Deserialize, Serialize};
 use twinrun_handler::author::testing::{Rejection, Reply, TestKit, Value, json};
@@ -21,23 +23,6 @@ impl State for Tally {
 }
 
 type Cx = Context<Tally>;
-
-#[derive(PartialEq, Serialize, Deserialize)]
-struct Ring(u64);
-
-impl Effect for Ring {
-    const SERVICE: &'static str = "bell";
-    type Request = Json<u64>;
-    type Answer = Json<bool>;
-
-    fn request(&self) -> Json<u64> {
-        Json(self.0)
-    }
-
-    fn judge(answer: &Json<bool>) -> Finding {
-        if answer.0 { Finding::Performed } else { Finding::Unknown }
-    }
-}
 
 async fn count(cx: Cx, name: String) -> Result<()> {
     *cx.state().await.counts.entry(name).or_default() += 1;
@@ -120,6 +105,113 @@ fn a_timeout_asks_to_be_tried_again() {
     });
     assert_eq!(go(&mut kit), Err(Rejection::Unavailable("timed out after 1s".into())));
     assert_eq!(kit.calls_to("echo"), 2);
+}
+
+#[test]
+fn an_inline_effect_has_the_id_that_was_promised_when_it_was_made() {
+    // Each request holds its ID, and the one that is made first is polled last.
+    #[derive(PartialEq, Serialize, Deserialize)]
+    struct Named(EffectId);
+
+    impl Effect for Named {
+        const SERVICE: &'static str = "bell";
+        type Request = Json<u64>;
+        type Answer = Json<bool>;
+
+        fn request(&self) -> Json<u64> {
+            Ring(0).request()
+        }
+
+        fn judge(answer: &Json<bool>) -> Finding {
+            Ring::judge(answer)
+        }
+    }
+    async fn report(cx: Cx, outcome: Outcome<Named>) -> Result<()> {
+        count(cx, format!("{} {:?}", outcome.effect.0, outcome.finding)).await
+    }
+    let make = async |cx: Cx, ()| {
+        let ring = || cx.effect_now(Named(cx.next_effect_id()), report, report);
+        let (first, second, third) = (ring(), ring(), ring());
+        let later = cx.next_effect_id();
+        cx.effect(Named(later), report);
+        let rung = join_all([third, second, first]).await;
+        Ok(rung.iter().map(|it| it.effect.0).chain([later]).collect::<Vec<_>>())
+    };
+    let settle = async |cx: Cx, id: EffectId| {
+        cx.settle(id, false);
+        Ok(())
+    };
+    let app = App::new().public("go", make).public("settle", settle);
+    let mut kit = TestKit::new(app.outcome("report", report).repair("repair", report));
+    kit.service("bell", |_: Json<u64>| Reply::Now(Json(false)));
+
+    let ids: BTreeSet<String> = serde_json::from_value(go(&mut kit).unwrap()).unwrap();
+    assert_eq!(ids.len(), 4);
+    for id in ids {
+        kit.invoke("tally/t", "settle", &id).unwrap();
+        assert_eq!(counted(&kit, &format!("{id} Refused")), 1);
+    }
+}
+
+#[test]
+fn a_timeout_starts_again_after_an_inline_effect() {
+    let mut kit = kit_of(async |cx: Cx, ()| {
+        let ring_and_confirm = async {
+            cx.lookup(Echo(900)).await?;
+            cx.effect_now(Ring(1), heard, repaired).await;
+            cx.lookup(Echo(900)).await
+        };
+        Ok(cx.timeout(SECOND, ring_and_confirm).await??)
+    });
+    kit.service("bell", |_: Json<u64>| Reply::After(2 * SECOND, Json(true)));
+    assert_eq!(go(&mut kit), Ok(json!(900)));
+}
+
+#[test]
+fn an_invocation_that_cannot_go_on_after_an_inline_effect_is_tried_for_five_minutes() {
+    let mut kit = kit_of(async |cx: Cx, ()| {
+        cx.effect_now(Ring(1), heard, repaired).await;
+        Ok(cx.timeout(SECOND, cx.lookup(Echo(2000))).await??)
+    });
+    let (began, answer) = (kit.now(), go(&mut kit));
+    assert!(matches!(&answer, Err(Rejection::Failed(why)) if why.contains("300 s")), "{answer:?}");
+    assert!(kit.now() - began > 5 * MINUTE);
+    assert_eq!((kit.calls_to("bell"), counted(&kit, "repaired")), (1, 1));
+
+    let mut delays = [2 * SECOND, 2 * SECOND].into_iter();
+    kit.service("echo", move |ms: Json<u64>| Reply::After(delays.next().unwrap_or_default(), ms));
+    assert_eq!(go(&mut kit), Ok(json!(2000)));
+}
+
+#[test]
+fn a_send_that_has_had_an_inline_effect_stays_parked() {
+    async fn ring_and_decline(cx: Cx, (): ()) -> Result<()> {
+        cx.effect_now(Ring(1), heard, repaired).await;
+        Err(Error::decline("no"))
+    }
+    let send = async |cx: Cx, ()| Ok(_ = cx.send("t", ring_and_decline, ()));
+    let app = App::new().public("go", send).internal("ring", ring_and_decline);
+    let mut kit = TestKit::new(app.outcome("heard", heard).repair("repaired", repaired));
+    kit.service("bell", |_: Json<u64>| Reply::Now(Json(true)));
+    go(&mut kit).unwrap();
+    (0..3).for_each(|_| kit.advance(MINUTE));
+    assert_eq!((kit.calls_to("bell"), counted(&kit, "repaired"), kit.parked().len()), (1, 1, 1));
+}
+
+#[test]
+fn many_legs_take_turns_with_the_state() {
+    async fn leg(cx: Cx) {
+        let mut tally = cx.state().await;
+        cx.sleep(Duration::from_millis(1)).await;
+        *tally.counts.entry("n".into()).or_default() += 1;
+    }
+    let mut kit = kit_of(async |cx: Cx, ()| {
+        join_all((0..12).map(|_| leg(cx.clone()))).await;
+        join_all((0..1500).map(|_| cx.spawn(leg(cx.clone())))).await;
+        Ok(())
+    });
+    go(&mut kit).unwrap();
+    assert_eq!(counted(&kit, "n"), 1512);
 }
 
 #[test]

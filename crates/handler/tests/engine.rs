@@ -1,9 +1,11 @@
 //! The engine, as a keeper meets it.
 
+mod bell;
 mod echo;
 
 use std::sync::Arc;
 
+use bell::Ring;
 use echo::Echo;
 use serde::{Deserialize, Serialize};
 use twinrun_handler::author::*;
@@ -38,6 +40,10 @@ async fn add(cx: Context<Sum>, n: u64) -> Result<u64> {
     Ok(sum.0)
 }
 
+async fn hear(_: Context<Sum>, _: Outcome<Ring>) -> Result<()> {
+    Ok(())
+}
+
 fn app() -> App {
     type Cx = Context<Sum>;
     App::new()
@@ -56,6 +62,15 @@ fn app() -> App {
         .public("nap", async |cx: Cx, seconds| {
             let _turn = cx.state().await;
             cx.sleep(std::time::Duration::from_secs(seconds)).await;
+            Ok(())
+        })
+        .outcome("heard", hear)
+        .repair("repaired", hear)
+        .public("ring_late", async |cx: Cx, n| {
+            let made_first = cx.effect_now(Ring(n), hear, hear);
+            cx.effect(Ring(n + 1), hear);
+            made_first.await;
+            cx.effect_now(Ring(n + 2), hear, hear).await;
             Ok(())
         })
         .public("large", async |_: Cx, n: u64| Ok("x".repeat(n as usize)))
@@ -395,5 +410,26 @@ fn a_flipped_bit_in_the_date_of_a_preludes_event_is_damaged_input() {
         let mut step = with_prelude(step("ask_first", 0));
         step.tape.events[0].at.0 ^= 1 << bit;
         assert_eq!(Worker::running(FOLLOWER, None, vec![step]).gists(), ["BadInput"], "bit {bit}");
+    }
+}
+
+#[test]
+fn a_tape_of_release_0_3_resumes_with_the_effects_that_it_had() {
+    // That release numbered the effect that was made first after the one that was made second.
+    let recorded = [(1, Seal(6960176907762491813)), (2, Seal(10558331723742500010))];
+    let events = recorded.map(|(call, asked)| {
+        let answer = Observed::Attempt { answer: "true".into(), is_sole: true };
+        Event::new(call, asked, NOW.wall, answer)
+    });
+    let resume = |node, answered: usize| {
+        let mut step = Step { resumed: true, ..step("ring_late", 1) };
+        step.tape.events = events[..answered].to_vec();
+        ending(&Worker::running(node, None, vec![step]).reports[0])
+    };
+    for node in [LEAD, FOLLOWER] {
+        let Ending::Suspend { effect, call, asked, .. } = resume(node, 1) else { panic!() };
+        assert_eq!((effect.ordinal, (call, asked)), (2, recorded[1]));
+        let Ending::Commit(commit) = resume(node, 2) else { panic!() };
+        assert_eq!(commit.effects[0].ordinal, 0);
     }
 }

@@ -490,6 +490,31 @@ fn an_explicit_migration_may_drop_data_and_never_gets_a_rounded_integer() {
     assert!(why.contains("`total` has more than 64 bits") && why.contains("migrate_text"), "{why}");
 }
 
+#[test]
+fn a_migration_that_panics_waits_for_another_build() {
+    data!(
+        struct Careless {
+            total: u64,
+        }
+    );
+    impl State for Careless {
+        const TYPE: &'static str = "careless";
+        const SCHEMA: u32 = 2;
+
+        fn migrate(_: u32, stored: Value) -> Result<Self> {
+            Ok(Self { total: stored["total"].as_u64().expect("a total") })
+        }
+    }
+    let total = async |cx: Context<Careless>, ()| Ok(cx.state().await.total);
+    let mut kit = kit(App::new().public("total", total));
+    kit.store::<Careless>("a", 1, json!({"sum": 5}));
+    let answer = kit.invoke("careless/a", "total", ());
+    assert!(
+        matches!(&answer, Err(Rejection::Unavailable(why)) if why.contains("a total")),
+        "{answer:?}"
+    );
+}
+
 /// Work that holds `old` is parked under a build that has `lossy`, and runs under one that has `whole`.
 #[track_caller]
 fn waits_for_a_fit_build(old: impl Data, lossy: impl Data, whole: impl Data, cause: &str) {

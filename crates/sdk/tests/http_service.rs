@@ -9,7 +9,8 @@ use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWrite
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::{Barrier, mpsc};
 use twinrun_proto::{InvocationId, ShardId, limits};
-use twinrun_sdk::http::{HttpRequest, content_digest};
+use twinrun_sdk::Wire;
+use twinrun_sdk::http::{HttpRequest, HttpResponse, content_digest};
 use twinrun_sdk::service::{Call, EffectKey, Failure, Http, Service};
 
 const OK: &str = "HTTP/1.1 200 OK\r\ncontent-length: 2\r\nset-cookie: secret\r\n\r\nok";
@@ -103,6 +104,18 @@ fn effect() -> Call {
 
 fn payout() -> HttpRequest {
     HttpRequest::post("/payouts").json(&5)
+}
+
+#[tokio::test]
+async fn a_digest_in_a_trailer_is_checked() {
+    for (body, is_believed) in [("95", true), ("15", false)] {
+        let head = "HTTP/1.1 200 OK\r\ntransfer-encoding: chunked\r\n\r\n";
+        let trailers = format!("content-digest: {}\r\nretry-after: 9\r\n", content_digest(b"95"));
+        let server = server(&[Act::Say(format!("{head}2\r\n{body}\r\n0\r\n{trailers}\r\n"))]).await;
+        let answer = Http::new(&server.url).unwrap().call(payout(), &effect()).await.unwrap();
+        assert_eq!(answer.header("retry-after"), None);
+        assert_eq!(HttpResponse::from_bytes(&answer.to_bytes().unwrap()).is_ok(), is_believed);
+    }
 }
 
 #[tokio::test]

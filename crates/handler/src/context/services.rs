@@ -13,7 +13,7 @@ use super::Context;
 use crate::app::Invoker;
 use crate::error::Unavailable;
 use crate::handler::Handler;
-use crate::invocation::{Call, Invocation, Question, ShowWire, finding_of};
+use crate::invocation::{Call, Invocation, Question, Rules, ShowWire, finding_of};
 use crate::outside::{Effect, Lookup, Outcome, rule};
 use crate::state::State;
 use crate::wire::Wire;
@@ -47,8 +47,8 @@ impl<S: State> Context<S> {
     /// is invoked on this entity once it is known whether it happened.
     pub fn effect<E: Effect, H: Handler<S, Outcome<E>>>(&self, effect: E, _on_outcome: H) {
         let invocation = &*self.invocation;
-        let mut held =
-            prepare(invocation, &effect, invocation.name_of::<H>(Invoker::Outcome), None);
+        let on_outcome = invocation.name_of::<H>(Invoker::Outcome);
+        let mut held = prepare(invocation, &effect, invocation.take_ordinal(), on_outcome, None);
         let describe = || format!("{} {}", E::SERVICE, E::Request::describe(&held.request));
         invocation.call(Call::Effect, Seal::of(&held), describe);
         // The trace is set after the seal is taken, because the seal must not cover it.
@@ -56,7 +56,8 @@ impl<S: State> Context<S> {
         invocation.writes.borrow_mut().effects.push(held);
     }
 
-    /// The ID that this invocation's next effect will have. Keep it in the state, or put it in the
+    /// The ID of the effect that the next call of [`Self::effect`] or [`Self::effect_now`] makes,
+    /// whenever that is awaited. Keep it in the state, or put it in the
     /// effect's request, in order to [settle](Self::settle) the effect later.
     pub fn next_effect_id(&self) -> EffectId {
         let invocation = &*self.invocation;
@@ -93,11 +94,14 @@ impl<S: State> Context<S> {
         _on_orphan: R,
     ) -> impl Future<Output = Outcome<E>> + use<S, E, H, R> {
         let invocation = self.invocation.clone();
+        // `next_effect_id` has promised this ordinal, and other effects may be made before the first poll.
+        let ordinal = (invocation.rules == Rules::Current).then(|| invocation.take_ordinal());
         async move {
+            let ordinal = ordinal.unwrap_or_else(|| invocation.take_ordinal());
             let on_outcome = invocation.name_of::<H>(Invoker::Outcome);
             let on_orphan = Some(invocation.name_of::<R>(Invoker::Repair));
             let question = Question::Effect {
-                effect: Box::new(prepare(&invocation, &effect, on_outcome, on_orphan)),
+                effect: Box::new(prepare(&invocation, &effect, ordinal, on_outcome, on_orphan)),
                 rule: rule::<E>,
                 show: ShowWire::of::<E::Request, E::Answer>(),
             };
@@ -122,13 +126,13 @@ fn encode_request(invocation: &Invocation, service: &str, request: &impl Wire) -
 fn prepare<E: Effect>(
     invocation: &Invocation,
     effect: &E,
+    ordinal: u16,
     on_outcome: Name,
     on_orphan: Option<Name>,
 ) -> effect::Effect {
     let request = encode_request(invocation, E::SERVICE, &effect.request());
     let memo = invocation.encode_checked("an effect", effect);
     invocation.hold(request.len() + memo.len());
-    let ordinal = invocation.writes.borrow_mut().next_ordinal();
     let (service, timeout) = (E::SERVICE.into(), E::TIMEOUT);
     effect::Effect { ordinal, service, request, timeout, on_outcome, on_orphan, memo, trace: None }
 }

@@ -39,20 +39,29 @@ impl<S: State> Context<S> {
 
     /// Waits within this attempt. For more than a few seconds, use [`Self::send_after`].
     pub fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + use<S> {
+        self.wait(duration, None)
+    }
+
+    fn wait(
+        &self,
+        duration: Duration,
+        timeout: Option<Duration>,
+    ) -> impl Future<Output = ()> + use<S> {
         let invocation = self.invocation.clone();
         async move {
             let until = invocation.clock.get() + duration;
-            invocation.read(Question::Sleep { until }).await;
+            invocation.read(Question::Sleep { until, due: until, timeout }).await;
         }
     }
 
-    /// Gives up on `future` after `duration`. An inline effect keeps its own timeout instead.
+    /// Gives up on `future` after `duration`. An inline effect keeps its own timeout instead, and
+    /// `duration` starts again once it has its outcome.
     pub fn timeout<F: Future>(
         &self,
         duration: Duration,
         future: F,
     ) -> impl Future<Output = Result<F::Output, Unavailable>> + use<S, F> {
-        let sleep = self.sleep(duration);
+        let sleep = self.wait(duration, Some(duration));
         race(async { Ok(future.await) }, async move {
             sleep.await;
             Err(Unavailable::new(format_args!("timed out after {duration:?}")))

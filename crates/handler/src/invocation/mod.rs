@@ -6,6 +6,7 @@ mod calls;
 mod damage;
 mod player;
 mod reads;
+mod rules;
 mod stage;
 mod tasks;
 mod turn;
@@ -24,6 +25,7 @@ pub(crate) use calls::{Call, text};
 pub(crate) use player::{Ended, Outside, Played, Player, Role, Seals};
 use rand_chacha::ChaCha12Rng;
 pub(crate) use reads::{Question, ShowWire, finding_of};
+pub(crate) use rules::Rules;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 pub(crate) use stage::Stage;
@@ -74,6 +76,7 @@ impl Progress {
 
 pub(crate) struct Invocation {
     host: Rc<Host>,
+    pub rules: Rules,
     pub salt: Salt,
     pub step: Step,
     /// The state that the turn starts from.
@@ -100,6 +103,7 @@ impl Invocation {
     ) -> Self {
         Self {
             host,
+            rules: Rules::Current,
             salt,
             clock: Cell::new(step.tape.began),
             step,
@@ -114,6 +118,12 @@ impl Invocation {
         }
     }
 
+    /// The same invocation from its start, under other rules.
+    fn again(&self, rules: Rules, calls: calls::Calls) -> Self {
+        let (host, step, record) = (self.host.clone(), self.step.clone(), self.record.clone());
+        Self { rules, ..Self::new(host, self.salt, step, record, calls) }
+    }
+
     /// Forgets all that its handler did, and keeps the buffers.
     fn clear(&mut self) {
         // Every field is named, so that a new one cannot carry anything into the next invocation.
@@ -124,6 +134,7 @@ impl Invocation {
             step: _,
             clock: _,
             calls: _,
+            rules,
             record,
             generator,
             turn,
@@ -133,6 +144,7 @@ impl Invocation {
             halted,
         } = self;
         (*record, *generator.get_mut(), *halted.get_mut()) = (None, None, None);
+        *rules = Rules::Current;
         turn.clear();
         writes.get_mut().clear();
         reads.get_mut().clear();

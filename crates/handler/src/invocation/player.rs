@@ -23,9 +23,9 @@ use twinrun_proto::tape::{Event, Observed, Tape};
 use twinrun_proto::worker::Step;
 use twinrun_proto::{Seal, Timestamp, codec};
 
-use super::calls::line;
+use super::calls::{Calls, line};
 use super::reads::{OpenRead, Question, Reads};
-use super::{Invocation, Stage};
+use super::{Invocation, Rules, Stage};
 use crate::boundary::Forbidden;
 use crate::engine::TaskId;
 use crate::error::{fail, message, panicked};
@@ -200,11 +200,28 @@ impl Player {
         }
         let ended = caught.unwrap_or_else(|payload| Some(Err(panicked(&*payload).into())));
         let ended = self.invocation.halted.take().map(Err).or(ended)?;
+        if self.may_be_earlier_tape(&ended) {
+            self.stop(outside);
+            let calls = Calls::new(self.role == Role::Replay);
+            self.invocation = Rc::new(self.invocation.again(Rules::BeforeProtocol6, calls));
+            (self.taken, self.taken_bytes) = (0, 0);
+            self.finished.clear();
+            return self.play(outside);
+        }
         self.encode_outcome(&ended);
         let transcript = self.invocation.calls.take_transcript();
         self.stop(outside);
         let is_suspended = ended.is_err_and(|ending| matches!(*ending, Ending::Suspend { .. }));
         Some(Played { is_suspended, added: take(&mut self.added), transcript })
+    }
+
+    /// Whether the handler has left a stored tape, which other [`Rules`] may have recorded.
+    fn may_be_earlier_tape(&self, ended: &Ended) -> bool {
+        let Step { resumed, tape, .. } = self.step();
+        ended.as_ref().is_err_and(|ending| matches!(**ending, Ending::OffTape { .. }))
+            && *resumed
+            && self.taken < tape.events.len()
+            && self.invocation.rules == Rules::Current
     }
 
     fn encode_outcome(&self, ended: &Ended) {
@@ -246,7 +263,7 @@ impl Player {
             return Some(Err(ending));
         }
         loop {
-            let ended = self.invocation.tasks.run(self.handler.as_mut()?);
+            let ended = self.invocation.tasks.run(self.handler.as_mut()?, self.invocation.rules);
             // Checked at every standstill, so that all copies stop after the same events.
             if let Some(call) = Forbidden::take() {
                 return Some(Err(fail(call).into()));
@@ -419,8 +436,8 @@ impl Player {
                     let trace = self.step().request.trace.clone();
                     Some(outside.lookup(call, (service, *timeout), request.clone(), trace))
                 }
-                Question::Sleep { until } => {
-                    Some(outside.sleep(call, *until - self.invocation.clock.get()))
+                Question::Sleep { due, .. } => {
+                    Some(outside.sleep(call, *due - self.invocation.clock.get()))
                 }
                 Question::Thread { work, .. } => work.take().map(|work| outside.thread(call, work)),
                 Question::Effect { .. } => None,

@@ -32,6 +32,10 @@ pub(crate) enum Question {
     },
     Sleep {
         until: Timestamp,
+        /// When the lead ends it. The tape does not cover this, so it may move past `until`.
+        due: Timestamp,
+        /// For a timeout, its length.
+        timeout: Option<Duration>,
     },
     /// Every copy runs `work`, and takes the event only when its own thread has `finished`.
     Thread {
@@ -67,7 +71,7 @@ impl Question {
         match self {
             Self::Lookup { service, request, .. } => Seal::of(&(kind, service, request)),
             Self::Effect { effect, .. } => Seal::of(&(kind, effect)),
-            Self::Sleep { until } => Seal::of(&(kind, until)),
+            Self::Sleep { until, .. } => Seal::of(&(kind, until)),
             Self::Thread { .. } => Seal::of(&kind),
         }
     }
@@ -80,7 +84,7 @@ impl Question {
             Self::Effect { effect, show, .. } => {
                 format!("{} {}", effect.service, (show.request)(&effect.request))
             }
-            Self::Sleep { until } => format!("until {}", until.0),
+            Self::Sleep { until, .. } => format!("until {}", until.0),
             Self::Thread { .. } => String::new(),
         }
     }
@@ -170,6 +174,16 @@ impl Reads {
         lookups.any(|lookup| !started_only || lookup.task.is_some())
     }
 
+    /// Every resumption starts from an inline effect's answer. A timeout that had too little left by
+    /// then would end each of them in the same way, while the invocation holds its entity.
+    fn restart_timeouts(&mut self, now: Timestamp) {
+        for read in self.open.values_mut() {
+            if let Question::Sleep { due, timeout: Some(length), .. } = &mut read.question {
+                *due = now + *length;
+            }
+        }
+    }
+
     fn poll(&mut self, call: u32, waker: &Waker) -> Poll<Observed> {
         if let Some(read) = self.open.get_mut(&call) {
             read.waker = Some(waker.clone());
@@ -217,12 +231,13 @@ impl Invocation {
         self.advance_clock(at);
         match &read.question {
             // The lead's clock may be behind the one that the sleep started on.
-            Question::Sleep { until } => self.advance_clock(*until),
+            Question::Sleep { until, .. } => self.advance_clock(*until),
             // Judged here and not by the task, which the handler might never poll again.
             Question::Effect { effect, rule, .. } => {
                 let mut writes = self.writes.borrow_mut();
                 writes.after_effect = true;
                 writes.note_finding(effect.ordinal, finding_of(observed, *rule).0);
+                self.reads.borrow_mut().restart_timeouts(self.clock.get());
             }
             Question::Lookup { .. } | Question::Thread { .. } => {}
         }

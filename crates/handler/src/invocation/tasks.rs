@@ -5,20 +5,22 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker};
 
+use foldhash::HashSet;
 use futures_util::future::LocalBoxFuture;
 use parking_lot::Mutex;
 
-use super::Ended;
+use super::{Ended, Rules};
 use crate::error::fail;
 
-/// Stops a task that keeps waking itself, which no limit on calls would.
+/// Stops a task that keeps waking itself, which no limit on calls would. It is counted between two
+/// events, as each event may wake every task that waits for the state.
 const POLLS: u32 = 1_000_000;
 
 #[derive(Default)]
 pub(crate) struct Tasks {
     spawned: RefCell<Vec<Option<Task>>>,
     ready: Arc<Ready>,
-    polls: Cell<u32>,
+    has_started: Cell<bool>,
 }
 
 struct Task {
@@ -26,7 +28,7 @@ struct Task {
     waker: Waker,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum TaskName {
     Handler,
     Spawned(usize),
@@ -34,11 +36,34 @@ enum TaskName {
 
 /// The woken tasks. As a waker, it wakes the handler's own.
 #[derive(Default)]
-struct Ready(Mutex<VecDeque<TaskName>>);
+struct Ready(Mutex<Queue>);
+
+#[derive(Default)]
+struct Queue {
+    tasks: VecDeque<TaskName>,
+    /// Those that have been woken since they were last polled.
+    woken: HashSet<TaskName>,
+}
+
+impl Ready {
+    fn push(&self, task: TaskName) {
+        let mut queue = self.0.lock();
+        queue.tasks.push_back(task);
+        queue.woken.insert(task);
+    }
+
+    /// One poll answers every wake before it. The legs of a join share a waker and each waits anew
+    /// at every poll, so a poll for each wake would grow as the factorial of their number.
+    fn pop(&self, rules: Rules) -> Option<TaskName> {
+        let Queue { tasks, woken } = &mut *self.0.lock();
+        std::iter::from_fn(|| tasks.pop_front())
+            .find(|task| woken.remove(task) || rules == Rules::BeforeProtocol6)
+    }
+}
 
 impl Wake for Ready {
     fn wake(self: Arc<Self>) {
-        self.0.lock().push_back(TaskName::Handler);
+        self.push(TaskName::Handler);
     }
 }
 
@@ -46,18 +71,22 @@ struct WakeSpawned(Arc<Ready>, usize);
 
 impl Wake for WakeSpawned {
     fn wake(self: Arc<Self>) {
-        self.0.0.lock().push_back(TaskName::Spawned(self.1));
+        self.0.push(TaskName::Spawned(self.1));
     }
 }
 
 impl Tasks {
     /// A waker that has outlived its handler must not wake the next one.
     pub fn clear(&mut self) {
-        let Self { spawned, ready, polls } = self;
+        let Self { spawned, ready, has_started } = self;
         spawned.get_mut().clear();
-        polls.set(0);
+        has_started.set(false);
         match Arc::get_mut(ready) {
-            Some(Ready(woken)) => woken.get_mut().clear(),
+            Some(Ready(queue)) => {
+                let Queue { tasks, woken } = queue.get_mut();
+                tasks.clear();
+                woken.clear();
+            }
             None => *ready = Arc::default(),
         }
     }
@@ -70,15 +99,11 @@ impl Tasks {
     }
 
     /// Runs tasks until the handler ends, or until none can go on without an event.
-    pub fn run(&self, handler: &mut LocalBoxFuture<'static, Ended>) -> Option<Ended> {
+    pub fn run(&self, handler: &mut LocalBoxFuture<'static, Ended>, rules: Rules) -> Option<Ended> {
         let waker = Waker::from(self.ready.clone());
-        loop {
-            let polls = self.polls.replace(self.polls.get() + 1);
-            if polls >= POLLS {
-                let cause = format_args!("the handler's tasks woke over {POLLS} times");
-                return Some(Err(fail(cause).into()));
-            }
-            let next = if polls == 0 { TaskName::Handler } else { self.next_ready()? };
+        for _ in 0..POLLS {
+            let has_started = self.has_started.replace(true);
+            let next = if has_started { self.ready.pop(rules)? } else { TaskName::Handler };
             match next {
                 TaskName::Spawned(index) => self.poll_spawned(index),
                 TaskName::Handler => {
@@ -89,6 +114,7 @@ impl Tasks {
                 }
             }
         }
+        Some(Err(fail(format_args!("the handler's tasks woke over {POLLS} times")).into()))
     }
 
     /// Tasks and their invocation refer to each other, so neither is freed until this is called.
@@ -99,10 +125,6 @@ impl Tasks {
             let last = self.spawned.borrow_mut().pop();
             drop(last);
         }
-    }
-
-    fn next_ready(&self) -> Option<TaskName> {
-        self.ready.0.lock().pop_front()
     }
 
     fn poll_spawned(&self, index: usize) {

@@ -74,14 +74,20 @@ impl Writes {
             Finding::Unknown => self.findings.unknown.push(ordinal),
         }
     }
-
-    pub fn next_ordinal(&mut self) -> u16 {
-        self.ordinals += 1;
-        self.ordinals - 1
-    }
 }
 
 impl Invocation {
+    /// The number from which an effect's ID is made. An inline effect uses one up even if it is never
+    /// polled, and so never counts against another limit.
+    pub fn take_ordinal(&self) -> u16 {
+        let ordinal = self.writes.borrow().ordinals;
+        if ordinal == Findings::NOTIFIED {
+            self.halt(fail(format_args!("the handler made over {ordinal} effects")));
+        }
+        self.writes.borrow_mut().ordinals += 1;
+        ordinal
+    }
+
     /// Counts one more send or effect against the limits.
     pub fn hold(&self, bytes: usize) {
         let mut writes = self.writes.borrow_mut();

@@ -1,9 +1,11 @@
 //! The kit's stand-in for a shard: attempts, commits, sends and bounces.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use rand::Rng;
 use twinrun_proto::effect::{EffectKey, Findings, Ruling};
-use twinrun_proto::limits::{ATTEMPT_TIME, RETRIES};
+use twinrun_proto::limits::{ATTEMPT_TIME, RESUME_TIME, RETRIES};
 use twinrun_proto::outcome::{Commit, Ending};
 use twinrun_proto::request::{Bounce, Origin, Purpose, Request};
 use twinrun_proto::stream::Epoch;
@@ -16,6 +18,9 @@ use super::{Due, Parked, Rejection, TestKit, Value};
 
 pub(super) const SHARD: ShardId = ShardId(0);
 
+/// The wait before an invocation that could not go on after an inline effect is resumed again.
+const RESUME_PAUSE: Duration = Duration::from_millis(250);
+
 /// How an invocation ended well.
 enum Done {
     Committed(Bytes),
@@ -25,7 +30,7 @@ enum Done {
 impl TestKit {
     /// Runs a client's request, and gives its result.
     pub(super) fn run(&mut self, request: &Request) -> Result<Bytes, Rejection> {
-        match self.conclude(request)? {
+        match self.conclude(request, &mut Vec::new())? {
             Done::Committed(result) => Ok(result),
             Done::Ruled(_) => unreachable!("clients cannot invoke outcome handlers"),
         }
@@ -37,7 +42,8 @@ impl TestKit {
             unreachable!("only sends are on the agenda");
         };
         let to = request.subject.entity.clone();
-        let ended = match (self.conclude(&request), purpose) {
+        let mut inline = Vec::new();
+        let ended = match (self.conclude(&request, &mut inline), purpose) {
             (Err(Rejection::Failed(message)), Purpose::Bouncing) => {
                 Err(Rejection::Declined(format!("handler_failed: {message}")))
             }
@@ -54,7 +60,9 @@ impl TestKit {
                 self.schedule(self.now(), Due::Send(bounce));
             }
             (Err(why), _) => {
-                self.parked.push(Parked { to, handler: request.handler.to_string(), why, request });
+                let (handler, request) =
+                    (request.handler.to_string(), inline.is_empty().then_some(request));
+                self.parked.push(Parked { to, handler, why, request });
             }
         }
     }
@@ -77,10 +85,14 @@ impl TestKit {
         Request::new(to, origin, handler, body)
     }
 
-    fn conclude(&mut self, request: &Request) -> Result<Done, Rejection> {
-        let mut inline = Vec::new();
-        let rejection = match self.attempt_until_agreed(request, &mut inline) {
-            Ok(Ending::Commit(commit)) => return Ok(self.commit(request, commit, &inline)),
+    /// Adds each inline effect that it performs to `inline`.
+    fn conclude(
+        &mut self,
+        request: &Request,
+        inline: &mut Vec<EffectKey>,
+    ) -> Result<Done, Rejection> {
+        let rejection = match self.attempt_until_agreed(request, inline) {
+            Ok(Ending::Commit(commit)) => return Ok(self.commit(request, commit, inline)),
             Ok(Ending::Rule(ruling)) => return Ok(Done::Ruled(ruling)),
             Ok(Ending::Decline { reason }) => Rejection::Declined(reason),
             Ok(Ending::Refuse { message, .. }) => Rejection::Refused(message),
@@ -89,11 +101,10 @@ impl TestKit {
             Ok(other) => unreachable!("{other:?} ends only an attempt"),
             Err(rejection) => rejection,
         };
-        inline.into_iter().for_each(|key| self.orphan(key));
+        inline.iter().for_each(|key| self.orphan(*key));
         Err(rejection)
     }
 
-    /// Adds each inline effect that it performs to `inline`.
     fn attempt_until_agreed(
         &mut self,
         request: &Request,
@@ -125,6 +136,21 @@ impl TestKit {
                     };
                     tape.events.push(Event::new(call, asked, self.now(), observed));
                     logged = Some(*tape);
+                }
+                Attempted::Agreed(Ending::Retry { .. } | Ending::Refuse { .. })
+                    if logged.is_some() =>
+                {
+                    if logged
+                        .as_ref()
+                        .is_some_and(|it| self.now() - it.latest_reading() > RESUME_TIME)
+                    {
+                        let why = format!(
+                            "it could not go on for {} s after its inline effect",
+                            RESUME_TIME.as_secs()
+                        );
+                        return Err(Rejection::Failed(why));
+                    }
+                    self.crew.clock = self.now() + RESUME_PAUSE;
                 }
                 Attempted::Agreed(ending) => return Ok(ending),
                 Attempted::Diverged => {

@@ -48,13 +48,15 @@ pub enum Rejection {
     Diverged,
 }
 
-/// A send, bounce or outcome that did not commit. It is offered again whenever time advances.
+/// A send, bounce or outcome that did not commit. It is offered again whenever time advances,
+/// unless it has had an inline effect, which another run could repeat.
 #[derive(Clone, Debug)]
 pub struct Parked {
     pub to: Entity,
     pub handler: String,
     pub why: Rejection,
-    request: Request,
+    /// `None` if it is parked for good.
+    request: Option<Request>,
 }
 
 /// Runs an application's handlers. Its methods panic on a test's own mistakes.
@@ -163,7 +165,10 @@ impl TestKit {
     /// Offers what is parked again, and lets time pass: timers fire and slow answers arrive.
     pub fn advance(&mut self, time: Duration) {
         for parked in std::mem::take(&mut self.parked) {
-            self.schedule(self.now(), Due::Send(parked.request));
+            match parked.request {
+                Some(request) => self.schedule(self.now(), Due::Send(request)),
+                None => self.parked.push(parked),
+            }
         }
         self.run_until(self.now() + time);
     }

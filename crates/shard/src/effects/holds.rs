@@ -9,6 +9,7 @@ use twinrun_proto::effect::{Effect, EffectKey, News, Ruling};
 use twinrun_proto::request::{Purpose, Request, Subject};
 use twinrun_proto::stream::SendId;
 use twinrun_proto::tape::{Event, Observed, Tape};
+use twinrun_proto::version::Version;
 use twinrun_proto::{BuildId, Entity, Seal};
 
 use super::{EffectRow, Effects, Row, Stage, start_judging};
@@ -37,7 +38,12 @@ impl Effects<'_, '_> {
     ) -> Result<(), Halt> {
         let ordinal = effect.ordinal;
         ensure(admitted.subject.is(&request.subject) && request.is_intact(), "a damaged request")?;
-        let is_new = admitted.suspended().is_none_or(|s| u32::from(ordinal) >= s.next_ordinal);
+        // A handler may await its inline effects in another order than it made them in.
+        let is_new =
+            admitted.suspended().is_none_or(|it| match self.cx.entry.version >= Version::THIRD {
+                true => it.effects.iter().all(|(issued, _)| *issued != ordinal),
+                false => u32::from(ordinal) >= it.next_ordinal,
+            });
         ensure(is_new, "an inline effect that was already issued")?;
 
         let key = self.issue(admitted, effect, Stage::Inline)?;

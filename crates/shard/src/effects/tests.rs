@@ -156,13 +156,13 @@ impl Case {
         let (tables, at) = (&mut self.rig.state.tables, self.rig.now);
         self.index += 1;
         tables.begin_entry(self.index);
-        let (salt, version, outbox) = &mut Default::default();
+        let (salt, outbox) = &mut Default::default();
         let entry = EntryInfo {
             shard: SHARD,
             shape: SHAPE,
             salt: *salt,
             index: self.index,
-            version: *version,
+            version: self.rig.version,
             at,
         };
         let mut cx = Context::new(entry, tables, Output::new(true, 0)).unwrap();
@@ -216,6 +216,23 @@ impl Case {
 
 fn settlement(performed: bool) -> Settlement {
     Settlement { performed, by: "op".into(), note: String::new(), at: Timestamp(0) }
+}
+
+#[test]
+fn inline_effects_are_issued_in_any_order_and_each_only_once() {
+    let mut case = Case::play(true, &[]);
+    case.rig.version = twinrun_proto::version::Version::THIRD;
+    let first = case.rig.state.tables.get(&case.key).unwrap().unwrap().effect;
+    let issued = [2, 1, 0, 2].map(|ordinal| {
+        let (request, arena) = (request(&account("ann"), "k"), &Bump::new());
+        let admitted = case.admit(request.subject.clone(), arena);
+        let tape = admitted.suspended().unwrap().tape.clone();
+        let effect = Effect { ordinal, ..first.clone() };
+        case.with(|it| {
+            it.suspend(&admitted, request, BuildId(1), tape, effect, (0, Seal(0))).is_ok()
+        })
+    });
+    assert_eq!(issued, [true, true, false, false]);
 }
 
 #[test]

@@ -177,7 +177,7 @@ pub struct Suspended {
     pub awaits: Option<Awaited>,
     /// Its inline effects that may have happened, with their ordinals.
     pub effects: Vec<(u16, EffectKey)>,
-    /// No ordinal below this can be issued again.
+    /// An entry from before protocol 6 can issue no ordinal below this.
     pub next_ordinal: u32,
 }
 

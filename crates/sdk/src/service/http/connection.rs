@@ -121,7 +121,7 @@ impl Connection {
                 }
             };
             let body = Limited::new(body, limits::BODY_BYTES).collect().await.map_err(broken)?;
-            Ok(Exchange::Answered(message::answer(&head, body.to_bytes())))
+            Ok(Exchange::Answered(message::answer(&head, body)))
         };
         socket.drive(exchange).await
     }

@@ -1,7 +1,7 @@
 //! Between the requests and answers on a tape and those on a connection.
 
 use bytes::Bytes;
-use http_body_util::Full;
+use http_body_util::{Collected, Full};
 use hyper::header::{self, HeaderMap, HeaderName, HeaderValue};
 use hyper::http::response::Parts;
 use hyper::{Method, Request};
@@ -56,10 +56,15 @@ pub fn outgoing(
 }
 
 /// Cookies are left out because they are credentials, and this goes on a tape.
-pub fn answer(head: &Parts, body: Bytes) -> HttpResponse {
+///
+/// A service that streams its answer sends the digest as a trailer (RFC 9530). It joins the headers,
+/// where every copy checks it. No other trailer may pass for a header.
+pub fn answer(head: &Parts, body: Collected<Bytes>) -> HttpResponse {
+    let trailers = body.trailers().into_iter().flatten();
     let headers = (head.headers.iter())
+        .chain(trailers.filter(|(name, _)| *name == "content-digest"))
         .filter(|(name, _)| *name != header::SET_COOKIE && !FRAMING.contains(&name.as_str()))
         .map(|(name, value)| (name.as_str().into(), String::from_utf8_lossy(value.as_ref()).into()))
         .collect();
-    HttpResponse { status: head.status.as_u16(), headers, body }
+    HttpResponse { status: head.status.as_u16(), headers, body: body.to_bytes() }
 }
