@@ -68,7 +68,7 @@ pub struct Added {
 
 /// Where the directory wants a shard. Who votes is in the shard's own log, and its leader changes
 /// that, one safe step at a time, until it matches.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Placement {
     pub replicas: [NodeId; REPLICAS],
     /// The position in `replicas` of the one that should lead while it is well.
@@ -81,13 +81,16 @@ pub struct Placement {
     pub leaving: Vec<NodeId>,
     /// The shard has been seen to serve, so replicas that are all empty have lost their data.
     pub has_started: bool,
+    /// See [`Placement::joined_at`]. The `encoding` module writes it after the view's other fields.
+    #[serde(skip)]
+    pub joined: BTreeMap<NodeId, u64>,
 }
 
 impl Placement {
     /// For a shard that has yet to start.
     pub fn new(replicas: [NodeId; REPLICAS]) -> Self {
-        let (preferred, epoch, joining, leaving, has_started) = Default::default();
-        Self { replicas, preferred, epoch, joining, leaving, has_started }
+        let (preferred, epoch, joining, leaving, has_started, joined) = Default::default();
+        Self { replicas, preferred, epoch, joining, leaving, has_started, joined }
     }
 
     /// Every keeper that has a replica, or is to get one.
@@ -103,8 +106,29 @@ impl Placement {
         !self.leaving.is_empty()
     }
 
+    /// For a holder that was none when the shard was last at rest: the epoch in which it became one,
+    /// even if that move has been called off. An older membership that lists it means an earlier replica.
+    pub fn joined_at(&self, keeper: NodeId) -> Option<u64> {
+        if !self.joined.is_empty() {
+            return self.joined.get(&keeper).copied();
+        }
+        // The move is from before `Version::THIRD`. Each keeper that is leaving has added one to the
+        // epoch, and so has calling the move off.
+        let is_called_off = self.joining.is_empty();
+        let newcomers = if is_called_off { &self.leaving } else { &self.joining };
+        let moves = self.leaving.len() as u64 + u64::from(is_called_off);
+        newcomers.contains(&keeper).then(|| (self.epoch + 1).saturating_sub(moves))
+    }
+
+    /// Whether this keeper has been seen voting and is to stay, so that only a fault can empty its log.
+    pub fn counts_on_log_of(&self, keeper: NodeId) -> bool {
+        self.has_started && self.replicas.contains(&keeper) && self.joined_at(keeper).is_none()
+    }
+
     /// Begins a move, or calls one off if `to` was leaving.
     pub fn replace(&mut self, from: NodeId, to: NodeId) {
+        let known = self.holders().filter_map(|it| Some((it, self.joined_at(it)?)));
+        self.joined = known.chain((!self.is_held_by(to)).then_some((to, self.epoch + 1))).collect();
         self.replicas = self.replicas.map(|node| if node == from { to } else { node });
         self.joining.retain(|node| *node != from);
         match self.leaving.iter().position(|node| *node == to) {

@@ -11,6 +11,7 @@
 //! | [`membership`] | Who votes, and whose votes elect a leader. |
 //! | [`entry`], [`log`] | The format of an entry, and one replica's log. |
 //! | [`lineage`] | Where a log comes from, which tells it from a copy that has run on by itself. |
+//! | [`forks`] | Keeps such a copy from harming the group. It is model-checked too. |
 //! | [`message`] | What replicas say to each other. |
 //! | [`consensus`] | Every rule that safety rests on. It has no timers, and is model-checked. |
 //! | [`replicator`] | Drives the consensus: timers, verdicts, pacing, and which change to make next. |
@@ -18,6 +19,7 @@
 
 pub mod consensus;
 pub mod entry;
+pub mod forks;
 pub mod lineage;
 pub mod log;
 pub mod membership;
@@ -25,8 +27,9 @@ pub mod message;
 pub mod replicator;
 pub mod timing;
 
+pub use forks::Fork;
 pub use lineage::Lineage;
 pub use log::{Checkpoint, Log, Reader};
 pub use membership::Membership;
 pub use message::{Fitness, Health, Packet};
-pub use replicator::{Action, Fork, Host, Replicator, Standing};
+pub use replicator::{Action, Host, Replicator, Standing};

@@ -5,8 +5,6 @@
 //! can only start with a unanimous election, whose first entry lists the random incarnations of the
 //! processes that took part. So a replica remembers those entries, also after it has compacted them.
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twinrun_proto::disk::{Damaged, LogId};
@@ -20,10 +18,10 @@ const GENERATIONS_KEPT: usize = 1024;
 /// The first byte of a stored head that has a lineage in front of it.
 const HEAD_MARKER: u8 = 0x81;
 
-/// The entry with which the winner of a unanimous election began its term.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Generation {
-    begins: LogId,
+/// The entry that begins a term with no voters, as the winner of a unanimous election does.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Generation {
+    pub begins: LogId,
     /// Of the entry's membership.
     seal: Seal,
     /// The electors that voted, each of which had stored the term.
@@ -33,8 +31,15 @@ struct Generation {
     is_established: bool,
 }
 
+impl Generation {
+    /// Whether nothing can have committed in its term, and no keeper was done without.
+    pub fn came_to_nothing(&self) -> bool {
+        !self.is_established && !self.begins.term.is_multiple_of(TERMS_PER_RECOVERY)
+    }
+}
+
 /// Where one log comes from, and how far it has got.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Lineage {
     /// Every one that begins after the index `known_after`, in order.
     generations: Vec<Generation>,
@@ -116,24 +121,25 @@ impl Lineage {
         self.generations.last().map_or(Seal::default(), |it| it.seal + Seal(it.begins.term))
     }
 
-    /// Of the last generation, established or not. Its supporters have stored this term or a later one,
-    /// and so has every voter that the log has listed since.
-    pub(crate) fn election_term(&self) -> u64 {
+    /// Of the last generation, established or not.
+    pub fn election_term(&self) -> u64 {
         self.generations.last().map_or(0, |it| it.begins.term)
     }
 
-    /// The nodes that voted in that term.
-    pub(crate) fn supporters(&self) -> &[NodeId] {
-        self.generations.last().map_or(&[], |it| &it.supporters)
+    /// The term of the last generation that the other log has too, or 0. One that the other has no record
+    /// of counts only if the two are known to have the `same_past`.
+    pub(crate) fn last_shared_election(&self, other: &Self, same_past: bool) -> u64 {
+        let is_shared = |it: &&Generation| if same_past { !other.lacks(it) } else { other.has(it) };
+        self.generations.iter().rfind(is_shared).map_or(0, |it| it.begins.term)
     }
 
-    /// Each node that has voted in any generation, with the term of the last in which it did.
-    pub(crate) fn last_votes(&self) -> BTreeMap<NodeId, u64> {
-        let mut votes = BTreeMap::new();
-        for Generation { begins, supporters, .. } in &self.generations {
-            votes.extend(supporters.iter().map(|node| (*node, begins.term)));
-        }
-        votes
+    /// Whether the log has a beginning of which this says nothing.
+    pub(crate) fn is_partial(&self) -> bool {
+        self.known_after > 0
+    }
+
+    pub(crate) fn elections_after(&self, term: u64) -> &[Generation] {
+        &self.generations[self.generations.partition_point(|it| it.begins.term <= term)..]
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -160,25 +166,19 @@ impl Lineage {
         has_more(self, other) || has_more(other, self)
     }
 
-    /// Whether this log lacks the other's last established generation.
-    pub(crate) fn is_behind(&self, other: &Self) -> bool {
-        other.established().next_back().is_some_and(|it| self.lacks(it))
-    }
-
     /// Whether a store with this lineage can hold the beginning of a log with that one.
     pub(crate) fn leads_to(&self, log: &Self) -> bool {
         !self.conflicts_with(log) && !self.generations.iter().any(|it| log.lacks(it))
     }
 
-    fn established(&self) -> impl DoubleEndedIterator<Item = &Generation> {
-        self.generations.iter().filter(|it| it.is_established)
+    fn lacks(&self, generation: &Generation) -> bool {
+        let LogId { term, index } = generation.begins;
+        (index > self.known_after || term > self.last_term) && !self.has(generation)
     }
 
-    fn lacks(&self, generation: &Generation) -> bool {
-        let Generation { begins, seal, .. } = *generation;
-        let found = self.generations.binary_search_by_key(&begins, |it| it.begins);
-        (begins.index > self.known_after || begins.term > self.last_term)
-            && !found.is_ok_and(|at| self.generations[at].seal == seal)
+    fn has(&self, generation: &Generation) -> bool {
+        let found = self.generations.binary_search_by_key(&generation.begins, |it| it.begins);
+        found.is_ok_and(|at| self.generations[at].seal == generation.seal)
     }
 
     /// A log that is only behind has no entry of that term or a later one, and no commit in its place.

@@ -73,6 +73,8 @@ pub struct Log {
     committed: u64,
     unsubmitted: Vec<LogWrite>,
     unsynced: VecDeque<Unsynced>,
+    /// It ends at an entry that was found damaged, and nothing has been added since.
+    is_cut_short: bool,
 }
 
 impl Log {
@@ -98,9 +100,10 @@ impl Log {
             committed: 0,
             unsubmitted: Vec::new(),
             unsynced: VecDeque::new(),
+            is_cut_short: false,
         };
         log.start_after(checkpoint.id);
-        log.scan(held.clone(), checkpoint.id, read);
+        let is_cut_short = !log.scan(held.clone(), checkpoint.id, read);
         log.durable = log.last().index;
         // A log that starts later than the checkpoint has lost its store, and waits for another.
         if log.base <= checkpoint.id.index {
@@ -109,7 +112,12 @@ impl Log {
         if log.stubs.len() == 1 && (log.base > 0 || !held.is_empty()) {
             log.clear_disk();
         }
-        log
+        Self { is_cut_short, ..log }
+    }
+
+    /// Whether it lacks entries because its disk has damaged them, until their repair begins.
+    pub fn is_cut_short(&self) -> bool {
+        self.is_cut_short
     }
 
     /// The node has held the shard before, and left this when it deleted that replica.
@@ -337,7 +345,8 @@ impl Log {
         }
     }
 
-    fn scan(&mut self, held: Range<u64>, checkpoint: LogId, read: Reader) {
+    /// Returns whether it reached the end.
+    fn scan(&mut self, held: Range<u64>, checkpoint: LogId, read: Reader) -> bool {
         let Range { start: mut next, end } = held;
         if let Some(base) = self.read_base_marker(next..end, read) {
             self.start_after(base);
@@ -363,13 +372,15 @@ impl Log {
                 Err(damage) => {
                     let shard = self.shard;
                     tracing::error!(%shard, %damage, "the log is damaged and will be repaired");
-                    break;
+                    return false;
                 }
             }
         }
+        true
     }
 
     fn start_after(&mut self, id: LogId) {
+        self.is_cut_short = false;
         (self.base, self.durable, self.committed) = (id.index, id.index, id.index);
         self.stubs = VecDeque::from([Stub { term: id.term, end: 0 }]);
         self.cache.clear();
@@ -401,6 +412,7 @@ impl Log {
     }
 
     fn push_stub(&mut self, entry: &LogEntry) {
+        self.is_cut_short = false;
         let end = self.stubs[self.stubs.len() - 1].end + entry.data.len() as u64;
         self.stubs.push_back(Stub { term: entry.term, end });
     }

@@ -6,6 +6,7 @@ use twinrun_proto::disk::{LogEntry, LogId};
 use twinrun_proto::{Incarnation, NodeId, Seal, ShardId};
 
 use crate::entry::{Election, Vote};
+use crate::forks::Landmarks;
 use crate::membership::{DiskId, ReplicaId};
 use crate::{Lineage, Membership};
 
@@ -71,6 +72,12 @@ pub struct Descent {
     pub tip: Seal,
     /// Left out if the receiver is taken to have the same tip.
     pub lineage: Option<Box<Lineage>>,
+    /// With a lineage that does not go back to the log's beginning.
+    pub landmarks: Option<Box<Landmarks>>,
+    /// The log is empty, although the sender has held the shard. So the sender is a faulty keeper.
+    pub has_lost_log: bool,
+    /// The log ends at a damaged entry, which shows the same.
+    pub is_cut_short: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

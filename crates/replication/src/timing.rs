@@ -40,6 +40,8 @@ pub const ISOLATION: Duration = ms(1000);
 pub const LEADERLESS_GRACE: Duration = ms(1000);
 /// A forced election does without the replicas that have been silent for this long.
 pub const EXCUSE_AFTER: Duration = ms(2000);
+/// An operator's override lapses if it has given no leader by then. Several slow elections are shorter.
+pub const FORCED_FOR: Duration = ms(15_000);
 
 /// A leader whose successor has not taken over by then steps down.
 pub const HANDOVER_TIMEOUT: Duration = ms(150);
@@ -61,9 +63,6 @@ pub const SUPERSEDE_AFTER: Duration = ms(60);
 pub const VACANT_AFTER: Duration = ms(5000);
 /// A peer whose log has forked from this one says so at each campaign, which is far more often.
 pub const FORK_HEARD_WITHIN: Duration = ms(2000);
-/// How long a candidate waits for a second opinion before it counts a voter that has forgotten an
-/// election. It covers several campaigns, and delays only a shard with two voters, one on an old disk.
-pub const WITNESS_WAIT: Duration = ms(1000);
 
 /// Verdicts that are this late may have been lost with a link, and are asked for again.
 pub const REPEAT_AFTER: Duration = ms(40);

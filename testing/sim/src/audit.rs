@@ -83,6 +83,7 @@ impl Cluster {
             if result.is_ok() || self.world.now > deadline {
                 return result;
             }
+            self.follow_runbook_for_forks();
             self.run_for(pause);
             pause = (pause * 3 / 2).min(Duration::from_secs(5));
         }

@@ -218,6 +218,7 @@ impl Nemesis<'_> {
             Trouble::OldDisk | Trouble::EmptyDisk => {
                 let keeper = self.next_suspect(keeper);
                 let backup = (trouble == Trouble::OldDisk).then(|| &self.backups[keeper.index()]);
+                self.cluster.record.on_wrong_disk = Some(keeper);
                 self.cluster.swap_disk(keeper, backup.cloned().unwrap_or_default());
                 self.later(move |it| it.restart(keeper));
             }
@@ -229,6 +230,10 @@ impl Nemesis<'_> {
                     self.crash(laggard);
                     self.cluster.load(5, Duration::ZERO, Duration::ZERO);
                     self.pass(20 * (self.cluster.plan.latency + self.cluster.plan.sync));
+                }
+                // A log that has lost its synced end is the very log of an old disk.
+                if damage == Damage::TornLog {
+                    self.cluster.record.on_wrong_disk = Some(keeper);
                 }
                 self.cluster.damage_disk(keeper, damage);
                 self.later(move |it| it.restart(keeper));
@@ -293,6 +298,7 @@ impl Nemesis<'_> {
     /// The other keepers are then cut off in turn, so that each may side with another process.
     fn run_twice(&mut self, keeper: Host, trouble: Trouble) {
         let keeper = self.lasting_suspect(keeper);
+        self.cluster.record.on_wrong_disk = Some(keeper);
         let disk = self.cluster.image(keeper);
         if trouble == Trouble::OldMachine {
             self.cluster.swap_disk(keeper, Image::default());
@@ -365,14 +371,10 @@ impl Nemesis<'_> {
         let keeper = self.lasting_suspect(keeper);
         let (starts, deposits) = (self.pick(&[1, 1, 2, 5]), self.pick(&[0, 1, 4]));
         let recovers = self.cluster.world.happens(0.1);
-        let rehearsal =
-            Rehearsal { starts, deposits, recovers, loses: None, settles_on: Some(keeper) };
+        let other = self.pick(&self.cluster.keepers());
+        let loses = (other != keeper && self.cluster.world.happens(0.5)).then_some(other);
+        let rehearsal = Rehearsal { starts, deposits, recovers, loses };
         let copy = self.cluster.rehearse(rehearsal).swap_remove(keeper.index());
-        // Such a disk beside a sound one can be the very same pair as a sound disk beside an old one,
-        // from which a shard must recover. `docs/guarantees.md` states this limit.
-        if copy.has_shard_with_two_voters() {
-            return tracing::info!("a rehearsal that ended with two voters is not used");
-        }
         for _ in 0..self.pick(&[0, 1, 1, 3]) {
             self.disturb_keepers();
         }
@@ -383,6 +385,7 @@ impl Nemesis<'_> {
             self.disturb_keepers();
         }
         let disk = self.pick(&[own, Image::default()]);
+        self.cluster.record.on_wrong_disk = Some(keeper);
         self.cluster.swap_disk(keeper, disk);
         self.later(move |it| it.restart(keeper));
     }

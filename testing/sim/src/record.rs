@@ -29,6 +29,10 @@ pub(crate) struct Record {
     pub fenced: Vec<(EffectKey, usize)>,
     /// Sends may then be listed as lost.
     pub has_lost_commits: bool,
+    /// The keeper that was last given an old, empty or torn disk.
+    pub on_wrong_disk: Option<crate::Host>,
+    /// An operator has since given it an empty one.
+    pub has_emptied_disk: bool,
     /// Of the feed, as they stood before a shard lost commits.
     pub consumers: Vec<crate::past_commits::Consumer>,
     /// The first thing that was wrong on its face.

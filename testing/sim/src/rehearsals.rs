@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use twinrun_check::Operation;
+use twinrun_proto::admin::{ReplicaRole, ShardStatus};
 use twinrun_proto::view::{Change, ServicePolicy, View};
 use twinrun_proto::{Moment, ShardId};
 
@@ -24,8 +25,6 @@ pub struct Rehearsal {
     pub recovers: bool,
     /// This keeper dies before the end, so that its shards are left with two voters.
     pub loses: Option<Host>,
-    /// It goes on for up to three seconds more while a shard has two voters by this keeper's disk.
-    pub settles_on: Option<Host>,
 }
 
 impl Cluster {
@@ -44,6 +43,14 @@ impl Cluster {
         })
     }
 
+    /// An empty disk, with the view that a real keeper fetches from its peers before it opens a replica.
+    /// On [`Image::default`] a keeper starts from the founding view, as on a disk from that time.
+    pub fn rejoined_disk(&self) -> Image {
+        let mut disk = Image::default();
+        disk.view = Some(self.newest_view());
+        disk
+    }
+
     pub fn shard_of(&self, account: &str) -> ShardId {
         self.newest_view().shard_of(&Self::account(account))
     }
@@ -57,8 +64,56 @@ impl Cluster {
         }
     }
 
+    /// The next step for a shard that cannot tell an old disk from a rehearsal's. It is taken only if
+    /// the status has named, for ten seconds, the keeper that really has the wrong disk, and the disks
+    /// show one of the stops that `docs/replication.md` lists as limits. Any other must end by itself.
+    pub(crate) fn follow_runbook_for_forks(&mut self) {
+        let Some(keeper) = self.record.on_wrong_disk else { return };
+        let (advice, mut stopped) = (format!("or {}'s is old", self.name(keeper)), Vec::new());
+        for _ in 0..10 {
+            stopped = self.lane_statuses().into_iter().flat_map(|lane| lane.shards).collect();
+            stopped.retain(|it| {
+                matches!(&it.role, ReplicaRole::Recovering(why) if why.contains(&advice))
+                    && self.has_election_on_one_disk(it.shard)
+            });
+            if stopped.is_empty() {
+                return;
+            }
+            self.run_for(SECOND);
+        }
+        let disk = self.image(keeper);
+        if !std::mem::replace(&mut self.record.has_emptied_disk, true) {
+            tracing::info!("an operator empties an old disk");
+            self.swap_disk(keeper, self.rejoined_disk());
+            return self.restart(keeper);
+        }
+        for ShardStatus { shard, .. } in stopped {
+            if disk.end(shard).1.is_none() && self.may_be_sound_and_empty(keeper, shard) {
+                tracing::info!("an operator recovers a shard that has no witness");
+                self.keepers().into_iter().for_each(|keeper| self.force_replica(keeper, shard));
+            }
+        }
+    }
+
+    /// Whether some keeper's process found an election on its disk that no other disk has.
+    fn has_election_on_one_disk(&self, shard: ShardId) -> bool {
+        self.keepers.iter().any(|holder| {
+            let found = holder.drive.lock().elections_found.get(&shard).copied().unwrap_or(0);
+            let mut others = self.keepers.iter().filter(|it| it.host != holder.host);
+            others.all(|it| it.drive.lock().image.election_term(shard) < found)
+        })
+    }
+
+    /// Whether the shard has never had three voters, or is moving to this keeper or from it.
+    fn may_be_sound_and_empty(&self, keeper: Host, shard: ShardId) -> bool {
+        self.newest_view().placement.get(&shard).is_some_and(|placement| {
+            let mut movers = placement.joining.iter().chain(&placement.leaving);
+            !placement.has_started || movers.any(|node| self.world.network.hosts[node] == keeper)
+        })
+    }
+
     fn run_rehearsal(&mut self, rehearsal: Rehearsal) -> Vec<Image> {
-        let Rehearsal { starts, deposits, recovers, loses, settles_on } = rehearsal;
+        let Rehearsal { starts, deposits, recovers, loses } = rehearsal;
         for _ in 0..starts {
             self.keepers().into_iter().for_each(|keeper| self.cut_power(keeper));
             self.nodes().into_iter().for_each(|node| self.restart(node));
@@ -85,12 +140,6 @@ impl Cluster {
             view.placement.keys().for_each(|shard| self.force_replica(survivor, *shard));
         }
         self.run_until(10 * SECOND, Self::has_formed);
-        let deadline = self.world.now + 3 * SECOND;
-        while self.world.now < deadline
-            && settles_on.is_some_and(|keeper| self.image(keeper).has_shard_with_two_voters())
-        {
-            self.run_for(SECOND / 100);
-        }
         if let Some(keeper) = loses {
             self.cut_power(keeper);
             self.run_for(3 * SECOND);

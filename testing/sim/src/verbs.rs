@@ -6,7 +6,7 @@ use std::time::Duration;
 use tracing::info;
 use twinrun_client::calls::{Destination, Patience};
 use twinrun_client::{Answer, Question};
-use twinrun_proto::admin::{AdminAnswer, AdminAsk, LaneAsk, ShardAsk};
+use twinrun_proto::admin::{AdminAnswer, AdminAsk, LaneAsk, LaneStatus, ShardAsk};
 use twinrun_proto::client::{Ask, Call};
 use twinrun_proto::fault::{Fault, FaultKind, Faults};
 use twinrun_proto::view::{Change, Role, ServicePolicy, View};
@@ -255,22 +255,27 @@ impl Cluster {
 
     /// The copies of handlers that the keepers have dispatched.
     pub fn executions(&mut self) -> u64 {
+        self.lane_statuses().iter().map(|status| status.counters.executions).sum()
+    }
+
+    /// What `twinrun status` is told by the keepers that answer.
+    pub(crate) fn lane_statuses(&mut self) -> Vec<LaneStatus> {
         let links = self.keepers.iter().map(|keeper| self.world.process(keeper.host).id);
         let status = || Box::new(AdminAsk::Lane(LaneAsk::Status));
         let asks: Vec<_> =
             links.map(|link| Question::Admin(Destination::Keeper(link), status())).collect();
         let of_lane = |part| match part {
-            AdminAnswer::Status(status) => status.counters.executions,
-            _ => 0,
+            AdminAnswer::Status(status) => Some(status),
+            _ => None,
         };
-        let count = |answer| match answer {
+        let parts = |answer| match answer {
             Ok(Answer::Admin(answer)) => match *answer {
-                AdminAnswer::Parts(lanes) => lanes.into_iter().map(of_lane).sum(),
-                _ => 0,
+                AdminAnswer::Parts(lanes) => lanes,
+                _ => Vec::new(),
             },
-            _ => 0,
+            _ => Vec::new(),
         };
-        self.ask(PATIENT, asks).into_iter().map(count).sum()
+        self.ask(PATIENT, asks).into_iter().flat_map(parts).filter_map(of_lane).collect()
     }
 
     /// Whether the shard's leader says within `wait` that its store has all that clients were told.

@@ -115,6 +115,7 @@ fn median(history: &VecDeque<u32>, seconds: usize) -> u32 {
 #[cfg(test)]
 mod tests {
     use twinrun_proto::Timestamp;
+    use twinrun_proto::history::Beginning;
     use twinrun_proto::view::{Node, Role, Shape, ShardEpoch};
 
     use super::*;
@@ -192,6 +193,23 @@ mod tests {
             let spread = led.iter().max().unwrap() - led.iter().min().unwrap();
             assert!(spread <= 1, "{shards} shards on {keepers} keepers: {led:?}");
             assert_eq!(rig.run(30, 0), 0, "{shards} shards on {keepers} keepers never settle");
+        }
+    }
+
+    #[test]
+    fn a_shard_with_inherited_data_stays_on_its_keepers_until_it_has_a_leader() {
+        for (beginning, moves) in [
+            (Beginning::Empty, true),
+            (Beginning::Migration, false),
+            (Beginning::Backup(Default::default()), false),
+        ] {
+            let Rig { mut balancer, mut view, .. } = Rig::new(3, 4, 1);
+            view.beginning = beginning;
+            let (now, census) = (Moment::default() + 2 * FRESH, Census::default());
+            for node in (1..4).map(|it| keeper(it).id()) {
+                balancer.record(now, node, Census { is_fit: true, ..census.clone() });
+            }
+            assert_eq!(!balancer.plan(now, &view, FRESH).is_empty(), moves, "{beginning:?}");
         }
     }
 

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 
+use twinrun_proto::history::Beginning;
 use twinrun_proto::view::{Change, Placement};
 use twinrun_proto::{NodeId, ShardId};
 
@@ -160,10 +161,17 @@ impl<'a> Planner<'a> {
     }
 
     /// A first election does without one keeper that is leaving. With two, it needs every holder.
+    /// So it does if the shard may have data from before a migration or a restore, which only the keeper
+    /// that leaves might hold.
     fn hinders_founding(&self, Move { shard, to, .. }: Move) -> bool {
-        let placement = &self.survey.placements[&shard];
+        let (view, placement) = (self.survey.view, &self.survey.placements[&shard]);
         let may_be_unfounded = !placement.has_started && !self.survey.has_leader(shard);
-        may_be_unfounded && placement.is_moving() && !placement.is_held_by(to)
+        let may_inherit = match view.beginning {
+            Beginning::Empty | Beginning::Founding(_) => false,
+            Beginning::Migration => !view.is_unstarted_child(shard),
+            Beginning::Backup(_) | Beginning::SaltedBackup(..) => true,
+        };
+        may_be_unfounded && (placement.is_moving() || may_inherit) && !placement.is_held_by(to)
     }
 
     fn is_apart(&self, Move { shard, from, to }: Move) -> bool {

@@ -66,8 +66,8 @@ impl Lane {
             AdminAsk::Directory(change) => return self.change_view(asker, change),
             AdminAsk::Lane(LaneAsk::ForceRecovery(shard)) => match self.replicas.get_mut(&shard) {
                 Some(replica) => match replica.force_recovery(self.env.now.moment) {
-                    true => AdminAnswer::Done,
-                    false => AdminAnswer::Refused(format!("shard {shard} is not recovering here")),
+                    Ok(()) => AdminAnswer::Done,
+                    Err(why) => AdminAnswer::Refused(why),
                 },
                 None => AdminAnswer::NotFound(format!("this keeper does not hold shard {shard}")),
             },

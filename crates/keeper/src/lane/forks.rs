@@ -99,7 +99,7 @@ fn report(shard: ShardId, fork: Fork, name_of: impl Fn(NodeId) -> String) {
     match fork {
         Fork::Outvoted => tracing::error!(
             %shard,
-            remedy = "stop this keeper, and start it on its own disk or an empty one",
+            remedy = "stop this keeper, keep this disk, and start it on its own disk or a new one",
             "this keeper's disk is from another run of the cluster, and counts for nothing"
         ),
         Fork::With(peer) => tracing::error!(
@@ -108,10 +108,11 @@ fn report(shard: ShardId, fork: Fork, name_of: impl Fn(NodeId) -> String) {
             cause = "one of the two disks is from another run of the cluster, such as a rehearsal",
             "a peer's log has forked from this one, and is refused"
         ),
-        Fork::Unwitnessed => tracing::error!(
+        Fork::Unwitnessed(peer) => tracing::error!(
             %shard,
-            cause = "this disk is from another run of the cluster, or both of theirs are old",
-            "two voters know nothing of an election that this replica has logged"
+            peer = name_of(peer),
+            cause = "this disk is from another run of the cluster, or the peer's is old",
+            "no peer knows of an election that this replica has logged"
         ),
     }
 }

@@ -60,13 +60,22 @@ impl Replica {
         self.replicator.set_abstains(abstains);
     }
 
-    /// An operator's override. Returns false if the replica is not waiting for anything.
-    pub fn force_recovery(&mut self, now: Moment) -> bool {
-        if self.is_leaderless(now) {
-            tracing::warn!(shard = %self.shard, "an operator forces recovery");
-            self.replicator.force_election(now);
+    /// An operator's override. The error says why it can do nothing.
+    pub fn force_recovery(&mut self, now: Moment) -> Result<(), String> {
+        let shard = self.shard;
+        if self.is_voting(now) {
+            return Err(format!("shard {shard} is not recovering here"));
         }
-        !self.is_voting(now)
+        if self.is_leaderless(now) {
+            if !self.replicator.force_election(now) {
+                return Err(format!(
+                    "no other keeper of shard {shard} answers: start every one that has a disk, or \
+                     else one with an empty disk, and recover again"
+                ));
+            }
+            tracing::warn!(%shard, "an operator forces recovery");
+        }
+        Ok(())
     }
 
     pub fn status(&self, now: Moment, view: &View, is_disk_full: bool) -> ShardStatus {
@@ -96,14 +105,16 @@ impl Replica {
     fn waits_for_fork(&self, now: Moment, view: &View) -> Option<String> {
         let fork = self.fork(now).filter(|_| self.is_leaderless(now));
         Some(match self.replicator.abstains().then_some(Fork::Outvoted).or(fork)? {
-            Fork::Outvoted => "its disk is from another run of the cluster: replace it".into(),
+            Fork::Outvoted => "its disk is from another run of the cluster: set it aside".into(),
             Fork::With(peer) => format!(
-                "its disk or {}'s is from another run of the cluster: empty the wrong one",
+                "its disk or {}'s is from another run of the cluster: set the wrong one aside",
                 view.name_of(peer)
             ),
-            Fork::Unwitnessed => {
-                "its disk is from another run of the cluster, or two others are old".into()
-            }
+            Fork::Unwitnessed(peer) => format!(
+                "its disk is from another run of the cluster, or {}'s is old: start every keeper, \
+                 or set the wrong disk aside",
+                view.name_of(peer)
+            ),
         })
     }
 

@@ -10,6 +10,9 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use super::View;
 use crate::version::Version;
 
+/// The original fields, the added ones, and those added to each placement.
+const PARTS: usize = 3;
+
 #[derive(Serialize)]
 struct OriginalFieldsOf<'a>(#[serde(with = "View")] &'a View);
 
@@ -24,10 +27,12 @@ impl View {
 
 impl Serialize for View {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let mut parts = serializer.serialize_tuple(1 + usize::from(self.stores_added()))?;
+        let mut parts = serializer.serialize_tuple(if self.stores_added() { PARTS } else { 1 })?;
         parts.serialize_element(&OriginalFieldsOf(self))?;
         if self.stores_added() {
             parts.serialize_element(&self.added)?;
+            let joined: Vec<_> = self.placement.values().map(|it| &it.joined).collect();
+            parts.serialize_element(&joined)?;
         }
         parts.end()
     }
@@ -35,7 +40,7 @@ impl Serialize for View {
 
 impl<'de> Deserialize<'de> for View {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(2, Parts)
+        deserializer.deserialize_tuple(PARTS, Parts)
     }
 }
 
@@ -53,6 +58,9 @@ impl<'de> Visitor<'de> for Parts {
             parts.next_element()?.ok_or_else(|| Error::invalid_length(0, &self))?;
         if view.stores_added() {
             view.added = parts.next_element()?.ok_or_else(|| Error::invalid_length(1, &self))?;
+            let joined: Vec<_> =
+                parts.next_element()?.ok_or_else(|| Error::invalid_length(2, &self))?;
+            view.placement.values_mut().zip(joined).for_each(|(it, joined)| it.joined = joined);
         }
         Ok(view)
     }

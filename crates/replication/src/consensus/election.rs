@@ -65,7 +65,7 @@ impl Campaign {
         self.votes.iter().map(|(voter, _)| *voter).chain([me]).collect()
     }
 
-    /// `founders` stand in for the electors of a group that has none yet.
+    /// `founders` stand in for the electors of a group that has none yet. A forced campaign needs both.
     pub fn victory(
         &self,
         me: ReplicaId,

@@ -62,9 +62,7 @@ pub struct Consensus {
     log: Log,
     /// The nodes that the directory has placed the shard on.
     holders: Vec<NodeId>,
-    /// Those of them that must all vote in the group's first election.
-    founders: Vec<NodeId>,
-    /// While this node joins the shard: an epoch that every membership which lists it has reached.
+    /// See [`Placement::joined_at`].
     joining_since: Option<u64>,
     /// In the present term. Only the term is stored, so a restart counts its vote as spent.
     voted_for: Option<ReplicaId>,
@@ -87,7 +85,6 @@ impl Consensus {
             me,
             log,
             holders: Vec::new(),
-            founders: Vec::new(),
             joining_since: None,
             voted_for: Some(me),
             unsent_vote: None,
@@ -159,14 +156,7 @@ impl Consensus {
 
     pub fn set_placement(&mut self, placement: &Placement) {
         self.holders = placement.holders().collect();
-        // A keeper may die before its group is founded. With one replaced, the two that stay would
-        // know of any earlier founding. With more, they might not.
-        let founders = if placement.leaving.len() > 1 { self.holders.len() } else { REPLICAS };
-        self.founders = self.holders[..founders].to_vec();
-        // Each keeper that is leaving has added one to the epoch since the shard was last at rest.
-        let is_joining = placement.has_started && placement.joining.contains(&self.me.node);
-        self.joining_since = is_joining
-            .then(|| (placement.epoch + 1).saturating_sub(placement.leaving.len() as u64));
+        self.joining_since = placement.joined_at(self.me.node).filter(|_| placement.has_started);
         self.track_peers(self.log.last().index);
     }
 
@@ -475,12 +465,31 @@ impl Consensus {
         self.peers().into_iter().for_each(|peer| self.send(peer, Body::RequestVote(candidacy)));
     }
 
+    /// The holders that must vote in the group's first election, or else be excused from a forced one.
+    ///
+    /// A keeper may die before its group is founded. With one replaced, the two that stay would know of
+    /// any earlier founding. With more they might not. Nor need they have all that was committed before
+    /// a migration or a restore, or all that is left for a forced recovery.
+    fn founders(&self, is_forced: bool) -> &[NodeId] {
+        let is_new = self.log.last().index == 0 && !is_forced;
+        match is_new && self.holders.len() == REPLICAS + 1 {
+            true => &self.holders[..REPLICAS],
+            false => &self.holders,
+        }
+    }
+
+    fn has_never_had_voters(&self) -> bool {
+        self.log.committed().index == 0
+            && self.log.live_memberships().all(|it| it.voters().next().is_none())
+    }
+
     fn count_votes(&mut self) {
         let (Some(campaign), Some(membership)) = (&self.campaign, self.log.membership()) else {
             return;
         };
-        let Some(victory) = campaign.victory(self.me, membership, &self.founders) else { return };
         let Candidacy { is_pre_vote, is_forced, .. } = campaign.candidacy;
+        let founders = self.founders(is_forced);
+        let Some(victory) = campaign.victory(self.me, membership, founders) else { return };
         if is_pre_vote {
             return self.stand(false, is_forced.then(|| campaign.excused.clone()));
         }
@@ -489,7 +498,12 @@ impl Consensus {
         }
         let mut incumbents = campaign.supporters(self.me);
         let next = victory.first_membership(membership, &incumbents, is_forced);
-        incumbents.retain(|supporter| next.is_some() && membership.is_elector(*supporter));
+        // A second founding can do without a keeper only if all the others would know of this one.
+        let is_founding = !is_forced && self.has_never_had_voters();
+        incumbents.retain(|supporter| {
+            let is_elector = next.as_ref().is_some_and(|next| next.is_elector(*supporter));
+            next.is_some() && membership.is_elector(*supporter) || is_founding && is_elector
+        });
         let header = Header { agreement: None, membership: next, votes: Some(campaign.votes()) };
         let (last, progress) = (self.log.last().index, BTreeMap::new());
         self.campaign = None;

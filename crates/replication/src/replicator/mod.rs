@@ -1,11 +1,12 @@
 //! One replica's part in its group: the [`Consensus`], and the timers and choices that drive it.
 
 mod allowance;
+mod campaigning;
 mod election_timer;
 mod followers;
-mod forks;
 mod handover;
 mod leading;
+mod lineage_checks;
 mod reconcile;
 mod results;
 mod tally;
@@ -21,14 +22,13 @@ use twinrun_proto::view::Placement;
 use twinrun_proto::{HistoryId, Incarnation, Moment, NodeId, Seal};
 
 use self::election_timer::ElectionTimer;
-pub use self::forks::Fork;
-use self::forks::Forks;
 use self::leading::{Exit, Leading};
 use self::results::Results;
 use crate::consensus::{Consensus, Output, Peers};
+use crate::forks::Forks;
 use crate::log::Reader;
 use crate::membership::DiskId;
-use crate::message::{Body, Descent, Fitness, Health, Message, Packet, Rider, Verdicts};
+use crate::message::{Body, Health, Message, Packet, Rider, Verdicts};
 use crate::timing::*;
 use crate::{Checkpoint, Lineage, Log, Membership};
 
@@ -99,7 +99,8 @@ pub struct Replicator {
     /// When the leader must be answered, and what it was last told.
     ack_at: Moment,
     acked: u64,
-    is_forced: bool,
+    /// While an operator's override is in force: when it lapses.
+    forced_until: Option<Moment>,
     /// A term that begins at or before this index may have been logged without an election.
     doubted: Option<u64>,
     rng: ChaCha8Rng,
@@ -147,17 +148,11 @@ impl Replicator {
             is_newcomer: false,
             ack_at: Moment::NEVER,
             acked: 0,
-            is_forced: false,
+            forced_until: None,
             doubted: Some(u64::MAX),
             rng,
             actions: VecDeque::new(),
         }
-    }
-
-    /// The checkpoint that the log continues has this lineage.
-    #[must_use]
-    pub fn descending_from(self, lineage: Lineage) -> Self {
-        Self { forks: Forks::new(lineage, self.log()), ..self }
     }
 
     pub fn log(&self) -> &Log {
@@ -232,31 +227,6 @@ impl Replicator {
         self.placement = placement;
     }
 
-    /// For a checkpoint or a snapshot that ends with this committed entry.
-    pub fn lineage_through(&self, last: LogId) -> Lineage {
-        self.forks.lineage_through(last)
-    }
-
-    /// False if a snapshot with this lineage may be from a fork.
-    pub fn may_install(&self, snapshot: &Lineage) -> bool {
-        self.forks.may_install(snapshot, self.leader().is_some() && !self.is_leader())
-    }
-
-    /// As of the last poll, which first checks whether this log's own entries explain a conflict.
-    pub fn fork(&self, now: Moment) -> Option<Fork> {
-        self.forks.fork(now, &self.consensus)
-    }
-
-    /// A disk that has forked in one shard has in all, also where nothing conflicts with it yet. So
-    /// while this is set the replica takes nothing in. Its keeper votes by [`Packet::abstention`].
-    pub fn set_abstains(&mut self, abstains: bool) {
-        self.abstains = abstains;
-    }
-
-    pub fn abstains(&self) -> bool {
-        self.abstains
-    }
-
     /// An injected fault. See [`Consensus::misjudges_logs`].
     pub fn set_misjudges_logs(&mut self, misjudges: bool) {
         self.consensus.misjudges_logs = misjudges;
@@ -281,7 +251,9 @@ impl Replicator {
             Body::Abdicate if term == self.term => self.handle_link_lost(now, from),
             Body::Unelected(first) => self.doubt_elections(first.index),
             Body::RequestVote(candidacy) if candidacy.last < self.log().last() => {
-                self.is_forced |= candidacy.is_forced && candidacy.is_pre_vote;
+                if candidacy.is_forced && candidacy.is_pre_vote {
+                    self.forced_until = Some(now + FORCED_FOR);
+                }
                 self.timer.note_stale_candidate(now);
             }
             _ => {}
@@ -301,7 +273,7 @@ impl Replicator {
                     self.cleared = cleared;
                 }
                 self.timer.note_leader(now);
-                (self.led_at, self.is_forced) = (Some(now), false);
+                (self.led_at, self.forced_until) = (Some(now), None);
                 self.results.repeat_after(repeat_after.unwrap_or(u64::MAX));
                 let ack_at = if is_heartbeat { now } else { now + ACK_EVERY };
                 self.ack_at = self.ack_at.min(ack_at);
@@ -341,6 +313,7 @@ impl Replicator {
         if self.leading.is_some() {
             self.poll_leader(host);
         } else {
+            self.drop_abandoned_elections(host);
             // A thread that was itself paused has not given the leader a chance to be heard.
             self.timer.postpone(host.resumed_at + BUSY_BEAT * 2);
             if self.is_due_to_campaign(host) {
@@ -427,13 +400,6 @@ impl Replicator {
         self.actions.pop_front()
     }
 
-    /// Whether the next [`poll`](Self::poll) may start an election.
-    pub fn is_due_to_campaign(&self, host: &Host) -> bool {
-        !self.is_leader()
-            && self.timer.has_expired(host.now)
-            && host.now >= self.campaign_at(host.health)
-    }
-
     pub fn next_wake(&self, health: Health) -> Moment {
         match &self.leading {
             Some(leading) => leading.next_wake(),
@@ -486,16 +452,6 @@ impl Replicator {
         self.leading.iter_mut().for_each(|leading| leading.must_go = true);
     }
 
-    /// An operator's override: elect a leader among those that answer. Commits that only the silent
-    /// replicas hold are lost.
-    pub fn force_election(&mut self, now: Moment) {
-        // An order that is repeated must not keep putting off this replica's turn. It would seem silent,
-        // and the others would do without it, even if its disk is the only one that has the commits.
-        if !std::mem::replace(&mut self.is_forced, true) {
-            self.timer.restart(now);
-        }
-    }
-
     pub fn is_voter(&self) -> bool {
         self.log().membership().is_some_and(|members| members.is_voter(self.consensus.me()))
     }
@@ -504,26 +460,6 @@ impl Replicator {
         let mut peers = self.consensus.peers();
         peers.retain(|peer| self.heard.get(peer).is_none_or(|heard| now - *heard > span));
         peers.into_vec()
-    }
-
-    /// False if the sender's log has forked from this one, or may have.
-    fn compare_lineages(
-        &mut self,
-        now: Moment,
-        (from, descent): (NodeId, Descent),
-        message: &mut Message,
-    ) -> bool {
-        self.forks.follow(self.consensus.log());
-        let ruling = self.forks.judge(now, &self.consensus, (from, descent), message);
-        if ruling.is_conflict {
-            // A term that was logged without an election looks like a fork too.
-            self.doubt_elections(self.log().last().index);
-        }
-        if ruling.needs_answer {
-            let answer = Message { term: self.term, body: Body::Lineage, entries: Vec::new() };
-            self.send(from, answer, Rider::None);
-        }
-        ruling.is_admitted
     }
 
     /// Whether the consensus should see a message. It must be safe whatever this says.
@@ -537,7 +473,10 @@ impl Replicator {
             let watched =
                 self.leading.as_ref().map_or(self.led_at.unwrap_or(heard), Leading::since);
             let is_vacant = now - heard.max(watched) > VACANT_AFTER;
-            self.consensus.send(from, Body::Fenced { disk: sender.disk, is_vacant });
+            // A rehearsal may have replaced a disk that production still counts on.
+            if !self.is_in_doubt() {
+                self.consensus.send(from, Body::Fenced { disk: sender.disk, is_vacant });
+            }
             return false;
         }
         match (&message.body, &mut self.leading) {
@@ -551,14 +490,6 @@ impl Replicator {
             }
             _ => true,
         }
-    }
-
-    /// Whether this asks for a vote that this replica must refuse: the term has had another
-    /// candidate, or this one's log has fallen behind since its pre-vote.
-    fn spoils_election(&self, message: &Message) -> bool {
-        let Body::RequestVote(candidacy) = message.body else { return false };
-        let is_behind = message.term > self.term && candidacy.last < self.log().last();
-        !candidacy.is_pre_vote && (message.term == self.term || is_behind)
     }
 
     fn handle_fenced(&mut self, now: Moment, disk: DiskId, is_vacant: bool) {
@@ -608,48 +539,6 @@ impl Replicator {
         }
     }
 
-    fn campaign(&mut self, host: &Host) {
-        let now = host.now;
-        // Empty disks that found the shard again would deny all that it has committed.
-        let would_found_again = self.placement.has_started && self.log().last().index == 0;
-        if self.is_forced && now - self.opened_at > EXCUSE_AFTER {
-            self.consensus.campaign(Some(self.silent_peers(now, EXCUSE_AFTER)));
-        } else if would_found_again {
-            // This only shows the peers that it is there.
-            let ask = Body::AskMembership(self.consensus.me(), LogId::default());
-            self.consensus.peers().into_iter().for_each(|it| self.consensus.send(it, ask.clone()));
-        } else {
-            self.consensus.campaign(None);
-        }
-        self.timer.restart(now + self.rng.random_range(CAMPAIGN_AGAIN));
-    }
-
-    /// The holders that may campaign.
-    fn contenders(&self) -> impl Iterator<Item = NodeId> {
-        self.placement.holders().filter(|holder| Some(*holder) != self.leader())
-    }
-
-    /// The order of campaigns differs between shards, to share out the load.
-    fn rivals_ahead(&self) -> u32 {
-        let (me, preferred) = (self.consensus.me().node, self.placement.preferred_node());
-        let parity = u32::from(self.log().shard().0 % 2);
-        let order = |node: NodeId| (node != preferred, node.0 ^ parity.wrapping_neg());
-        self.contenders().filter(|rival| order(*rival) < order(me)).count() as u32
-    }
-
-    /// No two holders share a turn. One that has no vote, or that keeps stalling, lets a whole round
-    /// of turns pass.
-    fn campaign_at(&self, health: Health) -> Moment {
-        let round = STAGGER * self.contenders().count() as u32;
-        let turn = STAGGER * self.rivals_ahead() + round * u32::from(!self.is_voter());
-        let delay = match health.fitness {
-            Fitness::Fit if !health.is_copying => round * health.is_stalling().into(),
-            Fitness::Fit | Fitness::Unfit => UNFIT_DELAY,
-            Fitness::Caught => CAUGHT_DELAY,
-        };
-        self.timer.campaign_at(turn, delay)
-    }
-
     /// One message for all that has been synced and applied, with the verdicts on it.
     fn acknowledge(&mut self, host: &Host) {
         let durable = self.consensus.durable();
@@ -662,23 +551,6 @@ impl Replicator {
             let (applied, health) = (self.results.applied, host.health);
             self.send(leader, message, Rider::Follower { verdicts, applied, health });
         }
-    }
-
-    /// Drops the log from the first entry, up to `through`, that begins a term and whose votes do not
-    /// bear it out. No follower has taken that entry, so nothing from there on is committed.
-    fn check_elections(&mut self, host: &Host, through: u64, read: Reader) {
-        let log = self.log();
-        let elections = log.uncommitted_elections(read).unwrap_or_default();
-        let unsound =
-            elections.iter().find(|it| it.first.index <= through && !it.is_sound(log.shard()));
-        if let Some(index) = unsound.map(|it| it.first.index) {
-            self.repair(host, index);
-            self.forks.forget_conflicts();
-        }
-    }
-
-    fn doubt_elections(&mut self, through: u64) {
-        self.doubted = self.doubted.max(Some(through));
     }
 
     /// Keeps the timers in step with the term and the role, and turns outputs into actions.
@@ -698,7 +570,7 @@ impl Replicator {
         }
         if leads && self.leading.is_none() {
             self.leading = Some(Leading::new(now, self.log().last().index));
-            self.is_forced = false;
+            self.forced_until = None;
         }
         while let Some(output) = self.consensus.poll_output() {
             match output {
@@ -731,8 +603,10 @@ impl Replicator {
     }
 
     fn send(&mut self, to: NodeId, message: Message, rider: Rider) {
-        let (shard, descent) = (self.log().shard(), self.forks.descent_for(to, &message.body));
-        let packet = Packet::new(shard, self.consensus.me().node, message, rider, descent);
+        let me = self.consensus.me().node;
+        let has_had_log = self.placement.counts_on_log_of(me);
+        let descent = self.forks.descent_for(self.log(), to, &message.body, has_had_log);
+        let packet = Packet::new(self.log().shard(), me, message, rider, descent);
         self.actions.push_back(Action::Send(to, packet));
     }
 }

@@ -9,12 +9,18 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use twinrun_proto::disk::{Ballot, LogEntry, LogId, LogWrite, Tombstone};
+use twinrun_proto::proof::Place;
 use twinrun_proto::view::Placement;
-use twinrun_proto::{Incarnation, NodeId, Seal, ShardId};
+use twinrun_proto::{Incarnation, Moment, NodeId, Seal, ShardId};
 use twinrun_replication::consensus::{Change, Consensus, Output};
+use twinrun_replication::entry::Header;
+use twinrun_replication::forks::{Forks, Ruling};
 use twinrun_replication::membership::DiskId;
-use twinrun_replication::message::{Body, Message};
-use twinrun_replication::{Checkpoint, Log, entry};
+use twinrun_replication::message::{Body, Descent, Message};
+use twinrun_replication::{Checkpoint, Lineage, Log, entry};
+
+/// What a rehearsal commits.
+const REHEARSED: &[u8] = b"rehearsed";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Disk {
@@ -41,6 +47,8 @@ impl Disk {
 pub struct Process {
     pub consensus: Consensus,
     pub disk: Disk,
+    /// Only where a rehearsal is possible. Elsewhere the consensus must be safe without them.
+    forks: Option<Forks>,
 }
 
 impl Process {
@@ -54,7 +62,7 @@ impl Process {
     }
 
     pub fn sync(&mut self) {
-        let Self { consensus, disk } = self;
+        let Self { consensus, disk, .. } = self;
         consensus.log_mut().submit(|writes| {
             for write in writes {
                 match write {
@@ -87,6 +95,26 @@ impl Process {
         self.take_messages()
     }
 
+    /// What goes with a message.
+    fn descent_for(&mut self, to: NodeId, message: &Message, has_had_log: bool) -> Descent {
+        let Some(forks) = &mut self.forks else { return Descent::default() };
+        forks.follow(self.consensus.log());
+        forks.descent_for(self.consensus.log(), to, &message.body, has_had_log)
+    }
+
+    /// No time passes, so nothing that a peer has shown is ever too old.
+    fn judge(&mut self, from: (NodeId, Descent), message: &mut Message) -> Ruling {
+        let Some(forks) = &mut self.forks else {
+            return Ruling { is_admitted: true, ..Ruling::default() };
+        };
+        forks.follow(self.consensus.log());
+        forks.judge(Moment(0), &self.consensus, from, message)
+    }
+
+    fn abandoned_from(&self) -> Option<u64> {
+        self.forks.as_ref()?.abandoned_from(&self.consensus)
+    }
+
     fn take_messages(&mut self) -> Vec<(NodeId, Message)> {
         let sent = |output| if let Output::Send(to, it) = output { Some((to, it)) } else { None };
         std::iter::from_fn(|| self.consensus.poll_output()).filter_map(sent).collect()
@@ -102,7 +130,7 @@ impl Process {
 pub struct Group {
     /// One for each node, and then any second process under a node's name.
     pub processes: Vec<Process>,
-    nodes: u32,
+    placement: Placement,
     /// How many processes have started. It numbers incarnations and new disks.
     starts: u64,
     /// Each entry outside `proven` on which a verdict could have been given, and by whom.
@@ -110,31 +138,70 @@ pub struct Group {
     /// The longest log whose last entry has had the verdicts of two nodes, and that entry's ID.
     proven: (Vec<Seal>, LogId),
     pub has_contradiction: bool,
+    checks_lineages: bool,
 }
 
 impl Group {
-    /// The first three nodes, with the first as their leader, and any others as empty learners.
-    pub fn founded(nodes: u32) -> Self {
+    /// Three nodes, each with a log of so many entries that a migration has taken over. They are committed.
+    pub fn unfounded(inherited: [u64; 3], checks_lineages: bool) -> Self {
         let (processes, starts, verdicts, proven, has_contradiction) = Default::default();
-        let mut group = Self { processes, nodes: 3, starts, verdicts, proven, has_contradiction };
-        (0..3).for_each(|node| group.start(node as usize, NodeId(node), Disk::default()));
+        let placement = Placement::new([0, 1, 2].map(NodeId));
+        let mut group = Self {
+            processes,
+            placement,
+            starts,
+            verdicts,
+            proven,
+            has_contradiction,
+            checks_lineages,
+        };
+        for (node, count) in (0..).zip(inherited) {
+            let place = |index| Place { shard: ShardId(0), term: 1, index };
+            let build = |index| entry::build(place(index), &Header::default(), 0, |_| {});
+            let disk = Disk { entries: (1..=count).map(build).collect(), ..Disk::default() };
+            group.start(node as usize, NodeId(node), disk);
+            let process = &group.processes[node as usize];
+            let held = (process.prefix(count), process.consensus.log().last());
+            group.proven = group.proven.max(held);
+        }
+        group
+    }
+
+    /// The first three nodes, with the first as their leader, and any others as empty learners.
+    pub fn founded(nodes: u32, checks_lineages: bool) -> Self {
+        let mut group = Self::unfounded([0; 3], checks_lineages);
         assert!(group.elect(0, &[1, 2]));
         group.settle(&[1, 2]);
         let all = group.processes.iter().map(|it| it.consensus.me()).collect();
         assert!(group.change(0, &Change::Promote(all)));
         group.settle(&[1, 2]);
-        group.nodes = nodes;
-        (3..nodes).for_each(|node| group.start(node as usize, NodeId(node), Disk::default()));
-        for process in &mut group.processes {
-            process.consensus.set_placement(&placement(nodes));
-        }
+        group.place(|it| (it.leaving, it.has_started) = ((3..nodes).map(NodeId).collect(), true));
         group
+    }
+
+    pub fn nodes(&self) -> usize {
+        self.placement.holders().count()
+    }
+
+    /// Tells every process of a change to the placement, and starts one on each node that is new to it.
+    pub fn place(&mut self, change: impl FnOnce(&mut Placement)) {
+        change(&mut self.placement);
+        for node in self.placement.clone().holders() {
+            if self.processes.iter().all(|it| it.node() != node) {
+                self.start(self.processes.len(), node, Disk::default());
+            }
+        }
+        self.processes.iter_mut().for_each(|it| it.consensus.set_placement(&self.placement));
     }
 
     /// Brings these followers level with the first process.
     pub fn settle(&mut self, followers: &[usize]) {
-        self.processes[0].sync();
-        followers.iter().for_each(|follower| while self.replicate(0, *follower) {});
+        self.settle_with(0, followers);
+    }
+
+    pub fn settle_with(&mut self, leader: usize, followers: &[usize]) {
+        self.processes[leader].sync();
+        followers.iter().for_each(|follower| while self.replicate(leader, *follower) {});
         self.count_verdicts();
     }
 
@@ -146,9 +213,10 @@ impl Group {
         let log = Log::open(ShardId(0), held, Checkpoint::default(), usize::MAX, &read)
             .succeeding(disk.tombstone);
         let (incarnation, new_disk) = (Incarnation(self.starts), DiskId(100 + self.starts));
-        let mut process =
-            Process { consensus: Consensus::new(node, incarnation, new_disk, log), disk };
-        process.consensus.set_placement(&placement(self.nodes));
+        let forks = self.checks_lineages.then(|| Forks::new(Lineage::default(), &log));
+        let consensus = Consensus::new(node, incarnation, new_disk, log);
+        let mut process = Process { consensus, disk, forks };
+        process.consensus.set_placement(&self.placement);
         process.sync();
         self.processes.splice(slot..self.processes.len().min(slot + 1), [process]);
     }
@@ -159,6 +227,35 @@ impl Group {
         let (node, misjudges) = (process.node(), process.consensus.misjudges_logs);
         self.start(slot, node, disk);
         self.processes[slot].consensus.misjudges_logs = misjudges;
+    }
+
+    /// Starts copies of all the disks, and returns the one that wins their election. With no `partners`
+    /// the rehearsal ends there. Otherwise they become its fellow voters, and commit a request.
+    pub fn rehearse(&self, winner: usize, partners: &[usize]) -> Option<Disk> {
+        let (mut copy, nodes) = (self.clone(), 0..self.nodes());
+        // No process of the rehearsal is one of production's.
+        copy.starts += 1000;
+        nodes.clone().for_each(|at| copy.start_like(at, at, self.processes[at].disk.clone()));
+        copy.elect(winner, &nodes.filter(|it| *it != winner).collect::<Vec<_>>());
+        copy.processes[winner].consensus.is_leader().then_some(())?;
+        copy.settle_with(winner, partners);
+        if !partners.is_empty() {
+            let voters =
+                partners.iter().chain([&winner]).map(|it| copy.processes[*it].consensus.me());
+            copy.change(winner, &Change::Promote(voters.collect())).then_some(())?;
+            copy.settle_with(winner, partners);
+            copy.change(winner, &Change::Nominate(None));
+            copy.processes[winner].consensus.propose(None, 0, |data| data.extend(REHEARSED));
+            copy.settle_with(winner, partners);
+        }
+        Some(copy.processes.swap_remove(winner).disk)
+    }
+
+    /// Whether any node but this one has taken a rehearsal's request.
+    pub fn has_adopted_rehearsal(&self, faulty: NodeId) -> bool {
+        let sound = self.processes.iter().filter(|it| it.node() != faulty);
+        let mut entries = sound.flat_map(|it| &it.disk.entries);
+        entries.any(|it| it.data.windows(REHEARSED.len()).any(|part| part == REHEARSED))
     }
 
     /// Campaigns among these voters, and again if their answers show a higher term. Returns whether
@@ -178,6 +275,12 @@ impl Group {
                     let has_voted = |it: &usize| self.processes[*it].consensus.term() > term;
                     return voters.iter().all(has_voted);
                 }
+            }
+            if let Some(index) = self.processes[candidate].abandoned_from() {
+                self.starts += 1;
+                let process = &mut self.processes[candidate];
+                process.consensus.drop_from(index, Incarnation(self.starts));
+                process.sync();
             }
         }
         false
@@ -266,23 +369,31 @@ impl Group {
 
     /// Hands `to` those of the messages that are for its node, and `from` the answers.
     fn exchange(&mut self, from: usize, to: usize, messages: &[(NodeId, Message)]) {
-        let (sender, receiver) = (self.processes[from].node(), &mut self.processes[to]);
-        let node = receiver.node();
+        let [sender, node] = [from, to].map(|it| self.processes[it].node());
         let mut is_following = false;
         for (_, message) in messages.iter().filter(|(to, _)| *to == node) {
-            is_following |= receiver.consensus.handle(sender, message.clone());
+            is_following |= self.deliver(from, to, message.clone());
         }
+        let receiver = &mut self.processes[to];
         receiver.sync();
         let mut answers = receiver.take_messages();
         answers.extend(receiver.consensus.acknowledgement().filter(|_| is_following));
-        let asker = &mut self.processes[from];
         for (_, answer) in answers.into_iter().filter(|(to, _)| *to == sender) {
-            asker.consensus.handle(node, answer);
+            self.deliver(to, from, answer);
         }
-        asker.take_messages();
+        self.processes[from].take_messages();
     }
-}
 
-fn placement(nodes: u32) -> Placement {
-    Placement { leaving: (3..nodes).map(NodeId).collect(), ..Placement::new([0, 1, 2].map(NodeId)) }
+    /// Returns whether the receiver takes the sender for its leader.
+    fn deliver(&mut self, from: usize, to: usize, mut message: Message) -> bool {
+        let [sender, node] = [from, to].map(|it| self.processes[it].node());
+        let has_had_log = self.placement.counts_on_log_of(sender);
+        let descent = self.processes[from].descent_for(node, &message, has_had_log);
+        let receiver = &mut self.processes[to];
+        let ruling = receiver.judge((sender, descent), &mut message);
+        if ruling.needs_answer {
+            receiver.consensus.send(sender, Body::Lineage);
+        }
+        ruling.is_admitted && receiver.consensus.handle(sender, message)
+    }
 }

@@ -1,7 +1,8 @@
 //! Checks the rules for elections, restarts and changes of membership, on the real consensus code.
 //!
 //! Any process may restart at any time, or delete its replica and start a new one. One node is
-//! faulty: it may also come back with an old or empty disk, run twice at once, or misjudge logs.
+//! faulty: it may also come back with an old or empty disk or one from a rehearsal, run twice at
+//! once, or misjudge logs.
 //! `cargo test` searches every order of a few such events.
 //! `cargo test --release -p twinrun-replication --test model -- --ignored` goes deeper.
 
@@ -11,6 +12,7 @@ use rand::SeedableRng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use stateright::{Checker, HasDiscoveries, Model, Property};
+use twinrun_proto::NodeId;
 use twinrun_replication::consensus::Change;
 use twinrun_replication::membership::Role;
 
@@ -25,6 +27,7 @@ struct Budget {
     changes: u8,
     restarts: u8,
     deletions: u8,
+    rehearsals: u8,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -49,11 +52,24 @@ enum Start {
     ElectedByThree,
     /// After that, with a twin, the leader alone has dropped as many standbys as it may.
     Abandoned,
+    /// A group that has never had a leader.
+    New,
+    /// It has just elected its first, and the third node is to be replaced by a fourth.
+    NewAndMoving,
+    /// Its logs are from a migration, and the second is behind. The third node is to be replaced.
+    Migrated,
+    /// The third node was one of two voters, has left, and has been given a new disk since. A move back
+    /// to it has been called off.
+    CalledOff,
 }
 
 impl Start {
     /// Where the long random runs begin.
-    const WANDERED: [Self; 6] = [
+    const WANDERED: [Self; 10] = [
+        Self::New,
+        Self::NewAndMoving,
+        Self::Migrated,
+        Self::CalledOff,
         Self::ThreeVoters,
         Self::TwoVoters,
         Self::Moving,
@@ -65,6 +81,7 @@ impl Start {
     fn nodes(self) -> u32 {
         match self {
             Self::ThreeVoters | Self::Cloned { .. } | Self::TwoVoters | Self::Dropped => 3,
+            Self::New | Self::CalledOff => 3,
             _ => 4,
         }
     }
@@ -95,6 +112,8 @@ struct State {
     group: Group,
     faulty: usize,
     budget: Budget,
+    /// The faulty node's disk as a rehearsal has left it, until the node boots on it.
+    rehearsed: Option<Disk>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -120,6 +139,11 @@ enum Step {
     },
     /// The shard leaves this process's node and returns. Safety must not rest on when it does.
     Delete(usize),
+    /// Copies of the disks run by themselves. See [`Group::rehearse`].
+    Rehearse {
+        partners: Vec<usize>,
+    },
+    BootFromRehearsal,
 }
 
 impl Model for Rules {
@@ -127,8 +151,22 @@ impl Model for Rules {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        let mut group = Group::founded(self.start.nodes());
+        let checks_lineages = self.budget.rehearsals > 0;
+        let mut group = Group::founded(self.start.nodes(), checks_lineages);
+        let [third, fourth] = [2, 3].map(NodeId);
         match self.start {
+            Start::New => group = Group::unfounded([0; 3], checks_lineages),
+            Start::NewAndMoving => {
+                group = Group::unfounded([0; 3], checks_lineages);
+                assert!(group.elect(0, &[1, 2]));
+                group.processes[0].sync();
+                group.place(|it| it.replace(third, fourth));
+            }
+            Start::Migrated => {
+                group = Group::unfounded([2, 1, 2], checks_lineages);
+                group.place(|it| it.replace(third, fourth));
+            }
+            Start::CalledOff => call_off_a_return(&mut group),
             Start::ThreeVoters | Start::Cloned { has_restart: false } => {}
             Start::Cloned { has_restart: true } => {
                 let third = group.processes[2].clone();
@@ -171,11 +209,15 @@ impl Model for Rules {
                 let original = group.processes[faulty].clone();
                 group.start(group.processes.len(), original.node(), original.disk);
             }
-            State { group, faulty, budget: self.budget }
+            State { group, faulty, budget: self.budget, rehearsed: None }
         };
         let suspects = match self.start {
             // With three voters, the two followers are alike.
             Start::ThreeVoters | Start::Cloned { .. } => 0..2,
+            // All three are alike.
+            Start::New => 0..1,
+            // Only this node has ever had a membership of just itself and the third.
+            Start::CalledOff => 0..1,
             // Only this voter is in both elections. `deeper` tries each node, from `Demoted`.
             Start::Abandoned | Start::Dropped => 1..2,
             _ => 0..group.processes.len(),
@@ -183,8 +225,16 @@ impl Model for Rules {
         suspects.map(with_faulty).collect()
     }
 
-    fn actions(&self, State { group, faulty, budget }: &State, steps: &mut Vec<Step>) {
+    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+        let State { group, faulty, budget, rehearsed } = state;
         let processes = &group.processes;
+        if budget.rehearsals > 0 {
+            let others: Vec<_> = (0..group.nodes()).filter(|it| it != faulty).collect();
+            steps.extend(
+                subsets(&others).chain([Vec::new()]).map(|partners| Step::Rehearse { partners }),
+            );
+        }
+        steps.extend(rehearsed.is_some().then_some(Step::BootFromRehearsal));
         let has_twin =
             processes.iter().filter(|it| it.node() == processes[*faulty].node()).count() > 1;
         for (at, process) in processes.iter().enumerate() {
@@ -207,7 +257,7 @@ impl Model for Rules {
             let whole = process.disk.entries.len();
             if budget.restarts > 0 && process.node() == processes[*faulty].node() && !self.misjudges
             {
-                for kept in (1..=whole).map(Some).chain([None]) {
+                for kept in (0..=whole).map(Some).chain([None]) {
                     steps.push(Step::Start { like: at, is_twin: false, kept });
                     steps.extend((!has_twin).then_some(Step::Start {
                         like: at,
@@ -223,7 +273,7 @@ impl Model for Rules {
 
     fn next_state(&self, state: &State, step: Step) -> Option<State> {
         let mut next = state.clone();
-        let State { group, budget, .. } = &mut next;
+        let State { group, faulty, budget, rehearsed } = &mut next;
         match step {
             Step::Elect { candidate, voters } => {
                 group.elect(candidate, &voters).then(|| budget.elections -= 1)?;
@@ -249,6 +299,11 @@ impl Model for Rules {
                 group.start_like(at, at, group.processes[at].deleted());
                 budget.deletions -= 1;
             }
+            Step::Rehearse { partners } => {
+                *rehearsed = Some(group.rehearse(*faulty, &partners)?);
+                budget.rehearsals -= 1;
+            }
+            Step::BootFromRehearsal => group.start_like(*faulty, *faulty, rehearsed.take()?),
         }
         if !self.has_slow_leaders {
             group.processes.iter_mut().for_each(|process| process.sync());
@@ -268,11 +323,41 @@ impl Model for Rules {
             Property::always("a term has one leader", |_, it: &State| {
                 !it.group.has_two_leaders_in_a_term()
             }),
-            Property::always("equal IDs mean equal logs", |_, it: &State| it.group.logs_match()),
+            // A rehearsal uses production's IDs again. It is lineages that keep those logs apart.
+            Property::always("equal IDs mean equal logs", |rules: &Self, it: &State| {
+                rules.budget.rehearsals > 0 || it.group.logs_match()
+            }),
+            Property::always("no rehearsal is adopted", |_, it: &State| {
+                !it.group.has_adopted_rehearsal(it.group.processes[it.faulty].node())
+            }),
             // Without this, a model in which nothing could happen would pass.
             Property::sometimes(PROGRESS, |_, it: &State| it.group.proven_term() > 1),
         ]
     }
+}
+
+fn call_off_a_return(group: &mut Group) {
+    let [third, fourth] = [2, 3].map(NodeId);
+    group.place(|it| it.replace(third, fourth));
+    let [away, leaver, successor] = [1, 2, 3].map(|it| group.processes[it].consensus.me());
+    for change in [
+        Change::Demote { voter: away, successor: None },
+        Change::Nominate(None),
+        Change::Nominate(Some(away)),
+        Change::Promote(vec![away]),
+        Change::Adopt { epoch: 1, holders: (0..4).map(NodeId).collect() },
+        Change::Demote { voter: leaver, successor: Some(successor) },
+        Change::Promote(vec![successor]),
+    ] {
+        assert!(group.change(0, &change), "{change:?}");
+        group.settle(&[1, 2, 3]);
+    }
+    group.place(|it| {
+        (it.joining, it.leaving, it.joined) = Default::default();
+        it.replace(fourth, third);
+        it.replace(third, fourth);
+    });
+    group.start_like(2, 2, Disk::default());
 }
 
 fn subsets<T: Copy>(all: &[T]) -> impl Iterator<Item = Vec<T>> {
@@ -302,13 +387,17 @@ fn changes(group: &Group, leader: usize) -> Vec<Change> {
 }
 
 fn rules(start: Start, [elections, changes, restarts]: [u8; 3]) -> Rules {
-    let budget = Budget { elections, changes, restarts, deletions: 0 };
+    let budget = Budget { elections, changes, restarts, deletions: 0, rehearsals: 0 };
     Rules { start, budget, misjudges: false, has_slow_leaders: false }
 }
 
 impl Rules {
     fn with_deletions(self, deletions: u8) -> Self {
         Self { budget: Budget { deletions, ..self.budget }, ..self }
+    }
+
+    fn with_rehearsal(self) -> Self {
+        Self { budget: Budget { rehearsals: 1, ..self.budget }, ..self }
     }
 }
 
@@ -327,11 +416,8 @@ fn search(rules: Rules) {
 }
 
 /// Long random runs, which reach what the budgets of a full search cannot.
-fn wander(start: Start, misjudges: bool, runs: u64) {
-    let rules = Rules { misjudges, has_slow_leaders: true, ..rules(start, [6, 14, 4]) };
-    let invariants = &rules.properties()[..4];
-    // Few elections can be won once replicas have been deleted, so half of the runs delete none.
-    let starts = [rules, rules.with_deletions(2)].map(|it| it.init_states()).concat();
+fn wander(rules: Rules, starts: Vec<State>, runs: u64) {
+    let invariants = &rules.properties()[..5];
     for (seed, mut state) in (0..runs).zip(starts.into_iter().cycle()) {
         let (dice, mut taken) = (&mut ChaCha8Rng::seed_from_u64(seed), Vec::new());
         for _ in 0..400 {
@@ -339,7 +425,10 @@ fn wander(start: Start, misjudges: bool, runs: u64) {
             rules.actions(&state, &mut steps);
             // Faults and elections are many to choose from, and would all be spent at the start.
             let weight = |step: &Step| match step {
-                Step::Start { .. } | Step::Delete(_) => 1,
+                Step::Start { .. }
+                | Step::Delete(_)
+                | Step::Rehearse { .. }
+                | Step::BootFromRehearsal => 1,
                 Step::Elect { .. } => 4,
                 Step::Change { .. } => 12,
                 Step::Replicate { .. } | Step::Sync(_) => 60,
@@ -357,11 +446,18 @@ fn wander(start: Start, misjudges: bool, runs: u64) {
 
 fn wander_from_each_start(runs: u64) {
     for start in Start::WANDERED {
-        wander(start, false, runs);
+        let rules = Rules { has_slow_leaders: true, ..rules(start, [6, 14, 4]) };
         // A node that misjudges logs has none of the other faults.
-        if !start.has_twin() {
-            wander(start, true, runs);
+        let misjudging = (!start.has_twin()).then_some(Rules { misjudges: true, ..rules });
+        for rules in misjudging.into_iter().chain([rules]) {
+            // Few elections can be won once replicas have been deleted, so half of the runs delete none.
+            wander(
+                rules,
+                [rules, rules.with_deletions(2)].map(|it| it.init_states()).concat(),
+                runs,
+            );
         }
+        wander(rules.with_rehearsal(), rules.with_rehearsal().init_states(), runs);
     }
 }
 
@@ -431,7 +527,7 @@ fn a_node_that_misjudges_logs() {
 #[test]
 fn a_node_that_misjudges_logs_adds_nothing_to_the_real_leaders_term() {
     let (leader, old_voter, faulty, newcomer) = (0, 1, 2, 3);
-    let mut group = Group::founded(4);
+    let mut group = Group::founded(4, false);
     let [voter, successor] = [faulty, newcomer].map(|it| group.processes[it].consensus.me());
     let demotion = Change::Demote { voter, successor: Some(successor) };
     for change in [demotion, Change::Promote(vec![successor])] {
@@ -465,6 +561,56 @@ fn a_node_that_misjudges_logs_adds_nothing_to_the_real_leaders_term() {
 }
 
 #[test]
+fn a_disk_from_a_rehearsal() {
+    for start in [Start::ThreeVoters, Start::TwoVoters] {
+        search(rules(start, [1, 1, 0]).with_rehearsal());
+        search(rules(start, [1, 0, 1]).with_rehearsal());
+    }
+}
+
+/// The first copy ends with the rehearsal's election. If a sound node took that entry, it would be a
+/// witness for the second copy, which has the rehearsal's commits too.
+#[test]
+fn two_copies_of_a_rehearsals_disk() {
+    let mut group = Group::founded(3, true);
+    let last = group.rehearse(0, &[1]).unwrap();
+    let election = group.processes[0].disk.entries.len() + 1;
+    group.start_like(0, 0, last.rolled_back(election));
+    assert!(group.elect(0, &[1, 2]));
+    assert!(group.replicate(0, 2));
+    group.start_like(0, 0, last);
+    group.elect(0, &[2, 1]);
+    group.settle(&[1, 2]);
+    assert!(!group.has_adopted_rehearsal(NodeId(0)), "broken: no rehearsal is adopted");
+}
+
+#[test]
+fn a_keeper_is_replaced_before_the_founding_has_ended() {
+    search(rules(Start::NewAndMoving, [1, 1, 1]));
+    search(rules(Start::Migrated, [1, 1, 1]));
+}
+
+#[test]
+fn a_return_that_is_called_off() {
+    search(rules(Start::CalledOff, [1, 0, 1]));
+}
+
+/// The second such election leaves no voter, as a unanimous one does. But the absent voter did not vote
+/// in it, so its longer log is no sign of a rehearsal.
+#[test]
+fn a_winner_by_three_of_four_restarts_and_needs_no_witness() {
+    let rules = rules(Start::Demoted { has_twin: false }, [0, 0, 0]).with_rehearsal();
+    let mut group = rules.init_states().swap_remove(0).group;
+    assert!(group.elect(1, &[2, 3]));
+    group.settle_with(1, &[0, 2, 3]);
+    let promotion = Change::Promote(vec![group.processes[3].consensus.me()]);
+    assert!(group.change(1, &promotion) && group.elect(2, &[0, 3]));
+    group.processes.iter_mut().for_each(|process| process.sync());
+    group.start_like(2, 2, group.processes[2].disk.clone());
+    assert!(group.elect(2, &[0, 1, 3]));
+}
+
+#[test]
 fn long_runs() {
     wander_from_each_start(400);
 }
@@ -480,5 +626,9 @@ fn deeper() {
     search(rules(Start::Demoted { has_twin: false }, [1, 1, 1]));
     search(rules(Start::Demoted { has_twin: true }, [2, 1, 0]));
     search(Rules { misjudges: true, ..rules(Start::ThreeVoters, [3, 1, 0]) });
+    search(rules(Start::ThreeVoters, [1, 1, 1]).with_rehearsal());
+    search(rules(Start::TwoVoters, [1, 1, 1]).with_rehearsal());
+    search(rules(Start::ThreeVoters, [2, 0, 1]).with_rehearsal());
+    search(rules(Start::New, [2, 1, 1]).with_rehearsal());
     wander_from_each_start(100_000);
 }

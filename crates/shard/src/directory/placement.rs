@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use twinrun_proto::NodeId;
+use twinrun_proto::version::Version;
 use twinrun_proto::view::{Placement, REPLICAS, Role, ShardEpoch, View};
 
 pub fn begin_move(view: &mut View, at: ShardEpoch, from: NodeId, to: NodeId) -> Result<(), String> {
@@ -17,6 +18,10 @@ pub fn begin_move(view: &mut View, at: ShardEpoch, from: NodeId, to: NodeId) -> 
     }
     // Even a shard that has not been seen to start may have been founded, and need the vote of `from`.
     current(view, at)?.replace(from, to);
+    if view.protocol < Version::THIRD {
+        // Such a view is stored without it, and must be the same once it is read back.
+        view.placement.entry(at.shard).and_modify(|placement| placement.joined.clear());
+    }
     Ok(())
 }
 
@@ -24,6 +29,7 @@ pub fn begin_move(view: &mut View, at: ShardEpoch, from: NodeId, to: NodeId) -> 
 pub fn settle(view: &mut View, at: ShardEpoch) -> Result<(), String> {
     let placement = current(view, at)?;
     (placement.joining, placement.leaving, placement.has_started) = (Vec::new(), Vec::new(), true);
+    placement.joined.clear();
     Ok(())
 }
 

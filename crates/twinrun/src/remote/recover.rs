@@ -1,8 +1,8 @@
 //! `twinrun recover`
 
 use serde_json::json;
-use twinrun_client::Client;
 use twinrun_client::admin::Recovering;
+use twinrun_client::{Client, Error};
 use twinrun_http::{Code, Problem};
 
 use super::output::{Output, remark, table};
@@ -44,8 +44,26 @@ pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<(
         let why = "nothing was done: add --accept-data-loss to go ahead";
         return Err(Problem::bad_request(why).into());
     }
+    // One keeper that cannot act is no reason to leave the other shards waiting.
+    let mut failures = Vec::new();
     for replica in &replicas {
-        admin.force_recovery(replica).await?;
+        failures.extend(admin.force_recovery(replica).await.err().map(|error| (replica, error)));
+    }
+    if !failures.is_empty() {
+        // A replica refuses the order once a peer's has brought it back.
+        let waiting = admin.cluster().await?.recovering;
+        failures.retain(|(replica, error)| {
+            !matches!(error, Error::Conflict(_))
+                || waiting
+                    .iter()
+                    .any(|it| (&it.keeper, it.shard) == (&replica.keeper, replica.shard))
+        });
+    }
+    for (Recovering { keeper, shard, .. }, error) in &failures {
+        remark(&format!("{keeper} was not forced in shard {shard}: {error}"));
+    }
+    if let Some((_, error)) = failures.pop() {
+        return Err(error.into());
     }
     output.show(&json!({"forced": replicas}), || {
         format!(

@@ -123,6 +123,24 @@ fn a_nondeterministic_handler_is_shown_side_by_side_and_saved_for_replay() {
 }
 
 #[test]
+fn recover_tries_every_replica_and_names_those_that_cannot_act() {
+    let mut rig = Rig::start(|_| {});
+    let keepers = rig.keepers.clone();
+    keepers.iter().for_each(|keeper| rig.cluster.kill(keeper).unwrap());
+    rig.keepers.truncate(1);
+    rig.cluster.restart(&keepers[0]).unwrap();
+    let seed = rig.cluster.manifest().seeds[0].clone();
+    eventually("it listens", || std::net::TcpStream::connect(&seed).ok());
+    let waiting = || json(&rig, 0, "status")["recovering"].as_array().unwrap().len();
+    eventually("every replica waits", || (waiting() == 5).then_some(()));
+    // A replica gives its peers two seconds to be heard.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+
+    let said = run(&rig, 1, "recover --accept-data-loss");
+    assert_eq!(said.matches("was not forced").count(), 5, "{said}");
+}
+
+#[test]
 fn recover_states_its_risk_and_acts_only_when_that_is_accepted() {
     let mut rig = Rig::start(|_| {});
     rig.fund("alice", 5);

@@ -91,6 +91,13 @@ impl Image {
         (self.term(shard), self.shards.get(&shard).and_then(last))
     }
 
+    /// As if this entry of each log failed its checksum.
+    #[must_use]
+    pub fn with_unreadable_entry(mut self, index: u64) -> Self {
+        self.shards.values_mut().for_each(|shard| shard.unreadable = index..index + 1);
+        self
+    }
+
     /// As if the power had failed just after the first entry of each log's last term was synced.
     #[must_use]
     pub fn cut_after_elections(mut self) -> Self {
@@ -103,16 +110,33 @@ impl Image {
         self
     }
 
-    /// Whether the last membership in some shard has exactly two voters.
-    pub(crate) fn has_shard_with_two_voters(&self) -> bool {
-        self.shards.values().any(|Shard { log, head, .. }| {
-            let logged = log.values().rev().find_map(|it| entry::parse(it)?.header?.membership);
-            let stored = || {
-                let (_, rest) = Lineage::unwrap(head.as_ref()?).ok()?;
-                Some(twinrun_replication::Checkpoint::unwrap(rest).ok()?.0)
-            };
-            logged.or_else(stored).is_some_and(|members| members.voters().count() == 2)
-        })
+    /// As if it had since voted in so many elections that came to nothing.
+    #[must_use]
+    pub fn after_failed_elections(mut self, count: u64) -> Self {
+        self.shards.values_mut().for_each(|shard| shard.ballot.term += count);
+        self
+    }
+
+    /// As if release 0.2 had written its stores, which then name no elections.
+    #[must_use]
+    pub fn without_lineages(mut self) -> Self {
+        for head in self.shards.values_mut().filter_map(|shard| shard.head.as_mut()) {
+            let (_, rest) = Lineage::unwrap(head).expect("the head is sound");
+            *head = Bytes::copy_from_slice(rest);
+        }
+        self
+    }
+
+    /// The term of the last election that left a shard with no voters, or 0.
+    pub(crate) fn election_term(&self, shard: ShardId) -> u64 {
+        let Some(Shard { log, head, .. }) = self.shards.get(&shard) else { return 0 };
+        let is_election = |it: &&LogEntry| {
+            let membership = entry::parse(it).and_then(|parts| parts.header?.membership);
+            membership.is_some_and(|members| members.voters().next().is_none())
+        };
+        let logged = log.values().rfind(is_election).map(|it| it.term);
+        let stored = head.as_ref().and_then(|head| Lineage::unwrap(head).ok()?.0);
+        logged.max(stored.map(|lineage| lineage.election_term())).unwrap_or(0)
     }
 
     pub fn term(&self, shard: ShardId) -> u64 {
@@ -154,6 +178,8 @@ pub(crate) struct Drive {
     /// A scan had no rows ready, so its lane is owed a wake.
     pub scan_ran_dry: bool,
     pub checkpoints_to_spoil: u32,
+    /// Each shard's [`Image::election_term`] when its replica was last opened.
+    pub elections_found: BTreeMap<ShardId, u64>,
     lanes: BTreeMap<u16, Queue>,
     checkpoints: VecDeque<Checkpoint>,
 }
@@ -168,6 +194,11 @@ struct Queue {
 pub(crate) type SharedDrive = Arc<Mutex<Drive>>;
 
 impl Drive {
+    fn open(&mut self, shard: ShardId) -> Shard {
+        self.elections_found.insert(shard, self.image.election_term(shard));
+        self.image.shards.get(&shard).cloned().unwrap_or_default()
+    }
+
     /// The last ticket of a lane, unless it is durable already.
     pub fn unsynced(&self, lane: u16) -> Option<u64> {
         let queue = self.lanes.get(&lane).filter(|queue| !queue.writes.is_empty())?;
@@ -220,8 +251,7 @@ pub(crate) struct LaneDisk {
 
 impl Disk for LaneDisk {
     fn open(&mut self, shard: ShardId) -> Opened {
-        let Shard { ballot, log, rows, head, tombstone, .. } =
-            self.drive.lock().image.shards.get(&shard).cloned().unwrap_or_default();
+        let Shard { ballot, log, rows, head, tombstone, .. } = self.drive.lock().open(shard);
         let ends = log.keys().next().zip(log.keys().next_back());
         let log = ends.map_or(0..0, |(first, last)| *first..last + 1);
         let store = Box::new(VirtualStore::new(self.drive.clone(), shard, rows));

@@ -48,7 +48,8 @@ fn a_cancelled_key_stays_so_through_a_failover_a_split_and_a_restore() -> Result
         assert!(cluster.run_until(30 * SECOND, |it| it.shard_count() == 2));
         repeat(cluster);
         cluster.run_for(3 * SECOND);
-        assert!(cluster.back_up_and_restore());
+        // The lead is handed back about now. That spoils a cut, and the real command takes another.
+        assert!(cluster.back_up_and_restore() || cluster.back_up_and_restore());
         repeat(cluster);
         assert_eq!(answers(cluster, "given up"), vec![Answer::Cancelled; 4]);
     })

@@ -6,6 +6,7 @@ mod effects;
 mod elections;
 mod failed_syncs;
 mod failover;
+mod forced_elections;
 mod lineages;
 mod membership;
 mod moves;

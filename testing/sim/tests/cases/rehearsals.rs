@@ -1,5 +1,6 @@
 //! A keeper boots on a disk from a rehearsal, which began with copies of the cluster's disks.
 
+use twinrun_check::Operation;
 use twinrun_proto::ShardId;
 use twinrun_sim::{Cluster, Failure, Host, Image, Plan, Rehearsal};
 
@@ -8,13 +9,14 @@ use crate::{SECOND, balance, count, deposit, leader};
 const BEHIND: &str = "a replica is behind its leader's log";
 const INSTALLED: &str = "a snapshot is installed";
 pub const CONFLICT: &str = "a peer's log has forked from this one, and is refused";
+const UNWITNESSED: &str = "no peer knows of an election that this replica has logged";
 const OUTVOTED: &str =
     "this keeper's disk is from another run of the cluster, and counts for nothing";
 
 /// Shorter and longer than production, with lower terms and with higher ones.
 const REHEARSALS: [Rehearsal; 6] = {
     const fn of(starts: usize, deposits: usize) -> Rehearsal {
-        Rehearsal { starts, deposits, recovers: false, loses: None, settles_on: None }
+        Rehearsal { starts, deposits, recovers: false, loses: None }
     }
     [of(1, 0), of(1, 3), of(1, 40), of(5, 1), of(5, 12), Rehearsal { recovers: true, ..of(1, 3) }]
 };
@@ -376,4 +378,242 @@ fn a_rehearsal_that_restarted_with_two_voters_does_not_undo_the_last_commit() ->
         assert_eq!(balance(&mut cluster), Some(101));
         cluster.audit()
     })
+}
+
+/// Production's last commit is a deposit that makes 101, and every keeper but the `dead` boots.
+fn assert_stops_until_emptied(
+    cluster: &mut Cluster,
+    (stray, disk): (Host, Image),
+    dead: Option<Host>,
+) -> Result<(), Failure> {
+    cut_all(cluster);
+    cluster.swap_disk(stray, disk);
+    let booting = cluster.keepers().into_iter().filter(|it| Some(*it) != dead);
+    booting.for_each(|keeper| cluster.restart(keeper));
+    cluster.run_for(30 * SECOND);
+    assert_eq!(balance(cluster), None);
+    assert!(count(cluster, UNWITNESSED) > 0);
+    replace_disk(cluster, stray, Image::default());
+    cluster.calm_down();
+    assert_eq!(balance(cluster), Some(101));
+    cluster.audit()
+}
+
+/// Ann holds 100. Also returns the keepers, in each order in turn.
+fn in_some_order(seed: usize) -> (Cluster, [Host; 3]) {
+    let mut cluster = Cluster::start(Plan::calm(seed as u64));
+    assert_eq!(deposit(&mut cluster, 100), Some(100));
+    cluster.run_for(SECOND);
+    let mut keepers: [Host; 3] = cluster.keepers().try_into().unwrap();
+    keepers.rotate_left(seed % 3);
+    keepers[1..].rotate_left(seed / 3 % 2);
+    (cluster, keepers)
+}
+
+#[test]
+fn a_rehearsal_with_two_voters_does_not_win_while_the_third_keeper_is_down() -> Result<(), Failure>
+{
+    (0..6).try_for_each(|seed| {
+        let (mut cluster, [stray, _, lost]) = in_some_order(seed);
+        let mut disks = cluster.rehearse(Rehearsal { loses: Some(lost), ..REHEARSALS[1] });
+        assert_eq!(deposit(&mut cluster, 1), Some(101));
+        assert_stops_until_emptied(&mut cluster, (stray, disks.swap_remove(seed % 3)), Some(lost))
+    })
+}
+
+/// The one sound keeper that is up has no vote in the rehearsal's membership, so it is not named.
+#[test]
+#[ignore = "a view that nothing proves is still shared after ten seconds"]
+fn a_rehearsals_view_does_not_spread_to_a_keeper_that_the_rehearsal_dropped() -> Result<(), Failure>
+{
+    (0..6).try_for_each(|seed| {
+        let (mut cluster, [stray, dropped, _]) = in_some_order(seed);
+        let mut disks = cluster.rehearse(Rehearsal { loses: Some(dropped), ..REHEARSALS[2] });
+        cut_all(&mut cluster);
+        replace_disk(&mut cluster, stray, disks.swap_remove(seed % 3));
+        cluster.restart(dropped);
+        cluster.run_for(30 * SECOND);
+        replace_disk(&mut cluster, stray, Image::default());
+        cluster.audit()
+    })
+}
+
+#[test]
+fn a_rehearsal_does_not_win_a_production_with_two_voters() -> Result<(), Failure> {
+    (0..6).try_for_each(|seed| {
+        let (mut cluster, [stray, _, dead]) = in_some_order(seed);
+        cluster.cut_power(dead);
+        cluster.run_for(4 * SECOND);
+        let mut disks = cluster.rehearse(Rehearsal { loses: Some(dead), ..REHEARSALS[1] });
+        assert_eq!(deposit(&mut cluster, 1), Some(101));
+        assert_stops_until_emptied(&mut cluster, (stray, disks.swap_remove(seed % 3)), Some(dead))
+    })
+}
+
+/// By their terms, the other two could have voted in the rehearsal's election.
+#[test]
+fn a_rehearsals_bare_election_does_not_undo_a_commit_after_failed_elections() -> Result<(), Failure>
+{
+    (0..6).try_for_each(|seed| {
+        let (mut cluster, [stray, others @ ..]) = in_some_order(seed);
+        let disk = cluster.rehearse(REHEARSALS[0]).swap_remove(seed % 3).cut_after_elections();
+        assert_eq!(deposit(&mut cluster, 1), Some(101));
+        cut_all(&mut cluster);
+        for keeper in others {
+            let raised = cluster.image(keeper).after_failed_elections(5);
+            cluster.swap_disk(keeper, raised);
+        }
+        cluster.swap_disk(stray, disk);
+        cluster.calm_down();
+        assert_eq!(balance(&mut cluster), Some(101));
+        replace_disk(&mut cluster, stray, Image::default());
+        assert_eq!(balance(&mut cluster), Some(101));
+        cluster.audit()
+    })
+}
+
+/// The keeper that stays up has seen the other vote, so it knows which of the two disks is wrong.
+#[test]
+fn one_of_two_voters_heals_from_a_disk_that_predates_their_election() -> Result<(), Failure> {
+    (0..6).try_for_each(|seed| {
+        let (mut cluster, (voter, disk), _) = with_two_voters_since(seed);
+        replace_disk(&mut cluster, voter, disk);
+        assert_eq!(balance(&mut cluster), Some(101));
+        cluster.audit()
+    })
+}
+
+/// These are the very disks that a rehearsal leaves beside a sound keeper.
+#[test]
+fn two_voters_that_both_boot_wait_until_the_old_disk_is_emptied() -> Result<(), Failure> {
+    (0..6).try_for_each(|seed| {
+        let (mut cluster, disk, dead) = with_two_voters_since(seed);
+        assert_stops_until_emptied(&mut cluster, disk, Some(dead))
+    })
+}
+
+#[test]
+fn two_voters_that_both_boot_heal_from_an_empty_disk() -> Result<(), Failure> {
+    (0..6).try_for_each(|seed| {
+        let (mut cluster, (voter, _), dead) = with_two_voters_since(seed);
+        cut_all(&mut cluster);
+        cluster.swap_disk(voter, cluster.rejoined_disk());
+        cluster.keepers().into_iter().filter(|it| *it != dead).for_each(|it| cluster.restart(it));
+        cluster.run_for(15 * SECOND);
+        assert_eq!(balance(&mut cluster), Some(101));
+        cluster.audit()
+    })
+}
+
+/// The damaged log ends before the last election, as an old one would, but its keeper knows why.
+#[test]
+fn two_voters_that_both_boot_heal_from_a_damaged_log() -> Result<(), Failure> {
+    (0..6).try_for_each(|seed| {
+        let (mut cluster, (voter, _), dead) = with_two_voters_since(seed);
+        cut_all(&mut cluster);
+        let damaged = cluster.image(voter).with_unreadable_entry(2);
+        cluster.swap_disk(voter, damaged);
+        cluster.keepers().into_iter().filter(|it| *it != dead).for_each(|it| cluster.restart(it));
+        cluster.run_for(15 * SECOND);
+        assert!(count(&cluster, "the log is damaged and will be repaired") > 0);
+        assert_eq!(balance(&mut cluster), Some(101));
+        cluster.audit()
+    })
+}
+
+/// Had the sound keepers drawn new disk IDs at its word, three disks would count as lost.
+#[test]
+fn a_rehearsal_that_replaced_disks_does_not_fence_productions() -> Result<(), Failure> {
+    (0..6).try_for_each(|seed| {
+        let (mut cluster, [stray, ..]) = in_some_order(seed);
+        let disk = cluster.rehearse(REHEARSALS[5]).swap_remove(seed % 3);
+        cut_all(&mut cluster);
+        cluster.swap_disk(stray, disk);
+        cluster.calm_down();
+        cluster.run_for(20 * SECOND);
+        replace_disk(&mut cluster, stray, Image::default());
+        assert_eq!(balance(&mut cluster), Some(100));
+        cluster.audit()
+    })
+}
+
+/// The election fenced the disk that then returns, and no peer can show it.
+#[test]
+fn a_replaced_disk_returns_after_an_election_that_only_one_keeper_logged() -> Result<(), Failure> {
+    (0..6).try_for_each(|seed| {
+        let (mut cluster, [replaced, holder, other]) = in_some_order(seed);
+        cut_all(&mut cluster);
+        let before = [replaced, other].map(|keeper| (keeper, cluster.image(keeper)));
+        cluster.swap_disk(replaced, Image::default());
+        cluster.calm_down();
+        assert!(cluster.run_until(5 * SECOND, Cluster::has_formed));
+        cut_all(&mut cluster);
+        cluster.swap_disk(holder, cluster.image(holder).cut_after_elections());
+        before.into_iter().for_each(|(keeper, disk)| cluster.swap_disk(keeper, disk));
+        cluster.calm_down();
+        cluster.run_for(10 * SECOND);
+        assert_eq!(balance(&mut cluster), Some(100));
+        cluster.audit()
+    })
+}
+
+/// The upgrade was rehearsed on copies. Production's stores name no elections, so no lineages conflict.
+#[test]
+fn a_rehearsal_does_not_win_at_the_first_start_after_an_upgrade() -> Result<(), Failure> {
+    let longer = [REHEARSALS[2], REHEARSALS[4]].into_iter();
+    longer.flat_map(|it| [0, 1, 2].map(|nth| (it, nth))).try_for_each(|(rehearsal, nth)| {
+        let mut plan = Plan::calm(nth as u64);
+        // The logs keep none of the entries that their stores hold, or a few.
+        (plan.tuning.checkpoint_bytes, plan.tuning.retained_log_bytes) = (1, 300 * nth as u64);
+        let mut cluster = Cluster::start(plan);
+        assert_eq!(deposit(&mut cluster, 100), Some(100));
+        cluster.run_for(SECOND);
+        let mut disks = cluster.rehearse(rehearsal);
+        go_on(&mut cluster, 1);
+        cut_all(&mut cluster);
+        let stray = cluster.keepers()[nth];
+        for keeper in cluster.keepers() {
+            cluster.swap_disk(keeper, cluster.image(keeper).without_lineages());
+        }
+        cluster.swap_disk(stray, disks.swap_remove(nth));
+        cluster.calm_down();
+        assert_eq!(balance(&mut cluster), Some(110), "{rehearsal:?} on keeper {nth}");
+        replace_disk(&mut cluster, stray, Image::default());
+        cluster.audit()
+    })
+}
+
+/// Only the keeper with the longest log still knows of an election from before the upgrade.
+#[test]
+fn an_election_that_the_other_keepers_had_compacted_before_an_upgrade_stops_nothing()
+-> Result<(), Failure> {
+    (0..6).try_for_each(|seed| {
+        let (mut cluster, _) = rehearsed(2 * seed, 3, REHEARSALS[0]);
+        go_on(&mut cluster, 1);
+        let leader = leader(&cluster);
+        let others: Vec<_> = cluster.keepers().into_iter().filter(|it| *it != leader).collect();
+        cluster.block(&[leader], &others);
+        cluster.invoke("ann", Operation::Deposit { amount: 1 });
+        cluster.run_for(SECOND / 20);
+        cut_all(&mut cluster);
+        for keeper in others {
+            cluster.swap_disk(keeper, cluster.image(keeper).without_lineages());
+        }
+        cluster.calm_down();
+        assert_eq!(balance(&mut cluster), Some(111));
+        assert_eq!(count(&cluster, OUTVOTED), 0);
+        cluster.audit()
+    })
+}
+
+/// Ann holds 101. Returns a voter with the disk that it had before it restarted, and the dead keeper.
+fn with_two_voters_since(seed: usize) -> (Cluster, (Host, Image), Host) {
+    let (mut cluster, [voter, _, dead]) = in_some_order(seed);
+    cluster.cut_power(dead);
+    cluster.run_for(4 * SECOND);
+    let disk = cluster.image(voter);
+    replace_disk(&mut cluster, voter, disk.clone());
+    assert_eq!(deposit(&mut cluster, 1), Some(101));
+    cluster.run_for(SECOND);
+    (cluster, (voter, disk), dead)
 }

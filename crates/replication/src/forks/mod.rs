@@ -3,26 +3,32 @@
 //! Every packet passes through here before the consensus sees even its term. Dropping a packet is
 //! always safe. `docs/replication.md` gives the rules under "Forks".
 
+mod landmarks;
+mod witnesses;
+
 use std::collections::BTreeMap;
 
 use twinrun_proto::disk::LogId;
 use twinrun_proto::{Moment, NodeId, Seal};
 
+pub use self::landmarks::Landmarks;
+use self::witnesses::Witnesses;
 use crate::consensus::Consensus;
 use crate::membership::QUORUM;
 use crate::message::{Body, Descent, Message};
-use crate::timing::{FORK_HEARD_WITHIN, WITNESS_WAIT};
+use crate::timing::FORK_HEARD_WITHIN;
 use crate::{Lineage, Log, entry};
 
 /// Why a replica doubts its own disk, or a peer's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fork {
-    /// Its log conflicts with those of two peers that agree with each other.
+    /// Two peers that agree with each other contradict its log.
     Outvoted,
     /// Its log conflicts with this peer's.
     With(NodeId),
-    /// Two voters know nothing of an election that, by this log, they took part in.
-    Unwitnessed,
+    /// No peer has shown an election that is in its log, and this one should have. Either this disk is
+    /// from a rehearsal, or that peer's is old.
+    Unwitnessed(NodeId),
 }
 
 /// What to do about a packet.
@@ -35,13 +41,10 @@ pub struct Ruling {
 }
 
 /// What a peer's latest packets have shown.
-#[derive(Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Peer {
     tip: Seal,
-    term: u64,
     heard_at: Option<Moment>,
-    /// Since when its tip has not been this replica's.
-    differs_since: Option<Moment>,
     /// Kept while its tip is not this replica's.
     lineage: Option<Box<Lineage>>,
     conflict_at: Option<Moment>,
@@ -50,18 +53,13 @@ struct Peer {
     collided_in: Option<(u64, Seal)>,
 }
 
-impl Peer {
-    /// Whether its log has entries, but not the last established election of `ours`.
-    fn has_older_log(&self, ours: &Lineage) -> bool {
-        self.lineage.as_ref().is_some_and(|it| !it.is_empty() && it.is_behind(ours))
-    }
-}
-
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Forks {
     ours: Lineage,
     /// What [`shape`] gave when the log was last read.
     read_at: Shape,
     peers: BTreeMap<NodeId, Peer>,
+    witnesses: Witnesses,
     /// As the leader showed it with its latest append, unless it had this replica's tip. What that
     /// node shows in other packets will not do: it may have restarted on a disk from a rehearsal.
     leaders: Option<Box<Lineage>>,
@@ -73,8 +71,8 @@ impl Forks {
     /// `stored` is the lineage of the checkpoint that the log continues.
     pub fn new(mut stored: Lineage, log: &Log) -> Self {
         stored.follow(log);
-        let (peers, leaders) = Default::default();
-        Self { ours: stored, read_at: shape(log), peers, leaders, superseded_by: 0 }
+        let (peers, witnesses, leaders) = Default::default();
+        Self { ours: stored, read_at: shape(log), peers, witnesses, leaders, superseded_by: 0 }
     }
 
     /// It must follow each change to the log, before that change is compacted.
@@ -114,11 +112,15 @@ impl Forks {
     }
 
     /// Appends and acknowledgements between replicas of one generation carry only its tip.
-    pub fn descent_for(&self, to: NodeId, body: &Body) -> Descent {
+    /// `has_had_log` if this node must have held the log, by its placement.
+    pub fn descent_for(&self, log: &Log, to: NodeId, body: &Body, has_had_log: bool) -> Descent {
         let tip = self.ours.tip();
         let is_routine = matches!(body, Body::Append { .. } | Body::Ack(..))
             && self.peers.get(&to).is_some_and(|peer| peer.tip == tip);
-        Descent { tip, lineage: (!is_routine).then(|| Box::new(self.ours.clone())) }
+        let lineage = (!is_routine).then(|| Box::new(self.ours.clone()));
+        let landmarks = (!is_routine && self.ours.is_partial()).then(|| Landmarks::of(log).into());
+        let has_lost_log = has_had_log && self.ours.is_empty() && log.tombstone().last.index == 0;
+        Descent { tip, lineage, landmarks, has_lost_log, is_cut_short: log.is_cut_short() }
     }
 
     /// May lower the message's term, so that the consensus does not adopt it.
@@ -126,21 +128,27 @@ impl Forks {
         &mut self,
         now: Moment,
         consensus: &Consensus,
-        (from, Descent { tip, lineage }): (NodeId, Descent),
+        (from, Descent { tip, lineage, landmarks, has_lost_log, is_cut_short }): (NodeId, Descent),
         message: &mut Message,
     ) -> Ruling {
         let peer = self.peers.entry(from).or_default();
         let is_answer = matches!(message.body, Body::Lineage);
-        (peer.tip, peer.term, peer.heard_at) = (tip, message.term, Some(now));
-        peer.differs_since = peer.differs_since.or(Some(now)).filter(|_| tip != self.ours.tip());
+        (peer.tip, peer.heard_at) = (tip, Some(now));
         if tip == self.ours.tip() {
             (peer.lineage, peer.conflict_at) = (None, None);
-            let is_admitted = !is_answer && self.counts(now, consensus, from, message);
-            return Ruling { is_admitted, ..Ruling::default() };
+            self.witnesses.note_same_lineage();
+            return Ruling { is_admitted: !is_answer, ..Ruling::default() };
         }
         let Some(theirs) = lineage else {
             return Ruling { needs_answer: true, ..Ruling::default() };
         };
+        let same_past = landmarks.and_then(|it| it.agree_with(consensus.log()));
+        self.witnesses.note_lineage(&self.ours, &theirs, same_past == Some(true));
+        if let Some((sender, members)) = message.body.sender().zip(consensus.log().membership()) {
+            // A disk that is listed has not been replaced. It may never have been sent an entry.
+            let is_listed = members.electors().any(|it| it.disk == sender.disk);
+            self.witnesses.note_emptied(from, has_lost_log && !is_listed || is_cut_short);
+        }
         let mut collides = false;
         if let Body::Append { after, .. } = message.body {
             // A rehearsal's election and one of production's can have the same ID. Once a later term has
@@ -153,7 +161,7 @@ impl Forks {
                 });
             peer.collided_in = setting.filter(|_| collides);
         }
-        let is_conflict = collides || self.ours.conflicts_with(&theirs);
+        let is_conflict = collides || same_past == Some(false) || self.ours.conflicts_with(&theirs);
         let (recoveries, election_term) = (theirs.recoveries(), theirs.election_term());
         (peer.lineage, peer.conflict_at) = (Some(theirs), is_conflict.then_some(now));
 
@@ -170,10 +178,26 @@ impl Forks {
 
     /// Whether to count the vote of a peer that stands in for an empty disk.
     pub fn takes_abstention(&mut self, consensus: &Consensus, from: NodeId) -> bool {
-        self.peers.entry(from).or_default().term = 0;
+        self.witnesses.note_emptied(from, true);
         // With one other elector, the winner could never promote two voters.
         let electors = consensus.log().membership().map_or(0, |it| it.electors().count());
-        electors > QUORUM && self.unwitting_electors(consensus).count() < QUORUM
+        electors > QUORUM
+    }
+
+    /// Whether this log may hold a rehearsal's work, for all that its peers have shown.
+    pub fn is_in_doubt(&self, log: &Log) -> bool {
+        self.witnesses.awaits_witness(&self.ours, log)
+    }
+
+    /// The index from which the log should be dropped, as it ends in elections that came to nothing, and
+    /// every other elector has gone on to a later term without them.
+    pub fn abandoned_from(&self, consensus: &Consensus) -> Option<u64> {
+        self.witnesses.abandoned_from(consensus.me().node, (&self.ours, consensus.log()))
+    }
+
+    /// Whether this peer has lately voted without knowing of an election that is in doubt.
+    pub fn is_doubted_by(&self, now: Moment, peer: NodeId) -> bool {
+        self.witnesses.discounted_vote(now, peer).is_some()
     }
 
     /// Gives way to a forced recovery once two peers have shown it.
@@ -189,74 +213,35 @@ impl Forks {
             return Some(Fork::Outvoted);
         }
         let rival = self.rivals(now).next().map(|(node, _)| Fork::With(node));
-        let is_unwitnessed =
-            consensus.leader().is_none() && self.unwitting(now, consensus).count() >= QUORUM;
-        rival.or(is_unwitnessed.then_some(Fork::Unwitnessed))
-    }
-
-    /// False for a vote that would let a rehearsal win where production has logged nothing to
-    /// conflict with it. Only one keeper can be on an old disk, so only one voter can have
-    /// forgotten an election.
-    fn counts(&self, now: Moment, consensus: &Consensus, from: NodeId, message: &Message) -> bool {
-        let Body::Vote { candidacy, vote: Some(_), .. } = message.body else { return true };
-        let unwitting: Vec<_> = self.unwitting(now, consensus).collect();
-        let is_alone = || unwitting.len() < QUORUM && !self.awaits_witness(now, consensus, from);
-        candidacy.is_forced || !unwitting.contains(&from) || is_alone()
-    }
-
-    /// A rehearsal that ended with two voters needs only one vote. The node that it dropped can still
-    /// show that the election never happened, so that node is given time to answer.
-    fn awaits_witness(&self, now: Moment, consensus: &Consensus, voter: NodeId) -> bool {
-        let is_in_doubt = |it: &Peer| {
-            it.has_older_log(&self.ours)
-                && it.differs_since.is_some_and(|at| now - at < WITNESS_WAIT)
+        let (log, me) = (consensus.log(), consensus.me().node);
+        let is_heard = |node| {
+            let heard_at = self.peers.get(&node).and_then(|peer| peer.heard_at);
+            node == me || heard_at.is_some_and(|at| now - at < FORK_HEARD_WITHIN)
         };
-        self.peers.get(&voter).is_some_and(is_in_doubt)
-            && self.witnesses(now, consensus).any(|(.., peer)| peer.is_none())
+        let has_heard_all =
+            || log.membership().is_some_and(|all| all.electors().all(|it| is_heard(it.node)));
+        rival.or_else(|| match consensus.leader() {
+            Some(_) => None,
+            None => self.witnesses.fork(now, (&self.ours, log), has_heard_all()),
+        })
     }
 
-    /// The other nodes that voted in some unanimous election and are electors no longer, each with
-    /// the last such term, and what it has shown, if that was lately.
-    fn witnesses(
-        &self,
+    /// False for a vote that could let a rehearsal win. An operator's override needs no witness.
+    fn counts(
+        &mut self,
         now: Moment,
         consensus: &Consensus,
-    ) -> impl Iterator<Item = (NodeId, u64, Option<&Peer>)> {
-        let (me, members) = (consensus.me().node, consensus.log().membership());
-        let is_elector =
-            move |node| members.is_some_and(|all| all.electors().any(|it| it.node == node));
-        let is_recent =
-            move |it: &&Peer| it.heard_at.is_some_and(|at| now - at < FORK_HEARD_WITHIN);
-        let nodes =
-            self.ours.last_votes().into_iter().filter(move |(it, _)| *it != me && !is_elector(*it));
-        nodes.map(move |(node, term)| (node, term, self.peers.get(&node).filter(is_recent)))
-    }
-
-    /// The peers that have shown less than, by this log, they have had on disk.
-    fn unwitting(&self, now: Moment, consensus: &Consensus) -> impl Iterator<Item = NodeId> {
-        // An empty disk is no witness: a node is often dropped because it has lost its disk.
-        let denies = |it: &Peer, term| it.has_older_log(&self.ours) && it.term < term;
-        let witnesses = self
-            .witnesses(now, consensus)
-            .filter(move |(_, term, it)| it.is_some_and(|it| denies(it, *term)));
-        self.unwitting_electors(consensus).chain(witnesses.map(|(node, ..)| node))
-    }
-
-    fn unwitting_electors(&self, consensus: &Consensus) -> impl Iterator<Item = NodeId> {
-        let members = consensus.log().membership();
-        let has_voters = members.is_some_and(|it| it.voters().next().is_some());
-        let is_unwitting = move |(node, is_voter): &(NodeId, bool)| {
-            let Some(peer) = self.peers.get(node) else { return false };
-            let lacks_entry = peer.lineage.as_ref().is_some_and(|it| it.is_behind(&self.ours));
-            // A voter has synced the election's entry. A standby may only have voted, and beside
-            // voters it may be a newcomer that has done neither.
-            let has_had_term = *is_voter || !has_voters || self.ours.supporters().contains(node);
-            has_had_term && peer.term < self.ours.election_term() || *is_voter && lacks_entry
-        };
-        let electors = members
-            .into_iter()
-            .flat_map(|all| all.electors().map(|it| (it.node, all.is_voter(it))));
-        electors.filter(is_unwitting).map(|(node, _)| node)
+        from: NodeId,
+        message: &Message,
+    ) -> bool {
+        let Body::Vote { candidacy, vote: Some(vote), .. } = message.body else { return true };
+        candidacy.is_forced
+            || self.witnesses.counts(
+                now,
+                (&self.ours, consensus.log()),
+                candidacy,
+                (from, vote.last),
+            )
     }
 
     fn rivals(&self, now: Moment) -> impl Iterator<Item = (NodeId, &Lineage)> {
@@ -277,8 +262,8 @@ impl Forks {
 }
 
 /// For a message whose sender has been through an election that this replica has not heard of. The
-/// term is adopted only from a sender that others have backed, since this replica's lower term is
-/// what gives a rehearsal away. Returns whether the message is still of any use.
+/// term is adopted only from a sender that others have backed, so that a rehearsal's term
+/// deposes no leader. Returns whether the message is still of any use.
 fn withhold_term(consensus: &Consensus, message: &mut Message) -> bool {
     match message.body {
         Body::Append { .. } | Body::TakeSnapshot { .. } => return true,

@@ -1,0 +1,106 @@
+//! Checks where a log comes from: a peer's against this one, and this one's against its own votes.
+
+use rand::Rng;
+use twinrun_proto::disk::LogId;
+use twinrun_proto::{Incarnation, Moment, NodeId};
+
+use super::{Host, Replicator};
+use crate::Lineage;
+use crate::forks::{Fork, Forks};
+use crate::log::Reader;
+use crate::message::{Body, Descent, Message, Rider};
+use crate::timing::LEADERLESS_GRACE;
+
+impl Replicator {
+    /// The checkpoint that the log continues has this lineage.
+    #[must_use]
+    pub fn descending_from(self, lineage: Lineage) -> Self {
+        Self { forks: Forks::new(lineage, self.log()), ..self }
+    }
+
+    /// For a checkpoint or a snapshot that ends with this committed entry.
+    pub fn lineage_through(&self, last: LogId) -> Lineage {
+        self.forks.lineage_through(last)
+    }
+
+    /// False if a snapshot with this lineage may be from a fork.
+    pub fn may_install(&self, snapshot: &Lineage) -> bool {
+        self.forks.may_install(snapshot, self.leader().is_some() && !self.is_leader())
+    }
+
+    /// As of the last poll, which first checks whether this log's own entries explain a conflict.
+    pub fn fork(&self, now: Moment) -> Option<Fork> {
+        // Just after a start, a witness may simply not have answered yet.
+        let is_due = |it: &Fork| {
+            !matches!(it, Fork::Unwitnessed(_)) || now - self.opened_at > LEADERLESS_GRACE
+        };
+        self.forks.fork(now, &self.consensus).filter(is_due)
+    }
+
+    /// See [`Forks::is_in_doubt`].
+    pub fn is_in_doubt(&self) -> bool {
+        self.forks.is_in_doubt(self.log())
+    }
+
+    /// See [`Forks::is_doubted_by`].
+    pub fn is_doubted_by(&self, now: Moment, peer: NodeId) -> bool {
+        self.forks.is_doubted_by(now, peer)
+    }
+
+    /// A disk that has forked in one shard has in all, also where nothing conflicts with it yet. So
+    /// while this is set the replica takes nothing in. Its keeper votes by [`Packet::abstention`].
+    pub fn set_abstains(&mut self, abstains: bool) {
+        self.abstains = abstains;
+    }
+
+    pub fn abstains(&self) -> bool {
+        self.abstains
+    }
+
+    /// False if the sender's log has forked from this one, or may have.
+    pub(super) fn compare_lineages(
+        &mut self,
+        now: Moment,
+        (from, descent): (NodeId, Descent),
+        message: &mut Message,
+    ) -> bool {
+        self.forks.follow(self.consensus.log());
+        let ruling = self.forks.judge(now, &self.consensus, (from, descent), message);
+        if ruling.is_conflict {
+            // A term that was logged without an election looks like a fork too.
+            self.doubt_elections(self.log().last().index);
+        }
+        if ruling.needs_answer {
+            let answer = Message { term: self.term, body: Body::Lineage, entries: Vec::new() };
+            self.send(from, answer, Rider::None);
+        }
+        ruling.is_admitted
+    }
+
+    /// Drops the log from the first entry, up to `through`, that begins a term and whose votes do not
+    /// bear it out. No follower has taken that entry, so nothing from there on is committed.
+    pub(super) fn check_elections(&mut self, host: &Host, through: u64, read: Reader) {
+        let log = self.log();
+        let elections = log.uncommitted_elections(read).unwrap_or_default();
+        let unsound =
+            elections.iter().find(|it| it.first.index <= through && !it.is_sound(log.shard()));
+        if let Some(index) = unsound.map(|it| it.first.index) {
+            self.repair(host, index);
+            self.forks.forget_conflicts();
+        }
+    }
+
+    /// See [`Forks::abandoned_from`].
+    pub(super) fn drop_abandoned_elections(&mut self, host: &Host) {
+        let Some(index) = self.forks.abandoned_from(&self.consensus) else { return };
+        let shard = self.log().shard();
+        tracing::info!(%shard, index, "a replica drops an election that no other has logged");
+        self.consensus.drop_from(index, Incarnation(self.rng.random()));
+        self.follow_consensus(host);
+        self.timer.restart(host.now);
+    }
+
+    pub(super) fn doubt_elections(&mut self, through: u64) {
+        self.doubted = self.doubted.max(Some(through));
+    }
+}

@@ -1,0 +1,66 @@
+//! Which logs an operator's forced recovery does without.
+
+use twinrun_proto::{NodeId, ShardId};
+use twinrun_sim::{Cluster, Failure, Plan};
+
+use crate::{SECOND, SEEDS, balance, deposit};
+
+const SHARD: ShardId = ShardId(0);
+
+/// Ann holds 100.
+fn funded(seed: u64, keepers: usize) -> Cluster {
+    let mut plan = Plan::calm(seed);
+    plan.keepers = keepers;
+    let mut cluster = Cluster::start(plan);
+    assert_eq!(deposit(&mut cluster, 100), Some(100));
+    cluster.run_for(SECOND);
+    cluster
+}
+
+/// The three keepers that the shard is moving to are all empty, and could elect one of themselves.
+#[test]
+fn a_recovery_during_a_move_takes_the_log_of_the_keeper_that_is_leaving() {
+    for seed in 0..2 * SEEDS {
+        let mut cluster = funded(seed, 4);
+        let nth = seed as usize % 3;
+        let (keepers, leaver) = (cluster.keepers(), NodeId::of(&format!("keeper-{nth}")));
+        cluster.evacuate(keepers[nth], true);
+        assert!(cluster.run_until(9 * SECOND, |it| {
+            it.views().any(|view| view.placement[&SHARD].leaving.contains(&leaver))
+        }));
+        let disk = cluster.rejoined_disk();
+        keepers.iter().for_each(|keeper| cluster.cut_power(*keeper));
+        for keeper in keepers.iter().filter(|it| **it != keepers[nth]) {
+            cluster.swap_disk(*keeper, disk.clone());
+        }
+        keepers.iter().for_each(|keeper| cluster.restart(*keeper));
+        cluster.run_for(3 * SECOND);
+        for shard in [SHARD, ShardId::DIRECTORY] {
+            keepers.iter().rev().for_each(|keeper| cluster.force_replica(*keeper, shard));
+        }
+        cluster.run_for(10 * SECOND);
+        assert_eq!(balance(&mut cluster), Some(100), "seed {seed}");
+    }
+}
+
+/// The keeper is alone when the order comes, or soon after. The one with the whole log starts last.
+#[test]
+fn an_order_that_cannot_act_does_not_wait_for_keepers_to_start() -> Result<(), Failure> {
+    (0..2 * SEEDS).try_for_each(|seed| {
+        let mut cluster = funded(seed, 3);
+        let [behind, emptied, whole] = cluster.keepers().try_into().unwrap();
+        cluster.cut_power(behind);
+        assert_eq!(deposit(&mut cluster, 1), Some(101));
+        [emptied, whole].into_iter().for_each(|keeper| cluster.cut_power(keeper));
+        cluster.restart(behind);
+        cluster.run_for(SECOND * [1, 5][seed as usize % 2]);
+        cluster.force_replica(behind, SHARD);
+        cluster.run_for(5 * SECOND);
+        cluster.swap_disk(emptied, cluster.rejoined_disk());
+        cluster.restart(emptied);
+        cluster.run_for(5 * SECOND);
+        cluster.restart(whole);
+        assert_eq!(balance(&mut cluster), Some(101), "seed {seed}");
+        cluster.audit()
+    })
+}
