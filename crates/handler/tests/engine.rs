@@ -394,6 +394,44 @@ fn a_monotonic_clock_that_jumps_ends_no_sleep() {
     }
 }
 
+/// Whether a worker names its request once the attempt's time is up.
+fn reports_overdue(mut worker: Worker) -> bool {
+    let late = limits::ATTEMPT_TIME;
+    worker.engine.wake(Now { moment: NOW.moment + late, wall: NOW.wall + late });
+    worker.collect();
+    worker.messages.iter().any(|message| matches!(message, FromWorker::Overdue(_)))
+}
+
+#[test]
+fn a_follower_does_not_blame_a_request_for_a_slow_lead() {
+    let follower = |handler, n| Worker::running(FOLLOWER, None, vec![step(handler, n)]);
+    assert!(reports_overdue(follower("nap", 70)));
+    assert!(!reports_overdue(follower("nap", 6)));
+    assert!(!reports_overdue(follower("ask_later", 0)));
+
+    assert!(reports_overdue(follower("threads", 0)));
+    let mut done = follower("threads", 0);
+    done.engine.finish(NOW, done.threads[0], Observed::Done);
+    assert!(!reports_overdue(done));
+}
+
+#[test]
+fn a_request_is_not_blamed_for_threads_that_others_held() {
+    for node in [LEAD, FOLLOWER] {
+        let mut worker = Worker::running(node, None, vec![step("threads", 0)]);
+        worker.engine.note_crowded_out(NOW, worker.threads[0]);
+        assert!(!reports_overdue(worker));
+    }
+}
+
+#[test]
+fn a_lead_whose_clock_steps_back_during_a_sleep_says_so() {
+    let mut worker = Worker::running(LEAD, None, vec![step("nap", 6)]);
+    worker.engine.wake(Now { moment: worker.engine.next_wake(), ..NOW });
+    worker.collect();
+    assert!(matches!(worker.messages[..], [_, FromWorker::Skewed(ATTEMPT)]));
+}
+
 #[test]
 fn a_prelude_that_is_dated_in_the_future_moves_no_clock() {
     let mut step = step("clock", 0);

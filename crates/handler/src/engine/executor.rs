@@ -6,7 +6,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use twinrun_proto::fault::Faults;
 use twinrun_proto::incident::{Harm, Incident};
-use twinrun_proto::limits::ATTEMPT_TIME;
+use twinrun_proto::limits::{ATTEMPT_TIME, CLOCK_SKEW};
 use twinrun_proto::tape::Observed;
 use twinrun_proto::worker::FromWorker;
 use twinrun_proto::{Moment, Now};
@@ -55,6 +55,10 @@ impl Executor {
         match notice {
             Notice::Events(run, events) => self.resume(now, run, |copy| copy.follow(events)),
             Notice::Finished(task, observed) => self.finish(now, task, observed),
+            Notice::CrowdedOut(task) => {
+                let run = self.waits.run_of(task).and_then(|run| self.waiting.get_mut(&run));
+                run.into_iter().for_each(|(copy, _)| copy.was_crowded_out = true);
+            }
             Notice::Due(task) => self.expire(now, task),
             Notice::Cancel(run) => self.drop_run(run),
         }
@@ -64,7 +68,9 @@ impl Executor {
     pub fn run_of(&self, notice: &Notice) -> Option<RunId> {
         match notice {
             Notice::Events(run, _) | Notice::Cancel(run) => Some(*run),
-            Notice::Finished(task, _) | Notice::Due(task) => self.waits.run_of(*task),
+            Notice::Finished(task, _) | Notice::CrowdedOut(task) | Notice::Due(task) => {
+                self.waits.run_of(*task)
+            }
         }
     }
 
@@ -115,6 +121,10 @@ impl Executor {
             // must not end one. The other copies check the wall clock, in the event.
             Wait::Sleep { until, .. } if until - now.wall > SLEEP_SLACK => {
                 self.waits.reopen(task, run, wait, now.moment + (until - now.wall));
+                if until - now.wall > CLOCK_SKEW {
+                    // One of the two clocks has jumped, so another lead may end the sleep much sooner.
+                    self.send(run, FromWorker::Skewed(run.attempt));
+                }
             }
             Wait::Sleep { call, .. } => self.resume(now, run, |it| it.finish(call, Observed::Done)),
             Wait::Lookup { call, timeout } => {
@@ -124,7 +134,7 @@ impl Executor {
             Wait::Deadline => {
                 // The run goes on, as the keeper is the one that decides.
                 self.waits.reopen(task, run, Wait::Expiry, due + ATTEMPT_TIME);
-                self.report_overdue(run);
+                self.report_overdue(now, run);
             }
             Wait::Expiry => self.drop_run(run),
             Wait::Thread { .. } => unreachable!("work on a thread has no timer"),
@@ -142,12 +152,17 @@ impl Executor {
         }
     }
 
-    fn report_overdue(&mut self, run: RunId) {
-        if let Some(request) = self.waiting.get(&run).and_then(|(copy, _)| copy.witnessed_wait()) {
+    fn report_overdue(&mut self, now: Now, run: RunId) {
+        if let Some(request) =
+            self.waiting.get(&run).and_then(|(copy, _)| copy.witnessed_wait(now.wall))
+        {
             let incident = Incident::new(request, Harm::OutOfTime, self.identity.member.machine);
-            let overdue = Output::Send(run.link, FromWorker::Overdue(incident));
-            self.updates.push(Update::Output(overdue.into()));
+            self.send(run, FromWorker::Overdue(incident));
         }
+    }
+
+    fn send(&mut self, run: RunId, message: FromWorker) {
+        self.updates.push(Update::Output(Output::Send(run.link, message).into()));
     }
 
     fn drop_run(&mut self, run: RunId) {

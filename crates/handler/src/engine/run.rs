@@ -9,7 +9,7 @@ use twinrun_proto::outcome::{AttemptId, Execution, Outcome, input_seal};
 use twinrun_proto::request::Record;
 use twinrun_proto::tape::Observed;
 use twinrun_proto::worker::{Events, FromWorker, Replayed, Report, Step};
-use twinrun_proto::{Seal, codec, encoded_record};
+use twinrun_proto::{Seal, Timestamp, codec, encoded_record};
 
 use super::dispatched::DispatchedSteps;
 use super::waits::Window;
@@ -28,6 +28,8 @@ pub(super) struct RunCopy {
     lead_stops_at: Option<u32>,
     /// Events for a step that this copy has not reached, as its own threads are slower.
     early_events: Vec<Events>,
+    /// Some of its time went on waiting for threads that other requests held.
+    pub was_crowded_out: bool,
 }
 
 impl RunCopy {
@@ -56,14 +58,15 @@ impl RunCopy {
             reported_bytes: 0,
             lead_stops_at: None,
             early_events: Vec::new(),
+            was_crowded_out: false,
         })
     }
 
     /// The request that this copy waits on, if it can tell for itself that the handler is slow. A
-    /// follower cannot if there are lookups, as the lead's machine may be what is slow.
-    pub fn witnessed_wait(&self) -> Option<Seal> {
-        let request = self.player.step().request.subject.seal;
-        (!(self.role == Role::Follower && self.player.has_lookups())).then_some(request)
+    /// follower cannot if it waits only for the lead's word, as the lead's machine may be what is slow.
+    pub fn witnessed_wait(&self, now: Timestamp) -> Option<Seal> {
+        let is_witness = self.role != Role::Follower || self.player.would_wait_as_lead(now);
+        (is_witness && !self.was_crowded_out).then_some(self.player.step().request.subject.seal)
     }
 
     pub fn finish(&mut self, call: u32, observed: Observed) {

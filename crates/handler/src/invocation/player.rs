@@ -164,10 +164,16 @@ impl Player {
         }
     }
 
-    /// Whether it awaits a lookup, or has been told of one since its dispatch.
-    pub fn has_lookups(&self) -> bool {
-        self.invocation.reads.borrow().awaits_lookup(false)
-            || self.added.iter().any(|event| event.observed != Observed::Done)
+    /// Whether a follower knows that a sound lead would not have gone on by `now` either. It cannot
+    /// know how long a lookup should have taken.
+    pub fn would_wait_as_lead(&self, now: Timestamp) -> bool {
+        let is_unfinished = |read: &OpenRead| match read.question {
+            Question::Thread { finished, .. } => !finished,
+            Question::Sleep { due, .. } => due > now,
+            Question::Lookup { .. } | Question::Effect { .. } => false,
+        };
+        self.invocation.reads.borrow().open.values().all(is_unfinished)
+            && self.added.iter().all(|event| event.observed == Observed::Done)
     }
 
     pub fn tape_len(&self) -> usize {

@@ -5,6 +5,7 @@
 //! finished reports however long they compute.
 
 use std::cell::{Cell, RefCell};
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -31,14 +32,16 @@ use crate::service::Call;
 const TICK: Duration = Duration::from_millis(1);
 /// Ticks go on for this long after the last work, so that steady work never has to start them.
 const WATCH_AFTER_WORK: Duration = Duration::from_millis(20);
+/// A request is not blamed for running long if its work has waited this long behind that of others.
+const CROWDED_OUT_AFTER: Duration = Duration::from_secs(1);
 
 pub struct Runner {
     shared: Arc<Shared>,
     boundary: Boundary,
     connections: Cell<u64>,
     tasks: RefCell<HashMap<TaskId, AbortHandle>>,
-    /// Tasks that have ended, and whose executors have yet to be told.
-    finished: RefCell<Vec<(TaskId, Observed)>>,
+    /// News of tasks, which their executors have yet to be told.
+    notices: RefCell<Vec<(TaskId, Notice)>>,
     work: WorkPool,
 }
 
@@ -48,8 +51,8 @@ impl Runner {
         let shared = Arc::new(Shared::new(setting)?);
         let links = Links { poller: shared.links.descriptor(), flags: LINK_FLAGS };
         let (work, boundary) = (WorkPool::new(boundary(None)?)?, boundary(Some(links))?);
-        let (connections, tasks, finished) = Default::default();
-        let runner = Rc::new(Self { shared, boundary, connections, tasks, finished, work });
+        let (connections, tasks, notices) = Default::default();
+        let runner = Rc::new(Self { shared, boundary, connections, tasks, notices, work });
         spawn_local(or_abort(runner.clone().watch()));
         Ok(runner)
     }
@@ -102,9 +105,9 @@ impl Runner {
             let now = self.shared.now().moment;
             let (calls, is_watched) = {
                 let front = &mut self.shared.front.lock();
-                for (task, observed) in self.finished.borrow_mut().drain(..) {
+                for (task, notice) in self.notices.borrow_mut().drain(..) {
                     let executor = task.executor();
-                    front.pool(executor).notify(executor, Notice::Finished(task, observed));
+                    front.pool(executor).notify(executor, notice);
                 }
                 if now >= next_inspection {
                     next_inspection = now + HELD / 4;
@@ -163,9 +166,15 @@ impl Runner {
             Output::Thread { task, work, request } => {
                 let pulse = self.shared.setting.watchdog.watch(limits::ATTEMPT_TIME);
                 pulse.work_for(request);
+                let (runner, queued) = (self.clone(), pulse.clone());
                 let working = self.work.run(move || pulse.during(work));
                 self.start_task(task, async move {
-                    let _ = working.await;
+                    let mut working = pin!(working);
+                    while timeout(CROWDED_OUT_AFTER, &mut working).await.is_err() {
+                        if queued.is_crowded_out() {
+                            runner.notify(task, Notice::CrowdedOut(task));
+                        }
+                    }
                     Observed::Done
                 });
             }
@@ -174,13 +183,17 @@ impl Runner {
         }
     }
 
+    fn notify(&self, task: TaskId, notice: Notice) {
+        self.notices.borrow_mut().push((task, notice));
+        self.shared.bell.notify_one();
+    }
+
     fn start_task(self: &Rc<Self>, task: TaskId, work: impl Future<Output = Observed> + 'static) {
         let runner = self.clone();
         let running = spawn_local(async move {
             let observed = work.await;
             runner.tasks.borrow_mut().remove(&task);
-            runner.finished.borrow_mut().push((task, observed));
-            runner.shared.bell.notify_one();
+            runner.notify(task, Notice::Finished(task, observed));
         });
         self.tasks.borrow_mut().insert(task, running.abort_handle());
     }

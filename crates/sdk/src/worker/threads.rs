@@ -6,7 +6,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::thread::Thread;
 
 use tokio::runtime::{Builder, LocalOptions, LocalRuntime, Runtime};
-use tokio::task::JoinHandle;
+use tokio::task::AbortHandle;
 use twinrun_handler::boundary::{Boundary, Exemptions, Links, STACK_BYTES};
 
 use super::turns::take_turns;
@@ -85,8 +85,22 @@ impl WorkPool {
         Ok(Self(Some(runtime)))
     }
 
-    pub fn run(&self, work: impl FnOnce() + Send + 'static) -> JoinHandle<()> {
-        self.0.as_ref().expect("it is taken only when dropped").spawn_blocking(work)
+    /// If the future is dropped before a thread has begun the work, none will.
+    pub fn run<W: FnOnce() + Send + 'static>(&self, work: W) -> impl Future<Output = ()> + use<W> {
+        let working = self.0.as_ref().expect("it is taken only when dropped").spawn_blocking(work);
+        let withdraw = AbortOnDrop(working.abort_handle());
+        async move {
+            let _ = working.await;
+            drop(withdraw);
+        }
+    }
+}
+
+struct AbortOnDrop(AbortHandle);
+
+impl Drop for AbortOnDrop {
+    fn drop(&mut self) {
+        self.0.abort();
     }
 }
 
@@ -95,4 +109,18 @@ impl Drop for WorkPool {
     fn drop(&mut self) {
         self.0.take().into_iter().for_each(Runtime::shutdown_background);
     }
+}
+
+#[tokio::test]
+async fn work_that_nobody_waits_for_is_not_begun() {
+    use std::sync::{Arc, Barrier, mpsc};
+
+    let pool = WorkPool::new(boundary(None).unwrap()).unwrap();
+    let gate = Arc::new(Barrier::new(WORK_THREADS + 1));
+    let hold = |gate: Arc<Barrier>| pool.run(move || _ = gate.wait());
+    let _held: Vec<_> = (0..WORK_THREADS).map(|_| hold(gate.clone())).collect();
+    let (begin, begun) = mpsc::channel();
+    drop(pool.run(move || begin.send(()).unwrap()));
+    gate.wait();
+    assert_eq!(begun.recv(), Err(mpsc::RecvError));
 }

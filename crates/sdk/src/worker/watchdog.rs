@@ -4,7 +4,6 @@
 //! Time is counted in the watchdog's own ticks, so a process that was paused blames no handler.
 //! A thread that wants a core is charged only what it got, so neither does one that is overloaded.
 
-use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
@@ -16,9 +15,9 @@ use twinrun_proto::Seal;
 use twinrun_proto::incident::Harm;
 
 use super::{crashes, thread_time};
+use crate::allocator::Allocated;
 
 const TICK: Duration = Duration::from_millis(100);
-const SECOND_LOOK: Duration = Duration::from_millis(20);
 
 #[derive(Clone)]
 pub struct Watchdog(Arc<Shared>);
@@ -38,6 +37,8 @@ struct Watched {
     still_for: Duration,
     /// Its thread's processor time at the last tick, if it was still and wanted a core then.
     used: Option<Duration>,
+    /// What its thread had touched at the first tick that saw the latest sign of life.
+    touched_before: Option<usize>,
 }
 
 /// The signs of life of one thread that runs the user's code.
@@ -53,6 +54,8 @@ pub struct Pulse {
     crashed: AtomicBool,
     /// The watchdog has found that it will not go on.
     hung: AtomicBool,
+    /// Counts nothing unless the program uses the SDK's allocator.
+    allocated: Allocated,
     watchdog: Watchdog,
 }
 
@@ -75,7 +78,7 @@ impl Watchdog {
 
     /// Watches until the pulse is dropped.
     pub fn watch(&self, patience: Duration) -> Arc<Pulse> {
-        let (beats, thread, progress, request, crashed, hung) = Default::default();
+        let (beats, thread, progress, request, crashed, hung, allocated) = Default::default();
         let pulse = Arc::new(Pulse {
             beats,
             thread,
@@ -83,11 +86,18 @@ impl Watchdog {
             request,
             crashed,
             hung,
+            allocated,
             watchdog: self.clone(),
         });
-        let (beats_seen, still_for, used) = Default::default();
-        let watched =
-            Watched { pulse: Arc::downgrade(&pulse), patience, beats_seen, still_for, used };
+        let (beats_seen, still_for, used, touched_before) = Default::default();
+        let watched = Watched {
+            pulse: Arc::downgrade(&pulse),
+            patience,
+            beats_seen,
+            still_for,
+            used,
+            touched_before,
+        };
         self.0.watched.lock().push(watched);
         pulse
     }
@@ -103,7 +113,7 @@ impl Watchdog {
             self.0.asleep.store(false, SeqCst);
             tokio::time::sleep(TICK).await;
             if let Some(alarm) = self.inspect(thread_time::used_if_runnable) {
-                self.name_culprit(alarm).await;
+                self.name_culprit(alarm);
                 return alarm;
             }
         }
@@ -114,24 +124,21 @@ impl Watchdog {
         *self.0.culprit.lock()
     }
 
-    async fn name_culprit(&self, alarm: Alarm) {
-        let pulses: Vec<_> =
-            self.0.watched.lock().iter().filter_map(|it| it.pulse.upgrade()).collect();
+    fn pulses(&self) -> Vec<Arc<Pulse>> {
+        self.0.watched.lock().iter().filter_map(|it| it.pulse.upgrade()).collect()
+    }
+
+    fn name_culprit(&self, alarm: Alarm) {
         let culprit = if alarm == Alarm::Hung {
-            pulses.iter().filter(|pulse| pulse.is_hung()).find_map(|pulse| {
+            self.pulses().iter().filter(|pulse| pulse.is_hung()).find_map(|pulse| {
                 let harm = if pulse.crashed.load(SeqCst) { Harm::Crashed } else { Harm::Hung };
                 Some((pulse.request()?, harm))
             })
         } else {
-            // Memory has no owner on record. It is blamed on a handler only if that is the one
-            // which holds a thread all the while.
-            let before: Vec<_> = pulses.iter().map(|pulse| pulse.read()).collect();
-            tokio::time::sleep(SECOND_LOOK).await;
-            let is_held =
-                |(pulse, beats): &(&Arc<Pulse>, u64)| beats % 2 == 1 && pulse.read() == *beats;
-            let held = pulses.iter().zip(before).filter(is_held);
-            let requests: BTreeSet<_> = held.filter_map(|(pulse, _)| pulse.request()).collect();
-            requests.first().filter(|_| requests.len() == 1).map(|it| (*it, Harm::OutOfMemory))
+            // Handlers that wait hold memory too, so being at work when the limit is passed proves nothing.
+            let (watched, most) = (self.0.watched.lock(), self.0.memory_limit / 2);
+            let request = watched.iter().find_map(|it| it.request_over(most));
+            request.map(|request| (request, Harm::OutOfMemory))
         };
         let mut latest = self.0.culprit.lock();
         *latest = culprit.or(*latest);
@@ -161,11 +168,24 @@ impl Watched {
         beats == Some(self.beats_seen) && self.beats_seen.is_multiple_of(2)
     }
 
+    /// Its request, if the code that is running has taken over this much memory since it last awaited.
+    fn request_over(&self, bytes: usize) -> Option<Seal> {
+        let pulse = self.pulse.upgrade()?;
+        let (beats, request) = (pulse.read(), pulse.request());
+        let touched_before = self.touched_before.filter(|_| beats == self.beats_seen);
+        let touched = touched_before.and_then(|before| pulse.touched()?.checked_sub(before));
+        let taken = pulse.allocated.bytes().max(touched.unwrap_or(0));
+        request.filter(|_| taken > bytes && beats % 2 == 1 && pulse.read() == beats)
+    }
+
     /// Whether this tick is the one that finds it hung.
     fn tick(&mut self, pulse: &Pulse, used_if_runnable: fn(i32) -> Option<Duration>) -> bool {
         let beats = pulse.read();
         let still = beats == self.beats_seen && !beats.is_multiple_of(2);
         self.beats_seen = beats;
+        if !still {
+            self.touched_before = pulse.is_running().then(|| pulse.touched()).flatten();
+        }
         let used = still.then(|| used_if_runnable(pulse.thread.load(Relaxed))).flatten();
         let charge = match (std::mem::replace(&mut self.used, used), used) {
             (_, None) => TICK,
@@ -184,7 +204,7 @@ impl Pulse {
         if self.watchdog.0.asleep.load(SeqCst) {
             self.watchdog.0.bell.notify_one();
         }
-        let result = crashes::flagging(&self.crashed, users_code);
+        let result = crashes::flagging(&self.crashed, || self.allocated.count(users_code));
         self.beats.fetch_add(1, SeqCst);
         result
     }
@@ -202,6 +222,23 @@ impl Pulse {
     /// Says which request the work on this thread belongs to.
     pub fn work_for(&self, request: Seal) {
         let _ = self.request.set(request);
+    }
+
+    /// For work on a thread: whether it has yet to begin, while another request's is under way.
+    pub fn is_crowded_out(&self) -> bool {
+        let is_anothers = |other: &Arc<Pulse>| {
+            other.is_running()
+                && other.request.get().is_some_and(|it| Some(it) != self.request.get())
+        };
+        self.read() == 0 && self.watchdog.pulses().iter().any(is_anothers)
+    }
+
+    fn touched(&self) -> Option<usize> {
+        thread_time::bytes_touched(self.thread.load(Relaxed))
+    }
+
+    fn is_running(&self) -> bool {
+        self.read() % 2 == 1
     }
 
     pub fn is_hung(&self) -> bool {
@@ -228,6 +265,44 @@ mod tests {
             pulse.during(|| assert_eq!(ticks(3), [], "busy"));
         }
         pulse.during(|| assert_eq!(ticks(10), [Alarm::Hung]));
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn memory_is_blamed_only_on_code_that_took_most_of_it() {
+        const LIMIT: usize = 8 << 20;
+        let take = |bytes| {
+            use std::alloc::{GlobalAlloc, Layout};
+            // SAFETY: the size is not zero. The block is never used.
+            #[allow(unsafe_code, reason = "this test's process has another global allocator")]
+            unsafe {
+                crate::Allocator.alloc(Layout::from_size_align(bytes, 8).unwrap())
+            };
+        };
+        for (bytes, culprit) in [(LIMIT / 8, None), (LIMIT, Some((Seal(7), Harm::OutOfMemory)))] {
+            let watchdog = Watchdog::new(LIMIT);
+            let pulse = watchdog.watch(Duration::MAX);
+            pulse.work_for(Seal(7));
+            pulse.during(|| {
+                take(bytes);
+                watchdog.inspect(|_| None);
+                watchdog.name_culprit(Alarm::OverMemory);
+            });
+            assert_eq!(watchdog.culprit(), culprit);
+        }
+    }
+
+    #[test]
+    fn work_is_crowded_out_only_by_that_of_another_request() {
+        let watchdog = Watchdog::new(usize::MAX / 2);
+        let [queued, own, other] = [1, 1, 2].map(|request| {
+            let pulse = watchdog.watch(TICK);
+            pulse.work_for(Seal(request));
+            pulse
+        });
+        own.during(|| assert!(!queued.is_crowded_out()));
+        other.during(|| assert!(queued.is_crowded_out()));
+        other.during(|| queued.during(|| assert!(!queued.is_crowded_out())));
     }
 
     #[cfg(target_os = "linux")]

@@ -6,12 +6,16 @@
 
 #![allow(unsafe_code, reason = "an allocator cannot be written without it")]
 
+mod counted;
+
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ptr;
 
 use libmimalloc_sys::{mi_option_purge_delay, mi_option_set_default};
-use mimalloc::MiMalloc;
+
+pub(crate) use self::counted::Allocated;
+use self::counted::Counted;
 
 /// The alignment of cached blocks, and the step between their sizes.
 const GRAIN: usize = 16;
@@ -110,7 +114,7 @@ impl Drop for Cache {
         for class in (0..CLASSES).map(Class) {
             while let Some(block) = self.take(class) {
                 // SAFETY: `keep` takes only mimalloc's blocks of this layout.
-                unsafe { MiMalloc.dealloc(block, class.layout()) };
+                unsafe { Counted.dealloc(block, class.layout()) };
             }
         }
     }
@@ -124,23 +128,23 @@ impl Drop for Cache {
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        let Some(class) = Class::of(layout) else { return unsafe { MiMalloc.alloc(layout) } };
+        let Some(class) = Class::of(layout) else { return unsafe { Counted.alloc(layout) } };
         let cached = CACHE.try_with(|cache| cache.take(class)).ok().flatten();
-        cached.unwrap_or_else(|| unsafe { MiMalloc.alloc(class.layout()) })
+        cached.unwrap_or_else(|| unsafe { Counted.alloc(class.layout()) })
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        unsafe { MiMalloc.alloc_zeroed(Class::of(layout).map_or(layout, Class::layout)) }
+        unsafe { Counted.alloc_zeroed(Class::of(layout).map_or(layout, Class::layout)) }
     }
 
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         let Some(class) = Class::of(layout) else {
-            return unsafe { MiMalloc.dealloc(block, layout) };
+            return unsafe { Counted.dealloc(block, layout) };
         };
         if CACHE.try_with(|cache| unsafe { cache.keep(class, block) }) != Ok(true) {
-            unsafe { MiMalloc.dealloc(block, class.layout()) };
+            unsafe { Counted.dealloc(block, class.layout()) };
         }
     }
 
@@ -148,7 +152,7 @@ unsafe impl GlobalAlloc for Allocator {
     unsafe fn realloc(&self, block: *mut u8, old: Layout, size: usize) -> *mut u8 {
         let new = unsafe { Layout::from_size_align_unchecked(size, old.align()) };
         match (Class::of(old), Class::of(new)) {
-            (None, None) => unsafe { MiMalloc.realloc(block, old, size) },
+            (None, None) => unsafe { Counted.realloc(block, old, size) },
             (from, to) if from == to => block,
             _ => unsafe {
                 let moved = self.alloc(new);
