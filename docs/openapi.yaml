@@ -222,6 +222,7 @@ paths:
                 performed: &flag {type: boolean}
                 note: &text {type: string}
                 by: *text
+                close: *flag
                 dry_run: *flag
       responses:
         '200':

@@ -2,8 +2,8 @@
 //!
 //! At most once rests on one rule: a token is destroyed before its effect is sent or handed back,
 //! and a destroyed token never leads to a send. The set of destroyed tokens is small and is kept
-//! for the life of the process. What became of each is larger and may be dropped, which can only
-//! turn a known fate into an unknown one.
+//! for the life of the process. What became of each is larger, and is kept until a shard has
+//! committed it. A worker that holds too many such records takes no new claims.
 //!
 //! Whoever gets a [`Permit`] redeems it, and writes the request only before its [`Expiry`]. They
 //! call [`Claims::overdue`] when its timeout passes, listen on for up to [`LISTEN_TIME`], and call
@@ -19,7 +19,7 @@ use twinrun_proto::fault::{FaultKind, Faults};
 use twinrun_proto::limits::CLOCK_SKEW;
 use twinrun_proto::positions::Positions;
 use twinrun_proto::proof::Proven;
-use twinrun_proto::{Entity, Incarnation, Moment, NodeId, Now, ShardId, Timestamp};
+use twinrun_proto::{Entity, Incarnation, Moment, Name, NodeId, Now, ShardId, Timestamp};
 
 /// How long after an effect's timeout its worker still listens. A service that stalls and then
 /// performs the effect says so only in that answer, and by then it may have been settled otherwise.
@@ -31,9 +31,10 @@ const ACKNOWLEDGEMENT: Duration = Duration::from_secs(10);
 const LATE_ACKNOWLEDGEMENT: Duration = Duration::from_millis(500);
 /// The same while the worker drains, as it cannot stop before.
 const LAST_ACKNOWLEDGEMENT: Duration = Duration::from_millis(100);
-/// Claims are handed back while this many are being sent.
+/// Claims are handed back while this many are open at their service. The limit is for each service,
+/// so that one which stalls does not stop the others.
 pub const OPEN_MAX: usize = 16_384;
-/// What the records of ended claims may take up. The oldest are dropped first.
+/// Claims are handed back while the records of ended ones take up this much.
 const ENDED_BYTES_MAX: usize = 64 << 20;
 /// How many reports a worker takes to the leaders itself at one time.
 const PUSH_MAX: usize = 256;
@@ -47,6 +48,7 @@ pub struct Claims<L> {
     /// By shard and term.
     destroyed: BTreeMap<(ShardId, u64), Positions>,
     open: BTreeMap<Token, Open<L>>,
+    open_by_service: BTreeMap<Name, usize>,
     ended: Ended,
 }
 
@@ -83,6 +85,7 @@ impl Expiry {
 /// A claim of which more may yet be sent.
 struct Open<L> {
     link: L,
+    service: Name,
     record: Record,
 }
 
@@ -97,8 +100,17 @@ struct Record {
 
 impl<L: Clone> Claims<L> {
     pub fn new(worker: NodeId, incarnation: Incarnation, faults: Faults) -> Self {
-        let (destroyed, open, ended) = Default::default();
-        Self { worker, incarnation, faults, draining: false, destroyed, open, ended }
+        let (destroyed, open, open_by_service, ended) = Default::default();
+        Self {
+            worker,
+            incarnation,
+            faults,
+            draining: false,
+            destroyed,
+            open,
+            open_by_service,
+            ended,
+        }
     }
 
     pub fn claim(&mut self, now: Moment, link: L, claim: Proven<Claim>) -> Claimed {
@@ -109,12 +121,15 @@ impl<L: Clone> Claims<L> {
         if !claim.is_valid(token.shard) {
             return Claimed::Answer(self.hand_back(token, key, Unsent::Corrupted));
         }
-        if self.draining || self.open.len() >= OPEN_MAX {
+        let service = claim.statement.service.clone();
+        let open = self.open_by_service.entry(service.clone()).or_default();
+        if self.draining || *open >= OPEN_MAX || self.ended.bytes >= ENDED_BYTES_MAX {
             return Claimed::Answer(self.hand_back(token, key, Unsent::HandedBack));
         }
+        *open += 1;
         let report = ClaimReport::new(token, key, Fate::InFlight);
         let record = Record::new(report, Some(claim.statement.entity.clone()));
-        self.open.insert(token, Open { link, record });
+        self.open.insert(token, Open { link, service, record });
         Claimed::Send(Permit { claim, received: now })
     }
 
@@ -137,7 +152,7 @@ impl<L: Clone> Claims<L> {
 
     /// The effect's timeout has passed, and its sender still listens.
     pub fn overdue(&mut self, token: Token) -> Option<(L, ClaimReport)> {
-        let Open { link, record } = self.open.get_mut(&token)?;
+        let Open { link, record, .. } = self.open.get_mut(&token)?;
         record.report = ClaimReport::new(token, record.report.key, Fate::Overdue);
         record.is_late = true;
         Some((link.clone(), record.report.clone()))
@@ -146,7 +161,8 @@ impl<L: Clone> Claims<L> {
     /// Nothing more of this effect can be sent. The caller seals the report where the answer
     /// arrives, so that no queue or lock lies between the socket and the seal.
     pub fn finish(&mut self, report: ClaimReport) -> Option<(L, ClaimReport)> {
-        let Open { link, record } = self.open.remove(&report.token)?;
+        let Open { link, service, record } = self.open.remove(&report.token)?;
+        self.open_by_service.entry(service).and_modify(|open| *open -= 1);
         let is_late = record.is_late || report.fate == Fate::Unsent(Unsent::Expired);
         let record = Record { report, is_late, ..record };
         let told = record.tell(&self.faults);
@@ -181,14 +197,14 @@ impl<L: Clone> Claims<L> {
             now - *record.ended.get_or_insert(now) >= patience
         };
         let records = self.ended.records.values_mut();
-        let due =
-            records.filter_map(|(_, record)| is_due(record).then(|| record.tell(&self.faults)));
+        let due = records.filter_map(|record| is_due(record).then(|| record.tell(&self.faults)));
         due.take(PUSH_MAX).collect()
     }
 
-    /// Whether those who only listen for late answers should give up, to leave room for new claims.
-    pub fn is_crowded(&self) -> bool {
-        self.open.len() > OPEN_MAX / 2
+    /// The effects whose answers only this process is known to have.
+    pub fn unlogged_answers(&self) -> impl Iterator<Item = EffectKey> {
+        let reports = self.ended.records.values().map(|record| &record.report);
+        reports.filter(|it| matches!(it.fate, Fate::Answered(_))).map(|it| it.key)
     }
 
     fn owns(&self, token: Token) -> bool {
@@ -290,37 +306,24 @@ impl Record {
     }
 }
 
-/// The records of ended claims, within [`ENDED_BYTES_MAX`].
+/// The records of ended claims.
 #[derive(Default)]
 struct Ended {
-    records: BTreeMap<Token, (u64, Record)>,
-    by_age: BTreeMap<u64, Token>,
-    inserted: u64,
+    records: BTreeMap<Token, Record>,
     bytes: usize,
 }
 
 impl Ended {
     fn get(&self, token: &Token) -> Option<&Record> {
-        self.records.get(token).map(|(_, record)| record)
+        self.records.get(token)
     }
 
     fn insert(&mut self, record: Record) {
-        let token = record.report.token;
-        self.inserted += 1;
         self.bytes += record.size();
-        self.by_age.insert(self.inserted, token);
-        self.records.insert(token, (self.inserted, record));
-        while self.bytes > ENDED_BYTES_MAX
-            && let Some((_, oldest)) = self.by_age.pop_first()
-        {
-            self.remove(&oldest);
-        }
+        self.records.insert(record.report.token, record);
     }
 
     fn remove(&mut self, token: &Token) {
-        if let Some((age, record)) = self.records.remove(token) {
-            self.by_age.remove(&age);
-            self.bytes -= record.size();
-        }
+        self.bytes -= self.records.remove(token).map_or(0, |record| record.size());
     }
 }

@@ -164,22 +164,6 @@ fn a_full_or_draining_worker_hands_claims_back() {
 }
 
 #[test]
-fn dropped_records_become_unknown_and_their_tokens_stay_destroyed() {
-    let (mut claims, _) = table();
-    let answer = Bytes::from(vec![1; limits::BODY_BYTES]);
-    for number in 0..1000 {
-        drop(permit(claims.claim(NOW.moment, "", proven(token(number)))));
-        claims.finish(ClaimReport::new(token(number), key(number), Fate::Answered(answer.clone())));
-    }
-    assert!(claims.unforgotten() < 300);
-    assert!(matches!(
-        fate(claims.claim(NOW.moment, "", proven(token(0)))),
-        Fate::Unanswered { .. }
-    ));
-    assert!(matches!(fate(claims.claim(NOW.moment, "", proven(token(999)))), Fate::Answered(_)));
-}
-
-#[test]
 fn no_order_of_messages_sends_twice_or_lies() {
     for seed in 0..500 {
         let (mut claims, _) = table();
@@ -216,4 +200,21 @@ fn no_order_of_messages_sends_twice_or_lies() {
             said_no_more[at] = true;
         }
     }
+}
+
+#[test]
+fn no_answer_is_dropped_before_it_is_committed_and_a_full_worker_takes_no_claims() {
+    let (mut claims, _) = table();
+    let (count, answer) = (300, Bytes::from(vec![0; limits::BODY_BYTES]));
+    let answered = |n| ClaimReport::new(token(n), key(n), Fate::Answered(answer.clone()));
+    (0..count).for_each(|n| drop(permit(claims.claim(NOW.moment, "leader", proven(token(n))))));
+    (0..count).for_each(|n| drop(claims.finish(answered(n))));
+    assert!((0..count).all(|n| claims.inquire("leader", token(n), key(n)) == answered(n)));
+    assert_eq!(claims.unlogged_answers().count() as u64, count);
+    let refused = claims.claim(NOW.moment, "leader", proven(token(count)));
+    assert_eq!(fate(refused), Fate::Unsent(Unsent::HandedBack));
+    claims.forget(&Vec::from_iter((0..count).map(token)));
+    drop(permit(claims.claim(NOW.moment, "leader", proven(token(count + 1)))));
+    let forgotten = claims.claim(NOW.moment, "leader", proven(token(0)));
+    assert!(matches!(fate(forgotten), Fate::Unanswered { .. }));
 }

@@ -51,7 +51,9 @@ pub enum ShardAsk {
     Settle {
         key: EffectKey,
         settlement: Settlement,
+        /// Made for a closing if `closes` is set, so that no flipped bit turns one into the other.
         seal: crate::Seal,
+        closes: bool,
         dry_run: bool,
     },
     ParkedSends {

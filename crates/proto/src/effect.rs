@@ -345,4 +345,9 @@ impl Settlement {
     pub fn seal_for(&self, key: EffectKey) -> Seal {
         Seal::of(&(key, self))
     }
+
+    /// The same for an order to close the effect with this settlement.
+    pub fn closing_seal_for(&self, key: EffectKey) -> Seal {
+        Seal::of(&(key, self, "close"))
+    }
 }

@@ -43,7 +43,7 @@ use costs::Costs;
 use draft::Draft;
 use hazard::{Hazards, PROBE_STEPS};
 pub use job::*;
-pub use pool::Bookings;
+pub use pool::{Bookings, Shortage};
 use pool::{Cost, Demand, Pool};
 use queue::{Queue, Work};
 use rand::{Rng, SeedableRng};
@@ -314,8 +314,21 @@ impl Scheduler {
         }
     }
 
+    /// Call this before asking about senders, whose silence is measured on this clock.
+    pub fn advance_clock(&mut self, now: Now) {
+        self.cx.pool.clock.advance(now);
+    }
+
+    /// Whether this worker ignores pings, or has no link.
+    pub fn is_down(&self, worker: NodeId) -> bool {
+        self.cx.pool.get(worker).is_some_and(|it| it.is_down(self.cx.pool.now()))
+    }
+
     /// A healthy worker process to send an effect, other than `avoid` if there is another.
-    pub fn pick_sender(&mut self, avoid: Option<NodeId>) -> Option<(NodeId, Incarnation)> {
+    pub fn pick_sender(
+        &mut self,
+        avoid: Option<NodeId>,
+    ) -> Result<(NodeId, Incarnation), Shortage> {
         self.cx.pool.draw_sender(avoid)
     }
 

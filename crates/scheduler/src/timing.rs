@@ -75,6 +75,8 @@ pub const BACKLOG_WARNING: Duration = secs(10);
 
 // Choosing workers.
 
+/// An effect is claimed only for a worker that was heard from within this time.
+pub const SENDER_HEARD: Duration = ms(50);
 /// A keeper is busy above one step in this time, or 8,000 a second. Below that, packets cost little.
 pub const BUSY_PACE: Duration = us(125);
 /// From this cost for each step, work is worth spreading.

@@ -149,6 +149,13 @@ impl<'e> Parts<'_, 'e> {
             }
             Item::Restored(key) => Effects { cx, outbox }.restored(key)?,
             Item::Withhold(key) => answer(cx, |cx| Effects { cx, outbox }.withhold(key))?,
+            Item::WithholdAt { key, time } => {
+                answer(cx, |cx| Effects { cx, outbox }.withhold_at(key, time))?
+            }
+            Item::Close { key, settlement, seal, time } => {
+                answer(cx, |cx| Effects { cx, outbox }.close(key, settlement, seal, time))?
+            }
+            Item::UndatedReport(report) => Effects { cx, outbox }.take_undated_report(report)?,
             Item::Settle { key, settlement, seal, time } => {
                 answer(cx, |cx| Effects { cx, outbox }.settle(key, settlement, seal, time))?
             }

@@ -37,7 +37,7 @@ use apply::Cached;
 use arena::with_arena;
 use bumpalo::Bump;
 use context::{Context, EntryInfo};
-pub use effects::check_settlement;
+pub use effects::{check_closing, check_settlement, no_such_effect};
 use head::Basis;
 pub use head::Head;
 use in_place::{Decoded, EntryRef, ItemRef};

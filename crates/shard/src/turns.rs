@@ -57,6 +57,7 @@ impl<'e> Turns<'_, 'e> {
         check_attestations(witnesses, admitted, state, turn.outcome, turn.attestations)?;
 
         if self.effects().is_called_off(admitted.subject)? {
+            self.effects().end_called_off(admitted)?;
             return Ok(self.end_send(admitted)?);
         }
         match &mut CommitRef::of(turn.outcome, self.arena) {

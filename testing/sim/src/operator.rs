@@ -61,8 +61,13 @@ impl Cluster {
         let (key, at) = (effect.key, self.world.clocks(self.clients[0].host).wall);
         let settlement = Settlement { performed, by: "operator".into(), note: String::new(), at };
         self.record.settling.insert(key, reference.into());
-        let ask =
-            ShardAsk::Settle { key, seal: settlement.seal_for(key), settlement, dry_run: false };
+        let ask = ShardAsk::Settle {
+            key,
+            seal: settlement.seal_for(key),
+            settlement,
+            closes: false,
+            dry_run: false,
+        };
         let answer = self.ask_family(patience, key.shard, ask);
         let is_accepted = matches!(answer, Some(AdminAnswer::Done | AdminAnswer::Effect(_)));
         if is_accepted && !performed {

@@ -32,7 +32,7 @@ pub struct EffectReport {
     pub settlement: Option<SettlementReport>,
 }
 
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct SettlementReport {
     pub performed: bool,
     pub by: String,
@@ -50,6 +50,10 @@ pub struct Decision {
     /// Who decided. It is kept with the effect, and not verified.
     #[serde(default)]
     pub by: String,
+    /// Closes an effect that is already settled, and runs no handler. That takes a conflict off the
+    /// list, or frees an orphan's entity and calls off its repair. Correct the entity by hand.
+    #[serde(default)]
+    pub close: bool,
     /// Checks that the effect can be settled so, and changes nothing.
     #[serde(default)]
     pub dry_run: bool,
@@ -117,14 +121,16 @@ impl Admin {
     /// Settles an unknown or orphaned effect, which invokes its outcome handler once. Settling
     /// it the same way again succeeds and changes nothing.
     pub async fn settle(&self, key: EffectKey, decision: Decision) -> Result<(), Error> {
-        let Decision { performed, note, by, dry_run } = decision;
+        let Decision { performed, note, by, close: closes, dry_run } = decision;
         if note.len().max(by.len()) > limits::MESSAGE_BYTES {
             let most = limits::MESSAGE_BYTES;
             return Err(Error::bad_request(format!("`note` and `by` may each have {most} bytes")));
         }
         let settlement = Settlement { performed, by, note, at: wall_clock() };
-        let seal = settlement.seal_for(key);
-        self.ask_about(key, ShardAsk::Settle { key, settlement, seal, dry_run }).await.map(drop)
+        let seal = if closes { settlement.closing_seal_for(key) } else { settlement.seal_for(key) };
+        self.ask_about(key, ShardAsk::Settle { key, settlement, seal, closes, dry_run })
+            .await
+            .map(drop)
     }
 
     /// Makes an effect that waits to be sent unknown instead. It is then never sent.

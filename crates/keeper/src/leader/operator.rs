@@ -1,13 +1,15 @@
 //! Lists effects, sends and timers for an operator, and logs the operator's decisions about them.
 
-use twinrun_proto::admin::{AdminAnswer, EffectInfo, ShardAsk, TimerInfo};
+use twinrun_proto::admin::{AdminAnswer, EffectInfo, SendAction, ShardAsk, TimerInfo};
 use twinrun_proto::client::Reply;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::EffectKey;
+use twinrun_proto::request::Purpose;
+use twinrun_proto::stream::PendingSend;
 use twinrun_proto::{Timestamp, limits};
 use twinrun_shard::entry::Item;
 use twinrun_shard::rows::{EffectRow, InterventionKey, QueuedKey, Timer, TimerKey};
-use twinrun_shard::{Tables, check_settlement};
+use twinrun_shard::{Tables, check_closing, check_settlement, no_such_effect};
 
 use super::effects::{Effects, handle_brought_report};
 use super::feed_watchers::FeedWatchers;
@@ -41,15 +43,23 @@ pub fn handle(
             Some(order) if order.note.len().max(order.by.len()) > limits::MESSAGE_BYTES => {
                 AdminAnswer::Refused(format!("a note may have {} bytes", limits::MESSAGE_BYTES))
             }
-            Some(order) if queues.open.contains(order.id.invocation()) => {
-                let message = "this send is running, or waits for an inline effect".into();
-                out.reply(asker, Reply::Unavailable { message });
-                return Ok(());
-            }
             Some(order) => {
-                if let Some(queued) = tables.get(&QueuedKey(order.id))? {
+                let queued = tables.get(&QueuedKey(order.id))?;
+                let is_final = |send: &PendingSend| match order.action {
+                    SendAction::Retry => false,
+                    SendAction::Bounce => send.bounce.is_some(),
+                    SendAction::Discard => !matches!(send.purpose, Purpose::Outcome(_)),
+                };
+                // One that is open and stays queued could lose its place to its sender's later sends.
+                let is_open = queues.open.contains(order.id.invocation());
+                if let Some(queued) = queued.as_ref().filter(|it| !is_open || is_final(&it.send)) {
                     queues.read_from_row(order.id, &queued.send.to);
-                } else if proposal.is_unlogged(order.id) {
+                }
+                if queues.open.contains(order.id.invocation()) {
+                    let message = "this send is running, or waits for an inline effect".into();
+                    out.reply(asker, Reply::Unavailable { message });
+                    return Ok(());
+                } else if queued.is_none() && proposal.is_unlogged(order.id) {
                     let message = "this send has only just arrived".into();
                     out.reply(asker, Reply::Unavailable { message });
                     return Ok(());
@@ -72,7 +82,7 @@ pub fn handle(
             AdminAnswer::Timers(page::<TimerKey, _, _>(tables, &after, limit, describe)?)
         }
         ShardAsk::Withhold(key) => {
-            proposal.ask(env, (asker, 0), Item::Withhold(key), out);
+            proposal.ask(env, (asker, 0), Item::WithholdAt { key, time: env.witnessed }, out);
             return Ok(());
         }
         ShardAsk::Past(ask) if !ask.is_bounded() => {
@@ -91,22 +101,25 @@ pub fn handle(
         ShardAsk::CatchUp => AdminAnswer::CaughtUp { term: proposal.term },
         ShardAsk::Effect(key) => match tables.get(&key)? {
             Some(row) => AdminAnswer::Effect(describe_effect(env, effects, row)),
-            None => check_settlement(None, true, None).expect("there is nothing to settle"),
+            None => no_such_effect(),
         },
         ShardAsk::Settle { settlement, .. }
             if settlement.note.len().max(settlement.by.len()) > limits::MESSAGE_BYTES =>
         {
             AdminAnswer::Refused(format!("a note may have {} bytes", limits::MESSAGE_BYTES))
         }
-        ShardAsk::Settle { key, settlement, seal, dry_run } => {
+        ShardAsk::Settle { key, settlement, closes, dry_run: true, .. } => {
+            let check = if closes { check_closing } else { check_settlement };
+            check(tables, key, &settlement, env.witnessed)?.unwrap_or(AdminAnswer::Done)
+        }
+        ShardAsk::Settle { key, settlement, seal, closes, dry_run: false } => {
             let time = env.witnessed;
-            if dry_run {
-                check_settlement(tables.get(&key)?.as_ref(), settlement.performed, time)
-                    .unwrap_or(AdminAnswer::Done)
-            } else {
-                proposal.ask(env, (asker, 0), Item::Settle { key, settlement, seal, time }, out);
-                return Ok(());
-            }
+            let item = match closes {
+                true => Item::Close { key, settlement, seal, time },
+                false => Item::Settle { key, settlement, seal, time },
+            };
+            proposal.ask(env, (asker, 0), item, out);
+            return Ok(());
         }
     };
     out.reply_admin(asker, answer);

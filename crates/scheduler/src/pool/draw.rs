@@ -7,7 +7,7 @@ use twinrun_proto::{BuildId, Entity, Incarnation, MachineId, Moment, NodeId};
 
 use super::order::Order;
 use super::{Listed, Pool, Worker};
-use crate::timing::SPILL_AFTER;
+use crate::timing::{SENDER_HEARD, SPILL_AFTER};
 use crate::{Crew, Past};
 
 /// What a piece of work asks of its workers. Work with equal demands can share a dispatch.
@@ -182,21 +182,35 @@ impl Pool {
         self.mark_drawn(witnesses)
     }
 
-    pub fn draw_sender(&mut self, avoid: Option<NodeId>) -> Option<(NodeId, Incarnation)> {
-        let (now, builds) = (self.now(), &self.view.builds);
+    /// A claim cannot be taken back, so it goes only to a worker that has just been heard from.
+    pub fn draw_sender(
+        &mut self,
+        avoid: Option<NodeId>,
+    ) -> Result<(NodeId, Incarnation), Shortage> {
+        let now = self.now();
+        // Pinging early keeps the workers that run no handlers eligible while effects flow.
+        self.ping_each(|it| now - it.heard > SENDER_HEARD / 2 && it.unanswered_since().is_none());
+        let builds = &self.view.builds;
         let is_chosen = |build| build == builds.active || build == builds.trial.map(|t| t.build);
         let fits = |worker: &Worker| {
             is_chosen(worker.build)
                 && worker.probe.is_none()
                 && !self.view.is_quarantined(worker.member.machine)
         };
-        let unwanted = |w: &Worker| match Some(w.member.node) == avoid || now < w.bad_sender_until {
-            true => Reluctance::Shunned,
-            false => Reluctance::None,
+        let is_quiet = |worker: &Worker| now - worker.heard > SENDER_HEARD;
+        let is_unwanted = |it: &Worker| Some(it.member.node) == avoid || now < it.bad_sender_until;
+        let best =
+            self.best(1, self.order_for_senders(), fits, |it| (is_unwanted(it), is_quiet(it)));
+        let Some(sender) = best.first().and_then(|it| self.get(it.node)) else {
+            // On a busy host, every worker may be late with its answer to that ping.
+            let may_answer = |it: &Worker| fits(it) && it.is_reached(now) && !it.is_out(now);
+            return Err(match self.workers.values().any(may_answer) {
+                true => Shortage::Passing,
+                false => Shortage::Lasting,
+            });
         };
-        let sender = self.best(1, self.order_for_senders(), fits, unwanted);
-        let node = self.mark_drawn(sender).first()?.node;
-        Some((node, self.get(node)?.process?))
+        let process = sender.process.filter(|_| !is_quiet(sender)).ok_or(Shortage::Passing)?;
+        Ok((self.mark_drawn(best)[0].node, process))
     }
 
     /// Only a retry may have a quarantined machine, and only one that the ring has kept for that.
@@ -209,12 +223,12 @@ impl Pool {
     }
 
     /// The best ready workers on distinct machines.
-    fn best(
+    fn best<R: Copy + Ord>(
         &self,
         count: usize,
         order: Order,
         fits: impl Fn(&Worker) -> bool,
-        reluctance: impl Fn(&Worker) -> Reluctance,
+        reluctance: impl Fn(&Worker) -> R,
     ) -> Crew {
         let (now, size) = (self.now(), self.workers.len());
         // When most are resting the trouble is general, and the rest could not carry the load.

@@ -9,7 +9,7 @@ use twinrun_proto::limits::{BATCH_BYTES, BODY_BYTES};
 use twinrun_proto::outcome::{AttemptId, Ending, Outcome};
 use twinrun_proto::tape::{Event, Observed};
 use twinrun_proto::worker::{Events, FromWorker, Report, RunReport};
-use twinrun_proto::{Incarnation, Seal, ShardId};
+use twinrun_proto::{Incarnation, Moment, Seal, ShardId};
 
 use super::leader::{End, step};
 use super::ms;
@@ -334,12 +334,27 @@ fn a_process_is_gone_only_on_proof() {
 }
 
 #[test]
+fn a_worker_that_has_fallen_silent_is_given_no_effect() {
+    let mut rig = Rig::new(2, 4);
+    rig.run_for(ms(100));
+    rig.hosts[0].paused_until = Moment::NEVER;
+    rig.run_for(ms(100));
+    let mut senders = Vec::new();
+    for _ in 0..100 {
+        rig.scheduler.advance_clock(rig.now());
+        senders.extend(rig.scheduler.pick_sender(None).map(|(sender, _)| sender));
+        rig.run_for(ms(1));
+    }
+    assert!(senders.len() > 90 && !senders.contains(&rig.id(0)), "{senders:?}");
+}
+
+#[test]
 fn effects_avoid_a_distrusted_sender_while_there_is_another() {
     let mut rig = Rig::new(2, 2);
     let (bad, good) = (rig.id(0), rig.id(1));
     rig.scheduler.distrust_sender(rig.now(), bad, std::time::Duration::from_secs(60));
-    assert!((0..10).all(|_| rig.scheduler.pick_sender(None) == Some((good, Incarnation(1)))));
+    assert!((0..10).all(|_| rig.scheduler.pick_sender(None) == Ok((good, Incarnation(1)))));
     rig.kill(1);
     rig.run_for(ms(1));
-    assert_eq!(rig.scheduler.pick_sender(Some(bad)), Some((bad, Incarnation(1))));
+    assert_eq!(rig.scheduler.pick_sender(Some(bad)), Ok((bad, Incarnation(1))));
 }

@@ -45,7 +45,7 @@ fn a_build_that_nobody_chose_never_stands_in_for_the_active_one() {
     (0..6).for_each(|worker| rig.kill(worker));
     rig.load(&["add", "ask_first"], ms(10));
     rig.run_for(ms(60_000));
-    assert_eq!((rig.leader.open, rig.scheduler.pick_sender(None)), (20, None));
+    assert_eq!((rig.leader.open, rig.scheduler.pick_sender(None).ok()), (20, None));
     rig.change(Change::ActivateBuild(NEW));
     rig.assert_all_committed();
 }

@@ -17,7 +17,7 @@ use twinrun_proto::worker::{FromWorker, ToWorker};
 use super::threads::spawn_thread;
 use crate::service::{Call, ClaimCheck, Failure, Services};
 
-/// How often a sender that listens for a late answer checks whether it must make room.
+/// The time for which a sender listens for a late answer is counted in steps of this length.
 const LISTEN_STEP: Duration = Duration::from_secs(30);
 /// How often a worker looks for reports that no leader has acknowledged.
 const PUSH_EVERY: Duration = Duration::from_millis(200);
@@ -101,8 +101,8 @@ impl EffectSender {
             Err(unsent) => return Fate::Unsent(unsent),
         };
         if !self.services.contains(&claim.service) {
-            tracing::warn!(service = %claim.service, "an effect names a service that is not set up");
-            return Fate::Unsent(Unsent::HandedBack);
+            let why = format!("this worker has no service named {}", claim.service);
+            return Fate::Unsent(Unsent::Unreachable(why));
         }
         let (deadline, node) = (Instant::now() + claim.timeout.min(YEAR), self.node.clone());
         let call = Call {
@@ -121,9 +121,6 @@ impl EffectSender {
                 break;
             }
             result = timeout(LISTEN_STEP, &mut calling).await;
-            if self.claims.lock().is_crowded() {
-                break;
-            }
         }
         let silence = |_| Err(Failure::Unknown("the service never answered".into()));
         result.unwrap_or_else(silence).map_or_else(Failure::into_fate, Fate::Answered)

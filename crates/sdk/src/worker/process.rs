@@ -26,9 +26,10 @@ use crate::service::Services;
 
 /// A worker that no keeper has dialled joins again this often, in case the directory was restored.
 const REJOIN: Duration = Duration::from_secs(30);
-/// How long a draining worker waits for its open effects.
+/// How long a draining worker waits for its open effects, and for keepers to commit its reports. It
+/// stays for longer only while it has an answer that no keeper has committed.
 const DRAIN: Duration = Duration::from_secs(90);
-/// How long it then waits for handlers to end and for keepers to commit its last reports.
+/// How long it then waits for handlers to end.
 const HANDOVER: Duration = SLOWEST_INQUIRY.saturating_mul(3);
 /// A claim may be on its way through a log when draining starts. If it found this process gone, its
 /// effect would be unknown, so the process stays for this long to hand it back.
@@ -85,7 +86,11 @@ pub fn run(app: App, services: Services, args: WorkerArgs) -> anyhow::Result<()>
             () = await_another_history(node.clone(), description.clone()) => Some(Alarm::AnotherHistory),
             alarm = process.serve(start_joining) => Some(alarm),
         };
-        match process.drain(alarm).await? {
+        let next = process.drain(alarm).await?;
+        for effect in process.effects.claims().unlogged_answers() {
+            tracing::error!(%effect, "stopping with an answer that no keeper has confirmed");
+        }
+        match next {
             Next::Exit if watchdog.culprit().is_some() => crashes::exit(),
             Next::Exit => Ok(()),
             Next::Restart => Err(program.restart(watchdog.culprit())),
@@ -116,7 +121,7 @@ impl Process {
     }
 
     /// Stays reachable until what it knows of its effects is safe with the keepers.
-    async fn drain(mut self, alarm: Option<Alarm>) -> anyhow::Result<Next> {
+    async fn drain(&mut self, alarm: Option<Alarm>) -> anyhow::Result<Next> {
         match alarm {
             None => tracing::info!("finishing open effects, then stopping"),
             Some(Alarm::Hung) => {
@@ -130,7 +135,9 @@ impl Process {
             }
         }
         let mut next = if alarm.is_some() { Next::Restart } else { Next::Exit };
-        let mut alarm = alarm;
+        // The shards of another timeline have no use for this one's answers.
+        let keeps_answers = !matches!(alarm, Some(Alarm::AnotherHistory));
+        let (mut alarm, mut warn_at) = (alarm, Instant::now() + HANDOVER);
         let mut stop = Box::pin(shutdown_signal());
         let mut alarms = Box::pin(self.watchdog.alarm());
         let (began, mut last_sending) = (Instant::now(), Instant::now());
@@ -159,9 +166,17 @@ impl Process {
             if claims.open() > 0 {
                 last_sending = Instant::now();
             }
-            let finished = claims.open() + claims.unforgotten() == 0 && self.runner.is_idle();
-            let may_go = finished || last_sending.elapsed() > HANDOVER;
-            if (may_go && Instant::now() >= linger_until) || began.elapsed() > DRAIN {
+            let has_answers = keeps_answers && claims.unlogged_answers().next().is_some();
+            if has_answers && last_sending.elapsed() > HANDOVER && Instant::now() >= warn_at {
+                tracing::warn!(
+                    "waiting for keepers to take answers, which a second signal would lose"
+                );
+                warn_at = Instant::now() + DRAIN;
+            }
+            let is_idle = self.runner.is_idle() || last_sending.elapsed() > HANDOVER;
+            let may_go = claims.open() + claims.unforgotten() == 0 && is_idle;
+            let is_overdue = began.elapsed() > DRAIN && !has_answers;
+            if (may_go && Instant::now() >= linger_until) || is_overdue {
                 return Ok(next);
             }
         }

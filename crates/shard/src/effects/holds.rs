@@ -9,15 +9,14 @@ use twinrun_proto::effect::{Effect, EffectKey, News, Ruling};
 use twinrun_proto::request::{Purpose, Request, Subject};
 use twinrun_proto::stream::SendId;
 use twinrun_proto::tape::{Event, Observed, Tape};
-use twinrun_proto::version::Version;
 use twinrun_proto::{BuildId, Entity, Seal};
 
 use super::{EffectRow, Effects, Row, Stage, start_judging};
 use crate::admitted::Admitted;
 use crate::context::{Halt, ensure};
 use crate::in_place::{OriginRef, SubjectRef};
-use crate::output::Note;
-use crate::rows::{Awaited, Hold, Suspended, UncancelledKey};
+use crate::output::{Note, SendNote};
+use crate::rows::{Awaited, Hold, QueuedKey, Suspended, UncancelledKey};
 
 /// A suspended invocation whose only effect is proven not to have happened, which is no answer to give
 /// a handler. It holds its entity no longer.
@@ -39,11 +38,10 @@ impl Effects<'_, '_> {
         let ordinal = effect.ordinal;
         ensure(admitted.subject.is(&request.subject) && request.is_intact(), "a damaged request")?;
         // A handler may await its inline effects in another order than it made them in.
-        let is_new =
-            admitted.suspended().is_none_or(|it| match self.cx.entry.version >= Version::THIRD {
-                true => it.effects.iter().all(|(issued, _)| *issued != ordinal),
-                false => u32::from(ordinal) >= it.next_ordinal,
-            });
+        let is_new = admitted.suspended().is_none_or(|it| match self.replays_earlier_release() {
+            false => it.effects.iter().all(|(issued, _)| *issued != ordinal),
+            true => u32::from(ordinal) >= it.next_ordinal,
+        });
         ensure(is_new, "an inline effect that was already issued")?;
 
         let key = self.issue(admitted, effect, Stage::Inline)?;
@@ -134,9 +132,13 @@ impl Effects<'_, '_> {
     ) -> Result<Vec<EffectKey>, Damaged> {
         let orphans: Vec<_> =
             self.end_suspension(admitted)?.into_iter().map(|(_, key)| key).collect();
-        for &key in &orphans {
+        self.orphan(&admitted.entity(), &orphans)?;
+        Ok(orphans)
+    }
+
+    fn orphan(&mut self, entity: &Entity, orphans: &[EffectKey]) -> Result<(), Damaged> {
+        for &key in orphans {
             self.cx.output.note(Note::Notable(key, "an inline effect is orphaned"));
-            let entity = &admitted.entity();
             self.change_hold(entity, |hold| hold.orphans.push(key))?;
             self.change_effect(key, |this, row| {
                 (row.stage, row.is_stopped) = (Stage::Orphaned, true);
@@ -149,13 +151,44 @@ impl Effects<'_, '_> {
                 Ok(Row::Keep)
             })?;
         }
-        Ok(orphans)
+        Ok(())
     }
 
-    /// A repair that declines holds its entity only until an operator has settled the effect.
+    /// In the entries of earlier releases, a repair that declines frees a settled orphan's entity.
     pub fn repair_declined(&mut self, key: EffectKey) -> Result<(), Damaged> {
         let settled = self.cx.tables.get(&key)?.filter(|row| row.stage != Stage::Orphaned);
+        let settled = settled.filter(|_| self.replays_earlier_release());
         settled.map_or(Ok(()), |row| self.release_entity(&row))
+    }
+
+    /// Frees the entity. The repair's send ends with no commit when it next runs.
+    pub(super) fn call_off_repair(&mut self, row: &mut EffectRow) -> Result<(), Damaged> {
+        row.repair = None;
+        self.release_entity(row)
+    }
+
+    /// A called-off repair is about to end. Only an earlier release calls off one that is suspended.
+    pub fn end_called_off(&mut self, admitted: &Admitted) -> Result<(), Damaged> {
+        if !self.replays_earlier_release() {
+            self.orphan_inline_effects(admitted)?;
+        }
+        Ok(())
+    }
+
+    /// Earlier releases ended the send of such a repair, and left it holding its entity for good.
+    pub(super) fn end_abandoned_repair(&mut self, row: &EffectRow) -> Result<(), Damaged> {
+        let hold = self.cx.tables.hold(&row.entity)?;
+        if let Some(Suspended { request, effects, .. }) =
+            hold.and_then(|it| it.suspended).as_deref()
+            && request.subject.purpose() == Some(Purpose::Repair(row.key))
+            && let Some(send) = request.subject.send_id()
+            && self.cx.tables.size_of(&QueuedKey(send))? == 0
+        {
+            self.change_hold(&row.entity, |hold| hold.suspended = None)?;
+            self.cx.output.note(SendNote::Ended(send));
+            self.orphan(&row.entity, &Vec::from_iter(effects.iter().map(|(_, key)| *key)))?;
+        }
+        Ok(())
     }
 
     /// This orphan holds its entity no longer.
@@ -163,12 +196,16 @@ impl Effects<'_, '_> {
         self.change_hold(&row.entity, |hold| hold.orphans.retain(|orphan| *orphan != row.key))
     }
 
-    /// Whether this is the repair of an orphan that has since been settled as not performed.
+    /// Whether this is the repair of an orphan that has since been closed, or settled as not performed.
     #[inline]
     pub fn is_called_off(&mut self, subject: &SubjectRef) -> Result<bool, Damaged> {
         let OriginRef::Send(SendId { position, .. }, Purpose::Repair(key)) = subject.origin else {
             return Ok(false);
         };
+        self.is_repair_called_off(key, position)
+    }
+
+    pub fn is_repair_called_off(&mut self, key: EffectKey, position: u64) -> Result<bool, Damaged> {
         Ok(self.cx.tables.get(&key)?.is_none_or(|row| row.repair != Some(position)))
     }
 

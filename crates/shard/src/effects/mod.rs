@@ -10,7 +10,11 @@
 //!
 //! Answers are opaque here. A crew judges them one at a time, by running the handler that is to
 //! hear the outcome: a decisive answer ends in that handler's commit, and any other in a [`Ruling`].
+//!
+//! The table of what each event does in each stage is in `docs/services.md`, and `tests/stages.rs`
+//! checks every cell.
 
+mod checks;
 mod holds;
 mod settlement;
 #[cfg(test)]
@@ -28,10 +32,11 @@ use twinrun_proto::request::Purpose;
 use twinrun_proto::stream::PendingSend;
 use twinrun_proto::tape::Observed;
 use twinrun_proto::time::WitnessedTime;
+use twinrun_proto::version::Version;
 use twinrun_proto::{Name, NodeId, codec};
 
+pub use self::checks::{check_closing, check_settlement, no_such_effect};
 pub use self::holds::Withdrawn;
-pub use self::settlement::check_settlement;
 use self::timing::{LONGEST_RETRY_AFTER, PERSISTENT_ATTEMPTS, RECLAIM, RESEND};
 use crate::admitted::Admitted;
 use crate::context::{Context, Halt, ensure};
@@ -87,31 +92,50 @@ impl Effects<'_, '_> {
             | EffectStep::TimeOut(key)) = step;
             self.change_effect(key, |this, row| {
                 row.witnessed = now;
-                // After a split the row may be in the other half, which has yet to hear this.
-                if let EffectStep::Report(report) = &step
-                    && report.fate.is_final()
-                {
-                    this.cx.output.note(Note::Reported(report.token));
-                }
                 match step {
                     EffectStep::Claim { token, deduplication, .. } => {
                         this.claim(row, token, deduplication)
                     }
-                    EffectStep::Report(report) if row.is_news(&report) => {
-                        this.record_fate(row, report.token, report.fate);
-                    }
+                    EffectStep::Report(report) => this.take_report(row, report),
                     EffectStep::GiveUp(_) if row.wants_claim() => this.stop_sending(row),
                     EffectStep::TimeOut(_) => {
                         if let Some(withdrawn) = this.time_out(row)? {
                             return end(this, withdrawn).map(|()| Row::Close);
                         }
                     }
-                    EffectStep::Report(_) | EffectStep::GiveUp(_) => {}
+                    EffectStep::GiveUp(_) => {}
                 }
                 Ok(Row::Keep)
             })?;
         }
         Ok(())
+    }
+
+    /// A report ends or shortens a claim, so it is safe at any time. The row keeps the time that it has.
+    pub fn take_undated_report(&mut self, report: ClaimReport) -> Result<(), Halt> {
+        ensure(report.is_intact(), "a report on a claim fails its seal")?;
+        Ok(self.change_effect(report.key, |this, row| {
+            this.take_report(row, report);
+            Ok(Row::Keep)
+        })?)
+    }
+
+    fn take_report(&mut self, row: &mut EffectRow, report: ClaimReport) {
+        // Only the shard with the row says so. After a split, the other half may have yet to hear it.
+        if report.fate.is_final() {
+            self.cx.output.note(Note::Reported(report.token));
+        }
+        if row.is_news(&report) {
+            if matches!(report.fate, Fate::SenderLost | Fate::Unanswered { .. }) {
+                self.list_as_unheard(row);
+            }
+            self.record_fate(row, report.token, report.fate);
+        }
+    }
+
+    /// Entries that earlier releases logged must give the rows that they gave then.
+    fn replays_earlier_release(&self) -> bool {
+        self.cx.entry.version < Version::THIRD
     }
 
     /// An outcome handler's copies have judged an answer, and found nothing to tell the handler.
@@ -153,11 +177,16 @@ impl Effects<'_, '_> {
             })?,
             Some(Purpose::Repair(key)) => self.change_effect(key, |this, row| {
                 this.release_entity(row)?;
-                Ok(if row.stage == Stage::Orphaned {
-                    this.heard(row, performed)
-                } else {
-                    Row::Keep
-                })
+                if row.stage == Stage::Orphaned {
+                    return Ok(this.heard(row, performed));
+                }
+                // The repair was posted before the settlement, so the entity has yet to hear that.
+                if let (None, Some(settled)) = (performed, row.stage.settlement())
+                    && !this.replays_earlier_release()
+                {
+                    this.notify_outcome(row, News::Settled { performed: settled.performed })?;
+                }
+                Ok(Row::Keep)
             })?,
             _ => {}
         }
@@ -194,7 +223,7 @@ impl Effects<'_, '_> {
         self.apply_deferred_settlement(row)?;
         match row.stage {
             Stage::Open | Stage::Inline => self.seek_outcome(row)?,
-            Stage::Settled(_) => return self.compare_with_settlement(row),
+            Stage::Settled(_) | Stage::Unheard(_) => return self.compare_with_settlement(row),
             Stage::InlineUnknown | Stage::Orphaned | Stage::Conflict(_) => {}
         }
         Ok(Row::Keep)

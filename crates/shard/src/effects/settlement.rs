@@ -2,7 +2,8 @@
 //!
 //! Settling as not performed waits until no claim can be used any more. A request that had already
 //! left may still be performed after that, so a settled effect keeps its open claims, and every
-//! answer that turns up later is compared with the settlement.
+//! answer that turns up later is compared with the settlement. If nobody listens for that answer, the
+//! effect is listed until an operator closes it.
 
 use twinrun_proto::admin::{AdminAnswer, EffectState};
 use twinrun_proto::disk::Damaged;
@@ -10,18 +11,25 @@ use twinrun_proto::effect::{EffectKey, News, Settlement};
 use twinrun_proto::time::WitnessedTime;
 use twinrun_proto::{Entity, Seal};
 
-use super::{EffectRow, Effects, Row, Stage, start_judging};
+use super::checks::{
+    check_closing, check_decision, check_settlement, check_withholding, no_such_effect,
+};
+use super::{EffectRow, Effects, Row, Stage, finish_judging, start_judging};
 use crate::output::{Note, SendNote};
+use crate::rows::{BY_HANDLER, Progress};
 
-/// Stands for the operator's name in a settlement that a handler made.
-const BY_HANDLER: &str = "(a handler of its entity)";
+fn damaged() -> AdminAnswer {
+    AdminAnswer::Refused("the settlement was damaged on its way; try again".into())
+}
 
 impl Effects<'_, '_> {
     /// The cluster that was backed up may since have sent this effect, and none of its workers will
     /// ever report here.
     pub fn restored(&mut self, key: EffectKey) -> Result<(), Damaged> {
-        self.change_effect(key, |_, row| {
-            row.claims.clear();
+        self.change_effect(key, |this, row| {
+            if !std::mem::take(&mut row.claims).is_empty() {
+                this.list_as_unheard(row);
+            }
             if matches!(row.state(), EffectState::Pending) {
                 row.detail = "it was open in the backup that this cluster was restored from".into();
             }
@@ -53,6 +61,16 @@ impl Effects<'_, '_> {
         Ok(answer)
     }
 
+    /// Withholds an effect once no worker can send it any more, not even one that is only frozen.
+    pub fn withhold_at(
+        &mut self,
+        key: EffectKey,
+        time: Option<WitnessedTime>,
+    ) -> Result<AdminAnswer, Damaged> {
+        let refusal = self.cx.tables.get(&key)?.and_then(|row| check_withholding(&row, time));
+        refusal.map_or_else(|| self.withhold(key), Ok)
+    }
+
     pub fn settle(
         &mut self,
         key: EffectKey,
@@ -61,25 +79,79 @@ impl Effects<'_, '_> {
         time: Option<WitnessedTime>,
     ) -> Result<AdminAnswer, Damaged> {
         if seal != settlement.seal_for(key) {
-            return Ok(AdminAnswer::Refused(
-                "the settlement was damaged on its way; try again".into(),
-            ));
+            return Ok(damaged());
         }
-        let row = self.cx.tables.get(&key)?;
-        if let Some(answer) = check_settlement(row.as_ref(), settlement.performed, time) {
-            // Settling an orphan again, with a new note, frees its entity from a repair that cannot run.
-            if let (AdminAnswer::Done, Some(row)) = (&answer, row)
-                && matches!(&row.stage, Stage::Settled(first) if first.note != settlement.note)
-            {
-                self.release_entity(&row)?;
-            }
+        let answer = match self.replays_earlier_release() {
+            true => self.check_as_earlier_releases(key, &settlement, time)?,
+            false => check_settlement(self.cx.tables, key, &settlement, time)?,
+        };
+        if let Some(answer) = answer {
             return Ok(answer);
         }
         self.cx.output.note(Note::Notable(key, "an effect is settled"));
         self.change_effect(key, |this, row| {
-            this.record_settlement(row, settlement).map(|()| Row::Keep)
+            this.record_settlement(row, settlement)?;
+            if row.claims.iter().any(|it| it.progress == Progress::SenderLost) {
+                this.list_as_unheard(row);
+            }
+            Ok(Row::Keep)
         })?;
         Ok(AdminAnswer::Done)
+    }
+
+    /// In their entries any settlement closes a conflict, and one with a new note frees an entity.
+    fn check_as_earlier_releases(
+        &mut self,
+        key: EffectKey,
+        settlement: &Settlement,
+        time: Option<WitnessedTime>,
+    ) -> Result<Option<AdminAnswer>, Damaged> {
+        let Some(row) = self.cx.tables.get(&key)? else { return Ok(Some(no_such_effect())) };
+        if let Stage::Settled(first) = &row.stage
+            && first.performed == settlement.performed
+            && first.note != settlement.note
+        {
+            self.release_entity(&row)?;
+        }
+        Ok(check_decision(&row, settlement.performed, time))
+    }
+
+    /// An operator takes over the entity's books for this effect, so no handler runs.
+    pub fn close(
+        &mut self,
+        key: EffectKey,
+        settlement: Settlement,
+        seal: Seal,
+        time: Option<WitnessedTime>,
+    ) -> Result<AdminAnswer, Damaged> {
+        if seal != settlement.closing_seal_for(key) {
+            return Ok(damaged());
+        }
+        if let Some(answer) = check_closing(self.cx.tables, key, &settlement, time)? {
+            return Ok(answer);
+        }
+        self.cx.output.note(Note::Notable(key, "an effect is closed by hand"));
+        self.change_effect(key, |this, row| {
+            this.record_settlement(row, settlement)?;
+            this.call_off_repair(row).map(|()| Row::Keep)
+        })?;
+        if let Some(row) = self.cx.tables.get(&key)? {
+            self.end_abandoned_repair(&row)?;
+        }
+        Ok(AdminAnswer::Done)
+    }
+
+    /// An operator has discarded an outcome handler that can never run again. The entity has not
+    /// heard the outcome, so the effect is unknown, and a settlement invokes the handler afresh.
+    pub fn outcome_discarded(&mut self, key: EffectKey) -> Result<(), Damaged> {
+        self.change_effect(key, |_, row| {
+            if row.stage == Stage::Open {
+                finish_judging(row);
+            }
+            (row.stage, row.maybe_performed, row.is_stopped) = (Stage::Open, true, true);
+            row.detail = "an operator discarded the call of its outcome handler".into();
+            Ok(Row::Keep)
+        })
     }
 
     /// A handler has learned the outcome some other way. That can be before the service's own answer,
@@ -99,9 +171,12 @@ impl Effects<'_, '_> {
         self.change_effect(key, |this, row| {
             match row.stage.clone() {
                 _ if row.entity != *entity => {}
-                Stage::Settled(earlier) if earlier.performed != performed => {
+                Stage::Settled(earlier) | Stage::Unheard(earlier)
+                    if earlier.performed != performed =>
+                {
                     this.list_conflict(row, earlier, "a handler contradicts the settlement");
                 }
+                Stage::Unheard(earlier) => row.stage = Stage::Settled(earlier),
                 Stage::Settled(_) | Stage::Conflict(_) => {}
                 // Of two handlers that disagree, the one that causes no refund is believed.
                 _ if row.deferred.as_ref().is_some_and(|earlier| earlier.performed) => {}
@@ -123,7 +198,7 @@ impl Effects<'_, '_> {
     /// Has the next answer judged, or lists a conflict if no attempt can have performed an effect
     /// that was settled as performed.
     pub(super) fn compare_with_settlement(&mut self, row: &mut EffectRow) -> Result<Row, Damaged> {
-        let Stage::Settled(settlement) = row.stage.clone() else { return Ok(Row::Keep) };
+        let Some(settlement) = row.stage.settlement().cloned() else { return Ok(Row::Keep) };
         let performed = settlement.performed;
         if let Some((answer, _)) = start_judging(row) {
             self.notify_outcome(row, News::AnsweredAfterSettlement { answer, performed })?;
@@ -133,6 +208,9 @@ impl Effects<'_, '_> {
         } else if performed && settlement.by == BY_HANDLER && row.claims.is_empty() {
             // For a service that reports by webhook this is how every effect ends.
             return Ok(Row::Close);
+        } else if !row.may_have_happened() {
+            // If it was unheard, its sender has come back and shown that the settlement is right.
+            row.stage = Stage::Settled(settlement);
         }
         Ok(Row::Keep)
     }
@@ -140,13 +218,25 @@ impl Effects<'_, '_> {
     /// An answer that came after the settlement says that the effect was performed.
     pub(super) fn confirm_performed(&mut self, row: &mut EffectRow) {
         row.maybe_performed = true;
-        if let Stage::Settled(settlement @ Settlement { performed: false, .. }) = row.stage.clone()
+        if let Stage::Settled(settlement) | Stage::Unheard(settlement) = row.stage.clone()
+            && !settlement.performed
         {
             self.list_conflict(
                 row,
                 settlement,
                 "the service's late answer contradicts the settlement",
             );
+        }
+    }
+
+    /// Nobody listens for the answer to one of this effect's requests.
+    pub(super) fn list_as_unheard(&mut self, row: &mut EffectRow) {
+        if let Some(settlement) = row.stage.settlement()
+            && row.is_presumed_unperformed()
+            && !self.replays_earlier_release()
+        {
+            self.cx.output.note(Note::Notable(row.key, "a settled effect's answer is never heard"));
+            row.stage = Stage::Unheard(settlement.clone());
         }
     }
 
@@ -174,41 +264,10 @@ impl Effects<'_, '_> {
                     self.cx.output.note(SendNote::Retry(row.entity.clone()));
                     return Ok(());
                 }
-                row.repair = None;
-                self.release_entity(row)
+                self.call_off_repair(row)
             }
             // The outcome handler has had its one turn. This records that someone has looked.
             _ => Ok(()),
         }
-    }
-}
-
-/// The answer to a settlement that would change nothing, or `None` if it may go ahead.
-pub fn check_settlement(
-    row: Option<&EffectRow>,
-    performed: bool,
-    time: Option<WitnessedTime>,
-) -> Option<AdminAnswer> {
-    let refuse = |why: &str| Some(AdminAnswer::Refused(why.into()));
-    let Some(row) = row else {
-        return Some(AdminAnswer::NotFound("no effect with this key is open or settled".into()));
-    };
-    let now = time.and_then(|time| time.get());
-    let wait = row.fenced_at() - now.unwrap_or(row.witnessed);
-    match &row.stage {
-        Stage::Settled(earlier) if earlier.performed == performed => Some(AdminAnswer::Done),
-        Stage::Settled(_) => refuse("this effect is already settled the other way"),
-        _ if row.state() == EffectState::Pending => {
-            refuse("this effect is still pending, and only one in doubt can be settled")
-        }
-        _ if performed || wait.is_zero() => None,
-        _ if now.is_none() => refuse(
-            "the worker that claimed this effect may still send it, \
-             and too few workers are up to tell whether its claim has expired",
-        ),
-        _ => refuse(&format!(
-            "the worker that claimed this effect may still send it; try again in {} s",
-            wait.as_secs() + 1
-        )),
     }
 }

@@ -97,6 +97,7 @@ pub enum Item {
 
     /// This effect was open in the backup that the shard is restored from.
     Restored(EffectKey),
+    /// Only in entries before protocol 6.
     Withhold(EffectKey),
     /// Changes nothing. Its answer shows that every item before it is committed.
     Barrier,
@@ -114,6 +115,20 @@ pub enum Item {
         entity: Entity,
         padded: Name,
     },
+    /// Without a `time`, an effect that has an open claim cannot be withheld.
+    WithholdAt {
+        key: EffectKey,
+        time: Option<WitnessedTime>,
+    },
+    /// Takes a conflict off the list, or frees a settled orphan's entity without its repair.
+    Close {
+        key: EffectKey,
+        settlement: Settlement,
+        seal: Seal,
+        time: Option<WitnessedTime>,
+    },
+    /// A report that came while too few workers were up to bear out a time.
+    UndatedReport(ClaimReport),
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -14,6 +14,8 @@ use twinrun_proto::{Entity, Name, NodeId, Timestamp};
 /// How long after its timeout an effect whose sender is alive cannot be settled as not performed.
 /// Most answers that come at all come within it, and then no operator is needed.
 const LATE_ANSWER: Duration = Duration::from_secs(30);
+/// Stands for the operator's name in a settlement that a handler made.
+pub const BY_HANDLER: &str = "(a handler of its entity)";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EffectRow {
@@ -76,6 +78,18 @@ pub enum Stage {
     Settled(Settlement),
     /// The entity acted on a settlement that the service's answers contradict.
     Conflict(Settlement),
+    /// An operator settled it as not performed, and nobody listens for the answer to a request that
+    /// the service may still hold. It is listed as a conflict, as it may be both paid and refunded.
+    Unheard(Settlement),
+}
+
+impl Stage {
+    pub fn settlement(&self) -> Option<&Settlement> {
+        match self {
+            Self::Settled(it) | Self::Conflict(it) | Self::Unheard(it) => Some(it),
+            Self::Open | Self::Inline | Self::InlineUnknown | Self::Orphaned => None,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,9 +115,14 @@ pub struct Received {
 
 impl OpenClaim {
     /// From then on, no request under this claim can leave its machine, whatever has become of the
-    /// process. A sender that still seems to be alive is also given time to hear a late answer.
+    /// process.
+    pub fn unusable_at(&self, timeout: Duration) -> Timestamp {
+        self.granted + claim_lifetime(timeout) + CLOCK_SKEW + TRANSMIT_TIME
+    }
+
+    /// The same, but a sender that still seems to be alive is also given time to hear a late answer.
     pub fn fenced_at(&self, timeout: Duration) -> Timestamp {
-        let silent = self.granted + claim_lifetime(timeout) + CLOCK_SKEW + TRANSMIT_TIME;
+        let silent = self.unusable_at(timeout);
         match self.progress {
             Progress::SenderLost => silent,
             Progress::Sending | Progress::Overdue => {
@@ -181,6 +200,12 @@ impl EffectRow {
         fences.max().unwrap_or_default()
     }
 
+    /// Whether it is settled as not performed on an operator's word, which a request that the
+    /// service still holds can make wrong. A handler's settlement passes on the service's own word.
+    pub fn is_presumed_unperformed(&self) -> bool {
+        matches!(&self.stage, Stage::Settled(it) if !it.performed && it.by != BY_HANDLER)
+    }
+
     /// Whether logging this report would change the row.
     pub fn is_news(&self, report: &ClaimReport) -> bool {
         let claim = self.claims.iter().find(|claim| claim.token == report.token);
@@ -198,16 +223,19 @@ impl EffectRow {
             Stage::Open | Stage::Inline | Stage::InlineUnknown => EffectState::Pending,
             Stage::Orphaned => EffectState::Orphaned,
             Stage::Settled(_) => EffectState::Settled,
-            Stage::Conflict(_) => EffectState::Conflict,
+            Stage::Conflict(_) | Stage::Unheard(_) => EffectState::Conflict,
         }
     }
 
     pub fn describe(self) -> EffectInfo {
         let state = self.state();
         let Self { key, entity, idempotency_key, effect, inline, issued, detail, .. } = self;
-        let settlement = match self.stage {
-            Stage::Settled(settlement) | Stage::Conflict(settlement) => Some(settlement),
-            _ => None,
+        let settlement = self.stage.settlement().cloned();
+        let detail = match self.stage {
+            Stage::Unheard(_) => {
+                format!("it is settled as not performed, and its answer was never heard: {detail}")
+            }
+            _ => detail,
         };
         let Effect { service, memo, request, .. } = effect;
         let claimed_by = self.last_sender;

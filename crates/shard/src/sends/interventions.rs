@@ -5,11 +5,13 @@ use twinrun_proto::admin::{AdminAnswer, Intervention, InterventionRecord, SendAc
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::proof::{Conclusion, End};
 use twinrun_proto::request::Purpose;
+use twinrun_proto::version::Version;
 
 use super::inbox::Inbox;
 use super::outbox::Outbox;
 use super::queue::Received;
 use crate::context::Context;
+use crate::effects::Effects;
 use crate::in_place::SendRef;
 use crate::output::SendNote;
 use crate::rows::{InterventionKey, LossesKey, Parked, Retry};
@@ -23,7 +25,7 @@ pub fn intervene(
     let key = InterventionKey::new(order.id, order.action);
     let mut record = cx.tables.open(&key)?;
     let (send, reason) = if let Some(received) = inbox.queue.find(cx, order.id)? {
-        if let Some(why) = objection(&received, order.action) {
+        if let Some(why) = objection(&mut Effects { cx, outbox }, &received, order.action)? {
             return Ok(AdminAnswer::Refused(why.into()));
         }
         carry_out(cx, inbox, outbox, &received, &order)?;
@@ -31,7 +33,9 @@ pub fn intervene(
         (Some(received.send.to_pending()), reason.into())
     } else if let Some(loss) = dismiss_loss(cx, &order)? {
         (None, loss)
-    } else if record.row.is_some() {
+    } else if record.row.is_some() && (order.action != SendAction::Retry || is_earlier_release(cx))
+    {
+        // The record of a retry says nothing of where the send is now, as a split may have moved it.
         return Ok(AdminAnswer::Done);
     } else {
         return Ok(AdminAnswer::NotFound(format!(
@@ -73,7 +77,10 @@ fn carry_out(
         SendAction::Bounce => inbox.bounce_or_strand(cx, outbox, received, reason.into()),
         _ => {
             inbox.end_undelivered(cx, received, reason.into());
-            Ok(())
+            match received.send.purpose {
+                Purpose::Outcome(key) => Effects { cx, outbox }.outcome_discarded(key),
+                _ => Ok(()),
+            }
         }
     }
 }
@@ -90,18 +97,32 @@ fn dismiss_loss(cx: &mut Context, order: &Intervention) -> Result<Option<String>
     Ok(Some(description))
 }
 
-fn objection(received: &Received, action: SendAction) -> Option<&'static str> {
+fn is_earlier_release(cx: &Context) -> bool {
+    cx.entry.version < Version::THIRD
+}
+
+fn objection(
+    effects: &mut Effects,
+    received: &Received,
+    action: SendAction,
+) -> Result<Option<&'static str>, Damaged> {
     let SendRef { purpose, bounce, .. } = received.send;
-    match action {
-        SendAction::Retry if received.parked().is_some_and(|it| it.retry == Retry::Never) => {
-            Some("this send may have had effects, which another run could repeat")
+    let is_stranded = received.parked().is_some_and(|it| it.retry == Retry::Never);
+    let may_discard = action == SendAction::Discard && !is_earlier_release(effects.cx);
+    Ok(match (action, purpose) {
+        (SendAction::Retry, _) => {
+            is_stranded.then_some("this send may have had effects, which another run could repeat")
         }
-        SendAction::Bounce | SendAction::Discard
-            if matches!(purpose, Purpose::Outcome(_) | Purpose::Repair(_)) =>
+        (_, Purpose::Outcome(_)) if may_discard && is_stranded => None,
+        (_, Purpose::Repair(key))
+            if may_discard && effects.is_repair_called_off(*key, received.id.position)? =>
         {
+            None
+        }
+        (_, Purpose::Outcome(_) | Purpose::Repair(_)) => {
             Some("an effect waits for this handler; deploy a build that can run it, and retry it")
         }
-        SendAction::Bounce if bounce.is_none() => Some("this send has no bounce handler"),
+        (SendAction::Bounce, _) if bounce.is_none() => Some("this send has no bounce handler"),
         _ => None,
-    }
+    })
 }

@@ -60,6 +60,10 @@ struct Signature {
     /// The evidence, for each effect that has no note of its own
     #[arg(long, default_value = "", hide_default_value = true)]
     note: String,
+    /// Close a settled effect whose entity you correct by hand: take a conflict off the list, or
+    /// free an orphan's entity and call off its repair. No handler runs
+    #[arg(long)]
+    close: bool,
     /// Check that each effect can be settled, and change nothing
     #[arg(long)]
     dry_run: bool,
@@ -91,9 +95,10 @@ pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<(
         }
         Action::Settle { key, performed, signature } => {
             let row = Row { key, performed, note: String::new() };
-            let result = settle(&admin, &row, &signature).await?;
-            let receipt = Receipt::new(&row, Ok(result));
-            output.show(&receipt, || result.replace('_', " "))
+            let receipt = Receipt::new(&row, Ok(settle(&admin, &row, &signature).await?));
+            let separator = if receipt.detail.is_empty() { "" } else { "; " };
+            let result = receipt.result.replace('_', " ");
+            output.show(&receipt, || format!("{result}{separator}{}", receipt.detail))
         }
         Action::SettleFile { file, signature } => {
             let rows = settlements::read(&file)
@@ -169,24 +174,39 @@ async fn settle_all(
     }
 }
 
-/// An effect that is already settled the same way is no error, so that a file can be run again.
-async fn settle(admin: &Admin, row: &Row, signature: &Signature) -> Result<&'static str, Error> {
-    let Signature { by, note, dry_run } = signature;
+/// Gives a receipt's result and detail. An effect that is already settled the same way is no error,
+/// so that a file can be run again.
+async fn settle(
+    admin: &Admin,
+    row: &Row,
+    signature: &Signature,
+) -> Result<(&'static str, String), Error> {
+    let Signature { ref by, ref note, close, dry_run } = *signature;
     let note = if row.note.is_empty() { note } else { &row.note }.clone();
-    let decision = Decision { performed: row.performed, note, by: by.clone(), dry_run: *dry_run };
-    let earlier = admin.effect(row.key).await?.state;
+    let decision = Decision { performed: row.performed, note, by: by.clone(), close, dry_run };
+    let earlier = admin.effect(row.key).await?;
     admin.settle(row.key, decision).await?;
-    Ok(match earlier {
-        EffectState::Settled => "already_settled",
-        _ if *dry_run => "would_settle",
+    // It is settled whether or not this is answered.
+    let now = admin.effect(row.key).await.ok();
+    let is_closed =
+        close && now.as_ref().is_none_or(|it| dry_run || it.settlement != earlier.settlement);
+    let result = match earlier.settlement {
+        Some(_) if !is_closed => "already_settled",
+        _ if dry_run => "would_settle",
         _ => "settled",
-    })
+    };
+    let conflict = now.filter(|it| it.state == EffectState::Conflict && !is_closed);
+    Ok((
+        result,
+        conflict
+            .map_or_else(String::new, |it| format!("it is listed as a conflict: {}", it.detail)),
+    ))
 }
 
 impl Receipt {
-    fn new(row: &Row, result: Result<&'static str, Error>) -> Self {
+    fn new(row: &Row, result: Result<(&'static str, String), Error>) -> Self {
         let (result, detail) = match result {
-            Ok(result) => (result, String::new()),
+            Ok(done) => done,
             Err(error @ (Error::Unavailable(_) | Error::Overloaded)) => {
                 ("unavailable", error.to_string())
             }

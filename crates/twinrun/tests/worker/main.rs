@@ -62,26 +62,29 @@ async fn one_worker_holds_five_thousand_effects_open() {
 }
 
 #[tokio::test]
-async fn a_claim_for_a_missing_service_is_handed_back() {
+async fn a_claim_for_a_missing_service_is_unsent_and_says_why() {
     let rig = Rig::start(&[]).await;
     let mut link = rig.link().await;
     link.claim(0, "post", LONG);
-    assert_eq!(link.fate().await, Fate::Unsent(Unsent::HandedBack));
+    let why = "this worker has no service named post".into();
+    assert_eq!(link.fate().await, Fate::Unsent(Unsent::Unreachable(why)));
 }
 
 #[tokio::test]
 async fn sigterm_finishes_open_effects_and_takes_no_more() {
     let mut rig = Rig::start(&[]).await;
     let mut link = rig.link().await;
-    link.claim(0, "bank", LONG);
+    let sent = link.claim(0, "bank", LONG);
     let payout = rig.payout().await;
 
     rig.cluster.signal(WORKER, Signal::TERM).unwrap();
     assert!(matches!(link.next().await, FromWorker::Pong(Pong { number: 0, draining: true, .. })));
-    link.claim(1, "bank", LONG);
+    let handed_back = link.claim(1, "bank", LONG);
     assert_eq!(link.fate().await, Fate::Unsent(Unsent::HandedBack));
     pay(payout).await;
     assert!(is_paid(link.fate().await));
+    link.acknowledge(&sent);
+    link.acknowledge(&handed_back);
 
     let (_, status) = eventually(async {
         loop {
@@ -109,9 +112,7 @@ async fn a_hung_handler_costs_a_restart_and_no_outcome() {
     assert_eq!(draining.inquire(&claim).await, Fate::InFlight);
     pay(payout).await;
     assert!(is_paid(draining.fate().await));
-    draining
-        .sender
-        .send(&ToWorker::Forget(twinrun_proto::Sealed::new(vec![claim.statement.token])));
+    draining.acknowledge(&claim);
     draining.closed().await;
 
     let mut fresh = rig.link().await;
@@ -160,6 +161,22 @@ async fn a_stopping_worker_brings_a_report_that_it_was_never_told_to_forget() {
     let report = eventually(rig.brought_report()).await;
     assert_eq!((report.token, report.key), (claim.token, claim.key));
     assert!(is_paid(report.fate));
+}
+
+#[tokio::test]
+async fn a_stopping_worker_keeps_an_answer_until_a_keeper_takes_it() {
+    let rig = Rig::start(&[]).await;
+    let mut link = rig.link().await;
+    let claim = link.claim(0, "bank", LONG);
+    pay(rig.payout().await).await;
+    assert!(is_paid(link.fate().await));
+
+    rig.cluster.signal(WORKER, Signal::TERM).unwrap();
+    // This is longer than the worker waits for anything but effects.
+    tokio::time::sleep(4 * twinrun_proto::effect::SLOWEST_INQUIRY).await;
+    assert!(is_paid(link.inquire(&claim).await));
+    link.acknowledge(&claim);
+    link.closed().await;
 }
 
 #[tokio::test]

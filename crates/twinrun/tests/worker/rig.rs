@@ -214,6 +214,11 @@ impl Link {
         claim
     }
 
+    /// Says that the claim's final report is committed.
+    pub fn acknowledge(&self, claim: &Proven<Claim>) {
+        self.sender.send(&ToWorker::Forget(Sealed::new(vec![claim.statement.token])));
+    }
+
     pub async fn inquire(&mut self, claim: &Proven<Claim>) -> Fate {
         let Claim { token, key, .. } = claim.statement;
         self.sender.send(&ToWorker::Inquire { token, key });

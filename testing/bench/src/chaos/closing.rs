@@ -114,7 +114,7 @@ async fn unfinished(admin: &Admin) -> anyhow::Result<Option<String>> {
 pub async fn settle_unknown(admin: &Admin, banks: &Banks) -> anyhow::Result<()> {
     let settle = async |effect: &EffectReport, performed, dry_run| {
         let (key, by, note) = (effect.key.parse()?, "chaos".to_owned(), String::new());
-        let decision = Decision { performed, note, by, dry_run };
+        let decision = Decision { performed, note, by, close: false, dry_run };
         anyhow::Ok(insist(|| admin.settle(key, decision.clone())).await)
     };
     let mut unknown = Vec::new();

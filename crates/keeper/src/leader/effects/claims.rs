@@ -14,6 +14,7 @@ use twinrun_proto::effect::{ClaimReport, EffectKey, Fate, SLOWEST_INQUIRY, Token
 use twinrun_proto::view::View;
 use twinrun_proto::worker::ToWorker;
 use twinrun_proto::{Incarnation, Moment, Name, NodeId, Now, Sealed, ShardId};
+use twinrun_scheduler::Shortage;
 use twinrun_shard::AttemptResult;
 use twinrun_shard::entry::{Deduplication, EffectStep};
 use twinrun_shard::rows::{EffectRow, Progress, Stage};
@@ -28,10 +29,12 @@ const BACKLOG: usize = 64;
 
 /// What the scheduler knows of the workers.
 pub trait Workers {
-    /// A healthy worker process, other than `avoid` if there is another.
-    fn pick_sender(&mut self, avoid: Option<NodeId>) -> Option<(NodeId, Incarnation)>;
+    /// A healthy worker process that has just been heard from, other than `avoid` if there is another.
+    fn pick_sender(&mut self, avoid: Option<NodeId>) -> Result<(NodeId, Incarnation), Shortage>;
     /// Whether this process seems to have ended.
     fn is_gone(&mut self, worker: NodeId, incarnation: Incarnation) -> bool;
+    /// Whether this worker has stopped answering.
+    fn is_down(&self, worker: NodeId) -> bool;
 }
 
 #[derive(Debug)]
@@ -70,7 +73,8 @@ struct Watch {
 
 impl Watch {
     fn in_flight(&self) -> usize {
-        self.row.claims.len() + usize::from(self.is_proposed)
+        let open = if self.row.is_presumed_unperformed() { 0 } else { self.row.claims.len() };
+        open + usize::from(self.is_proposed)
     }
 
     fn wants_claim(&self) -> bool {
@@ -80,7 +84,11 @@ impl Watch {
     fn has_deadline(&self) -> bool {
         let row = &self.row;
         let is_awaited = row.stage == Stage::Inline && !row.is_judging;
-        is_awaited || row.deferred.is_some() || (row.wants_claim() && row.may_have_happened())
+        let is_listened_for = row.is_presumed_unperformed() && !row.claims.is_empty();
+        is_awaited
+            || is_listened_for
+            || row.deferred.is_some()
+            || (row.wants_claim() && row.may_have_happened())
     }
 }
 
@@ -239,9 +247,15 @@ impl Claims {
                 watch.is_queued = false;
                 continue;
             }
-            let Some((worker, incarnation)) = workers.pick_sender(watch.row.last_sender) else {
-                queue.ready.push_front(key);
-                return queue.note_no_worker(now.moment);
+            let (worker, incarnation) = match workers.pick_sender(watch.row.last_sender) {
+                Ok(sender) => sender,
+                Err(shortage) => {
+                    queue.ready.push_front(key);
+                    return match shortage {
+                        Shortage::Passing => queue.await_sender(now.moment, allowed),
+                        Shortage::Lasting => queue.note_no_worker(now.moment),
+                    };
+                }
             };
             let next = self.tokens.entry((worker, incarnation)).or_default();
             let token =
@@ -335,8 +349,13 @@ fn check_claims(
 ) {
     let (key, timeout) = (row.key, row.effect.timeout);
     // Nothing more can be sent under these. A worker that hears an answer brings it unasked.
-    let open = row.claims.len();
-    row.claims.retain(|it| it.progress == Progress::Sending || now.wall < it.fenced_at(timeout));
+    // Once the entity has acted as if the effect was not performed, the loss of that worker is news.
+    let (open, needs_listener) = (row.claims.len(), row.is_presumed_unperformed());
+    row.claims.retain(|it| match it.progress {
+        Progress::Sending => true,
+        Progress::Overdue if needs_listener => true,
+        Progress::Overdue | Progress::SenderLost => now.wall < it.fenced_at(timeout),
+    });
     row.maybe_performed |= row.claims.len() < open;
 
     for claim in &row.claims {
@@ -347,6 +366,7 @@ fn check_claims(
         let fate = match claim.progress {
             Progress::SenderLost => continue,
             _ if is_removed || workers.is_gone(token.worker, token.incarnation) => Fate::SenderLost,
+            _ if needs_listener && workers.is_down(token.worker) => Fate::SenderLost,
             Progress::Sending if is_silent => Fate::Overdue,
             Progress::Sending | Progress::Overdue => continue,
         };

@@ -14,7 +14,7 @@ use twinrun_proto::client::Reply;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::{ClaimReport, EffectKey, Fate, Unsent};
 use twinrun_proto::{Incarnation, Moment, NodeId, Now, Sealed, ShardId};
-use twinrun_scheduler::Scheduler;
+use twinrun_scheduler::{Scheduler, Shortage};
 use twinrun_shard::Tables;
 use twinrun_shard::entry::{EffectStep, Item};
 
@@ -32,12 +32,16 @@ const STEP_BYTES: usize = 64;
 const STEPS_PER_ITEM: usize = 1024;
 
 impl Workers for Scheduler {
-    fn pick_sender(&mut self, avoid: Option<NodeId>) -> Option<(NodeId, Incarnation)> {
+    fn pick_sender(&mut self, avoid: Option<NodeId>) -> Result<(NodeId, Incarnation), Shortage> {
         Scheduler::pick_sender(self, avoid)
     }
 
     fn is_gone(&mut self, worker: NodeId, incarnation: Incarnation) -> bool {
         Scheduler::is_gone(self, worker, incarnation)
+    }
+
+    fn is_down(&self, worker: NodeId) -> bool {
+        Scheduler::is_down(self, worker)
     }
 }
 
@@ -46,11 +50,14 @@ fn now(env: &Env) -> Now {
     Now { moment: env.now.moment, wall: env.wall() }
 }
 
-/// The item that logs a report, and roughly its size. There is none while no time is borne out.
-fn report_item(env: &Env, report: ClaimReport) -> Option<(Item, usize)> {
-    let time = env.witnessed?;
+/// The item that logs a report, and roughly its size. It needs no time that other machines bear out,
+/// or the last worker to stop could not pass its answers on.
+fn report_item(env: &Env, report: ClaimReport) -> (Item, usize) {
     let bytes = if let Fate::Answered(answer) = &report.fate { answer.len() } else { 0 };
-    Some((Item::Effects { time, steps: vec![EffectStep::Report(report)] }, bytes))
+    match env.witnessed {
+        Some(time) => (Item::Effects { time, steps: vec![EffectStep::Report(report)] }, bytes),
+        None => (Item::UndatedReport(report), bytes),
+    }
 }
 
 pub fn handle_claim_report(
@@ -66,10 +73,8 @@ pub fn handle_claim_report(
         scheduler.distrust_sender(env.now, worker, AVOID_SENDER.first);
     }
     // A report that is dropped here is asked for again, or brought by its worker.
-    if is_sound
-        && tables.get(&report.key)?.is_some_and(|row| row.is_news(&report))
-        && let Some((item, bytes)) = report_item(env, report)
-    {
+    if is_sound && tables.get(&report.key)?.is_some_and(|row| row.is_news(&report)) {
+        let (item, bytes) = report_item(env, report);
         proposal.push_sized(item, bytes);
     }
     Ok(())
@@ -84,7 +89,7 @@ pub fn handle_brought_report(
     proposal: &mut Proposal,
     out: &mut Out,
 ) {
-    match Some(report).filter(ClaimReport::is_intact).and_then(|it| report_item(env, it)) {
+    match Some(report).filter(ClaimReport::is_intact).map(|it| report_item(env, it)) {
         None => out.reply(asker, Reply::Garbled),
         Some((item, bytes)) => {
             if proposal.questions.admit(env, asker, 0, out) {
@@ -158,6 +163,7 @@ impl Effects {
     ) {
         let Some(time) = env.witnessed else { return };
         let (now, mut steps) = (Now { wall: time.at, ..env.now }, Vec::new());
+        scheduler.advance_clock(env.now);
         for action in self.claims.poll(now, &env.view, scheduler) {
             match action {
                 Action::Log(step) => steps.push(step),

@@ -9,7 +9,7 @@ use twinrun_proto::{Moment, NodeId};
 
 use super::coordinator::Grant;
 use super::pacer::Pacer;
-use super::timing::{NO_WORKER, PERMIT_PAUSE, PERMIT_RETRY, RESULTS_EVERY};
+use super::timing::{AWAIT_PONG, NO_WORKER, PERMIT_PAUSE, PERMIT_RETRY, RESULTS_EVERY};
 
 /// How many of one shard's effects may be at a service at once, whatever its limits. It bounds
 /// how many an outage can leave unknown.
@@ -71,6 +71,9 @@ impl Queue {
         if policy.paused {
             self.pacer.ramp_up(now);
         }
+        if self.no_worker_until.is_some() && !policy.paused {
+            return 0;
+        }
         let granted = std::mem::take(&mut self.permits.granted) as usize;
         self.wanted(now, policy).min(if is_limited(policy) { granted } else { usize::MAX })
     }
@@ -80,9 +83,16 @@ impl Queue {
         self.pacer.ramp_up(now);
     }
 
+    /// Workers have been pinged, and should answer in a moment. The unused permits are kept until
+    /// then, or under a low limit each would come after the workers had fallen quiet again.
+    pub fn await_sender(&mut self, now: Moment, unused: usize) {
+        self.no_worker_until = Some(now + AWAIT_PONG);
+        self.permits.granted = unused as u32;
+    }
+
     /// The next demand for permits, if one is due.
     pub fn ask(&mut self, now: Moment, policy: ServicePolicy) -> Option<Ask> {
-        if self.ask_at(policy) > now {
+        if self.ask_at(policy) > now || self.permits.granted > 0 {
             return None;
         }
         let wanted = self.wanted(now, policy) as u32;
@@ -117,7 +127,7 @@ impl Queue {
         let claims = match (self.permits.granted, is_limited(policy)) {
             (0, true) => self.ask_at(policy),
             (0, false) => self.ready_at(policy),
-            _ => Moment::default(),
+            _ => self.no_worker_until.unwrap_or_default(),
         };
         results.min(claims)
     }

@@ -6,16 +6,18 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use twinrun_proto::admin::WaitReason;
-use twinrun_proto::effect::{Effect, EffectKey, Fate, Token};
+use twinrun_proto::effect::{Effect, EffectKey, Fate, Settlement, Token};
 use twinrun_proto::view::{Node, Role, ServicePolicy, Shape, View};
 use twinrun_proto::{Incarnation, InvocationId, Moment, NodeId, Now, ShardId, Timestamp};
+use twinrun_scheduler::Shortage;
 use twinrun_shard::AttemptResult;
 use twinrun_shard::entry::EffectStep;
 use twinrun_shard::rows::{EffectRow, OpenClaim, Progress, Stage};
 
 use super::claims::{Action, Claims, Workers};
-use super::coordinator::{Coordinator, Demand};
+use super::coordinator::{Coordinator, Demand, Grant};
 use super::pacer::Pacer;
+use super::queue::Queue;
 use super::senders::Senders;
 use super::timing::RESULTS_EVERY;
 
@@ -30,8 +32,12 @@ struct OneWorker {
 }
 
 impl Workers for OneWorker {
-    fn pick_sender(&mut self, _: Option<NodeId>) -> Option<(NodeId, Incarnation)> {
-        (!self.is_gone).then_some((NodeId(9), Incarnation(1)))
+    fn pick_sender(&mut self, _: Option<NodeId>) -> Result<(NodeId, Incarnation), Shortage> {
+        (!self.is_gone).then_some((NodeId(9), Incarnation(1))).ok_or(Shortage::Lasting)
+    }
+
+    fn is_down(&self, _: NodeId) -> bool {
+        self.is_gone
     }
 
     fn is_gone(&mut self, _: NodeId, _: Incarnation) -> bool {
@@ -63,6 +69,12 @@ fn a_leader_logs_what_each_row_needs_and_says_why_it_waits() {
         Token { worker: NodeId(9), incarnation: Incarnation(1), shard: SHARD, term: 1, number: 0 };
     let claims = vec![OpenClaim { token, granted: Timestamp(0), progress: Progress::Sending }];
     let claimed = EffectRow { claims, ..open.clone() };
+    let (by, note, settled_at) = Default::default();
+    let refunded = EffectRow {
+        stage: Stage::Settled(Settlement { performed: false, by, note, at: settled_at }),
+        claims: vec![OpenClaim { progress: Progress::Overdue, ..claimed.claims[0] }],
+        ..open.clone()
+    };
 
     for (row, policy, is_gone, ms, logged, reason) in [
         (&open, plain, false, 0, "claim", None),
@@ -75,6 +87,8 @@ fn a_leader_logs_what_each_row_needs_and_says_why_it_waits() {
         (&claimed, plain, false, 35_000, "", None),
         (&claimed, plain, false, 35_001, "overdue", None),
         (&claimed, plain, true, 0, "lost", None),
+        (&refunded, plain, false, 999_000, "", None),
+        (&refunded, plain, true, 999_000, "lost", None),
         (&inline, paused, false, 30_000, "", Some(Paused)),
         (&inline, paused, false, 30_001, "time out", Some(Paused)),
         (&inline, restored, false, 99_000, "", Some(Paused)),
@@ -102,6 +116,21 @@ fn a_leader_logs_what_each_row_needs_and_says_why_it_waits() {
         assert_eq!((&*steps, waits), (logged, reason), "{row:?} under {policy:?} at {ms} ms");
         assert!(claims.next_wake(&view) > at(ms).moment, "it would spin: {row:?}");
     }
+}
+
+#[test]
+fn a_permit_is_kept_while_quiet_workers_are_pinged() {
+    let policy = ServicePolicy { max_per_s: Some(1), ..ServicePolicy::default() };
+    let mut queue = Queue::new(at(0).moment);
+    queue.ready.push_back(row(Stage::Open).key);
+    let number = (1, queue.ask(at(0).moment, policy).unwrap().number);
+    queue.handle_grant(&Grant { service: "bank".into(), number, permits: 1 });
+    assert_eq!(queue.take_allowance(at(20).moment, policy, 1), 1);
+    queue.await_sender(at(20).moment, 1);
+    assert_eq!(queue.take_allowance(at(20).moment, policy, 1), 0);
+    assert!(queue.ask(at(20).moment, policy).is_none());
+    assert_eq!(queue.next_wake(policy), at(21).moment);
+    assert_eq!(queue.take_allowance(at(21).moment, policy, 1), 1);
 }
 
 /// Sends a backlog through a pacer, to a service that answers at once. Gives the milliseconds that

@@ -14,6 +14,8 @@ pub const FIRST_INQUIRY: Duration = ms(200);
 pub const SILENT_SENDER: Duration = ms(5000);
 /// How soon a leader looks again when it had no worker to send an effect.
 pub const NO_WORKER: Duration = ms(200);
+/// The same when the workers have only been quiet, and have just been pinged.
+pub const AWAIT_PONG: Duration = ms(1);
 
 /// How often a pace is adjusted. It is longer than most services take to answer, so that the
 /// answers to one pace are in before the next is chosen.

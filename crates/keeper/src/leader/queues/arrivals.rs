@@ -36,16 +36,24 @@ impl Queues {
         self.add_row(&ArrivingSend::new(id, &send));
     }
 
-    /// An operator may end this send, so it must run only if its row is still there.
+    /// An operator may end this send, so it must run only if its row is still there. It stays open
+    /// if it is in a run or a prelude.
     pub fn read_from_row(&mut self, id: SendId, to: &Entity) {
         let Some(queue) = self.entities.find(to.into()) else { return };
+        let mut was_open = false;
         for (_, send) in self.entities[queue].waiting_sends().flatten() {
-            if let WaitingSend::Fresh(slot) = *send
-                && self.open[slot].request.send_id() == Some(id)
-            {
-                self.open.discard(slot);
-                return *send = WaitingSend::Stored(id);
+            let (WaitingSend::Fresh(slot) | WaitingSend::Open(slot)) = *send else { continue };
+            let Invocation { request, is_away, .. } = &self.open[slot];
+            if request.send_id() == Some(id) && !is_away {
+                match std::mem::replace(send, WaitingSend::Stored(id)) {
+                    WaitingSend::Fresh(_) => self.open.discard(slot),
+                    _ => was_open = true,
+                }
+                break;
             }
+        }
+        if was_open {
+            self.dismiss(id.invocation());
         }
     }
 

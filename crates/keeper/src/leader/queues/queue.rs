@@ -68,7 +68,7 @@ pub trait Opener {
     /// Opens a send whose turn has come, and starts any prelude. `None` if it is not to run.
     fn open(&mut self, send: WaitingSend) -> Result<Option<Slot>, Damaged>;
 
-    /// Whether a send that is not open is for a handler that an operator has paused.
+    /// Whether a send is for a handler that an operator has paused.
     fn is_paused(&mut self, send: &WaitingSend) -> Result<bool, Damaged>;
 
     /// How many more sends of this class may be at the workers.
@@ -136,6 +136,11 @@ impl Queue {
         }
     }
 
+    /// A paused repair keeps its place at the front. This has the queue looked at when a pause ends.
+    pub fn await_resume(&mut self) {
+        self.paused.get_or_insert_default();
+    }
+
     /// Puts the paused sends back in line. Only repairs and open sends, which are older, stay ahead.
     pub fn resume(&mut self) {
         let Some(paused) = self.paused.take() else { return };
@@ -194,6 +199,11 @@ impl Queue {
             && steps.paused < LONGEST_RUN
             && let Some((sender, send)) = self.sends.pop_front()
         {
+            if sender.is_repair && open.is_paused(&send)? {
+                self.await_resume();
+                passed.push((sender, send));
+                continue;
+            }
             let is_behind_paused =
                 self.paused.as_ref().is_some_and(|it| it.senders.contains(&sender.entity));
             if !matches!(send, WaitingSend::Open(_))
@@ -329,6 +339,7 @@ mod tests {
             ("a1? a2! a3", 8, 8, ["", "a1? a2! a3"]),
             ("a1 a2 a3 a4 c1 c2 c3", 4, 8, ["a1 a2 c1 c2", "c3 a3 a4"]),
             ("a1 a2 a3", 8, 4, ["a1 a2", "a3"]),
+            ("a1 r1!", 8, 8, ["a1", "r1!"]),
             ("a1 c1", 8, 0, ["c1", ""]),
         ] {
             let (mut queue, mut script) = (

@@ -135,7 +135,7 @@ impl Queues {
                 Some(suspended) => opener.resume(resumed.insert(suspended))?,
             }),
         };
-        if paused > 0 && !had_paused {
+        if queue.paused.is_some() && !had_paused {
             self.with_paused_sends.push(id);
         }
         if slots.is_empty() {
@@ -238,6 +238,12 @@ impl Opening<'_> {
         while queue.sends.get(at).is_some_and(|(sender, _)| sender.is_repair)
             && let Some((sender, send)) = queue.sends.remove(at)
         {
+            if self.is_paused(&send)? {
+                queue.await_resume();
+                queue.sends.insert(at, (sender, send));
+                at += 1;
+                continue;
+            }
             let Some(slot) = self.open(send)? else { continue };
             if !self.get(slot).is_away {
                 return Ok(Some(slot));
@@ -296,7 +302,7 @@ impl Opener for Opening<'_> {
         let view = &self.env.view;
         Ok(match *send {
             _ if view.paused_handlers.is_empty() => false,
-            WaitingSend::Fresh(slot) => {
+            WaitingSend::Fresh(slot) | WaitingSend::Open(slot) => {
                 let request = &self.open[slot].request;
                 view.is_paused(request.entity(), request.handler())
             }
@@ -304,7 +310,6 @@ impl Opener for Opening<'_> {
                 .tables
                 .get(&QueuedKey(id))?
                 .is_some_and(|it| view.is_paused(&it.send.to, &it.send.handler)),
-            WaitingSend::Open(_) => false,
         })
     }
 

@@ -1,12 +1,14 @@
 //! Each case is a list of things that happen to one effect, and what must then be true of it.
 
+mod stages;
+
 use std::time::Duration;
 
 use bumpalo::Bump;
 use twinrun_proto::admin::AdminAnswer;
 use twinrun_proto::admin::EffectState::{self, Conflict, Orphaned, Pending, Settled, Unknown};
 use twinrun_proto::effect::Settlement;
-use twinrun_proto::request::{Origin, Subject};
+use twinrun_proto::request::{Origin, Request, Subject};
 use twinrun_proto::tape::Tape;
 use twinrun_proto::{BuildId, Incarnation, Seal, Timestamp};
 
@@ -34,6 +36,16 @@ enum Event {
     TimedOut,
     Waited(u64),
     Operator(bool),
+    /// A settlement with another note.
+    SecondOperator(bool),
+    Closed(bool),
+    /// The answer that is being judged, if any, says this.
+    Judged(bool),
+    /// The repair handler commits, having been told that the outcome is unknown.
+    Repaired,
+    RepairDeclined,
+    /// The repair handler makes an inline effect of its own.
+    RepairSuspended,
     Webhook(bool),
     Withheld,
     Restored,
@@ -65,34 +77,37 @@ struct Case {
     /// The claims that replicas have vouched for, and so the requests that may have been sent.
     claims: usize,
     refusals: usize,
+    /// How many calls of outcome handlers and repair handlers have been posted.
+    notices: usize,
 }
 
 impl Case {
     fn play(is_inline: bool, events: &[Event]) -> Self {
+        Self::play_at(Version::THIRD, is_inline, events)
+    }
+
+    fn play_at(version: Version, is_inline: bool, events: &[Event]) -> Self {
         let request = request(&account("ann"), "k");
         let key = EffectKey::new(SHARD, request.subject.id(), 0);
-        let mut case = Self { rig: Rig::new(), key, is_inline, index: 0, claims: 0, refusals: 0 };
-        let effect = Effect {
-            ordinal: 0,
-            service: "bank".into(),
-            request: "pay".into(),
-            timeout: TIMEOUT,
-            on_outcome: "told".into(),
-            on_orphan: Some("repair".into()),
-            memo: "{}".into(),
-            trace: None,
-        };
+        let (index, claims, refusals, notices) = Default::default();
+        let mut case = Self { rig: Rig::new(), key, is_inline, index, claims, refusals, notices };
+        case.rig.version = version;
         let arena = &Bump::new();
-        let (admitted, now) = (case.admit(request.subject.clone(), arena), case.rig.now);
-        let tape = Tape { began: now, turn: now, seed: [0; 16], prelude: None, events: Vec::new() };
-        case.with(|it| match is_inline {
-            true => assert!(
-                it.suspend(&admitted, request, BuildId(1), tape, effect, (0, Seal(0))).is_ok()
-            ),
-            false => _ = it.issue(&admitted, effect, Stage::Open).unwrap(),
-        });
+        let admitted = case.admit(request.subject.clone(), arena);
+        match is_inline {
+            true => case.suspend(&admitted, request),
+            false => _ = case.with(|it| it.issue(&admitted, payout(), Stage::Open).unwrap()),
+        }
         events.iter().for_each(|event| case.apply(event.clone()));
         case
+    }
+
+    fn suspend(&mut self, by: &Admitted, request: Request) {
+        let now = self.rig.now;
+        let tape = Tape { began: now, turn: now, seed: [0; 16], prelude: None, events: Vec::new() };
+        let suspend =
+            |it: &mut Effects| it.suspend(by, request, BuildId(1), tape, payout(), (0, Seal(0)));
+        assert!(self.with(suspend).is_ok());
     }
 
     fn apply(&mut self, event: Event) {
@@ -145,11 +160,47 @@ impl Case {
                 let seal = settlement.seal_for(key);
                 return self.ask(|it| it.settle(key, settlement, seal, Some(time)));
             }
-            Withheld => return self.ask(|it| it.withhold(key)),
+            SecondOperator(performed) => {
+                let settlement = Settlement { note: "by phone".into(), ..settlement(performed) };
+                let seal = settlement.seal_for(key);
+                return self.ask(|it| it.settle(key, settlement, seal, Some(time)));
+            }
+            Closed(performed) => {
+                let settlement = Settlement { note: "corrected".into(), ..settlement(performed) };
+                let seal = settlement.closing_seal_for(key);
+                return self.ask(|it| it.close(key, settlement, seal, Some(time)));
+            }
+            Judged(performed) => {
+                let Some(row) = self.row().filter(|row| row.is_judging) else { return };
+                return self.apply(match (row.stage.settlement(), performed) {
+                    (None, _) => Heard(Some(performed)),
+                    (Some(_), true) => Ruled(Ruling::Performed),
+                    (Some(_), false) => Ruled(Ruling::Refused),
+                });
+            }
+            Repaired | RepairDeclined | RepairSuspended => return self.repair(event),
+            Withheld => return self.ask(|it| it.withhold_at(key, Some(time))),
             Restored => return self.with(|it| it.restored(key)).unwrap(),
             Rejected => return drop(self.with(|it| it.orphan_inline_effects(&issuer)).unwrap()),
         };
         assert!(self.with(|it| it.take_steps(time, vec![step], |_, _| Ok(()))).is_ok());
+    }
+
+    /// It does nothing unless a repair handler is due to run.
+    fn repair(&mut self, event: Event) {
+        let (key, arena) = (self.key, &Bump::new());
+        let hold = self.rig.state.tables.hold(&account("ann")).unwrap();
+        if !hold.is_some_and(|it| it.suspended.is_none() && it.orphans.contains(&key)) {
+            return;
+        }
+        let request = notice(Purpose::Repair(key));
+        let repair = self.admit(request.subject.clone(), arena);
+        let findings = Findings { unknown: vec![Findings::NOTIFIED], ..Findings::default() };
+        match event {
+            Repaired => self.with(|it| it.apply_findings(&repair, &findings)).unwrap(),
+            RepairDeclined => self.with(|it| it.repair_declined(key)).unwrap(),
+            _ => self.suspend(&repair, request),
+        }
     }
 
     fn with<T>(&mut self, act: impl FnOnce(&mut Effects) -> T) -> T {
@@ -167,7 +218,13 @@ impl Case {
         };
         let mut cx = Context::new(entry, tables, Output::new(true, 0)).unwrap();
         let result = act(&mut Effects { cx: &mut cx, outbox });
+        outbox.flush(&mut cx);
         let (_, statements, _) = cx.output.into_parts();
+        for statement in &statements {
+            if let AnyStatement::Batch(batch) = statement {
+                self.notices += batch.sends().count();
+            }
+        }
         self.claims += statements.iter().filter(|it| matches!(it, AnyStatement::Claim(_))).count();
         result
     }
@@ -188,14 +245,7 @@ impl Case {
         let is_orphan = self.state() == Some(Orphaned);
         let purpose =
             if is_orphan { Purpose::Repair(self.key) } else { Purpose::Outcome(self.key) };
-        let origin = Origin::Send {
-            from: SHARD,
-            to: SHARD,
-            epoch: twinrun_proto::stream::Epoch(1),
-            position: 0,
-            purpose,
-        };
-        self.admit(Subject { entity: account("ann"), origin, seal: Seal(0) }, arena)
+        self.admit(notice(purpose).subject, arena)
     }
 
     fn row(&mut self) -> Option<EffectRow> {
@@ -214,6 +264,26 @@ impl Case {
     }
 }
 
+fn payout() -> Effect {
+    Effect {
+        ordinal: 0,
+        service: "bank".into(),
+        request: "pay".into(),
+        timeout: TIMEOUT,
+        on_outcome: "told".into(),
+        on_orphan: Some("repair".into()),
+        memo: "{}".into(),
+        trace: None,
+    }
+}
+
+/// The first send of the shard.
+fn notice(purpose: Purpose) -> Request {
+    let epoch = twinrun_proto::stream::Epoch(1);
+    let origin = Origin::Send { from: SHARD, to: SHARD, epoch, position: 0, purpose };
+    Request::new(account("ann"), origin, "told".into(), "".into())
+}
+
 fn settlement(performed: bool) -> Settlement {
     Settlement { performed, by: "op".into(), note: String::new(), at: Timestamp(0) }
 }
@@ -221,7 +291,6 @@ fn settlement(performed: bool) -> Settlement {
 #[test]
 fn inline_effects_are_issued_in_any_order_and_each_only_once() {
     let mut case = Case::play(true, &[]);
-    case.rig.version = twinrun_proto::version::Version::THIRD;
     let first = case.rig.state.tables.get(&case.key).unwrap().unwrap().effect;
     let issued = [2, 1, 0, 2].map(|ordinal| {
         let (request, arena) = (request(&account("ann"), "k"), &Bump::new());
@@ -297,7 +366,8 @@ fn an_effect_ends_closed_or_listed() {
         (doubted(&[Operator(true), answered(0), Ruled(Ruling::Performed)]), Some(Settled)),
         (doubted(&[Operator(true), answered(0), Ruled(Ruling::Refused)]), Some(Conflict)),
         (doubted(&[Operator(true), unsent(0)]), Some(Conflict)),
-        (doubted(&[Operator(true), unsent(0), Operator(true)]), Some(Settled)),
+        (doubted(&[Operator(true), unsent(0), Operator(true)]), Some(Conflict)),
+        (doubted(&[Operator(true), unsent(0), Closed(true)]), Some(Settled)),
         (doubted(&[Operator(false), Webhook(true)]), Some(Conflict)),
         (doubted(&[Webhook(false)]), Some(Unknown)),
         (doubted(&[Webhook(false), TimedOut]), Some(Settled)),
