@@ -8,7 +8,8 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::io::retry_on_intr;
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use twinrun_net::provision::{Folder, private_folder};
 
 use crate::plan::{Plan, config_folder, log_file};
@@ -126,10 +127,17 @@ impl Cluster {
         }
     }
 
-    /// Such as [`Signal::STOP`], [`Signal::CONT`] or [`Signal::TERM`].
+    /// Such as [`Signal::STOP`], [`Signal::CONT`] or [`Signal::TERM`]. A stop has taken effect when this returns.
     pub fn signal(&self, name: &str, signal: Signal) -> anyhow::Result<()> {
         let child = self.running.get(name).with_context(|| format!("{name} is not running"))?;
-        Ok(kill_process(Pid::from_child(child), signal)?)
+        let pid = Pid::from_child(child);
+        kill_process(pid, signal)?;
+        if signal == Signal::STOP {
+            // Each thread stops only when it next runs, and until then can still vote or answer.
+            let stopped = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+            retry_on_intr(|| waitid(WaitId::Pid(pid), stopped))?;
+        }
+        Ok(())
     }
 
     /// Sends SIGKILL, if the node still runs, and waits until it is gone.

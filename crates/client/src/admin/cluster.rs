@@ -131,10 +131,8 @@ impl Admin {
     pub async fn placement(&self, entity: &Entity) -> Placement {
         let shard = self.client.view().shard_of(entity);
         if self.client.leader(shard).is_none() {
-            // A lane names its leaders right after its view, so those precede a second answer.
-            for _ in 0..2 {
-                _ = self.hasty.ask(Question::View(Destination::Leader(shard))).await;
-            }
+            // Only the shard's own lane names its leader, and it does so before it answers a read.
+            _ = self.hasty.ask(Question::Read(entity.clone())).await;
         }
         let view = self.client.view();
         Placement {

@@ -1,19 +1,23 @@
 //! The command line, as a person and a script use it.
 
-use std::process::Command;
+use std::process::{Command, ExitStatus};
 
 use serde_json::{Value, json};
 
 use crate::rig::{PROGRAM, Rig, eventually};
 
-/// Checks the exit status, and returns standard output and then standard error.
-#[track_caller]
-pub fn run(rig: &Rig, status: i32, line: &str) -> String {
+/// Gives the exit status, with standard output and then standard error.
+fn command(rig: &Rig, line: &str) -> (ExitStatus, String) {
     let mut command = Command::new(PROGRAM);
     command.args(line.split(' ')).current_dir(rig.dir()).env_remove("TWINRUN_TOKEN");
     let output = command.env("TWINRUN_CLUSTER", ".").env("USER", "ops").output().unwrap();
-    let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
-    assert_eq!(output.status.code(), Some(status), "{line}: {text}");
+    (output.status, String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+}
+
+#[track_caller]
+pub fn run(rig: &Rig, status: i32, line: &str) -> String {
+    let (ended, text) = command(rig, line);
+    assert_eq!(ended.code(), Some(status), "{line}: {text}");
     assert!(!text.contains(&rig.token()));
     text
 }
@@ -37,6 +41,7 @@ fn each_ending_has_its_exit_status_and_the_json_of_the_http_api() {
 
     std::fs::write(rig.dir().join("wrong"), "wrong").unwrap();
     std::fs::write(rig.dir().join("read"), rig.new_token("read")).unwrap();
+    run(&rig, 0, "handler pause account/transfer");
     for (status, code, line) in [
         (2, "key_reused", r#"invoke account/alice deposit {"amount":6} --key d"#),
         (2, "bad_request", "invoke account/alice deposit {"),
@@ -46,7 +51,7 @@ fn each_ending_has_its_exit_status_and_the_json_of_the_http_api() {
         (5, "handler_failed", "invoke specimen/s panic"),
         (6, "unauthorized", "status --token-file wrong"),
         (6, "forbidden", "service pause bank --token-file read"),
-        (75, "unavailable", "get account/alice --wait 0"),
+        (75, "unavailable", r#"invoke account/alice transfer {"to":"bob","amount":1} --wait 0.2"#),
     ] {
         assert_eq!(json(&rig, status, line)["code"], code);
     }
@@ -59,8 +64,13 @@ fn each_ending_has_its_exit_status_and_the_json_of_the_http_api() {
     assert!(run(&rig, 0, &format!("build activate {}", &build[..6])).contains("active"));
     assert!(run(&rig, 1, "build rollback").contains("before"));
     assert_eq!(run(&rig, 0, "sends"), "none\n");
-    run(&rig, 0, "fault inject worker-0 clock_skew --ms -5");
-    let listed = json(&rig, 0, "fault");
+    // These name the nodes that are too slow to answer, and do not wait for them.
+    eventually("the fault is injected", || {
+        command(&rig, "fault inject worker-0 clock_skew --ms -5").0.success().then_some(())
+    });
+    let listed = eventually("every node lists its faults", || {
+        Some(json(&rig, 0, "fault")).filter(|listed| listed["unreachable"] == json!([]))
+    });
     assert_eq!(listed["faults"][0]["ms"], -5, "{listed}");
     run(&rig, 0, "fault clear");
     assert!(run(&rig, 0, "completions bash").contains("settle-file"));

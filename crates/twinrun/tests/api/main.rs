@@ -3,6 +3,7 @@
 mod bad_requests;
 mod cancel;
 mod cli;
+mod faults;
 mod history;
 mod keys;
 mod ledger;

@@ -1,9 +1,9 @@
 //! What the API says while nodes are dead, paused or corrupt.
 
-use serde_json::json;
+use serde_json::{Value, json};
 use twinrun_local::Signal;
 
-use crate::rig::{Rig, eventually};
+use crate::rig::{Answer, Rig, eventually};
 
 fn await_state(rig: &Rig, node: &str, state: &str) {
     eventually(&format!("{node} is {state}"), || (rig.state_of(node) == state).then_some(()));
@@ -26,11 +26,19 @@ fn a_paused_leader_and_a_dead_worker_block_nothing() {
     await_state(&rig, &paused, "down");
     await_state(&rig, "worker-0", "down");
     await_state(&rig, "worker-1", "up");
-    let injected =
-        rig.post("/v1/faults", json!({"node": "workers", "kind": "stall", "ms": 1})).ok();
-    assert_eq!(injected["unreachable"], json!(["worker-0"]));
-    assert_eq!(rig.await_list("/v1/faults", "faults", 5)[0]["ms"], 1);
-    assert_eq!(rig.get("/v1/faults").ok()["unreachable"], json!([paused, "worker-0"]));
+    // On a busy host a sound node can be too slow as well.
+    let misses =
+        |answer: Answer, nodes: Value| Some(answer.ok()).filter(|it| it["unreachable"] == nodes);
+    let listed = eventually("the fault reaches all but the dead worker", || {
+        misses(rig.request("DELETE", "/v1/faults").send(""), json!([paused, "worker-0"]))?;
+        let order = json!({"node": "workers", "kind": "stall", "ms": 1});
+        misses(rig.post("/v1/faults", order), json!(["worker-0"]))?;
+        misses(rig.get("/v1/faults"), json!([paused, "worker-0"]))
+    });
+    assert_eq!(
+        (listed["faults"].as_array().unwrap().len(), &listed["faults"][0]["ms"]),
+        (5, &json!(1))
+    );
     rig.post("/v1/faults", json!({"node": "worker-0", "kind": "cut"})).problem(
         503,
         "unavailable",
@@ -81,11 +89,11 @@ fn a_leader_that_damages_its_replies_is_found_out_by_whoever_relays_them() {
     let rig = Rig::faulty(2, 4);
     rig.fund("alice", 10);
     let leader = rig.get("/v1/placement/account/alice").ok()["leader"].clone();
-    rig.post("/v1/faults", json!({"node": leader, "kind": "flip_reply"})).ok();
+    rig.inject(json!({"node": leader, "kind": "flip_reply"}));
     for n in 1..=9 {
         let deposit = rig.invoke("account/alice/deposit", &n.to_string(), json!({"amount": 1}));
         assert_eq!(deposit.ok()["result"], json!({"balance": 10 + n}));
         assert_eq!(rig.balance("alice"), 10 + n);
     }
-    assert_ne!(rig.get("/v1/faults").ok()["faults"][0]["fired"], 0);
+    assert_ne!(rig.faults_fired(), 0);
 }

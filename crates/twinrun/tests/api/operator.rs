@@ -72,11 +72,7 @@ fn a_paused_service_holds_its_effects_and_cursors_list_each_once() {
 fn a_send_that_cannot_commit_is_pending_and_listed() {
     let rig = Rig::faulty(2, 8);
     rig.fund("alice", 10);
-    rig.post(
-        "/v1/faults",
-        json!({"node": "workers", "kind": "flip_write", "entity": "account/bob"}),
-    )
-    .ok();
+    rig.inject(json!({"node": "workers", "kind": "flip_write", "entity": "account/bob"}));
     let body = json!({"to": "bob", "amount": 4});
     let answer = eventually("the debit commits", || {
         let transfer = rig.invocation("account/alice/transfer", "t").header("prefer", "wait=1");
@@ -85,7 +81,7 @@ fn a_send_that_cannot_commit_is_pending_and_listed() {
     assert_eq!((answer.status, &answer.body["sends"]), (202, &json!("pending")));
     assert_eq!(rig.await_list("/v1/sends?state=parked", "sends", 1)[0]["to"], "account/bob");
 
-    rig.request("DELETE", "/v1/faults").send("").ok();
+    rig.clear_faults();
     rig.invoke("account/alice/transfer", "t", body).ok();
     assert_eq!([rig.balance("alice"), rig.balance("bob")], [6, 4]);
 }

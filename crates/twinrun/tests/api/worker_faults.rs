@@ -7,18 +7,6 @@ use twinrun_mocks::bank::Action;
 
 use crate::rig::{Rig, eventually};
 
-/// A node that answers too late is left out of the list, and its faults with it.
-fn fired(rig: &Rig) -> u64 {
-    let faults = eventually("every node lists its faults", || {
-        Some(rig.get("/v1/faults").ok()).filter(|faults| faults["unreachable"] == json!([]))
-    });
-    faults["faults"].as_array().unwrap().iter().map(|it| it["fired"].as_u64().unwrap()).sum()
-}
-
-fn clear(rig: &Rig) {
-    assert_eq!(rig.request("DELETE", "/v1/faults").send("").ok()["unreachable"], json!([]));
-}
-
 fn counter(rig: &Rig, name: &str) -> u64 {
     rig.get("/v1/cluster").ok()["counters"][name].as_u64().unwrap()
 }
@@ -42,12 +30,11 @@ fn corrupt_one_copy(rig: &Rig, kind: &str, handler: &str, body: &Value) -> (Stri
             rig.invoke(&format!("account/{account}/deposit"), "funds", json!({"amount": 100}));
         let (worker, entity) =
             (funded.ok()["copies"][round % 2].clone(), format!("account/{account}"));
-        rig.post("/v1/faults", json!({"node": worker, "kind": kind, "count": 1, "entity": entity}))
-            .ok();
+        rig.inject(json!({"node": worker, "kind": kind, "count": 1, "entity": entity}));
         let abandoned = counter(rig, "abandoned");
         let answer = rig.invoke(&format!("{entity}/{handler}"), "k", body.clone()).ok();
-        let (has_fired, is_retried) = (fired(rig) == 1, answer["attempts"] != 1);
-        clear(rig);
+        let (has_fired, is_retried) = (rig.faults_fired() == 1, answer["attempts"] != 1);
+        rig.clear_faults();
         if has_fired && !is_retried {
             // The corrupt copy was late, and was replaced before anything was compared.
             let is_left_out = !answer["copies"].as_array().unwrap().contains(&worker);
@@ -85,23 +72,14 @@ fn one_corrupt_copy_is_caught_and_retried(copies: u8) {
 /// An effect that was damaged after the copies agreed is never sent, and a damaged answer is never
 /// believed.
 fn damage_around_an_effect_is_caught(copies: u8) {
-    const WORKERS: usize = 6;
     for kind in ["flip_effect", "flip_outcome"] {
-        let rig = Rig::faulty(copies, WORKERS);
+        let rig = Rig::faulty(copies, 6);
         rig.fund("alice", 100);
-        let order = json!({"node": "workers", "kind": kind, "count": 1});
-        // Any worker may be the one that sends the effect, so the fault must reach them all.
-        let reach = eventually("every worker has the fault", || {
-            let reach = rig.post("/v1/faults", order.clone()).ok();
-            if reach["nodes"].as_array().unwrap().len() < WORKERS {
-                clear(&rig);
-                return None;
-            }
-            Some(reach)
-        });
+        // Any worker may be the one that sends the effect.
+        rig.inject(json!({"node": "workers", "kind": kind, "count": 1}));
         let body = json!({"amount": 30, "destination": "iban"});
         let result = rig.invoke("account/alice/payout_now", "k", body).ok()["result"].clone();
-        assert!(fired(&rig) > 0, "{kind} reached {reach}: {}", rig.get("/v1/faults").ok());
+        assert!(rig.faults_fired() > 0, "{kind}: {}", rig.get("/v1/faults").ok());
         assert_eq!(result, json!({"balance": 70, "outcome": "paid"}), "{kind}");
         assert_eq!(paid(&rig, "alice"), [30], "{kind}");
     }
@@ -110,7 +88,7 @@ fn damage_around_an_effect_is_caught(copies: u8) {
 fn corruption_everywhere_is_rejected_for_good(copies: u8) {
     let rig = Rig::faulty(copies, 15);
     rig.fund("alice", 100);
-    rig.post("/v1/faults", json!({"node": "workers", "kind": "flip_write", "rate": 1})).ok();
+    rig.inject(json!({"node": "workers", "kind": "flip_write", "rate": 1}));
     let transfer = || rig.invoke("account/alice/transfer", "k", json!({"to": "bob", "amount": 1}));
     let rejection = transfer().problem(500, "diverged", "disagreed");
     assert_eq!((&rejection["attempts"], &rejection["effects"]), (&json!(4), &json!([])));
@@ -118,7 +96,7 @@ fn corruption_everywhere_is_rejected_for_good(copies: u8) {
     let workers: BTreeSet<_> = crews.iter().flatten().collect();
     assert_eq!((crews.len(), workers.len()), (4, 4 * usize::from(copies)), "{crews:?}");
 
-    clear(&rig);
+    rig.clear_faults();
     assert_eq!(transfer().problem(500, "diverged", ""), rejection);
     assert_eq!(rig.get("/v1/entities/account/alice/invocations/k").body, rejection);
     let alice = rig.get("/v1/entities/account/alice").ok();
@@ -131,7 +109,7 @@ fn corruption_everywhere_is_rejected_for_good(copies: u8) {
 fn a_payout_whose_handler_never_agrees_is_named_and_debited(copies: u8) {
     let rig = Rig::faulty(copies, 12);
     rig.fund("alice", 100);
-    rig.post("/v1/faults", json!({"node": "workers", "kind": "flip_late"})).ok();
+    rig.inject(json!({"node": "workers", "kind": "flip_late"}));
     let body = json!({"amount": 30, "destination": "iban"});
     let rejection = rig.invoke("account/alice/payout_now", "k", body).problem(500, "diverged", "");
     assert_eq!(rejection["effects"].as_array().unwrap().len(), 1);

@@ -1,0 +1,13 @@
+# Three tests failed now and then
+
+**Found by** CI, and by models that ran the suite on a busy host.
+
+| Test | Cause | Fix |
+| --- | --- | --- |
+| `each_ending_has_its_exit_status_and_the_json_of_the_http_api` | The system. CI's log shows that `get --placement` named no leader. A new client waited for two views, on the belief that the leader's name comes between them. Another lane can answer those. | It waits for a read of the entity, which the shard's own lane answers after naming its leader. |
+| The same | The test. It expected `--wait 0` to lose a race with the answer. | It invokes a paused handler, which can only end with exit 75. |
+| `with_no_quorum_the_outcome_is_unknown_and_a_repeat_finds_it` | The rig. SIGSTOP stops each thread only when it next runs, so a "paused" keeper could still vote. | `Cluster::signal` waits until the kernel reports the stop. That covers every test that pauses a node through it. |
+| `damage_around_an_effect_is_caught` | The test. An order for a fault lists the nodes that took over 1.8 s as unreachable, as documented, and the test expected none. | The API tests repeat such an order until every node has answered. |
+
+A fourth, `two_accounts_that_wait_for_a_silent_bank_hold_up_nobody_else` in the simulator, passed only on its one seed. Its shard split by itself, and a handover can take longer than the test's 20 ms. It is about accounts that share a shard, so it now
+runs with that split off, and on five seeds. `no_call_waits_long_for_a_split` bounds the wait for a handover.
