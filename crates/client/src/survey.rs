@@ -142,7 +142,10 @@ pub async fn found(
 
 async fn tell(dialer: &Dialer, address: &str) -> Result<Witness, DialError> {
     let (keeper, standing) = ask(dialer, address, StandingAsk::Tell, ANSWER_TIME).await?;
-    let standing = standing.map_err(|why| DialError::Lost(why.to_string()))?;
+    let standing = standing.map_err(|why| match why {
+        NotFounded::MayNotRead => DialError::Rejected(why.to_string()),
+        _ => DialError::Lost(why.to_string()),
+    })?;
     Ok(Witness { keeper, address: address.into(), standing })
 }
 

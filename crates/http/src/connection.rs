@@ -47,6 +47,7 @@ pub async fn serve_until<'a>(
             biased;
             served = &mut connection => served,
             () = closing => {
+                io.close();
                 connection.as_mut().graceful_shutdown();
                 return drop(connection.await);
             }

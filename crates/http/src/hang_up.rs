@@ -18,17 +18,26 @@ struct Shared<S> {
     stream: S,
     /// The start of a pipelined request, which the watch has read.
     early: Option<u8>,
+    is_closing: bool,
 }
 
 impl<S: AsyncRead + Unpin> Watched<S> {
     pub fn new(stream: S) -> Self {
-        Self(Mutex::new(Shared { stream, early: None }))
+        Self(Mutex::new(Shared { stream, early: None, is_closing: false }))
     }
 
-    /// Resolves once the caller has closed its side. Await it only after the request's body is read.
+    /// Ends the watch, for a server that stops. The caller must then poll the request again.
+    pub fn close(&self) {
+        self.0.lock().is_closing = true;
+    }
+
+    /// Resolves once the caller has closed its side, or the server stops. Await it only after the request's body is read.
     pub async fn hung_up(&self) {
         poll_fn(|cx| {
             let (mut shared, mut byte) = (self.0.lock(), [0]);
+            if shared.is_closing {
+                return Poll::Ready(());
+            }
             if shared.early.is_none() {
                 let mut buffer = ReadBuf::new(&mut byte);
                 let read = ready!(Pin::new(&mut shared.stream).poll_read(cx, &mut buffer));

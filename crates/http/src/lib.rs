@@ -85,7 +85,21 @@ impl Api {
             is_body_read |= route.scope().is_some();
             let request = Request::new(&head, body).inspect_err(|_| is_damaged = true)?;
             request.check_parameters(route.parameters())?;
-            self.answer(route, request, hung_up).await
+            // The token may have been withdrawn while the body came, or while the request waited.
+            self.route(caller, &head)?;
+            let is_write = !matches!(head.method, Method::GET | Method::HEAD)
+                && !matches!(route, Route::Changes { .. });
+            let answer = self.answer(route, request, hung_up).await;
+            match self.route(caller, &head) {
+                Ok(_) => answer,
+                // A 401 or a 403 would say that nothing ran.
+                Err(_) if is_write => {
+                    let why =
+                        "the token was withdrawn while this ran, and its outcome is not shown";
+                    Err(Problem::new(Code::Unavailable, why))
+                }
+                Err(denial) => Err(denial),
+            }
         };
         let mut response = answered.await.unwrap_or_else(Response::from);
         if head.method == Method::HEAD {

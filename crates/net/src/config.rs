@@ -11,7 +11,7 @@ use twinrun_proto::slots::{SlotMap, Split};
 use twinrun_proto::view::{Node, REPLICAS, Role, View};
 use twinrun_proto::{Name, Seal};
 
-use crate::{Identity, Scope, TokenDigest};
+use crate::{Identity, Scope, Token, TokenDigest};
 
 pub const KEEPER_PORT: u16 = 7400;
 pub const WORKER_PORT: u16 = 7500;
@@ -89,7 +89,8 @@ impl Config {
     pub fn parse(text: &str) -> Result<Self, Mistake> {
         let at = |span: Range<usize>, fix: String| {
             let line = 1 + text.bytes().take(span.start).filter(|byte| *byte == b'\n').count();
-            Mistake { line, fix }
+            // The parser quotes a value that is in the wrong place.
+            Mistake { line, fix: Token::redact(&fix) }
         };
         let written: Written = toml::from_str(text)
             .map_err(|error| at(error.span().unwrap_or_default(), error.message().into()))?;

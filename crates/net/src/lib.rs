@@ -35,6 +35,7 @@ mod socket;
 mod throttle;
 mod tls;
 mod token;
+mod withdrawals;
 mod writing;
 
 pub use authority::Authority;

@@ -32,7 +32,7 @@ pub struct NodeArgs {
     /// This node's key and certificate, from `twinrun init`. They give its name.
     #[arg(long, value_name = "FILE", env = "TWINRUN_CREDENTIALS")]
     pub credentials: PathBuf,
-    /// The cluster's configuration file. Keepers need it.
+    /// The cluster's configuration file, which every node needs.
     #[arg(long, value_name = "FILE", env = "TWINRUN_CONFIG")]
     pub config: Option<PathBuf>,
     /// A keeper through which to join. Repeat it, in case one is down.
@@ -99,6 +99,10 @@ impl Node {
         role: Role,
         https: Option<PathBuf>,
     ) -> anyhow::Result<Self> {
+        ensure!(
+            args.config.is_some(),
+            "a node needs --config, which says whom it must no longer trust; `twinrun init` makes the file"
+        );
         let files = Files { credentials: args.credentials.clone(), config: args.config, https };
         let access = files.follow()?;
         let loaded = access.borrow().clone();
@@ -110,7 +114,6 @@ impl Node {
         let mut seeds = args.seeds;
         seeds.extend(loaded.config.iter().flat_map(|config| config.seeds.clone()));
         seeds.extend(founders().map(|founder| founder.address.clone()));
-        ensure!(!seeds.is_empty(), "pass --seed with a keeper's address, or --config");
 
         let advertise = args.advertise.or_else(|| Some(founder?.address.clone()));
         let listen =

@@ -151,6 +151,14 @@ impl Folder {
     pub fn revoke(&self, name_or_serial: &str) -> anyhow::Result<()> {
         check_identifier("node name or serial number", name_or_serial)?;
         self.config()?;
+        let is_serial = hex::decode(name_or_serial).is_ok_and(|it| it.len() == size_of::<u64>());
+        ensure!(
+            is_serial || self.credentials_file(name_or_serial).try_exists()?,
+            "{name_or_serial} is neither a serial number nor a node with credentials in {}; if its \
+             file was moved away, add its name to `revoked` in {} by hand",
+            self.0.join("nodes").display(),
+            self.config_file().display()
+        );
         let mut document: toml_edit::DocumentMut = files::read(&self.config_file())?.parse()?;
         let revoked = document.entry("revoked").or_insert(toml_edit::Array::new().into());
         revoked.as_array_mut().context("`revoked` must be a list")?.push(name_or_serial);

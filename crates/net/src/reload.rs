@@ -14,7 +14,7 @@ use tokio::sync::watch;
 use crate::access::Access;
 use crate::config::{Config, FOUNDING};
 use crate::tls::{self, Credentials};
-use crate::{Identity, files};
+use crate::{Identity, files, withdrawals};
 
 const POLL: Duration = Duration::from_secs(1);
 const SETTLING: Duration = Duration::from_millis(200);
@@ -134,16 +134,16 @@ fn parse_config(text: &str) -> anyhow::Result<Config> {
 }
 
 fn reconfigure(access: &mut Access, text: &str) -> anyhow::Result<()> {
-    let new = parse_config(text)?;
-    if let Some(old) = access.config.as_mut().filter(|it| it.founding_seal() != new.founding_seal())
-    {
-        // This may be another cluster's file, so it grants nothing. What it withdraws is withdrawn.
-        old.tokens.retain(|grant| new.tokens.contains(grant));
-        old.revoked.retain(|name| !new.revoked.contains(name));
-        old.revoked.extend(new.revoked);
-        anyhow::bail!("{FOUNDING} cannot change; put them back");
-    }
-    access.config = Some(new);
+    let config = access.config.as_mut().expect("a file is followed only once it has loaded");
+    let usable = parse_config(text).and_then(|new| {
+        // It may be another cluster's file.
+        ensure!(
+            new.founding_seal() == config.founding_seal(),
+            "{FOUNDING} cannot change; put them back"
+        );
+        Ok(new)
+    });
+    *config = usable.inspect_err(|_| withdrawals::apply(config, text))?;
     Ok(())
 }
 

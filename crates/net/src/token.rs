@@ -42,6 +42,8 @@ impl fmt::Display for Scope {
     }
 }
 
+const PREFIX: &str = "twr_";
+
 /// A secret. Formatting it does not show it.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(transparent)]
@@ -49,7 +51,15 @@ pub struct Token(String);
 
 impl Token {
     pub fn generate() -> Self {
-        Self(format!("twr_{}", hex::encode(rand::random::<[u8; 32]>())))
+        Self(format!("{PREFIX}{}", hex::encode(rand::random::<[u8; 32]>())))
+    }
+
+    /// The text with the secret part of each token left out.
+    pub(crate) fn redact(text: &str) -> String {
+        let mut pieces = text.split(PREFIX);
+        let first = pieces.next().unwrap_or_default().to_owned();
+        let rests = pieces.map(|it| it.trim_start_matches(|c: char| c.is_ascii_hexdigit()));
+        rests.fold(first, |text, rest| format!("{text}{PREFIX}...{rest}"))
     }
 
     pub fn expose(&self) -> &str {

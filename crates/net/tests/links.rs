@@ -358,6 +358,50 @@ async fn a_deleted_token_is_refused_whatever_else_cannot_be_reloaded() {
 }
 
 #[tokio::test]
+async fn a_faulty_file_withdraws_what_it_no_longer_has_and_nothing_else() {
+    type Withdraw = fn(&str) -> String;
+    let withdrawals: [Withdraw; 3] = [
+        |_| String::new(),
+        |entry| entry.replace('\n', "\n# "),
+        |entry| entry.replace("admin", "read"),
+    ];
+    let mut cases = Vec::new();
+    for (mistake, withdraw) in
+        ["copeis = 3", "copies = [[", "seeds = \"a"].into_iter().zip(withdrawals)
+    {
+        let (mut cluster, leaked) = (Cluster::new(), Token::generate());
+        let sound = cluster.config.render();
+        let entry = format!("\n[[tokens]]\nscope = \"admin\"\nsha256 = \"{}\"\n", leaked.digest());
+        cluster.config = Config::parse(&(sound.clone() + &entry)).unwrap();
+        cluster.save();
+        let (node, _) = cluster.start(Role::Keeper, "keeper").await;
+        assert_eq!(node.scope_of(leaked.expose()), Some(Scope::Admin));
+        let faulty = format!("revoked = [\n'stolen',\n{mistake}\n{sound}{}", withdraw(&entry));
+        files::replace(&cluster.dir.path().join("twinrun.toml"), faulty).unwrap();
+        cases.push((cluster, node, leaked));
+    }
+    let deadline = std::time::Instant::now() + Duration::from_secs(30);
+    for (cluster, node, leaked) in cases {
+        while node.rejected_files() == 0 {
+            assert!(std::time::Instant::now() < deadline);
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        assert_eq!(node.scope_of(leaked.expose()), None);
+        assert_eq!(node.scope_of(cluster.token.expose()), Some(Scope::Invoke));
+        assert_eq!(node.config().unwrap().revoked, ["stolen"]);
+    }
+}
+
+#[test]
+fn a_worker_does_not_start_without_the_list_of_revoked_nodes() {
+    let cluster = Cluster::new();
+    let credentials = cluster.issue(Role::Worker, "worker");
+    let args = NodeArgs { credentials, seeds: vec!["127.0.0.1:1".into()], ..NodeArgs::default() };
+    let refusal = Node::start(args, Role::Worker).err().unwrap().to_string();
+    assert!(refusal.contains("needs --config"), "{refusal}");
+}
+
+#[tokio::test]
 async fn links_that_stall_hold_no_more_than_their_budget_and_give_way() {
     let cluster = Cluster::new();
     let (_, mut keeper) = cluster.start(Role::Keeper, "keeper").await;
@@ -398,6 +442,8 @@ fn a_mistake_in_the_configuration_names_its_line_and_its_fix() {
         ("\"keeper-3\"", "'keeper-2'", "give each its own"),
         ("\"invoke\"", "\"write\"", "`admin`"),
         (&digest, cluster.token.expose(), "not the token itself"),
+        ("\"invoke\"", &format!("'{}'", cluster.token.expose()), "`admin`"),
+        ("shards = 12", &format!("{} = 1", cluster.token.expose()), "`shards`"),
     ] {
         let text = text.replace(right, wrong);
         let line = 1 + text.lines().position(|line| line.contains(wrong)).unwrap();

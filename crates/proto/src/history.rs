@@ -113,6 +113,8 @@ pub enum NotFounded {
     Forbidden,
     #[error("{0}")]
     Refused(String),
+    #[error("this needs the read scope")]
+    MayNotRead,
 }
 
 impl Standing {

@@ -297,11 +297,14 @@ async fn answer(
 ) {
     let may_found =
         link.peer == Peer::Client(Scope::Admin) || link.peer.role() == Some(Role::Keeper);
+    let may_read = !matches!(link.peer, Peer::Client(scope) if !scope.includes(Scope::Read));
     let (sender, mut receiver) = link.split();
     match timeout(ASK_TIME, receiver.recv()).await {
         Ok(Ok(StandingAsk::Found)) if !may_found => {
             sender.send(&Sealed::new(Err(NotFounded::Forbidden)));
         }
+        // A standing holds the whole view.
+        Ok(Ok(_)) if !may_read => _ = sender.send(&Sealed::new(Err(NotFounded::MayNotRead))),
         Ok(Ok(ask)) => _ = sender.send(&Sealed::new(reply(ask).await)),
         _ => return,
     }

@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use tokio::sync::watch;
 use tokio::time::timeout;
 use twinrun_net::{Listener, Node, Purpose, shutdown_signal};
@@ -27,7 +27,6 @@ const DRAIN_TIME: Duration = Duration::from_secs(10);
 pub fn run(args: Args) -> anyhow::Result<()> {
     twinrun_net::logging::init();
     threads::stop_on_panic(http::THREAD_NAME);
-    ensure!(args.node.config.is_some(), "a keeper needs --config; `twinrun init` makes the file");
     twinrun_net::allow_many_sockets()?;
     let https = args.https_certificate.clone();
     let node = Node::start_with_https(args.node.clone(), Role::Keeper, https)?;

@@ -21,7 +21,7 @@ pub async fn run(target: &Target, output: Output) -> anyhow::Result<()> {
             let code = match why {
                 NotFounded::Already { .. } | NotFounded::Refused(_) => Code::Conflict,
                 NotFounded::Unreachable(_) => Code::Unavailable,
-                NotFounded::Forbidden => Code::Forbidden,
+                NotFounded::Forbidden | NotFounded::MayNotRead => Code::Forbidden,
             };
             return Err(Problem::new(code, why).into());
         }

@@ -1,5 +1,6 @@
 //! A real cluster, driven from outside: by HTTP, by the Rust client and by the command line.
 
+mod access;
 mod bad_requests;
 mod cancel;
 mod cli;

@@ -66,6 +66,8 @@ fn tokens_are_replaced_and_a_worker_revoked_under_load() {
     twinrun_net::files::replace(&folder.config_file(), config.render()).unwrap();
     eventually("the old token is refused", || old.get("/v1/cluster").0 == 401);
 
+    let misspelt = twinrun(dir.path(), &["init", "revoke", "wroker-3", "--dir", "config"]);
+    assert!(misspelt.unwrap_err().contains("neither a serial number nor a node"));
     change(dir.path(), manifest, "init revoke worker-3");
     eventually("the worker is shut out", || admin.state_of("worker-3") == "down");
     for key in 0..50 {

@@ -1,0 +1,75 @@
+//! What a token allows, and what happens to a request that outlasts its token or its keeper.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use twinrun_net::TokenDigest;
+use twinrun_net::provision::Folder;
+
+use crate::cli::run;
+use crate::rig::{Rig, eventually};
+
+/// Returns once the keeper has checked the token, and waits for the body.
+fn begin(rig: &Rig, token: &str, path: &str, body: &str) -> TcpStream {
+    let mut socket = TcpStream::connect(rig.url().trim_start_matches("http://")).unwrap();
+    let head = format!(
+        "POST {path} HTTP/1.1\r\nHost: keeper\r\nAuthorization: Bearer {token}\r\n\
+         Idempotency-Key: k\r\nPrefer: wait=300\r\nExpect: 100-continue\r\nConnection: close\r\n\
+         Content-Length: {}\r\n\r\n",
+        body.len()
+    );
+    socket.write_all(head.as_bytes()).unwrap();
+    let mut consent = *b"HTTP/1.1 100 Continue\r\n\r\n";
+    socket.read_exact(&mut consent).unwrap();
+    assert!(consent.starts_with(b"HTTP/1.1 100"));
+    socket
+}
+
+fn poll(rig: &Rig, token: &str) -> TcpStream {
+    let mut socket = begin(rig, token, "/v1/changes", "{}");
+    socket.write_all(b"{}").unwrap();
+    socket
+}
+
+fn status(mut socket: TcpStream) -> String {
+    let mut text = String::new();
+    socket.read_to_string(&mut text).unwrap();
+    text.split(' ').nth(1).unwrap_or("none").to_owned()
+}
+
+#[test]
+fn a_request_that_outlasts_its_token_is_shown_nothing_and_starts_nothing() {
+    let mut rig = Rig::start(|_| {});
+    rig.keepers.truncate(1);
+    let (token, body) = (rig.new_token("admin"), r#"{"amount":1}"#);
+    let waiting = poll(&rig, &token);
+    let mut slow = begin(&rig, &token, "/v1/entities/account/bob/deposit", body);
+
+    let folder = Folder::at(rig.dir().join("config"));
+    let mut config = folder.config().unwrap();
+    config.tokens.retain(|grant| grant.sha256 != TokenDigest::of(&token));
+    twinrun_net::files::replace(&folder.config_file(), config.render()).unwrap();
+    eventually("the token is refused", || {
+        (rig.request("GET", "/metrics").token(Some(&token)).send("").status == 401).then_some(())
+    });
+    slow.write_all(body.as_bytes()).unwrap();
+    rig.fund("alice", 1);
+    assert_eq!([status(waiting), status(slow)], ["401", "401"]);
+    rig.get("/v1/entities/account/bob").problem(404, "not_found", "");
+}
+
+#[test]
+fn a_keeper_that_stops_answers_a_poll_that_waits() {
+    let mut rig = Rig::start(|_| {});
+    rig.keepers.truncate(1);
+    let waiting = poll(&rig, &rig.token());
+    rig.cluster.terminate(&rig.keepers[0].clone()).unwrap();
+    assert_eq!(status(waiting), "200");
+}
+
+#[test]
+fn a_metrics_token_is_not_given_the_view() {
+    let rig = Rig::start(|_| {});
+    std::fs::write(rig.dir().join("metrics"), rig.new_token("metrics")).unwrap();
+    run(&rig, 6, "get account/alice --placement --token-file metrics");
+}
