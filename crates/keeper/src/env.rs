@@ -5,15 +5,22 @@ use std::sync::Arc;
 use twinrun_proto::proof::Statement;
 use twinrun_proto::time::WitnessedTime;
 use twinrun_proto::view::View;
-use twinrun_proto::{Moment, Now, Seal, Timestamp};
+use twinrun_proto::{Moment, Now, Seal, Sealed, Timestamp};
 
 use crate::Config;
+use crate::peer::Peer;
+use crate::view_trust::{ViewSummary, ViewTrust};
 
 pub struct Env {
     pub config: Config,
     pub view: Arc<View>,
     /// The seal that the directory's replicas gave the view. It is passed on, never made again.
     pub view_seal: Seal,
+    pub view_trust: ViewTrust,
+    /// The view that a restart would begin with.
+    pub saved_view: Arc<View>,
+    /// A peer's newer view, which this lane does not believe and the directory has yet to judge.
+    pub rumoured_view: Option<(Arc<View>, Seal)>,
     pub now: Now,
     /// When the lane last woke much later than it meant to. Nobody is blamed for silence before it.
     pub resumed_at: Moment,
@@ -34,6 +41,9 @@ impl Env {
         Self {
             config,
             view_seal: view.seal(),
+            view_trust: ViewTrust::Unproven,
+            saved_view: view.clone(),
+            rumoured_view: None,
             view,
             now,
             resumed_at: now.moment,
@@ -43,6 +53,19 @@ impl Env {
             synced,
             is_disk_full,
         }
+    }
+
+    pub fn view_summary(&self) -> Sealed<ViewSummary> {
+        Sealed::new(self.summarise_view())
+    }
+
+    pub fn view_message(&self) -> Peer {
+        let about = Sealed::new((self.summarise_view(), Vec::new()));
+        Peer::View { view: self.view.clone(), about }
+    }
+
+    fn summarise_view(&self) -> ViewSummary {
+        ViewSummary { version: self.view.version, seal: self.view_seal, trust: self.view_trust }
     }
 
     /// The time to log and to decide by. One machine's wrong clock must not reach an entity, whose

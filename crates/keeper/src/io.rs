@@ -1,7 +1,10 @@
 //! What goes into a lane and what comes out. Any message may be lost, delayed or repeated.
 
+use std::sync::Arc;
+
 use twinrun_proto::NodeId;
 use twinrun_proto::client::{Call, ToClient};
+use twinrun_proto::view::{Change, View};
 use twinrun_proto::worker::{FromWorker, ToWorker};
 
 use crate::{PeerMessage, Survey};
@@ -29,6 +32,10 @@ pub enum Input {
     /// This whole process has just stood still for so long.
     Stalled(std::time::Duration),
     Survey(Survey),
+    /// A restart would begin with this view. It goes to every lane.
+    ViewSaved(Arc<View>),
+    /// For one lane, which offers it to the directory once, over the links between keepers.
+    Suggest(Box<Change>),
 }
 
 /// The shell dials whomever a message is for, at the address in [`Lane::view`](crate::Lane::view).

@@ -22,6 +22,7 @@ mod out;
 mod peer;
 mod replica;
 mod routing;
+mod view_trust;
 
 pub use config::{Config, SplitLimits, Tuning};
 pub use io::{ClientId, Input, Output};
@@ -29,6 +30,7 @@ pub use lane::{Forked, Lane, Survey};
 pub use peer::PeerMessage;
 pub use routing::Router;
 pub use twinrun_scheduler::Bookings;
+pub use view_trust::ViewRank;
 
 // Seeded alike in every process, so that a simulation replays exactly.
 type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

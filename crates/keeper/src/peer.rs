@@ -7,11 +7,12 @@ use serde::{Deserialize, Serialize};
 use twinrun_proto::admin::CutId;
 use twinrun_proto::client::Leadership;
 use twinrun_proto::view::{Change, View};
-use twinrun_proto::{NodeId, Seal, Sealed, ShardId};
+use twinrun_proto::{NodeId, Sealed, ShardId};
 
 use crate::directory::Census;
 use crate::leader::{EffectMessage, Envelope};
-use crate::replica::ReplicaMessage;
+use crate::replica::{Discharge, ReplicaMessage};
+use crate::view_trust::ViewSummary;
 
 /// Opaque to the shell, which only carries it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,12 +45,18 @@ pub enum Peer {
     },
     /// For the directory's leader.
     Census(Census),
-    /// Whichever of the two has the newer view sends it to the other. The seal is of the sender's.
-    ViewVersion((u64, Seal)),
+    /// Whichever of the two has the newer view, or more trust in the same one, sends it to the other.
+    ViewSummary(Sealed<ViewSummary>),
+    /// From the directory's leader, it also names the `AskView`s that it answers.
     View {
         view: Arc<View>,
-        seal: Seal,
+        about: Sealed<(ViewSummary, Vec<u64>)>,
     },
+    /// Asks the directory's leader to prove its view anew. The number is random.
+    AskView(Sealed<u64>),
+    /// From a keeper whose replica of the shard the view has placed elsewhere.
+    AskDischarge(ShardId),
+    Discharge(ShardId, Sealed<Discharge>),
     /// The marker of a backup's cut. What the sender says after it is not in the cut.
     /// Sealed because it is passed on: damaged markers would each start a cut, and never die out.
     Cut(Sealed<CutId>),

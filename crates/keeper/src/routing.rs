@@ -122,8 +122,9 @@ impl PeerMessage {
             Peer::Ping => Some(ShardId::DIRECTORY),
             Peer::Pong => None,
             Peer::Effects(shard, _) => Some(*shard),
+            Peer::AskDischarge(shard) | Peer::Discharge(shard, _) => Some(*shard),
             Peer::AvoidSender(_) => None,
-            Peer::Change { .. } | Peer::Census(_) | Peer::ViewVersion(_) => {
+            Peer::Change { .. } | Peer::Census(_) | Peer::ViewSummary(_) | Peer::AskView(_) => {
                 Some(ShardId::DIRECTORY)
             }
             Peer::Leader(_) | Peer::Changed { .. } | Peer::View { .. } | Peer::Cut(_) => None,

@@ -36,6 +36,9 @@ pub struct LogId {
     pub index: u64,
 }
 
+/// A forced election moves on to the next multiple of this, beyond any term of the missing replicas.
+pub const TERMS_PER_RECOVERY: u64 = 1 << 32;
+
 /// The highest term that a replica has seen, and so may have voted in.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Ballot {

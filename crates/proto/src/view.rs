@@ -27,7 +27,7 @@ pub const OTHER_SERVICES: &str = "*";
 pub struct View {
     pub history: HistoryId,
     pub beginning: Beginning,
-    /// 0 for the view that a cluster is founded with, and higher after each change.
+    /// 0 for the view that a cluster is founded with, and higher after each change or forced recovery.
     pub version: u64,
     /// The cluster's version of the protocol, which every node speaks.
     pub protocol: Version,
@@ -64,6 +64,8 @@ pub struct View {
 pub struct Added {
     /// The restored disks that this history began with. No other restored disk may join it.
     pub restores: BTreeMap<NodeId, RestoreId>,
+    /// How many forced recoveries the directory has been through.
+    pub recoveries: u64,
 }
 
 /// Where the directory wants a shard. Who votes is in the shard's own log, and its leader changes
@@ -381,6 +383,20 @@ impl View {
             builds: Builds::default(),
             added: Added::default(),
         }
+    }
+
+    /// The same with version 0. A client may start from it, but takes any other view in its place.
+    pub fn unranked(&self) -> Self {
+        Self { version: 0, ..self.clone() }
+    }
+
+    /// Whether the keeper holds the shard, or is to get it.
+    pub fn gives(&self, shard: ShardId, keeper: NodeId) -> bool {
+        self.placement.get(&shard).is_some_and(|placement| placement.is_held_by(keeper))
+    }
+
+    pub fn share_a_shard(&self, one: NodeId, other: NodeId) -> bool {
+        one != other && self.placement.values().any(|it| it.is_held_by(one) && it.is_held_by(other))
     }
 
     pub fn salt(&self) -> Salt {

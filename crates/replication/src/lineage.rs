@@ -117,7 +117,7 @@ impl Lineage {
     }
 
     /// Names the last generation. Two logs with the same one have not forked.
-    pub(crate) fn tip(&self) -> Seal {
+    pub fn tip(&self) -> Seal {
         self.generations.last().map_or(Seal::default(), |it| it.seal + Seal(it.begins.term))
     }
 
@@ -149,6 +149,12 @@ impl Lineage {
     /// How many forced recoveries the log has been through.
     pub(crate) fn recoveries(&self) -> u64 {
         self.last_term / TERMS_PER_RECOVERY
+    }
+
+    /// Whether a log with this lineage continues one with that, or an operator has given that one up.
+    pub fn supersedes(&self, other: &Self) -> bool {
+        self.recoveries() > other.recoveries()
+            || self.committed >= other.committed && other.leads_to(self)
     }
 
     /// Whether no one run of the group can have written both logs.
@@ -245,6 +251,21 @@ mod tests {
         ] {
             let found = [ours.conflicts_with(&theirs), theirs.conflicts_with(&ours)];
             assert_eq!(found, [conflicts; 2], "{case}");
+        }
+    }
+
+    #[test]
+    fn a_log_supersedes_only_its_own_past_and_what_a_recovery_gave_up() {
+        let founding = (1, 1, 7);
+        let ours = lineage(&[founding, (4, 50, 8)], 6, 90);
+        let recovered = (TERMS_PER_RECOVERY, 9, 9);
+        for (case, theirs, supersedes) in [
+            ("shorter", lineage(&[founding, (4, 50, 8)], 6, 89), false),
+            ("continued", lineage(&[founding, (4, 50, 8), (7, 91, 9)], 9, 200), true),
+            ("forked", lineage(&[founding, (8, 40, 9)], 8, 500), false),
+            ("recovered", lineage(&[founding, recovered], TERMS_PER_RECOVERY, 20), true),
+        ] {
+            assert_eq!(theirs.supersedes(&ours), supersedes, "{case}");
         }
     }
 

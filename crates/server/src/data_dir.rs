@@ -33,7 +33,7 @@ const HISTORY_PREFIX: &str = "history-";
 /// Exists while a restore fills the folder. A keeper would take its missing shards for empty ones.
 const RESTORING: &str = "restoring";
 /// These bound what a wave of joining workers, or of divergences, asks of the disk.
-const VIEW_PAUSE: Duration = Duration::from_millis(100);
+const VIEW_PAUSE: Duration = Duration::from_millis(20);
 const DIVERGENCES_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
@@ -106,10 +106,11 @@ impl DataDir {
         let (views, mut histories): (Vec<View>, _) = (views.collect(), self.marked_histories()?);
         histories.extend(views.iter().map(|view| view.history));
         histories.remove(&HistoryId::default());
-        ensure!(histories.len() <= 1, "{path} mixes the files of two timelines; empty it");
+        ensure!(histories.len() <= 1, "{path} mixes the files of two timelines; set it aside");
         let history = histories.pop_first();
-        let views = views.into_iter().filter(|view| history.is_none_or(|it| it == view.history));
-        Ok(match (views.max_by_key(|view| view.version), history) {
+        // The one that was saved last. It may have replaced a wrong one with a higher version.
+        let view = views.into_iter().rfind(|view| history.is_none_or(|it| it == view.history));
+        Ok(match (view, history) {
             (Some(view), _) => Past::of(view),
             (None, Some(history)) => Past::Viewless(history),
             (None, None) if names.is_some() || self.0.join("stores").try_exists()? => {
@@ -160,8 +161,12 @@ impl DataDir {
         Ok(fs::File::open(&self.0)?.sync_all()?)
     }
 
-    pub async fn keep_view(self, views: watch::Receiver<Arc<View>>) {
-        self.keep(VIEW.into(), views, VIEW_PAUSE).await;
+    pub async fn keep_view(
+        self,
+        views: watch::Receiver<Arc<View>>,
+        note_saved: impl Fn(Arc<View>),
+    ) {
+        self.keep(VIEW.into(), views, VIEW_PAUSE, note_saved).await;
     }
 
     /// Also those of lanes that the keeper had when it ran on more cores.
@@ -179,24 +184,35 @@ impl DataDir {
     }
 
     pub async fn keep_divergences(self, lane: u16, reports: watch::Receiver<Vec<Arc<Divergence>>>) {
-        self.keep(divergences_file(lane), reports, DIVERGENCES_PAUSE).await;
+        self.keep(divergences_file(lane), reports, DIVERGENCES_PAUSE, drop).await;
     }
 
     /// Saves the newest value whenever there is one, and then pauses.
-    async fn keep<T>(self, name: String, mut values: watch::Receiver<T>, pause: Duration)
-    where
+    async fn keep<T>(
+        self,
+        name: String,
+        mut values: watch::Receiver<T>,
+        pause: Duration,
+        note_saved: impl Fn(T),
+    ) where
         T: Clone + Serialize + Send + 'static,
     {
         let mut retries = Retries::up_to(Duration::from_secs(10));
         while values.changed().await.is_ok() {
             let (dir, name, value) =
                 (self.clone(), name.clone(), values.borrow_and_update().clone());
-            if let Ok(Err(error)) =
-                tokio::task::spawn_blocking(move || dir.save(&name, &value)).await
-            {
-                tracing::warn!(error = format!("{error:#}"), "cannot save a file; trying again");
-                values.mark_changed();
-                retries.wait().await;
+            let save = move || dir.save(&name, &value).map(|()| value);
+            match tokio::task::spawn_blocking(save).await {
+                Ok(Ok(value)) => note_saved(value),
+                Ok(Err(error)) => {
+                    tracing::warn!(
+                        error = format!("{error:#}"),
+                        "cannot save a file; trying again"
+                    );
+                    values.mark_changed();
+                    retries.wait().await;
+                }
+                Err(_) => {}
             }
             tokio::time::sleep(pause).await;
         }

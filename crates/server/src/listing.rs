@@ -20,6 +20,8 @@ use crate::lane::Lanes;
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 /// A keeper that is ready has the cluster's view, unless it holds no shard. So it seldom asks.
 const CHECKS_PER_QUESTION: u32 = 10;
+/// While nothing but its own disk says what the view is, a keeper does not join.
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 /// A process that takes longer to answer is taken to be gone.
 const ANSWER_TIME: Duration = Duration::from_secs(1);
 
@@ -29,9 +31,17 @@ pub async fn keep_listed(node: Node, lanes: Lanes) {
     let mut retries = Retries::up_to(Duration::from_secs(5));
     for check in (0..CHECKS_PER_QUESTION).cycle() {
         let mut view = lanes.view();
-        // Once another address is listed, no keeper sends this one a view.
-        if has_joined && (check == 0 || !lanes.are_ready()) {
-            view = newest_view(&node, view).await;
+        // Once another address is listed, no keeper sends this one a view. The saved view of a
+        // machine that was replaced still lists its own.
+        if !has_joined || check == 0 || !lanes.are_ready() {
+            match peers_view(&node, &view).await {
+                Some(theirs) => view = theirs,
+                None if lanes.trust_their_view() => view = lanes.view(),
+                None => {
+                    sleep(ASK_AGAIN_AFTER).await;
+                    continue;
+                }
+            }
         }
         let listed = view.nodes.get(&node.id()).map(|it| it.address.as_str());
         let other = listed.filter(|address| *address != node.address());
@@ -49,12 +59,26 @@ pub async fn keep_listed(node: Node, lanes: Lanes) {
         let outranks = || if lanes.holds_shards() { lanes.are_all_ready() } else { !has_joined };
         let may_join = holder.is_none() || !is_displaced && outranks();
         if may_join && (!has_joined || other.is_some()) {
-            if !join(&node, view).await {
+            let has_moved = other.is_some() && lanes.holds_shards();
+            let joined = tokio::select! {
+                joined = join(&node, view) => joined,
+                () = suggest_join(&node, &lanes), if has_moved => true,
+            };
+            if !joined {
                 retries.wait().await;
                 continue;
             }
             has_joined = true;
         }
+        sleep(CHECK_EVERY).await;
+    }
+}
+
+/// Returns once the view lists this keeper's address. The keeper may itself lead the directory, where
+/// no client can reach it until then.
+async fn suggest_join(node: &Node, lanes: &Lanes) {
+    while !lanes.are_listed() {
+        lanes.suggest(Change::Join(node.describe(None)));
         sleep(CHECK_EVERY).await;
     }
 }
@@ -71,21 +95,19 @@ async fn join(node: &Node, view: Arc<View>) -> bool {
     joined.is_ok()
 }
 
-/// This keeper's own view, or else a newer one from any other keeper.
-async fn newest_view(node: &Node, own: Arc<View>) -> Arc<View> {
+/// Any other keeper's view that is at least as new as this one's.
+async fn peers_view(node: &Node, own: &View) -> Option<Arc<View>> {
     let others = own.with_role(Role::Keeper).filter(|(id, _)| *id != node.id());
     let mut addresses: Vec<_> = others.map(|(_, keeper)| keeper.address.clone()).collect();
     addresses.extend(node.contacts());
     addresses.shuffle(&mut rand::rng());
     let view_of = |witness: &Witness| match &witness.standing {
-        Standing::Member { view, .. } if witness.keeper != node.id() => {
-            Some(view.clone()).filter(|view| view.is_of_the_cluster_of(&own))
-        }
+        Standing::Member { view, .. } if witness.keeper != node.id() => Some(view.clone())
+            .filter(|view| view.is_of_the_cluster_of(own) && view.version >= own.version),
         _ => None,
     };
     let has_one = |survey: &Survey| survey.witnesses.iter().any(|it| view_of(it).is_some());
-    let theirs = ask(node, &addresses, has_one).await.witnesses.iter().find_map(view_of);
-    theirs.filter(|view| view.version > own.version).unwrap_or(own)
+    ask(node, &addresses, has_one).await.witnesses.iter().find_map(view_of)
 }
 
 async fn ask(node: &Node, addresses: &[String], is_enough: impl Fn(&Survey) -> bool) -> Survey {

@@ -79,7 +79,6 @@ async fn serve(
     let lanes = Lanes::start(&node, storage, &data_dir, view)?;
     let http = http::Server::start(args, http_listener, &node, &lanes)?;
     tokio::spawn(deal_links(listener, node.clone(), lanes.clone()));
-    tokio::spawn(data_dir.keep_view(lanes.watch_view()));
     tokio::spawn(keep_listed(node.clone(), lanes.clone()));
 
     tokio::select! {

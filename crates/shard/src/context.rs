@@ -19,6 +19,7 @@ pub struct EntryInfo {
     pub shard: ShardId,
     pub shape: Shape,
     pub salt: Salt,
+    pub term: u64,
     pub index: u64,
     pub version: Version,
     pub at: Timestamp,

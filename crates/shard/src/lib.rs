@@ -172,7 +172,7 @@ impl ShardState {
         if !self.is_converted() {
             migration::convert_in_place(shard, &mut self.tables)?;
         }
-        let entry = EntryInfo { shard, shape, salt, index, version, at };
+        let entry = EntryInfo { shard, shape, salt, term, index, version, at };
         let output = Output::new(is_leader, items.iter().map(ItemRef::likely_statements).sum());
         let mut cx = Context::new(entry, &mut self.tables, output)?;
         let voided = apply::apply(&mut cx, &mut self.cached, arena, items)?;

@@ -28,6 +28,7 @@ pub struct Rig {
     /// The time of the next entry, and of the records in it.
     pub now: Timestamp,
     pub version: Version,
+    pub term: u64,
     shard: ShardId,
 }
 
@@ -40,12 +41,19 @@ impl Rig {
         let store = MemoryStore::default();
         let state =
             ShardState::new(shard, shape, Box::new(store.clone()), Head::default(), Faults::new(0));
-        Self { state, store, now: Timestamp(1_000_000), version: Version::default(), shard }
+        Self {
+            state,
+            store,
+            now: Timestamp(1_000_000),
+            version: Version::default(),
+            term: 1,
+            shard,
+        }
     }
 
     /// Applies one entry, and leaves it in the overlay.
     pub fn propose(&mut self, items: Vec<Item>) -> &Applied {
-        let (term, index) = (1, self.state.applied() + 1);
+        let (term, index) = (self.term, self.state.applied() + 1);
         let mut data = Vec::new();
         Entry { version: self.version, at: self.now, items }.encode_into(&mut data);
         self.state.apply((LogId { term, index }, Seal::of_bytes(&data)), &data, true).unwrap()
@@ -57,7 +65,7 @@ impl Rig {
             let applied = self.propose(items);
             (applied.index, applied.digest())
         };
-        let place = Place { shard: self.shard, term: 1, index };
+        let place = Place { shard: self.shard, term: self.term, index };
         let agreement = Agreement { digest, proof: Proof::of(place, [1, 2].map(NodeId), digest) };
         let applied = self.state.agree(agreement).unwrap().expect("the proof is sound");
         let mut sum = Sum::default();

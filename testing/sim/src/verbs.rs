@@ -182,6 +182,11 @@ impl Cluster {
         }
     }
 
+    /// Keeps a keeper's views from reaching its disk, or lets them again.
+    pub fn hold_back_views(&mut self, keeper: Host, holds_back: bool) {
+        self.keepers[keeper.index()].holds_back_views = holds_back;
+    }
+
     /// A copy of what is on a keeper's disk now.
     pub fn image(&self, keeper: Host) -> Image {
         self.keepers[keeper.index()].drive.lock().image.clone()

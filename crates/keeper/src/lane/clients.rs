@@ -93,9 +93,10 @@ impl Lane {
         let leaders = self.replicas.values_mut().filter_map(Replica::leader);
         let queues = leaders.flat_map(|(leader, _)| leader.service_queues(env)).collect();
         let (now, node) = (env.now.moment, env.config.node);
-        let counted = self.replicas.values().filter(|replica| !replica.is_in_transit(now, node));
+        let placed = self.replicas.iter().filter(|(shard, _)| env.view.gives(**shard, node));
+        let counted = placed.map(|(_, it)| it).filter(|replica| !replica.is_in_transit(now, node));
         LaneStatus {
-            view_version: env.view.version,
+            view_version: env.view.version.min(env.saved_view.version),
             counters: Counters { executions: scheduler.executions(), ..out.counters },
             shards: counted
                 .map(|replica| replica.status(now, &env.view, env.is_disk_full))

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use rand::Rng;
@@ -27,7 +27,7 @@ pub struct Forked(Arc<Findings>);
 
 #[derive(Default)]
 struct Findings {
-    disputed_until: AtomicU64,
+    was_ever_disputed: AtomicBool,
     outvoted_until: AtomicU64,
 }
 
@@ -37,14 +37,14 @@ impl Forked {
         now.0 < self.0.outvoted_until.load(Ordering::Relaxed)
     }
 
-    /// Whether either this keeper's disk or some peer's is.
-    pub(super) fn is_disputed(&self, now: Moment) -> bool {
-        now.0 < self.0.disputed_until.load(Ordering::Relaxed)
+    /// Whether either this keeper's disk or some peer's has been found to be. Silence does not undo that.
+    pub(super) fn was_ever_disputed(&self) -> bool {
+        self.0.was_ever_disputed.load(Ordering::Relaxed)
     }
 
     fn note(&self, now: Moment, fork: Fork) {
         let Moment(until) = now + FINDING_LASTS;
-        self.0.disputed_until.fetch_max(until, Ordering::Relaxed);
+        self.0.was_ever_disputed.store(true, Ordering::Relaxed);
         if fork == Fork::Outvoted {
             self.0.outvoted_until.fetch_max(until, Ordering::Relaxed);
         }

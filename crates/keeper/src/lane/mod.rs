@@ -1,9 +1,12 @@
 //! One thread's share of a keeper: some replicas, and the crews that their leaders use.
 
 mod census;
+mod changes;
 mod clients;
 mod cuts;
 mod forks;
+mod holdings;
+mod proving;
 mod survey;
 mod views;
 
@@ -23,8 +26,11 @@ use twinrun_proto::worker::FromWorker;
 use twinrun_proto::{Moment, NodeId, Now, ShardId};
 
 use self::census::Balancing;
+use self::changes::Changes;
 use self::cuts::Cuts;
 use self::forks::ForkWatch;
+use self::holdings::Holdings;
+use self::proving::ViewQuestions;
 use self::views::Views;
 use crate::env::Env;
 use crate::leader::{Envelope, Leader};
@@ -47,6 +53,9 @@ pub struct Lane {
     out: Out,
     replicas: BTreeMap<ShardId, Replica>,
     views: Views,
+    view_questions: ViewQuestions,
+    changes: Changes,
+    holdings: Holdings,
     balancing: Balancing,
     cuts: Cuts,
     fork_watch: ForkWatch,
@@ -72,6 +81,9 @@ impl Lane {
             scheduler: Scheduler::new(&scheduling, view.clone(), now),
             out: Out::new(&config, view.clone()),
             views: Views::default(),
+            view_questions: ViewQuestions::default(),
+            changes: Changes::default(),
+            holdings: Holdings::default(),
             env: Env::new(config, view, now),
             replicas: BTreeMap::new(),
             balancing: Balancing::default(),
@@ -80,7 +92,7 @@ impl Lane {
             ended: Vec::new(),
             next_wake: now.moment,
         };
-        lane.open_replicas();
+        lane.follow_placements();
         lane
     }
 
@@ -98,6 +110,11 @@ impl Lane {
             Input::Stalled(span) => self.local.fitness.note_stall(now.moment, span),
             Input::Refused(node) => self.handle_link_lost(node, true),
             Input::Survey(Survey(gathering)) => self.survey(*gathering),
+            Input::ViewSaved(view) => {
+                self.env.saved_view = view;
+                self.follow_placements();
+            }
+            Input::Suggest(change) => self.out.suggest(*change, 0),
         }
     }
 
@@ -123,6 +140,8 @@ impl Lane {
         self.act_on_news();
         self.poll_forks();
         self.poll_views();
+        self.poll_changes();
+        self.poll_holdings();
         for keeper in self.out.detours.poll(now.moment) {
             self.out.send(keeper, Peer::Ping);
         }
@@ -131,7 +150,8 @@ impl Lane {
         self.scheduler.flush(now, |worker, message| self.out.send_to_worker(worker, message));
         self.out.drain_into(outputs);
         let replicas = self.replicas.values().map(|it| it.next_wake(&self.env, &self.local));
-        let own = self.views.next_wake().min(self.balancing.next_census);
+        let own = [self.views.next_wake(), self.changes.next_wake(), self.holdings.next_wake()];
+        let own = own.into_iter().fold(self.balancing.next_census, Moment::min);
         self.next_wake = replicas.fold(self.scheduler.next_wake().min(own), Moment::min);
     }
 
@@ -140,7 +160,7 @@ impl Lane {
         self.next_wake
     }
 
-    /// The shell saves this whenever its version changes.
+    /// See [`Lane::view_rank`] for when the shell saves it.
     pub fn view(&self) -> &Arc<View> {
         &self.env.view
     }
@@ -158,11 +178,16 @@ impl Lane {
     /// each of its shards that is not moving, all of which serve. A split's child counts only once it
     /// has started.
     pub fn is_ready(&self) -> bool {
-        let Self { env, views, replicas, .. } = self;
+        let Self { env, holdings, replicas, .. } = self;
         let is_ready = |(shard, replica): (&ShardId, &Replica)| {
-            env.view.is_unstarted_child(*shard) || replica.is_ready(env.now.moment, env.config.node)
+            env.view.is_unstarted_child(*shard)
+                || !env.view.gives(*shard, env.config.node)
+                || replica.is_ready(env.now.moment, env.config.node)
         };
-        views.is_confirmed && !env.is_disk_full && replicas.iter().all(is_ready)
+        env.view_trust.is_trusted()
+            && !holdings.lacks_replica()
+            && !env.is_disk_full
+            && replicas.iter().all(is_ready)
     }
 
     /// Hands over every leadership, and takes no more while another replica can lead.
@@ -216,9 +241,7 @@ impl Lane {
                 Some(replica) => {
                     replica.handle(&self.env, &mut self.local, &mut self.out, from, message)
                 }
-                None => self
-                    .out
-                    .send(from, Peer::ViewVersion((self.env.view.version, self.env.view_seal))),
+                None => self.send_view_summary(from),
             },
             Peer::Stream(envelope) => self.handle_stream(from, envelope),
             Peer::Relayed { origin, target, envelope } if target == self.env.config.node => {
@@ -242,7 +265,7 @@ impl Lane {
             Peer::Change { number, change } => {
                 self.change_view(Asker::Keeper(from, number), *change)
             }
-            Peer::Changed { number } => self.views.note_changed(number),
+            Peer::Changed { number } => self.changes.note_changed(number),
             Peer::Cut(cut) => cut.open().into_iter().for_each(|cut| self.take_cut(cut)),
             Peer::Effects(shard, message) => {
                 if let Some((leader, _)) = self.replicas.get_mut(&shard).and_then(Replica::leader) {
@@ -255,8 +278,21 @@ impl Lane {
                 }
             }
             Peer::Census(census) => self.record_census(from, census),
-            Peer::ViewVersion((version, seal)) => self.compare_views(from, version, seal),
-            Peer::View { view, seal } => _ = self.adopt_view(view, seal),
+            Peer::ViewSummary(sealed) => {
+                sealed.open().into_iter().for_each(|theirs| self.compare_views(from, theirs))
+            }
+            Peer::View { view, about } => {
+                if let Some(about) = about.open() {
+                    self.hear_view(from, view, about);
+                }
+            }
+            Peer::AskView(sealed) => {
+                sealed.open().into_iter().for_each(|question| self.ask_for_view(from, question))
+            }
+            Peer::AskDischarge(shard) => self.offer_discharge(from, shard),
+            Peer::Discharge(shard, sealed) => {
+                sealed.open().iter().for_each(|discharge| self.accept_discharge(shard, discharge))
+            }
         }
     }
 
@@ -307,7 +343,7 @@ impl Lane {
             }
         }
         if let Some((view, seal)) = published {
-            self.spread_view(view, seal);
+            self.announce_view(view, seal);
         }
     }
 }

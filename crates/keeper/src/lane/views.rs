@@ -1,202 +1,226 @@
-//! Keeps a lane's view current, and carries its changes to the directory.
+//! Keeps a lane's view current, and decides which of its peers' views to believe.
 //!
-//! The newest view wins, and one on a disk from a rehearsal may be the newest. So a lane works from
-//! the view that its keeper started with, but passes it on only once it is *corroborated*: the
-//! directory or another keeper has the same one.
+//! A lane starts from the view that its keeper saved, which may be a rehearsal's. It takes a newer
+//! one that is trusted at least as far as its own. In any doubt it asks the directory, whose answer
+//! replaces its view whatever the versions are. `docs/replication.md` has the rules under "Views".
 
-use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rand::Rng;
 use rand::seq::IteratorRandom;
 use twinrun_proto::proof::Statement;
-use twinrun_proto::view::{Change, Role, View};
-use twinrun_proto::{Moment, NodeId, Seal, ShardId};
+use twinrun_proto::view::{Role, View};
+use twinrun_proto::{Moment, NodeId, Seal, Sealed, ShardId};
 
 use super::Lane;
-use crate::out::Asker;
 use crate::peer::Peer;
-use crate::replica::Replica;
-use crate::routing::shards_of;
+use crate::view_trust::{ViewRank, ViewSummary, ViewTrust};
 
 /// Views that follow each other faster than this are spread as one, as when many workers start.
 const SPREAD_EVERY: Duration = Duration::from_millis(40);
-/// How often a lane compares versions with another, in case it missed a view.
-const COMPARE_EVERY: Duration = Duration::from_secs(1);
-const FIRST_COMPARISONS: usize = 3;
-const OFFER_EVERY: Duration = Duration::from_millis(150);
-/// A directory that has no leader corroborates nothing, and it may be waiting for a keeper whose view
-/// is too old to list it there. Its replicas have compared their logs long before this time is up.
+/// How often a lane compares its view with another keeper's, in case it missed one.
+pub(super) const COMPARE_EVERY: Duration = Duration::from_secs(1);
+const COMPARE_IN_DOUBT_EVERY: Duration = Duration::from_millis(150);
+/// Any one peer may be down.
+const COMPARISONS_IN_DOUBT: usize = 3;
+/// A directory that has no leader proves nothing, and it may be waiting for a keeper whose view is
+/// too old to list it there. Its replicas have compared their logs long before this time is up.
 const HELP_DIRECTORY_AFTER: Duration = Duration::from_secs(10);
-/// Changes beyond this many are dropped while the directory is down. Each is evidence of a fault
-/// that, if it lasts, gives more.
-const PENDING_CHANGES: usize = 256;
+/// A silence this long starts that time again, as no logs can have been compared in it.
+const RUMOUR_LAPSES: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Views {
-    /// Since the start, some peer has shown a view that this lane's is at least as new as.
-    pub is_confirmed: bool,
-    /// Since when each keeper has been refused an uncorroborated view.
-    withheld_since: BTreeMap<NodeId, Moment>,
-    /// From then on, a new view is taken to be news, and not something missed before the start.
-    current_from: Option<Moment>,
+    corrections: u32,
+    /// Names the question to the directory that is open. It is dropped whenever the view changes,
+    /// so an answer is never older than the view that it replaces.
+    question: Option<u64>,
+    questions_sent: u32,
+    /// When `Env::rumoured_view` was first and last heard of.
+    rumoured: Option<(Moment, Moment)>,
     spread_at: Moment,
     has_unspread: bool,
     compare_at: Moment,
-    /// By number, each with how often it has been offered and when to offer it next.
-    changes: BTreeMap<u64, (Change, u32, Moment)>,
-    next_change: u64,
 }
 
 impl Views {
     pub fn next_wake(&self) -> Moment {
-        let spread_at = if self.has_unspread { self.spread_at } else { Moment::NEVER };
-        self.changes.values().map(|(.., at)| *at).fold(spread_at.min(self.compare_at), Moment::min)
-    }
-
-    pub fn note_changed(&mut self, number: u64) {
-        self.changes.remove(&number);
+        if self.has_unspread { self.spread_at.min(self.compare_at) } else { self.compare_at }
     }
 }
 
 impl Lane {
-    pub(super) fn change_view(&mut self, asker: Asker, change: Change) {
-        self.ask_leader(asker, ShardId::DIRECTORY, |leader, env, _, _, out| {
-            leader.handle_change(env, asker, change, out);
-            Ok(())
-        });
+    /// The shell saves the view of the lane with the highest rank, and then tells every lane.
+    pub fn view_rank(&self) -> ViewRank {
+        let (version, is_trusted) = (self.env.view.version, self.env.view_trust.is_trusted());
+        ViewRank { corrections: self.views.corrections, version, is_trusted }
     }
 
-    pub(super) fn compare_views(&mut self, with: NodeId, version: u64, seal: Seal) {
-        self.out.corroborate_view(seal);
-        let (own, seal) = (self.env.view.version, self.env.view_seal);
-        if version > own {
-            self.out.send(with, Peer::ViewVersion((own, seal)));
-        } else if version < own && (self.out.is_view_corroborated() || self.must_share_view(with)) {
-            self.out.send(with, Peer::View { view: self.env.view.clone(), seal });
+    pub(super) fn send_view_summary(&mut self, to: NodeId) {
+        self.out.send(to, Peer::ViewSummary(self.env.view_summary()));
+    }
+
+    pub(super) fn compare_views(&mut self, with: NodeId, theirs: ViewSummary) {
+        let Self { env, .. } = self;
+        if theirs.version > env.view.version {
+            return self.send_view_summary(with);
+        }
+        let is_of_use = match theirs.seal == env.view_seal {
+            true if env.view_trust.is_proven() => !theirs.trust.is_proven(),
+            true => !theirs.trust.is_trusted(),
+            false => env.view_trust.is_trusted() || !self.is_disk_suspect(with),
+        };
+        if is_of_use {
+            self.out.send(with, self.env.view_message());
         }
     }
 
-    /// Whether the directory may depend on this keeper's getting a view that is not corroborated.
-    fn must_share_view(&mut self, keeper: NodeId) -> bool {
-        let (env, withheld_since) = (&self.env, &mut self.views.withheld_since);
-        let holds_directory = |node| env.view.replicas(ShardId::DIRECTORY).any(|it| it == node);
-        let now = env.now.moment;
-        if env.config.forked.is_disputed(now) {
-            withheld_since.clear();
-        }
-        if now - *withheld_since.entry(keeper).or_insert(now) < HELP_DIRECTORY_AFTER {
-            return false;
-        }
-        let must_share = holds_directory(env.config.node) && holds_directory(keeper);
-        if !must_share {
-            withheld_since.clear();
-            tracing::warn!(
-                cause = "this disk is from another run of the cluster, or the directory is down",
-                "this keeper started with a view that no other keeper has"
-            );
-        }
-        must_share
+    fn is_disk_suspect(&self, to: NodeId) -> bool {
+        let (directory, now) = (self.replicas.get(&ShardId::DIRECTORY), self.env.now.moment);
+        self.env.config.forked.was_ever_disputed()
+            || directory.is_some_and(|replica| replica.is_doubted_by(now, to))
     }
 
-    /// Returns whether the view was new and sound.
-    pub(super) fn adopt_view(&mut self, view: Arc<View>, seal: Seal) -> bool {
-        let Self { env, scheduler, out, views, .. } = self;
-        let is_news = view.version > env.view.version;
-        out.corroborate_view(seal);
-        // A view has the keeper delete replicas, and an outvoted disk is left as it is.
-        if !is_news && views.is_confirmed
-            || env.config.forked.is_outvoted(env.now.moment)
-            || !view.is_of_the_cluster_of(&env.view)
-            || view.seal() != seal
-        {
-            return false;
-        }
-        views.is_confirmed = true;
-        views.current_from.get_or_insert(env.now.moment + COMPARE_EVERY);
-        if !is_news {
-            return false;
-        }
-        (env.view, env.view_seal) = (view.clone(), seal);
-        out.set_view(view.clone(), seal);
-        scheduler.set_view(env.now, view);
-        self.open_replicas();
-        true
-    }
-
-    /// Opens a replica of each shard that the view gives this lane, and deletes every other.
-    pub(super) fn open_replicas(&mut self) {
-        let Self { env, local, out, views, .. } = self;
-        let view = &env.view;
-        let (node, lane, router) = (env.config.node, env.config.lane, env.config.router.clone());
-        router.place(shards_of(view, node));
-        for (&shard, placement) in
-            view.placement.iter().filter(|(s, _)| router.lane_of(**s) == lane)
-        {
-            match (self.replicas.entry(shard), placement.is_held_by(node)) {
-                (Entry::Occupied(mut held), true) => {
-                    held.get_mut().set_placement(placement.clone())
+    /// `answers` are the questions that the directory's leader, if that is the sender, had heard
+    /// before it proved the view.
+    pub(super) fn hear_view(
+        &mut self,
+        from: NodeId,
+        view: Arc<View>,
+        (theirs, answers): (ViewSummary, Vec<u64>),
+    ) {
+        let ViewSummary { seal, trust, .. } = theirs;
+        let (own, own_trust) = (&self.env.view, self.env.view_trust);
+        if self.views.question.is_some_and(|it| answers.contains(&it)) {
+            if self.adopt_view(view, seal, trust) {
+                self.forget_rumour();
+            }
+        } else if seal == self.env.view_seal {
+            let is_witness = trust.is_trusted() || own.share_a_shard(from, self.env.config.node);
+            if trust.is_proven() && !own_trust.is_proven() {
+                self.adopt_view(view, seal, trust);
+            } else if is_witness && !own_trust.is_trusted() {
+                self.adopt_view(view, seal, ViewTrust::Corroborated);
+            }
+        } else if view.version > own.version {
+            let is_believed = match own_trust {
+                // A process of a rehearsal may still be running, with a proof of another lineage.
+                ViewTrust::Proven { .. } => {
+                    trust == own_trust || trust.is_proven() && from == self.env.config.node
                 }
-                (Entry::Vacant(new), true) => {
-                    let replica = new.insert(Replica::open(env, local, shard, placement.clone()));
-                    if views.current_from.is_some_and(|from| env.now.moment >= from) {
-                        replica.note_newcomer();
-                    }
-                }
-                (Entry::Occupied(held), false) => {
-                    tracing::info!(%shard, "a replica has moved to another keeper");
-                    held.remove().delete(local, out);
-                }
-                (Entry::Vacant(_), false) => {}
+                _ => trust.is_trusted(),
+            };
+            match is_believed {
+                true => _ = self.adopt_view(view, seal, trust),
+                false => self.hear_rumour(view, seal, trust),
             }
         }
     }
 
     /// Adopts a view that this lane's directory replica has proven, and passes it on.
-    pub(super) fn spread_view(&mut self, view: Arc<View>, seal: Seal) {
-        self.views.has_unspread |= self.adopt_view(view, seal);
+    pub(super) fn spread_view(&mut self, view: Arc<View>, seal: Seal, trust: ViewTrust) {
+        let is_news = view.version > self.env.view.version
+            || seal == self.env.view_seal && trust != self.env.view_trust;
+        self.views.has_unspread |= is_news && self.adopt_view(view, seal, trust);
+    }
+
+    /// Returns false if the view is damaged, or if this keeper takes none.
+    fn adopt_view(&mut self, view: Arc<View>, seal: Seal, trust: ViewTrust) -> bool {
+        if !self.may_use(&view, seal) {
+            return false;
+        }
+        let Self { env, scheduler, out, views, .. } = self;
+        if seal != env.view_seal {
+            if view.version <= env.view.version {
+                views.corrections += 1;
+                tracing::warn!(
+                    cause =
+                        "its disk is from another run of the cluster, or from before a recovery",
+                    "the directory has replaced a view that this keeper had"
+                );
+            }
+            (env.view, env.view_seal) = (view.clone(), seal);
+            scheduler.set_view(env.now, view);
+        }
+        (env.view_trust, views.question) = (trust, None);
+        out.set_view(env.view.clone(), seal);
+        if env.rumoured_view.as_ref().is_some_and(|(it, _)| it.version <= env.view.version) {
+            self.forget_rumour();
+        }
+        self.follow_placements();
+        true
+    }
+
+    /// An outvoted disk is left as it is.
+    fn may_use(&self, view: &View, seal: Seal) -> bool {
+        let Self { env, .. } = self;
+        !env.config.forked.is_outvoted(env.now.moment)
+            && view.is_of_the_cluster_of(&env.view)
+            && view.seal() == seal
+    }
+
+    /// A newer view that cannot be believed is a reason to ask the directory. If that stays silent,
+    /// the view may open the one replica that it needs to elect a leader.
+    fn hear_rumour(&mut self, view: Arc<View>, seal: Seal, trust: ViewTrust) {
+        if !self.may_use(&view, seal) {
+            return;
+        }
+        let Self { env, views, .. } = self;
+        let now = env.now.moment;
+        let going_on = views.rumoured.filter(|(_, last)| now - *last < RUMOUR_LAPSES);
+        let since = going_on.map_or(now, |(since, _)| since);
+        if views.rumoured.replace((since, now)).is_none() {
+            views.compare_at = now;
+        }
+        // One keeper's later recovery may have been part of a rehearsal.
+        let is_plausible = trust.is_trusted() || view.added.recoveries <= env.view.added.recoveries;
+        if is_plausible && env.rumoured_view.as_ref().is_none_or(|it| it.0.version < view.version) {
+            env.rumoured_view = Some((view.clone(), seal));
+        }
+        if now - since >= HELP_DIRECTORY_AFTER {
+            self.open_directory_as_in(&view);
+        }
+    }
+
+    fn forget_rumour(&mut self) {
+        (self.env.rumoured_view, self.views.rumoured) = (None, None);
     }
 
     pub(super) fn poll_views(&mut self) {
-        let Self { env, local, scheduler, out, views, .. } = self;
+        let Self { env, local, out, views, replicas, .. } = self;
         let now = env.now.moment;
         if views.has_unspread && now >= views.spread_at {
-            out.broadcast(&Peer::View { view: env.view.clone(), seal: env.view_seal });
+            out.broadcast(&env.view_message());
             (views.has_unspread, views.spread_at) = (false, now + SPREAD_EVERY);
         }
-        if now >= views.compare_at {
-            // A keeper that has just started may have missed much, and any one peer may be down.
-            // It asks as if it were a version behind, so that it gets an answer even if it is not.
-            let (count, period) = if views.is_confirmed {
-                (1, COMPARE_EVERY)
-            } else {
-                (FIRST_COMPARISONS, OFFER_EVERY)
-            };
-            let version = env.view.version.saturating_sub((!views.is_confirmed).into());
-            views.compare_at = now.next_multiple_of(period);
-            if !views.is_confirmed || out.speaks_for(ShardId::DIRECTORY) {
-                let keepers = env.view.with_role(Role::Keeper).map(|(node, _)| node);
-                let others = keepers.filter(|node| *node != env.config.node);
-                for node in others.choose_multiple(&mut local.rng, count) {
-                    out.send(node, Peer::ViewVersion((version, env.view_seal)));
-                }
-            }
+        if now < views.compare_at {
+            return;
         }
-        for change in scheduler.take_changes() {
-            if views.changes.len() < PENDING_CHANGES {
-                // Every lane hears the answer, so no two lanes may use one number.
-                let number = views.next_change << u16::BITS | u64::from(env.config.lane);
-                views.changes.insert(number, (change, 0, now));
-                views.next_change += 1;
-            }
-        }
-        for (&number, (change, offers, at)) in
-            views.changes.iter_mut().filter(|(_, (.., at))| *at <= now)
-        {
-            let change = Box::new(change.clone());
-            out.send_to_leader(ShardId::DIRECTORY, *offers, Peer::Change { number, change });
-            (*offers, *at) = (offers.wrapping_add(1), now + OFFER_EVERY);
+        let needs_proof = !env.view_trust.is_proven() || views.rumoured.is_some();
+        // A forced recovery goes on from the newest view that the directory's next leader knows of.
+        let may_recover = replicas.get(&ShardId::DIRECTORY).is_some_and(|it| it.is_leaderless(now));
+        let is_in_doubt = !env.view_trust.is_trusted() || views.rumoured.is_some() || may_recover;
+        let period = if is_in_doubt { COMPARE_IN_DOUBT_EVERY } else { COMPARE_EVERY };
+        views.compare_at = now.next_multiple_of(period);
+        // Every lane hears the answers, so one asks often for all.
+        let count = match (is_in_doubt, out.speaks_for(ShardId::DIRECTORY)) {
+            (true, true) if may_recover => env.view.nodes.len(),
+            (true, true) => COMPARISONS_IN_DOUBT,
+            (true, false) => 0,
+            (false, _) => 1,
+        };
+        let keepers = env.view.with_role(Role::Keeper).map(|(node, _)| node);
+        let peers =
+            keepers.filter(|node| *node != env.config.node).choose_multiple(&mut local.rng, count);
+        peers.iter().for_each(|peer| out.send(*peer, Peer::ViewSummary(env.view_summary())));
+        if needs_proof {
+            let question = *views.question.get_or_insert_with(|| local.rng.random());
+            let ask = Peer::AskView(Sealed::new(question));
+            // This view may be wrong about who holds the directory. Any keeper names its leader.
+            peers.iter().for_each(|peer| out.send(*peer, ask.clone()));
+            out.send_to_leader(ShardId::DIRECTORY, views.questions_sent, ask);
+            views.questions_sent = views.questions_sent.wrapping_add(1);
         }
     }
 }

@@ -37,12 +37,12 @@ use std::collections::VecDeque;
 
 use twinrun_proto::admin::{ServiceQueue, ShardAsk};
 use twinrun_proto::client::{Leadership, Reply};
-use twinrun_proto::disk::Damaged;
+use twinrun_proto::disk::{Damaged, TERMS_PER_RECOVERY};
 use twinrun_proto::effect::ClaimReport;
 use twinrun_proto::proof::{Concluded, EntryProof, Proven};
 use twinrun_proto::stream::Epoch;
 use twinrun_proto::time::WitnessedTime;
-use twinrun_proto::view::Change;
+use twinrun_proto::view::{Change, View};
 use twinrun_proto::worker::ToWorker;
 use twinrun_proto::{Moment, NodeId, Seal, ShardId, codec};
 use twinrun_scheduler::{Ended, Scheduler};
@@ -94,8 +94,16 @@ pub struct Leader {
     timers: Timers,
     splitter: Splitter,
     feed_watchers: FeedWatchers,
-    /// For the directory: the version of the newest view that its log is known to hold.
-    published: u64,
+    /// For the directory: a keeper waits for an entry that states the view.
+    must_restate_view: bool,
+}
+
+/// Has the directory state its view. It takes this one only if it has none, or has just lost commits.
+fn publication(env: &Env, term: u64) -> Item {
+    // A directory that is being founded has lost nothing that a peer could know of.
+    let rumoured = env.rumoured_view.clone().filter(|_| term >= TERMS_PER_RECOVERY);
+    let (view, seal) = rumoured.unwrap_or((env.view.clone(), env.view_seal));
+    Item::Publish(Box::new(View::clone(&view)), seal)
 }
 
 impl Leader {
@@ -108,7 +116,7 @@ impl Leader {
         let (now, limit) = (env.now.moment, env.config.tuning.open_invocations);
         let mut proposal = Proposal::new(shard, term);
         if shard == ShardId::DIRECTORY {
-            proposal.push(Item::Publish(Box::new((*env.view).clone()), env.view_seal));
+            proposal.push(publication(env, term));
         }
         let leader = Self {
             admission: Admission::new(now),
@@ -121,7 +129,7 @@ impl Leader {
             timers: Timers::new(),
             splitter: Splitter::load(now, shard, tables)?,
             feed_watchers: FeedWatchers::default(),
-            published: env.view.version,
+            must_restate_view: false,
             proposal,
         };
         tracing::info!(%shard, term, "a leader takes office");
@@ -194,6 +202,10 @@ impl Leader {
         )
     }
 
+    pub fn restate_view(&mut self) {
+        self.must_restate_view = true;
+    }
+
     pub fn handle_change(&mut self, env: &Env, asker: Asker, change: Change, out: &mut Out) {
         if self.proposal.questions.admit(env, asker, 0, out) {
             let bytes = codec::with_encoded(&change, <[u8]>::len);
@@ -258,10 +270,8 @@ impl Leader {
         out: &mut Out,
     ) -> Result<(), Damaged> {
         let now = env.now.moment;
-        // Only after lost commits can another keeper have a newer view than the directory.
-        if self.proposal.shard == ShardId::DIRECTORY && env.view.version > self.published {
-            self.published = env.view.version;
-            self.proposal.push(Item::Publish(Box::new((*env.view).clone()), env.view_seal));
+        if std::mem::take(&mut self.must_restate_view) {
+            self.proposal.push(publication(env, self.proposal.term));
         }
         self.load.poll(now, self.open());
         let limit = self.load.limit().saturating_sub(self.sends.replies.counted());
@@ -277,9 +287,12 @@ impl Leader {
         let (view, tuning, outbox) = (&env.view, &env.config.tuning, &self.sends.outbox);
         let it =
             Surroundings { now, view, tuning, threads: env.config.router.lanes().len(), outbox };
-        self.splitter.poll(&it, tables, (&mut self.proposal, out))?;
+        // An unproven view may be a rehearsal's, with splits and policies that nobody ordered here.
+        if env.view_trust.is_trusted() {
+            self.splitter.poll(&it, tables, (&mut self.proposal, out))?;
+            self.effects.poll(env, scheduler, &mut self.proposal, out);
+        }
         self.feed_watchers.poll(now, tables, out)?;
-        self.effects.poll(env, scheduler, &mut self.proposal, out);
         if let Some(time) = self.time_for_timers(env) {
             self.timers.poll(time, tables, &mut self.proposal)?;
         }
@@ -321,12 +334,12 @@ impl Leader {
             return now;
         }
         let timers = self.time_for_timers(env).and_then(|time| self.timers.wait(time));
+        let by_view = self.effects.next_wake(env).min(self.splitter.next_wake());
         let wakes = [
             self.waits.next_wake(),
             self.proposal.next_wake(now),
             self.sends.next_wake(now),
-            self.effects.next_wake(env),
-            self.splitter.next_wake(),
+            if env.view_trust.is_trusted() { by_view } else { Moment::NEVER },
         ];
         wakes.into_iter().fold(timers.map_or(Moment::NEVER, |wait| now + wait), Moment::min)
     }
@@ -373,10 +386,7 @@ impl Leader {
                 statement.token.worker,
                 ToWorker::Claim(Proven { statement, proof }),
             ),
-            AnyStatement::View(view) => {
-                self.published = self.published.max(view.version);
-                out.publish_view((*view).into(), seal)
-            }
+            AnyStatement::View(view) => out.publish_view((*view).into(), seal),
             AnyStatement::Answer(answer) => {
                 let Some(asker) = self.proposal.questions.pop() else { return Ok(()) };
                 match answer {

@@ -56,7 +56,7 @@ pub struct Out {
     view: Arc<View>,
     view_seal: Seal,
     /// It is not only this keeper's disk that says that the view is the cluster's.
-    is_view_corroborated: bool,
+    is_view_trusted: bool,
     leaders: Leaders,
     subscribers: BTreeSet<ClientId>,
 }
@@ -89,7 +89,7 @@ impl Out {
             lane,
             view,
             view_seal,
-            is_view_corroborated: false,
+            is_view_trusted: false,
             leaders,
             subscribers,
         }
@@ -107,25 +107,15 @@ impl Out {
         std::mem::take(&mut self.news)
     }
 
+    /// For a view that is trusted.
     pub fn set_view(&mut self, view: Arc<View>, seal: Seal) {
         self.view_seal = seal;
         let old = std::mem::replace(&mut self.view, view);
-        if !std::mem::replace(&mut self.is_view_corroborated, true)
+        if !std::mem::replace(&mut self.is_view_trusted, true)
             || (&old.placement, &old.slots) != (&self.view.placement, &self.view.slots)
         {
             self.show_view_to_subscribers();
         }
-    }
-
-    /// The directory, or another keeper, has the view with this seal.
-    pub fn corroborate_view(&mut self, seal: Seal) {
-        if seal == self.view_seal && !std::mem::replace(&mut self.is_view_corroborated, true) {
-            self.show_view_to_subscribers();
-        }
-    }
-
-    pub fn is_view_corroborated(&self) -> bool {
-        self.is_view_corroborated
     }
 
     fn show_view_to_subscribers(&mut self) {
@@ -136,11 +126,11 @@ impl Out {
         if !self.speaks_for(ShardId::DIRECTORY) {
             return;
         }
-        let reply = if self.is_view_corroborated {
+        let reply = if self.is_view_trusted {
             Reply::View(self.view.clone(), self.view_seal)
         } else {
-            // The client needs an answer to see that this keeper is up. It adopts no view of version 0.
-            let view = View { version: 0, ..View::clone(&self.view) };
+            // The client needs an answer to see that this keeper is up.
+            let view = self.view.unranked();
             let seal = view.seal();
             Reply::View(view.into(), seal)
         };
@@ -272,7 +262,12 @@ impl Out {
 
     pub fn hear_of_leader(&mut self, from: NodeId, leadership: Leadership) {
         let shard = leadership.shard;
-        if !self.view.placement.contains_key(&shard) || !self.leaders.hear(from, leadership) {
+        // A keeper that wrongly took itself for the leader could be told better by nobody.
+        let is_hearsay_of_self = leadership.leader == self.node && from != self.node;
+        if is_hearsay_of_self
+            || !self.view.placement.contains_key(&shard)
+            || !self.leaders.hear(from, leadership)
+        {
             return;
         }
         self.news.new_leaders.push(shard);

@@ -4,6 +4,7 @@
 //! The log and the store fail apart. A replica whose store is wrong, or too far behind, copies
 //! another, and meanwhile goes on voting and keeping its log.
 
+mod discharge;
 mod export;
 mod fitness;
 mod import;
@@ -31,6 +32,7 @@ use twinrun_scheduler::Scheduler;
 use twinrun_shard::entry::Entry;
 use twinrun_shard::{Applied, Head, ShardState, Tables};
 
+pub use self::discharge::Discharge;
 pub use self::export::Export;
 use self::export::Feed;
 use self::import::{Import, Snapshot};

@@ -55,6 +55,11 @@ impl Replica {
         self.replicator.fork(now)
     }
 
+    /// See [`Replicator::is_doubted_by`](twinrun_replication::Replicator::is_doubted_by).
+    pub fn is_doubted_by(&self, now: Moment, peer: NodeId) -> bool {
+        self.replicator.is_doubted_by(now, peer)
+    }
+
     /// See [`Replicator::set_abstains`](twinrun_replication::Replicator::set_abstains).
     pub fn set_abstains(&mut self, abstains: bool) {
         self.replicator.set_abstains(abstains);
@@ -97,7 +102,7 @@ impl Replica {
         }
     }
 
-    fn is_leaderless(&self, now: Moment) -> bool {
+    pub fn is_leaderless(&self, now: Moment) -> bool {
         matches!(self.replicator.standing(now), Standing::Leaderless(_))
     }
 

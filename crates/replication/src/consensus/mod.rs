@@ -27,8 +27,8 @@ use crate::membership::{DiskId, ReplicaId};
 use crate::message::{Ack, Body, Candidacy, Message};
 use crate::{Checkpoint, Log, Membership};
 
-/// A forced election moves on to the next multiple of this, beyond any term of the missing replicas.
-pub const TERMS_PER_RECOVERY: u64 = 1 << 32;
+pub use twinrun_proto::disk::TERMS_PER_RECOVERY;
+
 /// The first release kept a vote from 0 to 3 where a ballot now has its disk's ID.
 const FIRST_DISK_ID: u64 = 4;
 

@@ -123,8 +123,9 @@ async fn deal(
 
 fn make_api(keeper: &Keeper) -> Api {
     let Keeper { node, lanes, .. } = keeper;
-    let client = Client::from_view(lanes.view(), node.dialer());
-    let (follower, mut views) = (client.clone(), lanes.watch_view());
+    let mut views = lanes.watch_shown_view();
+    let client = Client::from_view(views.borrow().clone(), node.dialer());
+    let follower = client.clone();
     tokio::spawn(async move {
         loop {
             let view = views.borrow_and_update().clone();

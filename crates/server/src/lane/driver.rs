@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use tokio::sync::watch;
-use twinrun_keeper::{Config, Input, Lane, Output, Tuning};
+use twinrun_keeper::{Config, Input, Lane, Output, Tuning, ViewRank};
 use twinrun_net::{Throttle, write_due_links};
 use twinrun_proto::disk::Disk;
 use twinrun_proto::divergence::Divergence;
@@ -35,7 +35,7 @@ pub(super) struct Driver<'a> {
     is_draining: bool,
     /// What the other threads were last told.
     condition: Condition,
-    view_version: u64,
+    view_rank: ViewRank,
     divergences: watch::Sender<Vec<Arc<Divergence>>>,
 }
 
@@ -60,11 +60,12 @@ impl<'a> Driver<'a> {
             faults: node.faults().clone(),
             tuning: Tuning::default(),
         };
+        let lane = Lane::new(config, view, disk, node.clock().now());
         Self {
             shared,
             number,
-            view_version: view.version,
-            lane: Lane::new(config, view, disk, node.clock().now()),
+            view_rank: lane.view_rank(),
+            lane,
             senders: Senders::new(shared.network.clone(), number),
             delivery: shared.inboxes.delivery(),
             itself: Source::itself(node.id()),
@@ -138,19 +139,9 @@ impl<'a> Driver<'a> {
     }
 
     fn publish_view(&mut self) {
-        let view = self.lane.view();
-        if std::mem::replace(&mut self.view_version, view.version) == view.version {
-            return;
-        }
-        let is_news = self.shared.view.send_if_modified(|newest| {
-            let is_newer = view.version > newest.version;
-            if is_newer {
-                *newest = view.clone();
-            }
-            is_newer
-        });
-        if is_news {
-            self.shared.network.close_outdated();
+        let rank = self.lane.view_rank();
+        if std::mem::replace(&mut self.view_rank, rank) != rank {
+            self.shared.offer_view(self.lane.view(), rank);
         }
     }
 

@@ -7,11 +7,12 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use parking_lot::Mutex;
 use tokio::sync::watch;
-use twinrun_keeper::Router;
+use twinrun_keeper::{Input, Router, ViewRank};
 use twinrun_net::{Connection, Node};
 use twinrun_proto::history::Standing;
-use twinrun_proto::view::View;
+use twinrun_proto::view::{Change, View};
 use twinrun_storage::Storage;
 
 use self::driver::Driver;
@@ -41,9 +42,26 @@ struct Shared {
     bookings: twinrun_keeper::Bookings,
     forked: twinrun_keeper::Forked,
     conditions: watch::Sender<Vec<Condition>>,
-    /// The newest that any lane has.
+    /// Of the lanes' views, the one of the highest rank.
     view: watch::Sender<Arc<View>>,
+    view_rank: Mutex<ViewRank>,
+    /// The same as clients may see it. One that kept the version of a wrong view would take no other.
+    shown_view: watch::Sender<Arc<View>>,
     is_draining: AtomicBool,
+}
+
+impl Shared {
+    fn offer_view(&self, view: &Arc<View>, rank: ViewRank) {
+        let mut highest = self.view_rank.lock();
+        if rank <= *highest {
+            return;
+        }
+        *highest = rank;
+        self.shown_view.send_replace(view.clone());
+        if self.view.send_if_modified(|held| **view != *std::mem::replace(held, view.clone())) {
+            self.network.close_outdated();
+        }
+    }
 }
 
 impl Lanes {
@@ -66,8 +84,13 @@ impl Lanes {
             forked: Default::default(),
             conditions: watch::Sender::new(vec![Condition::Recovering; count]),
             view: newest,
+            view_rank: Mutex::default(),
+            shown_view: watch::Sender::new(view.unranked().into()),
             is_draining: AtomicBool::new(false),
         });
+        let inboxes = shared.inboxes.clone();
+        let note_saved = move |view| inboxes.tell_all(&Input::ViewSaved(view));
+        tokio::spawn(data_dir.clone().keep_view(shared.view.subscribe(), note_saved));
         for number in shared.inboxes.router.lanes() {
             let inboxes = shared.inboxes.clone();
             let disk = Box::new(storage.lane(move || inboxes.of(number).wake()));
@@ -97,11 +120,31 @@ impl Lanes {
         self.0.view.subscribe()
     }
 
+    /// It has version 0 for as long as only this keeper's disk speaks for it.
+    pub fn watch_shown_view(&self) -> watch::Receiver<Arc<View>> {
+        self.0.shown_view.subscribe()
+    }
+
+    pub fn trust_their_view(&self) -> bool {
+        self.0.view_rank.lock().is_trusted
+    }
+
+    /// Offers the directory a change, once, over the links between keepers.
+    pub fn suggest(&self, change: Change) {
+        let mut delivery = self.0.inboxes.delivery();
+        delivery.add(0..1, Input::Suggest(Box::new(change)));
+        delivery.post();
+        delivery.wake();
+    }
+
     /// Until the view has this keeper's address, no Rust client could reach it.
     pub fn are_ready(&self) -> bool {
+        self.are_listed() && self.are_all_ready()
+    }
+
+    pub fn are_listed(&self) -> bool {
         let node = &self.0.node;
         self.view().nodes.get(&node.id()).is_some_and(|known| known.address == node.address())
-            && self.are_all_ready()
     }
 
     /// Whatever address the view has.
@@ -115,7 +158,7 @@ impl Lanes {
 
     /// Nobody is given a view from a disk that has been shown to be of another run of the cluster.
     pub fn standing(&self) -> Standing {
-        let view = self.view();
+        let view = self.0.shown_view.borrow().clone();
         match self.0.forked.is_outvoted(self.0.node.clock().now().moment) {
             true => Standing::Viewless(view.history),
             false => Standing::Member { view, is_serving: self.are_ready() && self.holds_shards() },

@@ -5,6 +5,10 @@
 //!
 //! Two keepers share one link, whichever of them dialled it. TCP's acknowledgements then ride on the
 //! answers, where a link for each direction would send a packet for each.
+//!
+//! A keeper that calls from an address which the view does not list is answered only while the listed
+//! one cannot be reached. Either of the two views may be out of date, and the directory may need this
+//! very link to put that right.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -39,6 +43,10 @@ type Links<T> = Mutex<HashMap<NodeId, Link<T>>>;
 struct Link<T> {
     /// With the address that it leads to, from the start of a dial until its end is noted.
     open: Option<(Sender<T>, String)>,
+    /// A link from an address that the view does not list, for when a dial of the listed one fails.
+    spare: Option<Sender<T>>,
+    /// The open link is a former spare.
+    is_stand_in: bool,
     /// When this keeper began its dial, if the link is its own.
     dialled: Option<Instant>,
     /// Since the last sound link.
@@ -118,17 +126,20 @@ pub(super) fn adopt(network: &Arc<Network>, from: NodeId, mut connection: Connec
     let link = links.entry(from).or_default();
     // Past that race, our own dial is the surer: it reached the address that the view gives.
     let is_racing = link.dialled.is_none_or(|at| at.elapsed() < SOUND_AFTER);
-    let is_wanted = link.open.is_none() || from < network.node.id() && is_racing;
+    let is_wanted =
+        link.open.is_none() || link.is_stand_in || from < network.node.id() && is_racing;
     // A process that has been replaced may still call, and must not take its successor's mail.
     // A caller that this view lacks is answered, or a keeper with an old view could never ask for
     // a newer one once all the keepers that it knows have left.
     let is_current =
         |address: &String| is_at(&view, from, address) || !view.nodes.contains_key(&from);
-    if let Some(address) = connection.dialled_from.take().filter(is_current)
-        && is_wanted
-    {
-        link.open.iter().for_each(|(superseded, _)| superseded.close());
-        *link = Link { open: Some((sender, address)), ..Link::default() };
+    match connection.dialled_from.take().filter(is_current) {
+        Some(address) if is_wanted => {
+            link.open.iter().for_each(|(superseded, _)| superseded.close());
+            *link = Link { open: Some((sender, address)), ..Link::default() };
+        }
+        Some(_) => {}
+        None => link.spare = Some(sender),
     }
     network.link_tasks.spawn(carry(network.clone(), from, connection, outbox));
 }
@@ -215,6 +226,8 @@ impl<T> Default for Link<T> {
     fn default() -> Self {
         Self {
             open: None,
+            spare: None,
+            is_stand_in: false,
             dialled: None,
             failures: 0,
             is_unreachable: false,
@@ -226,14 +239,19 @@ impl<T> Default for Link<T> {
 impl<T: Message> Link<T> {
     /// Complains once for each outage, and returns the failures in a row.
     fn end(&mut self, ending: &Ending, complain: impl FnOnce(&DialError)) -> Option<u32> {
-        self.open.take_if(|(sender, _)| sender.is_closed())?;
+        let (_, address) = self.open.take_if(|(sender, _)| sender.is_closed())?;
         self.failures = self.failures.saturating_add(1);
         match ending {
             Ending::NotMade(why) if !self.is_unreachable => complain(why),
-            Ending::Broke { after } if *after >= SOUND_AFTER => *self = Self::default(),
+            Ending::Broke { after } if *after >= SOUND_AFTER => {
+                *self = Self { spare: self.spare.take(), ..Self::default() };
+            }
             _ => {}
         }
         self.is_unreachable = matches!(ending, Ending::NotMade(_));
+        let stand_in = self.spare.take_if(|spare| self.is_unreachable && !spare.is_closed());
+        self.is_stand_in = stand_in.is_some();
+        self.open = stand_in.map(|sender| (sender, address));
         Some(self.failures)
     }
 

@@ -2,7 +2,7 @@
 
 use twinrun_proto::Seal;
 use twinrun_proto::admin::AdminAnswer;
-use twinrun_proto::disk::Damaged;
+use twinrun_proto::disk::{Damaged, TERMS_PER_RECOVERY};
 use twinrun_proto::proof::Statement;
 use twinrun_proto::version::Version;
 use twinrun_proto::view::{Change, View};
@@ -12,6 +12,9 @@ use crate::output::AnyStatement;
 use crate::rows::ViewKey;
 use crate::tables::Slot;
 
+/// A forced recovery moves on to the next multiple of this, above every version that it has lost.
+const VERSIONS_PER_RECOVERY: u64 = 1 << 32;
+
 /// The view is decoded once however many changes the entry holds, as when hundreds of workers join.
 #[derive(Default)]
 pub struct ViewRow(Option<Box<Slot<View>>>);
@@ -20,10 +23,21 @@ impl ViewRow {
     pub fn publish(&mut self, cx: &mut Context, leaders: View, seal: Seal) -> Result<(), Halt> {
         ensure(Statement::seal(&leaders) == seal, "a damaged view")?;
         let (history, beginning) = (leaders.history, leaders.beginning);
-        // Shards have acted on the newer view. Going back could forget a split, and a shard with it.
+        let (is_current, recoveries) =
+            (cx.entry.version >= Version::THIRD, cx.entry.term / TERMS_PER_RECOVERY);
         let stored = self.view(cx)?;
-        stored.take_if(|stored| stored.version < leaders.version);
+        let has_recovered =
+            is_current && recoveries != stored.as_ref().map_or(0, |stored| stored.added.recoveries);
+        // Only after lost commits can a keeper have a true view that is newer than the directory's.
+        // Shards have acted on that one, and going back could forget a split, and a shard with it.
+        stored.take_if(|stored| stored.version < leaders.version && (has_recovered || !is_current));
         let view = stored.get_or_insert(leaders);
+        if has_recovered {
+            view.version =
+                (view.version / VERSIONS_PER_RECOVERY + 1).saturating_mul(VERSIONS_PER_RECOVERY);
+            view.protocol = view.protocol.max(Version::THIRD);
+            view.added.recoveries = recoveries;
+        }
         // A view that the release stored names no history.
         if view.history == Default::default() {
             (view.history, view.beginning) = (history, beginning);

@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
+use twinrun_proto::disk::TERMS_PER_RECOVERY;
 use twinrun_proto::evidence::{Disagreement, Testimony};
 use twinrun_proto::incident::{Harm, Incident};
 use twinrun_proto::outcome::{Commit, Ending, Execution, Outgoing};
 use twinrun_proto::proof::{End, Statement};
 use twinrun_proto::request::{Record, Subject};
 use twinrun_proto::time::WitnessedTime;
+use twinrun_proto::version::Version;
 use twinrun_proto::view::{Change, Node, Role, Shape, View};
 use twinrun_proto::{MachineId, Seal, ShardId, Timestamp};
 
@@ -242,8 +244,9 @@ fn a_timer_fires_once() {
 }
 
 #[test]
-fn the_directory_keeps_the_newest_view_and_counts_each_change() {
+fn the_directory_counts_each_change_and_takes_a_keepers_view_only_after_a_recovery() {
     let mut rig = Rig::of(ShardId::DIRECTORY, SHAPE);
+    rig.version = Version::THIRD;
     let keepers = ["a", "b", "c"].map(|name| Node::named(name, Role::Keeper));
     let view = |version| Box::new(View { version, ..View::founding(SHAPE, keepers.to_vec()) });
     let publish = |version| Item::Publish(view(version), Statement::seal(&*view(version)));
@@ -254,8 +257,15 @@ fn the_directory_keeps_the_newest_view_and_counts_each_change() {
         (policy(), "Done, view 1"),
         (publish(0), "view 1"),
         (Item::Publish(view(7), Seal(0)), VOID),
-        (publish(7), "view 7"),
+        (publish(7), "view 1"),
     ] {
         assert_eq!(summary(&rig.apply(vec![item])), expected);
+    }
+    // The second recovery has lost a view that came after an earlier one.
+    for (recoveries, offered, expected) in
+        [(1, 7, 1 << 32), (1, 5 << 32, 1 << 32), (2, (5 << 32) + 7, 6_u64 << 32)]
+    {
+        rig.term = recoveries * TERMS_PER_RECOVERY;
+        assert_eq!(summary(&rig.apply(vec![publish(offered)])), format!("view {expected}"));
     }
 }

@@ -3,12 +3,14 @@
 use std::fs;
 use std::path::Path;
 use std::process::Command;
+use std::sync::Arc;
 use std::time::Duration;
 
 use twinrun_client::survey::Survey;
 use twinrun_local::{Cluster, Manifest, Options, Signal};
 use twinrun_net::Dialer;
 use twinrun_proto::NodeId;
+use twinrun_proto::view::View;
 
 use crate::support::{
     Http, TWINRUN, Traffic, eventually, free_address, run_with, small_cluster, twinrun,
@@ -21,7 +23,7 @@ fn copy_folder(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
 }
 
-fn deposit_everywhere(http: &Http, key: &str, balance: u64) {
+pub fn deposit_everywhere(http: &Http, key: &str, balance: u64) {
     for account in ACCOUNTS {
         let (status, body) = http.deposit(account, key);
         assert_eq!((status, &body["result"]["balance"]), (200, &balance.into()), "{body}");
@@ -99,12 +101,16 @@ fn a_keeper_on_a_disk_from_a_rehearsal_is_refused_and_changes_nothing() {
     deposit_everywhere(&stray, "repaired", balance + 1);
 }
 
-/// The address that the view gives, as keeper-0 has it.
-fn listed_address(manifest: &Manifest, keeper: &str) -> String {
+/// The view that keeper-0 gives a newcomer.
+pub fn shown_view(manifest: &Manifest) -> Arc<View> {
     let dialer = Dialer::client(&manifest.ca, manifest.token.expose()).unwrap();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let asked = Survey::find_view(&dialer, &manifest.seeds[..1], Duration::ZERO);
-    runtime.block_on(asked).unwrap().0.nodes[&NodeId::of(keeper)].address.clone()
+    runtime.block_on(asked).unwrap().0
+}
+
+pub fn listed_address(manifest: &Manifest, keeper: &str) -> String {
+    shown_view(manifest).nodes[&NodeId::of(keeper)].address.clone()
 }
 
 #[test]

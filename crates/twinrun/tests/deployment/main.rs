@@ -1,5 +1,6 @@
 //! Starting, stopping and looking after a cluster of real processes, as an operator would.
 
+mod addresses;
 mod copies;
 mod credentials;
 mod dev;

@@ -98,6 +98,12 @@ impl Image {
         self
     }
 
+    /// With its view, but no log and no store.
+    #[must_use]
+    pub fn without_shards(self) -> Self {
+        Self { view: self.view, ..Self::default() }
+    }
+
     /// As if the power had failed just after the first entry of each log's last term was synced.
     #[must_use]
     pub fn cut_after_elections(mut self) -> Self {

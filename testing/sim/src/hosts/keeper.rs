@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
-use twinrun_keeper::{Bookings, ClientId, Config, Forked, Input, Lane, Output, Router};
+use twinrun_keeper::{Bookings, ClientId, Config, Forked, Input, Lane, Output, Router, ViewRank};
 use twinrun_proto::fault::{FaultKind, Faults};
 use twinrun_proto::version::Versions;
 use twinrun_proto::view::View;
@@ -31,6 +31,10 @@ pub struct Keeper {
     router: Router,
     clients: BTreeSet<u64>,
     is_saving: bool,
+    /// Of the view that this process last saved.
+    saved_rank: ViewRank,
+    /// While this is set, no view reaches its disk.
+    pub holds_back_views: bool,
 }
 
 struct Thread {
@@ -51,6 +55,8 @@ impl Keeper {
             router: Router::new(1),
             clients,
             is_saving,
+            saved_rank: ViewRank::default(),
+            holds_back_views: false,
         }
     }
 
@@ -88,7 +94,7 @@ impl Keeper {
         self.drive.lock().crash(&mut world.dice);
         self.threads.clear();
         self.clients.clear();
-        self.is_saving = false;
+        (self.is_saving, self.saved_rank) = (false, ViewRank::default());
     }
 
     pub fn lanes(&self) -> impl Iterator<Item = &Lane> {
@@ -172,7 +178,7 @@ impl Keeper {
         match packet.message {
             Message::Call(call) => {
                 self.clients.insert(link);
-                let newest = self.lanes().map(Lane::view).max_by_key(|view| view.version);
+                let newest = self.lanes().max_by_key(|lane| lane.view_rank()).map(Lane::view);
                 let lanes = newest.map(|view| self.router.route_call(view, &call.ask));
                 (lanes, Input::Client(ClientId(link), call))
             }
@@ -199,8 +205,10 @@ impl Keeper {
         }
 
         let mut drive = self.drive.lock();
-        if drive.image.view.as_ref().is_none_or(|saved| saved.version < lane.view().version) {
-            drive.image.view = Some(lane.view().clone());
+        let is_unsaved = drive.image.view.is_none() || self.saved_rank < lane.view_rank();
+        let saved = (is_unsaved && !self.holds_back_views).then(|| lane.view().clone());
+        if saved.is_some() {
+            (drive.image.view, self.saved_rank) = (saved.clone(), lane.view_rank());
         }
         if std::mem::take(&mut drive.scan_ran_dry) {
             world.wake_at(port, world.clocks(self.host).moment + plan.sync);
@@ -215,6 +223,12 @@ impl Keeper {
             self.is_saving = true;
             let takes = world.about(plan.save);
             world.remind(takes, port, Chore::Saved);
+        }
+        drop(drive);
+        if let Some(view) = saved {
+            let (now, input) = (world.clocks(self.host), Input::ViewSaved(view));
+            self.threads.iter_mut().for_each(|thread| thread.lane.handle(now, input.clone()));
+            self.wake_all(world);
         }
     }
 }

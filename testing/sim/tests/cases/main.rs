@@ -18,6 +18,7 @@ mod splits;
 mod storms;
 mod stragglers;
 mod upgrades;
+mod views;
 mod workers;
 
 use std::time::Duration;

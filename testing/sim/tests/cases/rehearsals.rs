@@ -14,7 +14,7 @@ const OUTVOTED: &str =
     "this keeper's disk is from another run of the cluster, and counts for nothing";
 
 /// Shorter and longer than production, with lower terms and with higher ones.
-const REHEARSALS: [Rehearsal; 6] = {
+pub const REHEARSALS: [Rehearsal; 6] = {
     const fn of(starts: usize, deposits: usize) -> Rehearsal {
         Rehearsal { starts, deposits, recovers: false, loses: None }
     }
@@ -22,7 +22,7 @@ const REHEARSALS: [Rehearsal; 6] = {
 };
 
 /// Ann holds 100. Returns the cluster, and its disks as a rehearsal has left them.
-fn rehearsed(seed: u64, keepers: usize, rehearsal: Rehearsal) -> (Cluster, Vec<Image>) {
+pub fn rehearsed(seed: u64, keepers: usize, rehearsal: Rehearsal) -> (Cluster, Vec<Image>) {
     let mut plan = Plan::calm(seed);
     (plan.keepers, plan.shape.shards) = (keepers, 2);
     // With every other seed, both sides have compacted the entries at which they part.
@@ -37,7 +37,7 @@ fn rehearsed(seed: u64, keepers: usize, rehearsal: Rehearsal) -> (Cluster, Vec<I
 }
 
 /// Production goes on, and ann ends with 110.
-fn go_on(cluster: &mut Cluster, restarts: usize) {
+pub fn go_on(cluster: &mut Cluster, restarts: usize) {
     for _ in 0..restarts {
         cut_all(cluster);
         cluster.calm_down();
@@ -47,11 +47,11 @@ fn go_on(cluster: &mut Cluster, restarts: usize) {
     cluster.run_for(SECOND);
 }
 
-fn cut_all(cluster: &mut Cluster) {
+pub fn cut_all(cluster: &mut Cluster) {
     cluster.keepers().into_iter().for_each(|keeper| cluster.cut_power(keeper));
 }
 
-fn replace_disk(cluster: &mut Cluster, keeper: Host, disk: Image) {
+pub fn replace_disk(cluster: &mut Cluster, keeper: Host, disk: Image) {
     cluster.swap_disk(keeper, disk);
     cluster.restart(keeper);
 }
@@ -423,7 +423,6 @@ fn a_rehearsal_with_two_voters_does_not_win_while_the_third_keeper_is_down() -> 
 
 /// The one sound keeper that is up has no vote in the rehearsal's membership, so it is not named.
 #[test]
-#[ignore = "a view that nothing proves is still shared after ten seconds"]
 fn a_rehearsals_view_does_not_spread_to_a_keeper_that_the_rehearsal_dropped() -> Result<(), Failure>
 {
     (0..6).try_for_each(|seed| {

@@ -209,6 +209,7 @@ impl Case {
         tables.begin_entry(self.index);
         let (salt, outbox) = &mut Default::default();
         let entry = EntryInfo {
+            term: 1,
             shard: SHARD,
             shape: SHAPE,
             salt: *salt,

@@ -1,0 +1,45 @@
+//! A leader's word that its shard no longer needs a keeper's replica, which may then be deleted.
+
+use serde::{Deserialize, Serialize};
+use twinrun_proto::disk::LogId;
+use twinrun_proto::{NodeId, ShardId};
+use twinrun_replication::Lineage;
+
+use super::Replica;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Discharge {
+    shard: ShardId,
+    keeper: NodeId,
+    /// The last entry that the shard's voters have proven, and where their log comes from.
+    proven: LogId,
+    lineage: Lineage,
+}
+
+impl Replica {
+    /// The last entry that the store holds under a proof, and the lineage up to there.
+    pub fn proven(&self) -> (LogId, Lineage) {
+        let last = self.state.head().last_entry();
+        (last, self.replicator.lineage_through(last))
+    }
+
+    pub fn last_index(&self) -> u64 {
+        self.replicator.log().last().index
+    }
+
+    /// From a leader that serves, if its committed membership does without the keeper.
+    pub fn discharge(&self, keeper: NodeId) -> Option<Discharge> {
+        let membership = self.replicator.settled_membership().filter(|_| self.leader.is_some())?;
+        let is_needed = self.replicator.placement().is_held_by(keeper)
+            || membership.electors().any(|elector| elector.node == keeper);
+        let (proven, lineage) = self.proven();
+        (!is_needed).then_some(Discharge { shard: self.shard, keeper, proven, lineage })
+    }
+
+    /// Whether that leader's log continues this one, and so holds every commit that is here.
+    pub fn is_discharged_by(&self, discharge: &Discharge, keeper: NodeId) -> bool {
+        (discharge.shard, discharge.keeper) == (self.shard, keeper)
+            && self.replicator.log().last() <= discharge.proven
+            && discharge.lineage.supersedes(&self.proven().1)
+    }
+}

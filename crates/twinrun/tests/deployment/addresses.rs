@@ -1,0 +1,84 @@
+//! A keeper that is no founder, and so is dialled where the view says, at more than one address.
+
+use std::fs;
+use std::path::Path;
+
+use twinrun_local::{Cluster, Options};
+
+use crate::copies::{deposit_everywhere, listed_address, shown_view};
+use crate::support::{
+    Http, Running, TWINRUN, eventually, free_address, run_with, small_cluster, twinrun,
+};
+
+const MOVER: &str = "keeper-3";
+
+/// Every shard, and the directory, is on keeper-0, keeper-1 and the mover.
+fn cluster_with_mover(dir: &Path) -> Cluster {
+    small_cluster(dir).stop();
+    let grown = Options { keepers: 4, workers: 7, ..Options::new(TWINRUN, dir) };
+    let cluster = Cluster::start(grown).unwrap();
+    let drain = ["node", "--cluster", ".", "drain", "keeper-2"];
+    eventually("keeper-2 is drained", || twinrun(dir, &drain).is_ok());
+    cluster
+}
+
+/// Starts the mover on this disk at a new address, and returns once it is healthy there.
+fn start_elsewhere(cluster: &Cluster, disk: &Path) -> (Running, String) {
+    let (manifest, address, http) = (cluster.manifest(), free_address(), free_address());
+    let flags = [
+        ("--data-dir", disk.to_str().unwrap()),
+        ("--listen", &address),
+        ("--advertise", &address),
+        ("--http", &http),
+    ];
+    let process = run_with(manifest.node(MOVER).unwrap(), &flags);
+    let http = Http::of(manifest, MOVER).at(&format!("http://{http}"));
+    eventually("it is healthy at its new address", || http.get("/healthz").0 == 200);
+    (process, address)
+}
+
+#[test]
+fn a_keeper_that_every_election_needs_comes_back_at_a_new_address() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut cluster = cluster_with_mover(dir.path());
+    let manifest = cluster.manifest().clone();
+    let http = Http::of(&manifest, "keeper-0");
+    deposit_everywhere(&http, "before", 1);
+
+    ["keeper-0", "keeper-1", "keeper-2", MOVER].iter().for_each(|it| cluster.kill(it).unwrap());
+    ["keeper-0", "keeper-1"].iter().for_each(|keeper| cluster.restart(keeper).unwrap());
+    let disk = manifest.node(MOVER).unwrap().data_dir.clone().unwrap();
+    let _mover = start_elsewhere(&cluster, &disk);
+    deposit_everywhere(&http, "after", 2);
+}
+
+#[test]
+fn a_replaced_machine_that_boots_leaves_its_replacement_listed() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut cluster = cluster_with_mover(dir.path());
+    let manifest = cluster.manifest().clone();
+    cluster.kill(MOVER).unwrap();
+    let (_replacement, address) = start_elsewhere(&cluster, &dir.path().join("replacement"));
+    eventually("keeper-0 lists it", || listed_address(&manifest, MOVER) == address);
+
+    cluster.restart(MOVER).unwrap();
+    let log = || fs::read_to_string(&manifest.node(MOVER).unwrap().log).unwrap();
+    eventually("the old machine gives way", || {
+        log().contains("another process serves as this keeper")
+    });
+    deposit_everywhere(&Http::of(&manifest, "keeper-0"), "beside", 1);
+    assert_eq!(listed_address(&manifest, MOVER), address);
+}
+
+#[test]
+fn a_view_that_only_one_disk_speaks_for_outranks_no_other() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut cluster = small_cluster(dir.path());
+    let manifest = cluster.manifest().clone();
+    assert!(shown_view(&manifest).version > 0);
+    ["keeper-0", "keeper-1", "keeper-2"].iter().for_each(|keeper| cluster.kill(keeper).unwrap());
+    cluster.restart("keeper-0").unwrap();
+    eventually("it is up", || Http::of(&manifest, "keeper-0").get("/healthz").0 != 0);
+    // A new keeper, a worker or a client that reaches only this keeper starts from what it is shown.
+    assert_eq!(shown_view(&manifest).version, 0);
+}

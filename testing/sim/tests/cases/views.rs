@@ -1,0 +1,144 @@
+//! Views that are wrong although they have the highest version, and what may depend on a view.
+
+use twinrun_check::Operation;
+use twinrun_proto::{NodeId, ShardId};
+use twinrun_sim::{Cluster, Failure, Host, Image, Plan};
+
+use crate::rehearsals::{REHEARSALS, cut_all, go_on, rehearsed, replace_disk};
+use crate::{SECOND, balance, count, deposit};
+
+const DELETED: &str = "a replica has moved to another keeper";
+
+/// Production has paused the bank, and a payout waits. Returns a keeper and its rehearsal's disk.
+fn paused_after_rehearsal(seed: u64, rehearsal: usize) -> (Cluster, Host, Image) {
+    let (mut cluster, mut disks) = rehearsed(seed, 3, REHEARSALS[rehearsal]);
+    go_on(&mut cluster, 1);
+    cluster.set_bank_paused(true);
+    cluster.run_for(SECOND);
+    cluster.invoke("ann", Operation::Payout { destination: "iban".into(), amount: 1 });
+    cluster.await_calls();
+    let nth = seed as usize % 3;
+    let stray = cluster.keepers()[nth];
+    (cluster, stray, disks.swap_remove(nth))
+}
+
+fn assert_bank_is_paused(cluster: &Cluster) {
+    assert!(cluster.views().all(|view| view.policy("bank").paused));
+    assert!(cluster.history().bank.is_empty());
+}
+
+fn with_four_keepers(seed: u64) -> Cluster {
+    let mut plan = Plan::calm(seed);
+    plan.keepers = 4;
+    let mut cluster = Cluster::start(plan);
+    assert_eq!(deposit(&mut cluster, 100), Some(100));
+    cluster
+}
+
+#[test]
+fn a_refused_keeper_does_not_spread_its_view_after_a_long_silence() -> Result<(), Failure> {
+    (0..6).try_for_each(|seed| {
+        let (mut cluster, stray, disk) = paused_after_rehearsal(seed, 4);
+        replace_disk(&mut cluster, stray, disk);
+        let sound: Vec<_> = cluster.keepers().into_iter().filter(|it| *it != stray).collect();
+        for _ in 0..3 {
+            cluster.run_for(3 * SECOND);
+            sound.iter().for_each(|keeper| cluster.cut_power(*keeper));
+            cluster.run_for(12 * SECOND);
+            sound.iter().for_each(|keeper| cluster.restart(*keeper));
+        }
+        cluster.run_for(3 * SECOND);
+        cluster.cut_power(stray);
+        assert_bank_is_paused(&cluster);
+        replace_disk(&mut cluster, stray, Image::default());
+        cluster.audit()
+    })
+}
+
+#[test]
+fn the_directory_replaces_a_rehearsals_view_that_no_log_gives_away() -> Result<(), Failure> {
+    // The second kind of rehearsal has been through a forced recovery.
+    (0..6).flat_map(|seed| [(seed, 4), (seed, 5)]).try_for_each(|(seed, rehearsal)| {
+        let (mut cluster, stray, disk) = paused_after_rehearsal(seed, rehearsal);
+        replace_disk(&mut cluster, stray, disk.without_shards());
+        cluster.run_for(15 * SECOND);
+        assert!(cluster.is_ready(stray));
+        assert_bank_is_paused(&cluster);
+        cluster.audit()
+    })
+}
+
+#[test]
+fn a_view_from_before_a_recovery_does_not_replace_a_later_one() {
+    for seed in 0..3 {
+        let mut cluster = Cluster::start(Plan::calm(seed));
+        assert_eq!(deposit(&mut cluster, 100), Some(100));
+        cluster.run_for(SECOND);
+        let mut keepers = cluster.keepers();
+        keepers.rotate_left(seed as usize);
+        let [late, lost, behind] = keepers.try_into().unwrap();
+        cluster.cut_power(behind);
+        for paused in [true, false].repeat(10) {
+            cluster.set_bank_paused(paused);
+            cluster.run_for(SECOND / 2);
+        }
+        let given_up = cluster.views().map(|view| view.version).max().unwrap();
+        cluster.cut_power(late);
+        replace_disk(&mut cluster, lost, Image::default());
+        cluster.restart(behind);
+        cluster.run_for(4 * SECOND);
+        for shard in [ShardId(0), ShardId::DIRECTORY] {
+            [lost, behind].into_iter().for_each(|keeper| cluster.force_replica(keeper, shard));
+        }
+        assert_eq!(balance(&mut cluster), Some(100));
+        cluster.set_bank_paused(true);
+        cluster.run_for(3 * SECOND);
+        // Or a client that has the lost view would take no other.
+        assert!(cluster.views().all(|view| view.version > given_up));
+
+        cluster.restart(late);
+        cluster.run_for(15 * SECOND);
+        assert_bank_is_paused(&cluster);
+        assert!(cluster.has_formed());
+        assert_eq!(deposit(&mut cluster, 1), Some(101));
+    }
+}
+
+#[test]
+fn a_replica_is_deleted_only_on_the_word_of_its_own_shard() -> Result<(), Failure> {
+    let mut cluster = with_four_keepers(0);
+    let leaver = cluster.keepers()[2];
+    cluster.tamper(|_, _, message| {
+        if message.get("Discharge").is_some() {
+            *message = "Pong".into();
+        }
+    });
+    cluster.evacuate(leaver, true);
+    cluster.run_for(10 * SECOND);
+    let id = NodeId::of("keeper-2");
+    assert!(cluster.views().all(|view| !view.gives(ShardId(0), id)));
+    assert_eq!(count(&cluster, DELETED), 0);
+    assert_eq!(deposit(&mut cluster, 1), Some(101));
+
+    cluster.calm_down();
+    cluster.run_for(SECOND);
+    assert_eq!(count(&cluster, DELETED), 1);
+    cluster.audit()
+}
+
+#[test]
+fn a_keeper_gets_no_vote_by_a_view_that_it_has_not_saved() -> Result<(), Failure> {
+    let mut cluster = with_four_keepers(0);
+    let [_, _, newcomer, leaver] = cluster.keepers().try_into().unwrap();
+    cluster.keepers().into_iter().for_each(|keeper| cluster.hold_back_views(keeper, true));
+    cluster.evacuate(leaver, true);
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.image(newcomer).term(ShardId::DIRECTORY), 0);
+
+    cut_all(&mut cluster);
+    cluster.keepers().into_iter().for_each(|keeper| cluster.hold_back_views(keeper, false));
+    cluster.calm_down();
+    cluster.run_for(8 * SECOND);
+    assert!(cluster.image(newcomer).term(ShardId::DIRECTORY) > 0 && cluster.has_formed());
+    cluster.audit()
+}
