@@ -25,7 +25,11 @@ impl State for Sack {
 }
 
 pub(super) fn register(app: App) -> App {
-    app.public("spark", spark).internal("double", double).public("fill", fill).public("pour", pour)
+    app.public("spark", spark)
+        .internal("double", double)
+        .public("fill", fill)
+        .public("pour", pour)
+        .public("rearm", rearm)
 }
 
 async fn spark(cx: Context<Sack>, (): ()) -> Result<()> {
@@ -37,6 +41,14 @@ async fn spark(cx: Context<Sack>, (): ()) -> Result<()> {
 async fn double(cx: Context<Sack>, number: u32) -> Result<()> {
     for next in [2 * number % 1009, (2 * number + 1) % 1009] {
         cx.send(&next.to_string(), double, next);
+    }
+    Ok(())
+}
+
+/// A periodic timer that is set twice by mistake.
+async fn rearm(cx: Context<Sack>, number: u32) -> Result<()> {
+    for next in [2 * number % 1009, (2 * number + 1) % 1009] {
+        cx.send(&next.to_string(), rearm, next).after(Duration::from_millis(1));
     }
     Ok(())
 }
@@ -54,6 +66,11 @@ impl Cluster {
     /// Starts a handler whose sends double at each hop. Pausing `sack/double` stops it.
     pub fn spark(&mut self) {
         self.ask_unheeded(on_sack(0, "spark", 0, &()));
+    }
+
+    /// The same with a delay at each hop.
+    pub fn spark_timers(&mut self) {
+        self.ask_unheeded(on_sack(0, "rearm", 0, &1));
     }
 
     /// Starts so many calls, each of which writes a state of this size to one of so many entities.

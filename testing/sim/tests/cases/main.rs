@@ -7,6 +7,7 @@ mod elections;
 mod failed_syncs;
 mod failover;
 mod forced_elections;
+mod known_issues;
 mod lineages;
 mod membership;
 mod moves;

@@ -1,0 +1,155 @@
+//! Each test asserts a promise that the system breaks today, and is expected to fail at that
+//! assertion. The README lists them as known issues.
+
+use std::time::Duration;
+
+use twinrun_check::{Answer, Operation};
+use twinrun_proto::view::ServicePolicy;
+use twinrun_proto::{NodeId, ShardId};
+use twinrun_sim::{Cluster, Plan, Services};
+
+use crate::{SECOND, balance, deposit, slow_disk};
+
+/// Nothing splits, and ann holds 1,000.
+fn funded(adjust: impl FnOnce(&mut Plan)) -> Cluster {
+    let mut plan = Plan::calm(0);
+    plan.tuning.split.rate_with_idle_keepers = f64::INFINITY;
+    adjust(&mut plan);
+    let mut cluster = Cluster::start(plan);
+    assert_eq!(deposit(&mut cluster, 1000), Some(1000));
+    cluster.run_for(3 * SECOND);
+    cluster
+}
+
+fn fund(cluster: &mut Cluster, count: usize) -> Vec<String> {
+    let accounts: Vec<_> = (0..count).map(|nth| format!("payer{nth}")).collect();
+    for account in &accounts {
+        cluster.invoke(account, Operation::Deposit { amount: 100 });
+        cluster.await_calls();
+    }
+    accounts
+}
+
+#[test]
+#[should_panic(expected = "it passes for ready")]
+fn a_keeper_whose_disk_has_hung_is_not_ready() {
+    let mut cluster = funded(|_| {});
+    let hung = cluster.keepers()[2];
+    cluster.inject(hung, slow_disk(600_000));
+    for nth in 1..=20 {
+        assert_eq!(deposit(&mut cluster, 1), Some(1000 + nth));
+        cluster.run_for(SECOND);
+    }
+    assert!(!cluster.is_ready(hung), "it passes for ready");
+}
+
+#[test]
+#[should_panic(expected = "ann is refused")]
+fn inline_payouts_that_wait_for_the_bank_leave_room_for_other_calls() {
+    let mut cluster = funded(|plan| plan.tuning.open_invocations = 64);
+    let payers = fund(&mut cluster, 80);
+    cluster.set_bank_paused(true);
+    cluster.run_for(SECOND);
+    for payer in &payers {
+        cluster.invoke(payer, Operation::PayoutNow { destination: "iban".into(), amount: 1 });
+        cluster.run_for(SECOND / 50);
+    }
+    let key = cluster.invoke("ann", Operation::Deposit { amount: 1 });
+    cluster.run_for(SECOND);
+    let is_served = matches!(cluster.answer(&key), Some(Answer::Committed { .. }));
+    assert!(is_served, "ann is refused");
+}
+
+#[test]
+#[should_panic(expected = "payouts wait")]
+fn payouts_to_a_limited_bank_go_round_a_broken_link() {
+    for pair in [[0, 1], [0, 2], [1, 2]] {
+        let mut cluster = funded(|plan| plan.shape.shards = 6);
+        let payers = fund(&mut cluster, 30);
+        cluster.set_bank_policy(ServicePolicy { max_per_s: Some(1000), ..Default::default() });
+        cluster.run_for(SECOND);
+        cluster.sever(pair.map(|nth| cluster.keepers()[nth]));
+        cluster.run_for(3 * SECOND);
+        for payer in &payers {
+            cluster.invoke(payer, Operation::Payout { destination: "iban".into(), amount: 1 });
+        }
+        let are_sent = |it: &Cluster| it.bank_requests() == payers.len();
+        assert!(cluster.run_until(20 * SECOND, are_sent), "payouts wait behind {pair:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it is never called off")]
+fn a_move_to_a_keeper_whose_disk_fills_goes_to_another() {
+    let mut cluster = funded(|plan| (plan.keepers, plan.tuning.chunk_bytes) = (5, 1));
+    fund(&mut cluster, 50);
+    let placement = |it: &Cluster| {
+        it.views().max_by_key(|view| view.version).unwrap().placement[&ShardId(0)].clone()
+    };
+    let keepers = cluster.keepers();
+    let node = |nth: usize| NodeId::of(&format!("keeper-{nth}"));
+    let leaver = (0..5).find(|nth| placement(&cluster).is_held_by(node(*nth))).unwrap();
+    cluster.kill(keepers[leaver]);
+    cluster.run_for(3 * SECOND);
+    cluster.evacuate(keepers[leaver], true);
+    assert!(cluster.run_until(10 * SECOND, |it| placement(it).is_moving()));
+    let joiner = (0..5).find(|nth| placement(&cluster).joining.contains(&node(*nth))).unwrap();
+    cluster.set_disk_full(keepers[joiner], true);
+    let has_ended = |it: &Cluster| !placement(it).is_held_by(node(leaver));
+    assert!(cluster.run_until(60 * SECOND, has_ended), "it is never called off");
+}
+
+#[test]
+#[should_panic(expected = "the shard has stopped")]
+fn a_keeper_may_restart_just_after_another_has_died() {
+    let mut cluster = funded(|_| {});
+    let keepers = cluster.keepers();
+    cluster.kill(keepers[1]);
+    cluster.run_for(SECOND / 5);
+    cluster.kill(keepers[2]);
+    cluster.restart(keepers[2]);
+    cluster.run_for(15 * SECOND);
+    assert_eq!(balance(&mut cluster), Some(1000), "the shard has stopped");
+}
+
+#[test]
+#[should_panic(expected = "nothing slows them")]
+fn timers_that_double_are_slowed() {
+    let mut cluster = funded(|plan| plan.tuning.open_invocations = 256);
+    cluster.spark_timers();
+    cluster.run_for(SECOND);
+    let before = cluster.executions();
+    cluster.run_for(SECOND / 2);
+    let executions = cluster.executions() - before;
+    assert!(executions < 7500, "nothing slows them: {executions} copies ran");
+}
+
+#[test]
+#[should_panic(expected = "ann waits")]
+fn a_burst_of_large_new_states_holds_up_no_other_account() {
+    let mut cluster = funded(|_| {});
+    cluster.fill_sacks(200, 200, (1 << 20) - 100);
+    let mut longest = Duration::ZERO;
+    for _ in 0..20 {
+        let began = cluster.tally().elapsed;
+        deposit(&mut cluster, 1);
+        longest = longest.max(cluster.tally().elapsed - began);
+        cluster.run_for(SECOND / 100);
+    }
+    assert!(longest < SECOND / 2, "ann waits for {longest:?}");
+}
+
+#[test]
+#[should_panic(expected = "are open at the bank")]
+fn a_bank_that_stalls_gets_no_more_than_its_limit_of_open_requests() {
+    let mut cluster = funded(|_| {});
+    cluster.set_bank_policy(ServicePolicy { max_in_flight: Some(2), ..Default::default() });
+    cluster.run_for(SECOND);
+    let stalling = Services { bank_stalls: 1.0, stall: 600 * SECOND, ..Services::SOUND };
+    cluster.set_services(stalling);
+    for _ in 0..10 {
+        cluster.invoke("ann", Operation::Payout { destination: "iban".into(), amount: 1 });
+    }
+    cluster.run_for(130 * SECOND);
+    assert_eq!(cluster.bank_requests(), 2, "too many are open at the bank");
+}
