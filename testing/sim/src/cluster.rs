@@ -65,6 +65,13 @@ pub(crate) fn node(name: Name, role: Role, machine: Name) -> Node {
     }
 }
 
+pub(crate) fn keeper_node(plan: &Plan, name: Name) -> Node {
+    let number = name.strip_prefix("keeper-").and_then(|it| it.parse::<usize>().ok());
+    let zone =
+        number.and_then(|it| it.checked_rem(plan.zones)).map(|it| format!("zone-{it}").into());
+    Node { zone, ..node(name.clone(), Role::Keeper, plan.machine_of_keeper(&name)) }
+}
+
 impl Cluster {
     /// Starts every process, and runs until the cluster has formed.
     pub fn start(plan: Plan) -> Self {
@@ -88,8 +95,8 @@ impl Cluster {
         world.now = now;
         let names = |role, count| (0..count).map(move |nth| Name::from(format!("{role}-{nth}")));
 
-        let founders = names("keeper", plan.keepers - plan.newcomers)
-            .map(|n| node(n.clone(), Role::Keeper, plan.machine_of_keeper(&n)));
+        let founders =
+            names("keeper", plan.keepers - plan.newcomers).map(|name| keeper_node(&plan, name));
         let founding = Arc::new(View {
             // Every other cluster is one that was founded without a salt.
             beginning: match plan.seed % 2 {

@@ -21,6 +21,8 @@ pub struct Plan {
     pub keepers: usize,
     /// A keeper draws its number of lanes, up to this, each time that it starts.
     pub most_lanes: u16,
+    /// The keepers are dealt to so many zones in turn. With 0 they have none.
+    pub zones: usize,
     /// How many of them join a cluster that the others have founded.
     pub newcomers: usize,
     pub worker_machines: usize,
@@ -62,6 +64,7 @@ impl Plan {
             shape: Shape { copies: 3, shards: 1 },
             keepers: 3,
             most_lanes: 1,
+            zones: 0,
             newcomers: 0,
             worker_machines: 6,
             workers: 6,

@@ -9,10 +9,10 @@ use twinrun_client::{Answer, Question};
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, LaneAsk, LaneStatus, ShardAsk};
 use twinrun_proto::client::{Ask, Call};
 use twinrun_proto::fault::{Fault, FaultKind, Faults};
-use twinrun_proto::view::{Change, Role, ServicePolicy, View};
+use twinrun_proto::view::{Change, ServicePolicy, View};
 use twinrun_proto::{BuildId, Entity, Moment, Name, ShardId};
 
-use crate::cluster::node;
+use crate::cluster::keeper_node;
 use crate::hosts::{Job, Purpose, Worker};
 use crate::network::Message;
 use crate::workload::PATIENT;
@@ -73,7 +73,7 @@ impl Cluster {
             Some(keeper) => {
                 keeper.start(&mut self.world, &self.plan, &self.founding);
                 let (versions, name) = (keeper.versions, self.name(host).clone());
-                let node = node(name.clone(), Role::Keeper, self.plan.machine_of_keeper(&name));
+                let node = keeper_node(&self.plan, name);
                 self.change(Change::Join(twinrun_proto::view::Node { versions, ..node }));
             }
             None => self.start_worker(host),

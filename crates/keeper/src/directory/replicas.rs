@@ -107,6 +107,7 @@ impl<'a> Planner<'a> {
                         && best.is_none_or(|(best, _)| merit > best)
                         && self.is_apart(candidate)
                         && !self.hinders_founding(candidate)
+                        && (merit.zones_gained >= 0 || !self.can_wait_for_its_zone(candidate))
                     {
                         best = Some((merit, candidate));
                     }
@@ -114,6 +115,14 @@ impl<'a> Planner<'a> {
             }
         }
         best.map(|(_, best)| best)
+    }
+
+    /// Whether a replica that still votes has a keeper to go to that keeps the shard's zones, even if
+    /// that one is busy with another move.
+    fn can_wait_for_its_zone(&self, Move { shard, from, .. }: Move) -> bool {
+        let mut moves = self.survey.available().map(|to| Move { shard, from, to });
+        self.survey.votes(from, shard)
+            && moves.any(|it| self.merit(it).zones_gained >= 0 && self.is_apart(it))
     }
 
     fn unplanned(&self) -> impl Iterator<Item = (ShardId, &Placement)> {
