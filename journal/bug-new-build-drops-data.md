@@ -23,6 +23,13 @@ member is compared with what it became, so its numbers must keep their digits.
 Trying every place in the whole text costs places times bytes. So `place.rs` tries each in an excerpt: the member alone in its map or list, or else beside
 siblings that are cut down as far as the type allows. An excerpt counts only if the value is rewritten there as it is in the whole.
 
+The first version of this fix still tried one other value for each scalar, and took a failure to decode as proof that the value was read. A model that tested it got a timestamp cut to a date,
+an enum field erased by `#[serde(from)]`, and a number that no longer fitted turned into `null`. So `influence.rs` now varies every digit and letter of a changed value or key, and
+none may give the same result. A value that is gone needs a trial that decodes, for which an enum's other variants are taken from serde's error. State that a build would rewrite must also pass
+the check for writes when it is read, so that such a build answers 503 and not a final 500.
+
+Two changes still pass, as they look like sound ones: a list that becomes a set is reordered, and a conversion that maps one variant to another looks like an alias.
+
 Rejected:
 
 - The tag's value as part of the pattern. Untagged enums have none, and it would still be a sample.
@@ -31,9 +38,9 @@ Rejected:
 
 ## The cost
 
-Nothing while the stored text encodes as it was. Otherwise two or three small decodings for each changed place, until the entity's next commit. The bound is 128 MiB
+Nothing while the stored text encodes as it was. Otherwise two or three small decodings for each renamed field, and up to one for each character of a changed value, until the entity's next commit. The bound is 128 MiB
 of decoding, past which the build answers 503.
 
 ## Tests
 
-`crates/handler/tests/lossless.rs`: `one_place_that_is_kept_does_not_excuse_another_that_looks_like_it` and `a_key_of_a_map_is_neither_replaced_nor_merged`.
+`crates/handler/tests/lossless.rs`: `one_place_that_is_kept_does_not_excuse_another_that_looks_like_it`, `a_value_that_is_validated_is_not_taken_for_kept` and `a_key_of_a_map_is_neither_replaced_nor_merged`.

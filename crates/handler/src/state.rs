@@ -72,7 +72,7 @@ pub(crate) fn decode<S: State>(schema: u32, stored: &[u8]) -> Result<S> {
 }
 
 fn read<S: State>(stored: &[u8]) -> Result<S> {
-    lossless::read(stored).map_err(|loss| {
+    lossless::read_state(stored).map_err(|loss| {
         let advice = "to change the stored shape, raise State::SCHEMA and implement State::migrate";
         Error::retry(format_args!("{loss}; {advice}"))
     })

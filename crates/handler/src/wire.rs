@@ -4,12 +4,17 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use twinrun_proto::effect::Setback;
+use twinrun_proto::limits::BODY_BYTES;
 use twinrun_proto::{Timestamp, json};
 
 use crate::lossless;
 
 /// A request to a service, or its raw answer. Equal values must give equal bytes.
 pub trait Wire: Sized {
+    /// The limit on its bytes.
+    #[doc(hidden)]
+    const MAX_BYTES: usize = BODY_BYTES;
+
     fn to_bytes(&self) -> Result<Bytes, BadWire>;
 
     /// Every copy calls this on an answer, so this is the place to check a digest or a signature.

@@ -394,6 +394,52 @@ fn one_place_that_is_kept_does_not_excuse_another_that_looks_like_it() {
 }
 
 #[test]
+fn a_value_that_is_validated_is_not_taken_for_kept() {
+    fn if_it_fits<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Option<u32>, D::Error> {
+        u64::deserialize(from).map(|limit| limit.try_into().ok())
+    }
+    data! {
+        /// Takes digits and dots, and keeps what comes before the first dot.
+        #[derive(Eq, PartialOrd, Ord)]
+        #[serde(try_from = "String")]
+        struct Whole(String);
+        enum Status { #[default] Open, Frozen }
+        struct Stored { status: Status }
+        #[serde(from = "Stored")]
+        struct Converted {}
+        struct Unwritten { #[serde(default, skip_serializing)] status: Status }
+        struct Sparse { #[serde(default, skip_serializing_if = "is_open")] status: Status }
+        struct Lenient { #[serde(deserialize_with = "if_it_fits")] limit: Option<u32> }
+        #[derive(Eq, PartialOrd, Ord)]
+        enum Kind { #[default] Card7, #[serde(alias = "sepa")] Sepa, #[serde(other)] Unknown }
+    }
+    impl TryFrom<String> for Whole {
+        type Error = std::num::ParseFloatError;
+
+        fn try_from(text: String) -> Result<Self, Self::Error> {
+            text.parse::<f64>().map(|number| Self(number.trunc().to_string()))
+        }
+    }
+    impl From<Stored> for Converted {
+        fn from(_: Stored) -> Self {
+            Self {}
+        }
+    }
+    fn is_open(status: &Status) -> bool {
+        *status == Status::Open
+    }
+    unreadable::<Whole>(r#""17.30""#, "`held` is stored");
+    unreadable::<BTreeMap<Whole, u8>>(r#"{"17.30":1}"#, "`held.17.30` is stored");
+    unreadable::<Converted>(r#"{"status":"Frozen"}"#, "`held.status` is stored");
+    unreadable::<Unwritten>(r#"{"status":"Frozen"}"#, "`held.status` is stored");
+    unreadable::<Lenient>(r#"{"limit":5000000000}"#, "`held.limit` is stored");
+    unreadable::<Kind>(r#""Card""#, "`held` is stored");
+    unreadable::<BTreeMap<Kind, u8>>(r#"{"Card":1}"#, "`held.Card` is stored");
+    assert_eq!(read::<Sparse>(r#"{"status":"Open"}"#).unwrap(), "{}");
+    assert_eq!(read::<Kind>(r#""sepa""#).unwrap(), r#""Sepa""#);
+}
+
+#[test]
 fn a_key_of_a_map_is_neither_replaced_nor_merged() {
     type Purse<T> = BTreeMap<Currency, T>;
     unreadable::<Purse<u64>>(r#"{"Eur":5,"Hrk":900}"#, "`held.Hrk` is stored");

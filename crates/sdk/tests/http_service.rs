@@ -195,6 +195,13 @@ async fn giving_up_closes_the_connection() {
     assert_eq!(server.closed.recv().await, Some(()));
 }
 
+#[test]
+fn a_service_s_own_headers_cannot_say_where_a_request_ends() {
+    for (name, value) in [("Content-Length", "0"), ("Transfer-Encoding", "chunked")] {
+        assert!(Http::new("http://127.0.0.1:1").unwrap().header(name, value).is_err());
+    }
+}
+
 #[tokio::test]
 async fn an_answer_is_bounded() {
     let size = limits::BODY_BYTES + 1;

@@ -96,3 +96,16 @@ fn a_file_that_each_copy_reads_differently_is_caught_by_comparing_them() {
     let mut kit = TestKit::new(App::new().public("draw", draw));
     drop::<Result<serde_json::Value, _>>(kit.invoke("specimen/a", "draw", ()));
 }
+
+/// A known bug. Handing work to another thread takes no system call that the filter could refuse.
+#[test]
+#[should_panic(expected = "once for each copy")]
+fn a_handler_cannot_act_through_a_thread_that_main_started() {
+    let (payouts, made) = std::sync::mpsc::channel();
+    let bank = std::thread::spawn(move || made.iter().take_while(Option::is_some).count());
+    let handlers_end = payouts.clone();
+    let pay = move |_: Context<Specimen>, (): ()| async move { Ok(handlers_end.send(Some(50))?) };
+    drop(TestKit::new(App::new().public("pay", pay)).invoke("specimen/a", "pay", ()));
+    payouts.send(None).unwrap();
+    assert!(bank.join().unwrap() <= 1, "the payout was made once for each copy");
+}

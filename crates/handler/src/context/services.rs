@@ -30,6 +30,7 @@ impl<S: State> Context<S> {
                 service: L::SERVICE,
                 request: encode_request(&invocation, L::SERVICE, &lookup.request()),
                 timeout: L::TIMEOUT,
+                answer_limit: L::Answer::MAX_BYTES,
                 show: ShowWire::of::<L::Request, L::Answer>(),
             };
             let output = match invocation.read(question).await {

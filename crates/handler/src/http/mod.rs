@@ -14,9 +14,13 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 pub use twinrun_proto::digest::{CONTENT_DIGEST, check_content_digest, content_digest};
 use twinrun_proto::effect::Setback;
+use twinrun_proto::limits::BODY_BYTES;
 use twinrun_proto::{Name, Timestamp, codec, json};
 
 use crate::wire::{BadWire, Wire};
+
+/// The limit on an answer's status line and headers.
+pub const HEAD_BYTES: usize = 64 << 10;
 
 const USUAL_QUERY_BYTES: usize = 128;
 
@@ -189,6 +193,9 @@ impl Wire for HttpRequest {
 }
 
 impl Wire for HttpResponse {
+    /// The limit on an answer is one on its body, so the status and the headers come on top.
+    const MAX_BYTES: usize = BODY_BYTES + HEAD_BYTES;
+
     fn to_bytes(&self) -> Result<Bytes, BadWire> {
         Ok(packed::encode(self))
     }

@@ -456,7 +456,8 @@ impl Player {
         let reads = self.invocation.reads.borrow();
         while let Some((call, observed)) = self.finished.pop_front() {
             let Some(read) = reads.open.get(&call) else { continue };
-            let mut event = Event::new(call, read.asked, outside.wall_clock(), bounded(observed));
+            let mut event =
+                Event::new(call, read.asked, outside.wall_clock(), bounded(observed, read));
             if let Observed::Answer(raw) = &mut event.observed
                 && let Some(damage) = self.invocation.chance(FaultKind::FlipOutcome)
             {
@@ -478,9 +479,10 @@ impl Drop for Player {
     }
 }
 
-fn bounded(observed: Observed) -> Observed {
+fn bounded(observed: Observed, read: &OpenRead) -> Observed {
+    let Question::Lookup { answer_limit, .. } = read.question else { return observed };
     match observed {
-        Observed::Answer(raw) if raw.len() > BODY_BYTES => {
+        Observed::Answer(raw) if raw.len() > answer_limit => {
             Observed::NoAnswer(format!("the answer is over the limit of {BODY_BYTES} bytes"))
         }
         Observed::NoAnswer(why) | Observed::NotSent(why) => Observed::NoAnswer(message(why)),

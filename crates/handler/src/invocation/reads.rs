@@ -23,6 +23,7 @@ pub(crate) enum Question {
         service: &'static str,
         request: Bytes,
         timeout: Duration,
+        answer_limit: usize,
         show: ShowWire,
     },
     Effect {

@@ -2,8 +2,8 @@
 //!
 //! A difference is often harmless: a new field has its default, an alias has become the field's
 //! name, or an empty field is now left out. So each stored key and value that is not found again is
-//! altered, and the text is decoded and encoded once more. If the result is the same as before, that
-//! key or value has no influence on what would be stored, and would be lost.
+//! altered, and the text is decoded and encoded once more. That shows whether it still has its
+//! [influence](super::influence) on what would be stored.
 //!
 //! No place stands for another, as two places that look alike may belong to different variants.
 
@@ -12,8 +12,9 @@ use std::collections::BTreeMap;
 use serde_json::value::RawValue;
 
 use super::Loss;
+use super::influence::{is_kept, quote};
 use super::parts::{Kind, Member, Parts, is_number, is_same_number};
-use super::place::{Container, Place, Rewrite, Trials};
+use super::place::{Container, Place, Rewrite, Trial, Trials};
 
 const DROPPED: &str = "is stored, and this build would drop it";
 
@@ -51,13 +52,8 @@ fn compare_scalars(place: &Place) -> Result<(), Loss> {
 }
 
 fn require_influence(place: &Place) -> Result<(), Loss> {
-    let other = match place.old {
-        "true" => "false".into(),
-        "false" => "true".into(),
-        "7" => "8".into(),
-        old => old.strip_suffix('"').map_or("7".into(), |text| format!("{text}7\"")),
-    };
-    if place.notices(&other)? { Ok(()) } else { Err(place.loss(DROPPED)) }
+    let is_kept = is_kept(place.old, place.new, &|other| place.try_value(other))?;
+    if is_kept { Ok(()) } else { Err(place.loss(DROPPED)) }
 }
 
 fn compare_objects(old: &Container, new: Option<&Parts>) -> Result<(), Loss> {
@@ -71,21 +67,41 @@ fn compare_objects(old: &Container, new: Option<&Parts>) -> Result<(), Loss> {
         // A struct refuses a field that it reads twice. A map takes a key twice, and so does a
         // struct that ignores the key.
         let repeat = |parts: &mut Parts| parts.members.insert(index, parts.members[index].clone());
-        let is_field = old.notices(repeat)?;
-        if !is_field && !old.notices(|parts| parts.members[index].key.push('7'))? {
-            return Err(old.member(index, None).loss(DROPPED));
-        }
+        let is_field = old.try_edit(repeat)? != Trial::Same;
         let renamed = take_renamed(old, index, &mut added)?;
-        if !is_field && renamed.is_none() && new.is_some() {
-            let merged = "is stored, and this build would merge it with another key";
-            return Err(old.member(index, None).loss(merged));
+        if !is_field {
+            check_key(old, index, renamed, new.is_some())?;
         }
         compare(&old.member(index, renamed.map(|member| &*member.text)))?;
     }
     Ok(())
 }
 
-/// Takes from `added` the member that a stored one has become, whose key is gone and yet is read.
+/// A key that is gone, and is no struct's field, must have become a key of its own. The exception is
+/// a map that is no longer written as an object.
+fn check_key(
+    old: &Container,
+    index: usize,
+    renamed: Option<&Member>,
+    is_object: bool,
+) -> Result<(), Loss> {
+    let try_key = |other: &str| {
+        let other = serde_json::from_str(other)?;
+        old.try_edit(|parts| parts.members[index].key = other)
+    };
+    let key_of = |member: &Member| quote(member.key.clone());
+    let (key, new) = (key_of(&old.parts.members[index]), renamed.map(key_of));
+    let loss = match is_kept(&key, new.as_deref(), &try_key)? {
+        false => DROPPED,
+        true if renamed.is_none() && is_object => {
+            "is stored, and this build would merge it with another key"
+        }
+        true => return Ok(()),
+    };
+    Err(old.member(index, None).loss(loss))
+}
+
+/// Takes from `added` the member that a stored one has become, whose key is gone.
 fn take_renamed<'a>(
     old: &Container,
     index: usize,
@@ -95,7 +111,7 @@ fn take_renamed<'a>(
         return Ok(Some(added.remove(same)));
     }
     for (position, Member { key, .. }) in added.iter().enumerate() {
-        if !old.notices(|parts| parts.members[index].key.clone_from(key))? {
+        if old.try_edit(|parts| parts.members[index].key.clone_from(key))? == Trial::Same {
             return Ok(Some(added.remove(position)));
         }
     }

@@ -10,6 +10,7 @@
 
 mod dropped;
 mod fingerprint;
+mod influence;
 mod model;
 mod parts;
 mod place;
@@ -83,13 +84,30 @@ fn compare<T: Serialize>(value: &T, read_back: &T, variants: impl Variants) -> R
 
 /// Decodes stored text, unless encoding the value again would drop some of it.
 pub(crate) fn read<T: Serialize + DeserializeOwned>(stored: &[u8]) -> Result<T, Loss> {
+    read_checking(stored, |_, _| Ok(()))
+}
+
+/// Like [`read`], for a value that will be stored again. A build that could not do that refuses it
+/// here, where a corrected build can still take over.
+pub(crate) fn read_state<T: Serialize + DeserializeOwned + PartialEq>(
+    stored: &[u8],
+) -> Result<T, Loss> {
+    read_checking(stored, check)
+}
+
+fn read_checking<T: Serialize + DeserializeOwned>(
+    stored: &[u8],
+    check_rewritten: impl FnOnce(&T, &[u8]) -> Result<(), Loss>,
+) -> Result<T, Loss> {
     let value: T = serde_json::from_slice(stored).map_err(|_| locate::<T>(stored))?;
     let rewritten = json::with_encoded(&value, |text| (text != stored).then(|| text.to_vec()));
     if let Some(rewritten) = rewritten.map_err(|why| Loss(why.to_string()))? {
         dropped::check(stored, &rewritten, &|altered| {
-            let value = serde_json::from_str::<T>(altered).ok()?;
-            json::with_encoded(&value, |text| String::from_utf8_lossy(text).into()).ok()
+            let value = serde_json::from_str::<T>(altered).map_err(|why| why.to_string())?;
+            json::with_encoded(&value, |text| String::from_utf8_lossy(text).into())
+                .map_err(|why| why.to_string())
         })?;
+        check_rewritten(&value, &rewritten)?;
     }
     Ok(value)
 }

@@ -16,8 +16,16 @@ const TRIAL_BYTES: usize = 128 << 20;
 /// Leaving out a value of this length saves less than it costs to find out whether that works.
 const SHORT_BYTES: usize = 64;
 
-/// Decodes text as the type in question and encodes it again, if it can.
-pub(super) type Rewrite<'a> = &'a dyn Fn(&str) -> Option<Rc<str>>;
+/// Decodes text as the type in question and encodes it again, or says why it cannot.
+pub(super) type Rewrite<'a> = &'a dyn Fn(&str) -> Result<Rc<str>, String>;
+
+/// What the type makes of another value, next to what it makes of the stored one.
+#[derive(PartialEq)]
+pub(super) enum Trial {
+    Same,
+    Different(Rc<str>),
+    Refused(String),
+}
 
 pub(super) struct Trials<'a> {
     rewrite: Rewrite<'a>,
@@ -78,11 +86,10 @@ impl<'a> Container<'a> {
         Place { old, new, within: Some((self, index)), excerpt: OnceCell::new(), trials }
     }
 
-    /// Whether the type notices this edit of the members.
-    pub fn notices(&self, edit: impl FnOnce(&mut Parts)) -> Result<bool, Loss> {
+    pub fn try_edit(&self, edit: impl FnOnce(&mut Parts)) -> Result<Trial, Loss> {
         let mut edited = self.parts.clone();
         edit(&mut edited);
-        self.place.notices(&edited.text())
+        self.place.try_value(&edited.text())
     }
 
     fn excerpt_for(&self, index: usize, member: &Place) -> Result<Excerpt, Loss> {
@@ -91,7 +98,8 @@ impl<'a> Container<'a> {
             member.new.filter(|_| self.place.old.len() - member.old.len() > SHORT_BYTES)
         {
             let if_faithful = |frame: Frame| -> Result<_, Loss> {
-                let rewritten = member.rewrite(&frame, member.old)?.filter(|it| it.contains(new));
+                let rewritten =
+                    member.rewrite(&frame, member.old)?.ok().filter(|it| it.contains(new));
                 Ok(rewritten.map(|rewritten| Excerpt { frame, rewritten }))
             };
             // A map or a list decodes with one member, and a struct needs its other fields.
@@ -119,10 +127,13 @@ impl<'a> Place<'a> {
         Loss::at(&self.path(), what)
     }
 
-    /// Whether the type refuses this other value here, or would store something else for it.
-    pub fn notices(&self, other: &str) -> Result<bool, Loss> {
+    pub fn try_value(&self, other: &str) -> Result<Trial, Loss> {
         let Excerpt { frame, rewritten } = self.excerpt()?;
-        Ok(self.rewrite(frame, other)?.as_ref() != Some(rewritten))
+        Ok(match self.rewrite(frame, other)? {
+            Ok(result) if result == *rewritten => Trial::Same,
+            Ok(result) => Trial::Different(result),
+            Err(why) => Trial::Refused(why),
+        })
     }
 
     fn path(&self) -> String {
@@ -137,7 +148,7 @@ impl<'a> Place<'a> {
         })
     }
 
-    fn rewrite(&self, frame: &Frame, value: &str) -> Result<Option<Rc<str>>, Loss> {
+    fn rewrite(&self, frame: &Frame, value: &str) -> Result<Result<Rc<str>, String>, Loss> {
         let Trials { rewrite, spent } = self.trials;
         let text = [&frame.before, value, &frame.after].concat();
         spent.update(|spent| spent + text.len());
@@ -166,14 +177,14 @@ impl<'a> Place<'a> {
             Some(Kind::Array) => "[]",
             None => "\"\"",
         };
-        if self.rewrite(frame, empty)?.is_some() {
+        if self.rewrite(frame, empty)?.is_ok() {
             return Ok(empty.into());
         }
         let Some(all) = parts.filter(|parts| !parts.members.is_empty()) else {
             return Ok(long.into());
         };
         let first = all.only(0);
-        let kept = if self.rewrite(frame, &first.text())?.is_some() { first } else { all };
+        let kept = if self.rewrite(frame, &first.text())?.is_ok() { first } else { all };
         Ok(self.shorten_members(frame, &kept)?.text())
     }
 }

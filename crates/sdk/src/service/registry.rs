@@ -26,7 +26,8 @@ impl<S: Service> Erased for S {
         Box::pin(async move {
             let request = S::Request::from_bytes(request).map_err(Failure::unsendable)?;
             let answer = Service::call(self, request, call).await?;
-            answer.to_bytes().map_err(Failure::unreadable)
+            let answer = answer.to_bytes().map_err(Failure::unreadable)?;
+            if answer.len() > S::Answer::MAX_BYTES { Err(Failure::too_large()) } else { Ok(answer) }
         })
     }
 }
@@ -46,8 +47,7 @@ impl Services {
             return Err(Failure::Unsent(format!("this worker has no service named {name:?}")));
         };
         match AssertUnwindSafe(service.call(request, call)).catch_unwind().await {
-            Ok(Ok(answer)) if answer.len() <= limits::BODY_BYTES => Ok(answer),
-            Ok(Ok(_)) => Err(Failure::too_large()),
+            Ok(Ok(answer)) => Ok(answer),
             Ok(Err(Failure::Unsent(why))) => Err(Failure::Unsent(cut(why))),
             Ok(Err(Failure::Unknown(why))) => Err(Failure::Unknown(cut(why))),
             // The panic's own message may quote a credential.
@@ -63,6 +63,8 @@ fn cut(mut message: String) -> String {
 
 #[cfg(test)]
 mod tests {
+    use twinrun_handler::http::HttpResponse;
+
     use super::*;
 
     struct Unruly;
@@ -78,6 +80,26 @@ mod tests {
                 _ => panic!("the password is swordfish"),
             }
         }
+    }
+
+    struct Verbose;
+
+    impl Service for Verbose {
+        type Request = Bytes;
+        type Answer = HttpResponse;
+
+        async fn call(&self, _: Bytes, _: &Call) -> Result<HttpResponse, Failure> {
+            let mut answer = HttpResponse::new(200, vec![0; limits::BODY_BYTES]);
+            answer.headers.push(("server".into(), "a bank".into()));
+            Ok(answer)
+        }
+    }
+
+    #[tokio::test]
+    async fn headers_do_not_count_against_the_limit_on_an_answer() {
+        let mut services = Services::default();
+        services.insert("bank".into(), Verbose);
+        services.call("bank", &Bytes::new(), &Call::lookup()).await.unwrap();
     }
 
     #[tokio::test]

@@ -15,7 +15,7 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpStream, lookup_host};
 use tokio::time::{Instant, timeout, timeout_at};
-use twinrun_handler::http::HttpResponse;
+use twinrun_handler::http::{HEAD_BYTES, HttpResponse};
 use twinrun_proto::effect::TRANSMIT_TIME;
 use twinrun_proto::limits;
 
@@ -24,7 +24,6 @@ use super::message::{self, Outgoing};
 use super::tls::{Tls, is_certificate_alert};
 use crate::service::{Call, Failure};
 
-const HEAD_BYTES: usize = 64 << 10;
 /// A connection that waits long for an answer is probed, so that no firewall forgets it.
 const KEEPALIVE: Duration = Duration::from_secs(60);
 

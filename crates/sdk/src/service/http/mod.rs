@@ -84,6 +84,9 @@ impl Http {
     /// Adds a header to every request. It reaches no tape and no log.
     pub fn header(mut self, name: &str, value: &str) -> Result<Self, BadHttpService> {
         let name = HeaderName::try_from(name).map_err(bad)?;
+        if matches!(name.as_str(), "content-length" | "transfer-encoding") {
+            return Err(bad(format_args!("{name} depends on each request's body, so remove it")));
+        }
         let mut value = HeaderValue::try_from(value)
             .map_err(|_| bad(format_args!("the value of {name} holds a control character")))?;
         value.set_sensitive(true);
