@@ -69,7 +69,8 @@ The snapshot had to match the leader's lineage, and the follower took that from 
 
 **Two voters (3 seeds).** The copy won a shard that production had not touched since. In two seeds the third keeper took no part in the drill, and in one the
 disks were copied in the middle of a move, while vain elections had raised production's terms. The copy then needs one voter, which lacks its last election.
-A sound disk beside an old one presents the same two logs, and that shard must heal by itself. No rule can serve both, so `docs/guarantees.md` states the limit.
+A sound disk beside an old one presents the same two logs, and that shard must heal by itself. No rule can serve both, so release 0.3 stated the limit. The shard now
+[stops instead](bug-rehearsal-wins-idle-shard.md), and the simulator leaves out no rehearsal.
 The shard need not be wholly idle: with one commit since the copy, a script lost that commit in 6 of 6 seeds, and with three in a row it lost none.
 
 | Option for the simulator | Result |

@@ -172,6 +172,11 @@ impl Lineage {
         has_more(self, other) || has_more(other, self)
     }
 
+    /// Whether this log lacks the other's last established generation.
+    pub(crate) fn is_behind(&self, other: &Self) -> bool {
+        other.generations.iter().rfind(|it| it.is_established).is_some_and(|it| self.lacks(it))
+    }
+
     /// Whether a store with this lineage can hold the beginning of a log with that one.
     pub(crate) fn leads_to(&self, log: &Self) -> bool {
         !self.conflicts_with(log) && !self.generations.iter().any(|it| log.lacks(it))

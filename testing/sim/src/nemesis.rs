@@ -35,7 +35,7 @@ struct Nemesis<'a> {
     undos: Vec<(Moment, Undo)>,
     /// The keeper whose data is, or last was, not to be trusted.
     suspect: Host,
-    /// Its harm may lie unnoticed, so no other keeper can take its place.
+    /// Its harm may lie unnoticed, so no other keeper can take its place until its machine is replaced.
     suspect_is_fixed: bool,
     /// From then on, an old build runs only by mistake and for a while.
     is_finishing_upgrade: bool,
@@ -68,14 +68,15 @@ pub(crate) fn torment(cluster: &mut Cluster) {
     }
     nemesis.pass(Duration::from_millis(300));
     // A node that was told to drain must still be restarted.
-    while let Some((_, undo)) = nemesis.undos.pop() {
-        undo(nemesis.cluster);
-    }
+    nemesis.end_troubles();
 }
 
 impl Nemesis<'_> {
     /// A trickle of calls, a burst, and a strike while the burst is under way.
     fn round(&mut self) {
+        if self.suspect_is_fixed && self.cluster.world.happens(0.25) {
+            self.replace_suspects_machine();
+        }
         let (gap, burst) = (self.span(), self.pick(&[1, 4, 4, 20]));
         let in_flight = 6 * (self.cluster.plan.latency + self.cluster.plan.sync);
         self.cluster.load(3, Duration::ZERO, gap);
@@ -98,6 +99,12 @@ impl Nemesis<'_> {
             if self.cluster.keepers().contains(&target) { target } else { keeper },
         );
         self.cluster.load(3, Duration::ZERO, in_flight);
+    }
+
+    fn end_troubles(&mut self) {
+        while let Some((_, undo)) = self.undos.pop() {
+            undo(self.cluster);
+        }
     }
 
     fn pass(&mut self, span: Duration) {
@@ -580,6 +587,18 @@ impl Nemesis<'_> {
             self.suspect = keeper;
         }
         self.suspect
+    }
+
+    /// Another keeper may be faulty from the moment at which the new machine has caught up.
+    fn replace_suspects_machine(&mut self) {
+        self.end_troubles();
+        let keeper = self.suspect;
+        tracing::info!(?keeper, "a faulty keeper's machine is replaced");
+        self.cluster.record.on_wrong_disk = Some(keeper);
+        self.cluster.swap_disk(keeper, Image::default());
+        self.cluster.restart(keeper);
+        self.suspect_is_fixed = false;
+        self.pass_until(2 * SECOND, |it| it.is_ready(keeper));
     }
 
     fn lasting_suspect(&mut self, keeper: Host) -> Host {

@@ -222,7 +222,12 @@ impl Forks {
             || log.membership().is_some_and(|all| all.electors().all(|it| is_heard(it.node)));
         rival.or_else(|| match consensus.leader() {
             Some(_) => None,
-            None => self.witnesses.fork(now, (&self.ours, log), has_heard_all()),
+            None => self.witnesses.fork(now, (&self.ours, log), has_heard_all()).or_else(|| {
+                self.unwitting_voters(log)
+                    .into_iter()
+                    .find(|it| is_heard(*it))
+                    .map(Fork::Unwitnessed)
+            }),
         })
     }
 
@@ -236,12 +241,25 @@ impl Forks {
     ) -> bool {
         let Body::Vote { candidacy, vote: Some(vote), .. } = message.body else { return true };
         candidacy.is_forced
-            || self.witnesses.counts(
-                now,
-                (&self.ours, consensus.log()),
-                candidacy,
-                (from, vote.last),
-            )
+            || !self.unwitting_voters(consensus.log()).contains(&from)
+                && self.witnesses.counts(
+                    now,
+                    (&self.ours, consensus.log()),
+                    candidacy,
+                    (from, vote.last),
+                )
+    }
+
+    /// The voters that lack this log's last established election, if there are two. One fault cannot explain
+    /// that, whoever has been a witness: a rehearsal's keeper that still runs was shown it by its own peers.
+    fn unwitting_voters(&self, log: &Log) -> Vec<NodeId> {
+        let lacks_it = |node: &NodeId| {
+            let lineage = self.peers.get(node).and_then(|peer| peer.lineage.as_ref());
+            lineage.is_some_and(|it| it.is_behind(&self.ours))
+        };
+        let voters = log.membership().into_iter().flat_map(|all| all.voters());
+        let unwitting: Vec<_> = voters.map(|it| it.node).filter(lacks_it).collect();
+        if unwitting.len() >= QUORUM { unwitting } else { Vec::new() }
     }
 
     fn rivals(&self, now: Moment) -> impl Iterator<Item = (NodeId, &Lineage)> {

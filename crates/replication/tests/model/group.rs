@@ -229,9 +229,9 @@ impl Group {
         self.processes[slot].consensus.misjudges_logs = misjudges;
     }
 
-    /// Starts copies of all the disks, and returns the one that wins their election. With no `partners`
+    /// Starts copies of all the disks, and returns the process that wins their election. With no `partners`
     /// the rehearsal ends there. Otherwise they become its fellow voters, and commit a request.
-    pub fn rehearse(&self, winner: usize, partners: &[usize]) -> Option<Disk> {
+    pub fn rehearse(&self, winner: usize, partners: &[usize]) -> Option<Process> {
         let (mut copy, nodes) = (self.clone(), 0..self.nodes());
         // No process of the rehearsal is one of production's.
         copy.starts += 1000;
@@ -248,7 +248,7 @@ impl Group {
             copy.processes[winner].consensus.propose(None, 0, |data| data.extend(REHEARSED));
             copy.settle_with(winner, partners);
         }
-        Some(copy.processes.swap_remove(winner).disk)
+        Some(copy.processes.swap_remove(winner))
     }
 
     /// Whether any node but this one has taken a rehearsal's request.

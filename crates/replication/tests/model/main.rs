@@ -300,7 +300,7 @@ impl Model for Rules {
                 budget.deletions -= 1;
             }
             Step::Rehearse { partners } => {
-                *rehearsed = Some(group.rehearse(*faulty, &partners)?);
+                *rehearsed = Some(group.rehearse(*faulty, &partners)?.disk);
                 budget.rehearsals -= 1;
             }
             Step::BootFromRehearsal => group.start_like(*faulty, *faulty, rehearsed.take()?),
@@ -573,13 +573,22 @@ fn a_disk_from_a_rehearsal() {
 #[test]
 fn two_copies_of_a_rehearsals_disk() {
     let mut group = Group::founded(3, true);
-    let last = group.rehearse(0, &[1]).unwrap();
+    let last = group.rehearse(0, &[1]).unwrap().disk;
     let election = group.processes[0].disk.entries.len() + 1;
     group.start_like(0, 0, last.rolled_back(election));
     assert!(group.elect(0, &[1, 2]));
     assert!(group.replicate(0, 2));
     group.start_like(0, 0, last);
     group.elect(0, &[2, 1]);
+    group.settle(&[1, 2]);
+    assert!(!group.has_adopted_rehearsal(NodeId(0)), "broken: no rehearsal is adopted");
+}
+
+#[test]
+fn a_rehearsals_keeper_that_still_runs() {
+    let mut group = Group::founded(3, true);
+    group.processes[0] = group.rehearse(0, &[1, 2]).unwrap();
+    group.elect(0, &[1, 2]);
     group.settle(&[1, 2]);
     assert!(!group.has_adopted_rehearsal(NodeId(0)), "broken: no rehearsal is adopted");
 }
