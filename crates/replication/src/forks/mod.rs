@@ -240,14 +240,10 @@ impl Forks {
         message: &Message,
     ) -> bool {
         let Body::Vote { candidacy, vote: Some(vote), .. } = message.body else { return true };
+        let (log, ballot) = (consensus.log(), (from, vote.last));
         candidacy.is_forced
-            || !self.unwitting_voters(consensus.log()).contains(&from)
-                && self.witnesses.counts(
-                    now,
-                    (&self.ours, consensus.log()),
-                    candidacy,
-                    (from, vote.last),
-                )
+            || self.witnesses.counts(now, (&self.ours, log), candidacy, ballot)
+                && !self.unwitting_voters(log).contains(&from)
     }
 
     /// The voters that lack this log's last established election, if there are two. One fault cannot explain
