@@ -1,6 +1,6 @@
 # `recover` could do without a log that was there
 
-**Found by** a model that read release 0.3 (the first and third), and in the work that was set aside, `8e97e64` (the second).
+**Found by** a model that read release 0.3 (the first and third; another then showed the first on real processes), and in the work that was set aside, `8e97e64` (the second).
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |

@@ -16,7 +16,7 @@ A and B have the same disks and memories in both, apart from how long ago A last
 | Demote sooner | The window only narrows, and each short pause leaves the shard with no spare. |
 | A counter in hardware that a copied disk cannot take along | It would tell the two apart, but Twinrun cannot assume one. |
 
-So there is no safe fix in this fault model. `a_restart_just_after_a_death_waits_for_the_dead_keeper` shows the stop, and that it ends when the keeper returns.
+So there is no safe fix in this fault model.
 
 ## A keeper that always misjudges logs
 

@@ -593,6 +593,16 @@ fn a_rehearsals_keeper_that_still_runs() {
     assert!(!group.has_adopted_rehearsal(NodeId(0)), "broken: no rehearsal is adopted");
 }
 
+/// A known issue: the README lists it.
+#[test]
+#[should_panic(expected = "a rehearsal is adopted")]
+fn a_rehearsals_leader_that_still_runs() {
+    let mut group = Group::founded(3, true);
+    group.processes[0] = group.rehearse(0, &[1, 2]).unwrap();
+    (0..10).for_each(|_| _ = group.replicate(0, 1));
+    assert!(!group.has_adopted_rehearsal(NodeId(0)), "a rehearsal is adopted");
+}
+
 #[test]
 fn a_keeper_is_replaced_before_the_founding_has_ended() {
     search(rules(Start::NewAndMoving, [1, 1, 1]));

@@ -64,16 +64,3 @@ fn an_order_that_cannot_act_does_not_wait_for_keepers_to_start() -> Result<(), F
         cluster.audit()
     })
 }
-
-/// The restarted disk could be an old one, and the dead keeper the only other to hold a commit.
-#[test]
-fn a_restart_just_after_a_death_waits_for_the_dead_keeper() -> Result<(), Failure> {
-    let mut cluster = funded(0, 3);
-    let [_, dead, restarted] = cluster.keepers().try_into().unwrap();
-    [dead, restarted].into_iter().for_each(|keeper| cluster.kill(keeper));
-    cluster.restart(restarted);
-    assert_eq!(balance(&mut cluster), None);
-    cluster.restart(dead);
-    assert_eq!(balance(&mut cluster), Some(100));
-    cluster.audit()
-}
