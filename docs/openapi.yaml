@@ -344,6 +344,7 @@ paths:
       parameters: &pausable
         - {name: type, in: path, required: true, schema: *text}
         - {name: handler, in: path, required: true, schema: *text}
+        - $ref: '#/components/parameters/revision'
       responses: *pausedHandlers
   /v1/handlers/{type}/{handler}/resume:
     post:
@@ -352,6 +353,22 @@ paths:
       security: *admin
       parameters: *pausable
       responses: *pausedHandlers
+  /v1/revision:
+    get:
+      operationId: getRevision
+      summary: The revision to give with a change, so that it cannot undo a later one
+      security: *admin
+      responses:
+        '200':
+          description: The revision
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [revision]
+                properties:
+                  revision: {type: integer}
+        default: *problem
   /v1/services:
     get:
       operationId: listServices
@@ -372,8 +389,9 @@ paths:
       operationId: setService
       summary: Pause or resume a service, or declare that it deduplicates. Absent fields stay
       security: *admin
-      parameters: &name
-        - {name: name, in: path, required: true, schema: *text}
+      parameters:
+        - &name {name: name, in: path, required: true, schema: *text}
+        - $ref: '#/components/parameters/revision'
       requestBody:
         required: true
         content: &service {application/json: {schema: {$ref: '#/components/schemas/Service'}}}
@@ -405,8 +423,8 @@ paths:
     get:
       operationId: getDivergence
       summary: One report
-      parameters: &id
-        - {name: id, in: path, required: true, schema: *text}
+      parameters:
+        - &id {name: id, in: path, required: true, schema: *text}
       responses:
         '200':
           description: The report
@@ -416,7 +434,7 @@ paths:
     get:
       operationId: saveDivergence
       summary: The file that `twinrun replay` reads
-      parameters: *id
+      parameters: [*id]
       responses:
         '200': {description: The file, content: {application/octet-stream: {schema: {type: string, format: binary}}}}
         default: *problem
@@ -441,7 +459,7 @@ paths:
     get:
       operationId: getMachine
       summary: One machine, by its name or that of a worker on it
-      parameters: *name
+      parameters: [*name]
       responses: &machine
         '200':
           description: The machine
@@ -452,7 +470,7 @@ paths:
       operationId: quarantine
       summary: Give a machine's workers no more work
       security: *admin
-      parameters: *name
+      parameters: [*name, {$ref: '#/components/parameters/revision'}]
       requestBody:
         required: true
         content: {application/json: {schema: {type: object, required: [note], additionalProperties: false, properties: {note: *text}}}}
@@ -462,13 +480,14 @@ paths:
       operationId: release
       summary: End a quarantine, and start a probation
       security: *admin
-      parameters: *name
+      parameters: [*name, {$ref: '#/components/parameters/revision'}]
       responses: *machine
   /v1/alarm:
     delete:
       operationId: clearAlarm
       summary: End the alarm that is raised when too many machines look guilty
       security: *admin
+      parameters: [{$ref: '#/components/parameters/revision'}]
       responses: *machines
 
   /v1/builds:
@@ -490,14 +509,14 @@ paths:
       operationId: activateBuild
       summary: Make a build run every entity
       security: *admin
-      parameters: *id
+      parameters: [*id, {$ref: '#/components/parameters/revision'}]
       responses: *builds
   /v1/builds/{id}/try:
     post:
       operationId: tryBuild
       summary: Make a build run a share of the entities
       security: *admin
-      parameters: *id
+      parameters: [*id, {$ref: '#/components/parameters/revision'}]
       requestBody:
         required: true
         content:
@@ -513,7 +532,7 @@ paths:
       operationId: rollBackBuild
       summary: End this build's trial or, if it is active, return to the one before
       security: *admin
-      parameters: *id
+      parameters: [*id, {$ref: '#/components/parameters/revision'}]
       responses: *builds
 
   /v1/faults:
@@ -600,6 +619,7 @@ components:
     cursor: {name: cursor, in: query, description: The `next` of the page before, schema: *text}
     since: {name: since, in: query, description: 'Without a cursor, start at this RFC 3339 time, or `now`', schema: *text}
     entityType: {name: type, in: query, description: Only the entities of this type, schema: {$ref: '#/components/schemas/Identifier'}}
+    revision: {name: revision, in: query, description: 'Refuse the change if its subject has changed after this revision', schema: {type: integer, minimum: 0}}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
   responses:
     Problem:

@@ -129,7 +129,7 @@ pub async fn announce(own: &twinrun_net::Node, node: Node) -> Result<(), Connect
     };
     let addresses: Vec<_> = replicas.iter().filter_map(address).collect();
     let ask = |address| {
-        let join = Ask::Admin(Box::new(AdminAsk::Directory(Change::Join(node.clone()))));
+        let join = Ask::admin(AdminAsk::Directory(Change::Join(node.clone())));
         async move {
             match ask_once(dialer, address, join).await? {
                 Reply::Admin(answer) => Ok(*answer),

@@ -530,7 +530,7 @@ fn a_question_for_a_dead_keeper_fails_at_once_unless_it_insists() {
     assert_eq!(rig.outcome(), Err(Error::Unavailable("keeper-1 is unreachable".into())));
     rig.calls.submit(rig.now, status, Patience::insisting(SECOND), ());
     rig.calls.handle_link_up(rig.now, link(1));
-    assert!(rig.sent().iter().any(|(_, call)| matches!(call.ask, Ask::Admin(_))));
+    assert!(rig.sent().iter().any(|(_, call)| matches!(call.ask, Ask::Admin(..))));
 }
 
 #[test]

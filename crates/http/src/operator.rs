@@ -1,15 +1,17 @@
 //! An operator's requests. The client's `admin` module does the work.
 
+use futures_util::FutureExt;
 use hyper::StatusCode;
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::{Value, json};
 use twinrun_client::admin::{
-    Cursor, Decision, Deployment, PAGE_ITEMS, PolicyReport, Signature, policies,
+    Admin, Cursor, Decision, Deployment, PAGE_ITEMS, PolicyReport, ServiceEdit, Signature, policies,
 };
 use twinrun_client::{Client, Patience};
 use twinrun_handler::author::Wire;
 use twinrun_handler::http::HttpRequest;
 use twinrun_proto::admin::EffectState;
+use twinrun_proto::order::Revision;
 
 use crate::request::Request;
 use crate::response::{self, Response};
@@ -23,7 +25,7 @@ const UNSIGNED: &str = "an admin token over HTTP";
 /// A field that is left out keeps its value.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct ServiceEdit {
+struct ServiceBody {
     #[serde(default, deserialize_with = "present")]
     paused: Option<bool>,
     #[serde(default, deserialize_with = "present")]
@@ -51,8 +53,13 @@ pub(crate) async fn run(
     host: &Host,
     command: Command,
     request: Request<'_>,
+    hung_up: impl Future<Output = ()>,
 ) -> Result<Response, Problem> {
-    let admin = client.with_patience(Patience::insisting(request.wait())).admin();
+    let mut admin = client.with_patience(Patience::insisting(request.wait())).admin();
+    if command.is_order() {
+        let revision = issued_at(&admin, &request, hung_up).await?;
+        admin = admin.as_of(revision);
+    }
     let answer = match command {
         Command::Faults | Command::Inject | Command::ClearFaults if !host.allows_faults => {
             let why = "this keeper was started without --allow-faults";
@@ -104,17 +111,13 @@ pub(crate) async fn run(
             admin.pause_handler(&name, is_paused).await?;
             json!({"paused": admin.view().await?.paused_handlers})
         }
+        Command::Revision => json!({"revision": admin.current_policies().await?.revision}),
         Command::Services => json!({"services": policies(&*admin.view().await?)}),
         Command::SetService(name) => {
-            let edit: ServiceEdit = request.json()?;
-            let edited = admin.set_service(&name, |policy| {
-                policy.paused = edit.paused.unwrap_or(policy.paused);
-                policy.deduplicates_for_s =
-                    edit.deduplicates_for_s.unwrap_or(policy.deduplicates_for_s);
-                policy.max_per_s = edit.max_per_s.unwrap_or(policy.max_per_s);
-                policy.max_in_flight = edit.max_in_flight.unwrap_or(policy.max_in_flight);
-            });
-            json!(PolicyReport::from(edited.await?))
+            let ServiceBody { paused, deduplicates_for_s, max_per_s, max_in_flight } =
+                request.json()?;
+            let edit = ServiceEdit { paused, deduplicates_for_s, max_per_s, max_in_flight };
+            json!(PolicyReport::from(admin.set_service(&name, edit).await?))
         }
         Command::Divergences => {
             let (limit, blamed) = (page(&request)?.1, request.query::<String>("blamed")?);
@@ -146,6 +149,25 @@ pub(crate) async fn run(
         Command::ClearFaults => json!(admin.clear_faults().await?),
     };
     Ok(response::json(StatusCode::OK, &answer))
+}
+
+/// The revision at which the operator wanted this change. A request may have waited for any time at a
+/// keeper that was paused, so the one that this keeper reads counts only if the caller still waits
+/// afterwards.
+async fn issued_at(
+    admin: &Admin,
+    request: &Request<'_>,
+    hung_up: impl Future<Output = ()>,
+) -> Result<Revision, Problem> {
+    let (given, latest) = (request.query("revision")?, admin.current_policies().await?.revision);
+    match given {
+        Some(revision) if revision <= latest => Ok(revision),
+        Some(_) => Err(Problem::bad_request("the cluster has not reached this `revision`")),
+        None if hung_up.now_or_never().is_none() => Ok(latest),
+        None => Err(Problem::bad_request(
+            "nothing was changed, as the caller has closed its side: keep it open, or give a `revision`",
+        )),
+    }
 }
 
 /// Adds a field to a report.

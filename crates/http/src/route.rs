@@ -44,6 +44,7 @@ pub(crate) enum Command {
     Timers,
     PausedHandlers,
     PauseHandler(String, bool),
+    Revision,
     Services,
     SetService(Name),
     Divergences,
@@ -124,6 +125,7 @@ impl Route {
             Self::Operator(Command::Timers) => &["cursor", "limit"],
             Self::Operator(Command::Effects | Command::Sends) => &["state", "cursor", "limit"],
             Self::Operator(Command::Divergences) => &["blamed", "limit"],
+            Self::Operator(command) if command.is_order() => &["revision"],
             _ => &[],
         }
     }
@@ -151,6 +153,7 @@ impl Command {
                     *action == "pause",
                 )
             }
+            ("GET", ["revision"]) => Self::Revision,
             ("GET", ["services"]) => Self::Services,
             ("POST", ["services", service]) => Self::SetService(name(service)?),
             ("GET", ["divergences"]) => Self::Divergences,
@@ -172,6 +175,22 @@ impl Command {
         }))
     }
 
+    /// Whether it changes the view.
+    pub fn is_order(&self) -> bool {
+        use Command::*;
+        matches!(
+            self,
+            PauseHandler(..)
+                | SetService(_)
+                | Quarantine(_)
+                | Release(_)
+                | ClearAlarm
+                | Activate(_)
+                | Try(_)
+                | RollBack(_)
+        )
+    }
+
     fn scope(&self) -> Scope {
         use Command::*;
         match self {
@@ -180,7 +199,7 @@ impl Command {
             | Machine(_) | Builds => Scope::Read,
             Settle(_) | Intervene(..) | PauseHandler(..) | SetService(_) | Quarantine(_)
             | Release(_) | ClearAlarm | Activate(_) | Try(_) | RollBack(_) | Faults | Inject
-            | ClearFaults => Scope::Admin,
+            | ClearFaults | Revision => Scope::Admin,
         }
     }
 }

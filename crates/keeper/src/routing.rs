@@ -72,7 +72,7 @@ impl Router {
             Ask::Cancel(cancellation) => Some(view.shard_of(&cancellation.entity)),
             Ask::Distrust(shard) => Some(*shard),
             Ask::Subscribe | Ask::Introduce(_) => None,
-            Ask::Admin(ask) => match &**ask {
+            Ask::Admin(ask, _) => match &**ask {
                 AdminAsk::Shard(shard, _)
                 | AdminAsk::Backup(_, shard, _)
                 | AdminAsk::Lane(LaneAsk::ForceRecovery(shard)) => Some(*shard),

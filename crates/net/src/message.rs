@@ -27,7 +27,7 @@ impl Message for Call {
     const MAX_BYTES: usize = 4 * BODY_BYTES;
 
     fn passes_cut(&self) -> bool {
-        matches!(self.ask, Ask::Admin(_) | Ask::Subscribe)
+        matches!(self.ask, Ask::Admin(..) | Ask::Subscribe)
     }
 }
 

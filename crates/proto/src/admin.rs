@@ -8,6 +8,7 @@ use crate::catalog::Catalog;
 use crate::divergence::{Divergence, DivergenceId};
 use crate::effect::{ClaimReport, EffectKey, Settlement};
 use crate::fault::{Fault, FiredFault};
+use crate::order::{Policies, Revision};
 use crate::stream::{PendingSend, SendId};
 use crate::view::Change;
 use crate::{Entity, Name, NodeId, ShardId, Timestamp, commits};
@@ -16,7 +17,7 @@ use crate::{Entity, Name, NodeId, ShardId, Timestamp, commits};
 pub enum AdminAsk {
     /// For the leader of a shard.
     Shard(ShardId, ShardAsk),
-    /// For the leader of the directory. Answered with `Done` once it is committed.
+    /// For the leader of the directory. Answered once it is committed.
     Directory(Change),
     /// For a keeper, about its lanes.
     Lane(LaneAsk),
@@ -80,6 +81,8 @@ pub enum ShardAsk {
     Past(commits::PastAsk),
     /// Answered once the shard's feed has news, or after [`commits::WATCH_TIME`]. It is not logged.
     WatchFeed(commits::FeedTip),
+    /// Answered with `PoliciesLogged`.
+    LogPolicies(crate::Sealed<Policies>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -139,6 +142,12 @@ pub enum AdminAnswer {
     Feed(crate::Sealed<commits::FeedPart>),
     /// Whether there may be any.
     FeedNews(bool),
+    Policies(crate::Sealed<Policies>),
+    /// The revision of the shard's policies, and how many shards it knows of.
+    PoliciesLogged {
+        revision: Revision,
+        shards: u16,
+    },
 }
 
 /// A page may be short, or even empty, and still have a next.

@@ -41,7 +41,8 @@ pub enum Ask {
     Subscribe,
     /// This leader sent a reply whose proof failed, so it should hand over. Not answered.
     Distrust(ShardId),
-    Admin(Box<AdminAsk>),
+    /// Made by [`Ask::admin`], with its seal.
+    Admin(Box<AdminAsk>, Seal),
     /// A client that gives the same random name on all its links gets each receipt
     /// straight from the keeper that made it, which saves a hop. Not answered.
     Introduce(Seal),
@@ -103,6 +104,16 @@ pub enum Reply {
 }
 
 impl Ask {
+    pub fn admin(ask: AdminAsk) -> Self {
+        let seal = Seal::of(&ask);
+        Self::Admin(Box::new(ask), seal)
+    }
+
+    /// Whether this is an operator's question or command that fails its seal.
+    pub fn is_damaged_admin(&self) -> bool {
+        matches!(self, Self::Admin(ask, seal) if Seal::of(ask) != *seal)
+    }
+
     /// The seal of the request, if this is an invocation.
     pub fn request_seal(&self) -> Option<Seal> {
         let Self::Invoke(request) = self else { return None };

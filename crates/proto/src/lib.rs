@@ -39,6 +39,7 @@ pub mod incident;
 pub mod json;
 pub mod limits;
 pub mod names;
+pub mod order;
 pub mod outcome;
 pub mod positions;
 pub mod proof;

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::effect::Salt;
 use crate::evidence::Evidence;
 use crate::history::{Beginning, RestoreId};
+use crate::order::{Order, Revisions, ServiceEdit};
 use crate::outcome::AttemptId;
 use crate::slots::{Cancellation, SlotMap, Split, SplitOrder};
 use crate::version::{Version, Versions};
@@ -66,6 +67,7 @@ pub struct Added {
     pub restores: BTreeMap<NodeId, RestoreId>,
     /// How many forced recoveries the directory has been through.
     pub recoveries: u64,
+    pub revisions: Revisions,
 }
 
 /// Where the directory wants a shard. Who votes is in the shard's own log, and its leader changes
@@ -323,6 +325,12 @@ pub enum Change {
         cancellation: Sealed<Cancellation>,
         was_too_late: bool,
     },
+    EditService(Name, ServiceEdit),
+    /// From [`Version::THIRD`] on, an operator's change is taken only in this form. Answered with
+    /// the policies that result.
+    Order(Box<Sealed<Order>>),
+    /// Answered with the policies.
+    Nothing,
 }
 
 impl Trial {

@@ -13,7 +13,7 @@ use twinrun_client::Client;
 use twinrun_client::survey::{Survey, Witness};
 use twinrun_net::{Node, Retries};
 use twinrun_proto::history::Standing;
-use twinrun_proto::view::{Change, Role, View};
+use twinrun_proto::view::{Role, View};
 
 use crate::lane::Lanes;
 
@@ -87,7 +87,7 @@ async fn join(node: &Node, view: Arc<View>) -> bool {
     // The seeds know better than an old view, in which every keeper may since have left.
     let found = Client::discover(node.dialer(), &node.contacts()).await.ok();
     let client = found.unwrap_or_else(|| Client::from_view(view, node.dialer()));
-    let joined = client.admin().change(Change::Join(node.describe(None))).await;
+    let joined = client.admin().join(node.describe(None)).await;
     match &joined {
         Ok(()) => tracing::info!("joined the cluster"),
         Err(error) => tracing::warn!(%error, "cannot join the cluster yet"),

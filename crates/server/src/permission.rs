@@ -8,7 +8,7 @@ use twinrun_proto::view::{Change, Role};
 
 /// An error tells the caller why not.
 pub(crate) fn check(caller: &Peer, ask: &Ask) -> Result<(), String> {
-    if let Ask::Admin(admin) = ask
+    if let Ask::Admin(admin, _) = ask
         && let AdminAsk::Directory(Change::Join(node)) = &**admin
     {
         let is_itself =
@@ -19,7 +19,7 @@ pub(crate) fn check(caller: &Peer, ask: &Ask) -> Result<(), String> {
         // A keeper's HTTP server checks its callers' tokens before it asks for them.
         Peer::Node(node) if node.role == Role::Keeper => Ok(()),
         Peer::Node(worker) => {
-            let is_own_report = matches!(ask, Ask::Admin(admin) if matches!(&**admin,
+            let is_own_report = matches!(ask, Ask::Admin(admin, _) if matches!(&**admin,
                 AdminAsk::Shard(_, ShardAsk::Report(it)) if it.token.worker == worker.id()));
             require(is_own_report || matches!(ask, Ask::Subscribe | Ask::Introduce(_)), || {
                 "a worker may only join, and report on its own claims".into()
@@ -38,7 +38,7 @@ fn scope_needed(ask: &Ask) -> Scope {
     match ask {
         Ask::Read { .. } | Ask::Recall { .. } | Ask::Subscribe | Ask::Introduce(_) => Scope::Read,
         Ask::Invoke(_) | Ask::Cancel(_) | Ask::Distrust(_) => Scope::Invoke,
-        Ask::Admin(admin) => match **admin {
+        Ask::Admin(admin, _) => match **admin {
             AdminAsk::Shard(_, ShardAsk::Past(PastAsk::Feed(_)) | ShardAsk::WatchFeed(_)) => {
                 Scope::Feed
             }
@@ -86,7 +86,7 @@ mod tests {
             ('w', node(Role::Worker, "w")),
             ('k', node(Role::Keeper, "k")),
         ];
-        let admin = |ask| Ask::Admin(Box::new(ask));
+        let admin = Ask::admin;
         let join = |role, name: &str| {
             let node = Node::named(name, role);
             admin(AdminAsk::Directory(Change::Join(node)))

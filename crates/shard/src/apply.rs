@@ -16,7 +16,7 @@ use crate::in_place::{ContentRef, ItemRef, TurnRef};
 use crate::output::{Answer, AnyStatement};
 use crate::sends::{self, Cursors, Inbox, Outbox, Timers};
 use crate::turns::{CommitLogs, Turns, check_crew};
-use crate::{history, keys, split};
+use crate::{history, keys, policies, split};
 
 /// Decoded copies of the rows that nearly every entry changes. Each entry writes its changes to them
 /// through, so they can be dropped between any two entries, and must be when one is undone.
@@ -169,6 +169,7 @@ impl<'e> Parts<'_, 'e> {
                 answer(cx, |cx| history::past_commits(cx, ask))?
             }
             Item::Barrier => answer(cx, |_| Ok::<_, Halt>(AdminAnswer::Done))?,
+            Item::Policies(sealed) => answer(cx, |cx| policies::log(cx, *sealed))?,
             Item::Publish(view, seal) => self.view.publish(cx, *view, seal)?,
             Item::Change(change) => answer(cx, |cx| self.view.change(cx, &change))?,
         }

@@ -19,6 +19,7 @@ mod in_place;
 mod keys;
 pub mod migration;
 mod output;
+mod policies;
 mod rejections;
 #[cfg(test)]
 mod rig;

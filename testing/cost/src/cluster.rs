@@ -157,7 +157,7 @@ impl Cluster {
     pub fn inspect(&mut self) {
         self.commits = 0;
         for keeper in &mut self.keepers {
-            let ask = Ask::Admin(Box::new(AdminAsk::Lane(LaneAsk::Status)));
+            let ask = Ask::admin(AdminAsk::Lane(LaneAsk::Status));
             keeper.inputs[0].push(Input::Client(INSPECTOR, Call { number: 1, ask }));
         }
     }

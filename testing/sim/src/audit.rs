@@ -51,6 +51,7 @@ impl Cluster {
         let deadline = self.world.now + TIME_TO_FINISH;
         self.await_calls();
         self.open_doors();
+        self.end_pauses();
         let steps: [Step; 5] = [
             Self::recover,
             Self::finish_splits,
@@ -75,8 +76,6 @@ impl Cluster {
     fn persist(&mut self, deadline: Moment, step: Step) -> Result<(), Failure> {
         let mut pause = Duration::from_millis(20);
         loop {
-            self.unpause_bank();
-            self.resume_handlers();
             self.correct_builds();
             let result = step(self);
             self.record.failure.clone().map_or(Ok(()), Err)?;
@@ -92,13 +91,6 @@ impl Cluster {
     fn recover(&mut self) -> Result<(), Failure> {
         let waiting = self.keepers().into_iter().find(|keeper| !self.is_ready(*keeper));
         waiting.map_or(Ok(()), |keeper| Err(unfinished(keeper, "a keeper is not ready")))
-    }
-
-    /// Changes are not ordered, so a pause that was held up may come after the last resumption.
-    pub(crate) fn unpause_bank(&mut self) {
-        if self.views().any(|view| view.services.values().any(|policy| policy.paused)) {
-            self.set_bank_paused(false);
-        }
     }
 
     fn conclude_invocations(&mut self) -> Result<(), Failure> {

@@ -35,6 +35,7 @@ pub struct Cluster {
     pub(crate) twin: Option<Keeper>,
     pub(crate) outside: Outside,
     pub(crate) record: Record,
+    pub(crate) orders: crate::orders::Orders,
     /// Whoever was last handed anything.
     pub(crate) last_host: Host,
     /// The current virtual second, and the count of events when it began.
@@ -140,6 +141,7 @@ impl Cluster {
             twin: None,
             outside,
             record,
+            orders: Default::default(),
             last_host: Host(0),
             second,
             _listening,
@@ -208,8 +210,7 @@ impl Cluster {
 
     pub(crate) fn submit(&mut self, after: Duration, job: Job) {
         let client = self.clients[self.world.dice.random_range(0..self.clients.len())].host;
-        self.record.open_calls +=
-            usize::from(!matches!(job.purpose, Purpose::Unheeded | Purpose::Report(..)));
+        self.record.open_calls += usize::from(job.purpose.is_counted());
         self.world.remind(after, client.port(0), Chore::Submit(Box::new(job)));
     }
 
@@ -261,6 +262,9 @@ impl Cluster {
                     (&finished.purpose, &finished.result)
                 {
                     self.note_pushed(*host, *shard, report.clone());
+                }
+                if let Purpose::Order(step) = &finished.purpose {
+                    self.continue_order((**step).clone(), &finished.result);
                 }
                 self.record.note(self.world.now, finished);
             }

@@ -2,7 +2,6 @@
 //! the logic behind it.
 
 use rand::Rng;
-use twinrun_proto::client::{Ask, Call};
 use twinrun_proto::codec;
 
 use crate::Dice;
@@ -19,11 +18,8 @@ pub(crate) fn garble(message: Message, dice: &mut Dice) -> Message {
         .unwrap_or(message)
 }
 
-/// Flips one bit. What an operator asks has no seal, so it is spared.
+/// Flips one bit.
 pub(crate) fn scribble(message: Message, dice: &mut Dice) -> Message {
-    if matches!(message, Message::Call(Call { ask: Ask::Admin(_), .. })) {
-        return message;
-    }
     let mut bytes = codec::encode(&message).to_vec();
     let bit = dice.random_range(8..8 * bytes.len());
     bytes[bit / 8] ^= 1 << (bit % 8);

@@ -27,6 +27,7 @@ mod marks;
 mod nemesis;
 mod network;
 mod operator;
+mod orders;
 mod outside;
 mod past_commits;
 mod plan;

@@ -45,7 +45,7 @@ impl Record {
     }
 
     pub fn note(&mut self, now: Moment, Finished { purpose, sent, result }: Finished) {
-        self.open_calls -= usize::from(!matches!(purpose, Purpose::Unheeded | Purpose::Report(..)));
+        self.open_calls -= usize::from(purpose.is_counted());
         let (sent, answered) = (sent.0, now.0);
         if let Ok(Answer::State(Some(record))) = &result
             && record.at > EPOCH + (now - Moment(0)) + CLOCK_SKEW
@@ -76,7 +76,11 @@ impl Record {
             }
             (Purpose::Awaited(nth), result) => self.awaited[nth] = Some(result),
             (
-                Purpose::Read(_) | Purpose::Errand(_) | Purpose::Unheeded | Purpose::Report(..),
+                Purpose::Read(_)
+                | Purpose::Errand(_)
+                | Purpose::Unheeded
+                | Purpose::Report(..)
+                | Purpose::Order(_),
                 _,
             ) => {}
         }

@@ -124,7 +124,7 @@ impl Cluster {
                 let Moment(unique) = self.world.now;
                 let policy =
                     ServicePolicy { deduplicates_for_s: Some(unique), ..Default::default() };
-                self.change(Change::SetService(REHEARSED_SERVICE.into(), policy));
+                self.order(Change::SetService(REHEARSED_SERVICE.into(), policy));
                 self.run_until(SECOND / 10, |it| it.record.open_calls == 0);
             }
         }

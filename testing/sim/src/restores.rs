@@ -47,6 +47,7 @@ impl Cluster {
         let backup = self.back_up();
         if let Some(backup) = &backup {
             self.restore(backup);
+            self.note_restore();
         }
         self.hold_clients(false);
         self.workers().into_iter().for_each(|worker| self.restart(worker));
@@ -83,6 +84,7 @@ impl Cluster {
             self.force_recovery();
         }
         self.plan.kinds = kinds;
+        self.repeat_orders();
         self.start_a_new_record();
     }
 

@@ -60,7 +60,7 @@ impl Cluster {
     pub fn cancel_split(&mut self) {
         if let Some(split) = self.newest_view().split() {
             info!(?split, "fault: a split is cancelled");
-            self.change(Change::CancelSplit(split));
+            self.order(Change::CancelSplit(split));
         }
     }
 

@@ -23,7 +23,7 @@ impl Cluster {
 
     pub fn finish_upgrade(&mut self) {
         info!("fault: an upgrade is finished");
-        self.change(Change::FinishUpgrade(next().newest));
+        self.order(Change::FinishUpgrade(next().newest));
     }
 
     /// Whether every keeper that runs knows that the cluster has the next version.

@@ -13,7 +13,7 @@ use twinrun_proto::view::{Change, ServicePolicy, View};
 use twinrun_proto::{BuildId, Entity, Moment, Name, ShardId};
 
 use crate::cluster::keeper_node;
-use crate::hosts::{Job, Purpose, Worker};
+use crate::hosts::{Purpose, Worker};
 use crate::network::Message;
 use crate::workload::PATIENT;
 use crate::world::Status;
@@ -101,12 +101,12 @@ impl Cluster {
     /// Starts or stops moving every shard off a keeper.
     pub fn evacuate(&mut self, keeper: Host, is_draining: bool) {
         info!(host = %self.name(keeper), is_draining, "fault: evacuation");
-        self.change(Change::Drain { keeper: self.name(keeper).clone(), is_draining });
+        self.order(Change::Drain { keeper: self.name(keeper).clone(), is_draining });
     }
 
     pub fn set_bank_paused(&mut self, paused: bool) {
         let policy = ServicePolicy { paused, ..self.outside.policy };
-        self.change(Change::SetService("bank".into(), policy));
+        self.order(Change::SetService("bank".into(), policy));
     }
 
     /// Drops what the first hosts send to the second.
@@ -315,7 +315,7 @@ impl Cluster {
         }
     }
 
-    pub(crate) fn name(&self, host: Host) -> &Name {
+    pub fn name(&self, host: Host) -> &Name {
         &self.world.process(host).name
     }
 
@@ -350,10 +350,7 @@ impl Cluster {
     }
 
     pub(crate) fn change_after(&mut self, delay: Duration, change: Change) {
-        let ask = Box::new(AdminAsk::Directory(change));
-        let question = Question::Admin(Destination::Leader(ShardId::DIRECTORY), ask);
-        let patience = Patience::insisting(Duration::from_secs(600));
-        self.submit(delay, Job { question, patience, purpose: Purpose::Unheeded });
+        self.ask_directory(delay, change, Purpose::Unheeded);
     }
 
     fn stop(&mut self, host: Host, status: Status) -> bool {

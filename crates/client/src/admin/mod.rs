@@ -12,6 +12,7 @@ mod feed;
 mod history;
 mod machines;
 mod nodes;
+mod orders;
 mod paging;
 mod sends;
 mod services;
@@ -20,10 +21,11 @@ mod shards;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::{join_all, select_ok};
-use tokio::time::{sleep, timeout};
+use futures_util::future::select_ok;
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, LaneAsk, LaneStatus, ShardAsk};
 use twinrun_proto::names::check_policy_name;
+use twinrun_proto::order::Revision;
+pub use twinrun_proto::order::ServiceEdit;
 use twinrun_proto::view::{Change, OTHER_SERVICES, Role, ServicePolicy, View};
 use twinrun_proto::{Name, NodeId, ShardId, Timestamp};
 
@@ -47,20 +49,19 @@ use crate::{Answer, Client, Error, Patience, Question};
 
 /// For a question put to many nodes, some of which may be down or paused.
 const BRIEFLY: Patience = Patience::yielding(Duration::from_secs(1));
-/// How long a change waits for keepers that answer, but have not heard of it.
-const SPREAD_TIME: Duration = Duration::from_secs(2);
-const SPREAD_POLL: Duration = Duration::from_millis(10);
 
 #[derive(Clone)]
 pub struct Admin {
     client: Client,
     /// The same client, with the patience of [`BRIEFLY`].
     hasty: Client,
+    /// See [`Admin::as_of`].
+    issued_at: Option<Revision>,
 }
 
 impl Admin {
     pub(crate) fn new(client: Client) -> Self {
-        Self { hasty: client.with_patience(BRIEFLY), client }
+        Self { hasty: client.with_patience(BRIEFLY), client, issued_at: None }
     }
 
     /// The view of whichever keeper answers first, unless the client has seen a newer one.
@@ -75,45 +76,18 @@ impl Admin {
         Ok(self.client.view())
     }
 
-    /// Returns once the directory has committed the change, and every keeper that answers acts on
-    /// it. So nothing starts after a pause has returned, unless on a keeper that is out of reach.
-    pub async fn change(&self, change: Change) -> Result<(), Error> {
-        let directory = Destination::Leader(ShardId::DIRECTORY);
-        ask(&self.client, directory, AdminAsk::Directory(change)).await?;
-        // So that the caller reads its own change. It stands even if this fails.
-        _ = self.hasty.ask(Question::View(directory)).await;
-        let view = self.client.view();
-        let keepers = view.with_role(Role::Keeper);
-        let spread = join_all(keepers.map(|(keeper, _)| self.await_view(keeper, view.version)));
-        _ = timeout(SPREAD_TIME, spread).await;
-        Ok(())
-    }
-
-    async fn await_view(&self, keeper: NodeId, version: u64) {
-        while self.lanes_of(keeper).await.iter().any(|lane| lane.view_version < version) {
-            sleep(SPREAD_POLL).await;
-        }
-    }
-
     /// Edits what the cluster knows of an outside service, and returns the result.
-    pub async fn set_service(
-        &self,
-        name: &str,
-        edit: impl FnOnce(&mut ServicePolicy),
-    ) -> Result<ServicePolicy, Error> {
+    pub async fn set_service(&self, name: &str, edit: ServiceEdit) -> Result<ServicePolicy, Error> {
         check_policy_name(name)?;
-        let view = self.directory_view().await?;
-        let mut policy = view.policy(name);
-        edit(&mut policy);
-        if [policy.max_per_s, policy.max_in_flight].contains(&Some(0)) {
+        let limits = [edit.max_per_s.flatten(), edit.max_in_flight.flatten()];
+        if limits.contains(&Some(0)) {
             return Err(Error::bad_request("a limit is at least 1; pause the service instead"));
         }
-        if name == OTHER_SERVICES && policy.max_per_s.or(policy.max_in_flight).is_some() {
+        if name == OTHER_SERVICES && limits != [None; 2] {
             return Err(Error::bad_request("a limit is set for one service, by its name"));
         }
-        policy.paused_by_restore &= policy.paused;
-        self.change(Change::SetService(name.into(), policy)).await?;
-        Ok(policy)
+        let policies = self.order(Change::EditService(name.into(), edit)).await?;
+        Ok(policies.services.get(name).copied().unwrap_or_default())
     }
 
     /// Lets a recovering replica carry on without the peers that it waits for. Commits that only

@@ -1,13 +1,20 @@
 //! Taking nodes out of a cluster that keeps serving.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
+use futures_util::future::select_ok;
 use twinrun_proto::NodeId;
-use twinrun_proto::admin::Health;
-use twinrun_proto::view::{Change, Role};
+use twinrun_proto::admin::{AdminAsk, Health, NodeAsk};
+use twinrun_proto::order::Subject;
+use twinrun_proto::view::{Change, Role, View};
 
-use super::{Admin, NodeReport};
-use crate::Error;
+use super::{Admin, NodeReport, ask};
+use crate::calls::Destination;
+use crate::{Error, Patience};
+
+/// Longer than a keeper waits for a node.
+const PROBE: Patience = Patience::yielding(Duration::from_secs(3));
 
 impl Admin {
     /// Starts or stops moving every shard off a keeper.
@@ -22,8 +29,30 @@ impl Admin {
         Ok(places.filter(|it| it.is_held_by(NodeId::of(keeper))).count())
     }
 
+    /// Forgets a keeper that holds no shards, or a worker that has stopped.
     pub async fn remove(&self, name: &str) -> Result<(), Error> {
+        let (view, id) = (self.directory_view().await?, NodeId::of(name));
+        let is_repeat = view.removed.contains_key(&id)
+            || view.added.revisions.recent.contains_key(&Subject::Node(name.into()));
+        match view.nodes.get(&id).filter(|node| node.name == name) {
+            None if !is_repeat => return Err(no_node_named(name)),
+            // It would join again by itself.
+            Some(node) if node.role == Role::Worker && self.is_running(&view, id).await => {
+                return Err(Error::Conflict(format!("{name} is still running: stop it first")));
+            }
+            _ => {}
+        }
         self.change(Change::Remove(name.into())).await
+    }
+
+    /// Whether any keeper reaches this worker's process.
+    async fn is_running(&self, view: &View, worker: NodeId) -> bool {
+        let client = self.client.with_patience(PROBE);
+        let probes = view.with_role(Role::Keeper).map(|(keeper, _)| {
+            let probe = AdminAsk::Node(worker, NodeAsk::Catalog);
+            Box::pin(ask(&client, Destination::Keeper(keeper), probe))
+        });
+        select_ok(probes).await.is_ok()
     }
 
     /// What would stop working if this node stopped now. Empty means that it is safe.
@@ -31,7 +60,7 @@ impl Admin {
         // The view is read last, and from the directory, so that it shows a move that has just begun.
         let (cluster, view) = (self.cluster().await?, self.directory_view().await?);
         let Some(node) = cluster.nodes.iter().find(|node| node.name == name) else {
-            return Err(Error::NotFound(format!("there is no node named {name:?}")));
+            return Err(no_node_named(name));
         };
         let others =
             cluster.nodes.iter().filter(|other| other.name != name && other.role == node.role);
@@ -69,4 +98,8 @@ impl Admin {
         let moving = moving.map(|(shard, _)| format!("shard {shard} is moving"));
         Ok(unwell.map(risk).chain(moving).collect())
     }
+}
+
+fn no_node_named(name: &str) -> Error {
+    Error::NotFound(format!("there is no node named {name:?}"))
 }

@@ -88,7 +88,7 @@ impl<T> Open<T> {
                 (leader(&entity), Ask::Cancel(Cancellation::new(entity, key)))
             }
             Question::View(destination) => (destination, Ask::Subscribe),
-            Question::Admin(destination, ask) => (destination, Ask::Admin(ask)),
+            Question::Admin(destination, ask) => (destination, Ask::admin(*ask)),
         };
         Self {
             tag,
@@ -122,14 +122,14 @@ impl<T> Open<T> {
 
     /// A fault that arrived twice would be injected twice. Everything else is safe to repeat.
     pub fn may_send(&self) -> bool {
-        let Ask::Admin(ask) = &self.call.ask else { return true };
+        let Ask::Admin(ask, _) = &self.call.ask else { return true };
         self.live_sends == 0 || !matches!(**ask, AdminAsk::Node(_, NodeAsk::Inject(_)))
     }
 
     /// Returns how long to wait for a reply.
     pub fn note_send(&mut self, now: Moment, link: NodeId) -> Duration {
         let is_watch = matches!(&self.call.ask,
-            Ask::Admin(ask) if matches!(**ask, AdminAsk::Shard(_, ShardAsk::WatchFeed(_))));
+            Ask::Admin(ask, _) if matches!(**ask, AdminAsk::Shard(_, ShardAsk::WatchFeed(_))));
         let silence = RESEND.pause(self.tries) + if is_watch { WATCH_TIME } else { Duration::ZERO };
         (self.sent_on, self.sent_at) = (Some(link), now);
         if self.tries == 0 {
@@ -169,7 +169,7 @@ impl<T> Open<T> {
         match (reply, &self.call.ask) {
             (Joined, _) => Next::Wait,
             (Reply::View(view, _), Ask::Subscribe) => Next::Finish(Ok(Answer::View(view))),
-            (Reply::Admin(answer), Ask::Admin(_)) => Next::Finish(Ok(Answer::Admin(answer))),
+            (Reply::Admin(answer), Ask::Admin(..)) => Next::Finish(Ok(Answer::Admin(answer))),
             (Reply::View(..) | Reply::Admin(_), _) => self.distrust(),
             (Reply::Refused { .. }, ask) if cannot_be_refused(ask) => {
                 self.retry("the call was damaged on its way")

@@ -33,7 +33,8 @@ impl Lane {
                     tracing::warn!(%shard, "a client got a reply that fails its proof");
                 }
             }
-            Ask::Admin(ask) => self.handle_admin(asker, *ask),
+            Ask::Admin(..) if ask.is_damaged_admin() => self.out.reply(asker, Reply::Garbled),
+            Ask::Admin(ask, _) => self.handle_admin(asker, *ask),
         }
     }
 

@@ -192,10 +192,10 @@ fn repeat(
 fn refusal(env: &Env, limit: usize, queues: &Queues, request: &EncodedRequest) -> Option<Reply> {
     // No entity, and no slow lookup, gets more than is left over for all the others.
     let beside = queues.waiting_beside(request);
-    let has_paused = !env.view.paused_handlers.is_empty();
+    let has_paused = !queues.view.paused_handlers.is_empty();
     match limit.saturating_sub(queues.open.calls()) {
         _ if env.is_disk_full => Some(disk_is_full(env)),
-        _ if has_paused && env.view.is_paused(request.entity(), request.handler()) => {
+        _ if has_paused && queues.view.is_paused(request.entity(), request.handler()) => {
             Some(Reply::Unavailable { message: "an operator has paused this handler".into() })
         }
         0 => Some(Reply::Full),

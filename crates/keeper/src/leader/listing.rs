@@ -4,6 +4,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use twinrun_proto::admin::{Page, ParkedSend};
 use twinrun_proto::disk::Damaged;
+use twinrun_proto::view::View;
 use twinrun_proto::{codec, limits};
 use twinrun_shard::Tables;
 use twinrun_shard::rows::{
@@ -43,6 +44,7 @@ pub fn page<K: BookKey, T: Serialize, I: IntoIterator<Item = T>>(
 pub fn parked_sends(
     tables: &mut Tables,
     env: &Env,
+    view: &View,
     after: &[u8],
     limit: u32,
 ) -> Result<Page<ParkedSend>, Damaged> {
@@ -57,7 +59,7 @@ pub fn parked_sends(
         since: loss.since,
     };
     let queued = |Queued { id, send, since, parked }| {
-        let waits = || match env.view.is_paused(&send.to, &send.handler) {
+        let waits = || match view.is_paused(&send.to, &send.handler) {
             true => Some("its handler is paused".into()),
             false => is_late(since).then(|| "its receiver has not finished it yet".into()),
         };

@@ -11,6 +11,7 @@
 //! | `proposal` | Gathers log items into entries. |
 //! | `sends` | Streams to and from other shards, and the replies that wait for them. |
 //! | `effects`, `timers`, `splitter` | Claims effects, fires timers, and leads a split. |
+//! | `policies` | Says which pauses and declarations the other parts follow. |
 //! | `operator` | Answers an operator's questions and commands. `feed_watchers` holds those that wait for a commit. |
 //! | `timing` | Every timeout, with its reason. |
 
@@ -25,6 +26,7 @@ mod listing;
 mod load;
 mod operator;
 mod padded_keys;
+mod policies;
 mod proposal;
 mod questions;
 mod queues;
@@ -59,6 +61,7 @@ use self::endings::{Endings, Waits, turn_away};
 use self::feed_watchers::FeedWatchers;
 use self::invocation::Class;
 use self::load::Load;
+use self::policies::ShardPolicies;
 use self::proposal::Proposal;
 use self::queues::Queues;
 pub use self::sends::Envelope;
@@ -91,6 +94,7 @@ pub struct Leader {
     proposal: Proposal,
     sends: Sends,
     effects: Effects,
+    policies: ShardPolicies,
     timers: Timers,
     splitter: Splitter,
     feed_watchers: FeedWatchers,
@@ -118,20 +122,22 @@ impl Leader {
         if shard == ShardId::DIRECTORY {
             proposal.push(publication(env, term));
         }
-        let leader = Self {
+        let mut leader = Self {
             admission: Admission::new(now),
             load: Load::new(limit),
-            queues: Queues::load(now, tables, (shard, term), limit)?,
+            queues: Queues::load(env, tables, (shard, term), limit)?,
             brake: Brake::new(limit.div_ceil(BACKGROUND_SHARE), BACKLOG_FACTOR * limit),
             waits: Waits::default(),
             sends: Sends::load(env, epoch, tables, &mut proposal)?,
             effects: Effects::load(env, (shard, term), tables)?,
+            policies: ShardPolicies::load(tables)?,
             timers: Timers::new(),
             splitter: Splitter::load(now, shard, tables)?,
             feed_watchers: FeedWatchers::default(),
             must_restate_view: false,
             proposal,
         };
+        leader.follow_policies(env);
         tracing::info!(%shard, term, "a leader takes office");
         out.counters.elections += 1;
         out.announce(Leadership { shard, term, leader: env.config.node });
@@ -158,7 +164,7 @@ impl Leader {
     }
 
     pub fn service_queues(&self, env: &Env) -> Vec<ServiceQueue> {
-        self.effects.claims.status(env.now.moment, &env.view)
+        self.effects.claims.status(env.now.moment, &self.effects.view)
     }
 
     pub fn handle_call(
@@ -188,6 +194,14 @@ impl Leader {
         tables: &mut Tables,
         out: &mut Out,
     ) -> Result<(), Damaged> {
+        // A pause must not wait for a handover. A child can log it only once it has its slots.
+        if tables.layout()?.owned.is_some()
+            && let ShardAsk::LogPolicies(sealed) = ask
+        {
+            self.policies.log(env, (asker, sealed), &mut self.proposal, out);
+            self.follow_policies(env);
+            return Ok(());
+        }
         if !matches!(ask, ShardAsk::CatchUp) && self.splitter.is_handing_over(&env.view) {
             out.reply(asker, Reply::Moving);
             return Ok(());
@@ -273,6 +287,7 @@ impl Leader {
         if std::mem::take(&mut self.must_restate_view) {
             self.proposal.push(publication(env, self.proposal.term));
         }
+        self.follow_policies(env);
         self.load.poll(now, self.open());
         let limit = self.load.limit().saturating_sub(self.sends.replies.counted());
         self.admission.poll(
@@ -487,6 +502,12 @@ impl Leader {
             SendNote::Retry(entity) => sends.inbox.retry_now(now, &entity),
         }
         Ok(())
+    }
+
+    fn follow_policies(&mut self, env: &Env) {
+        if let Some(view) = self.policies.changed_view(env) {
+            (self.effects.view, self.queues.view) = (view.clone(), view);
+        }
     }
 
     fn endings<'a>(

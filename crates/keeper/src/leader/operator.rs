@@ -36,7 +36,7 @@ pub fn handle(
             AdminAnswer::Effects(page::<EffectKey, _, _>(tables, &after, limit, pick)?)
         }
         ShardAsk::ParkedSends { after, limit } => {
-            AdminAnswer::ParkedSends(parked_sends(tables, env, &after, limit)?)
+            AdminAnswer::ParkedSends(parked_sends(tables, env, &queues.view, &after, limit)?)
         }
         ShardAsk::Intervene(sealed) => match sealed.clone().open() {
             None => AdminAnswer::Refused("the order was damaged on its way".into()),
@@ -98,6 +98,10 @@ pub fn handle(
             handle_brought_report(env, asker, report, proposal, out);
             return Ok(());
         }
+        ShardAsk::LogPolicies(_) => {
+            out.reply(asker, Reply::Moving);
+            return Ok(());
+        }
         ShardAsk::CatchUp => AdminAnswer::CaughtUp { term: proposal.term },
         ShardAsk::Effect(key) => match tables.get(&key)? {
             Some(row) => AdminAnswer::Effect(describe_effect(env, effects, row)),
@@ -129,7 +133,7 @@ pub fn handle(
 /// Adds what only the leader knows: why the effect waits to be sent.
 fn describe_effect(env: &Env, effects: &Effects, row: EffectRow) -> EffectInfo {
     let mut info = row.describe();
-    if let Some(reason) = effects.claims.wait_reason(env.now.moment, &env.view, info.key) {
+    if let Some(reason) = effects.claims.wait_reason(env.now.moment, &effects.view, info.key) {
         let separator = if info.detail.is_empty() { "" } else { "; " };
         info.detail = format!("{}{separator}{}", reason.describe(), info.detail);
     }

@@ -72,11 +72,15 @@ impl Client {
     /// Gives back a call that is for the lanes, and itself answers any other.
     pub fn admit(&self, network: &Arc<Network>, call: Call) -> Option<Input> {
         let number = call.number;
+        if call.ask.is_damaged_admin() {
+            self.replies.send(&call.answer(Reply::Garbled));
+            return None;
+        }
         if let Err(message) = permission::check(&self.caller, &call.ask) {
             self.replies.send(&call.answer(Reply::Forbidden { message }));
             return None;
         }
-        if let Ask::Admin(admin) = &call.ask
+        if let Ask::Admin(admin, _) = &call.ask
             && let AdminAsk::Node(target, ask) = &**admin
         {
             let (slot, replies) = (self.relays.clone().try_acquire_owned(), self.replies.clone());

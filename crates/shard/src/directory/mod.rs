@@ -5,6 +5,7 @@
 
 mod builds;
 mod members;
+mod orders;
 mod placement;
 mod quarantine;
 mod row;
@@ -17,6 +18,7 @@ use twinrun_proto::Timestamp;
 use twinrun_proto::names::{check_handler_name, check_policy_name};
 use twinrun_proto::view::{Change, View};
 
+pub use self::orders::apply_logged;
 pub(crate) use self::row::ViewRow;
 
 /// Every call is compared with each of them.
@@ -33,6 +35,10 @@ pub fn apply(view: &mut View, change: &Change, at: Timestamp) -> Result<(), Stri
             view.services.insert(name.clone(), *policy);
             Ok(())
         }
+        Change::EditService(name, edit) => {
+            apply(view, &Change::SetService(name.clone(), edit.applied_to(view.policy(name))), at)
+        }
+        Change::Order(_) | Change::Nothing => Err("this is no change to the view".into()),
         Change::PauseHandler { name, is_paused: true } => {
             check_handler_name(name).map_err(|bad| bad.to_string())?;
             if view.paused_handlers.len() >= PAUSED_HANDLERS && !view.paused_handlers.contains(name)

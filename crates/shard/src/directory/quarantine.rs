@@ -126,7 +126,7 @@ fn set_trust(view: &mut View, machine: MachineId, trust: Trust) {
     view.machines.entry(machine).or_default().trust = trust;
 }
 
-fn find_machine(view: &View, name: &str) -> Result<MachineId, String> {
+pub fn find_machine(view: &View, name: &str) -> Result<MachineId, String> {
     let workers = || view.with_role(Role::Worker).map(|(_, node)| node);
     let node = workers().find(|node| node.machine == name).or(workers().find(|n| n.name == name));
     node.map(|node| node.machine_id())

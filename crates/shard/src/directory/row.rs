@@ -52,13 +52,14 @@ impl ViewRow {
         if cx.entry.version >= Version::THIRD {
             changed.protocol = changed.protocol.max(Version::THIRD);
         }
-        if let Err(why) = super::apply(&mut changed, change, cx.entry.at) {
-            return Ok(AdminAnswer::Refused(why));
-        }
+        let answer = match super::apply_logged(&mut changed, change, cx.entry.at) {
+            Ok(answer) => answer,
+            Err(why) => return Ok(AdminAnswer::Refused(why)),
+        };
         if changed != *view {
             *view = View { version: view.version + 1, ..changed };
         }
-        Ok(AdminAnswer::Done)
+        Ok(answer)
     }
 
     /// Writes and states the view, if an item has used it.

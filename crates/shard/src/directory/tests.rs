@@ -1,13 +1,14 @@
 use std::time::Duration;
 
 use twinrun_proto::evidence::{Charge, Evidence, Testimony};
+use twinrun_proto::order::{Order, ServiceEdit};
 use twinrun_proto::outcome::{AttemptId, Execution, Member};
 use twinrun_proto::request::{Origin, Request};
 use twinrun_proto::version::Versions;
 use twinrun_proto::view::{Change, Node, Role, Shape, ShardEpoch, Trial, Trust, View};
-use twinrun_proto::{BuildId, MachineId, NodeId, Seal, ShardId, Timestamp};
+use twinrun_proto::{BuildId, MachineId, NodeId, Seal, Sealed, ShardId, Timestamp, codec};
 
-use super::apply;
+use super::{apply, apply_logged};
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
 const TRUTH: Seal = Seal(1);
@@ -291,4 +292,112 @@ fn the_version_rises_only_once_every_node_speaks_the_next() {
     assert_eq!(directory.view.protocol, new.newest);
     directory.refuse(join(&nodes[0], old), "run a newer build");
     directory.refuse(Change::FinishUpgrade(old.newest), "never goes back");
+}
+
+impl Directory {
+    /// A change as the operator issues it now.
+    fn order(&self, change: Change) -> Change {
+        let (history, issued_at) = (self.view.history, self.view.added.revisions.latest);
+        Change::Order(Box::new(Sealed::new(Order { change, history, issued_at })))
+    }
+
+    fn log(&mut self, change: &Change) -> Result<(), String> {
+        apply_logged(&mut self.view, change, self.now).map(drop)
+    }
+
+    fn command(&mut self, change: Change) {
+        self.log(&self.order(change)).unwrap();
+    }
+
+    fn refuse_as_late(&mut self, order: &Change) {
+        let before = self.view.clone();
+        let why = self.log(order).unwrap_err();
+        assert!(why.contains("has changed since"), "{order:?}: {why}");
+        assert_eq!(before, self.view);
+    }
+}
+
+fn pause(service: &str, is_paused: bool) -> Change {
+    Change::EditService(service.into(), ServiceEdit::pause(is_paused))
+}
+
+#[test]
+fn no_kind_of_order_undoes_a_later_one() {
+    let declare = |window| Change::EditService("bank".into(), ServiceEdit::deduplication(window));
+    let handler = |is_paused| Change::PauseHandler { name: "account/credit".into(), is_paused };
+    let drain = |is_draining| Change::Drain { keeper: "k3".into(), is_draining };
+    let (old, new) = (BuildId(1), BuildId(2));
+    let quarantine = Change::Quarantine { machine: "w0".into(), note: String::new() };
+    for (earlier, later) in [
+        (pause("bank", false), pause("bank", true)),
+        (declare(Some(60)), declare(None)),
+        (handler(false), handler(true)),
+        (drain(true), drain(false)),
+        (quarantine, Change::Release { machine: "w0".into() }),
+        (Change::ActivateBuild(new), Change::ActivateBuild(old)),
+        (Change::TryBuild(Trial { build: new, percent: 5 }), Change::RollBack(new)),
+    ] {
+        let mut directory = Directory::new(7);
+        directory.join(7..14, 2);
+        directory.accept(Change::Join(node("k3", Role::Keeper, None)));
+        let first = directory.order(earlier.clone());
+        directory.log(&first).unwrap();
+        let view = directory.view.clone();
+        directory.log(&first).unwrap();
+        assert_eq!(view, directory.view, "a repeat changes nothing");
+        directory.command(later);
+        directory.refuse_as_late(&first);
+        assert!(directory.log(&earlier).unwrap_err().contains("sealed order"));
+    }
+}
+
+#[test]
+fn an_order_that_changes_nothing_overtakes_one_that_was_given_up() {
+    for later in [pause("bank", true), pause("*", true)] {
+        let mut directory = Directory::new(3);
+        directory.command(later.clone());
+        let abandoned = directory.order(pause("bank", false));
+        directory.command(later);
+        directory.refuse_as_late(&abandoned);
+    }
+}
+
+#[test]
+fn an_order_stays_overtaken_however_many_others_follow() {
+    let mut directory = Directory::new(3);
+    let abandoned = directory.order(pause("bank", false));
+    directory.command(pause("bank", true));
+    (0..200).for_each(|nth| directory.command(pause(&format!("s{nth}"), true)));
+    assert!(directory.view.added.revisions.recent.len() < 100);
+    directory.refuse_as_late(&abandoned);
+}
+
+#[test]
+fn an_old_order_undoes_neither_a_new_quarantine_nor_a_return() {
+    let mut directory = Directory::new(8);
+    let removal = directory.order(Change::Remove("w7".into()));
+    directory.log(&removal).unwrap();
+    directory.log(&Change::Join(node("w7", Role::Worker, Some(1)))).unwrap();
+    directory.refuse_as_late(&removal);
+
+    let release = directory.order(Change::Release { machine: "w0".into() });
+    while !directory.view.is_quarantined(member(0).machine) {
+        let strike = Change::Strike(Box::new(directory.evidence(0, 1)));
+        directory.log(&strike).unwrap();
+    }
+    directory.refuse_as_late(&release);
+}
+
+#[test]
+fn no_flipped_bit_makes_an_order_do_something_else() {
+    let directory = Directory::new(3);
+    let sound = codec::encode(&directory.order(pause("bank", true)));
+    for bit in 0..8 * sound.len() {
+        let (mut bytes, mut view) = (sound.to_vec(), directory.view.clone());
+        bytes[bit / 8] ^= 1 << (bit % 8);
+        if let Ok(change) = codec::decode::<Change>(&bytes) {
+            _ = apply_logged(&mut view, &change, directory.now);
+            assert_eq!(view, directory.view, "{change:?}");
+        }
+    }
 }

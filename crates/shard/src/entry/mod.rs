@@ -129,6 +129,7 @@ pub enum Item {
     },
     /// A report that came while too few workers were up to bear out a time.
     UndatedReport(ClaimReport),
+    Policies(Box<twinrun_proto::Sealed<twinrun_proto::order::Policies>>),
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]

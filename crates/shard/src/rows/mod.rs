@@ -82,6 +82,7 @@ book! {
     }
     is_copied {
         b'd' StrikesKey => Strikes,
+        b'p' PoliciesKey => twinrun_proto::order::Policies,
     }
     moves {
         b'Q' QueuedKey => Queued: send.to,
@@ -125,6 +126,9 @@ pub struct OpenPageKey;
 
 #[derive(Serialize)]
 pub struct ViewKey;
+
+#[derive(Serialize)]
+pub struct PoliciesKey;
 
 /// Sorts by due time.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -250,11 +250,11 @@ fn the_directory_counts_each_change_and_takes_a_keepers_view_only_after_a_recove
     let keepers = ["a", "b", "c"].map(|name| Node::named(name, Role::Keeper));
     let view = |version| Box::new(View { version, ..View::founding(SHAPE, keepers.to_vec()) });
     let publish = |version| Item::Publish(view(version), Statement::seal(&*view(version)));
-    let policy = || Item::Change(Box::new(Change::SetService("bank".into(), Default::default())));
+    let join = || Item::Change(Box::new(Change::Join(Node::named("w", Role::Worker))));
     for (item, expected) in [
         (publish(0), "view 0"),
-        (policy(), "Done, view 1"),
-        (policy(), "Done, view 1"),
+        (join(), "Done, view 1"),
+        (join(), "Done, view 1"),
         (publish(0), "view 1"),
         (Item::Publish(view(7), Seal(0)), VOID),
         (publish(7), "view 1"),

@@ -3,9 +3,8 @@
 use std::collections::BTreeMap;
 
 use twinrun_client::Client;
-use twinrun_client::admin::{PolicyReport, QueueReport, policies, word};
+use twinrun_client::admin::{PolicyReport, QueueReport, ServiceEdit, policies, word};
 use twinrun_proto::Name;
-use twinrun_proto::view::ServicePolicy;
 
 use super::output::{Output, or_blank, table};
 
@@ -47,22 +46,21 @@ enum Action {
 
 pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<()> {
     let admin = client.admin();
-    match args.action.unwrap_or(Action::List) {
-        Action::List => {}
-        Action::Pause { name } => _ = admin.set_service(&name, |it| it.paused = true).await?,
-        Action::Resume { name } => _ = admin.set_service(&name, |it| it.paused = false).await?,
+    let edit = match args.action.unwrap_or(Action::List) {
+        Action::List => None,
+        Action::Pause { name } => Some((name, ServiceEdit::pause(true))),
+        Action::Resume { name } => Some((name, ServiceEdit::pause(false))),
         Action::Deduplicates { name, seconds } => {
-            let window = (seconds > 0).then_some(seconds);
-            admin.set_service(&name, |it| it.deduplicates_for_s = window).await?;
+            Some((name, ServiceEdit::deduplication((seconds > 0).then_some(seconds))))
         }
         Action::Limit { name, per_second, in_flight } => {
-            let limit = |new: Option<u32>, old| new.map_or(old, |most| (most > 0).then_some(most));
-            let edit = |policy: &mut ServicePolicy| {
-                policy.max_per_s = limit(per_second, policy.max_per_s);
-                policy.max_in_flight = limit(in_flight, policy.max_in_flight);
-            };
-            admin.set_service(&name, edit).await?;
+            let limit = |new: Option<u32>| new.map(|most| (most > 0).then_some(most));
+            let (max_per_s, max_in_flight) = (limit(per_second), limit(in_flight));
+            Some((name, ServiceEdit { max_per_s, max_in_flight, ..ServiceEdit::default() }))
         }
+    };
+    if let Some((name, edit)) = edit {
+        admin.set_service(&name, edit).await?;
     }
     let services = policies(&*admin.view().await?);
     let row = |(name, policy): (&Name, &PolicyReport)| {

@@ -11,6 +11,7 @@ mod ledger;
 mod nodes_down;
 mod openapi;
 mod operator;
+mod orders;
 mod rig;
 mod rust_client;
 mod schemas;

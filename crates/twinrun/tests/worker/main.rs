@@ -184,7 +184,7 @@ async fn a_worker_joins_over_one_link_once_it_has_a_view() {
     let mut rig = Rig::start(&[]).await;
     let (sender, mut receiver) = eventually(rig.joins.recv()).await.unwrap().split();
     let Call { number, ask } = eventually(receiver.recv()).await.unwrap();
-    assert!(matches!(ask, Ask::Admin(_)), "{ask:?}");
+    assert!(matches!(ask, Ask::Admin(..)), "{ask:?}");
     sender.send(&ToClient::reply(number, None, Reply::Admin(Box::new(AdminAnswer::Done))));
     assert!(eventually(receiver.recv()).await.is_err(), "the worker hangs up");
     let another = tokio::time::timeout(Duration::from_millis(500), rig.joins.recv());

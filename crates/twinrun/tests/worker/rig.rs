@@ -130,7 +130,7 @@ impl Rig {
             tokio::spawn(async move {
                 let (sender, mut receiver) = link.split();
                 while let Ok(Call { number, ask }) = receiver.recv().await {
-                    let Ask::Admin(ask) = ask else {
+                    let Ask::Admin(ask, _) = ask else {
                         sender.send(&ToClient::reply(number, None, view.clone()));
                         continue;
                     };

@@ -90,7 +90,7 @@ impl Cluster {
     }
 
     pub fn set_handler_paused(&mut self, name: &str, is_paused: bool) {
-        self.change(Change::PauseHandler { name: name.into(), is_paused });
+        self.order(Change::PauseHandler { name: name.into(), is_paused });
     }
 
     /// Pauses a handler that sends or clients invoke, and returns its name.
@@ -100,14 +100,6 @@ impl Cluster {
         let name = pick(&mut self.world.dice, &names);
         self.set_handler_paused(name, true);
         name
-    }
-
-    /// A pause that was held up may come after its resumption.
-    pub(crate) fn resume_handlers(&mut self) {
-        let paused = self.views().flat_map(|view| view.paused_handlers.clone());
-        for name in paused.filter(|name| name != "sack/double").collect::<Vec<_>>() {
-            self.set_handler_paused(&name, false);
-        }
     }
 
     /// Has every listed send tried again at once, whatever it is doing.

@@ -169,7 +169,6 @@ impl Cluster {
             if jobs.len() == std::mem::replace(&mut before, jobs.len()) {
                 break;
             }
-            self.unpause_bank();
             jobs.into_iter().for_each(|job| self.submit(Duration::ZERO, job));
             self.await_calls();
         }

@@ -36,7 +36,15 @@ pub enum Purpose {
     Awaited(usize),
     /// A worker's report on a claim, which the worker forgets once it is committed.
     Report(Host, twinrun_proto::ShardId, twinrun_proto::effect::ClaimReport),
+    Order(Box<crate::orders::Step>),
     Unheeded,
+}
+
+impl Purpose {
+    /// Whether the simulator waits for such a call to end.
+    pub fn is_counted(&self) -> bool {
+        !matches!(self, Self::Unheeded | Self::Report(..) | Self::Order(_))
+    }
 }
 
 pub struct Finished {

@@ -11,6 +11,7 @@ mod known_issues;
 mod lineages;
 mod membership;
 mod moves;
+mod policies;
 mod rehearsals;
 mod round_trips;
 mod sends;

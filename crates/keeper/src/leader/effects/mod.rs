@@ -10,9 +10,12 @@ mod senders;
 mod tests;
 mod timing;
 
+use std::sync::Arc;
+
 use twinrun_proto::client::Reply;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::{ClaimReport, EffectKey, Fate, Unsent};
+use twinrun_proto::view::View;
 use twinrun_proto::{Incarnation, Moment, NodeId, Now, Sealed, ShardId};
 use twinrun_scheduler::{Scheduler, Shortage};
 use twinrun_shard::Tables;
@@ -102,6 +105,8 @@ pub fn handle_brought_report(
 
 pub struct Effects {
     pub claims: Claims,
+    /// With the policies that this leader follows.
+    pub view: Arc<View>,
     /// Only the directory's leader is sent work for it.
     coordinator: Coordinator,
 }
@@ -113,7 +118,7 @@ impl Effects {
         tables: &mut Tables,
     ) -> Result<Self, Damaged> {
         let claims = Claims::new(now(env), shard, term, tables.all::<EffectKey>()?);
-        Ok(Self { claims, coordinator: Coordinator::new(env.now.moment) })
+        Ok(Self { claims, view: env.view.clone(), coordinator: Coordinator::new(env.now.moment) })
     }
 
     pub fn handle_message(&mut self, env: &Env, from: NodeId, message: Message, out: &mut Out) {
@@ -151,7 +156,7 @@ impl Effects {
     }
 
     pub fn next_wake(&self, env: &Env) -> Moment {
-        env.witnessed.map_or(Moment::NEVER, |_| self.claims.next_wake(&env.view))
+        env.witnessed.map_or(Moment::NEVER, |_| self.claims.next_wake(&self.view))
     }
 
     pub fn poll(
@@ -164,7 +169,7 @@ impl Effects {
         let Some(time) = env.witnessed else { return };
         let (now, mut steps) = (Now { wall: time.at, ..env.now }, Vec::new());
         scheduler.advance_clock(env.now);
-        for action in self.claims.poll(now, &env.view, scheduler) {
+        for action in self.claims.poll(now, &self.view, scheduler) {
             match action {
                 Action::Log(step) => steps.push(step),
                 Action::Worker(worker, message) => out.send_to_worker(worker, message),

@@ -169,12 +169,13 @@ impl Rig {
         };
         let mut state = ShardState::new(OFFICE.0, shape, Box::new(NoRows), Head::default(), faults);
         let (guesses, waits, runs, logged, story) = Default::default();
+        let env = Env::new(config, view.clone(), now);
         Self {
             scheduler: Scheduler::new(&scheduling, view.clone(), now),
-            queues: Queues::load(now.moment, &mut state.tables, OFFICE, 1000).unwrap(),
+            queues: Queues::load(&env, &mut state.tables, OFFICE, 1000).unwrap(),
             proposal: Proposal::new(OFFICE.0, OFFICE.1),
-            out: Out::new(&config, view.clone()),
-            env: Env::new(config, view, now),
+            out: Out::new(&env.config, view),
+            env,
             state,
             guesses,
             waits,

@@ -21,10 +21,12 @@ mod runs;
 mod starting;
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use slotmap::SlotMap;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::encoded_request::EncodedRequest;
+use twinrun_proto::view::View;
 use twinrun_proto::{Entity, InvocationId, Moment, Name, ShardId};
 use twinrun_scheduler::{JobStep, Scheduler};
 use twinrun_shard::Tables;
@@ -38,11 +40,14 @@ use self::preludes::Preludes;
 use self::queue::{LONGEST_RUN, WaitingSend};
 pub use self::runs::{Dependency, Remainder, RunId, Running};
 use super::invocation::Invocation;
+use crate::env::Env;
 
 /// Direct sends may have one in so many of the limit on open calls at the workers.
 const DIRECT_SHARE: usize = 4;
 
 pub struct Queues {
+    /// With the policies that this leader follows.
+    pub view: Arc<View>,
     pub open: Open,
     pub runs: SlotMap<RunId, Running>,
     entities: Entities,
@@ -76,7 +81,7 @@ impl Queues {
     /// Resumes every suspended invocation, whether or not its client comes back. `limit` is how many
     /// of clients' calls the shard may have open.
     pub fn load(
-        now: Moment,
+        env: &Env,
         tables: &mut Tables,
         office: (ShardId, u64),
         limit: usize,
@@ -94,6 +99,7 @@ impl Queues {
             awaiting_bytes: VecDeque::new(),
             running_bytes: 0,
             unproven_bytes: 0,
+            view: env.view.clone(),
             paused_handlers: BTreeSet::new(),
             with_paused_sends: Vec::new(),
             keeping_place: Vec::new(),
@@ -102,7 +108,8 @@ impl Queues {
         this.open.strikes = tables.all::<StrikesKey>()?.map(|row| (row.id, row.crews)).collect();
         for hold in tables.all::<HoldKey>()? {
             let Some(suspended) = hold.suspended else { continue };
-            let invocation = Invocation::new(EncodedRequest::new(&suspended.request), None, now);
+            let invocation =
+                Invocation::new(EncodedRequest::new(&suspended.request), None, env.now.moment);
             this.open.insert(Invocation { is_suspended: true, ..invocation });
             this.wake(hold.entity);
         }

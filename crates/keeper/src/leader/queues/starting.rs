@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use twinrun_proto::disk::{Damaged, Table};
 use twinrun_proto::limits::BATCH_BYTES;
+use twinrun_proto::view::View;
 use twinrun_proto::{Moment, ShardId};
 use twinrun_scheduler::{Input, Job, JobStep, Past, Recording, Scheduler};
 use twinrun_shard::rows::{Parked, Queued, QueuedKey, Retry, Suspended};
@@ -46,8 +47,8 @@ impl Queues {
         tables: &mut Tables,
     ) -> Result<(), Damaged> {
         self.unproven_bytes = unproven_bytes;
-        if self.paused_handlers != env.view.paused_handlers {
-            self.paused_handlers = env.view.paused_handlers.clone();
+        if self.paused_handlers != self.view.paused_handlers {
+            self.paused_handlers = self.view.paused_handlers.clone();
             self.resume_all();
         }
         while self.has_room_for_bytes()
@@ -120,13 +121,14 @@ impl Queues {
             return Ok(());
         }
         let Some(start) = self.start_of_next(id, scheduler) else { return Ok(()) };
-        let Self { open, preludes, room, entities, office, .. } = self;
+        let Self { open, preludes, room, entities, office, view, .. } = self;
         let queue = &mut entities[id];
         let hold = tables.hold(&queue.entity)?;
         if hold.is_some() && !queue.running.is_empty() {
             return Ok(());
         }
-        let mut opener = Opening { open, preludes, room, office: *office, scheduler, env, tables };
+        let mut opener =
+            Opening { open, preludes, room, office: *office, scheduler, env, view, tables };
         let (had_paused, mut resumed) = (queue.paused.is_some(), None);
         let Steps { slots, sends, starved, paused, is_closed, .. } = match hold {
             None => queue.take_run(&mut opener)?,
@@ -228,6 +230,7 @@ struct Opening<'a> {
     office: (ShardId, u64),
     scheduler: &'a mut Scheduler,
     env: &'a Env,
+    view: &'a View,
     tables: &'a mut Tables,
 }
 
@@ -299,7 +302,7 @@ impl Opener for Opening<'_> {
     }
 
     fn is_paused(&mut self, send: &WaitingSend) -> Result<bool, Damaged> {
-        let view = &self.env.view;
+        let view = self.view;
         Ok(match *send {
             _ if view.paused_handlers.is_empty() => false,
             WaitingSend::Fresh(slot) | WaitingSend::Open(slot) => {

@@ -3,6 +3,9 @@
 use std::time::{Duration, Instant};
 
 use tokio::time::{sleep, timeout_at};
+use twinrun_client::admin::ServiceEdit;
+use twinrun_client::proto::fault::{Fault, FaultKind};
+use twinrun_client::proto::view::Role;
 use twinrun_mocks::bank::Behaviour;
 
 use super::{Dice, Nemesis};
@@ -13,8 +16,8 @@ use crate::load::insist;
 /// Longer than an effect's timeout and the wait for a late answer, so that an operator can refund a
 /// payout that the bank then pays.
 const STALL: Duration = Duration::from_secs(68);
-/// Time for every keeper to learn of a changed policy, and for the claims under the old one to arrive.
-const POLICY_LAG: Duration = Duration::from_secs(2);
+/// Time for the claims that were granted before a change of policy to arrive.
+const CLAIM_LAG: Duration = Duration::from_secs(2);
 
 impl Nemesis<'_> {
     pub(super) async fn trouble_bank(
@@ -81,22 +84,26 @@ impl Nemesis<'_> {
     }
 
     /// The bank deduplicates only for this episode, so that a repeat at any other time is still a
-    /// violation. No keeper may be cut off meanwhile, as it would miss the end of the declaration.
+    /// violation. One keeper is cut off from the others when the declaration ends, and misses that.
     async fn refuse_resends(&self, banks: &Banks, dice: &mut Dice) -> anyhow::Result<()> {
         let _stage = self.stage.write().await;
         self.await_keepers().await?;
         let declare = |window| {
-            insist(move || {
-                self.hands.admin.set_service("bank", move |it| it.deduplicates_for_s = window)
-            })
+            insist(move || self.hands.admin.set_service("bank", ServiceEdit::deduplication(window)))
         };
         let deduplicating = Behaviour { deduplicates: true, ..Behaviour::default() };
         banks.set_behaviour(deduplicating).await?;
         declare(Some(3600)).await?;
         let refusing = Behaviour { loses_answers: 3, refuses_repeats: true, ..deduplicating };
         self.misbehave(banks, "refuse resends in front of the bank", refusing, dice).await?;
+        let keeper = self.hands.pick(Role::Keeper, dice);
+        let peers = self.hands.names(Role::Keeper).into_iter().map(Into::into).collect();
+        self.hands.inject(&keeper, Fault { peers, ..Fault::always(FaultKind::Cut) }).await?;
         declare(None).await?;
-        sleep(POLICY_LAG).await;
-        banks.set_behaviour(Behaviour::default()).await
+        sleep(CLAIM_LAG).await;
+        banks.set_behaviour(Behaviour::default()).await?;
+        let lossy = Behaviour { loses_answers: 3, ..Behaviour::default() };
+        self.misbehave(banks, "lose the bank's answers", lossy, dice).await?;
+        self.hands.heal(&keeper).await.map(drop)
     }
 }

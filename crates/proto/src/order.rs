@@ -1,0 +1,149 @@
+//! An operator's changes to the view, and the policies that shards log.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::view::{Change, ServicePolicy, View};
+use crate::{HistoryId, MachineId, Name};
+
+/// A point in the sequence of operators' changes. It rises with each, and is at least the time of
+/// the change in microseconds, so that a directory that has lost commits does not use one again.
+pub type Revision = u64;
+
+/// A change that is made only if its subjects have not changed since the operator asked for it.
+/// So a copy that is held up on its way cannot undo a later change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Order {
+    pub change: Change,
+    pub history: HistoryId,
+    /// The directory's revision, as read while the operator was waiting for this change.
+    pub issued_at: Revision,
+}
+
+/// Something that orders change. Orders with no subject in common do not conflict.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Subject {
+    Service(Name, Setting),
+    Handler(Name),
+    Node(Name),
+    Machine(MachineId),
+    Alarm,
+    Builds,
+    Splits,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Setting {
+    Pause,
+    Deduplication,
+    Rate,
+    InFlight,
+}
+
+/// When each subject last changed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revisions {
+    pub latest: Revision,
+    pub recent: BTreeMap<Subject, Revision>,
+    /// No other subject has changed after this.
+    pub of_others: Revision,
+}
+
+/// Some of a service's settings. Those that are `None` keep their values.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServiceEdit {
+    pub paused: Option<bool>,
+    pub deduplicates_for_s: Option<Option<u64>>,
+    pub max_per_s: Option<Option<u32>>,
+    pub max_in_flight: Option<Option<u32>>,
+}
+
+/// The part of the view that says what leaders may start. A change to it is confirmed once every
+/// shard has logged it, since a keeper's view may be of any age.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Policies {
+    /// A restored shard holds those of the cluster that was backed up, and must not follow them.
+    pub history: HistoryId,
+    pub revision: Revision,
+    pub services: BTreeMap<Name, ServicePolicy>,
+    pub paused_handlers: BTreeSet<Name>,
+}
+
+impl ServiceEdit {
+    pub fn pause(is_paused: bool) -> Self {
+        Self { paused: Some(is_paused), ..Self::default() }
+    }
+
+    pub fn deduplication(window_s: Option<u64>) -> Self {
+        Self { deduplicates_for_s: Some(window_s), ..Self::default() }
+    }
+
+    #[must_use]
+    pub fn applied_to(self, policy: ServicePolicy) -> ServicePolicy {
+        let paused = self.paused.unwrap_or(policy.paused);
+        ServicePolicy {
+            paused,
+            deduplicates_for_s: self.deduplicates_for_s.unwrap_or(policy.deduplicates_for_s),
+            max_per_s: self.max_per_s.unwrap_or(policy.max_per_s),
+            max_in_flight: self.max_in_flight.unwrap_or(policy.max_in_flight),
+            paused_by_restore: policy.paused_by_restore && paused,
+        }
+    }
+
+    pub fn settings(self) -> impl Iterator<Item = Setting> {
+        let settings = [
+            self.paused.and(Some(Setting::Pause)),
+            self.deduplicates_for_s.and(Some(Setting::Deduplication)),
+            self.max_per_s.and(Some(Setting::Rate)),
+            self.max_in_flight.and(Some(Setting::InFlight)),
+        ];
+        settings.into_iter().flatten()
+    }
+}
+
+impl Policies {
+    pub fn of(view: &View) -> Self {
+        Self {
+            history: view.history,
+            revision: view.added.revisions.latest,
+            services: view.services.clone(),
+            paused_handlers: view.paused_handlers.clone(),
+        }
+    }
+
+    /// Whether these should take the place of `held`, in a shard of their history.
+    pub fn supersede(&self, held: &Self) -> bool {
+        held.history != self.history || held.revision < self.revision
+    }
+
+    /// The view with these policies, if they are newer than its own.
+    pub fn update(&self, view: &View) -> Option<View> {
+        (self.history == view.history && self.revision > view.added.revisions.latest).then(|| {
+            let Self { services, paused_handlers, .. } = self.clone();
+            View { services, paused_handlers, ..view.clone() }
+        })
+    }
+}
+
+impl Change {
+    /// Whether it changes the [`Policies`].
+    pub fn is_of_policy(&self) -> bool {
+        matches!(self, Self::EditService(..) | Self::SetService(..) | Self::PauseHandler { .. })
+    }
+}
+
+impl fmt::Display for Subject {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Service(name, _) => write!(f, "the policy of service {name}"),
+            Self::Handler(name) => write!(f, "the pause of {name}"),
+            Self::Node(name) => write!(f, "node {name}"),
+            Self::Machine(_) => f.write_str("the machine's quarantine"),
+            Self::Alarm => f.write_str("the alarm"),
+            Self::Builds => f.write_str("the choice of builds"),
+            Self::Splits => f.write_str("the order to split"),
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! Refuses an operator's change that a later one has overtaken.
+
+use twinrun_proto::Timestamp;
+use twinrun_proto::admin::AdminAnswer;
+use twinrun_proto::order::{Order, Policies, Revision, Revisions, Setting, Subject};
+use twinrun_proto::version::Version;
+use twinrun_proto::view::{Change, OTHER_SERVICES, View};
+use twinrun_proto::{Name, Sealed};
+
+use super::{apply, quarantine};
+
+/// How many subjects have a revision of their own. An order that has been on its way for this many
+/// other changes is refused whatever its subject.
+const RECENT_SUBJECTS: usize = 64;
+
+/// As [`apply`], for a change that comes from the log.
+pub fn apply_logged(
+    view: &mut View,
+    change: &Change,
+    at: Timestamp,
+) -> Result<AdminAnswer, String> {
+    if view.protocol < Version::THIRD {
+        return apply(view, change, at).map(|()| AdminAnswer::Done);
+    }
+    match change {
+        Change::Order(sealed) => {
+            let order = sealed
+                .clone()
+                .open()
+                .ok_or("the order was damaged on its way: repeat the command")?;
+            obey(view, &order, at)?;
+        }
+        Change::Nothing => {}
+        _ => return apply_for_node(view, change, at).map(|()| AdminAnswer::Done),
+    }
+    Ok(AdminAnswer::Policies(Sealed::new(Policies::of(view))))
+}
+
+fn obey(view: &mut View, order: &Order, at: Timestamp) -> Result<(), String> {
+    let Order { change, history, issued_at } = order;
+    if *history != view.history {
+        return Err("the order is for another cluster".into());
+    }
+    let subjects = subjects(view, change).ok_or("an operator cannot make this change")?;
+    let mut changed = view.clone();
+    apply(&mut changed, change, at)?;
+    let inherited = subjects.iter().filter_map(|subject| default_of(view, subject));
+    let mut affected = subjects.iter().cloned().chain(inherited);
+    match affected.find(|subject| revision_of(&view.added.revisions, subject) > *issued_at) {
+        // This is a repeat, or somebody else wanted the same.
+        Some(_) if changed == *view => {}
+        Some(subject) => {
+            return Err(format!(
+                "{subject} has changed since this command was issued: look at it, and repeat the \
+                 command if you still want it"
+            ));
+        }
+        // An order that changes nothing still overtakes the earlier ones that are on their way.
+        None => {
+            revise(&mut changed.added.revisions, subjects, at);
+            *view = changed;
+        }
+    }
+    Ok(())
+}
+
+/// What a node reports can overtake an order too: an old release must not end a new quarantine.
+fn apply_for_node(view: &mut View, change: &Change, at: Timestamp) -> Result<(), String> {
+    let mut overtaken = Vec::new();
+    match change {
+        Change::Strike(evidence) => {
+            let machine = evidence.accused.machine;
+            let (was_quarantined, alarm) = (view.is_quarantined(machine), view.alarm.clone());
+            apply(view, change, at)?;
+            let is_sentenced = view.is_quarantined(machine) && !was_quarantined;
+            overtaken.extend(is_sentenced.then_some(Subject::Machine(machine)));
+            overtaken.extend((alarm.is_none() && view.alarm.is_some()).then_some(Subject::Alarm));
+        }
+        Change::Join(node) => {
+            let subject = Subject::Node(node.name.clone());
+            let was_removed = !view.nodes.contains_key(&node.id())
+                && view.added.revisions.recent.contains_key(&subject);
+            apply(view, change, at)?;
+            overtaken.extend(was_removed.then_some(subject));
+        }
+        // A shard's leader asks for splits too.
+        Change::Split { .. } => apply(view, change, at)?,
+        _ if subjects(view, change).is_some() => {
+            return Err("an operator's change must come as a sealed order".into());
+        }
+        _ => apply(view, change, at)?,
+    }
+    if !overtaken.is_empty() {
+        revise(&mut view.added.revisions, overtaken, at);
+    }
+    Ok(())
+}
+
+/// `None` for a change that only nodes make.
+fn subjects(view: &View, change: &Change) -> Option<Vec<Subject>> {
+    use Change::*;
+    let of_service = |name: &Name, setting| Subject::Service(name.clone(), setting);
+    Some(match change {
+        EditService(name, edit) => edit.settings().map(|it| of_service(name, it)).collect(),
+        SetService(name, _) => {
+            let all = [Setting::Pause, Setting::Deduplication, Setting::Rate, Setting::InFlight];
+            all.map(|it| of_service(name, it)).into()
+        }
+        PauseHandler { name, .. } => vec![Subject::Handler(name.clone())],
+        Remove(name) | Drain { keeper: name, .. } => vec![Subject::Node(name.clone())],
+        Quarantine { machine, .. } | Release { machine } => {
+            Vec::from_iter(quarantine::find_machine(view, machine).map(Subject::Machine))
+        }
+        ClearAlarm => vec![Subject::Alarm],
+        ActivateBuild(_) | TryBuild(_) | RollBack(_) => vec![Subject::Builds],
+        Split { .. } | CancelSplit(_) => vec![Subject::Splits],
+        // The version only rises, so this undoes nothing.
+        FinishUpgrade(_) => Vec::new(),
+        Join(_)
+        | Strike(_)
+        | Remand(_)
+        | FinishSplit(_)
+        | Move { .. }
+        | Settle(_)
+        | Prefer { .. }
+        | EndCancellation { .. }
+        | Order(_)
+        | Nothing => return None,
+    })
+}
+
+/// A service with no policy of its own is paused along with all such others.
+fn default_of(view: &View, subject: &Subject) -> Option<Subject> {
+    matches!(subject, Subject::Service(name, Setting::Pause) if !view.services.contains_key(name))
+        .then(|| Subject::Service(OTHER_SERVICES.into(), Setting::Pause))
+}
+
+fn revision_of(revisions: &Revisions, subject: &Subject) -> Revision {
+    revisions.recent.get(subject).copied().unwrap_or(revisions.of_others)
+}
+
+fn revise(revisions: &mut Revisions, subjects: Vec<Subject>, at: Timestamp) {
+    let Revisions { latest, recent, of_others } = revisions;
+    *latest = at.0.max(latest.saturating_add(1));
+    recent.extend(subjects.into_iter().map(|subject| (subject, *latest)));
+    while recent.len() > RECENT_SUBJECTS {
+        *of_others = recent.values().copied().fold(*latest, Revision::min);
+        recent.retain(|_, revision| revision > of_others);
+    }
+}

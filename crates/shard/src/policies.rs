@@ -1,0 +1,26 @@
+//! Logs the operators' policies in a shard, so that each later leader of it has them.
+
+use twinrun_proto::Sealed;
+use twinrun_proto::admin::AdminAnswer;
+use twinrun_proto::disk::Damaged;
+use twinrun_proto::order::Policies;
+
+use crate::context::Context;
+use crate::rows::PoliciesKey;
+
+pub fn log(cx: &mut Context, sealed: Sealed<Policies>) -> Result<AdminAnswer, Damaged> {
+    let Some(policies) = sealed.open() else {
+        return Ok(AdminAnswer::Refused("the policies were damaged on their way".into()));
+    };
+    // A child inherits this row until it has its slots, which could replace it with an older one.
+    if cx.layout().owned.is_none() {
+        return Ok(AdminAnswer::Refused("this shard has no slots yet".into()));
+    }
+    let slot = cx.tables.open(&PoliciesKey)?;
+    let held = slot.row.as_ref().filter(|held| !policies.supersede(held));
+    let revision = held.unwrap_or(&policies).revision;
+    if held.is_none() {
+        cx.tables.replace(&slot, Some(&policies));
+    }
+    Ok(AdminAnswer::PoliciesLogged { revision, shards: cx.layout().routes.count() })
+}

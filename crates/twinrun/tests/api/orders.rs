@@ -1,0 +1,75 @@
+//! Operators' changes that race, or arrive after their callers have given up.
+
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpStream};
+use std::process::Command;
+
+use serde_json::json;
+use twinrun_local::Signal;
+
+use crate::rig::{PROGRAM, Rig, eventually};
+
+#[test]
+fn concurrent_edits_of_different_settings_all_hold() {
+    let rig = Rig::start(|_| {});
+    for round in 1..=10 {
+        let paused = round % 2 == 1;
+        std::thread::scope(|scope| {
+            scope.spawn(|| rig.post("/v1/services/bank", json!({"paused": paused})).ok());
+            scope.spawn(|| rig.post("/v1/services/bank", json!({"max_per_s": round})).ok());
+        });
+        let policy = rig.post("/v1/services/bank", json!({})).ok();
+        assert_eq!((&policy["paused"], &policy["max_per_s"]), (&json!(paused), &json!(round)));
+    }
+}
+
+#[test]
+fn a_change_is_refused_if_its_subject_has_changed_since_its_revision() {
+    let rig = Rig::start(|_| {});
+    let revision = rig.get("/v1/revision").ok()["revision"].as_u64().unwrap();
+    let as_of =
+        |revision: u64, edit| rig.post(&format!("/v1/services/bank?revision={revision}"), edit);
+    as_of(revision + 1, json!({"paused": true})).problem(400, "bad_request", "not reached");
+    for _ in 0..2 {
+        as_of(revision, json!({"paused": true})).ok();
+    }
+    as_of(revision, json!({"paused": false})).problem(409, "conflict", "has changed since");
+    assert_eq!(as_of(revision, json!({"max_per_s": 5})).ok()["paused"], true);
+}
+
+#[test]
+fn a_resumption_that_was_given_up_at_a_frozen_keeper_undoes_no_pause() {
+    let mut rig = Rig::start(|_| {});
+    let frozen = rig.keepers.pop().unwrap();
+    let url = rig.cluster.manifest().node(&frozen).unwrap().http.clone().unwrap();
+    rig.cluster.signal(&frozen, Signal::STOP).unwrap();
+    let mut abandoned = TcpStream::connect(url.trim_start_matches("http://")).unwrap();
+    let (body, token) = (r#"{"paused": false}"#, rig.token());
+    let head = format!("authorization: Bearer {token}\r\ncontent-length: {}", body.len());
+    write!(abandoned, "POST /v1/services/bank HTTP/1.1\r\nhost: a\r\n{head}\r\n\r\n{body}")
+        .unwrap();
+    abandoned.shutdown(Shutdown::Write).unwrap();
+
+    let pause = || rig.post("/v1/services/bank", json!({"paused": true}));
+    eventually("the pause is confirmed", || (pause().status == 200).then_some(()));
+    rig.cluster.signal(&frozen, Signal::CONT).unwrap();
+    abandoned.read_to_end(&mut Vec::new()).unwrap();
+    assert_eq!(rig.post("/v1/services/bank", json!({})).ok()["paused"], true);
+}
+
+#[test]
+fn only_a_worker_that_exists_and_has_stopped_is_removed() {
+    let mut rig = Rig::start(|_| {});
+    let remove = |rig: &Rig, name| {
+        let mut command = Command::new(PROGRAM);
+        command.args(["node", "remove", name, "--cluster"]).arg(rig.dir());
+        let output = command.output().unwrap();
+        (output.status.success(), String::from_utf8(output.stderr).unwrap())
+    };
+    assert!(remove(&rig, "wroker-5").1.contains("no node named"));
+    assert!(remove(&rig, "worker-5").1.contains("is still running"));
+    rig.cluster.kill("worker-5").unwrap();
+    for _ in 0..2 {
+        assert_eq!(remove(&rig, "worker-5"), (true, String::new()));
+    }
+}

@@ -1,0 +1,173 @@
+//! An operator's changes to the view, made in the steps of the real commands.
+//!
+//! The operator gives a command up when it issues the next on the same matter, and the network
+//! brings a second copy of each order long afterwards. Nobody corrects what such a copy does.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rand::Rng;
+use twinrun_client::calls::{Destination, Patience};
+use twinrun_client::{Answer, Error, Question};
+use twinrun_proto::admin::{AdminAnswer, AdminAsk, ShardAsk};
+use twinrun_proto::order::{Order, Policies};
+use twinrun_proto::view::{Change, ServicePolicy};
+use twinrun_proto::{Name, Sealed, ShardId};
+
+use crate::Cluster;
+use crate::hosts::{Job, Purpose};
+
+const PATIENCE: Patience = Patience::insisting(Duration::from_secs(600));
+const LATEST_COPY: Duration = Duration::from_secs(8);
+
+#[derive(Default)]
+pub(crate) struct Orders {
+    /// The last command on each service, handler and keeper.
+    latest: BTreeMap<Name, Command>,
+    issued: u64,
+}
+
+struct Command {
+    number: u64,
+    change: Change,
+    /// The shards that have been asked to log it, and those that have.
+    asked: u16,
+    logged: BTreeSet<ShardId>,
+}
+
+/// A call that a command has made.
+#[derive(Clone)]
+pub struct Step {
+    number: u64,
+    change: Change,
+    stage: Stage,
+}
+
+#[derive(Clone)]
+enum Stage {
+    Reading,
+    Ordering,
+    Logging(ShardId, Policies),
+}
+
+fn matter(change: &Change) -> Option<&Name> {
+    match change {
+        Change::SetService(name, _)
+        | Change::PauseHandler { name, .. }
+        | Change::Drain { keeper: name, .. } => Some(name),
+        _ => None,
+    }
+}
+
+impl Cluster {
+    pub(crate) fn order(&mut self, change: Change) {
+        let number = self.note_latest(&change);
+        let step = Step { number, change, stage: Stage::Reading };
+        self.ask_directory(Duration::ZERO, Change::Nothing, Purpose::Order(Box::new(step)));
+    }
+
+    /// Whether every shard has logged the last command on this service or handler.
+    pub fn is_confirmed(&self, name: &str) -> bool {
+        let command = &self.orders.latest[name];
+        command.asked > 0 && command.logged.len() == usize::from(command.asked)
+    }
+
+    /// For after a loss of commits.
+    pub(crate) fn repeat_orders(&mut self) {
+        let changes = self.orders.latest.values().map(|command| command.change.clone());
+        changes.collect::<Vec<_>>().into_iter().for_each(|change| self.order(change));
+    }
+
+    /// A restore pauses the bank.
+    pub(crate) fn note_restore(&mut self) {
+        self.orders.latest.remove("bank");
+        self.repeat_orders();
+        let policy = ServicePolicy { paused: true, ..self.outside.policy };
+        self.note_latest(&Change::SetService("bank".into(), policy));
+    }
+
+    /// Resumes what the operator has left paused, by its own record and not by the cluster's.
+    pub(crate) fn end_pauses(&mut self) {
+        let changes = self.orders.latest.values().map(|command| command.change.clone());
+        for change in changes.collect::<Vec<_>>() {
+            match change {
+                Change::SetService(_, policy) if policy.paused => self.set_bank_paused(false),
+                // Its sends multiply without end.
+                Change::PauseHandler { name, is_paused: true } if name != "sack/double" => {
+                    self.set_handler_paused(&name, false)
+                }
+                _ => {}
+            }
+        }
+    }
+
+    pub(crate) fn continue_order(&mut self, step: Step, result: &Result<Answer, Error>) {
+        let Step { number, change, stage } = step;
+        let command = matter(&change).and_then(|name| self.orders.latest.get_mut(name));
+        if matter(&change).is_some() && command.as_ref().is_none_or(|it| it.number != number) {
+            return;
+        }
+        let answer = if let Ok(Answer::Admin(answer)) = result { Some(&**answer) } else { None };
+        let open = |sealed: &Sealed<Policies>| sealed.clone().open().expect("a reply has a seal");
+        match (stage, answer, command) {
+            (Stage::Reading, Some(AdminAnswer::Policies(sealed)), _) => {
+                let Policies { history, revision: issued_at, .. } = open(sealed);
+                let order = Order { change: change.clone(), history, issued_at };
+                let order = Change::Order(Box::new(Sealed::new(order)));
+                let step = Box::new(Step { number, change, stage: Stage::Ordering });
+                self.ask_directory(Duration::ZERO, order.clone(), Purpose::Order(step));
+                let delay = LATEST_COPY.mul_f32(self.world.dice.random());
+                self.ask_directory(delay, order, Purpose::Unheeded);
+            }
+            (Stage::Ordering, Some(AdminAnswer::Policies(sealed)), _) if change.is_of_policy() => {
+                self.log_in_shards(number, &change, &open(sealed), self.founding.slots.count());
+            }
+            (
+                Stage::Logging(shard, policies),
+                Some(AdminAnswer::PoliciesLogged { shards, .. }),
+                Some(command),
+            ) => {
+                command.logged.insert(shard);
+                self.log_in_shards(number, &change, &policies, *shards);
+            }
+            (Stage::Ordering, Some(AdminAnswer::Refused(why)), Some(_))
+                if why.contains("repeat the command") =>
+            {
+                self.order(change)
+            }
+            (_, None, Some(_)) => self.order(change),
+            _ => {}
+        }
+    }
+
+    pub(crate) fn ask_directory(&mut self, delay: Duration, change: Change, purpose: Purpose) {
+        self.ask_leader(delay, ShardId::DIRECTORY, AdminAsk::Directory(change), purpose);
+    }
+
+    fn ask_leader(&mut self, delay: Duration, shard: ShardId, ask: AdminAsk, purpose: Purpose) {
+        let question = Question::Admin(Destination::Leader(shard), Box::new(ask));
+        self.submit(delay, Job { question, patience: PATIENCE, purpose });
+    }
+
+    fn note_latest(&mut self, change: &Change) -> u64 {
+        self.orders.issued += 1;
+        let number = self.orders.issued;
+        if let Some(name) = matter(change) {
+            let (change, asked, logged) = (change.clone(), 0, BTreeSet::new());
+            self.orders.latest.insert(name.clone(), Command { number, change, asked, logged });
+        }
+        number
+    }
+
+    /// Asks those of the first `shards` shards that have not been asked yet.
+    fn log_in_shards(&mut self, number: u64, change: &Change, policies: &Policies, shards: u16) {
+        let command = matter(change).and_then(|name| self.orders.latest.get_mut(name));
+        let asked = &mut command.expect("a policy is of a service or a handler").asked;
+        for shard in (std::mem::replace(asked, shards.max(*asked))..shards).map(ShardId) {
+            let ask = AdminAsk::Shard(shard, ShardAsk::LogPolicies(Sealed::new(policies.clone())));
+            let stage = Stage::Logging(shard, policies.clone());
+            let step = Box::new(Step { number, change: change.clone(), stage });
+            self.ask_leader(Duration::ZERO, shard, ask, Purpose::Order(step));
+        }
+    }
+}
