@@ -7,6 +7,7 @@ use twinrun_keeper::image::{Content, Head, Sum, Unacknowledged};
 use twinrun_proto::ShardId;
 use twinrun_proto::disk::Row;
 use twinrun_proto::effect::EffectKey;
+use twinrun_proto::order::Policies;
 use twinrun_proto::positions::Positions;
 use twinrun_proto::slots::{Slot, SlotMap, SlotRange, Split};
 use twinrun_proto::stream::{Batch, Epoch};
@@ -26,6 +27,7 @@ pub struct Survey {
     pub declined: BTreeSet<(ShardId, u64)>,
     pub bytes: u64,
     pub feed_end: FeedEnd,
+    pub policies: Option<Policies>,
     /// The slots that its rows say that it owns.
     pub owned: Option<SlotRange>,
     /// The child of its latest split, unless that is over.
@@ -119,6 +121,7 @@ impl Survey {
             declined,
             bytes,
             feed_end,
+            policies: None,
             owned,
             child,
             sides,
@@ -156,6 +159,7 @@ impl Survey {
                 }
                 // Of sends, only those that did not commit leave their ID behind.
                 Content::Id(id) => self.declined.extend(id.as_send_to(self.shard)),
+                Content::Policies(policies) => self.policies = Some(policies),
                 Content::Owned(slots) => self.owned = slots,
                 Content::Splitting { child } => self.child = Some(child),
                 Content::Outbound { to, next } => self.sent.entry(to).or_default().next = next,

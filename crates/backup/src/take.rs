@@ -17,6 +17,7 @@ use twinrun_client::{Client, Error, Patience};
 use twinrun_keeper::image::Head;
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, BackupAsk, CutId, ReplicaRole, ShardAsk};
 use twinrun_proto::disk::Row;
+use twinrun_proto::order::Policies;
 use twinrun_proto::slots::{SlotMap, Split};
 use twinrun_proto::view::{REPLICAS, View};
 use twinrun_proto::{Name, NodeId, ShardId, codec};
@@ -94,6 +95,9 @@ async fn attempt(source: &Source, dir: &Path) -> anyhow::Result<Backup> {
         copied.with_context(|| format!("cannot copy shard {} from {keeper}", part.shard))
     };
     let cut = Cut::check(try_join_all(parts.iter().map(copy)).await?)?;
+    // The view may be of any age, but every shard has logged each change that was confirmed.
+    let logged = cut.surveys().iter().filter_map(|survey| survey.policies.as_ref());
+    let Policies { services, paused_handlers, .. } = Policies::newest(&view, logged);
 
     let manifest = Manifest {
         cluster: source.cluster.clone(),
@@ -103,8 +107,8 @@ async fn attempt(source: &Source, dir: &Path) -> anyhow::Result<Backup> {
         copies: view.shape.copies,
         slots: view.slots.clone(),
         split,
-        services: view.services.clone(),
-        paused_handlers: view.paused_handlers.clone(),
+        services,
+        paused_handlers,
         heads: parts.iter().map(|part| part.head.seal()).collect(),
     };
     manifest.write(dir)?;

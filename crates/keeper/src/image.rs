@@ -3,6 +3,7 @@
 
 use twinrun_proto::disk::{Ballot, Damaged, LogId, LogWrite, Row, Table};
 use twinrun_proto::effect::EffectKey;
+use twinrun_proto::order::Policies;
 use twinrun_proto::positions::Positions;
 use twinrun_proto::proof::Place;
 use twinrun_proto::request::Record;
@@ -13,7 +14,8 @@ use twinrun_shard::split::{Layout, LayoutKey, Splitting, SplittingKey};
 use twinrun_shard::entry::{Entry, Item};
 pub use twinrun_shard::migration::convert;
 use twinrun_shard::rows::{
-    BatchKey, BookKey, InboundKey, Outbound, OutboundKey, QueuedKey, ReleasedKey, TimerKey,
+    BatchKey, BookKey, InboundKey, Outbound, OutboundKey, PoliciesKey, QueuedKey, ReleasedKey,
+    TimerKey,
 };
 pub use twinrun_shard::rows::{EffectRow, Inbound, Queued, Stage, Timer, Unacknowledged};
 pub use twinrun_shard::sends::first_position;
@@ -51,6 +53,7 @@ pub enum Content {
     Splitting {
         child: ShardId,
     },
+    Policies(Policies),
     /// A row that no other shard's depend on, and that is not exported.
     Other,
 }
@@ -96,6 +99,7 @@ impl Content {
             SplittingKey::PREFIX => {
                 Self::Splitting { child: codec::decode::<Splitting>(value)?.child }
             }
+            PoliciesKey::PREFIX => Self::Policies(codec::decode(value)?),
             _ => Self::Other,
         })
     }

@@ -113,6 +113,16 @@ impl Policies {
         }
     }
 
+    /// The view's own, unless some of its history are newer.
+    pub fn newest<'a>(view: &View, logged: impl Iterator<Item = &'a Self>) -> Self {
+        let newer = logged.filter(|it| it.are_newer_than(view)).max_by_key(|it| it.revision);
+        newer.cloned().unwrap_or_else(|| Self::of(view))
+    }
+
+    fn are_newer_than(&self, view: &View) -> bool {
+        self.history == view.history && self.revision > view.added.revisions.latest
+    }
+
     /// Whether these should take the place of `held`, in a shard of their history.
     pub fn supersede(&self, held: &Self) -> bool {
         held.history != self.history || held.revision < self.revision
@@ -120,7 +130,7 @@ impl Policies {
 
     /// The view with these policies, if they are newer than its own.
     pub fn update(&self, view: &View) -> Option<View> {
-        (self.history == view.history && self.revision > view.added.revisions.latest).then(|| {
+        self.are_newer_than(view).then(|| {
             let Self { services, paused_handlers, .. } = self.clone();
             View { services, paused_handlers, ..view.clone() }
         })

@@ -68,6 +68,8 @@ pub struct Added {
     /// How many forced recoveries the directory has been through.
     pub recoveries: u64,
     pub revisions: Revisions,
+    /// The build that was last rolled back, unless another has been chosen since.
+    pub withdrawn_build: Option<BuildId>,
 }
 
 /// Where the directory wants a shard. Who votes is in the shard's own log, and its leader changes
@@ -331,6 +333,12 @@ pub enum Change {
     Order(Box<Sealed<Order>>),
     /// Answered with the policies.
     Nothing,
+}
+
+impl ServicePolicy {
+    pub fn is_held_by_restore(self) -> bool {
+        self.paused && self.paused_by_restore
+    }
 }
 
 impl Trial {

@@ -48,13 +48,23 @@ enum Reluctance {
 }
 
 impl Pool {
-    /// `recorder` is the worker that ran the invocation's prelude, if it had one.
-    pub fn demand(&self, entity: &Entity, past: &Past, recorder: Option<Member>) -> Demand {
+    /// The build that an invocation needs, or `None` for the active one.
+    pub fn build_for(
+        &self,
+        entity: &Entity,
+        past: &Past,
+        recorder: Option<Member>,
+    ) -> Option<BuildId> {
         let builds = &self.view.builds;
         let taped_by = past.build.or_else(|| self.get(recorder?.node)?.build);
         let on_trial =
             || builds.trial.filter(|trial| trial.covers(entity)).map(|trial| trial.build);
-        let build = taped_by.or_else(on_trial).filter(|build| Some(*build) != builds.active);
+        taped_by.or_else(on_trial).filter(|build| Some(*build) != builds.active)
+    }
+
+    /// `recorder` is the worker that ran the invocation's prelude, if it had one.
+    pub fn demand(&self, entity: &Entity, past: &Past, recorder: Option<Member>) -> Demand {
+        let build = self.build_for(entity, past, recorder);
         let machines = |crews: &[Crew]| crews.iter().flatten().map(|m| m.machine).collect();
         let (earlier, last) = past.diverged.split_at(past.diverged.len().saturating_sub(1));
         let (last_crew, mut shunned): (Vec<_>, Vec<_>) = (machines(last), machines(earlier));

@@ -1,10 +1,16 @@
 //! Which build a crew is drawn from.
 
+use std::sync::Arc;
+
 use twinrun_proto::BuildId;
+use twinrun_proto::outcome::Member;
+use twinrun_proto::tape::Tape;
 use twinrun_proto::view::{Change, Node, Trial};
 
+use super::leader::step;
 use super::ms;
 use super::rig::Rig;
+use crate::{Input, JobStep, Past, Recording};
 
 const OLD: BuildId = BuildId(1);
 const NEW: BuildId = BuildId(2);
@@ -70,4 +76,29 @@ fn a_trial_whose_workers_die_falls_back_to_the_active_build() {
     rig.change(Change::TryBuild(Trial { build: NEW, percent: 100 }));
     (6..10).for_each(|worker| rig.kill(worker));
     assert_eq!(share_of_new(&mut rig), 0);
+}
+
+#[test]
+fn a_prelude_of_a_withdrawn_build_takes_no_other_step_there() {
+    let mut rig = two_builds();
+    rig.change(Change::ActivateBuild(NEW));
+    rig.change(Change::RollBack(NEW));
+    rig.run_for(ms(1000));
+    let recorded_on = |worker: usize| {
+        let node = &rig.hosts[worker].node;
+        let by = Member { node: node.id(), machine: node.machine_id() };
+        let recording = Some(Arc::new(Recording::Prelude {
+            tape: Tape::blank(Default::default(), Default::default()),
+            by,
+        }));
+        JobStep { recording, ..step("a", "ask_first", "1", worker) }
+    };
+    let (fresh, old, new) = (step("a", "add", "1", 99), recorded_on(0), recorded_on(6));
+    for (steps, build, together) in
+        [([&fresh, &old, &new], None, 2), ([&new, &fresh, &old], Some(NEW), 1)]
+    {
+        let mut steps = Vec::from(steps.map(JobStep::clone));
+        let planned = rig.scheduler.plan(Input::Record(&[]), &mut steps, &Past::default());
+        assert_eq!((planned.ok().unwrap().0.build, steps.len()), (build, together));
+    }
 }

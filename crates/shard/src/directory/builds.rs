@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use twinrun_proto::version::Version;
 use twinrun_proto::view::{Builds, Node, Trial, View};
 use twinrun_proto::{BuildId, Timestamp};
 
@@ -36,6 +37,7 @@ fn succeed_active(view: &mut View, build: BuildId, enough: usize) {
     });
     if takes_over {
         view.builds.previous = view.builds.active.replace(build);
+        view.added.withdrawn_build = None;
     }
 }
 
@@ -51,6 +53,7 @@ pub fn activate(view: &mut View, build: BuildId) -> Result<(), String> {
         view.builds.previous = view.builds.active.replace(build);
     }
     view.builds.trial = None;
+    view.added.withdrawn_build = None;
     view.builds.pinned = true;
     Ok(())
 }
@@ -64,18 +67,25 @@ pub fn start_trial(view: &mut View, trial: Trial) -> Result<(), String> {
     }
     check_staffed(view, trial.build)?;
     view.builds.trial = Some(trial);
+    view.added.withdrawn_build = None;
     view.builds.pinned = true;
     Ok(())
 }
 
 pub fn roll_back(view: &mut View, build: BuildId) -> Result<(), String> {
     check_registered(view, build)?;
-    view.builds.trial.take_if(|trial| trial.build == build);
-    if view.builds.active != Some(build) {
-        return Ok(());
+    let was_pinned = view.builds.pinned;
+    let was_on_trial = view.builds.trial.take_if(|trial| trial.build == build).is_some();
+    let was_active = view.builds.active == Some(build);
+    if was_active {
+        activate(view, view.builds.previous.ok_or("no build was active before this one")?)?;
     }
-    let previous = view.builds.previous.ok_or("no build was active before this one")?;
-    activate(view, previous)
+    if view.protocol >= Version::THIRD && (was_on_trial || was_active) {
+        // Whoever deploys by restarts will deploy the corrected build in that way too.
+        view.builds.pinned = was_pinned;
+        view.added.withdrawn_build = Some(build);
+    }
+    Ok(())
 }
 
 fn check_registered(view: &View, build: BuildId) -> Result<(), String> {

@@ -401,3 +401,16 @@ fn no_flipped_bit_makes_an_order_do_something_else() {
         }
     }
 }
+
+#[test]
+fn a_rollback_is_remembered_and_does_not_end_deployment_by_restarts() {
+    let mut directory = Directory::new(12);
+    directory.join(0..12, 2);
+    directory.join(0..6, 1);
+    directory.command(Change::RollBack(BuildId(2)));
+    assert_eq!(directory.view.builds.active, Some(BuildId(1)));
+    assert_eq!(directory.view.added.withdrawn_build, Some(BuildId(2)));
+    directory.join(0..12, 3);
+    assert_eq!(directory.view.builds.active, Some(BuildId(3)));
+    assert_eq!(directory.view.added.withdrawn_build, None);
+}

@@ -250,7 +250,12 @@ fn the_directory_counts_each_change_and_takes_a_keepers_view_only_after_a_recove
     let keepers = ["a", "b", "c"].map(|name| Node::named(name, Role::Keeper));
     let view = |version| Box::new(View { version, ..View::founding(SHAPE, keepers.to_vec()) });
     let publish = |version| Item::Publish(view(version), Statement::seal(&*view(version)));
-    let join = || Item::Change(Box::new(Change::Join(Node::named("w", Role::Worker))));
+    let join = || {
+        Item::Change(Box::new(Change::Join(Node {
+            address: "w:1".into(),
+            ..Node::named("w", Role::Worker)
+        })))
+    };
     for (item, expected) in [
         (publish(0), "view 0"),
         (join(), "Done, view 1"),

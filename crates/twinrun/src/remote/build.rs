@@ -30,7 +30,8 @@ enum Action {
     },
     /// End a trial, or return from the active build to the one before
     Rollback {
-        /// The build to withdraw [default: the one on trial, or else the active one]
+        /// The build to withdraw [default: the one on trial, or else the active one. Straight after a
+        /// rollback it is the same one again, so a repeat changes nothing]
         build: Option<String>,
     },
 }
@@ -45,7 +46,7 @@ pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<(
             admin.deploy(&build, Deployment::RollBack).await?
         }
         Action::Rollback { build: None } => {
-            admin.deploy(&newest_in_use(&admin).await?, Deployment::RollBack).await?
+            admin.deploy(&to_withdraw(&admin).await?, Deployment::RollBack).await?
         }
     };
     let row = |build: &BuildReport| {
@@ -56,8 +57,10 @@ pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<(
     output.show(&list, || table(headings, list.builds.iter().map(row), "no worker has joined"))
 }
 
-async fn newest_in_use(admin: &Admin) -> Result<String, Error> {
-    let builds = &admin.directory_view().await?.builds;
-    let build = builds.trial.map(|trial| trial.build).or(builds.active);
+/// A repeat means the same build, or it would bring that one back.
+async fn to_withdraw(admin: &Admin) -> Result<String, Error> {
+    let view = admin.directory_view().await?;
+    let on_trial = view.builds.trial.map(|trial| trial.build);
+    let build = view.added.withdrawn_build.or(on_trial).or(view.builds.active);
     build.map(|build| build.to_string()).ok_or(Error::NotFound("no build is active".into()))
 }

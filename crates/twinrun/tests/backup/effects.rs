@@ -2,6 +2,8 @@
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
+use twinrun_proto::admin::ShardAsk;
+use twinrun_proto::{Sealed, ShardId};
 
 use crate::site::{Export, Site, eventually};
 
@@ -111,4 +113,24 @@ fn an_inline_payout_that_was_made_after_the_cut_is_withheld_and_not_paid_again()
     assert_eq!(new.invoke("account/a payout_now", "next", payout(5))["outcome"], "paid");
     assert!(!new.payout_keys().contains(&paid));
     assert_eq!((new.payouts(), new.balance("a")), (1, 65));
+}
+
+#[test]
+fn a_backup_has_the_policies_that_shards_have_logged_however_old_the_view_is() {
+    let dir = TempDir::new().unwrap();
+    let (site, backup) = (Site::start(&dir.path().join("old"), |_| {}), dir.path().join("backup"));
+    site.run("service deduplicates bank --for 3600");
+    // This stands for a change that none of the keepers within reach has heard of.
+    site.runtime.block_on(async {
+        let admin = site.client.admin();
+        let mut policies = admin.current_policies().await.unwrap();
+        policies.revision += 1;
+        policies.services.get_mut("bank").unwrap().deduplicates_for_s = None;
+        admin.ask_shard(ShardId(1), ShardAsk::LogPolicies(Sealed::new(policies))).await.unwrap();
+    });
+    site.backup(&backup);
+    drop(site);
+    let restored = Site::restore(&backup, &dir.path().join("new"), |_| {});
+    let listed: Value = serde_json::from_str(&restored.run("service --json")).unwrap();
+    assert_eq!(listed["services"]["bank"], json!({"paused": true, "deduplicates_for_s": null}));
 }

@@ -167,6 +167,8 @@ async fn try_on_a_share(lab: &Lab, callers: &[Caller], build: &str) {
     assert!(migrated() < CALLERS * 2 / 3, "{} of {CALLERS} are on trial", migrated());
 
     operate(lab, "build rollback").await;
+    // The repeat of a command whose answer was lost must mean the same build.
+    operate(lab, "build rollback").await;
     eventually("the old build turns away just the purses that were tried", async || {
         callers.iter().all(|caller| caller.is_turned_away.get() == (caller.schema.get() == 2))
     })

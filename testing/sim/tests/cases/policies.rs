@@ -2,7 +2,7 @@
 
 use twinrun_check::{Answer, Operation};
 use twinrun_proto::ShardId;
-use twinrun_proto::view::{ServicePolicy, Shape};
+use twinrun_proto::view::ServicePolicy;
 use twinrun_sim::{Cluster, Failure, Plan, Services};
 
 use super::{SECOND, SEEDS, script};
@@ -32,8 +32,9 @@ fn unheard(
     check: impl Fn(&mut Cluster),
 ) -> Result<(), Failure> {
     (0..SEEDS).try_for_each(|seed| {
-        let shape = Shape { copies: 3, shards: 6 };
-        let mut cluster = Cluster::start(Plan { keepers: 6, shape, ..Plan::calm(seed) });
+        let mut plan = Plan::calm(seed);
+        (plan.keepers, plan.shape.shards) = (6, 6);
+        let mut cluster = Cluster::start(plan);
         let declared = ServicePolicy { deduplicates_for_s: Some(3600), ..Default::default() };
         cluster.set_bank_policy(declared);
         assert_eq!(on_each_account(&mut cluster, &Operation::Deposit { amount: 9 }), ACCOUNTS);

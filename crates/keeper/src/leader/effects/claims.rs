@@ -13,7 +13,7 @@ use twinrun_proto::admin::{ServiceQueue, WaitReason};
 use twinrun_proto::effect::{ClaimReport, EffectKey, Fate, SLOWEST_INQUIRY, Token};
 use twinrun_proto::view::View;
 use twinrun_proto::worker::ToWorker;
-use twinrun_proto::{Incarnation, Moment, Name, NodeId, Now, Sealed, ShardId};
+use twinrun_proto::{Incarnation, Moment, Name, NodeId, Now, Sealed, ShardId, Timestamp};
 use twinrun_scheduler::Shortage;
 use twinrun_shard::AttemptResult;
 use twinrun_shard::entry::{Deduplication, EffectStep};
@@ -157,6 +157,9 @@ impl Claims {
         }
         let mut queues = std::mem::take(&mut self.queues);
         for (service, queue) in &mut queues {
+            if view.policy(service).is_held_by_restore() {
+                queue.held_until = now.wall;
+            }
             self.claim_ready(now, view, workers, (service, queue), &mut actions);
             self.coordinate(now.moment, view, (service, queue), &mut actions);
         }
@@ -212,7 +215,7 @@ impl Claims {
         actions: &mut Vec<Action>,
     ) {
         let (row, key) = (&watch.row, watch.row.key);
-        if is_timed_out(now, view, row) {
+        if is_timed_out(now, view, row, self.queue(now.moment, &row.effect.service).held_until) {
             actions.push(Action::Log(EffectStep::TimeOut(key)));
         }
         if !watch.wants_claim() {
@@ -375,12 +378,13 @@ fn check_claims(
 }
 
 /// An inline effect holds its entity, so it waits one timeout to be sent, and one more for a resend.
-fn is_timed_out(now: Now, view: &View, row: &EffectRow) -> bool {
+/// The time for which a restore has held it does not count.
+fn is_timed_out(now: Now, view: &View, row: &EffectRow, held_until: Timestamp) -> bool {
     let (waited, timeout) = (now.wall - row.issued, row.effect.timeout);
     match row.stage {
         Stage::Inline if !row.may_have_happened() => {
-            let policy = view.policy(&row.effect.service);
-            waited > timeout && !(policy.paused && policy.paused_by_restore)
+            waited.min(now.wall - held_until) > timeout
+                && !view.policy(&row.effect.service).is_held_by_restore()
         }
         Stage::Inline => row.is_in_doubt() && !row.is_judging && waited / 2 > timeout,
         Stage::Open => row.deferred.is_some() && !row.is_busy() && row.fenced_at() <= now.wall,

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use twinrun_proto::admin::WaitReason;
 use twinrun_proto::effect::EffectKey;
 use twinrun_proto::view::ServicePolicy;
-use twinrun_proto::{Moment, NodeId};
+use twinrun_proto::{Moment, NodeId, Timestamp};
 
 use super::coordinator::Grant;
 use super::pacer::Pacer;
@@ -19,6 +19,8 @@ pub struct Queue {
     pub ready: VecDeque<EffectKey>,
     pub in_flight: usize,
     pub pacer: Pacer,
+    /// When this leader last saw the service paused by a restore.
+    pub held_until: Timestamp,
     /// Set while no worker can send.
     no_worker_until: Option<Moment>,
     permits: Permits,
@@ -57,6 +59,7 @@ impl Queue {
             ready: VecDeque::new(),
             in_flight: 0,
             pacer: Pacer::new(now),
+            held_until: Timestamp::default(),
             no_worker_until: None,
             permits: Permits::default(),
             results: Vec::new(),

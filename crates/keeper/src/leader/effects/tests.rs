@@ -133,6 +133,23 @@ fn a_permit_is_kept_while_quiet_workers_are_pinged() {
     assert_eq!(queue.take_allowance(at(21).moment, policy, 1), 1);
 }
 
+#[test]
+fn an_inline_effect_that_a_restore_held_gets_a_whole_timeout_after_the_resumption() {
+    let keeper = Node::named("k", Role::Keeper);
+    let mut view = View::founding(Shape { copies: 2, shards: 1 }, vec![keeper]);
+    let held = ServicePolicy { paused: true, paused_by_restore: true, ..Default::default() };
+    view.services.insert("bank".into(), held);
+    let mut claims = Claims::new(at(0), SHARD, 2, [row(Stage::Inline)].into_iter());
+    let mut times_out = |ms, view: &View| {
+        let actions = claims.poll(at(ms), view, &mut OneWorker { is_gone: true });
+        actions.iter().any(|action| matches!(action, Action::Log(EffectStep::TimeOut(_))))
+    };
+    assert!(!times_out(99_000, &view));
+    view.services.clear();
+    assert!(!times_out(120_000, &view));
+    assert!(times_out(140_000, &view));
+}
+
 /// Sends a backlog through a pacer, to a service that answers at once. Gives the milliseconds that
 /// it took, and the number of requests.
 fn drain(mut backlog: u32, mut service: impl FnMut(u64) -> AttemptResult) -> (u64, u32) {
