@@ -119,21 +119,13 @@ impl Policies {
         newer.cloned().unwrap_or_else(|| Self::of(view))
     }
 
-    fn are_newer_than(&self, view: &View) -> bool {
+    pub fn are_newer_than(&self, view: &View) -> bool {
         self.history == view.history && self.revision > view.added.revisions.latest
     }
 
     /// Whether these should take the place of `held`, in a shard of their history.
     pub fn supersede(&self, held: &Self) -> bool {
         held.history != self.history || held.revision < self.revision
-    }
-
-    /// The view with these policies, if they are newer than its own.
-    pub fn update(&self, view: &View) -> Option<View> {
-        self.are_newer_than(view).then(|| {
-            let Self { services, paused_handlers, .. } = self.clone();
-            View { services, paused_handlers, ..view.clone() }
-        })
     }
 }
 

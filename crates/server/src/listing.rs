@@ -13,7 +13,7 @@ use twinrun_client::Client;
 use twinrun_client::survey::{Survey, Witness};
 use twinrun_net::{Node, Retries};
 use twinrun_proto::history::Standing;
-use twinrun_proto::view::{Role, View};
+use twinrun_proto::view::{Change, Role, View};
 
 use crate::lane::Lanes;
 

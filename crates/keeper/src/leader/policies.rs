@@ -21,8 +21,9 @@ use crate::out::{Asker, Out};
 pub struct ShardPolicies {
     /// The newest that are in the log, or on their way into it.
     logged: Option<Policies>,
-    /// The lane's view at the last call of `changed_view`, unless `logged` has changed since.
-    seen: Option<Arc<View>>,
+    /// The lane's view at the last call of `changed_view` and whether it was trusted, unless
+    /// `logged` has changed since.
+    seen: Option<(Arc<View>, bool)>,
 }
 
 impl ShardPolicies {
@@ -32,12 +33,25 @@ impl ShardPolicies {
 
     /// The lane's view with the policies to follow, if it may have changed since the last call.
     pub fn changed_view(&mut self, env: &Env) -> Option<Arc<View>> {
-        if self.seen.as_ref().is_some_and(|seen| Arc::ptr_eq(seen, &env.view)) {
+        let is_trusted = env.view_trust.is_trusted();
+        if self.seen.as_ref().is_some_and(|it| Arc::ptr_eq(&it.0, &env.view) && it.1 == is_trusted)
+        {
             return None;
         }
-        self.seen = Some(env.view.clone());
-        let updated = self.logged.as_ref().and_then(|logged| logged.update(&env.view));
-        Some(updated.map_or_else(|| env.view.clone(), Arc::new))
+        self.seen = Some((env.view.clone(), is_trusted));
+        let mut view = env.view.clone();
+        let Some(logged) = self.logged.as_ref().filter(|it| it.history == view.history) else {
+            return Some(view);
+        };
+        if logged.are_newer_than(&view) {
+            let View { services, paused_handlers, .. } = Arc::make_mut(&mut view);
+            (*services, *paused_handlers) =
+                (logged.services.clone(), logged.paused_handlers.clone());
+        } else if !is_trusted {
+            // It may be a rehearsal's, so it resumes no handler. No effect is claimed under it anyway.
+            Arc::make_mut(&mut view).paused_handlers.extend(logged.paused_handlers.iter().cloned());
+        }
+        Some(view)
     }
 
     /// The directory has committed these, so the leader follows them at once. Whatever it started
