@@ -7,6 +7,7 @@ import subprocess
 import sys
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 import pydantic
 import pytest
@@ -79,3 +80,27 @@ def test_a_set_is_sent_in_the_same_order_by_every_process() -> None:
     for handler in handlers:
         sent = json.loads(invoke("till/a", handler, order, "k").body)
         assert sent == {"steps": letters[::-1], "tags": {"1": [letters]}}
+
+
+class Payout(pydantic.BaseModel):
+    destination: pydantic.SecretStr | None = None
+    notes: dict[str, Any] = {}
+
+
+class RevealedPayout(Payout):
+    @pydantic.field_serializer("destination", when_used="json")
+    def reveal(self, secret: pydantic.SecretStr) -> str:
+        return secret.get_secret_value()
+
+
+def test_a_value_that_pydantic_would_replace_is_not_sent() -> None:
+    secret = pydantic.SecretStr("DE89")
+    handlers: list[str | Handler[Payout, Payout]] = ["pay", Handler("pay", Payout, Payout)]
+    for handler in handlers:
+        for masked in (Payout(destination=secret), Payout(notes={"to": [secret]})):
+            with pytest.raises(TypeError, match="mask"):
+                invoke("account/a", handler, masked, "k")
+        with pytest.raises(ValueError, match="JSON"):
+            invoke("account/a", handler, Payout(notes={"rate": float("inf")}), "k")
+    sent = invoke("account/a", "pay", RevealedPayout(destination=secret), "k").body
+    assert json.loads(sent)["destination"] == "DE89"

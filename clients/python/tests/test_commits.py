@@ -7,7 +7,7 @@ from datetime import datetime, timedelta, timezone
 import httpx
 import pytest
 from cluster import TOKEN, URLS
-from proxy import Proxies
+from proxy import Proxies, direct
 
 import twinrun
 from twinrun import Client
@@ -55,6 +55,35 @@ def test_the_feed_starts_at_a_time_and_keeps_to_a_type(client: Client, account: 
     assert [it for page in pages for it in page.commits if it.entity == account] == [latest]
     assert list(client.changes(entity_type="card", page_size=1)) == []
     assert all(it.entity != account for page in client.changes(since="now") for it in page.commits)
+
+
+def test_a_feed_that_starts_now_has_a_cursor_before_it_waits(
+    client: Client, proxies: Proxies, account: str
+) -> None:
+    waits = []
+
+    def note_wait(request: httpx.Request) -> httpx.Response:
+        waits.append(request.headers.get("prefer"))
+        return direct.send(request)
+
+    with Client(proxies.faulty(note_wait), TOKEN) as reader:
+        [quiet] = reader.changes(since="now", entity_type="card")
+    assert quiet.commits == []
+    with Client(proxies.faulty(note_wait), TOKEN) as reader:
+        start = next(reader.changes(since="now", follow=True))
+    assert waits == [None, None]
+    client.invoke(account, "deposit", {"amount": 1}, key="k")
+    assert account in [it.entity for page in client.changes(start.cursor) for it in page.commits]
+
+
+def test_a_feed_that_is_not_followed_ends_although_commits_keep_coming(
+    client: Client, account: str
+) -> None:
+    cursor = next(client.changes(since="now")).cursor
+    client.invoke(account, "deposit", {"amount": 1}, key="first")
+    for number, _ in enumerate(client.changes(cursor)):
+        assert number < 20
+        client.invoke(account, "deposit", {"amount": 1}, key=str(number))
 
 
 def test_a_history_that_is_cut_is_not_whole(proxies: Proxies, account: str) -> None:

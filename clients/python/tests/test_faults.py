@@ -106,6 +106,17 @@ def test_the_answer_to_an_earlier_read_is_not_taken(
             assert reader.get(account) == State(version, {"balance": version})
 
 
+@pytest.mark.parametrize("key", ["eu/de/7", "a/invocations/k"])
+def test_a_proxy_that_decodes_slashes_makes_nothing_look_absent(proxies: Proxies, key: str) -> None:
+    def decode_slashes(request: httpx.Request) -> httpx.Response:
+        request.url = httpx.URL(str(request.url).replace("%2F", "/"))
+        return direct.send(request)
+
+    failure = pytest.raises((twinrun.Misconfigured, twinrun.Unavailable))
+    with Client(proxies.faulty(*[decode_slashes] * 99), TOKEN, timeout=1) as client, failure:
+        client.get(f"account/{key}")
+
+
 def test_a_refusal_after_a_lost_answer_leaves_the_outcome_unknown(
     proxies: Proxies, account: str
 ) -> None:

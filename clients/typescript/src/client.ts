@@ -41,7 +41,7 @@ export interface HistoryOptions extends CallOptions {
 export interface ChangesOptions extends CallOptions {
   /** Starts after the page that had this cursor, and not at the oldest commit. */
   cursor?: string;
-  /** Without a cursor, starts at this time, which may be `'now'`. */
+  /** Without a cursor, starts at this time, which may be `'now'`. The first page is then yielded even if it is empty, for the sake of its cursor. */
   since?: Date | string;
   /** Leaves out the entities of other types. */
   entityType?: string;
@@ -102,7 +102,7 @@ export class Client {
 
   /** Yields pages of all entities' commits. Each entity's are in order. */
   async *changes<Event = unknown>(options: ChangesOptions = {}): AsyncGenerator<Changes<Exact<Event>>, void> {
-    const { follow, signal } = options;
+    const { follow, signal, since } = options;
     for (let { cursor } = options; ; ) {
       let answer;
       try {
@@ -112,9 +112,9 @@ export class Client {
         throw error;
       }
       const { commits, next, more } = operations.page<Exact<Event>, string>(answer);
+      if (commits.length > 0 || (since !== undefined && !cursor)) yield { commits, cursor: next };
       cursor = next;
-      if (commits.length > 0) yield { commits, cursor };
-      else if (!follow && !more) return;
+      if (!follow && !more) return;
     }
   }
 

@@ -11,7 +11,11 @@ const digest = (content: string | Buffer) => `sha-256=:${hash('sha256', content,
 export function requestHeaders({ method, target, key = '', body = '' }: Operation): Record<string, string> {
   const [content, nonce] = [digest(body), randomUUID()];
   const request = digest(`${method}\n${decodeURIComponent(target)}\n${key}\n${content}\n${nonce}`);
-  return { 'content-digest': content, 'twinrun-nonce': nonce, 'twinrun-request-digest': request };
+  const headers: Record<string, string> = { 'content-digest': content, 'twinrun-nonce': nonce, 'twinrun-request-digest': request };
+  const [path = ''] = target.split('?', 1);
+  // A proxy that decodes an escape may move the borders between the path's segments.
+  if (path.includes('%')) headers['twinrun-path-digest'] = digest(path.split('/').slice(1).map(decodeURIComponent).join('\n'));
+  return headers;
 }
 
 /** Whether a response is intact, and answers the request whose headers were `sent`. */

@@ -69,8 +69,10 @@ export function history(entity: string, { after, before, order, pageSize = PAGE_
 
 export function changes({ since, entityType, follow = false, pageSize = PAGE_SIZE }: ChangesOptions, cursor: string | undefined): Operation {
   const target = `/v1/changes?${query({ since: time(since), type: entityType, limit: pageSize })}`;
+  // Until the client has a cursor, a resend would start the feed at a later "now".
+  const isPoll = follow && Boolean(cursor);
   // The cursor of a cluster with thousands of shards does not fit in a URL.
-  return { method: 'POST', target, body: encode({ cursor: cursor || null }), isImmediate: !follow, isPoll: follow };
+  return { method: 'POST', target, body: encode({ cursor: cursor || null }), isImmediate: !isPoll, isPoll };
 }
 
 const time = (at: Date | string | undefined) => (at instanceof Date ? at.toISOString() : at);

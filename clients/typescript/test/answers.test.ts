@@ -6,6 +6,7 @@ import { test } from 'node:test';
 import { Bounced, Cancelled, Client, Declined, KeyReused, Pending, Refused, Rejected } from 'twinrun';
 
 import { admin, client, newAccount, token, urls } from './cluster.js';
+import { answerWith, type Fault, faulty } from './proxy.js';
 
 const key = 'k';
 
@@ -36,6 +37,16 @@ test('what toJSON gives is checked and converted like any other value', async ()
   await assert.rejects(client.invoke(newAccount(), 'deposit', { amount: { toJSON: () => 2 ** 53 } }, { key }), RangeError);
   const body = { toJSON: () => new Map([['amount', { toJSON: () => 3 }]]) };
   assert.deepEqual((await client.invoke(newAccount(), 'deposit', body, { key })).result, { balance: 3 });
+});
+
+test('a field that is named __proto__ is sent and read like any other', async (t) => {
+  const echo: Fault = async (request) => answerWith(`{"result": ${await request.text()}}`)(request);
+  const echoing = new Client(await faulty(t, Array<Fault>(99).fill(echo)), token);
+  // An answer with a long number has a parser of its own.
+  for (const amount of [1, 2n ** 60n]) {
+    const body = { ['__proto__']: { amount } };
+    for (const sent of [body, new Map(Object.entries(body))]) assert.deepEqual((await echoing.invoke('till/a', 'echo', sent, { key })).result, body);
+  }
 });
 
 test('any key reaches the cluster as it is', async () => {

@@ -1,14 +1,13 @@
 // An entity's history, and the change feed.
 
 import assert from 'node:assert/strict';
-import { hash } from 'node:crypto';
 import { test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 
 import { type ChangesOptions, Client } from 'twinrun';
 
 import { client, newAccount, token, urls } from './cluster.js';
-import { type Fault, faulty } from './proxy.js';
+import { answerWith, type Fault, faulty } from './proxy.js';
 
 async function all<Item>(items: AsyncIterable<Item>): Promise<Item[]> {
   const gathered = [];
@@ -30,12 +29,7 @@ test('history is paged from the newest commit, or from a time', async () => {
 });
 
 test('a history that is cut is not whole', async (t) => {
-  const digest = (text: string) => `sha-256=:${hash('sha256', text, 'base64')}:`;
-  const cut: Fault = ({ headers }) => {
-    const body = '{"commits": [], "next": null, "more": false, "missing_through": 7}';
-    const bound = digest(`${headers.get('twinrun-request-digest')}\n200\n${digest(body)}`);
-    return Promise.resolve(new Response(body, { headers: { 'content-digest': digest(body), 'twinrun-answer-digest': bound } }));
-  };
+  const cut = answerWith('{"commits": [], "next": null, "more": false, "missing_through": 7}');
   const reader = new Client(await faulty(t, Array<Fault>(9).fill(cut)), token);
   assert.deepEqual(await all(reader.history(newAccount())), []);
   await assert.rejects(all(reader.history(newAccount(), { whole: true })), { name: 'HistoryCut', missingThrough: 7 });
@@ -48,6 +42,28 @@ test('the feed starts at a time, and keeps to a type', async () => {
   const own = async (options: ChangesOptions) => (await all(client.changes(options))).flatMap((page) => page.commits).filter((it) => it.entity === account);
   assert.deepEqual(await own({ since: latest?.at, entityType: 'account', pageSize: 1 }), [latest]);
   assert.deepEqual([await own({ entityType: 'card' }), await own({ since: 'now' })], [[], []]);
+});
+
+test('a feed that starts now has a cursor before it waits', async (t) => {
+  const [account, waits] = [newAccount(), [] as unknown[]];
+  const noteWait: Fault = (request) => (waits.push(request.headers.get('prefer')), fetch(request));
+  assert.deepEqual((await all(client.changes({ since: 'now', entityType: 'card' }))).map((page) => page.commits), [[]]);
+  const start = await new Client(await faulty(t, [noteWait]), token).changes({ since: 'now', follow: true }).next();
+  assert.deepEqual(waits, [null]);
+  await client.invoke(account, 'deposit', { amount: 1 }, { key: 'k' });
+  const later = await all(client.changes({ cursor: start.value?.cursor }));
+  assert.ok(later.some((page) => page.commits.some((it) => it.entity === account)));
+});
+
+test('a feed that is not followed ends although commits keep coming', async () => {
+  const [account, [start]] = [newAccount(), await all(client.changes({ since: 'now' }))];
+  let deposits = 0;
+  const deposit = () => client.invoke(account, 'deposit', { amount: 1 }, { key: `${deposits++}` });
+  await deposit();
+  for await (const page of client.changes({ cursor: start?.cursor })) {
+    assert.ok(page.commits.length > 0 && deposits < 20);
+    await deposit();
+  }
 });
 
 test('the feed resumes from a cursor, and waits for news until it is stopped', async () => {

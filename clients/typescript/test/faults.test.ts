@@ -82,6 +82,12 @@ test('the answer to an earlier read is not taken', async (t) => {
   }
 });
 
+test('a proxy that decodes slashes makes nothing look absent', async (t) => {
+  const decodeSlashes: Fault = (request) => fetch(request.url.replaceAll('%2F', '/'), request);
+  const proxied = await faultyClient(t, Array<Fault>(99).fill(decodeSlashes), 1000);
+  for (const key of ['eu/de/7', 'a/invocations/k']) await assert.rejects(proxied.get(`account/${key}`), /Misconfigured|Unavailable/);
+});
+
 test('a refusal after a lost answer leaves the outcome unknown', async (t) => {
   const unlucky = await faultyClient(t, [loseAnswer, ...Array<Fault>(99).fill(changeHeader('authorization', 'Bearer revoked'))]);
   await assert.rejects(unlucky.invoke(newAccount(), 'deposit', { amount: 7 }, { key: 'k' }), { name: 'Unavailable', message: /unknown.*token/ });

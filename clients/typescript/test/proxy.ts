@@ -1,5 +1,6 @@
 // Stands between a client and the keepers, to spoil what passes.
 
+import { hash } from 'node:crypto';
 import { once } from 'node:events';
 import * as http from 'node:http';
 import * as https from 'node:https';
@@ -35,6 +36,13 @@ export function faulty(t: TestContext, faults: Fault[], tls?: https.ServerOption
     return `${tls ? 'https' : 'http'}://${await listen(t, tls ? https.createServer(tls, serve) : http.createServer(serve))}`;
   }));
 }
+
+/** Answers as a keeper would, with sound digests. */
+export const answerWith = (body: string): Fault => ({ headers }) => {
+  const digest = (text: string) => `sha-256=:${hash('sha256', text, 'base64')}:`;
+  const bound = digest(`${headers.get('twinrun-request-digest')}\n200\n${digest(body)}`);
+  return Promise.resolve(new Response(body, { headers: { 'content-digest': digest(body), 'twinrun-answer-digest': bound } }));
+};
 
 /** As with a paused keeper, connections are taken and never read. */
 export const paused = async (t: TestContext) => `http://${await listen(t, net.createServer({ pauseOnConnect: true }))}`;

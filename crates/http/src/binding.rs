@@ -6,21 +6,33 @@
 //!
 //! Two reads of one entity are equal requests, so the older one's answer would pass for the newer
 //! one's. A [`NONCE`] that the caller never repeats tells them apart.
+//!
+//! The request's digest is over the decoded target, so it does not notice a proxy that turns a key's
+//! `%2F` into a slash, although the path then names something else. A [`PATH_DIGEST`] does.
 
-use hyper::HeaderMap;
 use hyper::header::{AsHeaderName, HeaderName, HeaderValue};
 use hyper::http::request::Parts;
+use hyper::{HeaderMap, StatusCode};
 use percent_encoding::percent_decode_str;
 use twinrun_proto::digest::{CONTENT_DIGEST, content_digest};
 
 use crate::Problem;
 use crate::response::Response;
+use crate::route::Route;
 
 const REQUEST_DIGEST: HeaderName = HeaderName::from_static("twinrun-request-digest");
 const ANSWER_DIGEST: HeaderName = HeaderName::from_static("twinrun-answer-digest");
+const PATH_DIGEST: HeaderName = HeaderName::from_static("twinrun-path-digest");
 const NONCE: HeaderName = HeaderName::from_static("twinrun-nonce");
 
-pub(crate) fn check_request(head: &Parts) -> Result<(), Problem> {
+pub(crate) fn check_request(head: &Parts, trailers: &HeaderMap) -> Result<(), Problem> {
+    if let Some(late) = [REQUEST_DIGEST, PATH_DIGEST].iter().find(|it| trailers.contains_key(*it)) {
+        return Err(Problem::bad_request(format!("{late} must be a header, and not a trailer")));
+    }
+    if is_path_changed(head) {
+        let why = "the path does not match its Twinrun-Path-Digest; a proxy must not decode %2F";
+        return Err(Problem::bad_request(why));
+    }
     match head.headers.get(REQUEST_DIGEST) {
         Some(stated) if *stated != request_digest(head) => {
             Err(Problem::bad_request("the request does not match its Twinrun-Request-Digest"))
@@ -30,13 +42,30 @@ pub(crate) fn check_request(head: &Parts) -> Result<(), Problem> {
 }
 
 pub(crate) fn bind_answer(head: &Parts, response: &mut Response) {
-    if !head.headers.contains_key(REQUEST_DIGEST) {
+    if !head.headers.contains_key(REQUEST_DIGEST) || is_path_changed(head) {
+        return;
+    }
+    // A caller that sent no path digest would take this 404 for "the key has not run".
+    if response.status() == StatusCode::NOT_FOUND && may_be_split_key(head) {
         return;
     }
     let (request, status) = (request_digest(head), response.status());
     let body = field(response.headers(), CONTENT_DIGEST);
     let digest = digest_lines(&[request.as_bytes(), status.as_str().as_bytes(), body]);
     response.headers_mut().insert(ANSWER_DIGEST, digest);
+}
+
+fn is_path_changed(head: &Parts) -> bool {
+    head.headers.get(PATH_DIGEST).is_some_and(|stated| {
+        let segments = head.uri.path().split('/').skip(1);
+        let decoded: Vec<Vec<u8>> = segments.map(|it| percent_decode_str(it).collect()).collect();
+        *stated != digest_lines(&decoded.iter().map(Vec::as_slice).collect::<Vec<_>>())
+    })
+}
+
+fn may_be_split_key(head: &Parts) -> bool {
+    let path = head.uri.path();
+    path.starts_with("/v1/entities/") && Route::parse(&head.method, path).is_err()
 }
 
 /// The target is decoded, because a proxy may spell its escapes differently.

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http_body_util::BodyExt;
+use hyper::HeaderMap;
 use hyper::body::{Body, Incoming};
 use hyper::header::{AUTHORIZATION, CONTENT_ENCODING, HeaderName};
 use hyper::http::request::Parts;
@@ -32,36 +33,46 @@ pub(crate) struct Request<'a> {
     body: Bytes,
 }
 
+/// What follows a request's head. A caller that streams its body sends the digest as a trailer.
+#[derive(Default)]
+pub(crate) struct Content {
+    body: Bytes,
+    trailers: HeaderMap,
+}
+
 /// A large body comes with a lease, to be held for as long as the body is.
 pub(crate) async fn read_body(
     head: &Parts,
     body: &mut Incoming,
     caller: &Caller,
-) -> Result<(Bytes, Option<Lease>), Problem> {
+) -> Result<(Content, Option<Lease>), Problem> {
     if head.headers.get(CONTENT_ENCODING).is_some_and(|coding| coding != "identity") {
         return Err(Problem::bad_request("a body with a Content-Encoding is not supported"));
     }
     let announced = body.size_hint().exact().map_or(Ok(BODY_BYTES), check_length)?;
     let mut lease = caller.reserve(announced).map_err(|NoRoom| Problem::no_room_for_body())?;
     let late = |_| Problem::bad_request(format!("the body took over {BODY_TIME:?}"));
-    let bytes = tokio::time::timeout(BODY_TIME, collect(body)).await.map_err(late)??;
+    let content = tokio::time::timeout(BODY_TIME, collect(body)).await.map_err(late)??;
     lease.iter_mut().for_each(Lease::keep);
-    Ok((bytes, lease))
+    Ok((content, lease))
 }
 
 /// Copies each piece as it comes, because a piece keeps its whole read buffer alive.
-async fn collect(body: &mut Incoming) -> Result<Bytes, Problem> {
-    let mut whole = Vec::new();
+async fn collect(body: &mut Incoming) -> Result<Content, Problem> {
+    let (mut whole, mut trailers) = (Vec::new(), HeaderMap::new());
     while let Some(frame) = body.frame().await {
         let broken = |error| Problem::bad_request(format!("the body broke off: {error}"));
-        let piece = frame.map_err(broken)?.into_data().unwrap_or_default();
+        let piece = frame.map_err(broken)?.into_data().unwrap_or_else(|frame| {
+            trailers.extend(frame.into_trailers().unwrap_or_default());
+            Bytes::new()
+        });
         if whole.is_empty() && body.is_end_stream() {
-            return Ok(piece);
+            return Ok(Content { body: piece, trailers });
         }
         check_length((whole.len() + piece.len()) as u64)?;
         whole.extend_from_slice(&piece);
     }
-    Ok(whole.into())
+    Ok(Content { body: whole.into(), trailers })
 }
 
 fn check_length(bytes: u64) -> Result<usize, Problem> {
@@ -79,13 +90,13 @@ pub(crate) fn bearer_token(head: &Parts) -> Result<&str, Problem> {
 }
 
 impl<'a> Request<'a> {
-    pub fn new(head: &'a Parts, body: Bytes) -> Result<Self, Problem> {
-        for field in head.headers.get_all(DIGEST) {
+    pub fn new(head: &'a Parts, Content { body, trailers }: Content) -> Result<Self, Problem> {
+        for field in head.headers.get_all(DIGEST).iter().chain(trailers.get_all(DIGEST)) {
             // Any other field is malformed, and so is the stand-in.
             let field = str::from_utf8(field.as_bytes()).unwrap_or("\u{fffd}");
             check_content_digest(field, &body).map_err(Problem::bad_request)?;
         }
-        crate::binding::check_request(head)?;
+        crate::binding::check_request(head, &trailers)?;
         Ok(Self { head, body })
     }
 

@@ -115,15 +115,16 @@ class Client(_Settings):
     ) -> Iterator[Changes]:
         """Yields pages of all commits after `cursor`, or without one from `since`.
 
-        With `follow` it waits for more, for ever.
+        A start from `since` yields its first page even if that is empty, for the sake of its
+        cursor. With `follow` it waits for more, for ever. Otherwise it ends once it has caught up.
         """
         page_at = _operations.changes(since, entity_type, page_size, follow)
         while True:
             page, has_more = self._run(page_at(cursor), timeout)
-            cursor = page.cursor
-            if page.commits:
+            if page.commits or (since is not None and not cursor):
                 yield page
-            elif not (follow or has_more):
+            cursor = page.cursor
+            if not (follow or has_more):
                 return
 
     def close(self) -> None:
@@ -222,10 +223,10 @@ class AsyncClient(_Settings):
         page_at = _operations.changes(since, entity_type, page_size, follow)
         while True:
             page, has_more = await self._run(page_at(cursor), timeout)
-            cursor = page.cursor
-            if page.commits:
+            if page.commits or (since is not None and not cursor):
                 yield page
-            elif not (follow or has_more):
+            cursor = page.cursor
+            if not (follow or has_more):
                 return
 
     async def aclose(self) -> None:

@@ -17,7 +17,12 @@ def request_headers(operation: Operation[object], nonce: str) -> dict[str, str]:
     content = digest(operation.body)
     parts = [operation.method, unquote(operation.target), operation.key or "", content, nonce]
     request = digest("\n".join(parts).encode())
-    return {"content-digest": content, "twinrun-nonce": nonce, "twinrun-request-digest": request}
+    headers = {"content-digest": content, "twinrun-nonce": nonce, "twinrun-request-digest": request}
+    # A proxy that decodes an escape may move the borders between the path's segments.
+    if "%" in (path := operation.target.partition("?")[0]):
+        segments = map(unquote, path.split("/")[1:])
+        headers["twinrun-path-digest"] = digest("\n".join(segments).encode())
+    return headers
 
 
 def is_answer_to(

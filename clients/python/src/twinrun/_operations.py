@@ -136,7 +136,9 @@ def changes(
     def at(cursor: str | None) -> Operation[tuple[Changes, bool]]:
         # The cursor of a cluster with thousands of shards does not fit in a URL.
         body = _JSON.encode({"cursor": cursor or None}).encode()
-        return Operation("POST", target, decode, body=body, waits=follow, is_poll=follow)
+        # Until the client has a cursor, a resend would start the feed at a later "now".
+        waits = follow and bool(cursor)
+        return Operation("POST", target, decode, body=body, waits=waits, is_poll=waits)
 
     return at
 

@@ -4,6 +4,7 @@ mod access;
 mod bad_requests;
 mod cancel;
 mod cli;
+mod digests;
 mod faults;
 mod history;
 mod keys;
