@@ -192,7 +192,7 @@ impl Newcomer {
         if ours != Beginning::Empty && ours != theirs {
             bail!(
                 "this keeper starts from {ours}, and the one at {address} from {theirs}; they must \
-                 never be mixed, so empty the data directory that is wrong"
+                 never be mixed, so set aside the data directory that is wrong"
             );
         }
         Ok(())

@@ -102,8 +102,6 @@ fn serve_ann_beside_two_waiting_accounts(seed: u64) -> Result<(), Failure> {
     plan.tuning.split.rate_with_idle_keepers = f64::INFINITY;
     // Each is sent as large a share of this as 9,000 credits are of the default.
     plan.tuning.open_invocations = 1024;
-    // The accounts must share a shard throughout. A split would part them, and its handover delays calls too.
-    plan.tuning.split.rate_with_idle_keepers = f64::INFINITY;
     let mut cluster = Cluster::start(plan);
     for account in ["ann", "bob", "cy", "payer"] {
         cluster.invoke(account, Operation::Deposit { amount: 1 << 20 });
