@@ -21,4 +21,7 @@ The old formula worked the epoch out from the number of leavers, which is too hi
 In 3 of 15 runs of the script that showed the bug, one shard answered 503 through the keeper with the old disk ten seconds after all had started, with a wait of one second, and disks slowed by 150 ms.
 We looked into two of them. Every shard had a leader, and all four keepers gave every balance two seconds later. We did not find what delayed the first reads.
 
+On later code, three runs that ended within seconds of each other, with a load average of about 600 on 32 cores, answered 503 for every shard at that point, and we kept no logs of them.
+Of the next nine, six served at once, and three showed the short delay above. No run gave a wrong balance.
+
 **Test.** `a_return_that_is_called_off` in the model checker. `model-called-off.patch` takes the rule out.
