@@ -460,7 +460,7 @@ fn an_alias_needs_no_migration_however_the_state_is_nested() {
     }
     let entries = |day: u64| (0..10).map(|n| Original { balance: day * n }).collect();
     let days = || (1..=30).map(|day| (day.to_string(), entries(day))).collect();
-    let notes = Notes { lines: vec!["a line".into(); 5000], title: "x".repeat(50_000) };
+    let notes = Notes { lines: vec!["a line".into(); 5000], title: "x".repeat(140_000) };
     let diary =
         Diary { months: (1..=12).map(|month| (month.to_string(), days())).collect(), notes };
     let stored = serde_json::to_string(&diary).unwrap();
