@@ -112,4 +112,12 @@ mod tests {
             assert_eq!(allowed.map(|(letter, _)| letter).collect::<String>(), expected, "{ask:?}");
         }
     }
+
+    /// A known issue: the README lists it.
+    #[test]
+    #[should_panic(expected = "no evidence")]
+    fn an_invoke_token_cannot_depose_a_leader() {
+        let allowed = check(&Peer::Client(Scope::Invoke), &Ask::Distrust(ShardId(0)));
+        assert!(allowed.is_err(), "a complaint with no evidence is heard");
+    }
 }

@@ -37,24 +37,44 @@ fn a_change_is_refused_if_its_subject_has_changed_since_its_revision() {
     assert_eq!(as_of(revision, json!({"max_per_s": 5})).ok()["paused"], true);
 }
 
-#[test]
-fn a_resumption_that_was_given_up_at_a_frozen_keeper_undoes_no_pause() {
+/// Leaves a resumption with no revision at a frozen keeper, which wakes after a confirmed pause.
+fn abandon_a_resumption(hangs_up: bool) {
     let mut rig = Rig::start(|_| {});
     let frozen = rig.keepers.pop().unwrap();
     let url = rig.cluster.manifest().node(&frozen).unwrap().http.clone().unwrap();
     rig.cluster.signal(&frozen, Signal::STOP).unwrap();
     let mut abandoned = TcpStream::connect(url.trim_start_matches("http://")).unwrap();
     let (body, token) = (r#"{"paused": false}"#, rig.token());
-    let head = format!("authorization: Bearer {token}\r\ncontent-length: {}", body.len());
-    write!(abandoned, "POST /v1/services/bank HTTP/1.1\r\nhost: a\r\n{head}\r\n\r\n{body}")
-        .unwrap();
-    abandoned.shutdown(Shutdown::Write).unwrap();
+    let head = format!(
+        "host: a\r\nprefer: wait=60\r\nauthorization: Bearer {token}\r\ncontent-length: {}",
+        body.len()
+    );
+    write!(abandoned, "POST /v1/services/bank HTTP/1.1\r\n{head}\r\n\r\n{body}").unwrap();
+    if hangs_up {
+        abandoned.shutdown(Shutdown::Write).unwrap();
+    }
 
     let pause = || rig.post("/v1/services/bank", json!({"paused": true}));
     eventually("the pause is confirmed", || (pause().status == 200).then_some(()));
     rig.cluster.signal(&frozen, Signal::CONT).unwrap();
-    abandoned.read_to_end(&mut Vec::new()).unwrap();
-    assert_eq!(rig.post("/v1/services/bank", json!({})).ok()["paused"], true);
+    abandoned.read_exact(&mut [0]).unwrap();
+    assert_eq!(
+        rig.post("/v1/services/bank", json!({})).ok()["paused"],
+        true,
+        "the pause was undone"
+    );
+}
+
+#[test]
+fn a_resumption_that_was_given_up_at_a_frozen_keeper_undoes_no_pause() {
+    abandon_a_resumption(true);
+}
+
+/// A known issue: the README lists it.
+#[test]
+#[should_panic(expected = "the pause was undone")]
+fn a_resumption_that_was_given_up_behind_a_proxy_undoes_no_pause() {
+    abandon_a_resumption(false);
 }
 
 #[test]
