@@ -9,7 +9,7 @@ that was paused. With the disk's logs deleted, it needed no silence.
 And a view alone deleted replicas.
 
 **Fix.** A view is unproven, corroborated or proven, and that is never stored. In any doubt a keeper asks the directory, whose answer replaces its view even with a lower version. The directory takes a keeper's view only after a forced
-recovery. An unproven view sends no effect, starts no split, and is shown to clients and new keepers as version 0, so a new keeper cannot corroborate the one that it learnt from. A replica is deleted only once its shard's leader shows a committed
+recovery. An unproven view sends no effect, starts no split or move, and is shown to clients and new keepers as version 0, so a new keeper cannot corroborate the one that it learnt from. A replica is deleted only once its shard's leader shows a committed
 log that does without it and continues its own. `docs/replication.md` has the rules under "Views".
 
 **Rejected.**
@@ -24,5 +24,5 @@ spread a false leader's name to that very keeper, which then believed that it le
 **Cost.** A keeper's start adds entries to the directory's log. A keeper whose view no peer shares sends no effects until the directory is back. A replica that has moved is deleted one round trip later, and stays on the disk if its keeper
 restarts in between.
 
-**Tests.** In `testing/sim/tests/cases/views.rs`: `a_refused_keeper_does_not_spread_its_view_after_a_long_silence`, `the_directory_replaces_a_rehearsals_view_that_no_log_gives_away` and
-`a_replica_is_deleted_only_on_the_word_of_its_own_shard`. In `crates/twinrun/tests/deployment/addresses.rs`: `a_view_that_only_one_disk_speaks_for_outranks_no_other`.
+**Tests.** In `testing/sim/tests/cases/views.rs`: `a_refused_keeper_does_not_spread_its_view_after_a_long_silence`, `the_directory_replaces_a_rehearsals_view_that_no_log_gives_away`,
+`a_rehearsals_view_sets_no_policy_and_no_placement_while_the_directory_is_down` and `a_replica_is_deleted_only_on_the_word_of_its_own_shard`. In `crates/twinrun/tests/deployment/addresses.rs`: `a_view_that_only_one_disk_speaks_for_outranks_no_other`.

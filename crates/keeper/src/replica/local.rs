@@ -20,6 +20,7 @@ impl Local {
     /// Whether this lane should lead.
     pub fn is_fit(&self, env: &Env) -> bool {
         self.may_hold_shards(env)
+            && env.view_trust.is_trusted()
             && !env.reaches_no_crew
             && !self.fitness.is_distrusted(env.now.moment)
     }

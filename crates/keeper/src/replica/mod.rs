@@ -514,7 +514,8 @@ impl Replica {
 
     fn host(&self, env: &Env, local: &Local) -> Host {
         let health = local.fitness.health(env.now.moment, local.is_fit(env), !self.can_apply());
-        Host { now: env.now.moment, resumed_at: env.resumed_at, health }
+        let doubts_placement = !env.view_trust.is_trusted();
+        Host { now: env.now.moment, resumed_at: env.resumed_at, health, doubts_placement }
     }
 
     fn is_copying(&self) -> bool {

@@ -188,7 +188,9 @@ impl Leading {
             membership: &current,
             placement,
         };
-        let change = survey.next_change().filter(|_| !self.must_go);
+        // An epoch that the directory never gave would keep the shard from taking any new voter.
+        let is_rash = |it: &Change| host.doubts_placement && matches!(it, Change::Adopt { .. });
+        let change = survey.next_change().filter(|it| !self.must_go && !is_rash(it));
         if let Some(change) = change.filter(|change| consensus.reconfigure(change)) {
             tracing::info!(%shard, ?change, "{}", change.headline());
             self.changed_at = now;

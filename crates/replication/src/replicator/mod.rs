@@ -39,6 +39,8 @@ pub struct Host {
     /// When this thread last woke much later than it meant to. Nobody is blamed for silence before.
     pub resumed_at: Moment,
     pub health: Health,
+    /// Only this keeper's disk speaks for the placement, which may be a rehearsal's.
+    pub doubts_placement: bool,
 }
 
 #[derive(Debug)]

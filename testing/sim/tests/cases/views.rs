@@ -5,7 +5,7 @@ use twinrun_proto::{NodeId, ShardId};
 use twinrun_sim::{Cluster, Failure, Host, Image, Plan};
 
 use crate::rehearsals::{REHEARSALS, cut_all, go_on, rehearsed, replace_disk};
-use crate::{SECOND, balance, count, deposit};
+use crate::{SECOND, balance, count, deposit, leader};
 
 const DELETED: &str = "a replica has moved to another keeper";
 
@@ -27,9 +27,9 @@ fn assert_bank_is_paused(cluster: &Cluster) {
     assert!(cluster.history().bank.is_empty());
 }
 
-fn with_four_keepers(seed: u64) -> Cluster {
-    let mut plan = Plan::calm(seed);
-    plan.keepers = 4;
+fn with_keepers(keepers: usize) -> Cluster {
+    let mut plan = Plan::calm(0);
+    plan.keepers = keepers;
     let mut cluster = Cluster::start(plan);
     assert_eq!(deposit(&mut cluster, 100), Some(100));
     cluster
@@ -66,6 +66,40 @@ fn the_directory_replaces_a_rehearsals_view_that_no_log_gives_away() -> Result<(
         assert_bank_is_paused(&cluster);
         cluster.audit()
     })
+}
+
+#[test]
+fn a_rehearsals_view_sets_no_policy_and_no_placement_while_the_directory_is_down()
+-> Result<(), Failure> {
+    // One seed gives the same disks twice, so the first cluster serves as the rehearsal.
+    let mut copies = with_keepers(6);
+    let [stray, _, leaver, directors @ ..]: [Host; 6] = copies.keepers().try_into().unwrap();
+    copies.evacuate(leaver, true);
+    copies.run_for(5 * SECOND);
+    let disk = copies.image(stray).without_shards();
+    drop(copies);
+    let mut cluster = with_keepers(6);
+    cluster.set_bank_paused(true);
+    cluster.run_for(SECOND);
+    cluster.invoke("ann", Operation::Payout { destination: "iban".into(), amount: 1 });
+    cluster.await_calls();
+
+    directors.into_iter().for_each(|keeper| cluster.cut_power(keeper));
+    replace_disk(&mut cluster, stray, disk);
+    cluster.run_for(10 * SECOND);
+    assert_eq!(deposit(&mut cluster, 1), Some(100));
+    assert_ne!(leader(&cluster), stray);
+    // It leads if it is the only voter that has the last commit.
+    let first = leader(&cluster);
+    let third = cluster.keepers()[1..3].iter().copied().find(|it| *it != first);
+    cluster.isolate(&[third.unwrap()]);
+    assert_eq!(deposit(&mut cluster, 1), Some(101));
+    cluster.kill(first);
+    cluster.heal();
+    cluster.run_for(10 * SECOND);
+    assert!(cluster.history().bank.is_empty());
+    assert_eq!(count(&cluster, "a placement is adopted"), 0);
+    cluster.audit()
 }
 
 #[test]
@@ -106,7 +140,7 @@ fn a_view_from_before_a_recovery_does_not_replace_a_later_one() {
 
 #[test]
 fn a_replica_is_deleted_only_on_the_word_of_its_own_shard() -> Result<(), Failure> {
-    let mut cluster = with_four_keepers(0);
+    let mut cluster = with_keepers(4);
     let leaver = cluster.keepers()[2];
     cluster.tamper(|_, _, message| {
         if message.get("Discharge").is_some() {
@@ -128,7 +162,7 @@ fn a_replica_is_deleted_only_on_the_word_of_its_own_shard() -> Result<(), Failur
 
 #[test]
 fn a_keeper_gets_no_vote_by_a_view_that_it_has_not_saved() -> Result<(), Failure> {
-    let mut cluster = with_four_keepers(0);
+    let mut cluster = with_keepers(4);
     let [_, _, newcomer, leaver] = cluster.keepers().try_into().unwrap();
     cluster.keepers().into_iter().for_each(|keeper| cluster.hold_back_views(keeper, true));
     cluster.evacuate(leaver, true);
