@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use twinrun_proto::incident::Incident;
 use twinrun_proto::limits::BUSY_TIME;
-use twinrun_proto::{MachineId, Moment, NodeId, Seal};
+use twinrun_proto::{Incarnation, MachineId, Moment, NodeId, Seal, Timestamp};
 
 use super::attempt::{Assignment, Setback};
 use super::pool::Pool;
@@ -43,6 +43,8 @@ pub struct Hazards {
     probes: BTreeMap<u64, Probe>,
     /// The latest requests whose probe found its worker already held.
     excused: VecDeque<Seal>,
+    /// By the seal of the request.
+    pardons: BTreeMap<Seal, Pardon>,
 }
 
 #[derive(Default)]
@@ -53,6 +55,14 @@ struct Record {
     not_before: Moment,
     /// At most one from each machine, with when it was last heard.
     incidents: Vec<(Incident, Moment)>,
+}
+
+/// An operator's order to run a request again, whatever it did before.
+struct Pardon {
+    ordered: Timestamp,
+    /// The processes that were up then, and go on naming the request for its earlier runs. One that
+    /// it takes down again is followed by a new process, whose word counts.
+    processes: Vec<(NodeId, Incarnation)>,
 }
 
 struct Probe {
@@ -97,6 +107,23 @@ impl Hazards {
     /// Another build deserves another chance.
     pub fn forget_all(&mut self) {
         self.records.clear();
+    }
+
+    /// Forgets what is held against a request, once for each order. It still runs as a probe.
+    pub fn pardon(&mut self, pool: &Pool, request: Seal, ordered: Timestamp) {
+        if self.pardons.get(&request).is_some_and(|it| it.ordered == ordered) {
+            return;
+        }
+        if self.pardons.len() >= RECORDS_KEPT {
+            self.pardons.pop_first();
+        }
+        self.pardons.insert(request, Pardon { ordered, processes: pool.processes().collect() });
+        self.records.entry(request).and_modify(|record| *record = Record::default());
+    }
+
+    /// Whether this process names the request only for a run that an operator has pardoned.
+    pub fn is_pardoned(&self, request: Seal, process: (NodeId, Incarnation)) -> bool {
+        self.pardons.get(&request).is_some_and(|it| it.processes.contains(&process))
     }
 
     /// Call right after sending the requests to the worker, and ping it right before.

@@ -57,7 +57,7 @@ use twinrun_proto::outcome::AttemptId;
 use twinrun_proto::time::WitnessedTime;
 use twinrun_proto::view::{Change, View};
 use twinrun_proto::worker::{FromWorker, Predecessor, Stamp, ToWorker};
-use twinrun_proto::{BuildId, Incarnation, Moment, NodeId, Now, ShardId};
+use twinrun_proto::{BuildId, Incarnation, Moment, NodeId, Now, Seal, ShardId, Timestamp};
 
 pub struct Scheduler {
     cx: Context,
@@ -233,9 +233,11 @@ impl Scheduler {
         cx.pool.handle_message(from, &message);
         let attempt = match message {
             FromWorker::Pong(pong) => {
-                pong.incident
-                    .into_iter()
-                    .for_each(|it| cx.hazards.note_incident(cx.pool.now(), it));
+                if let Some(incident) = pong.incident
+                    && !cx.hazards.is_pardoned(incident.request, (from, pong.incarnation))
+                {
+                    cx.hazards.note_incident(cx.pool.now(), incident);
+                }
                 return cx.hazards.handle_pong(&mut cx.pool, from);
             }
             FromWorker::Overdue(incident) => {
@@ -318,6 +320,11 @@ impl Scheduler {
             true => Moment::default(),
             false => pool.clock.next_wake(),
         }
+    }
+
+    /// At the time `ordered`, an operator asked for this request to run again.
+    pub fn pardon(&mut self, request: Seal, ordered: Timestamp) {
+        self.cx.hazards.pardon(&self.cx.pool, request, ordered);
     }
 
     /// Call this before asking about senders, whose silence is measured on this clock.

@@ -140,6 +140,8 @@ impl From<SendNote> for Note {
 pub enum AttemptResult {
     /// The service performed the effect, or accepted it.
     Succeeded,
+    /// The service has told a handler the outcome some other way, as by a webhook.
+    Reported,
     Refused,
     /// The service asked for fewer requests, and for none during this time.
     Busy(Duration),

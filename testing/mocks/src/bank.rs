@@ -6,9 +6,8 @@
 use std::io;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
-use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Limited};
@@ -46,9 +45,6 @@ pub struct Entry {
     /// Whether it was made to stall, or to lose its answer.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub troubled: bool,
-    /// From the arrival of one that was made to stall, until it was decided.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub held: Option<Range<SystemTime>>,
     #[serde(flatten)]
     pub action: Action,
 }
@@ -161,16 +157,13 @@ impl Bank {
                 return answer;
             }
         };
-        let mut held = None;
         if !stall.is_zero() {
-            let arrived = SystemTime::now();
             self.0.lock().stats.stalled += 1;
             tokio::time::sleep(stall).await;
             self.0.lock().stats.stalled -= 1;
-            held = Some(arrived..SystemTime::now());
         }
         let troubled = loses_answer || !stall.is_zero();
-        let delay = self.0.lock().enter(Entry { key, troubled, held, action }, &answer);
+        let delay = self.0.lock().enter(Entry { key, troubled, action }, &answer);
         tokio::time::sleep(delay).await;
         self.0.lock().stats.in_flight -= 1;
         answer.lost(loses_answer)

@@ -5,7 +5,7 @@ use std::fmt;
 use std::time::Duration;
 
 use twinrun_check::{Answer as Noted, Call, ListedEffect, PayoutOutcome, Settled};
-use twinrun_proto::admin::{AdminAnswer, EffectState};
+use twinrun_proto::admin::{AdminAnswer, EffectInfo, EffectState};
 use twinrun_proto::{Moment, Name};
 
 use crate::errands::is_wire;
@@ -125,8 +125,8 @@ impl Cluster {
         let unanswered = || unfinished((), "a list is not answered");
         let unknown = self.effects(EffectState::Unknown).ok_or_else(unanswered)?;
         for effect in &unknown {
-            if !self.outside.gave_cause_for_doubt {
-                let detail = format!("no worker died and the bank answered, yet {effect:?}");
+            if !self.outside.doubted.contains(&effect.key) && !self.may_have_lost_sender(effect) {
+                let detail = format!("its sender lived and the bank answered, yet {effect:?}");
                 return Err(Failure::new("Doubt", detail));
             }
             self.settle(PATIENT, effect, false);
@@ -143,6 +143,15 @@ impl Cluster {
         let mut parked = parked.into_iter().filter(|it| it.send.is_some() || !has_lost_commits);
         let parked = parked.find(|send| !self.excuse_parked(send));
         parked.map_or(Ok(()), |send| Err(unfinished(send, "a send stays parked")))
+    }
+
+    /// An effect names only its last sender, and one that is resent may have had others. A restore
+    /// cuts the effects that were open off from the workers of the cluster that was backed up.
+    fn may_have_lost_sender(&self, effect: &EffectInfo) -> bool {
+        let mut stopped = self.workers.iter().filter(|worker| worker.was_stopped);
+        effect.detail.contains("open in the backup")
+            || stopped
+                .any(|it| self.outside.deduplicates || Some(it.node.id()) == effect.claimed_by)
     }
 
     /// A settlement may have been committed although its answer was lost, so each is read back.
@@ -179,7 +188,7 @@ impl Cluster {
         self.await_calls();
         let history = &mut self.record.history;
         history.bank = self.outside.payouts.iter().filter(|p| !is_wire(p)).cloned().collect();
-        history.unheard = self.outside.unheard_payments(&self.workers);
+        history.unheard = self.outside.unheard_payments();
         let reads = history.reads[first_read..].iter();
         history.closing = reads.map(|read| (read.account.clone(), read.state)).collect();
         if let Some(violation) = twinrun_check::check(history).violations.first() {

@@ -14,7 +14,7 @@ use twinrun_proto::effect::Claim;
 use twinrun_proto::effect::ClaimReport;
 use twinrun_proto::view::ServicePolicy;
 
-use crate::hosts::{Job, Purpose, Worker};
+use crate::hosts::{Job, Purpose};
 use crate::outside::Outside;
 use crate::plan::pick;
 use crate::{Cluster, Services};
@@ -109,14 +109,11 @@ impl Cluster {
 }
 
 impl Outside {
-    /// The payments that nobody can report: the bank's answer was lost, or the very process that held
-    /// the claim died before it knew that its report had been committed.
-    pub fn unheard_payments(&self, workers: &[Worker]) -> Vec<Name> {
-        let is_heard = |reference: &Name| {
-            let mut told = self.told_paid.iter().filter(|(it, _)| it == reference);
-            told.any(|(_, token)| !workers.iter().any(|it| it.died_with.contains(token)))
-        };
+    /// The payments that nobody can report, as the bank hung up on every request for them.
+    pub fn unheard_payments(&self) -> Vec<Name> {
         let paid = self.payouts.iter().filter(|payout| payout.outcome == PayoutOutcome::Paid);
-        paid.map(|payout| payout.reference.clone()).filter(|it| !is_heard(it)).collect()
+        paid.map(|payout| payout.reference.clone())
+            .filter(|it| !self.told_paid.contains(it))
+            .collect()
     }
 }

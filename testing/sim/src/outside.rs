@@ -1,5 +1,6 @@
 //! The `risk` and `bank` services. Unless the bank deduplicates, a repeated payout shows.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::Rng;
@@ -8,7 +9,7 @@ use twinrun_check::{BankRequest, PayoutOutcome};
 use twinrun_handler::http::{CONTENT_DIGEST, HttpRequest, HttpResponse, content_digest};
 use twinrun_handler::{State, Wire};
 use twinrun_proto::Name;
-use twinrun_proto::effect::{Claim, ClaimReport, EffectKey, Fate, Setback, Token, Unsent};
+use twinrun_proto::effect::{Claim, ClaimReport, EffectKey, Fate, Setback, Unsent};
 use twinrun_proto::tape::Observed;
 use twinrun_proto::view::ServicePolicy;
 
@@ -81,7 +82,7 @@ pub(crate) struct Outside {
     pub policy: ServicePolicy,
     pub payouts: Vec<BankRequest>,
     /// The payouts that the bank has answered as paid, each with the claim that it answered.
-    pub told_paid: Vec<(Name, Token)>,
+    pub told_paid: Vec<Name>,
     /// The requests that the bank is holding.
     stalled: Vec<EffectKey>,
     /// Reports that workers are taking to the leaders themselves.
@@ -92,8 +93,8 @@ pub(crate) struct Outside {
     pub sent: Vec<EffectKey>,
     /// Requests that failed their `Content-Digest`, or did not parse.
     pub mangled: u64,
-    /// Whether an effect has had a reason to end in doubt.
-    pub gave_cause_for_doubt: bool,
+    /// The effects that the bank, or a sender that damages requests, has put in doubt.
+    pub doubted: BTreeSet<EffectKey>,
 }
 
 #[derive(Deserialize)]
@@ -107,7 +108,7 @@ struct Payout {
 impl Outside {
     pub fn new() -> Self {
         let (deduplicates, policy, payouts, told_paid, stalled) = Default::default();
-        let (pushed, webhooks, sent, mangled, gave_cause_for_doubt) = Default::default();
+        let (pushed, webhooks, sent, mangled, doubted) = Default::default();
         Self {
             services: Services::SOUND,
             deduplicates,
@@ -119,7 +120,7 @@ impl Outside {
             webhooks,
             sent,
             mangled,
-            gave_cause_for_doubt,
+            doubted,
         }
     }
 
@@ -169,7 +170,7 @@ impl Outside {
         }
         let (outcome, answer) = match () {
             () if !has_stalled && self.services.damaging_sender == Some(from.host) => {
-                self.gave_cause_for_doubt = true;
+                self.doubted.insert(claim.key);
                 (None, respond(400, "{}"))
             }
             () if !has_stalled && world.happens(self.services.gateway_throttles) => {
@@ -180,7 +181,7 @@ impl Outside {
                 (None, respond(409, "{}"))
             }
             () if !has_stalled && world.happens(self.services.bank_stalls) => {
-                self.gave_cause_for_doubt = true;
+                self.doubted.insert(claim.key);
                 self.stalled.push(claim.key);
                 let call = Event::Bank(BankCall { has_stalled: true, ..call });
                 return world.schedule(world.now + self.services.stall, call);
@@ -200,13 +201,15 @@ impl Outside {
             self.webhooks.push((claim.clone(), outcome == Some(PayoutOutcome::Paid)));
         }
         if outcome == Some(PayoutOutcome::Paid) && !hangs_up {
-            self.told_paid.push((reference.clone(), claim.token));
+            self.told_paid.push(reference.clone());
         }
         if let Some(outcome) = outcome {
             self.book(BankRequest { account, reference, destination, amount, outcome });
         }
 
-        self.gave_cause_for_doubt |= hangs_up || outcome == Some(PayoutOutcome::Unknown);
+        if hangs_up || outcome == Some(PayoutOutcome::Unknown) {
+            self.doubted.insert(claim.key);
+        }
         let fate = match hangs_up {
             true => Fate::Unanswered {
                 why: "the connection was reset".into(),

@@ -363,7 +363,6 @@ impl Cluster {
         if let Some(keeper) = self.keepers.get_mut(host.index()) {
             keeper.stop(&mut self.world);
         } else {
-            self.outside.gave_cause_for_doubt = true;
             self.worker(host).stop();
         }
         true

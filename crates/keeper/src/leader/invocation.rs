@@ -43,6 +43,8 @@ pub struct Rare {
     pub past: Past,
     /// The time of the last event on the logged tape that it was last resumed on.
     pub resumable_since: Option<Timestamp>,
+    /// A suspended invocation that was put off does not run before this, whatever wakes its entity.
+    pub resumes_at: Moment,
 }
 
 /// What a queue needs to know of where a send comes from.

@@ -131,6 +131,10 @@ impl Pool {
         self.workers.get(&node)
     }
 
+    pub fn processes(&self) -> impl Iterator<Item = (NodeId, Incarnation)> {
+        self.workers.iter().filter_map(|(node, worker)| Some((*node, worker.process?)))
+    }
+
     pub fn update(&mut self, node: NodeId, change: impl FnOnce(&mut Worker)) {
         self.workers.get_mut(&node).map(change);
     }

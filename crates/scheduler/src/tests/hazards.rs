@@ -64,6 +64,24 @@ fn a_request_that_hung_a_crew_under_another_leader_is_not_run_again() {
 }
 
 #[test]
+fn a_pardoned_request_runs_until_new_processes_name_it() {
+    let (mut rig, request) = (Rig::new(3, 15), step("a", "add", "1", 0).request.seal());
+    for (is_named_anew, end) in [(false, End::Committed), (true, End::Failed)] {
+        for host in &mut rig.hosts[..3] {
+            host.restart();
+            host.engine.report_incident(request, Harm::Hung);
+        }
+        rig.run_for(ms(10_000));
+        rig.scheduler.pardon(request, twinrun_proto::Timestamp(1));
+        rig.run_for(ms(10_000));
+        let now = rig.now();
+        let id = rig.leader.invoke(&mut rig.scheduler, now, step("a", "add", "1", 0));
+        rig.settle();
+        assert_eq!(rig.leader.invocations[id].end, Some(end), "named anew: {is_named_anew}");
+    }
+}
+
+#[test]
 fn a_small_pool_keeps_a_crew() {
     let mut rig = Rig::new(3, 8);
     rig.invoke(ABORTS, "add", "1");

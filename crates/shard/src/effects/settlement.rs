@@ -15,7 +15,7 @@ use super::checks::{
     check_closing, check_decision, check_settlement, check_withholding, no_such_effect,
 };
 use super::{EffectRow, Effects, Row, Stage, finish_judging, start_judging};
-use crate::output::{Note, SendNote};
+use crate::output::{AttemptResult, Note, SendNote};
 use crate::rows::{BY_HANDLER, Progress};
 
 fn damaged() -> AdminAnswer {
@@ -169,6 +169,10 @@ impl Effects<'_, '_> {
             at: self.cx.entry.at,
         };
         self.change_effect(key, |this, row| {
+            // Otherwise a service whose answers all prove nothing would keep its circuit breaker open.
+            if let Some(sender) = row.last_sender.filter(|_| row.entity == *entity) {
+                this.note_attempt(row, sender, AttemptResult::Reported);
+            }
             match row.stage.clone() {
                 _ if row.entity != *entity => {}
                 Stage::Settled(earlier) | Stage::Unheard(earlier)

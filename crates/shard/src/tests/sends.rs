@@ -206,3 +206,23 @@ fn a_repeat_calls_a_send_committed_only_once_the_log_has_proof_of_that() {
     rig.apply(vec![Item::Sending(Sending::Settle(Box::new(prove(*report))))]);
     assert_eq!(recall(&mut rig), Sends::Committed);
 }
+
+#[test]
+fn the_record_of_a_retry_does_not_answer_for_a_send_that_has_left() {
+    use twinrun_proto::admin::{AdminAnswer, Intervention, SendAction};
+
+    let mut rig = Rig::new();
+    rig.version = Version::THIRD;
+    let (batch, subject) = pay(&mut rig, "one");
+    rig.apply(vec![accept(prove(batch))]);
+    let is_done = |rig: &mut Rig| {
+        let (id, (by, note)) = (subject.send_id().unwrap(), Default::default());
+        let order = Intervention { id, action: SendAction::Retry, by, note };
+        let stated = rig.apply(vec![Item::Intervene(Box::new(twinrun_proto::Sealed::new(order)))]);
+        matches!(&stated.statements[..], [AnyStatement::Answer(Answer::Admin(it))] if matches!(**it, AdminAnswer::Done))
+    };
+    assert!(is_done(&mut rig));
+    let turn = credit(&mut rig, &subject);
+    rig.apply(vec![turn]);
+    assert!(!is_done(&mut rig));
+}

@@ -151,7 +151,7 @@ mod tests {
         let sent = bank::Payout { account: "a1".into(), reference, amount: 7, destination };
         let log: Vec<_> = bank(sent)
             .into_iter()
-            .map(|action| Entry { key: "k".into(), troubled: false, held: None, action })
+            .map(|action| Entry { key: "k".into(), troubled: false, action })
             .collect();
         let accounts = Accounts::new("a", 2).unwrap();
         let result = reconcile(&accounts, &[Payout { operation, told }], &log, &listed);

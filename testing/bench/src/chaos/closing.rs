@@ -1,6 +1,6 @@
 //! Completes the record once the faults have stopped, as an operator with the bank's log would.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -13,7 +13,6 @@ use twinrun_client::proto::admin::EffectState;
 use twinrun_mocks::bank::{Action, Entry, Payout};
 
 use super::TIME_TO_FINISH;
-use super::deaths::Deaths;
 use super::findings::Findings;
 use super::workload::entity;
 use crate::audit::Banks;
@@ -27,7 +26,7 @@ pub async fn complete(
     history: &mut History,
     lanes: &Lanes,
     banks: &Banks,
-    deaths: &Deaths,
+    killed: &BTreeSet<String>,
     findings: &Findings,
 ) -> anyhow::Result<()> {
     let admin = lanes.0[0].client.admin();
@@ -44,12 +43,12 @@ pub async fn complete(
         sleep(POLL).await;
     }
     // The payouts that the bank itself put in doubt, by stalling or by losing the answer.
-    let mut troubled = HashMap::new();
+    let mut troubled = HashSet::new();
     for entry in banks.entries().await? {
-        let (is_troubled, held) = (entry.troubled, entry.held.clone());
+        let is_troubled = entry.troubled;
         match bank_request(entry) {
             Ok(request) => {
-                troubled.extend(is_troubled.then(|| (request.reference.clone(), held)));
+                troubled.extend(is_troubled.then(|| request.reference.clone()));
                 history.bank.push(request);
             }
             Err(why) => findings.note(format!("a damaged request reached the bank: {why}")),
@@ -59,24 +58,22 @@ pub async fn complete(
         sleep(LATE_ANSWER).await;
     }
     let paid = paid(&history.bank);
+    close_unheard(&admin, &paid).await?;
     for state in
         [EffectState::Pending, EffectState::Unknown, EffectState::Conflict, EffectState::Settled]
     {
         for effect in effects(&admin, state).await? {
             let (account, key) = payout_id(&effect)?;
-            let is_troubled = troubled.contains_key(&key);
+            let is_troubled = troubled.contains(&key);
             if let Some(SettlementReport { performed, .. }) = effect.settlement {
-                if !is_troubled && deaths.is_empty() {
-                    findings.note(format!("no worker died, yet a payout was unknown: {effect:?}"));
+                if !is_troubled && !effect.claimed_by.as_ref().is_some_and(|it| killed.contains(it))
+                {
+                    findings
+                        .note(format!("its sender lived, yet a payout was unknown: {effect:?}"));
                 }
                 if !is_troubled && paid.contains(&(&account, &key)) != performed {
                     findings
                         .note(format!("{key} of {account} was paid after its sender was fenced"));
-                }
-                if let (Some(sender), Some(Some(held))) = (&effect.claimed_by, troubled.get(&key))
-                    && deaths.silenced_sender(sender, held)
-                {
-                    history.unheard.push(key.clone());
                 }
                 history.settlements.push(Settled {
                     account: account.clone(),
@@ -94,6 +91,20 @@ pub async fn complete(
         }
     }
     history.closing = read_accounts(history, lanes).await?;
+    Ok(())
+}
+
+/// Takes a second look at each refund whose answer was never heard, now that the bank holds no request.
+/// One that the bank has paid stays listed.
+async fn close_unheard(admin: &Admin, paid: &HashSet<(&Name, &Name)>) -> anyhow::Result<()> {
+    for effect in effects(admin, EffectState::Conflict).await? {
+        let ((account, reference), key) = (payout_id(&effect)?, effect.key.parse()?);
+        if effect.detail.contains("never heard") && !paid.contains(&(&account, &reference)) {
+            let (by, note) = ("chaos".to_owned(), "looked again".to_owned());
+            let decision = Decision { performed: false, note, by, close: true, dry_run: false };
+            insist(|| admin.settle(key, decision.clone())).await?;
+        }
+    }
     Ok(())
 }
 

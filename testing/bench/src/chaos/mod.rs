@@ -6,7 +6,6 @@
 
 mod caller;
 mod closing;
-mod deaths;
 mod exchange;
 mod findings;
 mod nemesis;
@@ -87,8 +86,7 @@ pub async fn run(site: &Site, options: Options) -> anyhow::Result<Report> {
     for caller in &callers {
         caller.finish_into(&mut history, &findings).await;
     }
-    closing::complete(&mut history, &lanes, &banks, &nemesis.deaths_of_workers(), &findings)
-        .await?;
+    closing::complete(&mut history, &lanes, &banks, &nemesis.killed_nodes(), &findings).await?;
     nemesis.look_around().await?;
     eprintln!("checking {} calls", history.calls.len());
     Ok(Report::new(&options, &history, harm, &findings))

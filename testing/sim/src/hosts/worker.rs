@@ -1,6 +1,6 @@
 //! A worker process: the real engine and the real record of claims, with virtual services.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::Rng;
@@ -29,8 +29,8 @@ pub struct Worker {
     pub faults: Faults,
     /// Whether it was ever made to compute or say anything wrong.
     pub was_corrupt: bool,
-    /// The claims that its processes had sent, and had yet to report, when they died.
-    pub died_with: BTreeSet<Token>,
+    /// Whether any of its processes has been ended.
+    pub was_stopped: bool,
     running: Option<Running>,
 }
 
@@ -39,8 +39,6 @@ struct Running {
     faults: Faults,
     engine: Engine,
     claims: Claims<u64>,
-    /// The claims that it has sent, until their final reports are committed. With whether each has ended.
-    unreported: BTreeMap<Token, bool>,
     will_push: bool,
     links: BTreeSet<u64>,
     /// Set during a stall: what came meanwhile.
@@ -49,7 +47,7 @@ struct Running {
 
 impl Worker {
     pub fn new(host: Host, node: Node, faults: Faults) -> Self {
-        Self { host, node, faults, was_corrupt: false, died_with: BTreeSet::new(), running: None }
+        Self { host, node, faults, was_corrupt: false, was_stopped: false, running: None }
     }
 
     pub fn start(&mut self, world: &mut World, app: App) {
@@ -61,7 +59,6 @@ impl Worker {
             faults: self.faults.clone(),
             engine: Engine::new(app, Identity { member, incarnation, build }, self.faults.clone()),
             claims: Claims::new(member.node, incarnation, self.faults.clone()),
-            unreported: BTreeMap::new(),
             will_push: false,
             links: BTreeSet::new(),
             stalled: None,
@@ -69,8 +66,7 @@ impl Worker {
     }
 
     pub fn stop(&mut self) {
-        self.died_with
-            .extend(self.running.take().into_iter().flat_map(|it| it.unreported.into_keys()));
+        self.was_stopped |= self.running.take().is_some();
     }
 
     pub fn drain(&mut self) {
@@ -115,7 +111,6 @@ impl Running {
                 self.tell(world, told);
             }
             (Mail::Chore(Chore::EffectEnded(report)), _) => {
-                self.unreported.entry(report.token).and_modify(|has_ended| *has_ended = true);
                 let told = self.claims.finish(report);
                 self.tell(world, told);
             }
@@ -168,7 +163,6 @@ impl Running {
 
     fn forget(&mut self, tokens: &[Token]) {
         self.claims.forget(tokens);
-        self.unreported.retain(|token, has_ended| !(*has_ended && tokens.contains(token)));
     }
 
     fn perform(&mut self, world: &mut World, outside: &mut Outside, permit: Permit) {
@@ -178,7 +172,6 @@ impl Running {
         let redeemed = permit.redeem(world.clocks(self.host), &self.faults);
         match redeemed.and_then(|(claim, _)| outside.call_bank(world, port, claim)) {
             Ok(()) => {
-                self.unreported.insert(token, false);
                 world.remind(timeout, port, Chore::Overdue(token));
                 let given_up =
                     Fate::Unanswered { why: "no answer".into(), setback: Setback::Transient };

@@ -127,7 +127,7 @@ impl Claims {
     ) {
         let queue = self.queue(now, service);
         queue.pacer.note_result(now, result);
-        if !matches!(result, AttemptResult::Busy(_)) {
+        if !matches!(result, AttemptResult::Busy(_) | AttemptResult::Reported) {
             queue.note_sender(sender, result == AttemptResult::Succeeded);
         }
     }

@@ -121,8 +121,8 @@ impl Pacer {
 
     pub fn note_result(&mut self, now: Moment, result: AttemptResult) {
         match result {
-            AttemptResult::Succeeded | AttemptResult::Refused => {
-                self.period.answered += 1;
+            AttemptResult::Succeeded | AttemptResult::Refused | AttemptResult::Reported => {
+                self.period.answered += u32::from(result != AttemptResult::Reported);
                 if self.is_open() {
                     (self.rate, self.next) = (Some(self.start_rate()), now);
                 }

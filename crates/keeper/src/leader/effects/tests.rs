@@ -199,6 +199,15 @@ fn a_backlog_goes_out_about_as_fast_as_its_service_takes_it() {
 }
 
 #[test]
+fn a_webhook_closes_the_circuit_breaker() {
+    let (now, mut pacer) = (Moment(0), Pacer::new(Moment(0)));
+    (0..16).for_each(|_| pacer.note_result(now, AttemptResult::Failed { is_repeat: false }));
+    assert_eq!(pacer.reason(now), Some(WaitReason::CircuitOpen));
+    pacer.note_result(now, AttemptResult::Reported);
+    assert_eq!(pacer.reason(now), Some(WaitReason::RampUp));
+}
+
+#[test]
 fn shards_share_a_limit_evenly_and_never_pass_it() {
     for (max_per_s, max_in_flight, shards) in
         [(Some(100), None, 1), (Some(100), None, 7), (None, Some(2), 5)]

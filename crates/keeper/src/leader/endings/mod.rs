@@ -273,7 +273,9 @@ impl<G: Guessed> Endings<'_, G> {
         let invocation = &self.queues.open[slot];
         if invocation.is_suspended {
             let entity = invocation.request.entity().clone();
-            self.waits.resumptions.push_back((self.env.now.moment + RESUME_AFTER, entity));
+            let at = self.env.now.moment + RESUME_AFTER;
+            self.queues.open[slot].rare().resumes_at = at;
+            self.waits.resumptions.push_back((at, entity));
         } else {
             let request = &invocation.request;
             if request.send_id().is_none() {

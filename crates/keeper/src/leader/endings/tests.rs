@@ -16,6 +16,7 @@ use twinrun_proto::tape::Tape;
 use twinrun_proto::version::Versions;
 use twinrun_proto::view::{Node, Role, Shape, View};
 use twinrun_proto::{BuildId, Entity, Incarnation, MachineId, Moment, NodeId, Now, Seal, ShardId};
+use twinrun_shard::rows::{BookKey, Hold, HoldKey, Suspended};
 use twinrun_shard::{Head, ShardState};
 
 use super::*;
@@ -35,6 +36,7 @@ const PROOFS_DUE: Duration = Duration::from_millis(5);
 /// | `a:cd` | Run `a` is back. Its steps **c**ommit, **d**ecline, ask for a **r**etry or need a **p**relude. A final `!` is a divergence, and `?` a crew that was given up. |
 /// | `prove:1`, `late` | A guess is proven, or the deadline of all guesses passes. |
 /// | `prelude`, `cancel:1` | The first prelude is recorded, or a call is cancelled. |
+/// | `pause:1`, `discard:1` | An operator pauses a send's handler, or ends the send. |
 #[test]
 fn runs_are_logged_in_order_once_confirmed_and_void_steps_run_again() {
     for (script, story) in [
@@ -70,11 +72,32 @@ fn runs_are_logged_in_order_once_confirmed_and_void_steps_run_again() {
         // Calls pass one that is in its prelude, and its sender's later sends do not.
         ("call:1 call:2 go a:pc go prelude go", "a=1,2 log:2 b=1"),
         ("send:1 send:2 go a:pc go prelude go", "a=1,2 b=1,2"),
+        // A send that an operator ends does not run, and holds up no other.
+        ("send:1 send:2 go a:c discard:2 go", "a=1,2 log:1"),
+        ("pause:1 send:1 send:2 go discard:1 go", "a=2"),
     ] {
         let mut rig = Rig::new();
         script.split(' ').for_each(|word| rig.play(word));
         assert_eq!(rig.story.join(" "), story, "{script}");
     }
+}
+
+#[test]
+fn an_invocation_that_is_put_off_waits_however_often_its_entity_is_woken() {
+    let request =
+        Request::new(entity(), Origin::Client { key: "1".into() }, "pay".into(), "".into());
+    let (build, tape) = (BuildId(1), Tape::blank(Default::default(), [0; 16]));
+    let (awaits, effects, next_ordinal) = Default::default();
+    let suspended =
+        Some(Box::new(Suspended { request, build, tape, awaits, effects, next_ordinal }));
+    let hold = Hold { entity: entity(), suspended, orphans: Vec::new() };
+    let mut rig = Rig::on(OnlyHold(Some(twinrun_proto::codec::encode(&hold))));
+    "call:2 go a:r go call:3 go".split(' ').for_each(|word| rig.play(word));
+    assert_eq!(rig.story, ["a=1"]);
+    rig.env.now.moment = rig.env.now.moment + RESUME_AFTER;
+    rig.endings().poll().unwrap();
+    rig.play("go");
+    assert_eq!(rig.story, ["a=1", "b=1"]);
 }
 
 #[test]
@@ -135,6 +158,10 @@ fn number_of(Subject { origin, .. }: &Subject) -> String {
 
 impl Rig {
     fn new() -> Self {
+        Self::on(OnlyHold(None))
+    }
+
+    fn on(store: OnlyHold) -> Self {
         let (shape, now, faults) = (Shape { copies: 2, shards: 1 }, Now::default(), Faults::new(0));
         let keeper = Node {
             name: "k0".into(),
@@ -167,7 +194,7 @@ impl Rig {
             bookings: Default::default(),
             faults: faults.clone(),
         };
-        let mut state = ShardState::new(OFFICE.0, shape, Box::new(NoRows), Head::default(), faults);
+        let mut state = ShardState::new(OFFICE.0, shape, Box::new(store), Head::default(), faults);
         let (guesses, waits, runs, logged, story) = Default::default();
         let env = Env::new(config, view.clone(), now);
         Self {
@@ -205,6 +232,11 @@ impl Rig {
             "prove" => drop(self.guesses.0.remove(&send)),
             "late" => self.env.now.moment = now + PROOFS_DUE,
             "cancel" => drop(self.queues.withdraw_call(InvocationId::of(&entity(), object))),
+            "pause" => {
+                let handler = format!("{}/send:{object}", entity().kind());
+                Arc::make_mut(&mut self.env.view).paused_handlers.insert(handler.into());
+            }
+            "discard" => self.queues.read_from_row(send, &entity()),
             "go" => self.start_runs(),
             "prelude" => {
                 let by = Member { node: NodeId(2), machine: MachineId(2) };
@@ -285,18 +317,26 @@ fn ended(ticket: Ticket, endings: &str) -> RunEnded {
     RunEnded { ticket, witnesses, input: Bytes::new(), agreed: agreed.collect(), stop }
 }
 
-/// Nothing is applied here, so the store stays empty.
-struct NoRows;
+/// Nothing is applied here, so the store has no rows but perhaps the entity's hold.
+struct OnlyHold(Option<Bytes>);
 
-impl Store for NoRows {
-    fn read(&mut self, _: Table, _: Key) -> Result<Option<Cow<'_, [u8]>>, Damaged> {
-        Ok(None)
+impl OnlyHold {
+    fn at(&self, key: &[u8]) -> Option<&Bytes> {
+        self.0.as_ref().filter(|_| key[0] == HoldKey::PREFIX)
+    }
+}
+
+impl Store for OnlyHold {
+    fn read(&mut self, table: Table, key: Key) -> Result<Option<Cow<'_, [u8]>>, Damaged> {
+        Ok(self.at(key.bytes).filter(|_| table == Table::Book).map(|hold| hold[..].into()))
     }
 
     fn write(&mut self, _: Table, _: Key, _: Option<&[u8]>) {}
 
-    fn book(&mut self, _: Range<&[u8]>, _: usize) -> Result<Vec<Row>, Damaged> {
-        Ok(Vec::new())
+    fn book(&mut self, keys: Range<&[u8]>, _: usize) -> Result<Vec<Row>, Damaged> {
+        let key = Bytes::copy_from_slice(keys.start);
+        let row = |hold: &Bytes| Row { table: Table::Book, key, value: hold.clone() };
+        Ok(self.at(keys.start).map(row).into_iter().collect())
     }
 
     fn checkpoint(&mut self, _: Bytes) {}

@@ -52,6 +52,12 @@ impl Queues {
                 break;
             }
         }
+        // The sends that were set aside behind this one must be looked at again.
+        if self.entities[queue].paused.is_some() {
+            self.entities[queue].resume();
+            self.with_paused_sends.retain(|it| *it != queue);
+            self.entities.list_as_ready(queue);
+        }
         if was_open {
             self.dismiss(id.invocation());
         }

@@ -357,6 +357,19 @@ mod tests {
         }
     }
 
+    /// A known issue: the README lists it.
+    #[test]
+    #[should_panic(expected = "another sender's send passes")]
+    fn a_send_passes_any_backlog_of_a_sender_that_waits_for_a_prelude() {
+        let mut queue = Queue::new("account/ann".parse().unwrap(), Seal(0));
+        let mut script = Script { room: 16, ..Script::default() };
+        script.add(&mut queue, "a0?");
+        (1..=LOOKAHEAD).for_each(|n| script.add(&mut queue, &format!("a{n}")));
+        script.add(&mut queue, "b1");
+        let slots = queue.take_run(&mut script).unwrap().slots;
+        assert_eq!(script.names(&slots), "b1", "another sender's send passes");
+    }
+
     /// An entity with an orphaned effect runs only the repairs at the front of its line. One that is
     /// behind another send would wait for that send, which waits for it.
     #[test]

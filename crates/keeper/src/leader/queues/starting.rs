@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
+use twinrun_proto::admin::SendAction;
 use twinrun_proto::disk::{Damaged, Table};
 use twinrun_proto::limits::BATCH_BYTES;
 use twinrun_proto::view::View;
 use twinrun_proto::{Moment, ShardId};
 use twinrun_scheduler::{Input, Job, JobStep, Past, Recording, Scheduler};
-use twinrun_shard::rows::{Parked, Queued, QueuedKey, Retry, Suspended};
+use twinrun_shard::rows::{InterventionKey, Parked, Queued, QueuedKey, Retry, Suspended};
 use twinrun_shard::{Tables, WARM_KEYS};
 
 use super::entities::QueueId;
@@ -264,8 +265,9 @@ impl Opening<'_> {
         let row = subject.send_id().map(|id| self.tables.size_of(&QueuedKey(id)));
         let is_ready = suspended.awaits.is_none() && row.transpose()? != Some(0);
         let Some(slot) = self.open.find(subject.id()).filter(|_| is_ready) else { return Ok(None) };
-        self.open[slot].rare().resumable_since = Some(suspended.tape.latest_reading());
-        Ok(Some(slot))
+        let rare = self.open[slot].rare();
+        rare.resumable_since = Some(suspended.tape.latest_reading());
+        Ok((self.env.now.moment >= rare.resumes_at).then_some(slot))
     }
 }
 
@@ -288,9 +290,17 @@ impl Opener for Opening<'_> {
                 }) => {
                     return Ok(None);
                 }
-                Some(Queued { send, .. }) => self
-                    .open
-                    .keep(Invocation::of_send(ArrivingSend::new(id, &send), self.env.now.moment)),
+                Some(Queued { send, parked, .. }) => {
+                    let send =
+                        Invocation::of_send(ArrivingSend::new(id, &send), self.env.now.moment);
+                    if parked.is_some()
+                        && let Some(retry) =
+                            self.tables.get(&InterventionKey::new(id, SendAction::Retry))?
+                    {
+                        self.scheduler.pardon(send.request.seal(), retry.at);
+                    }
+                    self.open.keep(send)
+                }
             },
         };
         self.open.enter(slot);

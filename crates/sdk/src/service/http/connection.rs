@@ -37,6 +37,7 @@ pub struct Connection {
     sender: SendRequest<Full<Bytes>>,
     socket: Socket,
     fence: Fence,
+    has_answered: bool,
 }
 
 pub enum Exchange {
@@ -96,7 +97,7 @@ impl Connection {
         // Copying a small request beside its head is cheaper than a vectored write.
         let handshake = http.max_buf_size(HEAD_BYTES).writev(false).handshake(TokioIo::new(stream));
         let (sender, socket) = handshake.await.map_err(io::Error::other)?;
-        Ok(Self { sender, socket: Socket(Some(Box::pin(socket))), fence })
+        Ok(Self { sender, socket: Socket(Some(Box::pin(socket))), fence, has_answered: false })
     }
 
     pub fn is_open(&self) -> bool {
@@ -104,7 +105,7 @@ impl Connection {
     }
 
     pub async fn exchange(&mut self, request: Outgoing, call: &Call) -> Result<Exchange, Failure> {
-        let Self { sender, socket, fence } = self;
+        let Self { sender, socket, fence, has_answered } = self;
         fence.lock().clone_from(&call.claim);
         let exchange = async {
             // The socket is polled before this, and so has seen any close that came while it idled.
@@ -116,9 +117,10 @@ impl Connection {
                 Ok(response) => response.into_parts(),
                 Err(mut error) => {
                     let unwritten = error.take_message().map(Exchange::Closed);
-                    return unwritten.ok_or_else(|| unanswered(error.into_error()));
+                    return unwritten.ok_or_else(|| unanswered(error.into_error(), *has_answered));
                 }
             };
+            *has_answered = true;
             let body = Limited::new(body, limits::BODY_BYTES).collect().await.map_err(broken)?;
             Ok(Exchange::Answered(message::answer(&head, body)))
         };
@@ -138,9 +140,11 @@ impl Socket {
     }
 }
 
-fn unanswered(error: hyper::Error) -> Failure {
+/// A server that has answered on this connection is past its handshake. It may read a request, and only
+/// then find that the certificate has expired or is revoked.
+fn unanswered(error: hyper::Error, has_answered: bool) -> Failure {
     match () {
-        () if is_certificate_alert(&error) => {
+        () if is_certificate_alert(&error) && !has_answered => {
             Failure::Unsent(format!("{:#}", anyhow::Error::new(error)))
         }
         () if error.is_parse() => Failure::unreadable(error),
@@ -169,4 +173,49 @@ async fn a_silent_address_leaves_time_for_the_next() {
     let deadline = Instant::now() + Duration::from_secs(2);
     Connection::open_any(&endpoint, &addresses, deadline).await.unwrap();
     timeout(KEEPALIVE, sound.accept()).await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn a_certificate_alert_proves_nothing_once_the_server_has_answered() {
+    use std::pin::Pin;
+    use std::task::{Context, Poll, ready};
+
+    use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadBuf};
+
+    /// Reads the server's close as an alert.
+    struct Revoked<R>(R);
+
+    impl<R: AsyncRead + Unpin> AsyncRead for Revoked<R> {
+        fn poll_read(
+            mut self: Pin<&mut Self>,
+            cx: &mut Context,
+            buf: &mut ReadBuf,
+        ) -> Poll<io::Result<()>> {
+            ready!(Pin::new(&mut self.0).poll_read(cx, buf))?;
+            let alert = rustls::Error::AlertReceived(rustls::AlertDescription::CertificateRevoked);
+            Poll::Ready(if buf.filled().is_empty() { Err(io::Error::other(alert)) } else { Ok(()) })
+        }
+    }
+
+    for (answers, is_unsent) in [(0, true), (1, false)] {
+        let (client, mut server) = tokio::io::duplex(4096);
+        tokio::spawn(async move {
+            for nth in 0..=answers {
+                assert!(server.read(&mut [0; 4096]).await.unwrap() > 0);
+                if nth < answers {
+                    server.write_all(b"HTTP/1.1 204 No Content\r\n\r\n").await.unwrap();
+                }
+            }
+        });
+        let (reader, writer) = tokio::io::split(client);
+        let mut connection =
+            Connection::over(tokio::io::join(Revoked(reader), writer)).await.unwrap();
+        let call =
+            Call::effect("0".repeat(36).parse().unwrap(), (Instant::now() + KEEPALIVE).into());
+        for _ in 0..answers {
+            assert!(connection.exchange(Outgoing::default(), &call).await.is_ok());
+        }
+        let failure = connection.exchange(Outgoing::default(), &call).await.err().unwrap();
+        assert_eq!(matches!(failure, Failure::Unsent(_)), is_unsent, "{failure}");
+    }
 }

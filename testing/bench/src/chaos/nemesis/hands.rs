@@ -22,7 +22,6 @@ use twinrun_local::{Manifest, Signal};
 use super::Dice;
 use crate::Site;
 use crate::chaos::TIME_TO_FINISH;
-use crate::chaos::deaths::Deaths;
 
 pub struct Hands<'a> {
     pub site: &'a Site,
@@ -31,7 +30,7 @@ pub struct Hands<'a> {
     manifest: Manifest,
     /// Nodes that an episode has picked.
     taken: Mutex<BTreeSet<String>>,
-    pub deaths: Mutex<Deaths>,
+    pub killed: Mutex<BTreeSet<String>>,
     diary: File,
 }
 
@@ -59,9 +58,9 @@ impl<'a> Hands<'a> {
     pub fn new(site: &'a Site, client: &Client) -> anyhow::Result<Self> {
         let manifest = site.processes()?.manifest().clone();
         let diary = File::create(manifest.nodes[0].log.with_file_name("nemesis.log"))?;
-        let (admin, taken, deaths) = (client.admin(), Mutex::default(), Mutex::default());
+        let (admin, taken, killed) = (client.admin(), Mutex::default(), Mutex::default());
         let client = client.with_patience(Patience::yielding(Duration::from_secs(2)));
-        Ok(Self { site, admin, client, manifest, taken, deaths, diary })
+        Ok(Self { site, admin, client, manifest, taken, killed, diary })
     }
 
     pub fn names(&self, role: Role) -> Vec<String> {
@@ -107,14 +106,13 @@ impl<'a> Hands<'a> {
 
     /// All get the signal before any is waited for, so that none outlives another by much.
     pub fn kill(&self, nodes: &[&str]) -> anyhow::Result<()> {
-        nodes.iter().for_each(|node| self.deaths.lock().note_kill(node, SystemTime::now()));
+        self.killed.lock().extend(nodes.iter().map(|node| node.to_string()));
         nodes.iter().try_for_each(|node| self.signal(node, Signal::KILL))?;
         nodes.iter().try_for_each(|node| self.site.processes()?.kill(node))
     }
 
     pub fn start(&self, node: &str) -> anyhow::Result<()> {
         self.note(format_args!("{node}: start"));
-        self.deaths.lock().note_start(node, SystemTime::now());
         self.site.processes()?.restart(node)
     }
 

@@ -32,7 +32,6 @@ use self::disks::Mishap;
 use self::hands::Hands;
 use super::Options;
 use super::caller::Caller;
-use super::deaths::Deaths;
 use super::findings::Findings;
 use crate::Site;
 use crate::audit::Banks;
@@ -215,10 +214,8 @@ impl<'a> Nemesis<'a> {
     }
 
     /// A kill is the only thing that the nemesis does to the cluster that may leave a payout in doubt.
-    pub fn deaths_of_workers(&self) -> Deaths {
-        let mut deaths = self.hands.deaths.lock().clone();
-        deaths.retain(&self.hands.names(Role::Worker));
-        deaths
+    pub fn killed_nodes(&self) -> BTreeSet<String> {
+        self.hands.killed.lock().clone()
     }
 
     /// Returns with every node running and no fault left.
