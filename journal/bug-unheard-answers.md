@@ -9,6 +9,8 @@ A crowded worker hung up to make room, and a settled row took no notice of losin
 - A new stage, `Unheard`, is listed as a conflict. An effect enters it when an operator settles it as not performed and its sender is lost, or when an attempt ends with no answer after that settlement.
 - The leader goes on watching the claims of such a row, and logs the loss of a worker that has ended or stopped answering.
 
+A restore used to forget the claims that were open in its backup. It now keeps them as lost. Simulator seed 234 showed the need, once a sender's death was no excuse.
+
 Never letting a stopping worker exit was rejected, as it does nothing for one that is killed. Listing every settlement as not performed was rejected too. When the service
 itself ended the request before the operator looked, the operator has all the evidence that there will be, and a second look would be as open to doubt as the first.
 

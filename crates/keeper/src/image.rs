@@ -8,6 +8,7 @@ use twinrun_proto::positions::Positions;
 use twinrun_proto::proof::Place;
 use twinrun_proto::request::Record;
 use twinrun_proto::slots::SlotRange;
+use twinrun_proto::version::Version;
 use twinrun_proto::{Entity, InvocationId, ShardId, Timestamp, codec};
 use twinrun_shard::split::{Layout, LayoutKey, Splitting, SplittingKey};
 
@@ -131,7 +132,7 @@ fn log_after(
 ) -> Vec<LogWrite> {
     let term = last.term + 1;
     let append = |(index, items)| {
-        let write = |data: &mut _| Entry { at, items, ..Entry::default() }.encode_into(data);
+        let write = |data: &mut _| Entry { version: Version::THIRD, at, items }.encode_into(data);
         let place = Place { shard, term, index };
         LogWrite::Append(vec![twinrun_replication::entry::build(
             place,

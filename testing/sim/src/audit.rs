@@ -145,13 +145,10 @@ impl Cluster {
         parked.map_or(Ok(()), |send| Err(unfinished(send, "a send stays parked")))
     }
 
-    /// An effect names only its last sender, and one that is resent may have had others. A restore
-    /// cuts the effects that were open off from the workers of the cluster that was backed up.
+    /// An effect names only its last sender, and one that is resent may have had others.
     fn may_have_lost_sender(&self, effect: &EffectInfo) -> bool {
         let mut stopped = self.workers.iter().filter(|worker| worker.was_stopped);
-        effect.detail.contains("open in the backup")
-            || stopped
-                .any(|it| self.outside.deduplicates || Some(it.node.id()) == effect.claimed_by)
+        stopped.any(|it| self.outside.deduplicates || Some(it.node.id()) == effect.claimed_by)
     }
 
     /// A settlement may have been committed although its answer was lost, so each is read back.

@@ -93,7 +93,7 @@ pub(crate) struct Outside {
     pub sent: Vec<EffectKey>,
     /// Requests that failed their `Content-Digest`, or did not parse.
     pub mangled: u64,
-    /// The effects that the bank, or a sender that damages requests, has put in doubt.
+    /// The effects that the bank, a restore, or a sender that damages requests has put in doubt.
     pub doubted: BTreeSet<EffectKey>,
 }
 

@@ -191,6 +191,7 @@ impl Cluster {
             ..View::dealt(old.shape.copies, old.slots.clone(), old.split(), founders)
         };
         view.place_spare(old.shards());
+        self.outside.doubted.extend(cut.surveys().iter().flat_map(|it| &it.held().effects));
         let view = Arc::new(view);
         let taken = EPOCH + Duration::from_micros(self.world.now.0);
         for &keeper in &keepers {

@@ -9,7 +9,7 @@ use twinrun_proto::admin::{AdminAnswer, EffectState};
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::{EffectKey, News, Settlement};
 use twinrun_proto::time::WitnessedTime;
-use twinrun_proto::{Entity, Seal};
+use twinrun_proto::{Entity, Seal, Timestamp};
 
 use super::checks::{
     check_closing, check_decision, check_settlement, check_withholding, no_such_effect,
@@ -27,7 +27,15 @@ impl Effects<'_, '_> {
     /// ever report here.
     pub fn restored(&mut self, key: EffectKey) -> Result<(), Damaged> {
         self.change_effect(key, |this, row| {
-            if !std::mem::take(&mut row.claims).is_empty() {
+            if this.replays_earlier_release() {
+                row.claims.clear();
+            }
+            // The service may still hold these requests, so a refund must be listed. The claims
+            // count as expired, since waiting would not stop that cluster from granting new ones.
+            for claim in &mut row.claims {
+                (claim.progress, claim.granted) = (Progress::SenderLost, Timestamp::default());
+            }
+            if !row.claims.is_empty() {
                 this.list_as_unheard(row);
             }
             if matches!(row.state(), EffectState::Pending) {

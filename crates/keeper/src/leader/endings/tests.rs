@@ -234,7 +234,7 @@ impl Rig {
             "cancel" => drop(self.queues.withdraw_call(InvocationId::of(&entity(), object))),
             "pause" => {
                 let handler = format!("{}/send:{object}", entity().kind());
-                Arc::make_mut(&mut self.env.view).paused_handlers.insert(handler.into());
+                Arc::make_mut(&mut self.queues.view).paused_handlers.insert(handler.into());
             }
             "discard" => self.queues.read_from_row(send, &entity()),
             "go" => self.start_runs(),

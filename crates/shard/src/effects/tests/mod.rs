@@ -370,6 +370,7 @@ fn an_effect_ends_closed_or_listed() {
         (doubted(&[Operator(true), unsent(0), Operator(true)]), Some(Conflict)),
         (doubted(&[Operator(true), unsent(0), Closed(true)]), Some(Settled)),
         (doubted(&[Operator(false), Webhook(true)]), Some(Conflict)),
+        (doubted(&[Restored, Operator(false)]), Some(Conflict)),
         (doubted(&[Webhook(false)]), Some(Unknown)),
         (doubted(&[Webhook(false), TimedOut]), Some(Settled)),
         (vec![Claimed(0), Webhook(false), TimedOut], Some(Pending)),
