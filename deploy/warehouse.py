@@ -12,8 +12,6 @@ import sys
 from collections.abc import Iterator
 from typing import Any
 
-CURSOR_EXPIRED = 4
-
 # A restore gives old version numbers to new payments, so each load has its own rows.
 SCHEMA = """
 CREATE TABLE IF NOT EXISTS loads (load INTEGER PRIMARY KEY, taken TEXT, cursor TEXT);
@@ -28,6 +26,10 @@ CREATE VIEW IF NOT EXISTS balances AS
         UNION ALL SELECT load, entity, version, amount FROM movements
     ) WHERE load = (SELECT max(load) FROM loads) GROUP BY entity;
 """
+
+
+class CursorExpired(Exception):
+    """The exit status does not tell this from anything else that was not found."""
 
 
 def twinrun(*arguments: str) -> Iterator[dict[str, Any]]:
@@ -56,7 +58,12 @@ def follow_feed(database: sqlite3.Connection, options: list[str]) -> None:
     """Stores each page in one transaction with its cursor, so that no commit counts twice."""
     load, cursor = database.execute("SELECT max(load), cursor FROM loads").fetchone()
     page: list[dict[str, Any]] = []
-    for commit in twinrun("changes", "--type", "account", f"--cursor={cursor}", *options):
+    for commit in twinrun("changes", "--json", "--type=account", f"--cursor={cursor}", *options):
+        if commit.get("code") == "cursor_expired":
+            raise CursorExpired(commit["detail"])
+        if "code" in commit:
+            print(f"error: {commit['detail']}", file=sys.stderr)
+            continue
         amount = sum(event.get("amount", 0) for event in commit["events"])
         page.append({**commit, "load": load, "amount": amount})
         if "cursor" in commit:
@@ -75,10 +82,8 @@ def update(database: sqlite3.Connection, options: list[str]) -> None:
     if database.execute("SELECT 1 FROM loads").fetchone():
         try:
             return follow_feed(database, options)
-        except subprocess.CalledProcessError as error:
-            if error.returncode != CURSOR_EXPIRED:
-                raise
-        print("Loading again. Reconcile the last load's movements.", file=sys.stderr)
+        except CursorExpired as error:
+            print(f"Loading again: {error}. Reconcile the last load's movements.", file=sys.stderr)
     load_export(database, options)
     follow_feed(database, options)
 

@@ -1,5 +1,6 @@
 //! The manual's warehouse, which starts from an export and follows the feed.
 
+use std::os::unix::fs::symlink;
 use std::path::Path;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -10,6 +11,7 @@ use tempfile::TempDir;
 use crate::site::Site;
 
 const ACCOUNTS: u64 = 16;
+const SCRIPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/warehouse.py");
 
 fn python(args: &[&str]) -> Vec<u8> {
     let programs = Path::new(env!("CARGO_BIN_EXE_twinrun")).parent().unwrap().display();
@@ -20,8 +22,7 @@ fn python(args: &[&str]) -> Vec<u8> {
 }
 
 fn update(database: &str, cluster: &Path) {
-    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/warehouse.py");
-    python(&[script, database, "--wait", "60", "--cluster", cluster.to_str().unwrap()]);
+    python(&[SCRIPT, database, "--wait", "60", "--cluster", cluster.to_str().unwrap()]);
 }
 
 fn query(database: &str, sql: &str) -> Value {
@@ -89,4 +90,22 @@ fn a_warehouse_starts_under_load_follows_a_split_and_a_restore_and_ends_exact() 
         GROUP BY load, origin, idempotency_key HAVING count(*) = 2 AND sum(amount) = 0
     ) GROUP BY load";
     assert_eq!(query(database, payments), json!([[1, 40], [2, 40]]));
+}
+
+#[test]
+fn a_warehouse_loads_again_only_if_its_cursor_has_expired() {
+    let dir = TempDir::new().unwrap();
+    let database = &dir.path().join("warehouse.db").display().to_string();
+    // As `twinrun`, the shell runs the file that has the subcommand's name.
+    symlink("/bin/sh", dir.path().join("twinrun")).unwrap();
+    let write = |name, script| std::fs::write(dir.path().join(name), script).unwrap();
+    write("export", r#"echo '{"taken": "2027", "cursor": "c"}'"#);
+    write("changes", r#"echo '{"code": "not_found", "detail": "no such thing"}'; exit 4"#);
+    let path = format!("{}:{}", dir.path().display(), std::env::var("PATH").unwrap());
+    for _ in 0..2 {
+        let mut command = Command::new("python3");
+        command.args([SCRIPT, database]).env("PATH", &path).current_dir(&dir);
+        assert!(!command.output().unwrap().status.success());
+    }
+    assert_eq!(query(database, "SELECT count(*) FROM loads"), json!([[1]]));
 }
