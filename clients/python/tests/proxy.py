@@ -16,6 +16,11 @@ direct = httpx.Client(timeout=30, trust_env=False)
 
 
 class Proxies(contextlib.ExitStack):
+    def __init__(self) -> None:
+        super().__init__()
+        self.connections: list[object] = []
+        """The address of each that a faulty proxy has served."""
+
     def faulty(self, *faults: Fault, tls: ssl.SSLContext | None = None) -> list[str]:
         """Gives a URL for each keeper. Each attempt meets the next fault, if one is left."""
         rest = itertools.chain(faults, itertools.repeat(direct.send))
@@ -39,8 +44,14 @@ class Proxies(contextlib.ExitStack):
         return f"http://127.0.0.1:{holder.getsockname()[1]}"
 
     def _serve(self, keeper: str, relay: Fault, tls: ssl.SSLContext | None) -> str:
+        connections = self.connections
+
         class Relay(BaseHTTPRequestHandler):
             protocol_version = "HTTP/1.1"
+
+            def setup(self) -> None:
+                connections.append(self.client_address)
+                super().setup()
 
             def do_POST(self) -> None:
                 body = self.rfile.read(int(self.headers.get("content-length", 0)))

@@ -96,7 +96,9 @@ def test_cancelled_calls_leave_the_client_whole(account: str) -> None:
                     call.cancel()
                 await asyncio.wait(calls)
             assert await asyncio.gather(*(client.get(account) for _ in range(600))) == [None] * 600
-            await asyncio.sleep(0.1)
+            # An attempt that has lost may finish its request, and must then end by itself.
+            if losers := asyncio.all_tasks() - {asyncio.current_task()}:
+                await asyncio.wait(losers, timeout=30)
             assert len(asyncio.all_tasks()) == 1
 
     asyncio.run(cancel_many())

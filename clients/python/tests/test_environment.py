@@ -41,16 +41,75 @@ assert [os.wait()[1] for _ in range(4)] == [0] * 4
 assert client.get(account).version == 500
 """
 
+LATE_PROGRAM = """
+import atexit, sys, threading
+
+def read():
+    print(client.get(account))
+
+atexit.register(read)
+import twinrun
+
+url, token, account = sys.argv[1:]
+client = twinrun.Client(url, token)
+threading.Thread(target=lambda: (threading.main_thread().join(), read())).start()
+"""
+
+REUSED_ID_PROGRAM = """
+import os, sys, twinrun
+
+url, token, account = sys.argv[1:]
+os.getpid = lambda: 7
+client = twinrun.Client(url, token)
+client.get(account)
+if os.fork():
+    os.wait()
+else:
+    import signal
+    signal.alarm(60)
+print(client.get(account))
+"""
+
+FORK_IN_LOOKUP_PROGRAM = """
+import os, socket, sys, threading, time, twinrun, twinrun._resolver
+
+url, token, account = sys.argv[1:]
+twinrun._resolver.LONGEST_FORK_DELAY_S = 60
+look_up, library_lock, has_begun = socket.getaddrinfo, threading.Lock(), threading.Event()
+
+def look_up_slowly(*arguments):
+    with library_lock:
+        has_begun.set()
+        time.sleep(0.5)
+        return look_up(*arguments)
+
+socket.getaddrinfo = look_up_slowly
+client = twinrun.Client(url, token)
+threading.Thread(target=lambda: print(client.get(account), flush=True)).start()
+has_begun.wait()
+if os.fork():
+    os.wait()
+else:
+    os.write(1, f"{client.get(account)}\\n".encode())
+    os._exit(0)
+"""
+
 
 @pytest.fixture
-def https_urls(proxies: Proxies, tmp_path: Path) -> list[str]:
-    """Their certificate signs itself, and is in `ca.pem`."""
-    key = "-newkey ec -pkeyopt ec_paramgen_curve:prime256v1 -nodes -keyout key.pem"
-    certify = f"openssl req -x509 {key} -subj /CN=keeper -addext subjectAltName=IP:127.0.0.1"
-    subprocess.run([*certify.split(), "-out", "ca.pem"], cwd=tmp_path, check=True)
-    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-    tls.load_cert_chain(tmp_path / "ca.pem", tmp_path / "key.pem")
+def https_urls(proxies: Proxies, tls: ssl.SSLContext) -> list[str]:
     return proxies.faulty(tls=tls)
+
+
+@pytest.mark.parametrize(
+    "program",
+    [LATE_PROGRAM, REUSED_ID_PROGRAM, FORK_IN_LOOKUP_PROGRAM],
+    ids=["after the main thread", "with an ancestor's ID", "forked during a lookup"],
+)
+def test_calls_work_at_any_point_of_a_process_s_life(program: str, account: str) -> None:
+    url = URLS[-1].replace("127.0.0.1", "localhost")
+    command = [sys.executable, "-W", "ignore::DeprecationWarning", "-c", program]
+    ended = subprocess.run([*command, url, TOKEN, account], capture_output=True, timeout=120)
+    assert (ended.stderr.decode(), ended.stdout.count(b"None")) == ("", 2)
 
 
 def test_forked_processes_use_sockets_of_their_own_and_read_their_writes(account: str) -> None:

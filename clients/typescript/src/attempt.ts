@@ -4,13 +4,14 @@ import type { IncomingHttpHeaders } from 'node:http';
 
 import type { Dispatcher } from 'undici';
 
+import type { Connection, Waiter } from './connections.js';
 import { isAnswerTo, requestHeaders } from './digests.js';
 import { decode } from './json.js';
 import type { Keeper } from './keepers.js';
 import type { Answer, Operation } from './operations.js';
 
 /** A connection that is silent for this long, beyond the wait that was asked for, is given up. */
-const GRACE_MS = 2000;
+export const GRACE_MS = 2000;
 /** What a web server that is no keeper answers to the API's paths. */
 const STRANGERS_STATUSES = [301, 302, 303, 307, 308, 404, 405, 501];
 /** The codes of an unknown host, a port that does not speak TLS, and a certificate that is not trusted. */
@@ -28,16 +29,30 @@ export interface Failure {
 
 export type Ending = { answer: Answer } | Failure;
 
-export class Attempt implements Dispatcher.DispatchHandler {
+/** It queues for a connection, and its owner calls `send` from `onAdmission`. */
+export class Attempt implements Dispatcher.DispatchHandler, Waiter {
+  isWithdrawn = false;
+  #connection?: Connection;
   #sent: Record<string, string> = {};
-  #controller?: Dispatcher.DispatchController;
+  #isWritten = false;
+  #isReleased = false;
   #isWrite = false;
-  #isWithdrawn = false;
+  /** When a withdrawn attempt stops reading an answer that trickles. */
+  #givenUpAt = Infinity;
   #status = 0;
   #headers: IncomingHttpHeaders = {};
   readonly #pieces: Buffer[] = [];
 
-  constructor(readonly keeper: Keeper, private readonly onEnd: (ending: Ending) => void) {}
+  constructor(readonly keeper: Keeper, readonly staleAt: number, private readonly onAdmission: () => void, private readonly onEnd: (ending: Ending) => void) {}
+
+  get isQueued(): boolean {
+    return this.#connection === undefined;
+  }
+
+  admit(connection: Connection): void {
+    this.#connection = connection;
+    this.onAdmission();
+  }
 
   /** The keeper may hold the request for `waitMs`. */
   send(operation: Operation, authorization: string, waitMs: number): void {
@@ -52,36 +67,49 @@ export class Attempt implements Dispatcher.DispatchHandler {
     // Each character of a header is written as one byte, and a key is UTF-8.
     if (key !== undefined) headers['idempotency-key'] = Buffer.from(key).toString('latin1');
     const silenceMs = Math.ceil(waitMs) + GRACE_MS;
-    this.keeper.pool.dispatch({ method, path: this.keeper.prefix + target, headers, body, headersTimeout: silenceMs, bodyTimeout: silenceMs }, this);
+    this.#givenUpAt = performance.now() + silenceMs;
+    this.#connection?.client.dispatch({ method, path: this.keeper.prefix + target, headers, body, headersTimeout: silenceMs, bodyTimeout: silenceMs }, this);
   }
 
-  /** Closes the connection, or keeps the request from being written. `onEnd` is not called after this. */
+  /**
+   * `onEnd` is not called after this, and a request that is not written yet never is. One that is
+   * under way may finish, as ending it would cost its connection, but it keeps no process alive.
+   */
   withdraw(): void {
-    this.#isWithdrawn = true;
-    this.#controller?.abort(WITHDRAWN);
+    this.isWithdrawn = true;
+    this.#connection?.socket?.unref();
   }
 
   onRequestStart(controller: Dispatcher.DispatchController): void {
-    this.#controller = controller;
-    if (this.#isWithdrawn) controller.abort(WITHDRAWN);
+    this.#isWritten = true;
+    if (this.isWithdrawn) controller.abort(WITHDRAWN);
   }
 
   onResponseStart(_: unknown, status: number, headers: IncomingHttpHeaders): void {
     [this.#status, this.#headers] = [status, headers];
   }
 
-  onResponseData(_: unknown, piece: Buffer): void {
+  onResponseData(controller: Dispatcher.DispatchController, piece: Buffer): void {
     this.#pieces.push(piece);
     this.keeper.heardAt = performance.now();
+    if (this.isWithdrawn && this.keeper.heardAt > this.#givenUpAt) controller.abort(WITHDRAWN);
   }
 
   onResponseEnd(): void {
-    if (!this.#isWithdrawn) this.onEnd(this.#judge(Buffer.concat(this.#pieces)));
+    this.#release();
+    if (!this.isWithdrawn) this.onEnd(this.#judge(Buffer.concat(this.#pieces)));
   }
 
   onResponseError(_: unknown, { message, code = '' }: NodeJS.ErrnoException): void {
-    const mayHaveRun = this.#controller !== undefined;
-    if (!this.#isWithdrawn) this.onEnd({ why: message || code, mayHaveRun, isWrongUrl: !mayHaveRun && WRONG_URL.test(code) });
+    this.#release();
+    const mayHaveRun = this.#isWritten;
+    if (!this.isWithdrawn) this.onEnd({ why: message || code, mayHaveRun, isWrongUrl: !mayHaveRun && WRONG_URL.test(code) });
+  }
+
+  /** undici reports an error after the end, if reading the answer has thrown. */
+  #release(): void {
+    if (this.#connection && !this.#isReleased) this.keeper.connections.release(this.#connection);
+    this.#isReleased = true;
   }
 
   #judge(body: Buffer): Ending {

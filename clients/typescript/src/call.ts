@@ -2,7 +2,7 @@
 
 import { addAbortListener, setMaxListeners } from 'node:events';
 
-import { Attempt, type Ending, type Failure } from './attempt.js';
+import { Attempt, type Ending, type Failure, GRACE_MS } from './attempt.js';
 import { Misconfigured, Unavailable } from './errors.js';
 import type { Keeper, Keepers } from './keepers.js';
 import type { Answer, Operation } from './operations.js';
@@ -25,6 +25,7 @@ const FINAL_CODES = ['bounced', 'cancelled', 'declined', 'diverged', 'handler_fa
 export class Call {
   readonly #deadline: number;
   readonly #silenceMs: number;
+  readonly #latestHedgeMs: number;
   readonly #first: Keeper;
   #next: Keeper;
   #open: Attempt[] = [];
@@ -40,6 +41,7 @@ export class Call {
     if (!(timeoutMs > 0)) throw new RangeError(`a timeout is a positive number of milliseconds, and not ${timeoutMs}`);
     this.#deadline = performance.now() + timeoutMs;
     this.#silenceMs = Math.min(SILENCE_MS, timeoutMs / 4);
+    this.#latestHedgeMs = Math.min(LATEST_HEDGE_MS, timeoutMs / 2);
     this.#first = this.#next = keepers.current;
   }
 
@@ -64,15 +66,27 @@ export class Call {
   #send(): void {
     const [now, keeper] = [performance.now(), this.#freeKeeper()];
     if (!keeper || now >= this.#deadline) return this.#awaitDeadline();
-    // The keeper's wait ends before the deadline, so that it can still say what it knows. A poll
-    // leaves time for polls of other keepers.
-    const { isPoll } = this.operation;
-    const waitMs = Math.min(WAIT_MS, (this.#deadline - now) * (isPoll ? 0.3 : 0.9));
-    const attempt: Attempt = new Attempt(keeper, (ending) => this.#note(attempt, ending));
+    const staleAt = this.#deadline - this.timeoutMs / 2;
+    const attempt: Attempt = new Attempt(keeper, staleAt, () => this.#begin(attempt), (ending) => this.#note(attempt, ending));
     this.#mayHaveRun += 1;
     this.#next = this.keepers.after(keeper);
     this.#open.push(attempt);
-    this.#hedgeLater(keeper, isPoll ? now + waitMs : now, now);
+    keeper.connections.enqueue(attempt);
+    if (attempt.isQueued && !attempt.isWithdrawn) this.#hedgeFromQueue(keeper, now, now);
+  }
+
+  #begin(attempt: Attempt): void {
+    // Of the attempts that queue together, only the first to get a connection is sent.
+    for (const other of this.#open.filter((it) => it.isQueued)) {
+      other.withdraw();
+      this.#mayHaveRun -= 1;
+    }
+    this.#open = this.#open.filter((it) => !it.isQueued);
+    // The keeper's wait ends before the deadline, so that it can still say what it knows. A poll
+    // leaves time for polls of other keepers.
+    const [now, { isPoll }] = [performance.now(), this.operation];
+    const waitMs = Math.min(WAIT_MS, Math.max(this.#deadline - now, 0) * (isPoll ? 0.3 : 0.9));
+    this.#hedgeLater(attempt.keeper, isPoll ? now + waitMs : now, now);
     attempt.send(this.operation, this.keepers.authorization, waitMs);
   }
 
@@ -85,11 +99,19 @@ export class Call {
     return this.#open.length === 1 ? keeper : undefined;
   }
 
+  /** Time in the client's own queue is no reason to pass a keeper that answers other calls. */
+  #hedgeFromQueue(keeper: Keeper, queuedAt: number, now: number): void {
+    const at = Math.max(queuedAt, keeper.heardAt) + this.#silenceMs;
+    if (at <= now) return this.#send();
+    // The checks grow rarer, or those of a long queue would take all the client's time.
+    const checkAt = Math.max(at, now + Math.min(now - queuedAt, this.#latestHedgeMs));
+    this.#wake(checkAt, now, () => this.#hedgeFromQueue(keeper, queuedAt, performance.now()));
+  }
+
   #hedgeLater(keeper: Keeper, dueAt: number, now: number): void {
-    const at = Math.min(
-      Math.max(dueAt, keeper.heardAt) + this.#silenceMs,
-      dueAt + Math.min(LATEST_HEDGE_MS, this.timeoutMs / 2),
-    );
+    // While calls queue for connections, hedges of slow calls would only make more calls slow.
+    const latest = dueAt + (keeper.connections.hasBacklog ? WAIT_MS + GRACE_MS : this.#latestHedgeMs);
+    const at = Math.min(Math.max(dueAt, keeper.heardAt) + this.#silenceMs, latest);
     if (at <= now) this.#send();
     else this.#wake(at, now, () => this.#hedgeLater(keeper, dueAt, performance.now()));
   }

@@ -1,17 +1,12 @@
 // A client's connections, and what it has learnt of each keeper.
 
 import { readFileSync } from 'node:fs';
+import { createSecureContext, type SecureContext } from 'node:tls';
 
-import { Pool } from 'undici';
-
-/** Each open call needs a connection. Further calls wait for one, within their deadlines. */
-const CONNECTIONS_PER_KEEPER = 512;
-/** It is below the idle time of keepers and of common load balancers. */
-const IDLE_MS = 30_000;
-const CONNECT_MS = 5000;
+import { Connections } from './connections.js';
 
 export class Keeper {
-  readonly pool: Pool;
+  readonly connections: Connections;
   /** The URL's own path, which a proxy takes off. */
   readonly prefix: string;
   /** When it last sent anything to any call, by `performance.now()`. */
@@ -19,13 +14,13 @@ export class Keeper {
   /** Whether a keeper's answer has ever come from this URL. */
   hasAnswered = false;
 
-  constructor(readonly url: string, ca: string | undefined) {
+  constructor(readonly url: string, trust: SecureContext) {
     const parsed = URL.parse(url);
     if (!parsed || !/^https?:$/.test(parsed.protocol) || parsed.username || /[?#]/.test(url)) {
       throw new RangeError('a keeper\'s URL has no user or query, as in "https://keeper-0:7480"');
     }
     this.prefix = parsed.pathname.replace(/\/+$/, '');
-    this.pool = new Pool(parsed.origin, { connections: CONNECTIONS_PER_KEEPER, keepAliveTimeout: IDLE_MS, connect: { ca, timeout: CONNECT_MS } });
+    this.connections = new Connections(parsed.origin, trust);
   }
 }
 
@@ -39,8 +34,9 @@ export class Keepers {
     // The HTTP library would quote a malformed token in its error. `trim` also drops a byte order mark.
     if (!/^[!-~]+$/.test(token.trim())) throw new RangeError('the token is empty, or has characters that no token has');
     this.authorization = `Bearer ${token.trim()}`;
-    const pem = ca === undefined ? undefined : readAuthority(ca);
-    this.all = [...new Set(urls)].map((url) => new Keeper(url, pem));
+    // Node.js would otherwise build a context for each connection.
+    const trust = createSecureContext({ ca: ca === undefined ? undefined : readAuthority(ca) });
+    this.all = [...new Set(urls)].map((url) => new Keeper(url, trust));
     const any = this.all[Math.floor(Math.random() * this.all.length)];
     if (!any) throw new RangeError('give one or more keepers\' URLs, such as "https://keeper-0:7480"');
     this.current = any;

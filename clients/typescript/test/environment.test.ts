@@ -1,20 +1,16 @@
 // Settings that are wrong or unusual.
 
 import assert from 'node:assert/strict';
-import { execFileSync } from 'node:child_process';
 import { readFileSync, writeFileSync } from 'node:fs';
 import { test, type TestContext } from 'node:test';
 
 import { Client, Misconfigured } from 'twinrun';
 
+import { ca, tls } from './certificate.js';
 import { newAccount, token, urls } from './cluster.js';
 import { faulty } from './proxy.js';
 
-const openssl = 'req -x509 -newkey ec -pkeyopt ec_paramgen_curve:prime256v1 -nodes -keyout - -subj /CN=keeper -addext subjectAltName=IP:127.0.0.1';
-const pem = execFileSync('openssl', openssl.split(' '), { encoding: 'utf8', stdio: 'pipe' });
-/** The certificate signs itself. */
-const ca = pem.slice(pem.indexOf('-----BEGIN CERTIFICATE'));
-const httpsUrls = (t: TestContext) => faulty(t, [], { key: pem, cert: ca });
+const httpsUrls = (t: TestContext) => faulty(t, [], tls);
 
 const deposit = (client: Client) => client.invoke(newAccount(), 'deposit', { amount: 1 }, { key: 'k', timeoutMs: 5000 });
 

@@ -1,19 +1,25 @@
 """Sends one request to one keeper, and says what came of it."""
 
+import asyncio
 import json
+import math
 import socket
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import aiohttp
 from yarl import URL
 
 from . import _digests
+from ._connections import Ticket
 from ._keepers import Keeper
 from ._operations import Answer, Operation
-from ._pool import Pool
+from ._pool import Pool, Withdrawn, current_ticket
 
 # What a web server that is no keeper answers to the API's paths.
 STRANGERS_STATUSES = (301, 302, 303, 307, 308, 404, 405, 501)
+# An attempt that is this late with its next byte is given up.
+GRACE_S = 2.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -27,34 +33,100 @@ class Failure:
     """Whether the URL leads to no keeper that the client trusts, which no resend will change."""
 
 
-@dataclass(eq=False, slots=True)
-class Attempt:
-    keeper: Keeper
-    wait: float
-    """How long the keeper may hold the request."""
-    due_at: float
-    """When the next byte of the answer is due, by the event loop's clock."""
+NO_ANSWER = Failure("no answer in time", may_have_run=True)
 
-    async def send(self, operation: Operation[object], pool: Pool) -> Answer | Failure:
+
+class Attempt:
+    """It queues for a connection, and its owner calls `start` once it has been admitted."""
+
+    def __init__(
+        self, keeper: Keeper, pool: Pool, stale_at: float, on_admission: Callable[["Attempt"], None]
+    ) -> None:
+        self.keeper, self._pool = keeper, pool
+        self.due_at = math.inf
+        """When the next byte of the answer is due, by the event loop's clock."""
+        self._ticket = Ticket(pool.connections[keeper.url], stale_at, lambda: on_admission(self))
+        self._task: asyncio.Task[None] | None = None
+        self._expiry: asyncio.TimerHandle | None = None
+        self._is_reusable = False
+
+    @property
+    def is_queued(self) -> bool:
+        return self._task is None
+
+    def enqueue(self) -> None:
+        self._ticket.connections.enqueue(self._ticket)
+
+    def start(
+        self,
+        operation: Operation[object],
+        wait: float,
+        on_end: Callable[["Attempt", Answer | Failure], None],
+    ) -> None:
+        """The keeper may hold the request for `wait` seconds."""
+        self.due_at = self._pool.loop.time() + wait
+        self._on_end = on_end
+        self._task = self._pool.loop.create_task(self._run(operation, wait))
+        self._task.add_done_callback(self._note_cancellation)
+        self._pool.tasks.add(self._task)
+
+    def withdraw(self) -> None:
+        """`on_end` is not called after this, and a request that is not written yet never is.
+
+        One that is under way may finish, as ending it would cost its connection.
+        """
+        self._ticket.withdraw()
+        if self._task is not None:
+            self._expiry = self._pool.loop.call_at(self.due_at + GRACE_S, self._task.cancel)
+
+    async def _run(self, operation: Operation[object], wait: float) -> None:
+        current_ticket.set(self._ticket)
+        outcome: Answer | Failure = NO_ANSWER
+        try:
+            outcome = await self._send(operation, wait)
+        except Withdrawn:
+            self._is_reusable = True
+        except Exception as error:
+            # Whatever it is, it says nothing of the call's other attempts.
+            outcome = _broken(error)
+        self._finish(outcome)
+
+    def _note_cancellation(self, task: asyncio.Task[None]) -> None:
+        if task.cancelled():
+            self._finish(NO_ANSWER)
+
+    def _finish(self, outcome: Answer | Failure) -> None:
+        if self._task is not None:
+            self._task.remove_done_callback(self._note_cancellation)
+            self._pool.tasks.discard(self._task)
+        if self._expiry is not None:
+            self._expiry.cancel()
+        # The call hears first, so that the connection does not go to a hedge that it would drop.
+        try:
+            if not self._ticket.is_withdrawn:
+                self._on_end(self, outcome)
+        finally:
+            self._ticket.connections.release(self._ticket, self._is_reusable)
+
+    async def _send(self, operation: Operation[object], wait: float) -> Answer | Failure:
+        pool = self._pool
         headers = _digests.request_headers(operation, pool.nonce())
         if operation.waits:
-            headers["prefer"] = f"wait={self.wait:.3f}"
+            headers["prefer"] = f"wait={wait:.3f}"
         if operation.key is not None:
             headers["idempotency-key"] = operation.key
         url, pieces = URL(self.keeper.url + operation.target, encoded=True), []
-        try:
-            async with pool.session.request(
-                operation.method,
-                url,
-                headers=headers,
-                data=operation.body or None,
-                allow_redirects=False,
-            ) as response:
-                while not response.content.at_eof():
-                    pieces.append(await response.content.readany())
-                    self.due_at = self.keeper.heard_at = pool.loop.time()
-        except (aiohttp.ClientError, aiohttp.http.HttpProcessingError, OSError) as error:
-            return _broken(error)
+        async with pool.session.request(
+            operation.method,
+            url,
+            headers=headers,
+            data=operation.body or None,
+            allow_redirects=False,
+        ) as response:
+            while not response.content.at_eof():
+                pieces.append(await response.content.readany())
+                self.due_at = self.keeper.heard_at = pool.loop.time()
+        self._is_reusable = response.headers.get("connection") != "close"
         status, body = response.status, b"".join(pieces)
         if not _digests.is_answer_to(headers, status, response.headers, body):
             return _unbound(self.keeper, response, operation.is_read)

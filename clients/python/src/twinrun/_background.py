@@ -4,10 +4,11 @@ A blocking socket can neither wait for two keepers at once, nor bound the time o
 """
 
 import asyncio
-import os
 import threading
 
-_loops: dict[int, asyncio.AbstractEventLoop] = {}
+from . import _process
+
+_loops: dict[tuple[int, int], asyncio.AbstractEventLoop] = {}
 
 
 def loop() -> asyncio.AbstractEventLoop:
@@ -15,7 +16,7 @@ def loop() -> asyncio.AbstractEventLoop:
 
     It takes no lock, because a fork could copy one while another thread holds it.
     """
-    process = os.getpid()
+    process = _process.identity()
     if process not in _loops:
         new = asyncio.new_event_loop()
         if _loops.setdefault(process, new) is new:

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from time import monotonic
 from typing import Generic
 
-from ._attempt import Attempt, Failure
+from ._attempt import GRACE_S, NO_ANSWER, Attempt, Failure
 from ._errors import Misconfigured, Unavailable
 from ._keepers import Keeper, Keepers
 from ._operations import Answer, Operation, T
@@ -18,13 +18,10 @@ WAIT_S = 3.0
 SILENCE_S = 0.2
 # One that answers other calls gets longer, as hedging would add to the load of a busy cluster.
 LATEST_HEDGE_S = 2.0
-# An attempt that is this late with its next byte makes room for a new one.
-GRACE_S = 2.0
 FIRST_BACKOFF_S = 0.05
 LONGEST_BACKOFF_S = 2.0
 # The problems that hold for a key whatever other attempts do. Any other speaks for one attempt.
 FINAL_CODES = ("bounced", "cancelled", "declined", "diverged", "handler_failed", "key_reused")
-NO_ANSWER = Failure("no answer in time", may_have_run=True)
 
 
 class Call(Generic[T]):
@@ -42,14 +39,14 @@ class Call(Generic[T]):
         self._operation, self._keepers, self._on_end = operation, keepers, on_end
         self._timeout, self._made_at = timeout, monotonic()
         self._silence = min(SILENCE_S, timeout / 4)
-        self._open: dict[Attempt, asyncio.Task[None]] = {}
+        self._latest_hedge = min(LATEST_HEDGE_S, timeout / 2)
+        self._open: list[Attempt] = []
         self._timer: asyncio.TimerHandle | None = None
         self._backoff = FIRST_BACKOFF_S
         self._may_have_run = 0
         """How many attempts may have started the operation."""
         self._failures: dict[Keeper, Failure] = {}
         self._answer: Answer | None = None
-        self._error: Exception | None = None
 
     def start(self) -> None:
         self._loop = asyncio.get_running_loop()
@@ -61,11 +58,9 @@ class Call(Generic[T]):
         if self._timer is not None:
             self._timer.cancel()
         while self._open:
-            self._open.popitem()[1].cancel()
+            self._open.pop().withdraw()
 
     def result(self) -> T:
-        if self._error is not None:
-            raise self._error
         if self._answer is not None:
             return self._operation.decode(self._answer)
         causes = "; ".join(f"{keeper.url}: {it.why}" for keeper, it in self._failures.items())
@@ -81,15 +76,28 @@ class Call(Generic[T]):
         keeper = self._free_keeper() if self._open else self._next
         if keeper is None:
             return self._make_room()
-        # The keeper's wait ends before the deadline, so that it can still say what it knows. A
-        # poll leaves time for polls of other keepers.
-        is_poll = self._operation.is_poll
-        wait = min(WAIT_S, (self._deadline - now) * (0.3 if is_poll else 0.9))
         self._may_have_run += 1
         self._next = self._keepers.after(keeper)
-        attempt = Attempt(keeper, wait, due_at=now + wait)
-        self._open[attempt] = self._loop.create_task(self._run(attempt))
-        self._hedge_later(keeper, due_at=now + wait if is_poll else now)
+        stale_at = self._deadline - self._timeout / 2
+        attempt = Attempt(keeper, self._keepers.pool(self._loop), stale_at, self._begin)
+        self._open.append(attempt)
+        attempt.enqueue()
+        if attempt.is_queued:
+            self._hedge_from_queue(keeper, queued_at=now)
+
+    def _begin(self, attempt: Attempt) -> None:
+        # Of the attempts that queue together, only the first to get a connection is sent.
+        for other in [it for it in self._open if it.is_queued and it is not attempt]:
+            self._open.remove(other)
+            other.withdraw()
+            self._may_have_run -= 1
+        # The keeper's wait ends before the deadline, so that it can still say what it knows. A
+        # poll leaves time for polls of other keepers.
+        now, is_poll = self._loop.time(), self._operation.is_poll
+        wait = min(WAIT_S, max(self._deadline - now, 0) * (0.3 if is_poll else 0.9))
+        attempt.start(self._operation, wait, self._note)
+        due_at = now + wait if is_poll else now
+        self._wake(due_at + self._silence, lambda: self._hedge_later(attempt.keeper, due_at))
 
     def _free_keeper(self) -> Keeper | None:
         keeper = self._next
@@ -104,34 +112,34 @@ class Call(Generic[T]):
         latest = min(self._open, key=lambda attempt: attempt.due_at)
         if self._loop.time() < latest.due_at + GRACE_S:
             return self._wake(latest.due_at + GRACE_S, self._send)
-        self._open.pop(latest).cancel()
+        self._open.remove(latest)
+        latest.withdraw()
         self._failures[latest.keeper] = NO_ANSWER
         self._send()
 
+    def _hedge_from_queue(self, keeper: Keeper, queued_at: float) -> None:
+        """Time in the client's own queue is no reason to pass a keeper that answers other calls."""
+        now, at = self._loop.time(), max(queued_at, keeper.heard_at) + self._silence
+        if at <= now:
+            return self._send()
+        # The checks grow rarer, or those of a long queue would take all the client's time.
+        at = max(at, now + min(now - queued_at, self._latest_hedge))
+        self._wake(at, lambda: self._hedge_from_queue(keeper, queued_at))
+
     def _hedge_later(self, keeper: Keeper, due_at: float) -> None:
-        at = min(
-            max(due_at, keeper.heard_at) + self._silence,
-            due_at + min(LATEST_HEDGE_S, self._timeout / 2),
-        )
+        # While calls queue for connections, hedges of slow calls would only make more calls slow.
+        has_backlog = self._keepers.pool(self._loop).connections[keeper.url].has_backlog
+        latest = due_at + (WAIT_S + GRACE_S if has_backlog else self._latest_hedge)
+        at = min(max(due_at, keeper.heard_at) + self._silence, latest)
         if at <= self._loop.time():
             self._send()
         else:
             self._wake(at, lambda: self._hedge_later(keeper, due_at))
 
-    async def _run(self, attempt: Attempt) -> None:
-        outcome: Answer | Failure | Exception
-        try:
-            outcome = await attempt.send(self._operation, self._keepers.pool(self._loop))
-        except Exception as error:
-            # Nobody awaits this task, so the error would be lost.
-            outcome = error
-        if self._open.pop(attempt, None) is None:
-            return
+    def _note(self, attempt: Attempt, outcome: Answer | Failure) -> None:
+        self._open.remove(attempt)
         keeper = attempt.keeper
-        if isinstance(outcome, Exception):
-            self._error = outcome
-            self._end()
-        elif isinstance(outcome, Failure):
+        if isinstance(outcome, Failure):
             self._note_failure(keeper, outcome)
         elif self._operation.is_read or outcome.get("code") in (None, *FINAL_CODES):
             self._note_answer(keeper, outcome)

@@ -9,6 +9,7 @@ from typing import Any, Self, overload
 
 from . import _background, _operations
 from ._call import Call
+from ._errors import Unavailable
 from ._handler import Handler, Input
 from ._keepers import Keepers
 from ._operations import Key, Operation, Order, Since, T
@@ -16,6 +17,8 @@ from ._results import Changes, Commit, Committed, Result, State
 
 TIMEOUT_S = 30.0
 PAGE_SIZE = 1000
+# A call keeps its own deadline. One that is this late has an event loop that no longer runs.
+STALL_S = 5.0
 
 
 class _Settings:
@@ -140,10 +143,12 @@ class Client(_Settings):
         # A bare lock is the cheapest way for one thread to wait for another.
         loop, running = _background.loop(), threading.Lock()
         running.acquire()
-        call = Call(operation, self._keepers, self._timeout_or_default(timeout), running.release)
+        timeout = self._timeout_or_default(timeout)
+        call = Call(operation, self._keepers, timeout, running.release)
         loop.call_soon_threadsafe(call.start)
         try:
-            running.acquire()
+            if not running.acquire(timeout=min(timeout + STALL_S, threading.TIMEOUT_MAX)):
+                raise Unavailable("the outcome is unknown: the client's thread has stalled")
         except BaseException:
             loop.call_soon_threadsafe(call.stop)
             raise

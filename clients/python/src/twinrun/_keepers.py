@@ -59,7 +59,7 @@ class Keepers:
     async def close(self) -> None:
         pool, self._pool = self._pool, None
         if pool is not None and pool.loop is asyncio.get_running_loop():
-            await pool.session.close()
+            await pool.close()
 
 
 def _checked_url(text: str) -> str:

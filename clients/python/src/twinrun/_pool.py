@@ -3,17 +3,46 @@
 import asyncio
 import ctypes
 import itertools
-import os
 import secrets
 import ssl
 import weakref
+from collections import defaultdict
+from contextvars import ContextVar
+from typing import Any
 
 import aiohttp
+from aiohttp.client_proto import ResponseHandler
+from aiohttp.connector import Connection
 
-# Each open call needs a connection. Further calls wait for one, within their deadlines.
-CONNECTIONS_PER_KEEPER = 512
+from . import _process
+from ._connections import Connections, Ticket
+from ._resolver import Resolver
+
 # It is below the idle time of keepers and of common load balancers.
 IDLE_S = 30.0
+
+# That of the attempt which the current task makes.
+current_ticket: ContextVar[Ticket] = ContextVar("ticket")
+
+
+class Withdrawn(Exception):
+    """The call ended while its attempt was connecting. The connection is kept for the next one."""
+
+
+class _Connector(aiohttp.TCPConnector):
+    async def connect(self, *args: Any, **options: Any) -> Connection:
+        connection = await super().connect(*args, **options)
+        ticket = current_ticket.get()
+        ticket.connections.end_handshake(ticket)
+        if ticket.is_withdrawn:
+            connection.release()
+            raise Withdrawn
+        return connection
+
+    async def _create_connection(self, *args: Any, **options: Any) -> ResponseHandler:
+        ticket = current_ticket.get()
+        ticket.connections.begin_handshake(ticket)
+        return await super()._create_connection(*args, **options)
 
 
 class Pool:
@@ -21,13 +50,14 @@ class Pool:
         self, loop: asyncio.AbstractEventLoop, token: str, trust: ssl.SSLContext | None
     ) -> None:
         self.loop = loop
+        self.connections: dict[str, Connections] = defaultdict(lambda: Connections(loop))
+        """By the keeper's URL."""
+        self.tasks: set[asyncio.Task[None]] = set()
+        """Those of all attempts, some of which outlive their calls."""
         # A session ignores `HTTP_PROXY` by default, so the token goes only to the given URLs.
         self.session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(
-                ssl=trust or True,
-                limit=0,
-                limit_per_host=CONNECTIONS_PER_KEEPER,
-                keepalive_timeout=IDLE_S,
+            connector=_Connector(
+                ssl=trust or True, limit=0, keepalive_timeout=IDLE_S, resolver=Resolver()
             ),
             headers={
                 "authorization": f"Bearer {token}",
@@ -41,16 +71,29 @@ class Pool:
             auto_decompress=False,
         )
         self._name, self._requests = secrets.token_hex(12), itertools.count()
-        weakref.finalize(self, _release, self.session, loop, os.getpid())
+        # A forked process shares the sockets and the poller with its parent. The session's
+        # destructor would take them from the parent too, so it must not run there, even at exit.
+        ctypes.pythonapi.Py_IncRef(ctypes.py_object(self.session))
+        release = weakref.finalize(self, _release, self.session, loop, _process.identity())
+        # The program's own `atexit` functions may still make calls.
+        release.atexit = False
 
     def nonce(self) -> str:
         return f"{self._name}-{next(self._requests)}"
 
+    async def close(self) -> None:
+        for connections in self.connections.values():
+            connections.close()
+        for task in self.tasks:
+            task.cancel()
+        await self.session.close()
+        await asyncio.gather(*self.tasks, return_exceptions=True)
 
-def _release(session: aiohttp.ClientSession, loop: asyncio.AbstractEventLoop, owner: int) -> None:
-    if os.getpid() != owner:
-        # A forked process shares the sockets and the poller with its parent. The session's
-        # destructor would take them from the parent too, so it must not run, even at exit.
-        ctypes.pythonapi.Py_IncRef(ctypes.py_object(session))
-    elif loop.is_running() and not session.closed:
-        asyncio.run_coroutine_threadsafe(session.close(), loop)
+
+def _release(
+    session: aiohttp.ClientSession, loop: asyncio.AbstractEventLoop, owner: tuple[int, int]
+) -> None:
+    if _process.identity() == owner:
+        ctypes.pythonapi.Py_DecRef(ctypes.py_object(session))
+        if loop.is_running() and not session.closed:
+            asyncio.run_coroutine_threadsafe(session.close(), loop)
