@@ -16,6 +16,8 @@ pub struct Row {
     pub note: String,
 }
 
+const LAST_ROW: &str = "end";
+
 /// A row, and the number of the line on which it starts.
 type Numbered = (u64, Row);
 
@@ -62,19 +64,36 @@ fn delimited(text: &str) -> anyhow::Result<Vec<Numbered>> {
     let line = |record: &StringRecord| record.position().map_or(0, csv::Position::line);
     for delimiter in *b",;\t|" {
         let mut format = csv::ReaderBuilder::new();
-        format.delimiter(delimiter).has_headers(false).flexible(true).trim(csv::Trim::All);
+        format.delimiter(delimiter).has_headers(false).flexible(true);
+        // The reader lets the text's end close a quote. An open one swallows this extra row too.
+        let text = format!("{text}\n{LAST_ROW}");
         let records = format.from_reader(text.as_bytes()).into_records();
-        let records = records.collect::<Result<Vec<_>, _>>()?;
+        let mut records = records.collect::<Result<Vec<_>, _>>()?;
+        let is_closed =
+            records.pop_if(|last| last.as_slice() == LAST_ROW && last.len() == 1).is_some();
+        // Trimming would hide a line break at the start of a cell.
+        let swallowing = records.iter().position(swallows_a_row);
+        let open = swallowing.or(records.len().checked_sub(1).filter(|_| !is_closed));
+        let open = open.map(|at| line(&records[at]));
+        records.iter_mut().for_each(StringRecord::trim);
         for (at, header) in records.iter().enumerate() {
             let Some(columns) = Columns::of(header)? else { continue };
             if let Some(stray) = records[..at].iter().find(|it| it.iter().any(holds_a_key)) {
                 bail!("line {}: an effect stands above the header row", line(stray));
+            }
+            if let Some(line) = open {
+                bail!("line {line}: a cell runs on, as a double quote is not closed");
             }
             let rows = records[at + 1..].iter().filter(|it| !it.as_slice().is_empty());
             return rows.map(|record| numbered(line(record), columns.row(record))).collect();
         }
     }
     bail!("expected a header row with `key` and `performed`, or a JSON object on the first line")
+}
+
+/// A stray quote may be closed by another, some rows further down.
+fn swallows_a_row(record: &StringRecord) -> bool {
+    record.iter().any(|cell| cell.split(['\r', '\n']).skip(1).any(holds_a_key))
 }
 
 fn holds_a_key(text: &str) -> bool {
@@ -108,10 +127,7 @@ impl Columns {
         let overflows = record.iter().skip(self.width).any(|cell| !cell.is_empty());
         ensure!(!overflows, "it has more cells than the header: put the note in double quotes");
         let cell = |at| record.get(at).unwrap_or_default();
-        let note = self.note.map_or("", cell);
-        let swallowed = note.lines().skip(1).any(holds_a_key);
-        ensure!(!swallowed, "its note runs on into the next row: a double quote is not closed");
-        Row::new(cell(self.key), cell(self.performed), note)
+        Row::new(cell(self.key), cell(self.performed), self.note.map_or("", cell))
     }
 }
 
@@ -160,13 +176,29 @@ mod tests {
     }
 
     #[test]
+    fn an_open_quote_in_any_column_refuses_the_file() {
+        for text in [
+            format!("key,performed,payee\n{A},true,\"The Old Mill\n{B},false,Ann\n"),
+            format!("key,performed,payee\r{A},true,\"The Old Mill\r{B},false,Ann\"\r"),
+            format!("key,performed,payee\n{A},true,\"\n{B},false,Ann\"\n"),
+            format!("key,performed,payee\n{A},true,\"The Old Mill\n1.00E+35,false,Ann"),
+            format!("key,performed,\"payee\n{A},true,Ann\n"),
+        ] {
+            let error = parse(&text).unwrap_err().to_string();
+            assert!(error.contains("a double quote is not closed"), "{text:?}: {error}");
+        }
+        let closed = format!("key,performed,payee\n{A},true,\"Mill\nLane\"\n{B},no,5\" nails");
+        assert_eq!(parse(&closed).unwrap().len(), 2);
+    }
+
+    #[test]
     fn a_doubtful_row_is_named_and_never_guessed() {
         for (rows, cause) in [
             (format!("{A},,"), "line 2: `performed` is \"\""),
             (format!("{A},maybe,"), "line 2: `performed` is \"maybe\""),
             (format!("{A},true,\n{A},false,"), "is on line 2 too"),
             (format!("{A},true,paid, late"), "line 2: it has more cells"),
-            (format!("{A},true,\"paid\n{B},false,"), "line 2: its note runs on"),
+            (format!("{A},true,\"paid\n{B},false,"), "line 2: a cell runs on"),
             ("1.00E+35,true,".into(), "line 2: `key` is \"1.00E+35\""),
         ] {
             let error = format!("{:#}", parse(&format!("key,performed,note\n{rows}")).unwrap_err());
