@@ -6,6 +6,7 @@ use twinrun_proto::outcome::Outgoing;
 use twinrun_proto::request::Purpose;
 use twinrun_proto::stream::PendingSend;
 use twinrun_proto::time::WitnessedTime;
+use twinrun_proto::version::Version;
 use twinrun_proto::{Entity, Timestamp};
 
 use super::outbox::{Outbox, first_position};
@@ -33,12 +34,27 @@ impl Timers {
         let cause = cause.map(|it| it.text(from.as_str()));
         // A split brings timers that another shard's entries have set.
         let entry = first_position(cx.entry.shard, cx.entry.shape.shards) + cx.entry.index;
-        let key = TimerKey { due: due.0, set: (entry, self.set) };
+        let set = match cx.entry.version >= Version::THIRD {
+            true => in_key_order(entry, self.set),
+            false => (entry, self.set),
+        };
+        let key = TimerKey { due: due.0, set };
         self.set += 1;
         cx.tables.insert(&key, &Timer { key, from, send, cause });
         cx.output.note(Note::TimerSet(due));
         Ok(())
     }
+}
+
+/// Timers that are due together fire in the order of their keys, which must be the order in which
+/// they were set. But a key holds `set` as two varints, and a varint starts with its lowest 7 bits.
+/// So this reverses those groups of bits, and ends each varint with a 1 that fixes its length.
+fn in_key_order(entry: u64, count: u32) -> (u64, u32) {
+    let reversed = |value: u64, groups: u32| {
+        (0..groups).fold(1, |varint, group| varint << 7 | value >> (7 * group) & 0x7f)
+    };
+    // The first has room for 63 bits. The second has 28, and no entry can set 2^27 timers.
+    (reversed(entry >> 1, 9), reversed((entry & 1) << 27 | u64::from(count), 4) as u32)
 }
 
 /// Posts the sends of timers that are due by `time`.
@@ -65,4 +81,35 @@ pub fn fire(
         cx.output.note(Note::TimerFired);
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use twinrun_proto::outcome::{Commit, Ending};
+
+    use super::*;
+    use crate::rig::{Rig, account, request};
+
+    #[test]
+    fn timers_that_are_due_together_are_listed_in_the_order_in_which_they_were_set() {
+        let (mut rig, ann, mut set) = (Rig::new(), account("ann"), 0..);
+        rig.version = Version::THIRD;
+        for entry in 0..300 {
+            let timer = |number: u32| Outgoing {
+                to: ann.clone(),
+                handler: "note".into(),
+                body: number.to_string().into(),
+                delay: Some(Duration::from_secs(1)),
+                bounce: None,
+            };
+            let sends = set.by_ref().take(if entry == 0 { 300 } else { 1 }).map(timer).collect();
+            let commit = Ending::Commit(Commit { sends, ..rig.commit(&ann) });
+            let turn = rig.turn(&request(&ann, &entry.to_string()).subject, commit);
+            rig.apply(vec![turn]);
+        }
+        let listed = rig.state.tables.all::<TimerKey>().unwrap().map(|timer| timer.send.body);
+        assert_eq!(listed.collect::<Vec<_>>(), Vec::from_iter((0..599).map(|it| it.to_string())));
+    }
 }
