@@ -93,6 +93,8 @@ impl Client {
     }
 
     /// Ends an idempotency key for good, unless its invocation has already logged a step.
+    ///
+    /// Fails with [`Error::Refused`] if the entity's type is known not to exist.
     pub async fn cancel<R: DeserializeOwned>(
         &self,
         entity: &Entity,
@@ -108,6 +110,8 @@ impl Client {
             other => return Err(unexpected(&other)),
         };
         Ok(if matches!(ended, Ok(Ended::Cancelled)) {
+            // The key may have committed on the entity that the caller meant.
+            Box::pin(self.admin().check_type(entity)).await?;
             Cancel::Done
         } else {
             Cancel::TooLate(ended)
@@ -171,6 +175,14 @@ impl Client {
 
     pub(crate) fn watches(&self) -> &crate::admin::Watches {
         &self.driver().watches
+    }
+
+    pub(crate) fn entity_types(&self) -> &crate::admin::EntityTypes {
+        &self.driver().entity_types
+    }
+
+    pub(crate) fn patience(&self) -> Patience {
+        self.patience
     }
 
     fn driver(&self) -> &Driver {

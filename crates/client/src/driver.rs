@@ -17,7 +17,7 @@ use twinrun_proto::client::Call;
 use twinrun_proto::view::View;
 use twinrun_proto::{Moment, NodeId, ShardId};
 
-use crate::admin::Watches;
+use crate::admin::{EntityTypes, Watches};
 use crate::calls::Calls;
 use crate::{Answer, Error, Patience, Question, link};
 
@@ -33,6 +33,7 @@ pub(crate) struct Running(pub Arc<Driver>, AbortHandle);
 pub(crate) struct Driver {
     pub dialer: Dialer,
     pub watches: Watches,
+    pub entity_types: EntityTypes,
     /// The keeper that gave the first view, and the address at which it did.
     pub seed: Option<(NodeId, String)>,
     /// If set, links are kept only to the replicas of this shard.
@@ -61,6 +62,7 @@ impl Running {
         let driver = Arc::new(Driver {
             dialer: dialer.bound_to(view.history),
             watches: Watches::default(),
+            entity_types: EntityTypes::default(),
             seed,
             only,
             epoch: Instant::now(),

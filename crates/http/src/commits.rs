@@ -1,16 +1,22 @@
 //! An entity's history, and the change feed.
 
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
 use hyper::StatusCode;
 use serde::{Deserialize, Serialize};
 use twinrun_client::admin::{CommitPage, CommitReport, FeedCursor, Selection, parse_rfc3339};
-use twinrun_client::{Client, Error};
+use twinrun_client::{Client, Error, Patience};
 use twinrun_proto::{Entity, Timestamp};
 
-use crate::entity_types::EntityTypes;
 use crate::operator::DEFAULT_PAGE;
 use crate::request::Request;
 use crate::response::{self, Response};
 use crate::{Code, Problem};
+
+/// How long the feed waits for a shard's answer. A reader who wants no wait for news must still be
+/// given time for a page, and one who would wait minutes should soon hear that a shard is down.
+const FEED_PATIENCE: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(10);
 
 #[derive(Serialize)]
 struct Page {
@@ -30,17 +36,14 @@ struct PostedCursor {
 
 pub(crate) async fn history(
     client: &Client,
-    types: &EntityTypes,
     entity: &Entity,
     request: Request<'_>,
 ) -> Result<Response, Problem> {
     let (after, before) = (time(&request, "after")?, time(&request, "before")?);
     let selection = Selection { after, before, order: request.query("order")? };
     let (start, limit) = ((request.query("cursor")?, selection), limit(&request)?);
-    let page = client.admin().history(entity, start, limit).await.map_err(Problem::of_cursor)?;
-    if page.commits.is_empty() && page.next.is_none() {
-        types.check(client, entity).await?;
-    }
+    let admin = client.with_patience(Patience::insisting(request.wait())).admin();
+    let page = admin.history(entity, start, limit).await.map_err(Problem::of_cursor)?;
     Ok(show(page.next.as_ref().map(ToString::to_string), page))
 }
 
@@ -57,8 +60,9 @@ pub(crate) async fn changes(
     let (since, kind) = (request.query::<String>("since")?, request.query::<String>("type")?);
     let cursor = FeedCursor::chosen(cursor, since.as_deref(), kind.as_deref())?;
     let wait = request.preferred_wait().unwrap_or_default();
-    let (admin, give_up) =
-        (client.admin(), async { _ = tokio::time::timeout(wait, hung_up).await });
+    let give_up = async { _ = tokio::time::timeout(wait, hung_up).await };
+    let patience = request.wait().clamp(*FEED_PATIENCE.start(), *FEED_PATIENCE.end());
+    let admin = client.with_patience(Patience::insisting(patience)).admin();
     let page = admin.changes_until(cursor, limit(&request)?, give_up).await;
     let page = page.map_err(Problem::of_cursor)?;
     Ok(show(Some(page.next.to_string()), page))

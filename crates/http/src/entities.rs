@@ -33,7 +33,10 @@ pub(crate) async fn recall(
     request: Request<'_>,
 ) -> Result<Response, Problem> {
     let ended = client.with_patience(Patience::yielding(request.wait())).recall(entity, key).await;
-    answer(ended.transpose().ok_or_else(|| Problem::unused_key(entity))?)
+    match ended.transpose() {
+        Some(ended) => answer(ended),
+        None => Err(Problem::unless_mistyped(client, entity, Problem::unused_key).await),
+    }
 }
 
 pub(crate) async fn cancel(
@@ -53,8 +56,23 @@ pub(crate) async fn read(
     request: Request<'_>,
 ) -> Result<Response, Problem> {
     let client = client.with_patience(Patience::insisting(request.wait()));
-    let state = client.get::<Json>(entity).await?.ok_or_else(|| Problem::never_written(entity))?;
-    Ok(response::json(StatusCode::OK, &state))
+    match client.get::<Json>(entity).await? {
+        Some(state) => Ok(response::json(StatusCode::OK, &state)),
+        None => Err(Problem::unless_mistyped(&client, entity, Problem::never_written).await),
+    }
+}
+
+impl Problem {
+    /// Why a read found nothing: the entity's type does not exist, or else `absence`.
+    pub async fn unless_mistyped(
+        client: &Client,
+        entity: &Entity,
+        absence: fn(&Entity) -> Self,
+    ) -> Self {
+        // Boxed, so that it does not enlarge the future of every request.
+        let checked = Box::pin(async { client.admin().check_type(entity).await }).await;
+        checked.map_or_else(Self::from, |()| absence(entity))
+    }
 }
 
 fn answer(ended: Result<Ended<Json>, Error>) -> Result<Response, Problem> {

@@ -10,7 +10,6 @@ mod commits;
 mod connection;
 mod dashboard;
 mod entities;
-mod entity_types;
 mod hang_up;
 mod metrics;
 mod openapi;
@@ -32,7 +31,6 @@ use twinrun_proto::NodeId;
 
 pub use crate::budget::{Budgets, Caller, Eviction};
 pub use crate::connection::{IDLE_TIME, serve_until};
-use crate::entity_types::EntityTypes;
 pub use crate::metrics::{Vitals, invocation_answers};
 pub use crate::problem::{Code, Problem};
 use crate::request::Request;
@@ -57,13 +55,12 @@ type ScopeOf = dyn Fn(&str) -> Option<Scope> + Send + Sync;
 pub struct Api {
     client: Client,
     host: Host,
-    types: EntityTypes,
 }
 
 impl Api {
     /// `client` must be allowed everything. The API checks each request's own token.
     pub fn new(client: Client, host: Host) -> Self {
-        Self { client, host, types: EntityTypes::default() }
+        Self { client, host }
     }
 
     async fn respond(
@@ -141,26 +138,18 @@ impl Api {
         request: Request<'_>,
         hung_up: impl Future<Output = ()>,
     ) -> Result<Response, Problem> {
-        let Self { client, types, .. } = self;
+        let client = &self.client;
         match route {
             Route::Invoke(entity, handler) => {
                 entities::invoke(client, entity, &handler, request).await
             }
-            Route::Read(entity) => {
-                let state = entities::read(client, &entity, request).await;
-                types.explain(client, &entity, state).await
-            }
+            Route::Read(entity) => entities::read(client, &entity, request).await,
             Route::Cancel(entity, key) => entities::cancel(client, &entity, &key, request).await,
-            Route::Recall(entity, key) => {
-                let outcome = entities::recall(client, &entity, &key, request).await;
-                types.explain(client, &entity, outcome).await
-            }
+            Route::Recall(entity, key) => entities::recall(client, &entity, &key, request).await,
             Route::Health => self.health(),
             Route::Dashboard(file) => Ok(file.serve()),
             // Boxed, so that the rare requests do not enlarge the future of every request.
-            Route::History(entity) => {
-                Box::pin(commits::history(client, types, &entity, request)).await
-            }
+            Route::History(entity) => Box::pin(commits::history(client, &entity, request)).await,
             Route::Changes { is_posted } => {
                 Box::pin(commits::changes(client, is_posted, request, hung_up)).await
             }

@@ -3,9 +3,10 @@
 use futures_util::FutureExt;
 use hyper::StatusCode;
 use serde::{Deserialize, Deserializer, Serialize};
-use serde_json::{Value, json};
+use serde_json::json;
 use twinrun_client::admin::{
-    Admin, Cursor, Decision, Deployment, PAGE_ITEMS, PolicyReport, ServiceEdit, Signature, policies,
+    Admin, Cursor, Decision, Deployment, Listing, PAGE_ITEMS, PolicyReport, ServiceEdit, Signature,
+    policies,
 };
 use twinrun_client::{Client, Patience};
 use twinrun_handler::author::Wire;
@@ -67,15 +68,22 @@ pub(crate) async fn run(
         }
         Command::Placement(entity) => json!(admin.placement(&entity).await),
         Command::Cluster => {
-            with(admin.cluster().await?, "served_by", client.view().name_of(host.keeper))
+            return Ok(with(
+                admin.cluster().await?,
+                "served_by",
+                client.view().name_of(host.keeper),
+            ));
         }
         Command::Effects => {
             let (cursor, limit) = page(&request)?;
-            admin.effects(effect_state(&request)?, cursor, limit).await?.to_json("effects")
+            return Ok(listed(
+                "effects",
+                admin.effects(effect_state(&request)?, cursor, limit).await?,
+            ));
         }
         Command::Effect(key) => {
             let effect = admin.effect(key).await?;
-            with(&effect, "request", HttpRequest::describe(&effect.request))
+            return Ok(with(&effect, "request", HttpRequest::describe(&effect.request)));
         }
         Command::Settle(key) => {
             let mut decision: Decision = request.json()?;
@@ -88,11 +96,12 @@ pub(crate) async fn run(
         }
         Command::Sends => {
             let (cursor, limit) = page(&request)?;
-            match request.query::<String>("state")?.as_deref() {
-                None | Some("parked") => admin.parked_sends(cursor, limit).await?.to_json("sends"),
-                Some("handled") => admin.handled_sends(cursor, limit).await?.to_json("sends"),
+            let sends = match request.query::<String>("state")?.as_deref() {
+                None | Some("parked") => admin.parked_sends(cursor, limit).await?,
+                Some("handled") => admin.handled_sends(cursor, limit).await?,
                 Some(_) => return Err(Problem::bad_request("`state` must be parked or handled")),
-            }
+            };
+            return Ok(listed("sends", sends));
         }
         Command::Intervene(id, action) => {
             let mut signature: Signature = request.json()?;
@@ -104,7 +113,7 @@ pub(crate) async fn run(
         }
         Command::Timers => {
             let (cursor, limit) = page(&request)?;
-            admin.timers(cursor, limit).await?.to_json("timers")
+            return Ok(listed("timers", admin.timers(cursor, limit).await?));
         }
         Command::PausedHandlers => json!({"paused": admin.view().await?.paused_handlers}),
         Command::PauseHandler(name, is_paused) => {
@@ -170,11 +179,20 @@ async fn issued_at(
     }
 }
 
-/// Adds a field to a report.
-fn with(report: impl Serialize, name: &str, text: String) -> Value {
-    let mut report = json!(report);
-    report[name] = text.into();
-    report
+fn listed(name: &str, listing: Listing<impl Serialize>) -> Response {
+    response::json(StatusCode::OK, &listing.to_json(name))
+}
+
+/// Adds a field to a report. `json!` would round the wide integers in users' JSON.
+fn with(report: impl Serialize, name: &str, text: String) -> Response {
+    #[derive(Serialize)]
+    struct Merged<A, B> {
+        #[serde(flatten)]
+        report: A,
+        #[serde(flatten)]
+        field: B,
+    }
+    response::json(StatusCode::OK, &Merged { report, field: json!({name: text}) })
 }
 
 fn page(request: &Request) -> Result<(Cursor, u32), Problem> {

@@ -9,6 +9,7 @@ use crate::divergence::{Divergence, DivergenceId};
 use crate::effect::{ClaimReport, EffectKey, Settlement};
 use crate::fault::{Fault, FiredFault};
 use crate::order::{Policies, Revision};
+use crate::slots::SlotRange;
 use crate::stream::{PendingSend, SendId};
 use crate::view::Change;
 use crate::{Entity, Name, NodeId, ShardId, Timestamp, commits};
@@ -83,6 +84,8 @@ pub enum ShardAsk {
     WatchFeed(commits::FeedTip),
     /// Answered with `PoliciesLogged`.
     LogPolicies(crate::Sealed<Policies>),
+    /// Which slots the shard holds.
+    Slots,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -148,6 +151,7 @@ pub enum AdminAnswer {
         revision: Revision,
         shards: u16,
     },
+    Slots(Option<SlotRange>),
 }
 
 /// A page may be short, or even empty, and still have a next.
@@ -155,6 +159,8 @@ pub enum AdminAnswer {
 pub struct Page<T> {
     pub items: Vec<T>,
     pub next: Option<Bytes>,
+    /// The slots that the shard held when it answered. The rows of any others have moved.
+    pub owned: Option<SlotRange>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

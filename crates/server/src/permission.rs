@@ -21,9 +21,12 @@ pub(crate) fn check(caller: &Peer, ask: &Ask) -> Result<(), String> {
         Peer::Node(worker) => {
             let is_own_report = matches!(ask, Ask::Admin(admin, _) if matches!(&**admin,
                 AdminAsk::Shard(_, ShardAsk::Report(it)) if it.token.worker == worker.id()));
-            require(is_own_report || matches!(ask, Ask::Subscribe | Ask::Introduce(_)), || {
-                "a worker may only join, and report on its own claims".into()
-            })
+            // By these it finds the shard to which a split has moved a claim.
+            let is_for_slots = matches!(ask, Ask::Admin(admin, ..) if matches!(**admin, AdminAsk::Shard(_, ShardAsk::Slots)));
+            require(
+                is_own_report || is_for_slots || matches!(ask, Ask::Subscribe | Ask::Introduce(_)),
+                || "a worker may only join, and report on its own claims".into(),
+            )
         }
         Peer::Client(has) => {
             let needs = scope_needed(ask);
@@ -48,6 +51,7 @@ fn scope_needed(ask: &Ask) -> Scope {
                 _,
                 ShardAsk::Effects { .. }
                 | ShardAsk::Effect(_)
+                | ShardAsk::Slots
                 | ShardAsk::Past(PastAsk::History(_))
                 | ShardAsk::ParkedSends { .. }
                 | ShardAsk::Interventions { .. }

@@ -1,6 +1,7 @@
 //! The active build's handlers. Only its workers know them.
 
 use futures_util::future::select_ok;
+use twinrun_proto::BuildId;
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, NodeAsk};
 use twinrun_proto::catalog::Catalog;
 use twinrun_proto::view::Role;
@@ -15,8 +16,12 @@ const AT_ONCE: usize = 3;
 impl Admin {
     /// The public handlers of the active build, or `None` if no build is active yet.
     pub async fn catalog(&self) -> Result<Option<Catalog>, Error> {
+        let Some(build) = self.view().await?.builds.active else { return Ok(None) };
+        self.catalog_of(build).await.map(Some)
+    }
+
+    pub(super) async fn catalog_of(&self, build: BuildId) -> Result<Catalog, Error> {
         let (relay, view) = (self.prompt_keeper().await?, self.client.view());
-        let Some(build) = view.builds.active else { return Ok(None) };
         let workers = view.with_role(Role::Worker).filter(|(_, node)| node.build == Some(build));
         let client = self.client.with_patience(Patience::yielding(super::faults::RELAY_TIME));
         let catalog_of = async |worker| {
@@ -31,9 +36,9 @@ impl Admin {
             if let Ok((catalog, _)) =
                 select_ok(some.iter().map(|id| Box::pin(catalog_of(*id)))).await
             {
-                return Ok(Some(catalog));
+                return Ok(catalog);
             }
         }
-        Err(Error::Unavailable(format!("no worker of the active build {build} answers")))
+        Err(Error::Unavailable(format!("no worker of the build {build} answers")))
     }
 }

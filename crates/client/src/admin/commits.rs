@@ -3,9 +3,9 @@
 use serde::Serialize;
 use serde_json::value::RawValue;
 use twinrun_proto::commits::{Cause, PastCommit};
-use twinrun_proto::{Name, Sealed};
+use twinrun_proto::{HistoryId, Name, Sealed};
 
-use super::rfc3339;
+use super::{Admin, rfc3339};
 use crate::Error;
 
 /// A page holds no more events than this, and one more answer's.
@@ -43,6 +43,23 @@ impl<C> CommitPage<C> {
     }
 }
 
+impl Admin {
+    /// Fails with [`Error::NotFound`] if a cursor's timeline is not the cluster's.
+    pub(super) async fn check_timeline(
+        &self,
+        of_cursor: HistoryId,
+        serves: impl Future<Output = Result<impl Sized, Error>>,
+    ) -> Result<(), Error> {
+        if of_cursor == self.client.view().history {
+            return Ok(());
+        }
+        // This client may have only a stray keeper of another timeline to ask. Such a keeper cannot
+        // answer `serves`, which must be a question that goes through a shard's log.
+        serves.await?;
+        Err(Error::NotFound("the cursor is from before a restore, or of another cluster".into()))
+    }
+}
+
 fn report(
     PastCommit { entity, version, at, handler, cause, events }: PastCommit,
 ) -> Result<CommitReport, Error> {
@@ -52,6 +69,10 @@ fn report(
     let origin = cause.and_then(|it| it.origin).map(Name::from);
     let idempotency_key = cause.map(|it| it.idempotency_key.into());
     Ok(CommitReport { entity, version, at: rfc3339(at), handler, origin, idempotency_key, events })
+}
+
+pub(super) fn lost_commits() -> Error {
+    Error::NotFound("commits before the cursor were lost in a recovery".into())
 }
 
 pub(super) fn has_room(commits: &[PastCommit], limit: u32) -> bool {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
+use serde_json::value::RawValue;
 use twinrun_proto::admin::{AdminAnswer, EffectInfo, EffectState, Page, ShardAsk};
 use twinrun_proto::effect::{ClaimReport, EffectKey, Settlement};
 use twinrun_proto::view::View;
@@ -25,7 +25,7 @@ pub struct EffectReport {
     pub claimed_by: Option<String>,
     /// Why it is in this state.
     pub detail: String,
-    pub memo: Value,
+    pub memo: Box<RawValue>,
     /// In the service's own encoding. Lists leave it empty.
     #[serde(skip)]
     pub request: Bytes,
@@ -171,11 +171,16 @@ impl EffectReport {
     }
 }
 
-/// An item must be listed even if its JSON cannot be read.
-pub(super) fn shown(json: &[u8]) -> Value {
+/// Users' JSON stays text, so that no number is rounded. An item must be listed even if its JSON
+/// cannot be read.
+pub(super) fn shown(json: &[u8]) -> Box<RawValue> {
     serde_json::from_slice(json).unwrap_or_default()
 }
 
 pub(super) fn map<A, B>(page: Page<A>, convert: impl FnMut(A) -> B) -> Page<B> {
-    Page { items: page.items.into_iter().map(convert).collect(), next: page.next }
+    Page {
+        items: page.items.into_iter().map(convert).collect(),
+        next: page.next,
+        owned: page.owned,
+    }
 }

@@ -11,7 +11,7 @@ use twinrun_proto::commits::{HistoryAsk, HistoryPart, PastAsk, PastCommit};
 use twinrun_proto::{Entity, HistoryId, ShardId, Timestamp, codec};
 
 use super::Admin;
-use super::commits::{CommitPage, has_room, opened};
+use super::commits::{CommitPage, has_room, lost_commits, opened};
 use super::paging::{check_limit, parse_cursor, show_cursor};
 use crate::Error;
 use crate::client::unexpected;
@@ -45,6 +45,22 @@ pub struct HistoryCursor {
     selection: Selection,
     /// Of the next commit.
     version: u64,
+    #[serde(default)]
+    newest: Option<Anchor>,
+}
+
+/// The newest commit that a reader has been given. A recovery that loses commits gives their versions
+/// to new ones, but with other times. While this one stands, so do all before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Anchor {
+    version: u64,
+    at: Timestamp,
+}
+
+impl Anchor {
+    fn of(commit: &PastCommit) -> Self {
+        Self { version: commit.version, at: commit.at }
+    }
 }
 
 /// One page, while it is gathered.
@@ -55,6 +71,7 @@ struct Reading<'a> {
     limit: u32,
     commits: Vec<PastCommit>,
     missing_through: Option<u64>,
+    newest: Option<Anchor>,
 }
 
 impl Admin {
@@ -68,23 +85,31 @@ impl Admin {
         check_limit(limit)?;
         let (history, mut selection) = (self.client.view().history, selection.into());
         if let Some(cursor) = &cursor {
-            cursor.check(entity, history, selection)?;
+            cursor.check(entity, selection)?;
             selection = cursor.selection;
         }
         let order = *selection.order.get_or_insert(Order::NewestFirst);
         let (commits, missing_through) = Default::default();
+        let newest = cursor.as_ref().and_then(|cursor| cursor.newest);
         let mut reading =
-            Reading { admin: self, entity, selection, limit, commits, missing_through };
+            Reading { admin: self, entity, selection, limit, commits, missing_through, newest };
+        if let Some(of_cursor) = cursor.as_ref().and_then(|cursor| cursor.history) {
+            self.check_timeline(of_cursor, reading.ask_shard(u64::MAX, None, 1)).await?;
+        }
         let from = cursor.map(|cursor| cursor.version);
         let next = match order {
             Order::NewestFirst => reading.backwards(from.unwrap_or(u64::MAX)).await?,
             Order::OldestFirst => reading.forwards(from).await?,
         };
+        if reading.commits.is_empty() && next.is_none() {
+            self.check_type(entity).await?;
+        }
         let cursor = |version| HistoryCursor {
             entity: entity.clone(),
             history: Some(history),
             selection,
             version,
+            newest: reading.newest,
         };
         let page = CommitPage::new(reading.commits, next.map(cursor), next.is_some())?;
         Ok(CommitPage { missing_through: reading.missing_through.filter(|it| *it > 0), ..page })
@@ -102,7 +127,7 @@ impl Reading<'_> {
                     return Ok(None);
                 }
                 version = commit.version - 1;
-                self.commits.push(commit);
+                self.give(commit);
             }
             if part.missing_through.is_some() {
                 self.missing_through = part.missing_through;
@@ -118,7 +143,7 @@ impl Reading<'_> {
             Some(version) => version,
             None => self.first_version().await?,
         };
-        let mut window = WINDOW;
+        let (after, mut window) = (self.selection.after.unwrap_or_default(), WINDOW);
         while has_room(&self.commits, self.limit) {
             window = window.min(self.room());
             let through = version.saturating_add(u64::from(window) - 1);
@@ -129,7 +154,15 @@ impl Reading<'_> {
                 continue;
             }
             let is_last = part.commits.first().is_none_or(|newest| newest.version < through);
-            self.commits.extend(part.commits.into_iter().rev().filter(|it| it.version >= version));
+            for commit in part.commits.into_iter().rev().filter(|it| it.version >= version) {
+                if commit.at >= after {
+                    self.give(commit);
+                } else if from.is_none() {
+                    // It was made after the first version was chosen, so the history had nothing
+                    // in the period when the request arrived.
+                    return Ok(None);
+                }
+            }
             if is_last {
                 return Ok(None);
             }
@@ -151,7 +184,29 @@ impl Reading<'_> {
         self.limit - self.commits.len() as u32
     }
 
+    fn give(&mut self, commit: PastCommit) {
+        self.newest = self.newest.max(Some(Anchor::of(&commit)));
+        self.commits.push(commit);
+    }
+
+    /// The anchor is checked second, so that it also shows a loss between the two questions.
     async fn ask(
+        &self,
+        through: u64,
+        before: Option<Timestamp>,
+        limit: u32,
+    ) -> Result<HistoryPart, Error> {
+        let part = self.ask_shard(through, before, limit).await?;
+        if let Some(newest) = self.newest {
+            let found = self.ask_shard(newest.version, None, 1).await?.commits;
+            if found.first().map(Anchor::of) != Some(newest) {
+                return Err(lost_commits());
+            }
+        }
+        Ok(part)
+    }
+
+    async fn ask_shard(
         &self,
         through: u64,
         before: Option<Timestamp>,
@@ -178,14 +233,10 @@ impl Reading<'_> {
 
 impl HistoryCursor {
     /// A request may repeat what its cursor selects, or leave it out.
-    fn check(&self, entity: &Entity, history: HistoryId, asked: Selection) -> Result<(), Error> {
+    fn check(&self, entity: &Entity, asked: Selection) -> Result<(), Error> {
         let Selection { after, before, order } = self.selection;
         if self.entity != *entity {
             Err(Error::bad_request("the cursor is of another entity's history"))
-        } else if self.history.is_some_and(|it| it != history) {
-            Err(Error::NotFound(
-                "the cursor is from before a restore, or of another cluster".into(),
-            ))
         } else if (asked.after.or(after), asked.before.or(before), asked.order.or(order))
             != (after, before, order)
         {
@@ -225,13 +276,31 @@ impl FromStr for HistoryCursor {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self, Error> {
-        parse_cursor(text).or_else(|unknown| {
+        // Release 0.3 gave no anchor.
+        let unanchored = |_| {
+            let (entity, history, selection, version) = parse_cursor(text)?;
+            Ok(Self { entity, history, selection, version, newest: None })
+        };
+        parse_cursor(text).or_else(unanchored).or_else(|unknown: Error| {
             // Release 0.2 gave the next commit's version, and the shard and number of its page.
             let (entity, position): (Entity, Bytes) = parse_cursor(text)?;
             let (version, ..): (u64, ShardId, u64) =
                 codec::decode(&position).map_err(|_| unknown)?;
             let selection = Selection { order: Some(Order::NewestFirst), ..Selection::default() };
-            Ok(Self { entity, history: None, selection, version })
+            Ok(Self { entity, history: None, selection, version, newest: None })
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cursor_without_an_anchor_keeps_its_place() {
+        let entity: Entity = "account/ann".parse().unwrap();
+        let text = show_cursor(&(entity, Some(HistoryId(9)), Selection::default(), 7u64));
+        let cursor: HistoryCursor = text.parse().unwrap();
+        assert_eq!((cursor.history, cursor.version, cursor.newest), (Some(HistoryId(9)), 7, None));
     }
 }

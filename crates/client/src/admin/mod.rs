@@ -7,6 +7,7 @@ mod cluster;
 mod commits;
 mod divergences;
 mod effects;
+mod entity_types;
 mod faults;
 mod feed;
 mod history;
@@ -34,6 +35,7 @@ pub use self::cluster::{Cluster, NodeReport, Placement, Recovering, ShardReport,
 pub use self::commits::{CommitPage, CommitReport};
 pub use self::divergences::{Diff, DivergenceList, DivergenceReport};
 pub use self::effects::{Backlog, Decision, EffectReport, SettlementReport};
+pub(crate) use self::entity_types::EntityTypes;
 pub use self::faults::{FaultList, FaultOrder, FaultReport, Reach};
 pub use self::feed::FeedCursor;
 pub(crate) use self::feed::Watches;

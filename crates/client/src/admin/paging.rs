@@ -1,5 +1,6 @@
 //! One listing across all shards, in pages.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
@@ -26,6 +27,9 @@ pub(super) const PAGE_TIME: Duration = Duration::from_secs(2);
 pub struct Cursor {
     shard: u16,
     after: Bytes,
+    /// How many shards there are at least. The next page may be asked of a client with an older view.
+    #[serde(default)]
+    shards: u16,
 }
 
 /// A page may be short and still have a next.
@@ -35,13 +39,23 @@ pub struct Listing<T> {
     pub next: Option<Cursor>,
 }
 
+#[derive(Serialize)]
+struct ShownListing<'a, T> {
+    #[serde(flatten)]
+    items: BTreeMap<&'a str, &'a Vec<T>>,
+    next: Option<String>,
+}
+
 impl<T> Listing<T> {
     /// `{"<name>": [...], "next": ...}`
-    pub fn to_json(&self, name: &str) -> serde_json::Value
+    ///
+    /// It is not a `serde_json::Value`, which would round the wide integers in users' JSON.
+    pub fn to_json<'a>(&'a self, name: &'a str) -> impl Serialize + 'a
     where
         T: Serialize,
     {
-        serde_json::json!({name: self.items, "next": self.next.as_ref().map(Cursor::to_string)})
+        let next = self.next.as_ref().map(Cursor::to_string);
+        ShownListing { items: BTreeMap::from([(name, &self.items)]), next }
     }
 
     /// Follows the cursors to the end.
@@ -70,6 +84,7 @@ impl Admin {
     ) -> Result<Listing<T>, Error> {
         check_limit(limit)?;
         let (start, mut items) = (Instant::now(), Vec::new());
+        self.view_that(|view| view.slots.count() >= cursor.shards).await?;
         // An item that a split moves meanwhile goes to a later shard, and may be listed twice.
         while cursor.shard < self.client.view().slots.count() {
             let room = limit.saturating_sub(items.len() as u32);
@@ -78,10 +93,12 @@ impl Admin {
             }
             let answer = self.ask_shard(ShardId(cursor.shard), ask(cursor.after, room)).await?;
             let page = open(answer).map_err(|other| unexpected(&other))?;
+            let shards =
+                self.view_with_splits(ShardId(cursor.shard), page.owned).await?.slots.count();
             items.extend(page.items);
             cursor = match page.next {
-                Some(after) => Cursor { shard: cursor.shard, after },
-                None => Cursor { shard: cursor.shard + 1, after: Bytes::new() },
+                Some(after) => Cursor { shard: cursor.shard, after, shards },
+                None => Cursor { shard: cursor.shard + 1, after: Bytes::new(), shards },
             };
         }
         Ok(Listing { items, next: None })
@@ -98,7 +115,9 @@ impl std::str::FromStr for Cursor {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self, Error> {
-        parse_cursor(text)
+        // Release 0.3 gave no count of shards.
+        let uncounted = |(shard, after)| Self { shard, after, shards: 0 };
+        parse_cursor(text).or_else(|_| parse_cursor(text).map(uncounted))
     }
 }
 
@@ -118,4 +137,22 @@ pub(super) fn parse_cursor<C: Serialize + DeserializeOwned>(text: &str) -> Resul
     let sealed = codec::decode(&URL_SAFE_NO_PAD.decode(text).unwrap_or_default());
     let cursor = sealed.ok().and_then(Sealed::open);
     cursor.ok_or_else(|| Error::bad_request("the cursor is not the `next` of an earlier page"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_listing_keeps_every_digit_of_a_wide_amount() {
+        let items = vec![crate::admin::effects::shown(br#"{"amount":123456789012345678901}"#)];
+        let text = serde_json::to_string(&Listing { items, next: None }.to_json("timers")).unwrap();
+        assert_eq!(text, r#"{"timers":[{"amount":123456789012345678901}],"next":null}"#);
+    }
+
+    #[test]
+    fn a_cursor_without_a_count_of_shards_keeps_its_place() {
+        let cursor = show_cursor(&(3u16, Bytes::from("key"))).parse();
+        assert_eq!(cursor.ok(), Some(Cursor { shard: 3, after: "key".into(), shards: 0 }));
+    }
 }

@@ -1,7 +1,7 @@
 //! Sends that need an operator, timers, and paused handlers.
 
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
+use serde_json::value::RawValue;
 use twinrun_proto::admin::{
     AdminAnswer, Intervention, InterventionRecord, ParkedSend, SendAction, ShardAsk, TimerInfo,
 };
@@ -22,7 +22,7 @@ pub struct SendReport {
     pub to: Option<Entity>,
     pub handler: Option<Name>,
     /// Null for a bounce, an outcome or a repair.
-    pub input: Value,
+    pub input: Box<RawValue>,
     pub state: &'static str,
     pub reason: String,
     pub since: String,
@@ -44,7 +44,7 @@ pub struct TimerReport {
     pub from: Entity,
     pub to: Entity,
     pub handler: Name,
-    pub input: Value,
+    pub input: Box<RawValue>,
 }
 
 impl Admin {

@@ -4,14 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Serialize;
+use tokio::time::Instant;
 use twinrun_proto::ShardId;
 use twinrun_proto::admin::{AdminAnswer, ShardAsk};
-use twinrun_proto::slots::{Slot, Split, SplitOrder};
+use twinrun_proto::slots::{Slot, SlotRange, Split, SplitOrder};
 use twinrun_proto::view::{Change, View};
 
 use super::Admin;
-use crate::calls::Destination;
-use crate::{Error, Question};
+use crate::Error;
+use crate::client::unexpected;
 
 const SPLIT_POLL: Duration = Duration::from_millis(50);
 
@@ -39,33 +40,57 @@ impl Admin {
     }
 
     /// Asks a root and the shards that descend from it, until one has what is asked about. A report
-    /// goes to them all, as none says whether it had a use for it. Rows only move to shards with higher numbers, so a split meanwhile cannot hide it.
+    /// goes to them all, as none says whether it had a use for it. Rows only move to shards with
+    /// higher numbers, so a split meanwhile cannot hide it.
     pub(super) async fn ask_family(
         &self,
         root: ShardId,
         ask: ShardAsk,
     ) -> Result<Option<AdminAnswer>, Error> {
-        let mut asked = None;
-        loop {
-            let next = |view: &View| view.slots.family(root).filter(|it| Some(*it) > asked).min();
-            let Some(shard) = (match next(&self.client.view()) {
-                None => next(&*self.view_of_leader(asked.unwrap_or(ShardId(0))).await?),
-                known => known,
-            }) else {
-                return Ok(None);
-            };
+        let (mut view, mut asked) = (self.client.view(), None);
+        while let Some(shard) = view.slots.family(root).filter(|it| Some(*it) > asked).min() {
             match self.ask_shard(shard, ask.clone()).await {
-                Err(Error::NotFound(_)) => asked = Some(shard),
-                Ok(_) if matches!(ask, ShardAsk::Report(_)) => asked = Some(shard),
+                Err(Error::NotFound(_)) => {}
+                Ok(_) if matches!(ask, ShardAsk::Report(_)) => {}
                 answer => return answer.map(Some),
             }
+            // A shard never gains slots, so it had at least these when it answered.
+            view = match self.ask_shard(shard, ShardAsk::Slots).await? {
+                AdminAnswer::Slots(owned) => self.view_with_splits(shard, owned).await?,
+                other => return Err(unexpected(&other)),
+            };
+            asked = Some(shard);
         }
+        Ok(None)
     }
 
-    /// A leader answers for its rows only while its view shows where all its other rows have gone.
-    pub(super) async fn view_of_leader(&self, shard: ShardId) -> Result<Arc<View>, Error> {
-        self.client.ask(Question::View(Destination::Leader(shard))).await?;
-        Ok(self.client.view())
+    /// A view that shows where the rows have gone that a shard with only these slots no longer has.
+    pub(super) async fn view_with_splits(
+        &self,
+        shard: ShardId,
+        owned: Option<SlotRange>,
+    ) -> Result<Arc<View>, Error> {
+        let Some(owned) = owned else { return Ok(self.client.view()) };
+        self.view_that(|view| view.slots.range_of(shard).is_some_and(|it| it.last <= owned.last))
+            .await
+    }
+
+    /// Waits for news of a split, which keepers send to their clients as they learn of it.
+    pub(super) async fn view_that(
+        &self,
+        is_recent: impl Fn(&View) -> bool,
+    ) -> Result<Arc<View>, Error> {
+        let deadline = Instant::now() + self.client.patience().wait;
+        loop {
+            let view = self.client.view();
+            if is_recent(&view) {
+                return Ok(view);
+            } else if Instant::now() >= deadline {
+                return Err(Error::Unavailable("a shard is splitting".into()));
+            } else if !self.hasty.admin().directory_view().await.is_ok_and(|it| is_recent(&it)) {
+                tokio::time::sleep(SPLIT_POLL).await;
+            }
+        }
     }
 
     /// Starts to halve a shard, and returns the first slot that will move.

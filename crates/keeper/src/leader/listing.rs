@@ -25,18 +25,19 @@ pub fn page<K: BookKey, T: Serialize, I: IntoIterator<Item = T>>(
     pick: impl Fn(K::Row) -> I,
 ) -> Result<Page<T>, Damaged> {
     let rows = tables.list::<K>(after, ROWS_PER_PAGE)?;
+    let owned = tables.layout()?.owned;
     let is_last_page = rows.len() < ROWS_PER_PAGE;
     let (mut items, mut bytes, mut seen) = (Vec::new(), 0, Bytes::copy_from_slice(after));
     for (key, row) in rows {
         let mut picked = pick(row).into_iter().peekable();
         let is_full = items.len() >= limit.max(1) as usize || bytes > limits::BATCH_BYTES;
         if is_full && picked.peek().is_some() {
-            return Ok(Page { items, next: Some(seen) });
+            return Ok(Page { items, next: Some(seen), owned });
         }
         items.extend(picked.inspect(|item| bytes += codec::with_encoded(item, <[u8]>::len)));
         seen = key;
     }
-    Ok(Page { items, next: (!is_last_page).then_some(seen) })
+    Ok(Page { items, next: (!is_last_page).then_some(seen), owned })
 }
 
 /// Lost sends, then those in this shard's queue that are parked or have waited long, and then this
@@ -89,5 +90,5 @@ pub fn parked_sends(
 fn unless_empty<Next: BookKey>(page: Page<ParkedSend>) -> Option<Page<ParkedSend>> {
     let has_any = !page.items.is_empty() || page.next.is_some();
     let next = page.next.or_else(|| Some(vec![Next::PREFIX].into()));
-    has_any.then_some(Page { items: page.items, next })
+    has_any.then_some(Page { items: page.items, next, owned: page.owned })
 }

@@ -102,6 +102,7 @@ pub fn handle(
             out.reply(asker, Reply::Moving);
             return Ok(());
         }
+        ShardAsk::Slots => AdminAnswer::Slots(tables.layout()?.owned),
         ShardAsk::CatchUp => AdminAnswer::CaughtUp { term: proposal.term },
         ShardAsk::Effect(key) => match tables.get(&key)? {
             Some(row) => AdminAnswer::Effect(describe_effect(env, effects, row)),

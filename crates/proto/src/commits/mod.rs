@@ -110,6 +110,9 @@ pub struct FeedFilter {
 }
 
 impl FeedFilter {
+    /// No commit is this late, so a reader that wants nothing earlier is taken to each shard's end.
+    pub const NOW: Timestamp = Timestamp(u64::MAX);
+
     pub fn lets_through(&self, entity: &str, at: Timestamp) -> bool {
         let is_of = |kind: &Name| entity.split('/').next() == Some(kind);
         at >= self.since && self.entity_type.as_ref().is_none_or(is_of)

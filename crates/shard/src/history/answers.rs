@@ -3,12 +3,13 @@
 use twinrun_proto::admin::AdminAnswer;
 use twinrun_proto::commits::{FeedAsk, FeedPart, FeedPosition, HistoryAsk, HistoryPart, PastAsk};
 use twinrun_proto::disk::Damaged;
+use twinrun_proto::version::Version;
 use twinrun_proto::{Sealed, Timestamp};
 
-use super::feed;
 use super::gathered::Gathered;
 use super::page::Commit;
 use super::reader::latest;
+use super::{feed, protocol_5, time_index};
 use crate::context::Context;
 
 pub fn past_commits(cx: &mut Context, asked: PastAsk) -> Result<AdminAnswer, Damaged> {
@@ -37,8 +38,9 @@ fn history_part(cx: &mut Context, asked: HistoryAsk) -> Result<AdminAnswer, Dama
 
 fn feed_part(cx: &mut Context, asked: FeedAsk) -> Result<AdminAnswer, Damaged> {
     let (tables, shard, since) = (&mut *cx.tables, cx.entry.shard, asked.filter.since);
+    let seek = if cx.entry.version >= Version::THIRD { time_index::seek } else { protocol_5::seek };
     let start = match asked.from {
-        FeedPosition::START if since > Timestamp(0) => feed::seek(tables, shard, since)?,
+        FeedPosition::START if since > Timestamp(0) => seek(tables, shard, since)?,
         from => from,
     };
     let mut found = Gathered::with_room(asked.limit);

@@ -4,21 +4,14 @@
 //! *mark*, which is a seal over the commits before it on its page and on the page before. Each commit
 //! has its time to the microsecond, so a reader whose mark still fits has read this shard's past.
 
-use std::time::Duration;
-
 use twinrun_proto::commits::{FeedFilter, FeedPosition};
 use twinrun_proto::disk::{Damaged, Row, Table};
-use twinrun_proto::{Seal, ShardId, Timestamp};
+use twinrun_proto::{Seal, ShardId};
 
 use super::gathered::Gathered;
-use super::page::Commit;
 use super::reader::{page, page_bytes, parse};
 use crate::rows::{Key, OpenPage, OpenPageKey, PageId};
 use crate::tables::Tables;
-
-/// Pages are only roughly in the order of time: clocks differ, and a commit is dated before it waits
-/// for its crew. So the search for a time starts this much earlier.
-const DISORDER: Duration = Duration::from_secs(30);
 
 /// Where the shard's next commit goes.
 pub fn end(tables: &mut Tables) -> Result<FeedPosition, Damaged> {
@@ -60,34 +53,6 @@ pub fn scan(
         at = FeedPosition { page: at.page + 1, read: 0 };
     }
     Ok(None)
-}
-
-/// A place that lies before the commits from this time on.
-pub fn seek(tables: &mut Tables, shard: ShardId, time: Timestamp) -> Result<FeedPosition, Damaged> {
-    let (mut low, mut high) = (0, open_page(tables)?);
-    let mut is_early = |number| {
-        let are_early = |commits: &[Commit]| commits.iter().all(|it| time - it.at > DISORDER);
-        Ok(page(tables, PageId { shard, number }, are_early)?.unwrap_or(true))
-    };
-    while low < high {
-        let middle = low.midpoint(high);
-        if is_early(middle)? {
-            low = middle + 1
-        } else {
-            high = middle
-        }
-        if low == high {
-            // Pages that are full of long-suspended invocations may have misled the search.
-            for earlier in
-                (1..u64::BITS).map_while(|bits| high.checked_sub(1 << bits)).collect::<Vec<_>>()
-            {
-                if !is_early(earlier)? {
-                    (low, high) = (0, earlier);
-                }
-            }
-        }
-    }
-    Ok(FeedPosition { page: low, read: 0 })
 }
 
 /// Of a place that the shard has.
@@ -154,6 +119,6 @@ fn no_commits() -> Seal {
     Seal::of_bytes(&[])
 }
 
-fn open_page(tables: &mut Tables) -> Result<u64, Damaged> {
+pub fn open_page(tables: &mut Tables) -> Result<u64, Damaged> {
     Ok(tables.get(&OpenPageKey)?.map_or(0, |page| page.id.number))
 }

@@ -5,16 +5,19 @@
 //! change feed. Each commit names its entity, and with it its slot.
 //!
 //! An entity's commits are chained from its state row, newest first, as a skip list whose levels
-//! follow from the versions: see [`Links`]. There is no index to keep up.
+//! follow from the versions: see [`Links`]. The only index is by time, and
+//! has one row for many pages.
 
 mod answers;
 mod feed;
 mod gathered;
 mod page;
 mod protocol_4;
+mod protocol_5;
 mod reader;
 #[cfg(test)]
 mod tests;
+mod time_index;
 mod writer;
 
 pub(crate) use self::answers::past_commits;

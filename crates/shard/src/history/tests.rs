@@ -3,6 +3,7 @@ use std::ops::ControlFlow;
 use twinrun_proto::disk::{Store, Table};
 use twinrun_proto::outcome::Ending;
 use twinrun_proto::request::Record;
+use twinrun_proto::version::Version;
 use twinrun_proto::{Entity, Timestamp, codec};
 
 use super::page::PAGE_BYTES;
@@ -125,19 +126,44 @@ fn a_replaced_entry_and_a_decline_leave_no_history() {
 }
 
 #[test]
-fn a_time_finds_its_place_in_the_feed_despite_pages_of_late_commits() {
+fn protocol_5_finds_a_time_in_the_feed_despite_a_few_pages_of_late_commits() {
     let (mut rig, minute) = (Rig::new(), |n: u64| Timestamp(n * 60_000_000));
     // Each commit fills a page. The three in the middle were suspended since the start.
     for page in 0..40 {
-        rig.now = minute(if (19..22).contains(&page) { 0 } else { page });
-        let entity = account(&page.to_string());
-        let mut commit = rig.commit(&entity);
-        commit.events = format!("[{}1]", "1,".repeat(PAGE_BYTES)).into();
-        let turn = rig.turn(&request(&entity, "key").subject, Ending::Commit(commit));
-        rig.apply(vec![turn]);
+        fill_page(&mut rig, page, minute(if (19..22).contains(&page) { 0 } else { page }));
     }
     for first in (1..=40).filter(|it| !(19..22).contains(it)) {
-        let found = super::feed::seek(&mut rig.state.tables, SHARD, minute(first)).unwrap();
+        let found = super::protocol_5::seek(&mut rig.state.tables, SHARD, minute(first)).unwrap();
         assert_eq!(found.page, first);
+    }
+}
+
+fn fill_page(rig: &mut Rig, number: u64, at: Timestamp) {
+    rig.now = at;
+    let entity = account(&number.to_string());
+    let mut commit = rig.commit(&entity);
+    commit.events = format!("[{}1]", "1,".repeat(PAGE_BYTES)).into();
+    let turn = rig.turn(&request(&entity, "key").subject, Ending::Commit(commit));
+    rig.apply(vec![turn]);
+}
+
+#[test]
+fn a_search_for_a_time_skips_no_commit_however_many_late_ones_follow() {
+    use super::time_index::{BLOCK_PAGES, seek};
+    let (mut rig, minute) = (Rig::new(), |n: u64| Timestamp(n * 60_000_000));
+    rig.version = Version::SECOND;
+    let time_of = |page| if page <= 70 || page >= 300 { minute(page) } else { minute(0) };
+    for page in 0..400 {
+        if page == 200 {
+            rig.version = Version::THIRD;
+            assert_eq!(seek(&mut rig.state.tables, SHARD, minute(70)).unwrap().page, 0);
+            assert_eq!(seek(&mut rig.state.tables, SHARD, Timestamp(u64::MAX)).unwrap().page, 200);
+        }
+        fill_page(&mut rig, page, time_of(page));
+    }
+    for time in (1..400).map(minute) {
+        let first = (0..400).find(|page| time_of(*page) >= time).unwrap();
+        let found = seek(&mut rig.state.tables, SHARD, time).unwrap();
+        assert_eq!(found.page, first - first % BLOCK_PAGES);
     }
 }

@@ -3,8 +3,10 @@
 use twinrun_proto::commits::Cause;
 use twinrun_proto::disk::{Damaged, Table};
 use twinrun_proto::request::RecordRef;
+use twinrun_proto::version::Version;
 
 use super::page::{LEVEL_BITS, PAGE_BYTES};
+use super::time_index;
 use crate::context::Context;
 use crate::in_place::{CommitRef, Put, put_links};
 use crate::rows::{Links, OpenPage, OpenPageKey, PageId};
@@ -63,6 +65,9 @@ impl Writer {
             cx.tables.replace_bytes(Table::History, &page.id.key(), None, Some(&page.commits));
             page.commits.clear();
             page.commits.shrink_to(4 * PAGE_BYTES);
+            if cx.entry.version >= Version::THIRD {
+                time_index::extend(cx.tables, page.id)?;
+            }
             page.id.number += 1;
         }
         Ok(())

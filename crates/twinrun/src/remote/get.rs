@@ -22,8 +22,12 @@ pub struct Args {
 pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<()> {
     let entity = &args.entity;
     if let Some(key) = args.key {
-        let ended = client.recall(entity, &key).await.transpose();
-        return invoke::show(ended.ok_or_else(|| Problem::unused_key(entity))?, output);
+        let Some(ended) = client.recall(entity, &key).await.transpose() else {
+            return Err(Problem::unless_mistyped(&client, entity, Problem::unused_key)
+                .await
+                .into());
+        };
+        return invoke::show(ended, output);
     }
     if args.placement {
         let placement = client.admin().placement(entity).await;
@@ -35,8 +39,9 @@ pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<(
             ])
         });
     }
-    let read = client.get::<Box<RawValue>>(entity).await?;
-    let read = read.ok_or_else(|| Problem::never_written(entity))?;
+    let Some(read) = client.get::<Box<RawValue>>(entity).await? else {
+        return Err(Problem::unless_mistyped(&client, entity, Problem::never_written).await.into());
+    };
     output.show(&read, || {
         fields([("state", read.state.to_string()), ("version", read.version.to_string())])
     })

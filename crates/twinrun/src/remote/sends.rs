@@ -1,7 +1,9 @@
 //! `twinrun sends` and `twinrun timers`
 
 use twinrun_client::Client;
-use twinrun_client::admin::{Listing, PAGE_ITEMS, SendReport, Signature, TimerReport};
+use twinrun_client::admin::{
+    Listing, PAGE_ITEMS, SendReport, Signature, TimerReport, parse_rfc3339,
+};
 use twinrun_proto::admin::SendAction;
 use twinrun_proto::stream::SendId;
 
@@ -84,7 +86,7 @@ pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<(
 pub async fn list_timers(_: TimerArgs, client: Client, output: Output) -> anyhow::Result<()> {
     let admin = client.admin();
     let mut items = Listing::gather(|from| admin.timers(from, PAGE_ITEMS)).await?;
-    items.sort_by(|a, b| a.due.cmp(&b.due));
+    items.sort_by_cached_key(|timer| parse_rfc3339(&timer.due).ok());
     let all = Listing { items, next: None };
     let row = |TimerReport { due, from, to, handler, input }: &TimerReport| {
         [due.clone(), from.to_string(), to.to_string(), handler.to_string(), input.to_string()]

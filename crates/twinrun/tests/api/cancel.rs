@@ -46,6 +46,23 @@ fn a_key_is_cancelled_for_good_or_else_its_outcome_is_given() {
 }
 
 #[test]
+fn a_misspelt_type_is_not_taken_for_an_entity_on_which_nothing_ran() {
+    let rig = Rig::start(|_| {});
+    rig.fund("alice", 10);
+    // The type passes while no worker answers in time, as on a busy host.
+    let refused = eventually("the cancellation is refused", || {
+        let answer = rig.post("/v1/entities/acount/alice/invocations/funds/cancel", json!({}));
+        (answer.status != 200).then_some(answer)
+    });
+    refused.problem(404, "unknown_type", "acount");
+    for line in ["cancel acount/alice funds", "history acount/alice", "get acount/alice"] {
+        let mut command = std::process::Command::new(crate::rig::PROGRAM);
+        command.args(line.split(' ')).arg("--cluster").arg(rig.dir());
+        eventually(line, || (command.output().unwrap().status.code() == Some(2)).then_some(()));
+    }
+}
+
+#[test]
 fn a_request_in_a_paused_keepers_socket_never_runs_once_its_key_is_cancelled() {
     let mut rig = Rig::start(|_| {});
     rig.fund("alice", 10);

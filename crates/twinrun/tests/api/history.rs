@@ -1,6 +1,6 @@
 //! Entities' histories and the change feed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::process::{Command, Output};
@@ -194,6 +194,83 @@ fn the_feed_starts_now_or_at_a_time_and_keeps_to_one_type() {
     }
     let posted = rig.post("/v1/changes?limit=1000", json!({"cursor": now})).ok();
     assert_eq!((posted["commits"].as_array().unwrap().len(), &posted["more"]), (81, &json!(false)));
+}
+
+#[test]
+fn a_start_at_now_gets_its_cursor_without_waiting_for_news() {
+    let rig = Rig::start(|_| {});
+    // The rig gives up long before this wait ends.
+    let first = rig.request("GET", "/v1/changes?since=now").header("Prefer", "wait=300").send("");
+    let cursor = first.ok()["next"].as_str().unwrap().into();
+    rig.fund("ann", 1);
+    assert_eq!(versions(&read(&rig, "/v1/changes?limit=9", cursor).0), [1]);
+}
+
+#[test]
+fn commits_that_land_during_a_request_stay_out_of_a_later_period() {
+    let (rig, is_done) = (Rig::start(|_| {}), AtomicBool::new(false));
+    std::thread::scope(|scope| {
+        for payer in 0..4 {
+            let (rig, is_done) = (&rig, &is_done);
+            scope.spawn(move || {
+                for n in (0..).take_while(|_| !is_done.load(Ordering::Relaxed)) {
+                    rig.invoke(
+                        "account/ann/deposit",
+                        &format!("{payer}-{n}"),
+                        json!({"amount": 1}),
+                    );
+                }
+            });
+        }
+        let _stop = Stop(&is_done);
+        let path = "/v1/entities/account/ann/history?order=oldest&after=2999-01-01T00:00:00Z";
+        for _ in 0..100 {
+            let page = rig.request("GET", path).header("Prefer", "wait=60").send("").ok();
+            assert_eq!((&page["commits"], &page["next"]), (&json!([]), &Value::Null));
+        }
+    });
+}
+
+#[test]
+fn lists_and_lookups_lack_no_effect_while_shards_split() {
+    let (rig, is_done) = (Rig::start(|options| options.shards = Some(1)), AtomicBool::new(false));
+    rig.post("/v1/services/bank", json!({"paused": true})).ok();
+    for n in 0..48 {
+        rig.fund(&n.to_string(), 1);
+        let payout = json!({"amount": 1, "destination": "iban"});
+        rig.invoke(&format!("account/{n}/payout"), "payout", payout).ok();
+    }
+    let get = |path: &str| rig.request("GET", path).header("Prefer", "wait=60").send("").ok();
+    let keys = || {
+        let (mut keys, mut next) = (BTreeSet::new(), Some(String::new()));
+        while let Some(cursor) = next {
+            let page = get(&format!("/v1/effects?state=pending&cursor={cursor}"));
+            let effects = page["effects"].as_array().unwrap();
+            keys.extend(effects.iter().map(|it| it["key"].as_str().unwrap().to_owned()));
+            next = page["next"].as_str().map(Into::into);
+        }
+        keys
+    };
+    let all = keys();
+    assert_eq!(all.len(), 48);
+    std::thread::scope(|scope| {
+        for _ in 0..3 {
+            let going_on = |_: &_| !is_done.load(Ordering::Relaxed);
+            scope.spawn(|| {
+                while !is_done.load(Ordering::Relaxed) {
+                    assert_eq!(keys(), all);
+                }
+            });
+            let (all, get) = (&all, &get);
+            scope.spawn(move || {
+                for key in all.iter().cycle().take_while(going_on) {
+                    get(&format!("/v1/effects/{key}"));
+                }
+            });
+        }
+        let _stop = Stop(&is_done);
+        ["0", "0", "1", "0"].iter().for_each(|shard| split(&rig, shard));
+    });
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
-use twinrun_client::admin::FeedCursor;
+use twinrun_client::admin::{FeedCursor, Order, Selection};
 use twinrun_client::{Ended, Error, Patience};
 use twinrun_local::Signal;
 use twinrun_proto::ShardId;
@@ -73,6 +73,19 @@ fn a_cursor_past_lost_commits_stays_expired_however_the_shard_grows() {
     site.cluster.kill("keeper-2").unwrap();
     deposit(&site, "lost", 50);
     let past_the_loss = follow(&site, &before_the_loss, 1000).unwrap().next;
+    let entity = account.split(' ').next().unwrap().parse().unwrap();
+    let history = |site: &Site, cursor, order, limit| {
+        let start = (cursor, Selection { order: Some(order), ..Selection::default() });
+        site.runtime.block_on(site.client.admin().history(&entity, start, limit))
+    };
+    let statements = [
+        (Order::OldestFirst, 11, true),
+        (Order::OldestFirst, 12, false),
+        (Order::NewestFirst, 55, false),
+    ]
+    .map(|(order, limit, stands)| {
+        (history(&site, None, order, limit).unwrap().next, order, stands)
+    });
     lose_two_disks(&mut site, dir.path());
     accept_the_loss(&mut site);
 
@@ -85,6 +98,10 @@ fn a_cursor_past_lost_commits_stays_expired_however_the_shard_grows() {
         for limit in [1, 1000] {
             let page = follow(&site, &past_the_loss, limit);
             assert!(matches!(page, Err(Error::NotFound(_))), "round {round}: {page:?}");
+        }
+        for (cursor, order, stands) in statements.clone() {
+            let page = history(&site, cursor, order, 5);
+            assert_eq!(matches!(page, Err(Error::NotFound(_))), !stands, "round {round}: {page:?}");
         }
         deposit(&site, &format!("new-{round}"), 7);
     }

@@ -178,4 +178,13 @@ fn a_keeper_of_an_earlier_cluster_with_the_same_credentials_changes_nothing() {
     let services = twinrun(dir.path(), &["service", "--cluster", ".", "list"]).unwrap();
     assert!(!services.contains("bank"), "the earlier view has spread: {services}");
     assert_eq!(stray.get("/healthz").0, 503);
+    eventually("a history has two pages", || http.deposit("alice", "2").0 == 200);
+    // It must not call the cursors of the cluster that serves expired.
+    std::thread::scope(|scope| {
+        for path in ["/v1/changes?limit=1", "/v1/entities/account/alice/history?limit=1"] {
+            let next = http.get(path).1["next"].as_str().unwrap().to_owned();
+            let stray = &stray;
+            scope.spawn(move || assert_eq!(stray.get(&format!("{path}&cursor={next}")).0, 503));
+        }
+    });
 }

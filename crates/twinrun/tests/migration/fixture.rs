@@ -14,7 +14,7 @@ use twinrun_client::proto::version::Versions;
 use twinrun_client::proto::view::View;
 use twinrun_local::Options;
 
-use crate::answers::{assert_repeats, call, get, includes, lines, request};
+use crate::answers::{assert_repeats, call, includes, lines, request};
 use crate::history;
 use crate::site::{Site, eventually};
 
@@ -76,7 +76,9 @@ impl Fixture {
         if self.has_history() {
             assert!(site.run("handler").contains("specimen/wire"), "the handler is still paused");
             site.run("handler resume specimen/wire");
-            let (now, then) = (get(site, "sends?state=handled"), &self.lines("handled.json")[0]);
+            // The command follows `next`, which a page has if the shards were slow to answer.
+            let now = lines(&site.run("sends handled --json")).remove(0);
+            let then = &self.lines("handled.json")[0];
             assert!(includes(&now, then), "the handled sends are now {now}");
         }
         let expected = essence(&self.lines("recovered.jsonl"));

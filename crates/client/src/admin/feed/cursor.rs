@@ -14,9 +14,6 @@ use crate::Error;
 use crate::admin::paging::{parse_cursor, show_cursor};
 use crate::admin::parse_rfc3339;
 
-/// No commit is this late, so a reader that wants nothing earlier is taken to each shard's end.
-pub(super) const NOW: Timestamp = Timestamp(u64::MAX);
-
 /// Where the change feed goes on, and which commits it gives. The default is all, from the oldest.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(into = "Stored", from = "Stored")]
@@ -35,7 +32,7 @@ pub struct FeedCursor {
 impl FeedCursor {
     /// Leaves out every commit that was acknowledged before it is first used.
     pub fn now() -> Self {
-        Self::since(NOW)
+        Self::since(FeedFilter::NOW)
     }
 
     /// Leaves out the commits before this time.

@@ -12,15 +12,16 @@ use futures_util::future::try_join_all;
 use futures_util::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep};
 use twinrun_proto::admin::{AdminAnswer, ShardAsk};
-use twinrun_proto::commits::{FeedAsk, FeedPart, FeedTip, PastAsk, PastCommit};
+use twinrun_proto::commits::{
+    FeedAsk, FeedFilter, FeedPart, FeedPosition, FeedTip, PastAsk, PastCommit,
+};
 use twinrun_proto::slots::{Slot, SlotMap, SlotRange};
 use twinrun_proto::{Seal, ShardId, Timestamp};
 
 pub use self::cursor::FeedCursor;
-use self::cursor::NOW;
 pub(crate) use self::watches::Watches;
 use super::Admin;
-use super::commits::{CommitPage, has_room, opened};
+use super::commits::{CommitPage, has_room, lost_commits, opened};
 use super::paging::{PAGE_TIME, check_limit};
 use crate::Error;
 use crate::client::unexpected;
@@ -41,7 +42,8 @@ struct Reading<'a> {
 }
 
 impl Admin {
-    /// The commits after `cursor`, in order for each entity. It waits up to `wait` for the first.
+    /// The commits after `cursor`, in order for each entity. It waits up to `wait` for the first,
+    /// unless the cursor is [`FeedCursor::now`].
     ///
     /// Fails with [`Error::NotFound`] if a commit before the cursor was lost, or one after it is no
     /// longer kept.
@@ -62,21 +64,19 @@ impl Admin {
         give_up: impl Future<Output = ()>,
     ) -> Result<CommitPage<FeedCursor>, Error> {
         check_limit(limit)?;
-        let mut reading = Reading::begin(self, cursor, limit)?;
+        // Until the reader has a cursor, each repeat of its request would take a later "now", and
+        // skip the commits in between.
+        let starts_now = cursor.filter.since == FeedFilter::NOW;
+        let mut reading = Reading::begin(self, cursor, limit).await?;
         reading.fill().await?;
-        reading.await_commits(give_up).await?;
+        if !starts_now {
+            reading.await_commits(give_up).await?;
+        }
         let more = !reading.is_at_end();
         let Reading { mut commits, cursor, .. } = reading;
         // The sort is stable, and an entity's time never goes back.
         commits.sort_by_key(|commit| commit.at);
         CommitPage::new(commits, cursor, more)
-    }
-
-    /// A map that has every split which the shard has finished, given its last slot.
-    async fn slots_with(&self, shard: ShardId, last: u16) -> Result<SlotMap, Error> {
-        let view = self.client.view();
-        let is_current = view.slots.range_of(shard).is_some_and(|range| range.last <= last);
-        Ok(if is_current { view } else { self.directory_view().await? }.slots.clone())
     }
 
     async fn ask_feed(&self, shard: ShardId, ask: FeedAsk) -> Result<(ShardId, FeedPart), Error> {
@@ -88,12 +88,11 @@ impl Admin {
 }
 
 impl<'a> Reading<'a> {
-    fn begin(admin: &'a Admin, mut cursor: FeedCursor, limit: u32) -> Result<Self, Error> {
+    async fn begin(admin: &'a Admin, mut cursor: FeedCursor, limit: u32) -> Result<Self, Error> {
         let view = admin.client.view();
-        if *cursor.history.get_or_insert(view.history) != view.history {
-            let why = "the cursor is from before a restore, or of another cluster";
-            return Err(Error::NotFound(why.into()));
-        }
+        let nothing = FeedAsk { from: FeedPosition::START, filter: Default::default(), limit: 0 };
+        let serves = admin.ask_feed(ShardId(0), nothing);
+        admin.check_timeline(*cursor.history.get_or_insert(view.history), serves).await?;
         for root in (0..view.slots.roots()).map(ShardId) {
             cursor.positions.entry(root).or_default();
         }
@@ -107,7 +106,7 @@ impl<'a> Reading<'a> {
 
     /// Reads until the page is full, or every shard is at its end, or a filter has taken long.
     async fn fill(&mut self) -> Result<(), Error> {
-        let (start, starts_now) = (Instant::now(), self.cursor.filter.since == NOW);
+        let (start, starts_now) = (Instant::now(), self.cursor.filter.since == FeedFilter::NOW);
         while has_room(&self.commits, self.limit) && !self.is_at_end() {
             self.read_shards().await?;
             let may_be_empty = self.cursor.filter != Default::default() && !starts_now;
@@ -186,8 +185,7 @@ impl<'a> Reading<'a> {
             true => self.cursor.marks.unwrap_or(found),
             false => sum(parts.iter().filter_map(|(shard, _)| self.marks.get(shard).copied())),
         };
-        let lost = || Error::NotFound("commits before the cursor were lost in a recovery".into());
-        (found == expected).then_some(()).ok_or_else(lost)
+        (found == expected).then_some(()).ok_or_else(lost_commits)
     }
 
     /// Starts on the shards that have split off one which is at its end, and which then owns these slots.
@@ -197,8 +195,8 @@ impl<'a> Reading<'a> {
         owned: Option<SlotRange>,
     ) -> Result<(), Error> {
         let Some(owned) = owned.filter(|it| *it != SlotRange::whole(parent)) else { return Ok(()) };
-        let slots = self.admin.slots_with(parent, owned.last).await?;
-        for (child, _) in children(&slots, parent).filter(|(_, slot)| !owned.contains(*slot)) {
+        let view = self.admin.view_with_splits(parent, Some(owned)).await?;
+        for (child, _) in children(&view.slots, parent).filter(|(_, slot)| !owned.contains(*slot)) {
             self.cursor.positions.entry(child).or_default();
         }
         Ok(())

@@ -1,0 +1,84 @@
+//! Finds where a time begins in a shard's feed.
+//!
+//! Pages are not in the order of time: clocks differ, and a commit is dated before it waits for its
+//! crew, which may take as long as an outage. So each *block* of pages has a row with the latest time
+//! of any commit up to its end. Those times only rise, and can be bisected.
+
+use twinrun_proto::commits::{FeedFilter, FeedPosition};
+use twinrun_proto::disk::{Damaged, Table};
+use twinrun_proto::{ShardId, Timestamp, codec};
+
+use super::feed::open_page;
+use super::page::Commit;
+use super::reader::page;
+use crate::rows::{PageId, decode};
+use crate::tables::Tables;
+
+pub const BLOCK_PAGES: u64 = 32;
+/// Earlier releases wrote no index, so each new block also makes up for some of theirs.
+const BLOCKS_AT_ONCE: usize = 4;
+
+/// Is told of each page that has become full.
+pub fn extend(tables: &mut Tables, PageId { shard, number }: PageId) -> Result<(), Damaged> {
+    if !(number + 1).is_multiple_of(BLOCK_PAGES) {
+        return Ok(());
+    }
+    let newest = number / BLOCK_PAGES;
+    let mut time_before = |block: u64| match block.checked_sub(1) {
+        Some(before) => latest_time(tables, shard, before),
+        None => Ok(Some(Timestamp::default())),
+    };
+    let first = match time_before(newest)? {
+        Some(_) => newest,
+        None => bisect(newest, |block| Ok(time_before(block + 1)?.is_some()))?,
+    };
+    let mut latest = time_before(first)?.unwrap_or_default();
+    for block in (first..=newest).take(BLOCKS_AT_ONCE) {
+        for number in block * BLOCK_PAGES..(block + 1) * BLOCK_PAGES {
+            let of_page =
+                |commits: &[Commit]| commits.iter().map(|it| it.at).fold(latest, Ord::max);
+            latest = page(tables, PageId { shard, number }, of_page)?
+                .ok_or_else(|| Damaged("a page of history is missing".into()))?;
+        }
+        let row = codec::encode(&latest);
+        tables.replace_bytes(Table::History, &key(shard, block), None, Some(&row));
+    }
+    Ok(())
+}
+
+/// A place that lies before every commit from this time on.
+pub fn seek(tables: &mut Tables, shard: ShardId, time: Timestamp) -> Result<FeedPosition, Damaged> {
+    let open = open_page(tables)?;
+    // A reader that starts now needs no index, which may be far from complete.
+    if time == FeedFilter::NOW {
+        return Ok(FeedPosition { page: open, read: 0 });
+    }
+    let is_early = |block| Ok(latest_time(tables, shard, block)?.is_some_and(|it| it < time));
+    Ok(FeedPosition { page: BLOCK_PAGES * bisect(open / BLOCK_PAGES, is_early)?, read: 0 })
+}
+
+/// The first of so many blocks of which `holds` is false, as it must be of all that follow.
+fn bisect(
+    blocks: u64,
+    mut holds: impl FnMut(u64) -> Result<bool, Damaged>,
+) -> Result<u64, Damaged> {
+    let (mut low, mut high) = (0, blocks);
+    while low < high {
+        let middle = low.midpoint(high);
+        (low, high) = if holds(middle)? { (middle + 1, high) } else { (low, middle) };
+    }
+    Ok(low)
+}
+
+fn latest_time(
+    tables: &mut Tables,
+    shard: ShardId,
+    block: u64,
+) -> Result<Option<Timestamp>, Damaged> {
+    tables.read_bytes(Table::History, &key(shard, block), |row| row.map(decode))?.transpose()
+}
+
+/// One byte longer than any page's.
+fn key(shard: ShardId, block: u64) -> Vec<u8> {
+    [&PageId { shard, number: block }.key()[..], b"t"].concat()
+}
