@@ -3,7 +3,9 @@
 mod bell;
 mod echo;
 
+use std::cell::Cell;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bell::Ring;
 use echo::Echo;
@@ -24,6 +26,7 @@ use twinrun_proto::{
 const LINK: LinkId = LinkId(7);
 const ATTEMPT: AttemptId = AttemptId { shard: ShardId(1), term: 2, number: 3 };
 const NOW: Now = Now { moment: Moment(0), wall: Timestamp(1_000_000_000) };
+const SECOND: Duration = Duration::from_secs(1);
 const LEAD: u32 = 1;
 const FOLLOWER: u32 = 2;
 
@@ -61,7 +64,7 @@ fn app() -> App {
         .public("clock", async |cx: Cx, _: u64| Ok(cx.now()))
         .public("nap", async |cx: Cx, seconds| {
             let _turn = cx.state().await;
-            cx.sleep(std::time::Duration::from_secs(seconds)).await;
+            cx.sleep(Duration::from_secs(seconds)).await;
             Ok(())
         })
         .outcome("heard", hear)
@@ -73,7 +76,15 @@ fn app() -> App {
             cx.effect_now(Ring(n + 2), hear, hear).await;
             Ok(())
         })
+        .public("ring_then_clock", async |cx: Cx, n| {
+            cx.effect_now(Ring(n), hear, hear).await;
+            Ok(cx.now())
+        })
         .public("large", async |_: Cx, n: u64| Ok("x".repeat(n as usize)))
+}
+
+fn after(span: Duration) -> Now {
+    Now { moment: NOW.moment + span, wall: NOW.wall + span }
 }
 
 fn entity() -> Entity {
@@ -144,6 +155,14 @@ impl Worker {
 
     fn finish(&mut self, task: TaskId, answer: &'static str) {
         self.engine.finish(NOW, task, Observed::Answer(answer.into()));
+        self.collect();
+    }
+
+    /// Wakes it on time, until so long after [`NOW`].
+    fn run_until(&mut self, end: Duration) {
+        while self.engine.next_wake() <= after(end).moment {
+            self.engine.wake(after(self.engine.next_wake() - NOW.moment));
+        }
         self.collect();
     }
 
@@ -334,7 +353,7 @@ fn work_that_nobody_wants_is_dropped_with_its_lookups() {
     let ends: [fn(&mut Engine); 3] = [
         |engine| engine.handle(NOW, LINK, ToWorker::Cancel(ATTEMPT)),
         |engine| engine.link_closed(LINK),
-        |engine| engine.wake(Now { moment: NOW.moment + HOUR, ..NOW }),
+        |engine| (0..=120).for_each(|seconds| engine.wake(after(seconds * SECOND))),
     ];
     for (end, node) in ends.into_iter().zip([LEAD, LEAD, FOLLOWER]) {
         let mut worker = Worker::running(node, None, vec![step("ask_later", 0)]);
@@ -386,9 +405,9 @@ fn a_stall_is_asked_for_before_the_reports() {
 #[test]
 fn a_monotonic_clock_that_jumps_ends_no_sleep() {
     let mut worker = Worker::running(LEAD, None, vec![step("nap", 20)]);
-    let minute = std::time::Duration::from_secs(60);
-    for (wall, reports) in [(NOW.wall, 0), (NOW.wall + minute, 1)] {
-        worker.engine.wake(Now { moment: worker.engine.next_wake(), wall });
+    let minute = Duration::from_secs(60);
+    for (seconds, wall, reports) in [(20, NOW.wall, 0), (40, NOW.wall + minute, 1)] {
+        worker.engine.wake(Now { wall, ..after(seconds * SECOND) });
         worker.collect();
         assert_eq!(worker.reports.len(), reports);
     }
@@ -396,10 +415,60 @@ fn a_monotonic_clock_that_jumps_ends_no_sleep() {
 
 /// Whether a worker names its request once the attempt's time is up.
 fn reports_overdue(mut worker: Worker) -> bool {
-    let late = limits::ATTEMPT_TIME;
-    worker.engine.wake(Now { moment: NOW.moment + late, wall: NOW.wall + late });
-    worker.collect();
-    worker.messages.iter().any(|message| matches!(message, FromWorker::Overdue(_)))
+    worker.run_until(limits::ATTEMPT_TIME);
+    worker.messages.iter().any(|message| matches!(message, FromWorker::Overdue { .. }))
+}
+
+#[test]
+fn a_request_is_not_blamed_for_a_pause_of_its_worker() {
+    let mut worker = Worker::running(LEAD, None, vec![step("threads", 0)]);
+    worker.engine.wake(after(62 * SECOND));
+    worker.run_until(110 * SECOND);
+    assert!(matches!(worker.messages[..], [FromWorker::Waiting { .. }]));
+    worker.run_until(122 * SECOND);
+    assert!(matches!(worker.messages[..], [_, FromWorker::Overdue { attempt: ATTEMPT, .. }]));
+}
+
+/// A lead whose clock moves on by `each` whenever it is read.
+fn slow_lead(each: Duration, steps: Vec<Step>) -> Worker {
+    let (mut worker, readings) = (Worker::new(LEAD), Cell::new(0));
+    worker.engine.set_clock(move || after(each * (readings.replace(readings.get() + 1) + 1)));
+    worker.tell(dispatch(None, steps));
+    worker
+}
+
+#[test]
+fn a_sleep_counts_from_its_own_start_and_not_from_its_runs() {
+    let mut worker = slow_lead(SECOND, vec![step("add", 1), step("nap", 3)]);
+    worker.run_until(4 * SECOND);
+    assert!(worker.reports.is_empty());
+    worker.run_until(5 * SECOND);
+    assert_eq!(worker.gists(), ["1", "null"]);
+}
+
+#[test]
+fn a_run_stops_before_its_clock_reading_is_stale() {
+    assert_eq!(slow_lead(SECOND, vec![step("add", 1); 10]).gists(), ["1", "2", "3"]);
+}
+
+#[test]
+fn a_resumed_handler_is_given_the_time_of_its_dispatch() {
+    let mut suspended = step("ring_then_clock", 0);
+    let worker = Worker::running(LEAD, None, vec![suspended.clone()]);
+    let Ending::Suspend { call, asked, mut tape, .. } = ending(&worker.reports[0]) else {
+        panic!()
+    };
+    (tape.began, tape.turn) = (Timestamp(1), Timestamp(1));
+    tape.events.push(Event::new(call, asked, Timestamp(2), Observed::NotSent("withheld".into())));
+    (suspended.tape, suspended.resumed) = (*tape, true);
+
+    let worker = Worker::running(LEAD, None, vec![suspended.clone()]);
+    let report = &worker.reports[0];
+    let Ending::Commit(commit) = ending(report) else { panic!("{:?}", worker.gists()) };
+    assert_eq!(commit.record.at, NOW.wall);
+    let (subject, input) = (&suspended.request.subject, input_seal(Seal(0), Some(&suspended.tape)));
+    let execution = Execution::new(ATTEMPT, BuildId(9), subject, input, &report.outcome);
+    assert_eq!(report.attestation, execution.attestation(member(LEAD)));
 }
 
 #[test]
@@ -427,7 +496,7 @@ fn a_request_is_not_blamed_for_threads_that_others_held() {
 #[test]
 fn a_lead_whose_clock_steps_back_during_a_sleep_says_so() {
     let mut worker = Worker::running(LEAD, None, vec![step("nap", 6)]);
-    worker.engine.wake(Now { moment: worker.engine.next_wake(), ..NOW });
+    worker.engine.wake(Now { wall: NOW.wall, ..after(6 * SECOND) });
     worker.collect();
     assert!(matches!(worker.messages[..], [_, FromWorker::Skewed(ATTEMPT)]));
 }

@@ -28,6 +28,9 @@ pub const TAPE_BYTES: usize = 1 << 20;
 pub const OUTCOME_BYTES: usize = 3 << 20;
 /// How long one attempt may take, waits for outside services included.
 pub const ATTEMPT_TIME: Duration = Duration::from_secs(60);
+/// All the steps of a dispatch share its clock reading. So once a worker has had the dispatch for
+/// this long, it starts no step that was waiting for another.
+pub const STAMP_LIFE: Duration = Duration::from_secs(2);
 /// How long after its inline effect a handler may keep asking to be tried again.
 pub const RESUME_TIME: Duration = Duration::from_secs(300);
 /// How long a handler may compute without awaiting anything.

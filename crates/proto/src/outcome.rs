@@ -10,7 +10,7 @@ use crate::cursor::Put;
 use crate::effect::{Effect, Findings, Ruling};
 use crate::request::{Record, RecordRef, Subject};
 use crate::tape::Tape;
-use crate::{BuildId, Entity, MachineId, Name, NodeId, Seal, ShardId, codec};
+use crate::{BuildId, Entity, MachineId, Name, NodeId, Seal, ShardId, Timestamp, codec};
 
 /// All that a copy did. Copies agree if their outcomes have the same [digest](Self::digest).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -268,7 +268,14 @@ pub fn sum_of(attestations: impl Iterator<Item = Seal>) -> Seal {
 }
 
 /// What a turn started from: the seal of the state, and for an invocation that resumes after an
-/// inline effect, the logged tape that it must replay.
+/// inline effect, the logged tape that it must replay. That leaves out the date of the answer, which
+/// [each dispatch sets](Tape::resumed_at).
 pub fn input_seal(record: Seal, resumed_on: Option<&Tape>) -> Seal {
+    let undated = resumed_on.map(|tape| tape.clone().resumed_at(Timestamp::default()));
+    dated_input_seal(record, undated.as_ref())
+}
+
+/// As [`input_seal`], for entries before protocol 6.
+pub fn dated_input_seal(record: Seal, resumed_on: Option<&Tape>) -> Seal {
     resumed_on.map_or(record, |tape| record.then(Seal::of(tape)))
 }

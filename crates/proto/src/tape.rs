@@ -59,6 +59,16 @@ impl Tape {
         Self { began: now, turn: now, seed, prelude: None, events: Vec::new() }
     }
 
+    /// A suspended handler may go on long after its effect's answer was logged. So that answer, which
+    /// is its last event, is dated by the time when the handler is given it.
+    #[must_use]
+    pub fn resumed_at(mut self, now: Timestamp) -> Self {
+        if let Some(last) = self.events.last_mut().filter(|last| last.is_intact()) {
+            *last = Event::new(last.call, last.asked, now, last.observed.clone());
+        }
+        self
+    }
+
     /// The latest clock reading that a handler is given before its turn.
     pub fn latest_reading(&self) -> Timestamp {
         self.events.iter().map(|event| event.at).fold(self.began, Ord::max)

@@ -81,7 +81,10 @@ pub enum FromWorker {
     /// The keeper's clock is too far from this worker's. Nothing was run.
     Skewed(AttemptId),
     /// A handler is still waiting at its deadline.
-    Overdue(Incident),
+    Overdue {
+        attempt: AttemptId,
+        incident: Incident,
+    },
     Replayed(Box<Replayed>),
     ClaimReport(ClaimReport),
     /// The runs or preludes of an attempt that have not ended here. None, if it is unknown.
@@ -196,7 +199,7 @@ impl Stamp {
     pub fn complete(self, run: u32, step: u32, spec: StepSpec) -> Step {
         let StepSpec { request, tape, resumed } = spec;
         let tape = match tape {
-            Some(logged) if resumed => *logged,
+            Some(logged) if resumed => logged.resumed_at(self.clock),
             Some(prelude)
                 if prelude.latest_reading() <= self.clock + CLOCK_SKEW
                     || !prelude.events.iter().all(Event::is_intact) =>

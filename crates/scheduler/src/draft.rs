@@ -63,8 +63,8 @@ impl Draft {
 }
 
 impl Work for Draft {
-    fn ticket(&self) -> Ticket {
-        self.tickets[0]
+    fn tickets(&self) -> impl Iterator<Item = Ticket> {
+        self.tickets.iter().copied()
     }
 
     fn steps(&self) -> usize {

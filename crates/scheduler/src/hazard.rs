@@ -2,7 +2,8 @@
 //!
 //! When workers are lost, any request that they held may be the cause, and most often none is. So
 //! each is *probed*: run alone, on one worker that has just answered, between two pings. The
-//! rest of its crew follows only once that worker has survived.
+//! rest of its crew follows only once that worker has survived. If the probe was too slow for them
+//! to join it, the request starts afresh on a whole crew.
 //!
 //! A request fails for good only when a crew's worth of machines name it in an [`Incident`]. One
 //! whose probes keep being lost without a word is only withheld for a while, as a run of killed
@@ -45,6 +46,8 @@ pub struct Hazards {
     excused: VecDeque<Seal>,
     /// By the seal of the request.
     pardons: BTreeMap<Seal, Pardon>,
+    /// The latest requests whose probe survived, and ended too late for other copies to follow it.
+    cleared: VecDeque<Seal>,
 }
 
 #[derive(Default)]
@@ -79,6 +82,17 @@ impl Hazards {
     /// Whether this request has cost a worker, and so never runs but as a probe.
     pub fn is_known(&self, request: Seal) -> bool {
         self.records.contains_key(&request)
+    }
+
+    /// These requests may go to a whole crew once.
+    pub fn clear(&mut self, requests: &[Seal]) {
+        self.cleared.truncate(RECORDS_KEPT);
+        requests.iter().rev().for_each(|request| self.cleared.push_front(*request));
+    }
+
+    pub fn take_clearance(&mut self, request: Seal) -> bool {
+        let at = self.cleared.iter().position(|it| *it == request);
+        at.and_then(|at| self.cleared.remove(at)).is_some()
     }
 
     pub fn not_before(&self, request: Seal) -> Moment {

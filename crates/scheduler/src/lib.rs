@@ -59,6 +59,8 @@ use twinrun_proto::view::{Change, View};
 use twinrun_proto::worker::{FromWorker, Predecessor, Stamp, ToWorker};
 use twinrun_proto::{BuildId, Incarnation, Moment, NodeId, Now, Seal, ShardId, Timestamp};
 
+const NO_FRESH_CREW: &str = "its copies diverged, and too few workers are up for a fresh crew";
+
 pub struct Scheduler {
     cx: Context,
     jobs: Queue<Draft>,
@@ -126,7 +128,7 @@ impl Scheduler {
         crew.demand_of_successor(&self.cx.pool).map(|_| Predecessor { attempt: crew.id(), run })
     }
 
-    /// Queues a run. It waits here for as long as no crew can be drawn.
+    /// Queues a run. Unless it is a retry, it waits here for as long as no crew can be drawn.
     pub fn run(&mut self, Job { ticket, input, steps, past }: Job) {
         let (demand, is_probe) = match self.plan(input, steps, past) {
             Ok(plan) => plan,
@@ -163,10 +165,17 @@ impl Scheduler {
             Some(at) => steps.truncate(at),
             None => {}
         }
+        let cleared =
+            steps.iter().take_while(|it| hazards.take_clearance(it.request.seal())).count();
         let is_hazard = |step: &JobStep| hazards.is_known(step.request.seal());
-        let is_probe = past.casualties > 0 || steps.first().is_some_and(is_hazard);
+        let is_probe =
+            cleared == 0 && (past.casualties > 0 || steps.first().is_some_and(is_hazard));
         let unscored = steps.iter().take_while(|step| !is_hazard(step)).count();
-        let safe = if is_probe { unscored.clamp(1, PROBE_STEPS) } else { unscored };
+        let safe = match cleared {
+            0 if is_probe => unscored.clamp(1, PROBE_STEPS),
+            0 => unscored,
+            _ => cleared,
+        };
         steps.truncate(safe.min(queue::steps_that_fit(steps)));
 
         let first = &steps.first().ok_or(Stop::Together)?.request;
@@ -240,8 +249,14 @@ impl Scheduler {
                 }
                 return cx.hazards.handle_pong(&mut cx.pool, from);
             }
-            FromWorker::Overdue(incident) => {
-                return cx.hazards.note_incident(cx.pool.now(), incident);
+            FromWorker::Overdue { attempt, incident } => {
+                // A worker whose attempt was given up may have been paused or cut off all the while.
+                let crew = self.crews.get(&attempt.number).map(|it| it.id());
+                let recorder = self.recorders.get(&attempt.number).map(|it| it.id());
+                if crew.or(recorder) == Some(attempt) {
+                    cx.hazards.note_incident(cx.pool.now(), incident);
+                }
+                return;
             }
             FromWorker::Replayed(replayed) => {
                 return cx.analyses.handle(&mut cx.pool, from, *replayed);
@@ -307,6 +322,12 @@ impl Scheduler {
         while let Some(batch) = self.preludes.next(&mut cx.pool, 1) {
             let id = cx.pool.new_attempt(batch.work.ticket().shard, batch.work.ticket().term);
             self.recorders.insert(id.number, PreludeAttempt::start(cx, id, batch));
+        }
+        for ticket in self.jobs.take_stranded(&cx.pool) {
+            cx.ended.push(unrun(ticket, Stop::Withheld(NO_FRESH_CREW)));
+        }
+        for ticket in self.preludes.take_stranded(&cx.pool) {
+            cx.ended.push(Ended::Prelude(ticket, PreludeEnd::Withheld(NO_FRESH_CREW)));
         }
         cx.pool.note_backlog(!(self.jobs.is_empty() && self.preludes.is_empty()));
         self.hand_over();
@@ -379,6 +400,11 @@ impl Scheduler {
     /// The time to decide by: this keeper's if workers on two machines bear it out, and else theirs.
     pub fn witnessed_time(&self, now: Now) -> Option<WitnessedTime> {
         self.cx.pool.witnessed_time(now)
+    }
+
+    /// How far a time is ahead of the clock of every worker on another machine.
+    pub fn lead_of(&self, time: Timestamp, now: Now) -> Duration {
+        self.cx.pool.lead_of(time, now)
     }
 
     pub fn health(&self) -> Vec<(NodeId, Health)> {

@@ -17,8 +17,13 @@ const PROBE_MISSES: usize = 8;
 
 /// Jobs or preludes that will share a message.
 pub trait Work: Default {
+    fn tickets(&self) -> impl Iterator<Item = Ticket>;
+
     /// The first one's.
-    fn ticket(&self) -> Ticket;
+    fn ticket(&self) -> Ticket {
+        self.tickets().next().expect("a batch is never empty")
+    }
+
     fn steps(&self) -> usize;
     fn bytes(&self) -> usize;
     /// The seal of its first request.
@@ -83,6 +88,20 @@ impl<W: Work> Queue<W> {
             !batches.is_empty()
         });
         self.probes.retain_mut(|(.., work)| is_left(work));
+    }
+
+    /// Takes out the retries that no crew is left for, as they would hold up their entities.
+    pub fn take_stranded(&mut self, pool: &Pool) -> Vec<Ticket> {
+        let mut stranded = Vec::new();
+        for (_, batches) in self.by_demand.extract_if(.., |it, _| pool.lacks_fresh_crew(it)) {
+            stranded.extend(batches.iter().flat_map(|(_, work)| work.tickets()));
+        }
+        self.probes.retain(|(demand, _, work)| {
+            let is_stranded = pool.lacks_fresh_crew(demand);
+            stranded.extend(work.tickets().filter(|_| is_stranded));
+            !is_stranded
+        });
+        stranded
     }
 
     /// The next batch for which `workers` can be drawn, or the next probe.

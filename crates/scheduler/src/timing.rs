@@ -122,7 +122,8 @@ pub const INCIDENT_KEPT: Duration = secs(600);
 
 /// How often retries that wait for their handler's budget are looked at. It earns one in this time.
 pub const POLL_RETRIES: Duration = ms(5);
-/// How long a round of replays waits for its first answer, and for the rest after that.
+/// How long a round of replays waits for its first answer, and for the rest after that. A slow
+/// handler gets longer.
 pub const FIRST_REPLAY: Duration = secs(2);
 pub const LAST_REPLAY: Duration = ms(50);
 /// A handler that reads the system clock in whole seconds diverges just as a second turns, and its

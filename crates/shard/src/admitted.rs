@@ -1,7 +1,7 @@
 //! An invocation that a log item may end.
 
 use twinrun_proto::commits::Cause;
-use twinrun_proto::outcome::input_seal;
+use twinrun_proto::outcome::{dated_input_seal, input_seal};
 use twinrun_proto::version::Version;
 use twinrun_proto::{Entity, Seal};
 
@@ -35,8 +35,9 @@ impl<'e> Admitted<'e> {
 
     /// The input seal that its copies attest.
     #[inline]
-    pub fn input(&self, state: &State) -> Seal {
-        input_seal(state.seal, self.suspended().map(|suspended| &suspended.tape))
+    pub fn input(&self, state: &State, version: Version) -> Seal {
+        let seal = if version >= Version::THIRD { input_seal } else { dated_input_seal };
+        seal(state.seal, self.suspended().map(|suspended| &suspended.tape))
     }
 
     #[inline]

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use twinrun_proto::admin::AdminAnswer;
 use twinrun_proto::effect::{Claim, EffectKey, Token};
+use twinrun_proto::outcome::Refusal;
 use twinrun_proto::positions::Positions;
 use twinrun_proto::proof::{Concluded, Reading, Statement, Underway, Unused};
 use twinrun_proto::stream::{Batch, Receipt, Report, SendId};
@@ -63,6 +64,12 @@ impl Output {
 pub enum AnyStatement {
     /// A client's invocation has just ended.
     Concluded(Concluded),
+    /// A crew has refused a call on the entity's present state, and the call's ID is unused.
+    Refused {
+        id: InvocationId,
+        why: Refusal,
+        message: String,
+    },
     Batch(Batch),
     Receipt(Receipt),
     Report(Box<Report>),
@@ -157,6 +164,7 @@ impl AnyStatement {
             Self::Concluded(concluded) | Self::Answer(Answer::Concluded(_, concluded)) => {
                 concluded.seal()
             }
+            Self::Refused { id, why, message } => Seal::of(&(id, why, message)),
             Self::Batch(batch) => batch.seal(),
             Self::Report(report) => report.seal(),
             Self::Receipt(receipt) => receipt.seal(),

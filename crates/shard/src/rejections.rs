@@ -30,7 +30,8 @@ impl<'e> Turns<'_, 'e> {
         evidence: &Disagreement,
     ) -> Result<(), Halt> {
         let mut admitted = self.admit(self.borrow(&candidate.subject), candidate.retried)?;
-        let input = admitted.input(&self.cx.tables.state(admitted.subject.entity)?);
+        let state = self.cx.tables.state(admitted.subject.entity)?;
+        let input = admitted.input(&state, self.cx.entry.version);
         ensure(evidence.holds(&candidate.subject, input), "no two copies attest a divergence")?;
         ensure(evidence.copies.iter().all(|copy| crew.contains(&copy.by)), "another crew's word")?;
 
@@ -73,7 +74,8 @@ impl<'e> Turns<'_, 'e> {
         let admitted = self.admit(self.borrow(&turn.candidate.subject), turn.candidate.retried)?;
         let state = self.cx.tables.state(admitted.subject.entity)?;
         check_crew(&witnesses.crew, self.cx.entry.shape)?;
-        check_attestations(witnesses, &admitted, &state, &turn.outcome, turn.attestations)?;
+        let input = admitted.input(&state, self.cx.entry.version);
+        check_attestations(witnesses, &admitted, input, &turn.outcome, turn.attestations)?;
         let ending = codec::decode::<Outcome>(&turn.outcome).map(|outcome| outcome.ending);
         let is_unfinished = matches!(
             ending,
@@ -117,11 +119,13 @@ impl<'e> Turns<'_, 'e> {
 mod tests {
     use twinrun_proto::evidence::Testimony;
     use twinrun_proto::incident::Harm;
-    use twinrun_proto::outcome::Execution;
+    use twinrun_proto::outcome::{Execution, Refusal};
+    use twinrun_proto::version::Version;
     use twinrun_proto::{MachineId, Seal};
 
     use super::*;
     use crate::entry::Item;
+    use crate::output::AnyStatement;
     use crate::rig::{Rig, account, candidate, crew, request, turn, witnesses};
 
     fn subject(key: &str) -> Subject {
@@ -179,6 +183,28 @@ mod tests {
             rig.apply(vec![Item::Fatal { candidate: candidate(&subject("k")), incidents }]);
             assert_eq!(is_rejected(&mut rig), fails, "{third:?}");
         }
+    }
+
+    #[test]
+    fn a_refusal_stands_only_for_an_unused_id_and_the_present_state() {
+        let mut rig = Rig::new();
+        rig.version = Version::THIRD;
+        let refusal = || Ending::Refuse { why: Refusal::BadRequest, message: "no".into() };
+        let stands = |rig: &mut Rig, item| {
+            let applied = rig.apply(vec![item]);
+            let is_stated = matches!(applied.statements[..], [AnyStatement::Refused { .. }]);
+            assert_eq!(applied.voided, u64::from(!is_stated));
+            is_stated
+        };
+        let (fresh, stale) =
+            (rig.turn(&subject("k"), refusal()), rig.turn(&subject("j"), refusal()));
+        assert!(stands(&mut rig, fresh) && !is_rejected(&mut rig));
+
+        let commit = Ending::Commit(rig.commit(&account("ann")));
+        let commit = rig.turn(&subject("k"), commit);
+        rig.apply(vec![commit]);
+        let repeat = rig.turn(&subject("k"), refusal());
+        assert!(!stands(&mut rig, repeat) && !stands(&mut rig, stale));
     }
 
     #[test]

@@ -12,6 +12,7 @@ use twinrun_proto::effect::{EffectKey, Ruling};
 use twinrun_proto::outcome::{Ending, Execution, Member, Outcome};
 use twinrun_proto::proof::{Concluded, Conclusion, End};
 use twinrun_proto::request::Purpose;
+use twinrun_proto::version::Version;
 use twinrun_proto::view::Shape;
 use twinrun_proto::{Seal, ShardId, codec};
 
@@ -54,7 +55,8 @@ impl<'e> Turns<'_, 'e> {
         ensure(!admitted.is_blocked(), "the entity is held by another invocation")?;
         let state = &mut State::default();
         self.cx.tables.fill_state(admitted.subject.entity, state)?;
-        check_attestations(witnesses, admitted, state, turn.outcome, turn.attestations)?;
+        let input = admitted.input(state, self.cx.entry.version);
+        check_attestations(witnesses, admitted, input, turn.outcome, turn.attestations)?;
 
         if self.effects().is_called_off(admitted.subject)? {
             self.effects().end_called_off(admitted)?;
@@ -185,6 +187,15 @@ impl<'e> Turns<'_, 'e> {
                 let build = witnesses.build;
                 self.effects().suspend(admitted, request, build, *tape, *effect, (call, asked))
             }
+            Ending::Refuse { why, message }
+                if self.cx.entry.version >= Version::THIRD
+                    && admitted.send.is_none()
+                    && admitted.suspended().is_none() =>
+            {
+                let id = admitted.subject.id.id;
+                self.cx.output.declare(AnyStatement::Refused { id, why, message });
+                Ok(())
+            }
             _ => Err(Halt::Void("an ending that is never logged")),
         }
     }
@@ -241,16 +252,16 @@ pub fn check_crew(crew: &[Member], shape: Shape) -> Result<(), Halt> {
     ensure((0..crew.len()).all(is_apart), "two copies share a machine")
 }
 
-/// Checks that every copy attested this outcome of this invocation on this state.
+/// Checks that every copy attested this outcome of this invocation on this input.
 #[inline]
 pub fn check_attestations(
     Witnesses { attempt, build, crew }: &Witnesses,
     admitted: &Admitted,
-    state: &State,
+    input: Seal,
     outcome: &[u8],
     attestations: Seal,
 ) -> Result<(), Halt> {
-    let (subject, input) = (Seal::of_bytes(admitted.subject.encoded), admitted.input(state));
+    let subject = Seal::of_bytes(admitted.subject.encoded);
     let execution = Execution::of_seals(*attempt, *build, subject, input, Outcome::digest(outcome));
     let is_attested = execution.attested_by(crew) == attestations;
     ensure(is_attested, "not every copy attests this outcome on this state")

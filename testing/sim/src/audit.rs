@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use twinrun_check::{Answer as Noted, Call, ListedEffect, PayoutOutcome, Settled};
 use twinrun_proto::admin::{AdminAnswer, EffectInfo, EffectState};
+use twinrun_proto::view::Change;
 use twinrun_proto::{Moment, Name};
 
 use crate::errands::is_wire;
@@ -83,8 +84,22 @@ impl Cluster {
                 return result;
             }
             self.follow_runbook_for_forks();
+            self.follow_runbook_for_quarantines();
             self.run_for(pause);
             pause = (pause * 3 / 2).min(Duration::from_secs(5));
+        }
+    }
+
+    /// A retry needs a fresh crew, so repaired machines are released if fewer than two crews are left.
+    fn follow_runbook_for_quarantines(&mut self) {
+        let view = self.newest_view();
+        if view.machines_in_service(|_| true).len() >= 2 * usize::from(view.shape.copies) {
+            return;
+        }
+        let nodes = self.workers.iter().map(|worker| &worker.node);
+        let held = nodes.filter(|node| view.is_quarantined(node.machine_id()));
+        for machine in held.map(|node| node.machine.clone()).collect::<BTreeSet<_>>() {
+            self.order(Change::Release { machine });
         }
     }
 

@@ -22,6 +22,12 @@ pub async fn abort(_: Context<Specimen>, _: Value) -> Result<()> {
     std::process::abort()
 }
 
+/// Keeps the lock of standard error for good.
+pub async fn abort_while_printing(cx: Context<Specimen>, input: Value) -> Result<()> {
+    std::mem::forget(std::io::stderr().lock());
+    abort(cx, input).await
+}
+
 /// Stops at 3 GiB, so that a worker whose limit fails does not take its host along.
 pub async fn eat_memory(cx: Context<Specimen>, input: Value) -> Result<()> {
     let eaten: Vec<Vec<u8>> = (0..3 << 10).map(|_| black_box(vec![1; 1 << 20])).collect();

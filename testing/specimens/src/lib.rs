@@ -63,5 +63,6 @@ pub fn add_to(app: App) -> App {
         .public("panic", harmful::panic)
         .public("hang", harmful::hang)
         .public("abort", harmful::abort)
+        .public("abort_while_printing", harmful::abort_while_printing)
         .public("eat_memory", harmful::eat_memory)
 }

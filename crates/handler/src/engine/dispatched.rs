@@ -7,10 +7,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use twinrun_proto::cursor::Cursor;
+use twinrun_proto::limits::STAMP_LIFE;
 use twinrun_proto::request::{Origin, Purpose, Record, RecordRef, Request, Subject};
 use twinrun_proto::stream::Epoch;
 use twinrun_proto::worker::{Dispatch, Runs, Step, StepSpec};
-use twinrun_proto::{Entity, Seal, Timestamp, codec};
+use twinrun_proto::{Entity, Moment, Now, Seal, Timestamp, codec};
 
 use crate::invocation::Seals;
 
@@ -36,6 +37,7 @@ pub(super) fn entity(runs: &Runs, start: u32) -> Option<Entity> {
 /// The steps of one run that have not started.
 pub(super) struct DispatchedSteps {
     dispatch: Arc<Dispatch>,
+    arrived: Moment,
     run: u32,
     next: u32,
     count: u32,
@@ -45,7 +47,12 @@ pub(super) struct DispatchedSteps {
 impl DispatchedSteps {
     /// Also gives the state that the run was dispatched with.
     #[inline]
-    pub fn new(dispatch: Arc<Dispatch>, run: u32, start: u32) -> Option<(Self, Option<Record>)> {
+    pub fn new(
+        dispatch: Arc<Dispatch>,
+        arrived: Moment,
+        run: u32,
+        start: u32,
+    ) -> Option<(Self, Option<Record>)> {
         let encoded = &dispatch.runs.encoded;
         let mut rest = Cursor(&encoded[start as usize..]);
         let (record, count) = read_head(&mut rest)?;
@@ -57,7 +64,12 @@ impl DispatchedSteps {
             seal,
         });
         let unread_bytes = rest.0.len();
-        Some((Self { dispatch, run, next: 0, count, unread_bytes }, record))
+        Some((Self { dispatch, arrived, run, next: 0, count, unread_bytes }, record))
+    }
+
+    /// Whether the dispatch's clock reading is still fit to give a handler.
+    pub fn is_fresh(&self, now: Now) -> bool {
+        now.moment - self.arrived <= STAMP_LIFE && self.dispatch.stamp.clock.is_near(now.wall)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -246,7 +258,8 @@ mod tests {
         for ((index, run), start) in (0..).zip(runs()).zip(starts) {
             let first = run.steps.first().map(|step| step.request.subject.entity.clone());
             assert_eq!(entity(&dispatch.runs, start), first);
-            let (mut steps, record) = DispatchedSteps::new(dispatch.clone(), index, start).unwrap();
+            let (mut steps, record) =
+                DispatchedSteps::new(dispatch.clone(), Moment(0), index, start).unwrap();
             assert_eq!(record, run.record);
             for (at, spec) in (0..).zip(run.steps) {
                 let seals = Seals::of(&spec.request);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use twinrun_proto::fault::Faults;
 use twinrun_proto::incident::{Harm, Incident};
-use twinrun_proto::limits::{ATTEMPT_TIME, CLOCK_SKEW};
+use twinrun_proto::limits::{ATTEMPT_TIME, BUSY_TIME, CLOCK_SKEW};
 use twinrun_proto::tape::Observed;
 use twinrun_proto::worker::FromWorker;
 use twinrun_proto::{Moment, Now};
@@ -19,6 +19,8 @@ use crate::invocation::{Host, Stage};
 
 /// How far the two clocks of a machine may drift apart during a sleep.
 const SLEEP_SLACK: Duration = Duration::from_millis(100);
+/// How often a run that waits looks at its deadline, which shows whether the process was paused.
+const DEADLINE_TICK: Duration = Duration::from_secs(1);
 
 /// Each call of [`Self::start`] or [`Self::handle`] runs the user's code for one run at most.
 pub struct Executor {
@@ -37,16 +39,21 @@ impl Executor {
         Self { stage, identity, waiting, waits: Waits::new(id), updates }
     }
 
+    /// Lets it see the time pass while handlers compute.
+    pub fn set_clock(&mut self, clock: impl Fn() -> Now + 'static) {
+        self.waits.clock = Some(Box::new(clock));
+    }
+
     pub fn start(&mut self, now: Now, work: Work) {
         let run = work.id;
-        let Some(mut copy) = RunCopy::new(&mut self.stage, work) else {
+        let Some(mut copy) = RunCopy::new(&mut self.stage, now, work) else {
             return self.updates.push(Update::Ended(run));
         };
         let window = &mut Window::new(now, run, &mut self.waits, &mut self.updates);
         if copy.play(&mut self.stage, &self.identity, window) {
             return copy.retire(&mut self.stage);
         }
-        let deadline = self.waits.start(run, Wait::Deadline, now.moment + ATTEMPT_TIME);
+        let deadline = self.waits.start(run, Wait::Deadline, now.moment + DEADLINE_TICK);
         self.waiting.insert(run, (Box::new(copy), deadline));
         self.updates.push(Update::Waiting(run));
     }
@@ -132,8 +139,15 @@ impl Executor {
                 self.resume(now, run, |copy| copy.finish(call, late));
             }
             Wait::Deadline => {
+                let Some((copy, _)) = self.waiting.get_mut(&run) else { return };
+                // No handler may hold the thread for longer, so the rest was a pause.
+                copy.deadline = copy.deadline + (now.moment - due).saturating_sub(BUSY_TIME);
+                if now.moment < copy.deadline {
+                    let next = copy.deadline.min(now.moment + DEADLINE_TICK);
+                    return self.waits.reopen(task, run, wait, next);
+                }
                 // The run goes on, as the keeper is the one that decides.
-                self.waits.reopen(task, run, Wait::Expiry, due + ATTEMPT_TIME);
+                self.waits.reopen(task, run, Wait::Expiry, now.moment + ATTEMPT_TIME);
                 self.report_overdue(now, run);
             }
             Wait::Expiry => self.drop_run(run),
@@ -157,7 +171,7 @@ impl Executor {
             self.waiting.get(&run).and_then(|(copy, _)| copy.witnessed_wait(now.wall))
         {
             let incident = Incident::new(request, Harm::OutOfTime, self.identity.member.machine);
-            self.send(run, FromWorker::Overdue(incident));
+            self.send(run, FromWorker::Overdue { attempt: run.attempt, incident });
         }
     }
 

@@ -228,7 +228,8 @@ impl Frontend {
         }
         let mut ready = Vec::with_capacity(starts.len());
         for (index, start) in (0..).zip(starts) {
-            let input = Input::Dispatched { dispatch: dispatch.clone(), start, inherited: None };
+            let (dispatch, arrived) = (dispatch.clone(), now.moment);
+            let input = Input::Dispatched { dispatch, start, arrived, inherited: None };
             let work = Work { id: RunId { link, attempt, index }, role, input };
             match predecessors.get(index as usize) {
                 None => ready.push(work),

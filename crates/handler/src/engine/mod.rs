@@ -49,6 +49,11 @@ impl Engine {
         Self { frontend, executor: Executor::new(ONLY, app, identity, faults) }
     }
 
+    /// See [`Executor::set_clock`].
+    pub fn set_clock(&mut self, clock: impl Fn() -> Now + 'static) {
+        self.executor.set_clock(clock);
+    }
+
     /// Messages about claims are not the engine's, and are ignored.
     pub fn handle(&mut self, now: Now, link: LinkId, message: ToWorker) {
         self.frontend.handle(now, link, message);

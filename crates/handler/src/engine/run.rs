@@ -4,12 +4,12 @@ use std::mem::{replace, take};
 
 use twinrun_proto::cursor::Put;
 use twinrun_proto::effect::Salt;
-use twinrun_proto::limits::BATCH_BYTES;
+use twinrun_proto::limits::{ATTEMPT_TIME, BATCH_BYTES};
 use twinrun_proto::outcome::{AttemptId, Execution, Outcome, input_seal};
 use twinrun_proto::request::Record;
 use twinrun_proto::tape::Observed;
 use twinrun_proto::worker::{Events, FromWorker, Replayed, Report, Step};
-use twinrun_proto::{Seal, Timestamp, codec, encoded_record};
+use twinrun_proto::{Moment, Now, Seal, Timestamp, codec, encoded_record};
 
 use super::dispatched::DispatchedSteps;
 use super::waits::Window;
@@ -30,16 +30,21 @@ pub(super) struct RunCopy {
     early_events: Vec<Events>,
     /// Some of its time went on waiting for threads that other requests held.
     pub was_crowded_out: bool,
+    /// When the present step is out of time.
+    pub deadline: Moment,
 }
 
 impl RunCopy {
-    /// `None` for a run with no steps.
+    /// `None` for a run with no steps, or one that has waited too long for its predecessor.
     #[inline]
-    pub fn new(stage: &mut Stage, Work { id, role, input }: Work) -> Option<Self> {
+    pub fn new(stage: &mut Stage, now: Now, Work { id, role, input }: Work) -> Option<Self> {
         let (salt, player, later_steps) = match input {
-            Input::Dispatched { dispatch, start, inherited } => {
+            Input::Dispatched { dispatch, start, arrived, inherited } => {
                 let salt = dispatch.stamp.salt;
-                let (mut steps, record) = DispatchedSteps::new(dispatch, id.index, start)?;
+                let (mut steps, record) = DispatchedSteps::new(dispatch, arrived, id.index, start)?;
+                if inherited.is_some() && !steps.is_fresh(now) {
+                    return None;
+                }
                 let record = inherited.map_or(record, |left| codec::decode(&left).ok());
                 (salt, Player::new(stage, role, salt, steps.take()?, record), Some(steps))
             }
@@ -59,6 +64,7 @@ impl RunCopy {
             lead_stops_at: None,
             early_events: Vec::new(),
             was_crowded_out: false,
+            deadline: now.moment + ATTEMPT_TIME,
         })
     }
 
@@ -116,8 +122,9 @@ impl RunCopy {
             self.report(attestation);
 
             let goes_on = added.is_empty() && !is_suspended && self.reported_bytes <= BATCH_BYTES;
+            let later = self.later_steps.as_mut().filter(|it| goes_on && !it.is_empty());
             let Some(step) =
-                self.later_steps.as_mut().filter(|_| goes_on).and_then(DispatchedSteps::take)
+                later.filter(|it| it.is_fresh(window.read_clock())).and_then(DispatchedSteps::take)
             else {
                 let is_whole = self.later_steps.as_ref().is_none_or(DispatchedSteps::is_empty);
                 let ran = self.conclude(is_whole && !is_suspended, added.len());
@@ -130,6 +137,7 @@ impl RunCopy {
             };
             let next = Player::new(stage, self.role, self.salt, step, record);
             replace(&mut self.player, next).retire(stage);
+            self.deadline = window.now.moment + ATTEMPT_TIME;
             take(&mut self.early_events).into_iter().for_each(|early| self.follow(early));
         }
     }

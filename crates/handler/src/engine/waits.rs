@@ -26,7 +26,7 @@ pub(super) enum Wait {
         /// By this machine's wall clock.
         until: Timestamp,
     },
-    /// Tells the keeper that a run is overdue.
+    /// Comes round until a run is overdue, and then tells the keeper.
     Deadline,
     /// Drops an overdue run whose keeper never cancelled it.
     Expiry,
@@ -36,11 +36,14 @@ pub(super) struct Waits {
     open: HashMap<TaskId, (RunId, Wait, Moment)>,
     timers: BTreeSet<(Moment, TaskId)>,
     next: TaskId,
+    /// Without one, handlers are taken to compute in no time.
+    pub clock: Option<Box<dyn Fn() -> Now>>,
 }
 
 impl Waits {
     pub fn new(executor: ExecutorId) -> Self {
-        Self { open: HashMap::default(), timers: BTreeSet::new(), next: TaskId::first_of(executor) }
+        let (open, timers, clock) = Default::default();
+        Self { open, timers, next: TaskId::first_of(executor), clock }
     }
 
     pub fn run_of(&self, task: TaskId) -> Option<RunId> {
@@ -97,6 +100,12 @@ impl<'a> Window<'a> {
         Self { now, run, step: 0, request: Seal::default(), waits, updates }
     }
 
+    /// Handlers may have computed for long since this window was made.
+    pub fn read_clock(&mut self) -> Now {
+        self.now = self.waits.clock.as_ref().map_or(self.now, |clock| clock());
+        self.now
+    }
+
     pub fn output(&mut self, output: Output) {
         self.updates.push(Update::Output(output.into()));
     }
@@ -114,15 +123,16 @@ impl Outside for Window<'_> {
         request: Bytes,
         trace: Option<Box<str>>,
     ) -> TaskId {
-        let due = self.now.moment + timeout;
+        let due = self.read_clock().moment + timeout;
         let task = self.waits.start(self.run, Wait::Lookup { call, timeout }, due);
         self.output(Output::Lookup { task, service: service.into(), request, trace });
         task
     }
 
     fn sleep(&mut self, call: u32, duration: Duration) -> TaskId {
-        let wait = Wait::Sleep { call, until: self.now.wall + duration };
-        self.waits.start(self.run, wait, self.now.moment + duration)
+        let now = self.read_clock();
+        let wait = Wait::Sleep { call, until: now.wall + duration };
+        self.waits.start(self.run, wait, now.moment + duration)
     }
 
     fn thread(&mut self, call: u32, work: Box<dyn FnOnce() + Send>) -> TaskId {

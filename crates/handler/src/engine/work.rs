@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::vec;
 
 use smallvec::SmallVec;
-use twinrun_proto::Seal;
 use twinrun_proto::effect::Salt;
 use twinrun_proto::outcome::AttemptId;
 use twinrun_proto::request::Record;
 use twinrun_proto::tape::{Event, Observed};
 use twinrun_proto::worker::{Dispatch, Events, ReportHead, Step};
+use twinrun_proto::{Moment, Seal};
 
 use super::{ExecutorId, LinkId, Output, TaskId};
 use crate::invocation::Role;
@@ -103,6 +103,7 @@ pub(super) enum Input {
         dispatch: Arc<Dispatch>,
         /// Where the run starts among the dispatch's.
         start: u32,
+        arrived: Moment,
         /// What its predecessor [left](Ran::left), in place of the state that it was dispatched with.
         inherited: Option<Box<[u8]>>,
     },

@@ -211,7 +211,7 @@ impl Crew {
                         events.extend_from_slice(&streamed.events);
                         self.tell(asked.clone(), &ToWorker::Events(Sealed::new(streamed)));
                     }
-                    Output::Send(_, FromWorker::Waiting { .. } | FromWorker::Overdue(_))
+                    Output::Send(_, FromWorker::Waiting { .. } | FromWorker::Overdue { .. })
                     | Output::Cancel(_)
                     | Output::Stall(_) => {}
                     Output::Send(_, answer) => {

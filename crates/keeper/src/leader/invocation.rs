@@ -45,6 +45,9 @@ pub struct Rare {
     pub resumable_since: Option<Timestamp>,
     /// A suspended invocation that was put off does not run before this, whatever wakes its entity.
     pub resumes_at: Moment,
+    /// How many clients were waiting when its refusal was logged. Another leader may have run it
+    /// before a later one asked.
+    pub refused_askers: Option<usize>,
 }
 
 /// What a queue needs to know of where a send comes from.

@@ -309,6 +309,7 @@ impl Leader {
         }
         self.feed_watchers.poll(now, tables, out)?;
         if let Some(time) = self.time_for_timers(env) {
+            self.timers.note_lead(time, || scheduler.lead_of(time.at, env.now));
             self.timers.poll(time, tables, &mut self.proposal)?;
         }
         Ok(())
@@ -390,6 +391,10 @@ impl Leader {
         let (now, sends, proof) = (env.now.moment, &mut self.sends, entry.of(seal));
         match statement {
             AnyStatement::Concluded(statement) => self.conclude(now, (statement, seal), out),
+            AnyStatement::Refused { id, why, message } => {
+                let reply = Reply::refused(why, message.clone());
+                turn_away(id, (&reply, message), &mut self.queues, &mut self.proposal, out);
+            }
             AnyStatement::Batch(statement) => {
                 sends.offer(now, Proven { statement, proof }, seal, &mut self.proposal)
             }

@@ -19,11 +19,14 @@ pub struct Timers {
     earliest: Option<Timestamp>,
     /// Logged as fired and not yet proven. Until they are, the store still lists them.
     firing: usize,
+    /// How far this keeper's time was ahead of the workers' when a timer was last due by it. A clock
+    /// that was slow when it set a timer must not also be fast when it fires it.
+    lead: Duration,
 }
 
 impl Timers {
     pub fn new() -> Self {
-        Self { earliest: Some(Timestamp::default()), firing: 0 }
+        Self { earliest: Some(Timestamp::default()), firing: 0, lead: Duration::ZERO }
     }
 
     pub fn note_set(&mut self, due: Timestamp) {
@@ -32,6 +35,12 @@ impl Timers {
 
     pub fn note_fired(&mut self) {
         self.firing = self.firing.saturating_sub(1);
+    }
+
+    /// Call this before [`Self::poll`].
+    pub fn note_lead(&mut self, time: WitnessedTime, lead: impl FnOnce() -> Duration) {
+        let is_due = self.earliest.is_some_and(|earliest| earliest <= time.at);
+        self.lead = if is_due { lead() } else { Duration::ZERO };
     }
 
     pub fn poll(
@@ -46,7 +55,7 @@ impl Timers {
         let listed = tables.list::<TimerKey>(&[], BATCH)?.into_iter().map(|(_, timer)| timer.key);
         let mut timers: Vec<_> = listed.collect();
         self.earliest = timers.first().map(|timer| Timestamp(timer.due));
-        timers.retain(|timer| timer.due <= time.at.0);
+        timers.retain(|timer| Timestamp(timer.due) + self.lead <= time.at);
         self.firing = timers.len();
         if !timers.is_empty() {
             proposal.push(Item::Fire { timers, time });
@@ -56,6 +65,17 @@ impl Timers {
 
     /// How long from `time` until it should be polled, if it waits for nothing else.
     pub fn wait(&self, time: WitnessedTime) -> Option<Duration> {
-        self.earliest.filter(|_| self.firing == 0).map(|earliest| earliest - time.at)
+        self.earliest.filter(|_| self.firing == 0).map(|earliest| earliest + self.lead - time.at)
+    }
+}
+
+#[test]
+fn a_timer_that_is_due_only_by_a_fast_clock_waits() {
+    let (second, due) = (Duration::from_secs(1), Timestamp(1_000_000_000));
+    let mut timers = Timers { earliest: Some(due), ..Timers::new() };
+    let time = WitnessedTime::agreed(due + second);
+    for (lead, wait) in [(4, 3), (0, 0)] {
+        timers.note_lead(time, || lead * second);
+        assert_eq!(timers.wait(time), Some(wait * second));
     }
 }

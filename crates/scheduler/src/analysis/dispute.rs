@@ -1,5 +1,7 @@
 //! One step on which copies disagreed, and what can be told without replaying it.
 
+use std::time::Duration;
+
 use twinrun_proto::divergence::Cause;
 use twinrun_proto::evidence::{Disagreement, Testimony, is_off_tape};
 use twinrun_proto::outcome::{
@@ -25,6 +27,8 @@ pub struct Dispute {
     pub recorder: Option<Member>,
     /// The lead, if this keeper passed its events on to the other copies.
     pub relayed_from: Option<NodeId>,
+    /// How long its attempt had taken. A replay may need as long.
+    pub took: Duration,
 }
 
 /// Names the code that ran.

@@ -104,8 +104,8 @@ impl Analysis {
             replayer.absent = true;
         }
         let others_owe = self.replayers.iter().any(|replayer| replayer.awaited);
-        let wait =
-            if others_owe { LAST_REPLAY.max(pool.patience.for_lookups()) } else { Duration::ZERO };
+        let patience = LAST_REPLAY.max(pool.patience.for_lookups()).max(self.dispute.took);
+        let wait = if others_owe { patience } else { Duration::ZERO };
         self.deadline = self.deadline.min(pool.now() + wait);
         pool.clock.wake_by(self.deadline);
     }
@@ -175,7 +175,7 @@ impl Analysis {
             let replay = Box::new(self.dispute.replay(self.round));
             pool.send(replayer.member.node, ToWorker::Replay(replay, pool.view().salt()));
         }
-        self.deadline = pool.now() + FIRST_REPLAY;
+        self.deadline = pool.now() + FIRST_REPLAY + 2 * self.dispute.took;
         pool.clock.wake_by(self.deadline);
     }
 }

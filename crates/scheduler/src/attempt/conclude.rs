@@ -3,18 +3,19 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use twinrun_proto::codec;
 use twinrun_proto::encoded_record;
 use twinrun_proto::outcome::input_seal;
 use twinrun_proto::worker::ToWorker;
+use twinrun_proto::{Moment, codec};
 
 use super::compare::Comparison;
+use super::crew::LEAD;
 use super::open_run::{OpenRun, Reported};
 use super::{CrewAttempt, Setback};
 use crate::Witnesses;
 use crate::analysis::Dispute;
 use crate::job::state_after;
-use crate::{Agreed, Context, Crew, Ended, RunEnded, Stop};
+use crate::{Agreed, Context, Ended, RunEnded, Stop};
 
 /// What a run that has ended left to the one that follows it.
 pub struct Handover {
@@ -60,6 +61,11 @@ impl CrewAttempt {
     /// Ends a run that no full crew will report.
     pub(super) fn give_up(&mut self, cx: &mut Context, index: usize, setback: Setback) {
         let Some(run) = &self.runs[index] else { return };
+        if let Some(survived) = run.report_of(LEAD).filter(|_| self.probe)
+            && setback == Setback::Abandoned
+        {
+            cx.hazards.clear(&self.suspects()[..survived.steps().min(self.steps.len())]);
+        }
         let can_differ = run.reports.len() >= 2 && !run.reports.iter().any(|it| it.is_brief);
         let input = self.input_of(run).filter(|_| can_differ);
         let comparison = input.map(|input| self.compare(run, input, &cx.faults));
@@ -79,7 +85,7 @@ impl CrewAttempt {
     ) {
         let Some(run) = &self.runs[index] else { return };
         let witnesses = self.witnesses_of(run, cx.pool.copies());
-        let dispute = diverged.then(|| Box::new(self.dispute(index, run, &agreed)));
+        let dispute = diverged.then(|| Box::new(self.dispute(cx.pool.now(), index, run, &agreed)));
         let is_full = setback.is_none();
         // Without a full crew the steps before a divergence are not agreed, so only a first is charged.
         let is_charged = is_full || agreed.is_empty();
@@ -99,7 +105,8 @@ impl CrewAttempt {
         let mut stop = setback.map_or(Stop::Together, Stop::from);
         if let Some(dispute) = dispute {
             if is_charged {
-                stop = self.charge(cx, &dispute, &witnesses.crew);
+                let recorder = dispute.recorder.map(|recorder| recorder.machine);
+                stop = Stop::Diverged { evidence: dispute.evidence().map(Box::new), recorder };
             }
             cx.analyses.add(&mut cx.pool, *dispute);
         }
@@ -122,7 +129,7 @@ impl CrewAttempt {
     }
 
     /// The step after `agreed`, as its copies saw it.
-    fn dispute(&self, index: usize, run: &OpenRun, agreed: &[Agreed]) -> Dispute {
+    fn dispute(&self, now: Moment, index: usize, run: &OpenRun, agreed: &[Agreed]) -> Dispute {
         let at = agreed.len();
         let disputed = &self.steps[run.steps()][at];
         let mut step = self.dispatch.stamp.complete(index as u32, at as u32, disputed.decode());
@@ -142,19 +149,7 @@ impl CrewAttempt {
             copies: reports.iter().filter_map(report).collect(),
             relayed_from: (!run.events().is_empty()).then_some(self.dispatch.lead),
             recorder: disputed.recorder(),
-        }
-    }
-
-    /// A divergence costs a retry only if no machine that had a part in the last one can explain it.
-    fn charge(&self, cx: &Context, dispute: &Dispute, crew: &Crew) -> Stop {
-        let recorder = dispute.recorder.map(|recorder| recorder.machine);
-        let mut machines = crew.iter().map(|member| member.machine).chain(recorder);
-        if !machines.any(|machine| self.demand.last_crew.contains(&machine)) {
-            Stop::Diverged { evidence: dispute.evidence().map(Box::new), recorder }
-        } else if cx.pool.can_field_fresh_crew(self.build, &self.demand) {
-            Stop::Diverged { evidence: None, recorder }
-        } else {
-            Stop::Withheld("its copies diverged, and too few workers are up for a fresh crew")
+            took: now - self.age.began,
         }
     }
 }

@@ -161,8 +161,9 @@ impl Age {
         !pool.clock.reached(self.expected_by)
     }
 
-    fn is_overdue(&self, pool: &mut Pool) -> bool {
-        pool.clock.reached(self.began + ATTEMPT_TIME + OVERDUE_GRACE)
+    /// The step in hand may have begun as late as `last_start` into the attempt.
+    fn is_overdue(&self, pool: &mut Pool, last_start: Duration) -> bool {
+        pool.clock.reached(self.began + last_start + ATTEMPT_TIME + OVERDUE_GRACE)
     }
 
     fn is_roll_call_due(&mut self, pool: &mut Pool) -> bool {

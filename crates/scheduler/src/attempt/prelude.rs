@@ -1,5 +1,7 @@
 //! A batch of preludes on one worker.
 
+use std::time::Duration;
+
 use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::outcome::AttemptId;
 use twinrun_proto::tape::{Event, Tape};
@@ -25,8 +27,8 @@ impl PreludeBatch {
 }
 
 impl Work for PreludeBatch {
-    fn ticket(&self) -> Ticket {
-        self.preludes[0].0
+    fn tickets(&self) -> impl Iterator<Item = Ticket> {
+        self.preludes.iter().map(|(ticket, _)| *ticket)
     }
 
     fn steps(&self) -> usize {
@@ -159,7 +161,7 @@ impl PreludeAttempt {
             cx.pool.lapse(self.worker.node(), self.worker.since);
             return Some(Setback::Casualty);
         }
-        self.age.is_overdue(&mut cx.pool).then_some(Setback::Casualty)
+        self.age.is_overdue(&mut cx.pool, Duration::ZERO).then_some(Setback::Casualty)
     }
 
     fn handle_recording(&mut self, cx: &mut Context, index: usize, events: Vec<Event>) {

@@ -5,6 +5,7 @@
 //! silence counts, and the run goes back to be probed.
 
 use smallvec::SmallVec;
+use twinrun_proto::limits::STAMP_LIFE;
 use twinrun_proto::worker::{Events, ToWorker};
 
 use super::crew::{CrewAttempt, LEAD};
@@ -136,7 +137,9 @@ impl CrewAttempt {
             }
         }
         let overdue = if run.reports.is_empty() { Setback::Casualty } else { Setback::Abandoned };
-        self.age.is_overdue(&mut cx.pool).then_some(overdue)
+        let follows_others = run.steps().len() > 1 || self.demand.crew.is_some();
+        let last_start = STAMP_LIFE * follows_others.into();
+        self.age.is_overdue(&mut cx.pool, last_start).then_some(overdue)
     }
 
     fn make_up_numbers(&mut self, cx: &mut Context, standings: &[Standing]) {

@@ -4,6 +4,7 @@
 //! by machine.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use twinrun_proto::time::{ClockReading, WitnessedTime};
 use twinrun_proto::{Now, Timestamp};
@@ -23,6 +24,14 @@ impl Pool {
         };
         let skewed = machines(|worker| worker.skewed);
         skewed >= 2 && 2 * skewed > machines(|_| true)
+    }
+
+    /// How far a time is ahead of the clock of every worker on another machine.
+    pub fn lead_of(&self, time: Timestamp, now: Now) -> Duration {
+        let others = self.workers.values().filter(|it| Some(it.member.machine) != self.machine());
+        let clocks = others.filter_map(|worker| worker.clock);
+        let latest = clocks.map(|(read, arrived)| read.wall + (now.moment - arrived)).max();
+        latest.map_or(Duration::ZERO, |latest| time - latest)
     }
 
     pub fn witnessed_time(&self, now: Now) -> Option<WitnessedTime> {

@@ -17,8 +17,7 @@ pub struct Demand {
     pub crew: Option<(BuildId, Crew)>,
     /// Tried before the active build.
     pub build: Option<BuildId>,
-    /// The machines of the last crew on which it diverged. They are used only while no others are
-    /// ready, and a divergence with their help costs no retry.
+    /// The machines of the last crew on which it diverged, which are never used.
     pub last_crew: Vec<MachineId>,
     /// Machines that are used only if no others remain in the cluster, such as earlier crews'.
     pub shunned: Vec<MachineId>,
@@ -38,13 +37,17 @@ pub enum Shortage {
     Lasting,
 }
 
-/// Why a machine is used only for want of others, the weakest reason first.
+/// Whether a machine is used only for want of others.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Reluctance {
     None,
     Shunned,
-    Quarantined,
-    LastCrew,
+}
+
+impl Demand {
+    fn reluctance(&self, machine: MachineId) -> Reluctance {
+        if self.shunned.contains(&machine) { Reluctance::Shunned } else { Reluctance::None }
+    }
 }
 
 impl Pool {
@@ -110,7 +113,7 @@ impl Pool {
         let allowed = |machine| {
             self.allows(demand, machine) && !taken.contains(&machine) && Some(machine) != own
         };
-        let reluctance = |machine| self.reluctance(demand, machine);
+        let reluctance = |machine| demand.reluctance(machine);
         let fits = |worker: &Worker| {
             let free = |since| worker.heard >= since && worker.probe.is_none();
             worker.build == Some(build)
@@ -158,23 +161,12 @@ impl Pool {
         })
     }
 
-    /// Whether the cluster has a crew in service that shares no machine with the last one.
-    pub fn can_field_fresh_crew(&self, build: BuildId, demand: &Demand) -> bool {
-        let is_fresh =
-            |machine| self.allows(demand, machine) && !demand.last_crew.contains(&machine);
-        self.prospects(build, is_fresh, self.copies()).len() == self.copies()
-    }
-
-    fn reluctance(&self, demand: &Demand, machine: MachineId) -> Reluctance {
-        if demand.last_crew.contains(&machine) {
-            Reluctance::LastCrew
-        } else if self.view.is_quarantined(machine) {
-            Reluctance::Quarantined
-        } else if demand.shunned.contains(&machine) {
-            Reluctance::Shunned
-        } else {
-            Reluctance::None
-        }
+    /// Whether this is a retry, and every crew in service shares a machine with its last one.
+    pub fn lacks_fresh_crew(&self, demand: &Demand) -> bool {
+        let (copies, allowed) = (self.copies(), |machine| self.allows(demand, machine));
+        let mut builds = demand.build.into_iter().chain(self.view.builds.active);
+        !demand.last_crew.is_empty()
+            && builds.all(|build| self.prospects(build, allowed, copies).len() < copies)
     }
 
     /// Up to `count` workers with a clean record, none on the machines of `excluded`.
@@ -223,13 +215,8 @@ impl Pool {
         Ok((self.mark_drawn(best)[0].node, process))
     }
 
-    /// Only a retry may have a quarantined machine, and only one that the ring has kept for that.
     fn allows(&self, demand: &Demand, machine: MachineId) -> bool {
-        let may_borrow = || {
-            !demand.last_crew.is_empty()
-                && self.ring.listed.iter().any(|l| l.member.machine == machine)
-        };
-        !self.view.is_quarantined(machine) || may_borrow()
+        !self.view.is_quarantined(machine) && !demand.last_crew.contains(&machine)
     }
 
     /// The best ready workers on distinct machines.

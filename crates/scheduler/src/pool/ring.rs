@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use twinrun_proto::outcome::Member;
-use twinrun_proto::view::{Role, Trust, View};
+use twinrun_proto::view::{Role, View};
 use twinrun_proto::{BuildId, Moment, NodeId};
 
 use crate::timing::{LINGER, WIDEN_EVERY};
@@ -33,14 +33,7 @@ pub struct Listed {
 
 impl Ring {
     pub fn new(view: &View, keeper: NodeId) -> Self {
-        // With fewer than two crews in service, a retry could never be charged. So it may borrow a
-        // machine that strikes put in quarantine, whose work is compared like any other's.
-        let is_short =
-            view.machines_in_service(|_| true).len() < 2 * usize::from(view.shape.copies);
-        let is_usable = |listed: &Listed| match view.trust(listed.member.machine) {
-            Trust::Quarantined { note, .. } => is_short && note.is_none(),
-            _ => true,
-        };
+        let is_usable = |listed: &Listed| !view.is_quarantined(listed.member.machine);
         let workers = view.with_role(Role::Worker).filter_map(|(node, _)| unplaced(view, node));
         let mut listed: Vec<_> = workers.filter(is_usable).collect();
 

@@ -98,9 +98,9 @@ fn the_text_of_an_answer_that_is_not_final_is_not_compared() {
 }
 
 #[test]
-fn a_retry_commits_with_one_of_six_workers_down() {
+fn a_retry_commits_with_one_worker_down_and_two_crews_left() {
     for copies in [2, 3] {
-        let workers = 2 * usize::from(copies);
+        let workers = 2 * usize::from(copies) + 1;
         for flipped in 1..workers {
             let mut rig = Rig::new(copies, workers);
             rig.kill(0);
@@ -109,6 +109,31 @@ fn a_retry_commits_with_one_of_six_workers_down() {
             rig.assert_all_committed();
             assert!(rig.divergences() <= 1 && rig.longest_wait() < ms(10));
         }
+    }
+}
+
+#[test]
+fn a_retry_is_withheld_rather_than_run_on_its_last_crew_or_in_quarantine() {
+    for is_quarantined in [false, true] {
+        let mut rig = Rig::new(3, 6);
+        if is_quarantined {
+            rig.inject(0, FaultKind::FlipWrite, None);
+            rig.load(&["add"], ms(100));
+            rig.assert_all_committed();
+            assert_eq!(rig.quarantined(), [0]);
+            rig.inject(0, FaultKind::FlipWrite, Some(0));
+        } else {
+            rig.kill(0);
+        }
+        let before = rig.leader.invocations.len();
+        rig.inject(1, FaultKind::FlipWrite, Some(1));
+        rig.load(&["add", "ask_first"], ms(500));
+        rig.settle();
+        let later = rig.leader.invocations[before..].iter();
+        let others: Vec<_> = later.filter(|it| it.end != Some(End::Committed)).collect();
+        let [diverged] = others[..] else { panic!("{} did not commit", others.len()) };
+        assert_eq!((&diverged.end, diverged.past.diverged.len()), (&Some(End::Withheld), 1));
+        assert!(diverged.latency < ms(10));
     }
 }
 

@@ -37,6 +37,18 @@ fn a_corrupt_worker_is_dropped_at_once_and_quarantined() {
 }
 
 #[test]
+fn a_corrupt_worker_is_found_though_the_handler_takes_seconds() {
+    let mut rig = Rig::new(3, 6);
+    rig.hosts.iter_mut().for_each(|host| host.replay_time = ms(6000));
+    rig.inject(2, FlipWrite, None);
+    for _ in 0..20 {
+        rig.invoke("a", "nap", "1");
+        rig.run_for(ms(20_000));
+    }
+    assert_eq!(rig.quarantined(), [2], "{:?}", rig.reports());
+}
+
+#[test]
 fn two_corrupt_workers_are_both_found() {
     let mut rig = Rig::new(3, 15);
     rig.inject(2, FlipWrite, None);

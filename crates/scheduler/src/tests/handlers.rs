@@ -63,6 +63,12 @@ async fn ask_in_turn(cx: Context<Counter>, n: u64) -> Result<u64> {
     Ok(counter.total)
 }
 
+async fn nap(cx: Context<Counter>, amount: u64) -> Result<()> {
+    cx.state().await.total += amount;
+    cx.sleep(super::ms(6000)).await;
+    Ok(())
+}
+
 async fn oversleep(cx: Context<Counter>, _: u64) -> Result<()> {
     let _turn = cx.state().await;
     cx.sleep(DAY).await;
@@ -117,6 +123,7 @@ pub fn app() -> App {
         .public("ask_first", ask_first)
         .public("ask_in_turn", ask_in_turn)
         .public("ask_on_odd_hosts", ask_on_odd_hosts)
+        .public("nap", nap)
         .public("oversleep", oversleep)
         .public("excuse", excuse)
         .public("leak", leak)

@@ -1,7 +1,10 @@
 //! Requests that take down their workers, and workers that just die.
 
 use rand::Rng;
-use twinrun_proto::incident::Harm;
+use twinrun_proto::incident::{Harm, Incident};
+use twinrun_proto::outcome::AttemptId;
+use twinrun_proto::worker::FromWorker;
+use twinrun_proto::{MachineId, ShardId};
 
 use super::host::{ABORTS, ABORTS_LATER, CRASHES, HANGS};
 use super::leader::{End, step};
@@ -202,4 +205,30 @@ fn a_handler_that_waits_past_its_deadline_fails() {
     rig.settle();
     assert_eq!(rig.leader.invocations[0].end, Some(End::Failed));
     assert_eq!((rig.longest_wait().as_secs(), lost(&rig)), (60, 0));
+}
+
+#[test]
+fn workers_of_an_attempt_that_was_given_up_cannot_call_its_request_overdue() {
+    let mut rig = Rig::new(3, 6);
+    let (now, step) = (rig.now(), step("a", "add", "1", 0));
+    for at in 0..6 {
+        let attempt = AttemptId { shard: ShardId(0), term: 1, number: 99 };
+        let incident = Incident::new(step.request.seal(), Harm::OutOfTime, MachineId(at as u32));
+        rig.scheduler.handle(now, rig.id(at), FromWorker::Overdue { attempt, incident });
+    }
+    rig.leader.invoke(&mut rig.scheduler, now, step);
+    rig.assert_all_committed();
+}
+
+#[test]
+fn a_turn_too_slow_for_copies_to_join_its_probe_commits_on_a_whole_crew() {
+    let mut rig = Rig::new(3, 6);
+    rig.invoke("a", "nap", "1");
+    rig.run_for(ms(500));
+    for at in 0..6 {
+        rig.kill(at);
+        rig.hosts[at].restart();
+    }
+    rig.run_for(ms(30_000));
+    assert_eq!(rig.leader.invocations[0].end, Some(End::Committed));
 }

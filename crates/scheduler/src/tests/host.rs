@@ -38,6 +38,7 @@ pub struct Host {
     /// How long each step of a run keeps it busy, which it reports.
     pub step_time: Duration,
     pub lookup_time: Duration,
+    pub replay_time: Duration,
     pub inbox: VecDeque<ToWorker>,
     pub dispatches: usize,
     pub last_dispatch: Moment,
@@ -68,6 +69,7 @@ impl Host {
             dispatch_time: Duration::ZERO,
             step_time: Duration::ZERO,
             lookup_time: Duration::from_millis(1),
+            replay_time: Duration::ZERO,
             inbox: VecDeque::new(),
             dispatches: 0,
             last_dispatch: Moment(0),
@@ -141,6 +143,9 @@ impl Host {
             self.dispatches += 1;
             self.paused_until =
                 now.moment + self.dispatch_time + self.step_time * steps.len() as u32;
+        }
+        if matches!(message, ToWorker::Replay(..)) {
+            self.paused_until = now.moment + self.replay_time;
         }
         let has = |key| steps.iter().any(|request| request.subject.entity.key() == key);
         self.dead |= has(ABORTS);

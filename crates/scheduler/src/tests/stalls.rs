@@ -170,7 +170,8 @@ fn workers_on_the_keepers_machine_are_one_witness_of_its_clock() {
 #[test]
 fn a_worker_that_keeps_stalling_holds_up_nothing_in_a_small_pool() {
     for (down, stall) in [(0, 30), (0, 400), (0, 900), (1, 30), (1, 400), (1, 900), (1, 7000)] {
-        let mut rig = Rig::new(3, 6);
+        // Two crews are left that do not stall, as a retry needs a fresh one.
+        let mut rig = Rig::new(3, 7 + down);
         (0..down).for_each(|worker| rig.kill(worker));
         rig.hosts[5].dispatch_time = ms(stall);
         for round in 0..40 {
@@ -180,5 +181,16 @@ fn a_worker_that_keeps_stalling_holds_up_nothing_in_a_small_pool() {
         }
         rig.assert_all_committed();
         assert!(rig.longest_wait() < ms(100), "{down} down, {stall}: {:?}", rig.longest_wait());
+    }
+}
+
+#[test]
+fn a_keeper_sees_how_far_its_clock_leads_even_within_the_tolerance() {
+    for (own, workers, lead) in [(4, 0, 4), (-4, 0, 0), (0, -4, 0)] {
+        let mut rig = Rig::new(3, 6);
+        (rig.skew_s, rig.hosts[0].skew_s) = (own, workers);
+        rig.load(MIX, ms(10));
+        rig.run_for(ms(5000));
+        assert_eq!(rig.scheduler.lead_of(rig.now().wall, rig.now()).as_secs(), lead);
     }
 }

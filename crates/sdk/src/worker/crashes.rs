@@ -3,23 +3,27 @@
 //! A worker that just died could not say which request killed it, nor what became of the effects
 //! that it had sent. So a thread that crashes in the user's code raises a flag and sleeps for ever.
 //! The watchdog then treats it as one that hangs: the worker names the request, drains and restarts.
+//! If the thread holds a lock that this takes, the [last resort](last_resort) steps in.
 //! A crash anywhere else ends the process as usual.
 
 #![allow(unsafe_code, reason = "signal handlers cannot be installed without it")]
 
 use std::cell::Cell;
-use std::ptr;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::ptr::{self, NonNull};
 use std::time::Duration;
 
 use libc::{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGTRAP, c_int};
 
+use super::last_resort;
+use super::watchdog::Pulse;
+
 thread_local! {
-    /// Null unless the user's code is running. It needs no lazy setup, so a signal may read it.
-    static FLAG: Cell<*const AtomicBool> = const { Cell::new(ptr::null()) };
+    /// `None` unless the user's code is running. It needs no lazy setup, so a signal may read it.
+    static WATCHED: Cell<Option<NonNull<Pulse>>> = const { Cell::new(None) };
 }
 
 pub fn install() {
+    last_resort::start().expect("cannot set up a thread");
     // SAFETY: both handlers make only async-signal-safe calls.
     unsafe {
         let mut action: libc::sigaction = std::mem::zeroed();
@@ -33,31 +37,35 @@ pub fn install() {
     }
 }
 
-/// Runs the user's code. If that crashes, `flag` is raised and this never returns.
-pub fn flagging<T>(flag: &AtomicBool, users_code: impl FnOnce() -> T) -> T {
-    struct Restore(*const AtomicBool);
+/// Runs the user's code. If that crashes, `pulse` is flagged and this never returns.
+pub fn flagging<T>(pulse: &Pulse, users_code: impl FnOnce() -> T) -> T {
+    struct Restore(Option<NonNull<Pulse>>);
 
     impl Drop for Restore {
         fn drop(&mut self) {
-            FLAG.set(self.0);
+            WATCHED.set(self.0);
         }
     }
 
-    let _restore = Restore(FLAG.replace(flag));
+    let _restore = Restore(WATCHED.replace(Some(pulse.into())));
     users_code()
 }
 
 /// Ends a process in which a thread has crashed. The usual way would wait for any lock that the
 /// thread took in `exit`.
 pub fn exit() -> ! {
+    exit_with(0)
+}
+
+pub fn exit_with(status: c_int) -> ! {
     // SAFETY: it has no preconditions.
-    unsafe { libc::_exit(0) }
+    unsafe { libc::_exit(status) }
 }
 
 extern "C" fn stop_if_in_users_code() {
-    // SAFETY: `flagging` borrows the flag for as long as the pointer is set.
-    if let Some(flag) = unsafe { FLAG.get().as_ref() } {
-        flag.store(true, SeqCst);
+    // SAFETY: `flagging` borrows the pulse for as long as the pointer is set.
+    if let Some(pulse) = WATCHED.get().map(|pulse| unsafe { pulse.as_ref() }) {
+        pulse.flag_crash();
         loop {
             std::thread::sleep(Duration::from_secs(3600));
         }

@@ -13,6 +13,7 @@ mod crashes;
 mod effects;
 mod front;
 mod join;
+mod last_resort;
 mod pool;
 mod process;
 mod program;

@@ -1,9 +1,13 @@
 //! The executable that this process runs.
 
+#![allow(unsafe_code, reason = "the standard library cannot execute a program without allocating")]
+
+use std::ffi::{CString, OsStr, c_char};
 use std::fs::File;
-use std::os::unix::process::CommandExt;
+use std::io::{self, Write};
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::ptr;
 
 use anyhow::Context;
 use twinrun_proto::incident::Harm;
@@ -11,6 +15,8 @@ use twinrun_proto::{BuildId, Seal};
 
 /// Carries a request's name across a restart, which may come too soon for any keeper to hear it.
 const CULPRIT: &str = "TWINRUN_RESTARTED_BY";
+/// Room for that variable, with its name.
+const CULPRIT_BYTES: usize = 128;
 
 /// The build that a worker's executable joins a cluster as.
 pub fn build_of(executable: &Path) -> anyhow::Result<BuildId> {
@@ -22,31 +28,80 @@ pub fn build_of(executable: &Path) -> anyhow::Result<BuildId> {
     Ok(BuildId(u64::from_be_bytes(short)))
 }
 
+/// A deployment may put another file at the path that this process was started from.
+fn running_file() -> io::Result<PathBuf> {
+    if cfg!(target_os = "linux") { Ok("/proc/self/exe".into()) } else { std::env::current_exe() }
+}
+
 pub struct Program {
-    path: PathBuf,
     pub build: BuildId,
 }
 
 impl Program {
     pub fn current() -> anyhow::Result<Self> {
-        let path = std::env::current_exe().context("cannot find this program's file")?;
-        // A deployment may just have put another file at that path.
-        let running = if cfg!(target_os = "linux") { Path::new("/proc/self/exe") } else { &path };
-        Ok(Self { build: build_of(running)?, path })
+        // Linux names a restarted process after the path that it executed, which is "exe".
+        let command = std::env::var_os(CULPRIT).and(std::env::args_os().next()).unwrap_or_default();
+        if let Some(name) = Path::new(&command).file_name() {
+            drop(std::fs::write("/proc/self/comm", name.as_bytes()));
+        }
+        let path = running_file().context("cannot find this program's file")?;
+        Ok(Self { build: build_of(&path)? })
     }
 
     /// The request that made this process restart, if one did.
     pub fn culprit() -> Option<(Seal, Harm)> {
-        serde_json::from_str(&std::env::var(CULPRIT).ok()?).ok()?
+        let culprit: Option<_> = serde_json::from_str(&std::env::var(CULPRIT).ok()?).ok()?;
+        culprit.map(|(request, harm)| (Seal(request), harm))
     }
 
-    /// Starts afresh under the same process ID, which is the one way to end a thread that hangs.
-    /// Returns only if that fails.
+    /// Returns only if it fails.
     pub fn restart(&self, culprit: Option<(Seal, Harm)>) -> anyhow::Error {
-        let culprit = serde_json::to_string(&culprit).expect("a seal and a word are JSON");
-        let mut argv = std::env::args_os();
-        let name = argv.next().unwrap_or_default();
-        let error = Command::new(&self.path).arg0(name).args(argv).env(CULPRIT, culprit).exec();
-        anyhow::Error::new(error).context(format!("cannot restart {}", self.path.display()))
+        let error = Restart::prepare().map_or_else(|error| error, |mut it| it.execute(culprit));
+        anyhow::Error::new(error).context(format!("cannot restart build {}", self.build))
+    }
+}
+
+/// All that it takes to start afresh under the same process ID, which is the one way to end a thread
+/// that hangs.
+pub struct Restart {
+    path: CString,
+    arguments: Vec<CString>,
+    variables: Vec<CString>,
+    /// Has room for the two lists that `execve` takes.
+    pointers: Vec<*const c_char>,
+}
+
+// SAFETY: the pointers are read only by the call that has just written them.
+unsafe impl Send for Restart {}
+
+impl Restart {
+    pub fn prepare() -> io::Result<Self> {
+        let text = |text: &OsStr| CString::new(text.as_bytes());
+        let variables = std::env::vars_os().filter(|(name, _)| name != CULPRIT);
+        let variables = variables.map(|(name, value)| text(&[name, value].join("=".as_ref())));
+        let variables: Vec<_> = variables.collect::<Result<_, _>>()?;
+        let arguments: Vec<_> =
+            std::env::args_os().map(|it| text(&it)).collect::<Result<_, _>>()?;
+        let pointers = Vec::with_capacity(arguments.len() + variables.len() + 3);
+        Ok(Self { path: text(running_file()?.as_os_str())?, arguments, variables, pointers })
+    }
+
+    /// Takes no lock and allocates nothing. Returns only if it fails.
+    pub fn execute(&mut self, culprit: Option<(Seal, Harm)>) -> io::Error {
+        let mut variable = [0; CULPRIT_BYTES];
+        let mut room = &mut variable[..CULPRIT_BYTES - 1];
+        write!(room, "{CULPRIT}=").expect("there is room for a name");
+        let culprit = culprit.map(|(request, harm)| (request.0, harm));
+        serde_json::to_writer(room, &culprit).expect("there is room for a seal and a word");
+
+        let Self { path, arguments, variables, pointers } = self;
+        pointers.clear();
+        pointers.extend(arguments.iter().map(|it| it.as_ptr()).chain([ptr::null()]));
+        pointers.extend(variables.iter().map(|it| it.as_ptr()));
+        pointers.extend([variable.as_ptr().cast(), ptr::null()]);
+        let (arguments, variables) = pointers.split_at(arguments.len() + 1);
+        // SAFETY: both lists end with a null pointer, and each of their texts with a zero.
+        unsafe { libc::execve(path.as_ptr(), arguments.as_ptr(), variables.as_ptr()) };
+        io::Error::last_os_error()
     }
 }

@@ -72,6 +72,8 @@ impl Shared {
     pub fn serve(&self, id: ExecutorId, pulse: &Pulse) {
         let Setting { app, identity, node, .. } = &self.setting;
         let mut executor = Executor::new(id, app.clone(), *identity, node.faults().clone());
+        let own_node = node.clone();
+        executor.set_clock(move || own_node.clock().now());
         pulse.follow(executor.progress());
         let (front, mut meter) = (&mut self.front.lock(), CostMeter::default());
         let mut now = self.now();

@@ -14,7 +14,7 @@ use twinrun_handler::engine::Progress;
 use twinrun_proto::Seal;
 use twinrun_proto::incident::Harm;
 
-use super::{crashes, thread_time};
+use super::{crashes, last_resort, thread_time};
 use crate::allocator::Allocated;
 
 const TICK: Duration = Duration::from_millis(100);
@@ -107,13 +107,17 @@ impl Watchdog {
         loop {
             // Set before looking, so that a beat is either seen here or rings the bell.
             self.0.asleep.store(true, SeqCst);
-            if self.0.watched.lock().iter().all(Watched::is_at_rest) {
+            if !last_resort::is_armed() && self.0.watched.lock().iter().all(Watched::is_at_rest) {
                 self.0.bell.notified().await;
             }
             self.0.asleep.store(false, SeqCst);
             tokio::time::sleep(TICK).await;
+            last_resort::put_off();
             if let Some(alarm) = self.inspect(thread_time::used_if_runnable) {
                 self.name_culprit(alarm);
+                if let Some((request, harm)) = self.culprit().filter(|_| alarm == Alarm::Hung) {
+                    last_resort::arm(request, harm);
+                }
                 return alarm;
             }
         }
@@ -204,7 +208,7 @@ impl Pulse {
         if self.watchdog.0.asleep.load(SeqCst) {
             self.watchdog.0.bell.notify_one();
         }
-        let result = crashes::flagging(&self.crashed, || self.allocated.count(users_code));
+        let result = crashes::flagging(self, || self.allocated.count(users_code));
         self.beats.fetch_add(1, SeqCst);
         result
     }
@@ -239,6 +243,12 @@ impl Pulse {
 
     fn is_running(&self) -> bool {
         self.read() % 2 == 1
+    }
+
+    /// Its own thread calls this, perhaps in a signal handler.
+    pub fn flag_crash(&self) {
+        self.crashed.store(true, SeqCst);
+        last_resort::arm(self.request().unwrap_or_default(), Harm::Crashed);
     }
 
     pub fn is_hung(&self) -> bool {

@@ -2,6 +2,8 @@
 
 mod rig;
 
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::time::Duration;
 
 use rig::{Rig, WORKER, eventually, pay};
@@ -122,6 +124,61 @@ async fn a_hung_handler_costs_a_restart_and_no_outcome() {
     assert_eq!(fresh.fate().await, Fate::SenderLost);
     rig.dispatch(&fresh, "panic");
     assert!(matches!(fresh.next().await, FromWorker::Reports { .. }));
+}
+
+#[tokio::test]
+async fn a_handler_that_crashes_while_it_prints_costs_only_a_restart() {
+    let rig = Rig::start(&[]).await;
+    let mut link = rig.link().await;
+    let culprit = rig.dispatch(&link, "abort_while_printing");
+    assert!(matches!(link.next().await, FromWorker::Pong(Pong { draining: true, .. })));
+    link.closed().await;
+    assert_eq!(rig.link().await.hello.incident.map(|incident| incident.request), Some(culprit));
+}
+
+/// The main thread is stuck on a full log here, as it would be on the lock of an allocator.
+#[tokio::test]
+async fn a_worker_that_is_stuck_behind_a_crashed_handler_restarts() {
+    let mut rig = Rig::start(&[]).await;
+    rig.cluster.kill(WORKER).unwrap();
+    let (mut log, unread) = UnixStream::pair().unwrap();
+    let argv = &rig.cluster.manifest().node(WORKER).unwrap().argv;
+    let mut command = tokio::process::Command::new(&argv[0]);
+    command.args(&argv[1..]).env("TWINRUN_LOG", "error").kill_on_drop(true);
+    let _worker = command.stderr(OwnedFd::from(log.try_clone().unwrap())).spawn().unwrap();
+    let link = rig.link().await;
+    log.set_nonblocking(true).unwrap();
+    while std::io::Write::write(&mut log, b".").is_ok() {}
+    log.set_nonblocking(false).unwrap();
+
+    let culprit = rig.dispatch(&link, "abort");
+    link.closed().await;
+    drop(unread);
+    assert_eq!(rig.link().await.hello.incident.map(|incident| incident.request), Some(culprit));
+}
+
+#[tokio::test]
+#[cfg(target_os = "linux")]
+async fn a_crash_restarts_the_running_build_and_not_the_file_at_its_path() {
+    let mut rig = Rig::start(&[]).await;
+    // A link to a file must be on the same file system.
+    let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let mut argv = rig.cluster.manifest().node(WORKER).unwrap().argv.clone();
+    let path = dir.path().join("worker");
+    std::fs::hard_link(&argv[0], &path).unwrap();
+    argv[0] = path.to_str().unwrap().into();
+    rig.cluster.kill(WORKER).unwrap();
+    rig.cluster.set_command(WORKER, &argv);
+    rig.cluster.restart(WORKER).unwrap();
+
+    let link = rig.link().await;
+    let before = link.hello;
+    std::fs::remove_file(&path).unwrap();
+    std::fs::write(&path, "another program").unwrap();
+    rig.dispatch(&link, "abort");
+    link.closed().await;
+    let after = rig.link().await.hello;
+    assert!(after.build == before.build && after.incarnation != before.incarnation);
 }
 
 #[tokio::test]

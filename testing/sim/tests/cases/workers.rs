@@ -1,9 +1,9 @@
 //! Keepers that reach no worker, and pools that are a worker short.
 
 use twinrun_proto::fault::{Fault, FaultKind};
-use twinrun_sim::{Cluster, Failure};
+use twinrun_sim::{Cluster, Failure, Plan};
 
-use super::{SECOND, deposit, leader, script};
+use super::{SECOND, SEEDS, deposit, leader, script};
 
 /// Asserts that a deposit of 1 gives this balance within `limit`.
 fn assert_served(cluster: &mut Cluster, balance: i64, limit: std::time::Duration) {
@@ -11,6 +11,19 @@ fn assert_served(cluster: &mut Cluster, balance: i64, limit: std::time::Duration
     assert_eq!(deposit(cluster, 1), Some(balance));
     let took = cluster.tally().elapsed - began;
     assert!(took < limit, "{took:?}");
+}
+
+/// That is one more than a retry on a fresh crew takes.
+fn with_seven_workers(play: impl Fn(&mut Cluster)) -> Result<(), Failure> {
+    (0..SEEDS).try_for_each(|seed| {
+        let mut plan = Plan::calm(seed);
+        (plan.workers, plan.worker_machines) = (7, 7);
+        let mut cluster = Cluster::start(plan);
+        assert_eq!(deposit(&mut cluster, 100), Some(100));
+        cluster.run_for(SECOND);
+        play(&mut cluster);
+        cluster.audit()
+    })
 }
 
 #[test]
@@ -29,8 +42,8 @@ fn a_keeper_that_reaches_no_crew_hands_over_until_it_does() -> Result<(), Failur
 }
 
 #[test]
-fn a_flipped_bit_with_one_of_six_workers_down_delays_no_call() -> Result<(), Failure> {
-    script(|cluster, _, _| {
+fn a_flipped_bit_with_one_of_seven_workers_down_delays_no_call() -> Result<(), Failure> {
+    with_seven_workers(|cluster| {
         let workers = cluster.workers();
         cluster.kill(workers[0]);
         let flip = Fault { count: Some(1), ..Fault::always(FaultKind::FlipWrite) };
@@ -40,8 +53,8 @@ fn a_flipped_bit_with_one_of_six_workers_down_delays_no_call() -> Result<(), Fai
 }
 
 #[test]
-fn a_stalling_worker_in_a_pool_of_six_delays_no_call() -> Result<(), Failure> {
-    script(|cluster, _, _| {
+fn a_stalling_worker_in_a_pool_of_seven_delays_no_call() -> Result<(), Failure> {
+    with_seven_workers(|cluster| {
         let workers = cluster.workers();
         cluster.inject(workers[0], Fault { ms: 900, ..Fault::always(FaultKind::Stall) });
         let flips = Fault { rate: 0.2, count: Some(1), ..Fault::always(FaultKind::FlipWrite) };

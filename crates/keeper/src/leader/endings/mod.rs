@@ -77,7 +77,7 @@ impl<G: Guessed> Endings<'_, G> {
                 self.queues.finish_prelude(self.env.now.moment, slot, by, tape)
             }
             PreludeEnd::Fatal(incidents) => self.fail(slot, incidents),
-            PreludeEnd::Withheld(why) => self.put_off(slot, &unavailable(why), why.into()),
+            PreludeEnd::Withheld(why) => self.put_off(slot, why.into()),
             PreludeEnd::Abandoned | PreludeEnd::Casualty => {
                 self.count_abandoned(&[slot], matches!(end, PreludeEnd::Casualty));
                 self.queues.start_prelude(self.scheduler, slot);
@@ -183,7 +183,7 @@ impl<G: Guessed> Endings<'_, G> {
                 untried = rest;
             }
             (Stop::Withheld(why), Some((slot, rest))) => {
-                self.put_off(*slot, &unavailable(why), why.into());
+                self.put_off(*slot, why.into());
                 untried = rest;
             }
             (stop @ (Stop::Abandoned | Stop::Casualty), _) => {
@@ -213,6 +213,14 @@ impl<G: Guessed> Endings<'_, G> {
                 self.out.meter.record_error(self.env.now.wall, &invocation.request, message);
             }
             Some(Ending::Rule(_)) => {}
+            // Only the log can show that this leader is not deposed, and that its tables are right.
+            Some(Ending::Refuse { message, .. })
+                if invocation.request.send_id().is_none() && !invocation.is_suspended =>
+            {
+                self.out.counters.refused += 1;
+                self.out.meter.record_error(self.env.now.wall, &invocation.request, message);
+                invocation.rare().refused_askers = Some(invocation.askers.len());
+            }
             Some(Ending::Suspend { .. }) => {
                 (invocation.is_suspended, invocation.prelude) = (true, None);
                 suspended = Some(Box::new(invocation.request.decode()));
@@ -255,21 +263,20 @@ impl<G: Guessed> Endings<'_, G> {
 
     fn end_without_outcome(&mut self, slot: Slot, ending: Ending) {
         let invocation = &self.queues.open[slot];
-        let (reply, reason) = match ending {
+        let reason = match ending {
             Ending::NeedsPrelude if !invocation.is_suspended => {
                 self.queues.learn_of_prelude(slot);
                 self.queues.keep_place(slot);
                 return self.queues.start_prelude(self.scheduler, slot);
             }
-            Ending::Refuse { why, message } => (Reply::refused(why, message.clone()), message),
-            Ending::Retry { message } => (unavailable(&message), message),
-            _ => (unavailable(CANNOT_RESUME), CANNOT_RESUME.into()),
+            Ending::Refuse { message, .. } | Ending::Retry { message } => message,
+            _ => CANNOT_RESUME.into(),
         };
-        self.put_off(slot, &reply, reason);
+        self.put_off(slot, reason);
     }
 
     /// Gives an answer that is not final or, if the invocation is suspended, runs it again later.
-    fn put_off(&mut self, slot: Slot, reply: &Reply, reason: String) {
+    fn put_off(&mut self, slot: Slot, reason: String) {
         let invocation = &self.queues.open[slot];
         if invocation.is_suspended {
             let entity = invocation.request.entity().clone();
@@ -279,12 +286,11 @@ impl<G: Guessed> Endings<'_, G> {
         } else {
             let request = &invocation.request;
             if request.send_id().is_none() {
-                self.out.counters.unavailable +=
-                    u64::from(matches!(reply, Reply::Unavailable { .. }));
-                self.out.counters.refused += u64::from(matches!(reply, Reply::Refused { .. }));
+                self.out.counters.unavailable += 1;
                 self.out.meter.record_error(self.env.now.wall, request, &reason);
             }
-            turn_away(request.id(), (reply, reason), self.queues, self.proposal, self.out);
+            let reply = Reply::Unavailable { message: reason.clone() };
+            turn_away(request.id(), (&reply, reason), self.queues, self.proposal, self.out);
         }
     }
 
@@ -359,13 +365,10 @@ pub fn turn_away(
         return proposal.push_sized(park, limits::MESSAGE_BYTES);
     }
     let Some(invocation) = queues.dismiss(id) else { return };
-    for (asker, seal) in &invocation.askers {
+    let in_time = invocation.rare.as_ref().and_then(|it| it.refused_askers).unwrap_or(usize::MAX);
+    for (nth, (asker, seal)) in invocation.askers.iter().enumerate() {
         // Another request under the same ID has not been tried yet, and should come again.
-        let is_same = *seal == invocation.request.seal();
-        out.refuse(*asker, *seal, if is_same { reply.clone() } else { Reply::Garbled });
+        let is_meant = *seal == invocation.request.seal() && nth < in_time;
+        out.refuse(*asker, *seal, if is_meant { reply.clone() } else { Reply::Garbled });
     }
-}
-
-fn unavailable(why: &str) -> Reply {
-    Reply::Unavailable { message: why.into() }
 }

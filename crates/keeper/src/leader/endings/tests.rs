@@ -9,7 +9,7 @@ use bytes::Bytes;
 use twinrun_proto::disk::{Key, Row, Scan, Store, Table};
 use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::fault::Faults;
-use twinrun_proto::outcome::{AttemptId, Member};
+use twinrun_proto::outcome::{AttemptId, Member, Refusal};
 use twinrun_proto::request::{Origin, Purpose, Request, Subject};
 use twinrun_proto::stream::{Epoch, PendingSend, SendId, StreamId};
 use twinrun_proto::tape::Tape;
@@ -33,7 +33,7 @@ const PROOFS_DUE: Duration = Duration::from_millis(5);
 /// | --- | --- |
 /// | `call:1`, `send:1`, `guess:1` | Invocation 1 comes. All sends have one sender. |
 /// | `go` | Runs start. They are named `a`, `b` and so on. |
-/// | `a:cd` | Run `a` is back. Its steps **c**ommit, **d**ecline, ask for a **r**etry or need a **p**relude. A final `!` is a divergence, and `?` a crew that was given up. |
+/// | `a:cd` | Run `a` is back. Its steps **c**ommit, **d**ecline, ask for a **r**etry, find a **b**ad request or need a **p**relude. A final `!` is a divergence, and `?` a crew that was given up. |
 /// | `prove:1`, `late` | A guess is proven, or the deadline of all guesses passes. |
 /// | `prelude`, `cancel:1` | The first prelude is recorded, or a call is cancelled. |
 /// | `pause:1`, `discard:1` | An operator pauses a send's handler, or ends the send. |
@@ -48,6 +48,9 @@ fn runs_are_logged_in_order_once_confirmed_and_void_steps_run_again() {
         // A call that ends with no outcome is closed, and a send is parked.
         ("call:1 call:2 go a:rc go", "a=1,2 log:2"),
         ("send:1 go a:r go", "a=1 park:1"),
+        // A call is refused only through the log.
+        ("call:1 call:2 go a:bc go", "a=1,2 log:1 log:2"),
+        ("send:1 go a:b go", "a=1 park:1"),
         // A guess holds up the steps from itself on, and a step before it that is not a commit.
         ("guess:1 go prove:1 a:c", "a=1 log:1"),
         ("send:1 guess:2 send:3 go a:ccc", "a=1,2,3 log:1"),
@@ -299,6 +302,7 @@ fn ended(ticket: Ticket, endings: &str) -> RunEnded {
             'c' => None,
             'd' => Some(Ending::Decline { reason: "no".into() }),
             'r' => Some(Ending::Retry { message: "later".into() }),
+            'b' => Some(Ending::Refuse { why: Refusal::BadRequest, message: "bad".into() }),
             _ => Some(Ending::NeedsPrelude),
         };
         Agreed {
