@@ -9,4 +9,7 @@ The client now compares the JSON form with the Python form, and raises before it
 the secret was rejected, as an input is stored and the type's author asked for it to be hidden. Refusing every secret was rejected, as a model whose serializer reveals it
 works. The cost is two more walks over each model, which we did not measure.
 
-Test: `test_a_value_that_pydantic_would_replace_is_not_sent` in `clients/python/tests/test_checked_types.py`.
+A set of frozen models has no Python form, so comparing the two forms made it raise `TypeError`. The client then walks the value itself.
+
+Tests: `test_a_set_of_models_is_sorted_and_checked_too` and
+`test_a_value_that_pydantic_would_replace_is_not_sent` in `clients/python/tests/test_checked_types.py`.

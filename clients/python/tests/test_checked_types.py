@@ -82,6 +82,25 @@ def test_a_set_is_sent_in_the_same_order_by_every_process() -> None:
         assert sent == {"steps": letters[::-1], "tags": {"1": [letters]}}
 
 
+class Leg(pydantic.BaseModel, frozen=True):
+    to: str | pydantic.SecretStr
+
+
+class Split(pydantic.BaseModel):
+    note: str = pydantic.Field("", exclude=True)
+    legs: set[Leg] = pydantic.Field(serialization_alias="Legs")
+
+
+def test_a_set_of_models_is_sorted_and_checked_too() -> None:
+    split = Split(note="", legs={Leg(to=name) for name in string.ascii_lowercase})
+    handlers: list[str | Handler[Split, Split]] = ["split", Handler("split", Split, Split)]
+    for handler in handlers:
+        sent = json.loads(invoke("till/a", handler, split, "k").body)
+        assert sent == {"Legs": [{"to": name} for name in string.ascii_lowercase]}
+        with pytest.raises(TypeError, match="mask"):
+            invoke("till/a", handler, Split(note="", legs={Leg(to=pydantic.SecretStr("a"))}), "k")
+
+
 class Payout(pydantic.BaseModel):
     destination: pydantic.SecretStr | None = None
     notes: dict[str, Any] = {}

@@ -4,17 +4,24 @@ Pydantic masks secrets, writes some infinities as null, and writes a set in the 
 which differs from one process to the next. Its JSON shows none of that, and its Python form does.
 """
 
+import dataclasses
 import json
 import math
 from collections import deque
 from collections.abc import Callable, Iterator
+from typing import Any
 
 _MASK = "**********"
 
 
-def json_form(dump: Callable[..., object]) -> object:
-    """`dump` takes the arguments of `model_dump`."""
-    plain, original = dump(mode="json", by_alias=True), dump(mode="python", by_alias=True)
+def json_form(value: object, dump: Callable[..., object]) -> object:
+    """`dump` writes `value`, and takes the arguments of `model_dump`."""
+    plain = dump(mode="json", by_alias=True)
+    try:
+        original = dump(mode="python", by_alias=True)
+    except TypeError:
+        # A set of models has no Python form, as they become dicts, which no set can hold.
+        original = value
     _check_nothing_is_lost(list(_leaves(plain)), list(_leaves(original)))
     return _with_sorted_sets(plain, original)
 
@@ -33,6 +40,7 @@ def _check_nothing_is_lost(plain: list[object], original: list[object]) -> None:
 
 
 def _leaves(value: object) -> Iterator[object]:
+    value = _opened(value)
     if isinstance(value, dict):
         value = list(value.items())
     if isinstance(value, list | tuple | deque | set | frozenset):
@@ -44,7 +52,7 @@ def _leaves(value: object) -> Iterator[object]:
 
 def _with_sorted_sets(plain: object, original: object) -> object:
     # A model's own serializer may give the two forms different shapes.
-    match plain, original:
+    match plain, _opened(original):
         case list(items), set() | frozenset() as members:
             # The two forms list a set's members in different orders, so they cannot be paired.
             if any(map(_holds_set, members)):
@@ -55,10 +63,25 @@ def _with_sorted_sets(plain: object, original: object) -> object:
         case dict(fields), dict(named) if len(fields) == len(named):
             pairs = zip(fields.items(), named.values(), strict=True)
             return {name: _with_sorted_sets(it, named.get(name, at)) for (name, it), at in pairs}
+        case dict(fields), dict(named):
+            return {name: _with_sorted_sets(it, named.get(name)) for name, it in fields.items()}
     return plain
 
 
 def _holds_set(member: object) -> bool:
-    if isinstance(member, tuple):
-        return any(map(_holds_set, member))
+    member = _opened(member)
+    if isinstance(member, dict | tuple):
+        return any(map(_holds_set, member.values() if isinstance(member, dict) else member))
     return isinstance(member, frozenset)
+
+
+def _opened(value: Any) -> object:
+    """The fields of a model or a dataclass, by the names that they have in JSON."""
+    if getattr(value, "__pydantic_root_model__", False):
+        return _opened(value.root)
+    if fields := getattr(type(value), "model_fields", None):
+        aliases = {name: field.serialization_alias for name, field in fields.items()}
+        return {aliases.get(name) or name: it for name, it in value}
+    if dataclasses.is_dataclass(value):
+        return {field.name: getattr(value, field.name) for field in dataclasses.fields(value)}
+    return value
