@@ -22,4 +22,8 @@ own connecting, because an attempt that waits there does not take a connection t
 It costs a slower start for a burst, and a losing request is now answered in full. On a 32-core host with a load average of over 300, the 3,000 deposits took 3.8 s and 376
 connections in Python, and 4.6 s and 512 in TypeScript. Through the three pauses, the clients held 463 and 503 a second, on 235 and 258 connections.
 
+In four pairs of runs with 64 reads in flight, Python used 216 to 264 µs of CPU a call, against 195 to 251 before. One run of `.ci/clients rates` on the busy host gave 524
+against 372. We did not measure TypeScript's cost. A client that is offered more than it can do for a long time still slows down: at 1.5 times its rate in Python and 2.5 times
+in TypeScript, it fell to between 0 and 500 commits a second, and it has no limit on open calls.
+
 Tests, over HTTPS: `clients/python/tests/test_connections.py` and `clients/typescript/test/connections.test.ts`.
