@@ -52,6 +52,8 @@ pub enum Recording {
     Prelude {
         tape: Tape,
         by: Member,
+        /// Its worker may have restarted with another since.
+        build: BuildId,
     },
     /// The logged one of a suspended invocation.
     Resumed(Tape),
@@ -90,6 +92,12 @@ impl JobStep {
     pub(crate) fn recorder(&self) -> Option<Member> {
         let Recording::Prelude { by, .. } = self.recording.as_deref()? else { return None };
         Some(*by)
+    }
+
+    /// The build that recorded its prelude.
+    pub(crate) fn taped_by(&self) -> Option<BuildId> {
+        let Recording::Prelude { build, .. } = self.recording.as_deref()? else { return None };
+        Some(*build)
     }
 
     /// As a worker reads it.
@@ -217,6 +225,7 @@ pub enum PreludeEnd {
     /// The events are intact, and their clock readings are near this keeper's.
     Recorded {
         by: Member,
+        build: BuildId,
         tape: Tape,
     },
     /// Its worker was slow, dead or skewed, or damaged an event. The leader hands it in again.

@@ -182,11 +182,11 @@ impl Scheduler {
         if let Some(setback) = hazards.ban(pool, first.seal()) {
             return Err(setback.into());
         }
-        let demand = pool.demand(first.entity(), past, steps[0].recorder());
+        let demand = pool.demand(first.entity(), past, steps[0].taped_by());
         // A prelude's tape ties its own step to a build, which may have been withdrawn since.
         let is_of_other_build = |step: &JobStep| {
-            step.recorder() != steps[0].recorder()
-                && pool.build_for(first.entity(), past, step.recorder()) != demand.build
+            step.taped_by() != steps[0].taped_by()
+                && pool.build_for(first.entity(), past, step.taped_by()) != demand.build
         };
         steps.truncate(steps.iter().position(is_of_other_build).unwrap_or(steps.len()));
         let Input::After(Predecessor { attempt, .. }) = input else {

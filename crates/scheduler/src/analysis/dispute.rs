@@ -25,6 +25,8 @@ pub struct Dispute {
     pub copies: Vec<(Member, Report)>,
     /// Who recorded its prelude.
     pub recorder: Option<Member>,
+    /// The build that it then ran.
+    pub taped_by: Option<BuildId>,
     /// The lead, if this keeper passed its events on to the other copies.
     pub relayed_from: Option<NodeId>,
     /// How long its attempt had taken. A replay may need as long.
@@ -114,8 +116,7 @@ impl Dispute {
         if bad_inputs.count() >= 2 {
             return Some(Cause::Keeper(pool.keeper()));
         }
-        let recorder = self.recorder.and_then(|recorder| pool.get(recorder.node));
-        let by_another_build = recorder.is_some_and(|recorder| recorder.build != Some(self.build));
+        let by_another_build = self.taped_by.is_some_and(|build| build != self.build);
         let all_off_tape = self.endings().all(|e| matches!(e, Some(Ending::OffTape { .. })));
         (all_off_tape && by_another_build).then_some(Cause::Deployment)
     }

@@ -149,6 +149,7 @@ impl CrewAttempt {
             copies: reports.iter().filter_map(report).collect(),
             relayed_from: (!run.events().is_empty()).then_some(self.dispatch.lead),
             recorder: disputed.recorder(),
+            taped_by: disputed.taped_by(),
             took: now - self.age.began,
         }
     }

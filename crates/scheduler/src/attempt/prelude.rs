@@ -6,7 +6,7 @@ use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::outcome::AttemptId;
 use twinrun_proto::tape::{Event, Tape};
 use twinrun_proto::worker::{FromWorker, Preludes, Stamp, Step, ToWorker};
-use twinrun_proto::{NodeId, Seal, ShardId};
+use twinrun_proto::{BuildId, NodeId, Seal, ShardId};
 
 use super::{Age, Assignment, Presence, Setback};
 use crate::queue::{Batch, Work};
@@ -52,6 +52,7 @@ pub struct PreludeAttempt {
     id: AttemptId,
     stamp: Stamp,
     worker: Assignment,
+    build: BuildId,
     /// In the order of the batch. `None` once ended.
     tickets: Vec<Option<Ticket>>,
     open: usize,
@@ -62,7 +63,7 @@ pub struct PreludeAttempt {
 
 impl PreludeAttempt {
     pub fn start(cx: &mut Context, id: AttemptId, batch: Batch<PreludeBatch>) -> Self {
-        let Batch { demand, crew, cost, work: batch, .. } = batch;
+        let Batch { demand, build, crew, cost, work: batch } = batch;
         let (by, probe) = (crew[0], demand.probe_since.is_some());
         let (open, request) = (batch.steps(), batch.request());
         let stamp = cx.stamp();
@@ -86,6 +87,7 @@ impl PreludeAttempt {
             id,
             stamp,
             worker,
+            build,
             tickets,
             open,
             unfinished: false,
@@ -170,7 +172,11 @@ impl PreludeAttempt {
             true => {
                 let (blank, prelude) =
                     (self.stamp.tape(index as u32, 0), Some(events.len() as u32));
-                PreludeEnd::Recorded { by, tape: Tape { prelude, events, ..blank } }
+                PreludeEnd::Recorded {
+                    by,
+                    build: self.build,
+                    tape: Tape { prelude, events, ..blank },
+                }
             }
             false => PreludeEnd::Abandoned,
         };

@@ -56,18 +56,17 @@ impl Pool {
         &self,
         entity: &Entity,
         past: &Past,
-        recorder: Option<Member>,
+        taped_by: Option<BuildId>,
     ) -> Option<BuildId> {
         let builds = &self.view.builds;
-        let taped_by = past.build.or_else(|| self.get(recorder?.node)?.build);
         let on_trial =
             || builds.trial.filter(|trial| trial.covers(entity)).map(|trial| trial.build);
-        taped_by.or_else(on_trial).filter(|build| Some(*build) != builds.active)
+        past.build.or(taped_by).or_else(on_trial).filter(|build| Some(*build) != builds.active)
     }
 
-    /// `recorder` is the worker that ran the invocation's prelude, if it had one.
-    pub fn demand(&self, entity: &Entity, past: &Past, recorder: Option<Member>) -> Demand {
-        let build = self.build_for(entity, past, recorder);
+    /// `taped_by` is the build that ran the invocation's prelude, if it had one.
+    pub fn demand(&self, entity: &Entity, past: &Past, taped_by: Option<BuildId>) -> Demand {
+        let build = self.build_for(entity, past, taped_by);
         let machines = |crews: &[Crew]| crews.iter().flatten().map(|m| m.machine).collect();
         let (earlier, last) = past.diverged.split_at(past.diverged.len().saturating_sub(1));
         let (last_crew, mut shunned): (Vec<_>, Vec<_>) = (machines(last), machines(earlier));

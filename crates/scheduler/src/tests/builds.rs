@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use twinrun_proto::BuildId;
+use twinrun_proto::divergence::Cause;
 use twinrun_proto::outcome::Member;
-use twinrun_proto::tape::Tape;
+use twinrun_proto::tape::{Event, Observed, Tape};
 use twinrun_proto::view::{Change, Node, Trial};
+use twinrun_proto::{BuildId, Seal};
 
 use super::leader::step;
 use super::ms;
@@ -90,6 +91,7 @@ fn a_prelude_of_a_withdrawn_build_takes_no_other_step_there() {
         let recording = Some(Arc::new(Recording::Prelude {
             tape: Tape::blank(Default::default(), Default::default()),
             by,
+            build: node.build.unwrap(),
         }));
         JobStep { recording, ..step("a", "ask_first", "1", worker) }
     };
@@ -101,4 +103,22 @@ fn a_prelude_of_a_withdrawn_build_takes_no_other_step_there() {
         let planned = rig.scheduler.plan(Input::Record(&[]), &mut steps, &Past::default());
         assert_eq!((planned.ok().unwrap().0.build, steps.len()), (build, together));
     }
+}
+
+#[test]
+fn a_tape_that_a_restarted_worker_recorded_with_its_old_build_strikes_nobody() {
+    let mut rig = Rig::new(3, 9);
+    let (node, now) = (&rig.hosts[0].node, rig.now());
+    let by = Member { node: node.id(), machine: node.machine_id() };
+    // The build that it now runs never asks this.
+    let events = vec![Event::new(0, Seal(7), now.wall, Observed::Answer("42".into()))];
+    let tape = Tape { prelude: Some(1), events, ..Tape::blank(now.wall, Default::default()) };
+    let recording = Some(Arc::new(Recording::Prelude { tape, by, build: BuildId(77) }));
+    let step = JobStep { recording, ..step("a", "ask_first", "1", 0) };
+    rig.leader.invoke(&mut rig.scheduler, now, step);
+    rig.assert_all_committed();
+    rig.run_for(ms(3000));
+    let causes: Vec<_> = rig.reports().into_iter().map(|report| report.cause).collect();
+    assert!(matches!(causes[..], [Cause::Deployment]), "{causes:?}");
+    assert!(rig.view.machines.is_empty());
 }

@@ -52,6 +52,21 @@ fn a_deadly_send_that_is_offered_again_costs_no_more() {
     }
 }
 
+/// A known issue: the README lists it.
+#[test]
+#[should_panic(expected = "it has killed again")]
+fn a_deadly_request_stays_withheld_under_the_next_leader() {
+    let mut rig = Rig::new(3, 15);
+    for _ in 0..2 {
+        let now = rig.now();
+        rig.leader.invoke(&mut rig.scheduler, now, step(ABORTS, "add", "1", 0));
+        rig.settle();
+        assert_eq!(lost(&rig), 6, "it has killed again");
+        // The next leader has a scheduler of its own, and the log tells it nothing of lost probes.
+        rig.scheduler.cx.hazards = Default::default();
+    }
+}
+
 #[test]
 fn a_request_that_hung_a_crew_under_another_leader_is_not_run_again() {
     for (named_by, end) in [(2, End::Committed), (3, End::Failed)] {

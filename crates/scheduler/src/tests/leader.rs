@@ -81,8 +81,8 @@ impl Leader {
         let invocation = &mut self.invocations[id];
         let mut needs_prelude = matches!(ended, Ended::Prelude(..));
         let stop = match ended {
-            Ended::Prelude(_, PreludeEnd::Recorded { by, tape }) => {
-                invocation.step.recording = Some(Arc::new(Recording::Prelude { tape, by }));
+            Ended::Prelude(_, PreludeEnd::Recorded { by, build, tape }) => {
+                invocation.step.recording = Some(Arc::new(Recording::Prelude { tape, by, build }));
                 return self.hand_in(scheduler, id, false);
             }
             Ended::Prelude(_, PreludeEnd::Abandoned) => Stop::Abandoned,

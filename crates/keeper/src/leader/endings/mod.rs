@@ -73,8 +73,8 @@ impl<G: Guessed> Endings<'_, G> {
 
     fn prelude_ended(&mut self, slot: Slot, end: PreludeEnd) {
         match end {
-            PreludeEnd::Recorded { by, tape } => {
-                self.queues.finish_prelude(self.env.now.moment, slot, by, tape)
+            PreludeEnd::Recorded { by, build, tape } => {
+                self.queues.finish_prelude(self.env.now.moment, slot, (by, build), tape)
             }
             PreludeEnd::Fatal(incidents) => self.fail(slot, incidents),
             PreludeEnd::Withheld(why) => self.put_off(slot, why.into()),

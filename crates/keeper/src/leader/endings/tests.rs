@@ -245,7 +245,8 @@ impl Rig {
                 let by = Member { node: NodeId(2), machine: MachineId(2) };
                 let tape = Tape::blank(self.env.now.wall, [0; 16]);
                 let ticket = Ticket { shard: OFFICE.0, term: OFFICE.1, number: 1 };
-                let ended = Ended::Prelude(ticket, PreludeEnd::Recorded { by, tape });
+                let ended =
+                    Ended::Prelude(ticket, PreludeEnd::Recorded { by, build: BuildId(1), tape });
                 self.endings().handle(ended).unwrap();
             }
             run => {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use twinrun_proto::outcome::Member;
 use twinrun_proto::tape::Tape;
-use twinrun_proto::{Moment, Seal, ShardId};
+use twinrun_proto::{BuildId, Moment, Seal, ShardId};
 use twinrun_scheduler::{Prelude, Recording, Scheduler, Ticket};
 
 use super::{Queues, Room, Slot};
@@ -64,7 +64,13 @@ impl Queues {
         self.preludes.kinds.insert(self.open[slot].request.kind());
     }
 
-    pub fn finish_prelude(&mut self, now: Moment, slot: Slot, by: Member, tape: Tape) {
+    pub fn finish_prelude(
+        &mut self,
+        now: Moment,
+        slot: Slot,
+        (by, build): (Member, BuildId),
+        tape: Tape,
+    ) {
         let invocation = &mut self.open[slot];
         invocation.queued = now;
         if invocation.past().casualties > 0 {
@@ -74,7 +80,7 @@ impl Queues {
         if tape.events.is_empty() {
             self.preludes.kinds.remove(&invocation.request.kind());
         }
-        invocation.prelude = Some(Arc::new(Recording::Prelude { tape, by }));
+        invocation.prelude = Some(Arc::new(Recording::Prelude { tape, by, build }));
         self.come_back(slot);
     }
 }
