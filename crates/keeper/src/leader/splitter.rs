@@ -141,7 +141,7 @@ impl Splitter {
             return Ok(());
         }
         if it.now >= self.hot.window_ends(&it.tuning.split) {
-            self.consider(it, tables).into_iter().for_each(|split| out.suggest(split, 0));
+            self.consider(it, tables)?.into_iter().for_each(|split| out.suggest(split, 0));
         }
         if self.owned.is_none() {
             return self.clear(it, tables, proposal);
@@ -191,22 +191,30 @@ impl Splitter {
     }
 
     /// For idle keepers, only one of the widest shards splits, which keeps the shards alike.
-    fn consider(&mut self, it: &Surroundings, tables: &Tables) -> Option<Change> {
+    fn consider(
+        &mut self,
+        it: &Surroundings,
+        tables: &mut Tables,
+    ) -> Result<Option<Change>, Damaged> {
         let Surroundings { view, threads, .. } = it;
         let keepers = view.with_role(Role::Keeper).filter(|(id, _)| !view.draining.contains(id));
         let (keepers, shards) = (keepers.count(), usize::from(view.slots.count()));
         let widths = view.slots.shards().filter_map(|shard| view.slots.range_of(shard));
         let widest = widths.map(SlotRange::count).max().unwrap_or(0);
         let owned = self.owned.filter(|_| view.split().is_none() && it.now >= self.rests_until);
+        // Until its last split has pruned them, the store still counts the rows that have moved.
+        let is_pruned = tables.size_of(&SplittingKey)? == 0;
         let conditions = owned.map(|owned| Conditions {
             owned,
-            state_bytes: tables.store.state_bytes(),
+            state_bytes: if is_pruned { tables.store.state_bytes() } else { 0 },
             has_idle_keepers: shards < keepers && 4 * owned.count() > 3 * widest,
             has_idle_threads: shards < keepers * threads,
         });
-        let offset = self.hot.judge(it.now, &it.tuning.split, conditions)?;
+        let Some(offset) = self.hot.judge(it.now, &it.tuning.split, conditions) else {
+            return Ok(None);
+        };
         tracing::info!(shard = %self.shard, offset, "a shard asks to be split");
-        Some(Change::Split { shard: self.shard, offset })
+        Ok(Some(Change::Split { shard: self.shard, offset }))
     }
 
     fn report(&mut self, now: Moment, change: Change, out: &mut Out) {

@@ -95,6 +95,11 @@ impl Store for VirtualStore {
         };
     }
 
+    fn state_bytes(&self) -> u64 {
+        let rows = self.rows.0[Table::State as usize].iter();
+        rows.map(|(key, row)| (key.len() + row.as_ref().map_or(0, Bytes::len)) as u64).sum()
+    }
+
     fn book(&mut self, keys: Range<&[u8]>, limit: usize) -> Result<Vec<Row>, Damaged> {
         let from = (Bound::Included(keys.start), Bound::Unbounded);
         let rows = self.rows.0[Table::Book as usize].range::<[u8], _>(from);

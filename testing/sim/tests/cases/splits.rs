@@ -192,3 +192,20 @@ fn a_split_is_cancelled_at_any_step_before_its_handover_and_another_shard_takes_
     assert!((SEEDS..8 * SEEDS).contains(&cancelled), "{cancelled} were in time");
     Ok(())
 }
+
+#[test]
+fn a_shard_that_splits_for_its_size_does_not_count_the_rows_that_have_moved() -> Result<(), Failure>
+{
+    let mut plan = Plan::calm(0);
+    (plan.keepers, plan.accounts, plan.shape.shards) = (3, 200, 1);
+    plan.tuning.chunk_bytes = 2000;
+    plan.tuning.split.rate_with_idle_keepers = f64::INFINITY;
+    // It looks at its size while it prunes. The accounts pass the limit, and half of them do not.
+    (plan.tuning.split.window, plan.tuning.split.state_bytes) = (SECOND / 1000, 8000);
+    let mut cluster = Cluster::start(plan);
+    cluster.fund();
+    cluster.await_calls();
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.shard_count(), 2);
+    cluster.audit()
+}
