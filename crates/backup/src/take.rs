@@ -36,6 +36,8 @@ const LANE_PATIENCE: Patience = Patience::insisting(Duration::from_secs(3));
 const CHILD_PATIENCE: Patience = Patience::yielding(Duration::from_secs(1));
 /// The pause when a keeper has no rows at hand.
 const BREATHER: Duration = Duration::from_millis(2);
+/// A keeper gives up a cut after 10 seconds without a question about it.
+const KEEP_OPEN_EVERY: Duration = Duration::from_secs(2);
 
 /// The cluster to back up.
 pub struct Source {
@@ -205,10 +207,21 @@ impl<'a> Part<'a> {
             };
             let had_none;
             (writer, survey, had_none) = tokio::task::spawn_blocking(save).await??;
-            sleep_until(if had_none { turn + BREATHER } else { turn }).await;
+            self.keep_open_until(if had_none { turn + BREATHER } else { turn }).await?;
         }
         tokio::task::spawn_blocking(|| writer.finish()).await??;
         survey.finish()
+    }
+
+    /// With many shards and a low rate, a turn can be further off than a keeper keeps an unused cut.
+    async fn keep_open_until(&self, turn: Instant) -> Result<(), Error> {
+        while Instant::now() + KEEP_OPEN_EVERY < turn {
+            sleep(KEEP_OPEN_EVERY).await;
+            let ask = AdminAsk::Backup(self.cut, self.shard, BackupAsk::KeepOpen);
+            self.ask(self.keeper, ask).await?;
+        }
+        sleep_until(turn).await;
+        Ok(())
     }
 
     async fn ask(&self, keeper: NodeId, ask: AdminAsk) -> Result<AdminAnswer, Error> {

@@ -39,6 +39,8 @@ pub enum BackupAsk {
     /// For the keeper that `Cut` named, whether or not it still leads. Chunks count from 1, and
     /// only the latest can be asked for again. Answered with `Rows`.
     Rows { chunk: u64 },
+    /// For the same keeper, which gives up a cut that nobody asks about. Answered with `Done`.
+    KeepOpen,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

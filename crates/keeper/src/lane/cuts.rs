@@ -83,6 +83,12 @@ impl Lane {
                 }
             }
             BackupAsk::Rows { chunk } => self.pull_rows(cut, shard, chunk),
+            BackupAsk::KeepOpen => {
+                if let Some(export) = self.cuts.export(cut, shard) {
+                    export.keep_open(self.env.now.moment);
+                }
+                AdminAnswer::Done
+            }
         };
         self.out.reply_admin(asker, answer);
     }

@@ -49,6 +49,10 @@ impl Export {
         Ok(&self.last)
     }
 
+    pub fn keep_open(&mut self, now: Moment) {
+        self.used_at = now;
+    }
+
     pub fn head(&self) -> &Head {
         &self.last.head
     }

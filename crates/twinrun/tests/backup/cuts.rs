@@ -163,3 +163,21 @@ fn heads(backup: &Path) -> Value {
 fn sorted(lines: Vec<&Value>) -> std::collections::BTreeSet<String> {
     lines.into_iter().map(Value::to_string).collect()
 }
+
+#[test]
+fn a_cut_stays_open_while_a_slow_copy_waits_for_its_turn() {
+    let dir = TempDir::new().unwrap();
+    let site = Site::start(dir.path(), |options| options.shards = Some(1));
+    (0..20).for_each(|account| site.fund(&account.to_string(), 1));
+    let (fast, slow) = (dir.path().join("fast"), dir.path().join("slow"));
+    site.backup(&fast);
+    // The one chunk then costs more time than a keeper keeps a cut that is not used.
+    let rate = fs::metadata(fast.join("shard-0.rows")).unwrap().len() / 15;
+    let source = twinrun_backup::Source {
+        client: site.client.clone(),
+        cluster: "any".into(),
+        bytes_per_second: rate.try_into().unwrap(),
+    };
+    site.runtime.block_on(twinrun_backup::take(&source, &slow, |_| {})).unwrap();
+    assert_eq!(Export::of(&slow).money(), 20);
+}
