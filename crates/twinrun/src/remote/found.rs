@@ -14,7 +14,7 @@ keep it out of scripts that run at boot. Keepers that are restored or upgraded d
 pub struct Args {}
 
 pub async fn run(target: &Target, output: Output) -> anyhow::Result<()> {
-    let history = match target.access()?.found(target.wait).await {
+    let history = match target.access()?.found(target.patience()).await {
         Ok(history) => history.to_string(),
         Err(FoundError::Connect(error)) => return Err(error.into()),
         Err(FoundError::NotFounded(why)) => {

@@ -24,8 +24,10 @@ mod status;
 mod target;
 mod upgrade;
 
+use std::time::Duration;
+
 use serde::de::DeserializeOwned;
-use twinrun_client::{Client, Entity};
+use twinrun_client::{Client, Entity, Error};
 
 pub use self::output::{Output, fields, remark};
 pub use self::target::Target;
@@ -104,8 +106,8 @@ pub fn run(command: Command) -> ! {
         Command::Service(remote) => remote.run(service::run),
         Command::Divergences(remote) => remote.run(divergences::run),
         Command::Machine(remote) => remote.run(machine::run),
-        Command::Node(remote) => remote.run(node::run),
-        Command::Shard(remote) => remote.run(shard::run),
+        Command::Node(remote) => remote.run_within_wait(node::run),
+        Command::Shard(remote) => remote.run_within_wait(shard::run),
         Command::Build(remote) => remote.run(build::run),
         Command::Upgrade(remote) => remote.run(upgrade::run),
         Command::Fault(remote) => remote.run(fault::run),
@@ -116,6 +118,19 @@ pub fn run(command: Command) -> ! {
 impl<A: clap::Args> Remote<A> {
     fn run(self, command: impl AsyncFnOnce(A, Client, Output) -> anyhow::Result<()>) -> i32 {
         self.run_about(|_| None, command)
+    }
+
+    /// For a command that waits for the cluster to finish some work, which may take hours.
+    fn run_within_wait(
+        self,
+        command: impl AsyncFnOnce(A, Client, Output) -> anyhow::Result<()>,
+    ) -> i32 {
+        let wait = self.target.wait.unwrap_or(Duration::MAX);
+        self.run(async |args, client, output| {
+            let why = "the wait has ended, and what was ordered may go on: see `twinrun status`";
+            let ended = tokio::time::timeout(wait, command(args, client, output)).await;
+            ended.map_err(|_| Error::Unavailable(why.into()))?
+        })
     }
 
     fn run_about(

@@ -22,9 +22,9 @@ pub struct Target {
     /// A file that holds the token, in place of $TWINRUN_TOKEN or the cluster file's
     #[arg(long, global = true, env = "TWINRUN_TOKEN_FILE", value_name = "FILE")]
     token_file: Option<PathBuf>,
-    /// How long to keep trying
-    #[arg(long, global = true, default_value = "10", value_name = "SECONDS", value_parser = seconds)]
-    pub(super) wait: Duration,
+    /// How long to keep trying [default: 10, and a split or drain is awaited to its end]
+    #[arg(long, global = true, value_name = "SECONDS", value_parser = seconds)]
+    pub(super) wait: Option<Duration>,
 }
 
 impl Target {
@@ -34,7 +34,12 @@ impl Target {
             Some(entity) => Client::connect_for(&self.access()?, entity).await?,
             None => Client::connect(&self.access()?).await?,
         };
-        Ok(client.with_patience(Patience::insisting(self.wait)))
+        Ok(client.with_patience(Patience::insisting(self.patience())))
+    }
+
+    /// How long each question is tried.
+    pub fn patience(&self) -> Duration {
+        self.wait.unwrap_or(Patience::default().wait)
     }
 
     pub fn access(&self) -> Result<Access, ConnectError> {

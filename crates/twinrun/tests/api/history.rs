@@ -374,6 +374,16 @@ fn the_feed_has_every_commit_once_and_in_order_across_splits_and_a_failover() {
 }
 
 #[test]
+fn a_split_that_waits_for_a_keeper_outlasts_the_wait_of_its_command() {
+    let mut rig = Rig::start(|_| {});
+    rig.cluster.kill("keeper-2").unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_twinrun"));
+    command.args(["shard", "split", "0", "--wait", "2", "--cluster"]).arg(rig.dir());
+    let mut command = command.spawn().unwrap();
+    assert_eq!(eventually("the command ends", || command.try_wait().unwrap()).code(), Some(75));
+}
+
+#[test]
 fn the_feed_needs_its_own_scope_on_links_too() {
     let rig = Rig::start(|_| {});
     rig.fund("ann", 1);
