@@ -493,6 +493,32 @@ fn a_commit_with_a_pending_send_is_kept_until_the_deadline() {
 }
 
 #[test]
+fn a_repeat_says_pending_only_of_a_send_that_was_seen_unfinished_during_it() {
+    use Reply::{Repeated, SendQueued};
+    let outcome = None;
+    for (replies, is_pending) in [
+        (vec![Some(Repeated), outcome.clone()], false),
+        (vec![Some(Repeated), outcome.clone(), Some(SendQueued)], true),
+        // The call made the commit itself, and was then sent again.
+        (vec![outcome.clone(), Some(Repeated), outcome.clone()], true),
+    ] {
+        let mut rig = Rig::new();
+        let call = rig.submit(deposit(5));
+        for reply in replies {
+            match reply {
+                Some(reply) => rig.reply(0, &call, reply),
+                None => rig.reply(0, &call, concluded(Sends::Pending)),
+            }
+        }
+        rig.wait(10 * SECOND);
+        match rig.outcome() {
+            Ok(outcome) => assert!(is_pending && outcome.sends == Sends::Pending),
+            Err(error) => assert!(!is_pending && matches!(error, Error::Unavailable(_))),
+        }
+    }
+}
+
+#[test]
 fn try_again_later_is_followed_only_by_a_call_that_insists() {
     let later = || Reply::Unavailable { message: "risk is down".into() };
     let mut rig = Rig::new();

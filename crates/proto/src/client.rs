@@ -101,6 +101,11 @@ pub enum Reply {
     Moving,
     /// This call is already running, and its earlier send will be answered.
     Joined,
+    /// The outcome that follows is of an invocation that had ended before. The log has its sends as
+    /// pending, but their receivers may have told an earlier caller that they committed.
+    Repeated,
+    /// Since that repeat, a receiver has found one of those sends still in its queue.
+    SendQueued,
 }
 
 impl Ask {
@@ -147,7 +152,7 @@ impl Reply {
         let request = match self {
             View(_, seal) => return Seal(number).then(*seal),
             Refused { .. } | Garbled | Overloaded | Full | Forbidden { .. } | Joined => request,
-            Unavailable { .. } | NotLeader(_) | Admin(_) | Moving => None,
+            Unavailable { .. } | NotLeader(_) | Admin(_) | Moving | Repeated | SendQueued => None,
         };
         Seal::of(&(number, request, self))
     }

@@ -214,6 +214,15 @@ impl<T> Calls<T> {
             }
             self.adopt(now, view);
         }
+        // An outcome counts whichever keeper brings it, and so must what qualifies it.
+        match (&reply, self.open.get_mut(&number)) {
+            (Reply::Repeated, Some(open)) => return open.note_repeated(),
+            (Reply::SendQueued, Some(open)) if seal == reply.seal(number, None) => {
+                let next = open.note_send_queued(now);
+                return self.proceed(now, link, number, next);
+            }
+            _ => {}
+        }
         // A keeper that the call has left has no say.
         let Some(open) = self.open.get_mut(&number).filter(|it| it.sent_on == Some(link)) else {
             return;

@@ -49,6 +49,11 @@ pub(super) struct Open<T> {
     idle_sends: u32,
     /// The commit, while its sends are on their way.
     pending: Option<Outcome>,
+    /// Whether the invocation had ended before a keeper got this call.
+    is_repeat: bool,
+    /// Whether a send is known to have been unfinished at some time during this call. Otherwise an
+    /// earlier call may have seen them all commit, and "pending" would take that back.
+    is_seen_pending: bool,
     /// The shard and position of each of its sends that no receipt has covered.
     unproven: SmallVec<[(ShardId, u64); 1]>,
     /// They come from other keepers, and so may overtake the commit.
@@ -92,6 +97,8 @@ impl<T> Open<T> {
         };
         Self {
             tag,
+            is_repeat: !matches!(ask, Ask::Invoke(_)),
+            is_seen_pending: false,
             call: Call { number, ask },
             destination,
             deadline: now + patience.wait,
@@ -167,7 +174,7 @@ impl<T> Open<T> {
         use Reply::{Joined, Moving, NotLeader};
         self.idle_sends += u32::from(matches!(reply, Joined | Moving | NotLeader(_)));
         match (reply, &self.call.ask) {
-            (Joined, _) => Next::Wait,
+            (Joined | Reply::Repeated | Reply::SendQueued, _) => Next::Wait,
             (Reply::View(view, _), Ask::Subscribe) => Next::Finish(Ok(Answer::View(view))),
             (Reply::Admin(answer), Ask::Admin(..)) => Next::Finish(Ok(Answer::Admin(answer))),
             (Reply::View(..) | Reply::Admin(_), _) => self.distrust(),
@@ -186,6 +193,22 @@ impl<T> Open<T> {
             (Moving, _) => self.retry("its shard is splitting"),
             (NotLeader(_), _) => self.retry("the shard has no leader in reach"),
         }
+    }
+
+    pub fn note_repeated(&mut self) {
+        self.is_repeat = true;
+    }
+
+    pub fn note_send_queued(&mut self, now: Moment) -> Next {
+        self.is_seen_pending = true;
+        if self.pending.is_some() { self.await_sends(now) } else { Next::Wait }
+    }
+
+    fn await_sends(&mut self, now: Moment) -> Next {
+        if self.is_seen_pending && !matches!(self.call.ask, Ask::Invoke(_)) {
+            self.deadline = self.deadline.min(now + RECALL_AWAITS_SENDS_FOR);
+        }
+        if Some(self.deadline) < self.wake { Next::WaitLess } else { Next::Wait }
     }
 
     pub fn distrust(&mut self) -> Next {
@@ -213,6 +236,10 @@ impl<T> Open<T> {
 
     /// What the caller gets when no more can be done.
     pub fn give_up(&mut self) -> Result<Answer, Error> {
+        if self.pending.is_some() && !self.is_seen_pending {
+            let why = "the invocation has committed, but the receivers of its sends have not answered: ask again with the same key";
+            return Err(Error::Unavailable(why.into()));
+        }
         let message = match self.call.ask {
             Ask::Invoke(_) | Ask::Cancel(_) => {
                 format!("the outcome is not known yet: {}", self.obstacle)
@@ -230,10 +257,8 @@ impl<T> Open<T> {
             {
                 Next::Finish(Err(Error::KeyReused))
             }
-            ask if outcome.sends == Sends::Pending => {
-                if !matches!(ask, Ask::Invoke(_)) {
-                    self.deadline = self.deadline.min(now + RECALL_AWAITS_SENDS_FOR);
-                }
+            _ if outcome.sends == Sends::Pending => {
+                self.is_seen_pending |= !self.is_repeat;
                 if let End::Committed { sends, .. } = &outcome.conclusion.end
                     && self.pending.is_none()
                 {
@@ -243,8 +268,7 @@ impl<T> Open<T> {
                 let early = std::mem::take(&mut self.early_receipts);
                 match early.iter().find_map(|it| self.take_receipt(it)) {
                     Some(answer) => Next::Finish(Ok(answer)),
-                    None if Some(self.deadline) < self.wake => Next::WaitLess,
-                    None => Next::Wait,
+                    None => self.await_sends(now),
                 }
             }
             _ => Next::Finish(Ok(Answer::Concluded(outcome))),

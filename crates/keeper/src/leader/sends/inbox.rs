@@ -204,18 +204,22 @@ impl Inbox {
         });
     }
 
+    /// Returns the sends that are still queued.
     pub fn handle_inquiry(
         &self,
         sends: Vec<TrackedSend>,
         tables: &mut Tables,
         proposal: &mut Proposal,
-    ) -> Result<(), Damaged> {
+    ) -> Result<Vec<SendId>, Damaged> {
+        let mut queued = Vec::new();
         for send in sends {
             if tables.size_of(&QueuedKey(send.id))? == 0 {
                 proposal.push(Item::Receiving(Receiving::Report(Box::new(send))));
+            } else {
+                queued.push(send.id);
             }
         }
-        Ok(())
+        Ok(queued)
     }
 
     pub fn note_parked(

@@ -85,8 +85,11 @@ impl Inquiries {
                 by_receiver.entry(slots.shard_of(&row.send.to)).or_default().push(row.send);
             }
         }
-        let ask =
-            |(to, sends)| Outgoing::Ask { to, silences, message: StreamMessage::Inquiry(sends) };
+        let ask = |(to, sends)| Outgoing::Ask {
+            to,
+            silences,
+            message: StreamMessage::Inquiry(sends, now.0),
+        };
         outgoing.extend(by_receiver.into_iter().map(ask));
         Ok(())
     }

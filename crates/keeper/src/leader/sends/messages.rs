@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use twinrun_proto::positions::Positions;
 use twinrun_proto::proof::{Proof, Proven};
-use twinrun_proto::stream::{Batch, Receipt, Report, TrackedSend};
+use twinrun_proto::stream::{Batch, Receipt, Report, SendId, TrackedSend};
 use twinrun_proto::{Seal, ShardId};
 
 use crate::out::Caller;
@@ -58,8 +58,10 @@ pub enum StreamMessage {
     Receipt(Proven<Receipt>, Positions),
     /// An offer has come before the one that it follows, or a confirmation without its announcement.
     Gap,
-    /// Asks for reports on those of these sends that have ended.
-    Inquiry(Vec<TrackedSend>),
+    /// Asks for reports on those of these sends that have ended. With the time on the asker's clock.
+    Inquiry(Vec<TrackedSend>, u64),
+    /// Those of an inquiry's sends that have not ended, with that inquiry's time.
+    Queued(Vec<SendId>, u64),
     Report(Box<Proven<Report>>),
     /// The sender has a large backlog of sends that multiply.
     Flooded,

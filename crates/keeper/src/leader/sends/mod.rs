@@ -94,7 +94,7 @@ impl Sends {
         let now = env.now.moment;
         self.speakers.insert(from, keeper);
         match message {
-            Announcement(..) | Offer(..) | Confirmation(..) | Inquiry(_) if env.is_disk_full => {}
+            Announcement(..) | Offer(..) | Confirmation(..) | Inquiry(..) if env.is_disk_full => {}
             Announcement(batch, seal) => inbox.handle_announcement(now, batch, seal, queues),
             Offer(batch, waiters) => {
                 let seal = batch.statement.seal();
@@ -108,7 +108,17 @@ impl Sends {
                 }
                 None => outgoing.push(Outgoing::Answer { to: from, message: Gap }),
             },
-            Inquiry(sends) => inbox.handle_inquiry(sends, tables, proposal)?,
+            Inquiry(sends, asked) => {
+                let queued = inbox.handle_inquiry(sends, tables, proposal)?;
+                if !queued.is_empty() {
+                    outgoing.push(Outgoing::Answer { to: from, message: Queued(queued, asked) });
+                }
+            }
+            Queued(sends, asked) => {
+                for send in sends {
+                    self.replies.note_queued(send.into(), Moment(asked), out);
+                }
+            }
             Receipt(receipt, told)
                 if receipt.statement.stream.from == self.shard
                     && receipt.is_valid(receipt.statement.stream.to) =>

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 use twinrun_proto::bundle::Bundler;
-use twinrun_proto::client::{Sends, ToClient};
+use twinrun_proto::client::{Reply, Sends, ToClient};
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::fault::{FaultKind, Faults};
 use twinrun_proto::positions::Positions;
@@ -52,6 +52,8 @@ struct Waiting {
     askers: Askers,
     /// Whether the first asker is the one that the offers name, whom the receivers tell.
     is_named: bool,
+    /// The repeats that have yet to hear that a send is still queued, each with its time.
+    repeats: Vec<(Moment, Asker)>,
     sends_left: usize,
     /// A send has ended with no receipt to show for it.
     needs_recall: bool,
@@ -111,8 +113,11 @@ impl Replies {
         if !is_pending {
             return Ok(());
         }
-        let (mut waiting, mut pending, mut given) =
-            (Waiting::new(now, entity, askers), Vec::new(), Vec::new());
+        // This goes out ahead of the outcome, which waits for the entry's bundle.
+        askers.iter().for_each(|asker| out.reply(*asker, Reply::Repeated));
+        let repeats = askers.iter().map(|asker| (now, *asker)).collect();
+        let mut waiting = Waiting { repeats, ..Waiting::new(now, entity, askers) };
+        let (mut pending, mut given) = (Vec::new(), Vec::new());
         for send in sends {
             match known(send)? {
                 Known::Committed(_) if given.contains(&send.to) => {}
@@ -131,6 +136,7 @@ impl Replies {
                 earlier.askers.first().is_some_and(|it| !waiting.askers.contains(it));
             waiting.askers.retain(|asker| !earlier.askers.contains(asker));
             earlier.askers.extend(waiting.askers);
+            earlier.repeats.extend(waiting.repeats);
         } else if pending.is_empty() {
             waiting.finish(id, proposal);
         } else {
@@ -141,6 +147,18 @@ impl Replies {
             self.waiting.insert(id, waiting);
         }
         Ok(())
+    }
+
+    /// An inquiry from the time `asked` has found this send in its receiver's queue. That is no news
+    /// for a later repeat, as the send may have committed in between.
+    pub fn note_queued(&mut self, send: OutstandingKey, asked: Moment, out: &mut Out) {
+        let Some(awaited) = self.awaited.get(&send.to) else { return };
+        for (_, (id, _)) in awaited.within(send.position..send.position.saturating_add(1)) {
+            let Some(waiting) = self.waiting.get_mut(id) else { continue };
+            for (_, asker) in waiting.repeats.extract_if(.., |(at, _)| *at <= asked) {
+                out.reply(asker, Reply::SendQueued);
+            }
+        }
     }
 
     /// The calls that wait for the sends of a batch.
@@ -264,6 +282,7 @@ impl Waiting {
             entity,
             askers,
             is_named: false,
+            repeats: Vec::new(),
             sends_left: 0,
             needs_recall: false,
             since,
