@@ -11,3 +11,13 @@
 **Cost.** Python dumps a model twice. A call with a set that an earlier client made is still another request to this one.
 
 **Tests.** `equal_hash_sets_make_the_same_request` in `crates/client/tests/calls.rs`, `test_a_set_is_sent_in_the_same_order_by_every_process`, and "what toJSON gives is checked and converted like any other value".
+
+## The sorting changed lists that a serializer had written
+
+A model that tested this fix gave a set a JSON serializer that writes `[min, max]`. Limits of 50 and 1000 committed as `[1000, 50]`, because Python sorted every array whose Python form is a set, by its text.
+
+Python now dumps a copy whose sets run backwards, and leaves an array alone if that does not change it. Comparing the array with the set's own order was rejected: a serializer's order can match that by chance, in one process and not in the next.
+
+A model with a set is dumped three times. A serializer that builds a new set must sort it itself, or a repeat may get `KeyReused`.
+
+**Test.** `test_a_set_keeps_the_order_that_its_own_serializer_gives_it`.

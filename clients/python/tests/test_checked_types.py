@@ -82,6 +82,36 @@ def test_a_set_is_sent_in_the_same_order_by_every_process() -> None:
         assert sent == {"steps": letters[::-1], "tags": {"1": [letters]}}
 
 
+class Plan(pydantic.BaseModel, frozen=True):
+    instalments: set[int]
+    limits: list[frozenset[int]]
+    days: set[int]
+
+    @pydantic.field_serializer("instalments", when_used="json")
+    def smallest_first(self, amounts: set[int]) -> list[int]:
+        return sorted(amounts)
+
+    @pydantic.field_serializer("limits", when_used="json")
+    def least_and_most(self, limits: list[frozenset[int]]) -> list[list[int]]:
+        return [[min(it), max(it)] for it in limits]
+
+    @pydantic.computed_field
+    def reminders(self) -> set[int]:
+        return set(self.days)
+
+
+def test_a_set_keeps_the_order_that_its_own_serializer_gives_it() -> None:
+    plan = Plan(instalments={5, 20, 100}, limits=[frozenset({50, 200, 1000})], days={7, 8})
+    handlers: list[str | Handler[Plan, Plan]] = ["plan", Handler("plan", Plan, Plan)]
+    for handler in handlers:
+        assert json.loads(invoke("till/a", handler, plan, "k").body) == {
+            "instalments": [5, 20, 100],
+            "limits": [[50, 1000]],
+            "days": [7, 8],
+            "reminders": [7, 8],
+        }
+
+
 class Leg(pydantic.BaseModel, frozen=True):
     to: str | pydantic.SecretStr
 

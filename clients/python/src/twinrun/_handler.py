@@ -25,7 +25,7 @@ class Handler(Generic[Input, Result]):
 
     def encode(self, body: Input) -> object:
         checked = self._input.validate_python(body, strict=True)
-        return json_form(checked, partial(self._input.dump_python, checked, warnings="error"))
+        return json_form(checked, partial(self._input.dump_python, warnings="error"))
 
     def decode(self, committed: Committed[Any]) -> Committed[Result]:
         try:

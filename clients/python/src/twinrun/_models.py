@@ -9,21 +9,28 @@ import json
 import math
 from collections import deque
 from collections.abc import Callable, Iterator
+from itertools import chain, repeat
 from typing import Any
+
+from ._reversed_sets import with_reversed_sets
 
 _MASK = "**********"
 
 
 def json_form(value: object, dump: Callable[..., object]) -> object:
-    """`dump` writes `value`, and takes the arguments of `model_dump`."""
-    plain = dump(mode="json", by_alias=True)
+    """`dump` takes a value of this type, and the arguments of `model_dump`."""
+    plain = dump(value, mode="json", by_alias=True)
     try:
-        original = dump(mode="python", by_alias=True)
+        original = dump(value, mode="python", by_alias=True)
     except TypeError:
         # A set of models has no Python form, as they become dicts, which no set can hold.
         original = value
     _check_nothing_is_lost(list(_leaves(plain)), list(_leaves(original)))
-    return _with_sorted_sets(plain, original)
+    mirror = None
+    if (twin := with_reversed_sets(value)) is not value:
+        # `round_trip` leaves out computed fields, whose sets the twin has not reversed.
+        mirror = dump(twin, mode="json", by_alias=True, round_trip=True)
+    return _with_sorted_sets(plain, original, mirror)
 
 
 def _check_nothing_is_lost(plain: list[object], original: list[object]) -> None:
@@ -50,21 +57,29 @@ def _leaves(value: object) -> Iterator[object]:
         yield value
 
 
-def _with_sorted_sets(plain: object, original: object) -> object:
+def _with_sorted_sets(plain: object, original: object, mirror: object) -> object:
+    """`mirror` is what `plain` becomes when each set gives its members in the opposite order."""
     # A model's own serializer may give the two forms different shapes.
     match plain, _opened(original):
         case list(items), set() | frozenset() as members:
             # The two forms list a set's members in different orders, so they cannot be paired.
             if any(map(_holds_set, members)):
                 raise TypeError("a set within a set has no fixed order; use a sorted tuple")
+            # A serializer has chosen this order, and the handler may depend on it.
+            if items == mirror:
+                return items
             return sorted(items, key=lambda item: json.dumps(item, sort_keys=True))
         case list(items), list() | tuple() | deque() as originals if len(items) == len(originals):
-            return list(map(_with_sorted_sets, items, originals))
-        case dict(fields), dict(named) if len(fields) == len(named):
-            pairs = zip(fields.items(), named.values(), strict=True)
-            return {name: _with_sorted_sets(it, named.get(name, at)) for (name, it), at in pairs}
+            mirrors = chain(mirror if isinstance(mirror, list) else [], repeat(None))
+            return list(map(_with_sorted_sets, items, originals, mirrors))
         case dict(fields), dict(named):
-            return {name: _with_sorted_sets(it, named.get(name)) for name, it in fields.items()}
+            if len(fields) == len(named):
+                named = dict(zip(fields, named.values(), strict=True)) | named
+            mirrored = mirror if isinstance(mirror, dict) else {}
+            return {
+                name: _with_sorted_sets(it, named.get(name), mirrored.get(name))
+                for name, it in fields.items()
+            }
     return plain
 
 
