@@ -70,6 +70,8 @@ pub struct Added {
     pub revisions: Revisions,
     /// The build that was last rolled back, unless another has been chosen since.
     pub withdrawn_build: Option<BuildId>,
+    /// The last shard of the backup that this history began with. Later ones began empty.
+    pub last_restored_shard: Option<ShardId>,
 }
 
 /// Where the directory wants a shard. Who votes is in the shard's own log, and its leader changes
@@ -448,6 +450,15 @@ impl View {
     pub fn place_spare(&mut self, shards: impl Iterator<Item = ShardId>) {
         let placement = self.placement[&ShardId(0)].clone();
         shards.for_each(|shard| _ = self.placement.entry(shard).or_insert(placement.clone()));
+        self.added.last_restored_shard = self.shards().last();
+    }
+
+    /// Whether the shard may have begun with rows from a migration or a restore. A split's child in a
+    /// backup may already own its slots.
+    pub fn may_have_inherited(&self, shard: ShardId) -> bool {
+        self.added.last_restored_shard == Some(shard)
+            || !matches!(self.beginning, Beginning::Empty | Beginning::Founding(_))
+                && !self.is_unstarted_child(shard)
     }
 
     /// Whether a join by the worker's previous process has been logged after its own.

@@ -214,6 +214,25 @@ mod tests {
     }
 
     #[test]
+    fn a_child_leaves_a_dead_keeper_of_a_restored_cluster_unless_it_was_in_the_backup() {
+        let (parent, child) = (ShardId(0), ShardId(1));
+        for (backup, moves) in [(&[parent][..], true), (&[parent, child], false)] {
+            let Rig { mut balancer, mut view, .. } = Rig::new(3, 4, 1);
+            view.beginning = Beginning::Backup(Default::default());
+            view.place_spare(backup.iter().copied());
+            let split = Change::Split { shard: parent, offset: 1 };
+            twinrun_shard::directory::apply(&mut view, &split, Timestamp::default()).unwrap();
+            let now = Moment::default() + 2 * FRESH;
+            for node in (1..4).map(|it| keeper(it).id()) {
+                balancer.record(now, node, Census { is_fit: true, ..Census::default() });
+            }
+            let plan = balancer.plan(now, &view, FRESH);
+            let moves_child = |it: &_| matches!(it, Change::Move { at, .. } if at.shard == child);
+            assert_eq!(plan.iter().any(moves_child), moves, "{backup:?}");
+        }
+    }
+
+    #[test]
     fn a_dead_keeper_is_drained_although_another_is_dead_too() {
         let mut rig = Rig::new(6, 6, 12);
         rig.dead = vec![keeper(0).id(), keeper(1).id()];

@@ -3,7 +3,6 @@
 
 use std::collections::BTreeSet;
 
-use twinrun_proto::history::Beginning;
 use twinrun_proto::view::{Change, Placement};
 use twinrun_proto::{NodeId, ShardId};
 
@@ -175,11 +174,7 @@ impl<'a> Planner<'a> {
     fn hinders_founding(&self, Move { shard, to, .. }: Move) -> bool {
         let (view, placement) = (self.survey.view, &self.survey.placements[&shard]);
         let may_be_unfounded = !placement.has_started && !self.survey.has_leader(shard);
-        let may_inherit = match view.beginning {
-            Beginning::Empty | Beginning::Founding(_) => false,
-            Beginning::Migration => !view.is_unstarted_child(shard),
-            Beginning::Backup(_) | Beginning::SaltedBackup(..) => true,
-        };
+        let may_inherit = view.may_have_inherited(shard);
         may_be_unfounded && (placement.is_moving() || may_inherit) && !placement.is_held_by(to)
     }
 
