@@ -28,7 +28,7 @@ an enum field erased by `#[serde(from)]`, and a number that no longer fitted tur
 none may give the same result. A value that is gone needs a trial that decodes, for which an enum's other variants are taken from serde's error. State that a build would rewrite must also pass
 the check for writes when it is read, so that such a build answers 503 and not a final 500.
 
-Two changes still pass, as they look like sound ones: a list that becomes a set is reordered, and a conversion that maps one variant to another looks like an alias.
+A second tester found [more that passed](bug-new-build-edits-text-and-order.md).
 
 Rejected:
 

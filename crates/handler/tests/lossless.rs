@@ -1,8 +1,10 @@
 //! What a handler stores reads back whole, and what is stored is dropped only by a migration.
 
 use std::borrow::Cow;
-use std::collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap, HashSet};
 use std::fmt::Debug;
+use std::hash::{BuildHasherDefault, DefaultHasher};
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -439,6 +441,121 @@ fn a_value_that_is_validated_is_not_taken_for_kept() {
     assert_eq!(read::<Kind>(r#""sepa""#).unwrap(), r#""Sepa""#);
 }
 
+/// Defines types that edit the text that they read.
+macro_rules! edited {
+    ($($name:ident = $edit:expr;)*) => {$(
+        data!(#[serde(try_from = "String")] struct $name(String););
+        impl TryFrom<String> for $name {
+            type Error = &'static str;
+
+            fn try_from(text: String) -> Result<Self, Self::Error> {
+                let edit: fn(&str) -> Option<String> = $edit;
+                edit(&text).map(Self).ok_or("invalid")
+            }
+        }
+    )*};
+}
+
+#[test]
+fn text_is_not_cut_or_folded_whatever_its_characters() {
+    edited! {
+        Short = |it| Some(it.chars().take(18).collect());
+        Folded = |it| Some(it.replace('ü', "u").to_lowercase());
+        Address = |it| Some(it.trim().to_owned()).filter(|it| !it.contains(' ') && it.ends_with(".eu"));
+        Unpadded = |it| Some(it.trim_start_matches('0').into());
+    }
+    unreadable::<Short>(r#""Иванов Александр Сергеевич""#, "`held` is stored");
+    unreadable::<Folded>(r#""Иван""#, "`held` is stored");
+    unreadable::<Folded>(r#""ü""#, "`held` is stored");
+    unreadable::<Address>(r#"" a@b.eu""#, "`held` is stored");
+    unreadable::<Unpadded>(r#""0012""#, "`held` is stored");
+}
+
+#[test]
+fn an_alias_needs_no_migration_in_an_enum_that_takes_any_text() {
+    data! {
+        #[derive(Eq, PartialOrd, Ord)]
+        enum Rail { #[default] #[serde(alias = "sepa_credit")] Sepa, #[serde(untagged)] Other(String) }
+    }
+    assert_eq!(read::<Vec<Rail>>(r#"["sepa_credit","ach"]"#).unwrap(), r#"["Sepa","ach"]"#);
+    assert_eq!(read::<BTreeMap<Rail, u8>>(r#"{"sepa_credit":1}"#).unwrap(), r#"{"Sepa":1}"#);
+}
+
+#[test]
+fn a_new_field_with_the_same_value_does_not_excuse_one_that_is_discarded() {
+    data! {
+        struct Stored { #[serde(default)] limit: u64, #[serde(default = "hundred")] score: u64 }
+        #[serde(from = "Stored")]
+        struct Discards { score: u64 }
+        #[serde(from = "Stored")]
+        struct Moves { score: u64 }
+    }
+    impl From<Stored> for Discards {
+        fn from(Stored { score, .. }: Stored) -> Self {
+            Self { score }
+        }
+    }
+    impl From<Stored> for Moves {
+        fn from(Stored { limit, score }: Stored) -> Self {
+            Self { score: if limit > 0 { limit } else { score } }
+        }
+    }
+    unreadable::<Discards>(r#"{"limit":100}"#, "`held.limit` is stored");
+    assert_eq!(read::<Moves>(r#"{"limit":100}"#).unwrap(), r#"{"score":100}"#);
+}
+
+/// The same order on every copy, which depends on what the set has held.
+type FixedHashSet = HashSet<u64, BuildHasherDefault<DefaultHasher>>;
+
+#[test]
+fn a_stored_list_keeps_its_order() {
+    data!(
+        #[derive(Eq, PartialOrd, Ord)]
+        enum Step {
+            #[default]
+            Hold,
+            Pay,
+        }
+    );
+    let cause = "is stored, and this build would change its order";
+    unreadable::<BTreeSet<u8>>("[3,1,2]", cause);
+    unreadable::<BTreeSet<Step>>(r#"["Pay","Hold"]"#, cause);
+    unreadable::<Uncompared<BinaryHeap<u8>>>("[1,2,3]", cause);
+    unreadable::<(FixedHashSet, BTreeSet<u8>)>("[[7,8],[2,1]]", cause);
+    waits_for_a_fit_build(vec![2u8, 1], BTreeSet::<u8>::new(), Vec::<u8>::new(), cause);
+}
+
+#[test]
+fn a_hash_set_is_read_in_whatever_order_it_was_written() {
+    let mut thinned: FixedHashSet = (0..1000).collect();
+    thinned.retain(|id| *id < 20);
+    accepted(thinned);
+}
+
+/// A known issue: the README lists it.
+#[test]
+#[should_panic(expected = "Ok(")]
+fn a_stored_list_keeps_its_order_when_a_hash_set_reads_it() {
+    unreadable::<FixedHashSet>("[1,2,3,4,5,6,7,8,9]", "would change its order");
+}
+
+/// A known issue: the README lists it.
+#[test]
+#[should_panic(expected = r#"Ok("\"Open\"")"#)]
+fn a_conversion_does_not_turn_one_variant_into_another() {
+    data! {
+        enum Stored { #[default] Open, Frozen }
+        #[serde(from = "Stored")]
+        enum Status { #[default] Open }
+    }
+    impl From<Stored> for Status {
+        fn from(_: Stored) -> Self {
+            Self::Open
+        }
+    }
+    unreadable::<Status>(r#""Frozen""#, "`held` is stored");
+}
+
 #[test]
 fn a_key_of_a_map_is_neither_replaced_nor_merged() {
     type Purse<T> = BTreeMap<Currency, T>;
@@ -468,6 +585,39 @@ fn an_alias_needs_no_migration_however_the_state_is_nested() {
 }
 
 #[test]
+fn the_check_of_a_long_map_gives_up_long_before_a_worker_is_taken_for_hung() {
+    static DECODED: AtomicUsize = AtomicUsize::new(0);
+    data! {
+        /// Reads `1.5` and writes `1.50`.
+        #[derive(Eq, PartialOrd, Ord)]
+        #[serde(try_from = "String")]
+        struct Price(String);
+    }
+    impl TryFrom<String> for Price {
+        type Error = &'static str;
+
+        fn try_from(text: String) -> Result<Self, Self::Error> {
+            DECODED.fetch_add(1, Ordering::Relaxed);
+            let (whole, cents) = text.split_once('.').ok_or("no price")?;
+            let is_price = whole.parse::<u32>().is_ok() && cents.parse::<u8>().is_ok();
+            is_price.then(|| Self(format!("{whole}.{cents:0<2}"))).ok_or("no price")
+        }
+    }
+    type Book = Holder<BTreeMap<Price, u8>>;
+    let count = async |cx: Context<Book>, ()| Ok(cx.state().await.held.len());
+    let mut kit = TestKit::with(App::new().public("count", count), 2, 0);
+    let held: BTreeMap<_, _> = (0..3000).map(|whole| (format!("{whole}.5"), 1)).collect();
+    kit.store::<Book>("a", 1, json!({"held": held}));
+    let answer = kit.invoke("holder/a", "count", ());
+    assert!(
+        matches!(&answer, Err(Rejection::Unavailable(why)) if why.contains("too many changes")),
+        "{answer:?}"
+    );
+    let by_each_copy = DECODED.load(Ordering::Relaxed) / 2;
+    assert!(by_each_copy < 2_000_000, "{by_each_copy} keys were decoded");
+}
+
+#[test]
 fn a_change_of_shape_that_keeps_the_data_needs_no_migration() {
     data! {
         struct Grown { balance: f64, #[serde(default = "hundred")] limit: u64 }
@@ -480,7 +630,9 @@ fn a_change_of_shape_that_keeps_the_data_needs_no_migration() {
     assert_eq!(read::<Grown>(r#"{"balance":5}"#).unwrap(), r#"{"balance":5.0,"limit":100}"#);
     assert_eq!(read::<Sparse>(r#"{"fee":0,"holds":[],"note":null}"#).unwrap(), "{}");
     assert_eq!(read::<Aliased>(r#"{"balance":0}"#).unwrap(), r#"{"funds":0}"#);
-    assert_eq!(read::<BTreeSet<u8>>("[3,1,2]").unwrap(), "[1,2,3]");
+    assert_eq!(read::<BTreeSet<u8>>("[1,2,3]").unwrap(), "[1,2,3]");
+    assert_eq!(read::<(f64, u8)>("[5,5]").unwrap(), "[5.0,5]");
+    assert_eq!(read::<Vec<f64>>("[1,0,1.0]").unwrap(), "[1.0,0.0,1.0]");
 
     let many: BTreeMap<_, _> = (0..9000).map(|id| (id, Original { balance: id })).collect();
     let stored = serde_json::to_string(&many).unwrap();

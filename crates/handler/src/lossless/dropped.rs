@@ -7,7 +7,7 @@
 //!
 //! No place stands for another, as two places that look alike may belong to different variants.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::value::RawValue;
 
@@ -18,11 +18,16 @@ use super::place::{Container, Place, Rewrite, Trial, Trials};
 
 const DROPPED: &str = "is stored, and this build would drop it";
 
-/// `rewritten` is what `rewrite` makes of `stored`.
+/// `rewritten` is what `rewrite` makes of `stored`, and `hash_sets` are the sorted texts of those in it.
 #[cold]
-pub(super) fn check(stored: &[u8], rewritten: &[u8], rewrite: Rewrite) -> Result<(), Loss> {
+pub(super) fn check(
+    stored: &[u8],
+    rewritten: &[u8],
+    hash_sets: Vec<Vec<u8>>,
+    rewrite: Rewrite,
+) -> Result<(), Loss> {
     let [stored, rewritten] = [stored, rewritten].map(serde_json::from_slice::<&RawValue>);
-    compare(&Place::whole(stored?.get(), rewritten?.get(), &Trials::new(rewrite)))
+    compare(&Place::whole(stored?.get(), rewritten?.get(), &Trials::new(rewrite, hash_sets)))
 }
 
 fn compare(place: &Place) -> Result<(), Loss> {
@@ -64,13 +69,23 @@ fn compare_objects(old: &Container, new: Option<&Parts>) -> Result<(), Loss> {
             compare(&old.member(index, Some(kept)))?;
             continue;
         }
-        // A struct refuses a field that it reads twice. A map takes a key twice, and so does a
-        // struct that ignores the key.
-        let repeat = |parts: &mut Parts| parts.members.insert(index, parts.members[index].clone());
-        let is_field = old.try_edit(repeat)? != Trial::Same;
+        // A struct refuses a field that it reads twice, under one name or two. A map takes a key
+        // twice, and so does a struct that ignores the key.
+        let repeat_as = |key: &String| {
+            old.try_edit(|parts| {
+                let twin = Member { key: key.clone(), ..parts.members[index].clone() };
+                parts.members.insert(index, twin);
+            })
+        };
         let renamed = take_renamed(old, index, &mut added)?;
-        if !is_field {
-            check_key(old, index, renamed, new.is_some())?;
+        let under_both_names = renamed.map(|it| repeat_as(&it.key)).transpose()?;
+        if !matches!(under_both_names, Some(Trial::Refused(_))) {
+            if repeat_as(key)? == Trial::Same {
+                check_key(old, index, renamed, new.is_some())?;
+            } else if renamed.is_some() {
+                // It is no alias, so the new field may have the same value only by chance.
+                compare(&old.member(index, None))?;
+            }
         }
         compare(&old.member(index, renamed.map(|member| &*member.text)))?;
     }
@@ -118,16 +133,25 @@ fn take_renamed<'a>(
     Ok(None)
 }
 
-/// A set may come back in another order, so equal elements are paired first.
+/// The order of a list is data, so each element must keep its position.
 fn compare_arrays(old: &Container, new: &Parts) -> Result<(), Loss> {
     let (before, after) = (old.parts.members.len(), new.members.len());
     if after < before {
         return Err(old.place.loss(format_args!("would shrink from {before} to {after} elements")));
     }
-    let pairs = without(&old.parts, new).into_iter().zip(without(new, &old.parts));
-    pairs.into_iter().try_for_each(|(index, partner)| {
+    let compare_pair = |(index, partner): (usize, usize)| {
         compare(&old.member(index, Some(&new.members[partner].text)))
-    })
+    };
+    let changed = (0..before).filter(|at| old.parts.members[*at].text != new.members[*at].text);
+    let arrived: BTreeSet<_> = changed.clone().map(|at| &new.members[at].text).collect();
+    if !changed.clone().any(|at| arrived.contains(&old.parts.members[at].text)) {
+        return changed.map(|at| (at, at)).try_for_each(compare_pair);
+    }
+    // A hash set may read back in another order than it was written in, under one and the same build.
+    if !old.place.is_hash_set(new) {
+        return Err(old.place.loss("is stored, and this build would change its order"));
+    }
+    without(&old.parts, new).into_iter().zip(without(new, &old.parts)).try_for_each(compare_pair)
 }
 
 /// The indexes of the elements of `these` that are left when each of `those` cancels one.

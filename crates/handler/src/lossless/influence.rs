@@ -4,6 +4,8 @@
 //! be told apart. One that does not decode shows only that the value is validated, and it may yet be
 //! cut short or thrown away.
 
+use std::fmt::Display;
+
 use serde_json::Value;
 
 use super::Loss;
@@ -30,18 +32,41 @@ fn is_text_kept(old: &str, new: Option<&str>, trial: Try) -> Result<bool, Loss> 
     let is_respelt = new.is_some_and(|new| new.starts_with('"'));
     // No enum has this name, and no type that trims, cuts or folds its text leaves it as it is.
     let strange = quote(format!(" Aa{old}Zz? "));
+    let others = (variations(old, next_digit).chain(variations(old, other_case)))
+        .chain(variations(old, doubled_sign))
+        .map(quote)
+        .filter(|other| Some(&**other) != new);
     let has_mattered = match trial(&strange)? {
         Trial::Same => return Ok(false),
-        // The type takes any text. It has either moved the stored one whole, or changed it.
-        Trial::Different(rewritten) if rewritten.contains(&strange) => return Ok(!is_respelt),
-        Trial::Different(_) => true,
+        // The type takes any text. It has moved the stored one whole, or knows it as an alias.
+        Trial::Different(rewritten) if rewritten.contains(&strange) => {
+            return Ok(!is_respelt || all_come_back(others, trial)?);
+        }
+        // An enum gives one fallback for all that it does not know. Any other type has edited the text.
+        first @ Trial::Different(_) => {
+            if is_respelt && trial(&quote(format!(" Bb7{old}Yy! ")))? != first {
+                return Ok(false);
+            }
+            true
+        }
         Trial::Refused(why) if why.starts_with("unknown variant") => {
             return Ok(new.is_some() || any_variant_matters(&why, trial)?);
         }
         Trial::Refused(_) => false,
     };
-    let others = variations(old, next_digit).chain(variations(old, other_case)).map(quote);
-    all_matter(others.filter(|other| Some(&**other) != new), trial, has_mattered || is_respelt)
+    all_matter(others, trial, has_mattered || is_respelt)
+}
+
+/// Tells an enum with a variant for any other text from a type that edits text of some form.
+fn all_come_back(others: impl Iterator<Item = String>, trial: Try) -> Result<bool, Loss> {
+    let mut is_shown = false;
+    for other in others {
+        if !matches!(trial(&other)?, Trial::Different(rewritten) if rewritten.contains(&other)) {
+            return Ok(false);
+        }
+        is_shown = true;
+    }
+    Ok(is_shown)
 }
 
 /// Whether none of these gives the same result. Unless the value `is_shown` to reach the result, one
@@ -74,7 +99,10 @@ fn any_variant_matters(error: &str, trial: Try) -> Result<bool, Loss> {
 }
 
 /// The text with one character changed, for each that `change` has another for.
-fn variations(text: &str, change: fn(char) -> Option<char>) -> impl Iterator<Item = String> {
+fn variations<R: Display>(
+    text: &str,
+    change: fn(char) -> Option<R>,
+) -> impl Iterator<Item = String> {
     text.char_indices().filter_map(move |(at, old)| {
         Some(format!("{}{}{}", &text[..at], change(old)?, &text[at + old.len_utf8()..]))
     })
@@ -86,6 +114,11 @@ fn next_digit(old: char) -> Option<char> {
 
 fn other_case(old: char) -> Option<char> {
     [old.to_ascii_lowercase(), old.to_ascii_uppercase()].into_iter().find(|other| *other != old)
+}
+
+/// For a space, a mark or a letter outside ASCII.
+fn doubled_sign(old: char) -> Option<String> {
+    (!old.is_ascii_alphanumeric()).then(|| format!("{old}{old}"))
 }
 
 pub(super) fn quote(text: String) -> String {

@@ -102,7 +102,8 @@ fn read_checking<T: Serialize + DeserializeOwned>(
     let value: T = serde_json::from_slice(stored).map_err(|_| locate::<T>(stored))?;
     let rewritten = json::with_encoded(&value, |text| (text != stored).then(|| text.to_vec()));
     if let Some(rewritten) = rewritten.map_err(|why| Loss(why.to_string()))? {
-        dropped::check(stored, &rewritten, &|altered| {
+        let hash_sets = json::hash_sets(&value).map_err(|why| Loss(why.to_string()))?;
+        dropped::check(stored, &rewritten, hash_sets, &|altered| {
             let value = serde_json::from_str::<T>(altered).map_err(|why| why.to_string())?;
             json::with_encoded(&value, |text| String::from_utf8_lossy(text).into())
                 .map_err(|why| why.to_string())

@@ -5,6 +5,7 @@
 //! type allows. An excerpt is used only if the value comes out of it as it does out of the whole.
 
 use std::cell::{Cell, OnceCell};
+use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::rc::Rc;
 
@@ -13,6 +14,10 @@ use super::parts::{Kind, Parts};
 
 /// The trials of one stored value may decode this much in all, which takes about a second.
 const TRIAL_BYTES: usize = 128 << 20;
+/// A member of a long map or list takes as long to try as this many bytes do, however short it is.
+const MEMBER_BYTES: usize = 64;
+/// Few structs have more fields, and a struct's fields are cheap.
+const FEW_MEMBERS: usize = 64;
 /// Leaving out a value of this length saves less than it costs to find out whether that works.
 const SHORT_BYTES: usize = 64;
 
@@ -30,11 +35,13 @@ pub(super) enum Trial {
 pub(super) struct Trials<'a> {
     rewrite: Rewrite<'a>,
     spent: Cell<usize>,
+    /// The hash sets of the decoded value, each as text with its elements sorted.
+    hash_sets: BTreeSet<Vec<u8>>,
 }
 
 impl<'a> Trials<'a> {
-    pub fn new(rewrite: Rewrite<'a>) -> Self {
-        Self { rewrite, spent: Cell::new(0) }
+    pub fn new(rewrite: Rewrite<'a>, hash_sets: Vec<Vec<u8>>) -> Self {
+        Self { rewrite, spent: Cell::new(0), hash_sets: hash_sets.into_iter().collect() }
     }
 }
 
@@ -87,9 +94,16 @@ impl<'a> Container<'a> {
     }
 
     pub fn try_edit(&self, edit: impl FnOnce(&mut Parts)) -> Result<Trial, Loss> {
+        self.spend_on_members();
         let mut edited = self.parts.clone();
         edit(&mut edited);
         self.place.try_value(&edited.text())
+    }
+
+    /// Without this, many short members could keep a worker busy until it is taken for hung.
+    fn spend_on_members(&self) {
+        let many = self.parts.members.len().saturating_sub(FEW_MEMBERS);
+        self.place.trials.spent.update(|spent| spent + many * MEMBER_BYTES);
     }
 
     fn excerpt_for(&self, index: usize, member: &Place) -> Result<Excerpt, Loss> {
@@ -106,12 +120,14 @@ impl<'a> Container<'a> {
             if let Some(alone) = if_faithful(outer.frame.enter(&self.parts.only(index), 0))? {
                 return Ok(alone);
             }
+            self.spend_on_members();
             let shorten = || self.place.shorten_members(&outer.frame, &self.parts);
             let shortened = get_or_try_init(&self.shortened, shorten)?;
             if let Some(among_short) = if_faithful(outer.frame.enter(shortened, index))? {
                 return Ok(among_short);
             }
         }
+        self.spend_on_members();
         let frame = outer.frame.enter(&self.parts, index);
         Ok(Excerpt { frame, rewritten: outer.rewritten.clone() })
     }
@@ -136,6 +152,13 @@ impl<'a> Place<'a> {
         })
     }
 
+    /// Whether a hash set wrote this array, which is not empty.
+    pub fn is_hash_set(&self, new: &Parts) -> bool {
+        let mut sorted = new.clone();
+        sorted.members.sort_by(|a, b| a.text.cmp(&b.text));
+        self.trials.hash_sets.contains(sorted.text().as_bytes())
+    }
+
     fn path(&self) -> String {
         let path = |(outer, index): (&Container, _)| outer.place.path() + &outer.parts.step(index);
         self.within.map(path).unwrap_or_default()
@@ -149,7 +172,7 @@ impl<'a> Place<'a> {
     }
 
     fn rewrite(&self, frame: &Frame, value: &str) -> Result<Result<Rc<str>, String>, Loss> {
-        let Trials { rewrite, spent } = self.trials;
+        let Trials { rewrite, spent, .. } = self.trials;
         let text = [&frame.before, value, &frame.after].concat();
         spent.update(|spent| spent + text.len());
         if spent.get() > TRIAL_BYTES {

@@ -54,32 +54,39 @@ pub fn with_encoded<T: Serialize + ?Sized, R>(
 /// Like [`encode`], but appends the text to `out`. After an error, `out` may hold a part of it.
 #[inline]
 pub fn encode_into<T: Serialize + ?Sized>(value: &T, out: &mut Vec<u8>) -> Result<(), BadJson> {
-    write(value, out, false)
+    write(value, out, false).map(drop)
 }
 
 /// Like [`encode`], and whatever the order of their hash sets. That differs in each process, and a
 /// caller that restarts must make the same request again.
 pub fn encode_with_sorted_sets<T: Serialize + ?Sized>(value: &T) -> Result<Vec<u8>, BadJson> {
     let mut out = Vec::new();
-    write(value, &mut out, true).map(|()| out)
+    write(value, &mut out, true).map(|_| out)
 }
 
+/// The text of each hash set in a value, as [`encode_with_sorted_sets`] writes it.
+pub fn hash_sets<T: Serialize + ?Sized>(value: &T) -> Result<Vec<Vec<u8>>, BadJson> {
+    write(value, &mut Vec::new(), true).map(Option::unwrap_or_default)
+}
+
+/// Gives the sets that it has sorted.
 #[inline]
 fn write<T: Serialize + ?Sized>(
     value: &T,
     out: &mut Vec<u8>,
     sorts_sets: bool,
-) -> Result<(), BadJson> {
+) -> Result<Option<Vec<Vec<u8>>>, BadJson> {
     let start = out.len();
     let mut writer = Writer::new(out);
-    writer.sorts_sets = sorts_sets;
+    writer.sorted_sets = sorts_sets.then(Vec::new);
     value.serialize(&mut writer).map_err(BadJson::new)?;
-    if writer.needs_rewrite {
+    let Writer { needs_rewrite, sorted_sets, .. } = writer;
+    if needs_rewrite {
         let sorted = rewrite::rewrite(&out[start..])?;
         out.truncate(start);
         out.extend_from_slice(&sorted);
     }
-    Ok(())
+    Ok(sorted_sets)
 }
 
 /// Checks JSON text, and rewrites it in canonical form.

@@ -23,13 +23,14 @@ pub(super) struct Writer<'a> {
     depth: usize,
     /// A key was not above the one before it, or the value brought text of its own.
     pub needs_rewrite: bool,
-    pub sorts_sets: bool,
+    /// The texts of the hash sets so far, if their elements are to be sorted.
+    pub sorted_sets: Option<Vec<Vec<u8>>>,
 }
 
 impl<'a> Writer<'a> {
     #[inline]
     pub fn new(out: &'a mut Vec<u8>) -> Self {
-        Self { out, depth: 0, needs_rewrite: false, sorts_sets: false }
+        Self { out, depth: 0, needs_rewrite: false, sorted_sets: None }
     }
 
     #[inline(always)]
@@ -183,13 +184,15 @@ impl<'w, 'a> Serializer for &'w mut Writer<'a> {
     fn collect_seq<I: IntoIterator<Item: Serialize>>(self, items: I) -> Result<()> {
         let is_hash_set =
             || type_name::<I>().split('<').next().is_some_and(|it| it.ends_with("HashSet"));
-        if self.sorts_sets && is_hash_set() {
+        if let Some(sets) = self.sorted_sets.as_mut().filter(|_| is_hash_set()) {
             let encoded = items.into_iter().map(|item| super::encode_with_sorted_sets(&item));
             let mut encoded: Vec<_> =
                 encoded.collect::<std::result::Result<_, _>>().map_err(Error::custom)?;
             encoded.sort();
+            let elements = encoded.join(&b',');
+            sets.push([b"[", &*elements, b"]"].concat());
             self.enter("[")?;
-            self.out.extend(encoded.join(&b','));
+            self.out.extend(elements);
             return self.leave("]");
         }
         let mut array = self.serialize_seq(None)?;
