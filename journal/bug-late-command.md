@@ -13,9 +13,11 @@ audit resumed whatever it found paused, and it flipped no bits in operators' com
 - An edit carries only the settings that it changes.
 - Every operator's change is a sealed `Order` with the revision at which it was issued. The directory keeps the revision of each subject, and refuses an
   order that is older, unless it changes nothing. An order that changes nothing still raises its subject's revision, so a second `pause` overtakes a `resume` that is on its way.
+- A service's first policy takes the revision of the pause of `*` along with that pause. Without that, a model that tested the fix undid the pause with a late `resume`, after setting a limit.
 - A quarantine by strikes, a new alarm and the return of a removed node raise their subjects' revisions too.
 - The revision is read through the directory's log. A keeper's view may be old, and with an old revision that second `pause` would overtake nothing.
 - Over HTTP the caller can give the revision. Otherwise the keeper reads it and then checks that the caller is still connected, which shows that it was read during the caller's wait.
+  A stopping keeper at first took every caller for gone, and answered 400, as a model that tested the fix showed. The watch now says which side has ended.
 - Every other question and command of an operator has a seal that the keeper checks.
 
 ## What remains

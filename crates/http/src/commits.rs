@@ -9,6 +9,7 @@ use twinrun_client::admin::{CommitPage, CommitReport, FeedCursor, Selection, par
 use twinrun_client::{Client, Error, Patience};
 use twinrun_proto::{Entity, Timestamp};
 
+use crate::hang_up::HangUp;
 use crate::operator::DEFAULT_PAGE;
 use crate::request::Request;
 use crate::response::{self, Response};
@@ -51,7 +52,7 @@ pub(crate) async fn changes(
     client: &Client,
     is_posted: bool,
     request: Request<'_>,
-    hung_up: impl Future<Output = ()>,
+    hung_up: impl Future<Output = HangUp>,
 ) -> Result<Response, Problem> {
     let cursor = match is_posted {
         true => request.json::<PostedCursor>()?.cursor.as_deref().map(str::parse).transpose()?,

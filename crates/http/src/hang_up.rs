@@ -6,10 +6,18 @@
 use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+/// Why a request should wait no longer.
+#[derive(PartialEq, Eq)]
+pub(crate) enum HangUp {
+    ByCaller,
+    /// The server stops, and the caller still waits for its answer.
+    ByServer,
+}
 
 /// A stream that hyper and a request share. They are on one task, so the lock is never contended.
 pub(crate) struct Watched<S>(Mutex<Shared<S>>);
@@ -32,18 +40,19 @@ impl<S: AsyncRead + Unpin> Watched<S> {
     }
 
     /// Resolves once the caller has closed its side, or the server stops. Await it only after the request's body is read.
-    pub async fn hung_up(&self) {
+    pub async fn hung_up(&self) -> HangUp {
         poll_fn(|cx| {
             let (mut shared, mut byte) = (self.0.lock(), [0]);
-            if shared.is_closing {
-                return Poll::Ready(());
-            }
-            if shared.early.is_none() {
-                let mut buffer = ReadBuf::new(&mut byte);
-                let read = ready!(Pin::new(&mut shared.stream).poll_read(cx, &mut buffer));
+            let mut buffer = ReadBuf::new(&mut byte);
+            if shared.early.is_none()
+                && let Poll::Ready(read) = Pin::new(&mut shared.stream).poll_read(cx, &mut buffer)
+            {
                 shared.early = read.ok().and(buffer.filled().first().copied());
+                if shared.early.is_none() {
+                    return Poll::Ready(HangUp::ByCaller);
+                }
             }
-            if shared.early.is_some() { Poll::Pending } else { Poll::Ready(()) }
+            if shared.is_closing { Poll::Ready(HangUp::ByServer) } else { Poll::Pending }
         })
         .await
     }

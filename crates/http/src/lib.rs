@@ -31,6 +31,7 @@ use twinrun_proto::NodeId;
 
 pub use crate::budget::{Budgets, Caller, Eviction};
 pub use crate::connection::{IDLE_TIME, serve_until};
+use crate::hang_up::HangUp;
 pub use crate::metrics::{Vitals, invocation_answers};
 pub use crate::problem::{Code, Problem};
 use crate::request::Request;
@@ -67,7 +68,7 @@ impl Api {
         &self,
         caller: &Caller,
         request: hyper::Request<Incoming>,
-        hung_up: impl Future<Output = ()>,
+        hung_up: impl Future<Output = HangUp>,
     ) -> Response {
         let (head, mut body) = request.into_parts();
         let mut is_body_read = body.is_end_stream();
@@ -136,7 +137,7 @@ impl Api {
         &self,
         route: Route,
         request: Request<'_>,
-        hung_up: impl Future<Output = ()>,
+        hung_up: impl Future<Output = HangUp>,
     ) -> Result<Response, Problem> {
         let client = &self.client;
         match route {

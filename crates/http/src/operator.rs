@@ -14,6 +14,7 @@ use twinrun_handler::http::HttpRequest;
 use twinrun_proto::admin::EffectState;
 use twinrun_proto::order::Revision;
 
+use crate::hang_up::HangUp;
 use crate::request::Request;
 use crate::response::{self, Response};
 use crate::route::Command;
@@ -54,7 +55,7 @@ pub(crate) async fn run(
     host: &Host,
     command: Command,
     request: Request<'_>,
-    hung_up: impl Future<Output = ()>,
+    hung_up: impl Future<Output = HangUp>,
 ) -> Result<Response, Problem> {
     let mut admin = client.with_patience(Patience::insisting(request.wait())).admin();
     if command.is_order() {
@@ -166,13 +167,13 @@ pub(crate) async fn run(
 async fn issued_at(
     admin: &Admin,
     request: &Request<'_>,
-    hung_up: impl Future<Output = ()>,
+    hung_up: impl Future<Output = HangUp>,
 ) -> Result<Revision, Problem> {
     let (given, latest) = (request.query("revision")?, admin.current_policies().await?.revision);
     match given {
         Some(revision) if revision <= latest => Ok(revision),
         Some(_) => Err(Problem::bad_request("the cluster has not reached this `revision`")),
-        None if hung_up.now_or_never().is_none() => Ok(latest),
+        None if hung_up.now_or_never() != Some(HangUp::ByCaller) => Ok(latest),
         None => Err(Problem::bad_request(
             "nothing was changed, as the caller has closed its side: keep it open, or give a `revision`",
         )),

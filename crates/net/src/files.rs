@@ -8,7 +8,15 @@ use anyhow::Context;
 
 /// Drops the byte order mark with which some editors begin a file.
 pub fn read(path: &Path) -> anyhow::Result<String> {
-    let text = std::fs::read_to_string(path);
+    without_mark(path, std::fs::read_to_string(path))
+}
+
+/// As [`read`], but replaces bytes that are not UTF-8, so that one in a comment hides no other line.
+pub(crate) fn read_lossy(path: &Path) -> anyhow::Result<String> {
+    without_mark(path, std::fs::read(path).map(|bytes| String::from_utf8_lossy(&bytes).into()))
+}
+
+fn without_mark(path: &Path, text: std::io::Result<String>) -> anyhow::Result<String> {
     let text = text.with_context(|| format!("cannot read {}", path.display()))?;
     Ok(text.trim_start_matches('\u{feff}').into())
 }

@@ -71,7 +71,7 @@ fn load<T>(
     apply: Apply,
     followed: &mut Vec<Followed>,
 ) -> anyhow::Result<T> {
-    let text = files::read(&path)?;
+    let text = files::read_lossy(&path)?;
     let parsed = parse(&text).with_context(|| path.display().to_string())?;
     followed.push(Followed { path, apply, text, problem: None });
     Ok(parsed)
@@ -98,13 +98,13 @@ impl Followed {
     /// `None` if there is no news. A text that failed is tried again, as a certificate that is not
     /// valid yet will be.
     fn reload(&mut self, access: &mut Access) -> Option<Result<(), String>> {
-        let read = files::read(&self.path);
+        let read = files::read_lossy(&self.path);
         let text = read.as_deref().unwrap_or_default().to_owned();
         let is_new = text != self.text;
         if is_new {
             // A file that is still being copied may be valid, and yet lack its last tokens.
             std::thread::sleep(SETTLING);
-            if text != files::read(&self.path).unwrap_or_default() {
+            if text != files::read_lossy(&self.path).unwrap_or_default() {
                 return None;
             }
         } else if self.problem.is_none() {

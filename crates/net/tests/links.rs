@@ -392,6 +392,21 @@ async fn a_faulty_file_withdraws_what_it_no_longer_has_and_nothing_else() {
     }
 }
 
+#[tokio::test]
+async fn a_comment_in_another_encoding_keeps_no_deleted_token_alive() {
+    let mut cluster = Cluster::new();
+    let (node, _) = cluster.start(Role::Keeper, "keeper").await;
+    assert!(node.scope_of(cluster.token.expose()).is_some());
+    cluster.config.tokens.clear();
+    let latin_1 = [b"# Deleted by Ren\xe9.\n", cluster.config.render().as_bytes()].concat();
+    files::replace(&cluster.dir.path().join("twinrun.toml"), latin_1).unwrap();
+    let deadline = std::time::Instant::now() + Duration::from_secs(30);
+    while node.scope_of(cluster.token.expose()).is_some() {
+        assert!(std::time::Instant::now() < deadline);
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
+
 #[test]
 fn a_worker_does_not_start_without_the_list_of_revoked_nodes() {
     let cluster = Cluster::new();

@@ -23,7 +23,7 @@ pub fn register(view: &mut View, build: BuildId, before: Option<BuildId>, at: Ti
 /// An operator has removed a worker. If the active build can no longer field a crew, the build with
 /// the most machines takes over.
 pub fn note_removal(view: &mut View) {
-    let builds = view.builds.registered.keys().copied();
+    let builds = view.builds.registered.keys().copied().filter(|it| !is_withdrawn(view, *it));
     if let Some(largest) = builds.max_by_key(|build| joined_machines(view, *build)) {
         succeed_active(view, largest, view.shape.copies.into());
     }
@@ -35,10 +35,15 @@ fn succeed_active(view: &mut View, build: BuildId, enough: usize) {
         let left = joined_machines(view, active);
         !view.builds.pinned && left < enough.min(joined_machines(view, build))
     });
-    if takes_over {
+    if takes_over && !is_withdrawn(view, build) {
         view.builds.previous = view.builds.active.replace(build);
         view.added.withdrawn_build = None;
     }
+}
+
+/// Only an operator's choice brings such a build back, as its workers may still be many.
+fn is_withdrawn(view: &View, build: BuildId) -> bool {
+    view.added.withdrawn_build == Some(build)
 }
 
 /// Counts quarantined machines too, so that a fault cannot bring about a takeover.

@@ -57,6 +57,9 @@ fn obey(view: &mut View, order: &Order, at: Timestamp) -> Result<(), String> {
         }
         // An order that changes nothing still overtakes the earlier ones that are on their way.
         None => {
+            if let Change::EditService(name, _) = change {
+                inherit_pause(view, &mut changed.added.revisions, name);
+            }
             revise(&mut changed.added.revisions, subjects, at);
             *view = changed;
         }
@@ -133,6 +136,15 @@ fn subjects(view: &View, change: &Change) -> Option<Vec<Subject>> {
 fn default_of(view: &View, subject: &Subject) -> Option<Subject> {
     matches!(subject, Subject::Service(name, Setting::Pause) if !view.services.contains_key(name))
         .then(|| Subject::Service(OTHER_SERVICES.into(), Setting::Pause))
+}
+
+/// A service's first policy copies the pause of all others, so it takes that pause's revision too.
+fn inherit_pause(before: &View, revisions: &mut Revisions, service: &Name) {
+    let own = Subject::Service(service.clone(), Setting::Pause);
+    let inherited = default_of(before, &own).map_or(0, |it| revision_of(revisions, &it));
+    if inherited > revision_of(revisions, &own) {
+        revisions.recent.insert(own, inherited);
+    }
 }
 
 fn revision_of(revisions: &Revisions, subject: &Subject) -> Revision {

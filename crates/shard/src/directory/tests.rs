@@ -363,6 +363,15 @@ fn an_order_that_changes_nothing_overtakes_one_that_was_given_up() {
 }
 
 #[test]
+fn a_pause_of_all_services_still_overtakes_an_order_once_its_service_has_a_policy() {
+    let mut directory = Directory::new(3);
+    let abandoned = directory.order(pause("bank", false));
+    directory.command(pause("*", true));
+    directory.command(Change::EditService("bank".into(), ServiceEdit::deduplication(Some(60))));
+    directory.refuse_as_late(&abandoned);
+}
+
+#[test]
 fn an_order_stays_overtaken_however_many_others_follow() {
     let mut directory = Directory::new(3);
     let abandoned = directory.order(pause("bank", false));
@@ -413,4 +422,18 @@ fn a_rollback_is_remembered_and_does_not_end_deployment_by_restarts() {
     directory.join(0..12, 3);
     assert_eq!(directory.view.builds.active, Some(BuildId(3)));
     assert_eq!(directory.view.added.withdrawn_build, None);
+}
+
+#[test]
+fn neither_a_restart_nor_a_removal_brings_a_withdrawn_build_back() {
+    let mut directory = Directory::new(12);
+    directory.join(0..12, 2);
+    directory.join(0..6, 1);
+    directory.command(Change::RollBack(BuildId(2)));
+    directory.join(0..1, 2);
+    assert_eq!(directory.view.builds.active, Some(BuildId(1)));
+
+    directory.join(12..17, 3);
+    (1..4).for_each(|nth| directory.command(Change::Remove(format!("w{nth}").into())));
+    assert_eq!(directory.view.builds.active, Some(BuildId(3)));
 }

@@ -78,6 +78,28 @@ fn a_resumption_that_was_given_up_behind_a_proxy_undoes_no_pause() {
 }
 
 #[test]
+fn a_stopping_keeper_does_not_take_a_waiting_caller_for_one_that_gave_up() {
+    let rig = Rig::start(|_| {});
+    let keeper = &rig.keepers[0];
+    let url = rig.cluster.manifest().node(keeper).unwrap().http.clone().unwrap();
+    let connect = || TcpStream::connect(url.trim_start_matches("http://"));
+    let (mut caller, body, token) = (connect().unwrap(), r#"{"paused": true}"#, rig.token());
+    let head = format!(
+        "host: a\r\nexpect: 100-continue\r\nauthorization: Bearer {token}\r\ncontent-length: {}",
+        body.len()
+    );
+    write!(caller, "POST /v1/services/bank HTTP/1.1\r\n{head}\r\n\r\n").unwrap();
+    caller.read_exact(&mut [0; "HTTP/1.1 100 Continue\r\n\r\n".len()]).unwrap();
+    rig.cluster.signal(keeper, Signal::TERM).unwrap();
+    eventually("the keeper closes its port", || connect().err());
+
+    // On a busy host the keeper may exit first, which a caller takes as it does a 503.
+    let mut answer = String::new();
+    _ = write!(caller, "{body}").and_then(|()| caller.read_to_string(&mut answer));
+    assert!(!answer.starts_with("HTTP/1.1 4"), "{answer}");
+}
+
+#[test]
 fn only_a_worker_that_exists_and_has_stopped_is_removed() {
     let mut rig = Rig::start(|_| {});
     let remove = |rig: &Rig, name| {
