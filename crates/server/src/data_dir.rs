@@ -25,6 +25,8 @@ use twinrun_proto::history::Beginning;
 use twinrun_proto::view::View;
 use twinrun_proto::{HistoryId, Name, Seal, codec};
 
+pub(crate) use self::lock::Folder;
+
 const FORMAT: u32 = 2;
 const MOST_LANES_EVER: u16 = 256;
 const OWNER: &str = "owner";

@@ -12,7 +12,7 @@ use twinrun_net::{Listener, Node, Purpose, shutdown_signal};
 use twinrun_proto::view::{Role, View};
 use twinrun_storage::Storage;
 
-use crate::data_dir::{DataDir, Past};
+use crate::data_dir::{DataDir, Folder, Past};
 use crate::disk_faults::storage_options;
 use crate::founding::{Newcomer, answer_as_member, identify_restore};
 use crate::lane::Lanes;
@@ -33,6 +33,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let config = node.config().context("the configuration is loaded at the start")?;
 
     let data_dir = DataDir::at(&args.data_dir);
+    let folder = data_dir.present_folder();
     let mut past = data_dir.past(&node.identity(), &config)?;
     if let Past::Member(view) = &past {
         node.adopt_version(view.protocol)?;
@@ -40,6 +41,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     // The ports stay closed while this loads, which tells the peers not to wait for us. A folder
     // that holds nothing is left untouched until the keeper has a history.
     let storage = (past != Past::Nothing).then(|| open_storage(&args, &node)).transpose()?;
+    let holds_data = storage.is_some();
+    if holds_data {
+        folder.check_in_place()?;
+    }
     identify_restore(&mut past, &data_dir, &node)?;
 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -50,11 +55,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let newcomer = Newcomer::new(node.clone(), config, data_dir.clone(), past);
         let view = tokio::select! {
             view = newcomer.enter_cluster(&mut listener) => view?,
+            error = folder.replaced(), if holds_data => return Err(error),
             () = &mut told_to_stop => return Ok(()),
         };
+        // An empty keeper may have made its folder, or been given an empty volume, while it waited.
+        let folder = if holds_data { folder } else { data_dir.present_folder() };
         // The lanes use it to the end, and nothing that was acknowledged waits in it.
         let storage = ManuallyDrop::new(storage.map_or_else(|| open_storage(&args, &node), Ok)?);
-        serve(&args, node, &storage, (view, data_dir), listener, told_to_stop).await
+        serve(&args, node, &storage, (view, data_dir, folder), listener, told_to_stop).await
     });
     std::mem::forget(runtime);
     served
@@ -70,11 +78,10 @@ async fn serve(
     args: &Args,
     node: Node,
     storage: &Storage,
-    (view, data_dir): (Arc<View>, DataDir),
+    (view, data_dir, folder): (Arc<View>, DataDir, Folder),
     listener: Listener,
     told_to_stop: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
-    let disk_replaced = data_dir.replaced();
     let http_listener = twinrun_net::bind(args.http)?;
     let lanes = Lanes::start(&node, storage, &data_dir, view)?;
     let http = http::Server::start(args, http_listener, &node, &lanes)?;
@@ -84,7 +91,7 @@ async fn serve(
     tokio::select! {
         () = told_to_stop => {}
         left_behind = follow_version(&node, lanes.watch_view()) => return left_behind,
-        error = disk_replaced => return Err(error),
+        error = folder.replaced() => return Err(error),
     }
     tracing::info!("draining");
     let drain = async {

@@ -13,6 +13,32 @@ use super::DataDir;
 
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 
+/// The folder that a data directory's path once led to. Storage opens new files by their paths, so
+/// it would write over whatever has been mounted there since.
+pub(crate) struct Folder {
+    path: DataDir,
+    inode: Option<(u64, u64)>,
+}
+
+impl Folder {
+    pub fn check_in_place(&self) -> anyhow::Result<()> {
+        match self.path.inode() {
+            now @ Some(_) if now != self.inode => Err(self.path.changed()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Ends once the path leads to another folder.
+    pub async fn replaced(&self) -> anyhow::Error {
+        loop {
+            if let Err(error) = self.check_in_place() {
+                return error;
+            }
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
+    }
+}
+
 impl DataDir {
     /// Makes the folder if need be. It is locked until the file is dropped, by the lock that storage
     /// takes too.
@@ -29,16 +55,8 @@ impl DataDir {
         }
     }
 
-    /// Ends once the path leads to another folder than it does now. Storage opens new files by
-    /// their paths, so it would write over whatever has been mounted there.
-    pub(crate) fn replaced(&self) -> impl Future<Output = anyhow::Error> + use<> {
-        let (dir, first) = (self.clone(), self.inode());
-        async move {
-            while dir.inode().is_none_or(|now| Some(now) == first) {
-                tokio::time::sleep(LOOK_EVERY).await;
-            }
-            dir.changed()
-        }
+    pub(crate) fn present_folder(&self) -> Folder {
+        Folder { path: self.clone(), inode: self.inode() }
     }
 
     pub(crate) fn changed(&self) -> anyhow::Error {

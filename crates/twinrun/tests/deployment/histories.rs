@@ -96,16 +96,42 @@ fn nothing_is_founded_over_disks_that_were_mounted_late() {
     assert_eq!(http.balance("alice"), 1);
 }
 
+fn mount_empty_volume(cluster: &Cluster, keeper: &str) {
+    let disk = data_dir(cluster, keeper);
+    let other = disk.with_extension("other");
+    fs::create_dir(&other).unwrap();
+    // A mount swaps the two in one step, and leaves no moment at which the path leads nowhere.
+    let (here, flags) = (rustix::fs::CWD, rustix::fs::RenameFlags::EXCHANGE);
+    rustix::fs::renameat_with(here, disk, here, &other, flags).unwrap();
+}
+
 #[test]
 fn a_serving_keeper_stops_when_another_disk_takes_the_place_of_its_own() {
     let dir = tempfile::tempdir().unwrap();
     let mut cluster = small_cluster(dir.path());
-    let (disk, other) = (data_dir(&cluster, "keeper-0").to_owned(), dir.path().join("other"));
-    fs::create_dir(&other).unwrap();
-    // A mount swaps the two in one step, and leaves no moment at which the path leads nowhere.
-    let (here, flags) = (rustix::fs::CWD, rustix::fs::RenameFlags::EXCHANGE);
-    rustix::fs::renameat_with(here, &disk, here, &other, flags).unwrap();
+    mount_empty_volume(&cluster, "keeper-0");
     assert_stops_at_the_change(&mut cluster, "keeper-0");
+}
+
+#[test]
+fn a_keeper_that_waits_with_data_stops_when_another_disk_takes_the_place_of_its_own() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut cluster = small_cluster(dir.path());
+    FOUNDERS.iter().for_each(|keeper| cluster.kill(keeper).unwrap());
+    // With no view it waits for its peers, as a restored keeper does.
+    for file in ["owner", "view"] {
+        _ = fs::remove_file(data_dir(&cluster, "keeper-0").join(file));
+    }
+    let log = cluster.manifest().node("keeper-0").unwrap().log.clone();
+    fs::write(&log, "").unwrap();
+    cluster.restart("keeper-0").unwrap();
+    eventually("the keeper waits", || {
+        fs::read_to_string(&log).unwrap().contains("has no cluster to join yet")
+    });
+
+    mount_empty_volume(&cluster, "keeper-0");
+    assert_stops_at_the_change(&mut cluster, "keeper-0");
+    assert_eq!(fs::read_dir(data_dir(&cluster, "keeper-0")).unwrap().count(), 0);
 }
 
 #[test]
