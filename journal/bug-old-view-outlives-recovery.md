@@ -13,7 +13,8 @@ While the directory has no leader, its keepers compare views with every other ke
 **Rejected.** Ordering views by recoveries and then by version gives the same order, but every client and every cancellation of a split would have to compare both. Merging a late keeper's view was rejected too: its placements are those that the
 operator has given up.
 
-**Cost.** A split or a move that only keepers which were down during the recovery know of is no longer taken up when they return. Their replicas are kept.
+**Cost.** A move that only keepers which were down during the recovery know of is no longer taken up when they return. Their replicas are kept.
+A split was lost in the same way, until [its parent was made to order it again](bug-recovery-forgets-a-split.md).
 
 **Tests.** `a_view_from_before_a_recovery_does_not_replace_a_later_one` in `testing/sim/tests/cases/views.rs`, and `the_directory_counts_each_change_and_takes_a_keepers_view_only_after_a_recovery` in `crates/shard/src/tests/items.rs`.
 The second replaces a test that expected the higher version to win.

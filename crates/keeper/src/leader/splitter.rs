@@ -4,7 +4,7 @@
 
 use bytes::Bytes;
 use twinrun_proto::disk::{Damaged, Row, Scan, Table};
-use twinrun_proto::slots::{Cancellation, SlotRange, Split, SplitOrder};
+use twinrun_proto::slots::{Cancellation, Slot, SlotRange, Split, SplitOrder};
 use twinrun_proto::view::{Change, Role, View};
 use twinrun_proto::{Entity, Moment, Sealed, ShardId};
 use twinrun_shard::entry::Item;
@@ -161,8 +161,13 @@ impl Splitter {
         }
         let phase = agreed.as_ref().map(|splitting| &splitting.phase);
         match (ordered, &it.view.splitting) {
-            (Some(Split { child, .. }), _) if child == self.shard => {
-                self.report(it.now, Change::FinishSplit(child), out);
+            (None, _) => {
+                if let Some(offset) = self.forgotten_split(it.view, tables)? {
+                    self.report(it.now, Change::Split { shard: self.shard, offset }, out);
+                }
+            }
+            (Some(split), _) if self.has_adopted(it.view, split) => {
+                self.report(it.now, Change::FinishSplit(split.child), out);
                 return Ok(());
             }
             (Some(split), _) if split.parent != self.shard => {}
@@ -221,6 +226,28 @@ impl Splitter {
         out.suggest(change, self.reports);
         self.step_at = now + FINISH_SPLIT_AGAIN.pause(self.reports);
         self.reports = self.reports.wrapping_add(1);
+    }
+
+    /// The offset of a handover that this shard has begun, and that a forced recovery of the directory
+    /// has lost. The shard never goes back on it, so those slots serve nobody until the view has it.
+    fn forgotten_split(&self, view: &View, tables: &mut Tables) -> Result<Option<u16>, Damaged> {
+        if view.added.recoveries == 0 {
+            return Ok(None);
+        }
+        let agreed = tables.all::<LayoutKey>()?.next();
+        let moved = agreed.and_then(|it| it.routes.range_of(view.slots.next_shard()));
+        let first = moved.map(|moved| Slot { root: moved.root, offset: moved.first });
+        Ok(first.filter(|slot| view.slots.owner(*slot) == self.shard).map(|slot| slot.offset))
+    }
+
+    /// A directory that has forgotten this shard may have given its number to another split's child.
+    fn has_adopted(&self, view: &View, Split { parent, child, offset }: Split) -> bool {
+        let parent = view.slots.range_of(parent);
+        child == self.shard
+            && self
+                .owned
+                .zip(parent)
+                .is_some_and(|(owned, parent)| (owned.root, owned.first) == (parent.root, offset))
     }
 
     fn may_begin(

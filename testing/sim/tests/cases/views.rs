@@ -1,6 +1,7 @@
 //! Views that are wrong although they have the highest version, and what may depend on a view.
 
 use twinrun_check::Operation;
+use twinrun_proto::slots::Slot;
 use twinrun_proto::{NodeId, ShardId};
 use twinrun_sim::{Cluster, Failure, Host, Image, Plan};
 
@@ -136,6 +137,48 @@ fn a_view_from_before_a_recovery_does_not_replace_a_later_one() {
         assert!(cluster.has_formed());
         assert_eq!(deposit(&mut cluster, 1), Some(101));
     }
+}
+
+/// Shard 0 has split, and the directory has been recovered without that. Returns the shard's keepers,
+/// which are down.
+fn recovered_without_a_split() -> (Cluster, [Host; 3]) {
+    let mut cluster = with_keepers(6);
+    let [holders @ .., behind, lost, also_lost]: [Host; 6] = cluster.keepers().try_into().unwrap();
+    cluster.run_for(SECOND);
+    cluster.cut_power(behind);
+    // Ann's slot is the first of those that move.
+    cluster.split(ShardId(0), Slot::of(&Cluster::account("ann"), 1).offset);
+    assert!(cluster.run_until(10 * SECOND, |it| it.shard_count() == 2));
+    assert_eq!(deposit(&mut cluster, 1), Some(101));
+    holders.into_iter().chain([lost, also_lost]).for_each(|keeper| cluster.cut_power(keeper));
+    cluster.restart(behind);
+    [lost, also_lost].into_iter().for_each(|it| replace_disk(&mut cluster, it, Image::default()));
+    cluster.run_for(4 * SECOND);
+    for keeper in [behind, lost, also_lost] {
+        cluster.force_replica(keeper, ShardId::DIRECTORY);
+    }
+    cluster.run_for(4 * SECOND);
+    assert!(cluster.views().all(|view| view.added.recoveries == 1 && view.slots.count() == 1));
+    (cluster, holders)
+}
+
+#[test]
+fn a_parent_brings_back_the_split_that_a_recovery_forgot() {
+    let (mut cluster, holders) = recovered_without_a_split();
+    holders.into_iter().for_each(|keeper| cluster.restart(keeper));
+    cluster.run_for(10 * SECOND);
+    assert_eq!(deposit(&mut cluster, 1), Some(102));
+    assert!(cluster.views().all(|view| view.slots.count() == 2));
+}
+
+#[test]
+fn a_forgotten_child_finishes_no_split_but_its_own() {
+    let (mut cluster, holders) = recovered_without_a_split();
+    cluster.split(ShardId(0), 1);
+    assert!(cluster.run_until(10 * SECOND, |it| it.views().all(|view| view.split().is_some())));
+    holders.into_iter().for_each(|keeper| cluster.restart(keeper));
+    cluster.run_for(10 * SECOND);
+    assert!(cluster.views().all(|view| view.slots.count() == 1));
 }
 
 #[test]
