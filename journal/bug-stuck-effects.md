@@ -10,6 +10,9 @@ Models that tested release 0.3 found three such states, with no fault.
 
 Letting `sends retry` post a fresh outcome was rejected, as a plain retry would then repeat inline effects under new keys. A repair that has been called off can now be discarded too.
 
+A model that tested this fix on real processes discarded the outcome handler of an effect that was in conflict. That made it unknown, so running the settlement file again
+refunded a paid payout and listed nothing. A conflict now stays listed. Test: `a_conflict_stays_listed_when_its_outcome_handler_is_discarded`.
+
 An operator may have to repeat a settlement once the repair has ended.
 
 Tests: the `repairing` row, `closing_frees_an_entity_that_an_earlier_release_left_to_a_repair_that_had_ended` and

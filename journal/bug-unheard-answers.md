@@ -11,6 +11,9 @@ A crowded worker hung up to make room, and a settled row took no notice of losin
 
 A restore used to forget the claims that were open in its backup. It now keeps them as lost. Simulator seed 234 showed the need, once a sender's death was no excuse.
 
+A model that tested this fix on real processes ended a settled payout's request with 504, 500, 202 or a damaged digest. Each was paid, refunded and unlisted, as only an
+attempt with no answer counted. An answer that proves nothing now counts too. Test: `a_refund_is_listed_if_its_late_answer_proves_nothing`.
+
 Never letting a stopping worker exit was rejected, as it does nothing for one that is killed. Listing every settlement as not performed was rejected too. When the service
 itself ended the request before the operator looked, the operator has all the evidence that there will be, and a second look would be as open to doubt as the first.
 

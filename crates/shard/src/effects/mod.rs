@@ -339,6 +339,8 @@ impl Effects<'_, '_> {
                 (AttemptResult::Busy(pause), "the service asked for it to be sent later")
             }
             Ruling::Inconclusive(setback) => {
+                // The service may still perform it, as behind a gateway that has given up.
+                self.list_as_unheard(row);
                 row.inconclusive = (row.stage == Stage::Inline).then_some(received.answer);
                 self.record_setback(row, setback);
                 let result = match setback {

@@ -153,6 +153,12 @@ impl Effects<'_, '_> {
     /// heard the outcome, so the effect is unknown, and a settlement invokes the handler afresh.
     pub fn outcome_discarded(&mut self, key: EffectKey) -> Result<(), Damaged> {
         self.change_effect(key, |_, row| {
+            // As an unknown effect, it would accept a repeat of the settlement that is known to be wrong.
+            if matches!(row.stage, Stage::Conflict(_)) {
+                row.detail += "; an operator discarded the call of its outcome handler, \
+                               so its entity has heard no outcome";
+                return Ok(Row::Keep);
+            }
             if row.stage == Stage::Open {
                 finish_judging(row);
             }
@@ -241,7 +247,7 @@ impl Effects<'_, '_> {
         }
     }
 
-    /// Nobody listens for the answer to one of this effect's requests.
+    /// Nobody will hear whether the service performs one of this effect's requests.
     pub(super) fn list_as_unheard(&mut self, row: &mut EffectRow) {
         if let Some(settlement) = row.stage.settlement()
             && row.is_presumed_unperformed()

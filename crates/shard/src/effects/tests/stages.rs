@@ -139,6 +139,26 @@ fn a_closed_effect_is_listed_again_if_its_answer_comes_after_all() {
 }
 
 #[test]
+fn a_refund_is_listed_if_its_late_answer_proves_nothing() {
+    for setback in [Setback::Transient, Setback::Accepted, Setback::Unreadable] {
+        for (performed, cell) in [(false, "h+"), (true, "y+")] {
+            let settled = [Claimed(0), overdue(0), GaveUp, Waited(60), Operator(performed)];
+            let late = [answered(0), Ruled(Ruling::Inconclusive(setback))];
+            assert_eq!(Case::play(false, &settled).cell(&late), cell, "{setback:?}");
+        }
+    }
+}
+
+#[test]
+fn a_conflict_stays_listed_when_its_outcome_handler_is_discarded() {
+    let refunded = [Claimed(0), overdue(0), GaveUp, Waited(60), Operator(false)];
+    let mut case = Case::play(false, &[&refunded[..], &[answered(0), Judged(true)]].concat());
+    let key = case.key;
+    case.with(|it| it.outcome_discarded(key)).unwrap();
+    assert_eq!(case.cell(&[Operator(false)]), "c");
+}
+
+#[test]
 fn a_report_needs_no_time_but_it_needs_its_seal() {
     let mut case = Case::play(false, &[Claimed(0)]);
     let token = case.row().unwrap().claims[0].token;
@@ -188,4 +208,14 @@ fn an_effect_whose_outcome_handler_is_discarded_is_unknown_and_can_be_settled() 
         assert_eq!(case.cell(&[Claimed(1)]), "u");
         assert_eq!(case.cell(&[Operator(false)]), "n+");
     }
+}
+
+/// A known issue: the README lists it.
+#[test]
+#[should_panic(expected = "it is listed")]
+fn an_effect_that_a_handler_settled_as_performed_is_unknown_if_its_outcome_is_discarded() {
+    let mut case = Case::play(false, &[Claimed(0), broke(0), GaveUp, Webhook(true)]);
+    let key = case.key;
+    case.with(|it| it.outcome_discarded(key)).unwrap();
+    assert_eq!(case.cell(&[]), "u", "it is listed");
 }
