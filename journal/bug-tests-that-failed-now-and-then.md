@@ -9,5 +9,7 @@
 | `with_no_quorum_the_outcome_is_unknown_and_a_repeat_finds_it` | The rig. SIGSTOP stops each thread only when it next runs, so a "paused" keeper could still vote. | `Cluster::signal` waits until the kernel reports the stop. That covers every test that pauses a node through it. |
 | `damage_around_an_effect_is_caught` | The test. An order for a fault lists the nodes that took over 1.8 s as unreachable, as documented, and the test expected none. | The API tests repeat such an order until every node has answered. |
 
+On a host with a load average over 300, two API tests got 503 where they expected 400. The leader had changed during the request, and a keeper no longer vouches for a refusal then. The rig repeats a request after that one answer, as a caller would, and still requires the 400.
+
 A fourth, `two_accounts_that_wait_for_a_silent_bank_hold_up_nobody_else` in the simulator, passed only on its one seed. Its shard split by itself, and a handover can take longer than the test's 20 ms. It is about accounts that share a shard, so it now
 runs with that split off, and on five seeds. `no_call_waits_long_for_a_split` bounds the wait for a handover.

@@ -174,8 +174,19 @@ impl Request<'_> {
             self = self.header("authorization", &format!("Bearer {token}"));
         }
         let request = self.request.body(body.into()).unwrap();
+        // If the leader changes meanwhile, a keeper cannot vouch for a refusal, and a caller asks again.
+        eventually("no earlier send is in doubt", || {
+            let answer = self.rig.exchange(request.clone());
+            let detail = answer.body["detail"].as_str().unwrap_or_default();
+            (!detail.contains("an earlier send may have started, though")).then_some(answer)
+        })
+    }
+}
+
+impl Rig {
+    fn exchange(&self, request: ureq::http::Request<Vec<u8>>) -> Answer {
         let (method, path) = (request.method().to_string(), request.uri().path().to_owned());
-        let (head, mut body) = self.rig.agent.run(request).unwrap().into_parts();
+        let (head, mut body) = self.agent.run(request).unwrap().into_parts();
         let bytes = body.read_to_vec().unwrap();
         assert_eq!(head.headers["content-digest"], content_digest(&bytes));
         let body = serde_json::from_slice(&bytes).unwrap_or(String::from_utf8_lossy(&bytes).into());

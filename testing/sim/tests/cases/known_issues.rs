@@ -1,6 +1,7 @@
 //! Each test asserts a promise that the system breaks today, and is expected to fail at that
 //! assertion. The README lists them as known issues.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use twinrun_check::{Answer, Operation};
@@ -152,4 +153,44 @@ fn a_bank_that_stalls_gets_no_more_than_its_limit_of_open_requests() {
     }
     cluster.run_for(130 * SECOND);
     assert_eq!(cluster.bank_requests(), 2, "too many are open at the bank");
+}
+
+#[test]
+#[should_panic(expected = "two replicas in one zone")]
+fn draining_a_dead_keeper_keeps_every_shard_in_three_zones() {
+    let mut cluster = funded(|plan| (plan.keepers, plan.zones, plan.shape.shards) = (6, 3, 18));
+    cluster.run_for(10 * SECOND);
+    let dead = cluster.keepers()[0];
+    cluster.kill(dead);
+    cluster.run_for(3 * SECOND);
+    cluster.evacuate(dead, true);
+    cluster.run_until(60 * SECOND, |it| {
+        let view = it.views().max_by_key(|view| view.version).unwrap();
+        for placement in view.placement.values() {
+            let zones = BTreeSet::from(placement.replicas.map(|it| &view.nodes[&it].zone));
+            assert_eq!(zones.len(), 3, "a shard has two replicas in one zone");
+        }
+        view.placement.values().all(|it| !it.is_held_by(NodeId::of("keeper-0")))
+    });
+}
+
+#[test]
+#[should_panic(expected = "it ran after the pause")]
+fn a_call_that_waits_in_a_queue_does_not_run_once_its_handler_is_paused() {
+    let mut cluster = funded(|_| {});
+    cluster.set_bank_paused(true);
+    cluster.run_for(SECOND);
+    cluster.invoke("ann", Operation::PayoutNow { destination: "iban".into(), amount: 1 });
+    cluster.run_for(SECOND / 10);
+    let key = cluster.invoke("ann", Operation::Deposit { amount: 1 });
+    cluster.run_for(SECOND / 10);
+    cluster.set_handler_paused("account/deposit", true);
+    cluster.run_for(SECOND);
+    assert!(!matches!(cluster.answer(&key), Some(Answer::Committed { .. })));
+    cluster.set_bank_paused(false);
+    cluster.run_for(2 * SECOND);
+    assert!(
+        !matches!(cluster.answer(&key), Some(Answer::Committed { .. })),
+        "it ran after the pause"
+    );
 }
