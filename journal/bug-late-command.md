@@ -20,10 +20,13 @@ audit resumed whatever it found paused, and it flipped no bits in operators' com
   A stopping keeper at first took every caller for gone, and answered 400, as a model that tested the fix showed. The watch now says which side has ended.
 - Every other question and command of an operator has a seal that the keeper checks.
 
-## What remains
+## Requests with no revision
 
 A request over HTTP that names no revision carries nothing that dates it. If its caller gives up and the keeper cannot see that, as behind a proxy that keeps the
-connection, the keeper cannot tell it from a new request. Only requiring the revision closes that, and it would break every program that posts a change today.
+connection, the keeper cannot tell it from a new request. That was first left open, because requiring the revision breaks every program that posts a change.
+
+It is now required, since a safe default is worth that break. A pause, a quarantine and the withdrawal of a declaration still need none: they are what an operator posts
+in a hurry, and a late one only holds work back. A limit needs one, as the keeper cannot know whether it will be the lower one when it arrives.
 
 ## Rejected
 

@@ -99,7 +99,8 @@ async fn attempt(source: &Source, dir: &Path) -> anyhow::Result<Backup> {
     let cut = Cut::check(try_join_all(parts.iter().map(copy)).await?)?;
     // The view may be of any age, but every shard has logged each change that was confirmed.
     let logged = cut.surveys().iter().filter_map(|survey| survey.policies.as_ref());
-    let Policies { services, paused_handlers, .. } = Policies::newest(&view, logged);
+    let Policies { services, paused_handlers, .. } =
+        logged.fold(Policies::of(&view), Policies::merged_with);
 
     let manifest = Manifest {
         cluster: source.cluster.clone(),

@@ -111,7 +111,7 @@ impl Client {
         };
         Ok(if matches!(ended, Ok(Ended::Cancelled)) {
             // The key may have committed on the entity that the caller meant.
-            Box::pin(self.admin().check_type(entity)).await?;
+            Box::pin(self.admin().prove_type(entity, self.patience.wait)).await?;
             Cancel::Done
         } else {
             Cancel::TooLate(ended)

@@ -59,7 +59,7 @@ pub(crate) async fn run(
 ) -> Result<Response, Problem> {
     let mut admin = client.with_patience(Patience::insisting(request.wait())).admin();
     if command.is_order() {
-        let revision = issued_at(&admin, &request, hung_up).await?;
+        let revision = issued_at(&admin, &command, &request, hung_up).await?;
         admin = admin.as_of(revision);
     }
     let answer = match command {
@@ -163,13 +163,21 @@ pub(crate) async fn run(
 
 /// The revision at which the operator wanted this change. A request may have waited for any time at a
 /// keeper that was paused, so the one that this keeper reads counts only if the caller still waits
-/// afterwards.
+/// afterwards. A proxy may hide that it does not, so that is enough only for a precaution.
 async fn issued_at(
     admin: &Admin,
+    command: &Command,
     request: &Request<'_>,
     hung_up: impl Future<Output = HangUp>,
 ) -> Result<Revision, Problem> {
-    let (given, latest) = (request.query("revision")?, admin.current_policies().await?.revision);
+    let given = request.query("revision")?;
+    if given.is_none() && !is_precaution(command, request)? {
+        return Err(Problem::bad_request(
+            "nothing was changed: add `?revision=N` with the number from GET /v1/revision, so that \
+             a late copy of this request cannot undo a later change",
+        ));
+    }
+    let latest = admin.current_policies().await?.revision;
     match given {
         Some(revision) if revision <= latest => Ok(revision),
         Some(_) => Err(Problem::bad_request("the cluster has not reached this `revision`")),
@@ -178,6 +186,24 @@ async fn issued_at(
             "nothing was changed, as the caller has closed its side: keep it open, or give a `revision`",
         )),
     }
+}
+
+/// Whether the change can only hold work back, whatever it finds when it arrives.
+fn is_precaution(command: &Command, request: &Request) -> Result<bool, Problem> {
+    Ok(match command {
+        Command::PauseHandler(_, is_paused) => *is_paused,
+        Command::Quarantine(_) => true,
+        Command::SetService(_) => matches!(
+            request.json()?,
+            ServiceBody {
+                paused: None | Some(true),
+                deduplicates_for_s: None | Some(None),
+                max_per_s: None,
+                max_in_flight: None,
+            }
+        ),
+        _ => false,
+    })
 }
 
 fn listed(name: &str, listing: Listing<impl Serialize>) -> Response {

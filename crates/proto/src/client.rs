@@ -46,6 +46,9 @@ pub enum Ask {
     /// A client that gives the same random name on all its links gets each receipt
     /// straight from the keeper that made it, which saves a hop. Not answered.
     Introduce(Seal),
+    /// What a keeper makes of `Distrust` from a caller whose word is not enough. The leader checks its
+    /// own replies for a while, and hands over if one fails. Not answered.
+    Doubt(ShardId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

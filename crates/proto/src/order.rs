@@ -1,11 +1,14 @@
 //! An operator's changes to the view, and the policies that shards log.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod policies;
+
+use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::view::{Change, ServicePolicy, View};
+pub use self::policies::Policies;
+use crate::view::{Change, ServicePolicy};
 use crate::{HistoryId, MachineId, Name};
 
 /// A point in the sequence of operators' changes. It rises with each, and is at least the time of
@@ -46,9 +49,12 @@ pub enum Setting {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Revisions {
     pub latest: Revision,
+    /// Of every policy that has ever changed, and of the latest other subjects.
     pub recent: BTreeMap<Subject, Revision>,
     /// No other subject has changed after this.
     pub of_others: Revision,
+    /// The directory's last forced recovery, which may have lost a change to any subject.
+    pub recovered_at: Revision,
 }
 
 /// Some of a service's settings. Those that are `None` keep their values.
@@ -60,15 +66,11 @@ pub struct ServiceEdit {
     pub max_in_flight: Option<Option<u32>>,
 }
 
-/// The part of the view that says what leaders may start. A change to it is confirmed once every
-/// shard has logged it, since a keeper's view may be of any age.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Policies {
-    /// A restored shard holds those of the cluster that was backed up, and must not follow them.
-    pub history: HistoryId,
-    pub revision: Revision,
-    pub services: BTreeMap<Name, ServicePolicy>,
-    pub paused_handlers: BTreeSet<Name>,
+impl Subject {
+    /// Whether it is part of the [`Policies`].
+    pub fn is_of_policy(&self) -> bool {
+        matches!(self, Self::Service(..) | Self::Handler(_) | Self::Machine(_) | Self::Builds)
+    }
 }
 
 impl ServiceEdit {
@@ -103,36 +105,20 @@ impl ServiceEdit {
     }
 }
 
-impl Policies {
-    pub fn of(view: &View) -> Self {
-        Self {
-            history: view.history,
-            revision: view.added.revisions.latest,
-            services: view.services.clone(),
-            paused_handlers: view.paused_handlers.clone(),
-        }
-    }
-
-    /// The view's own, unless some of its history are newer.
-    pub fn newest<'a>(view: &View, logged: impl Iterator<Item = &'a Self>) -> Self {
-        let newer = logged.filter(|it| it.are_newer_than(view)).max_by_key(|it| it.revision);
-        newer.cloned().unwrap_or_else(|| Self::of(view))
-    }
-
-    pub fn are_newer_than(&self, view: &View) -> bool {
-        self.history == view.history && self.revision > view.added.revisions.latest
-    }
-
-    /// Whether these should take the place of `held`, in a shard of their history.
-    pub fn supersede(&self, held: &Self) -> bool {
-        held.history != self.history || held.revision < self.revision
-    }
-}
-
 impl Change {
-    /// Whether it changes the [`Policies`].
+    /// Whether every shard must log it before it is confirmed. A leader that has not heard of a
+    /// release only goes on avoiding the machine.
     pub fn is_of_policy(&self) -> bool {
-        matches!(self, Self::EditService(..) | Self::SetService(..) | Self::PauseHandler { .. })
+        matches!(
+            self,
+            Self::EditService(..)
+                | Self::SetService(..)
+                | Self::PauseHandler { .. }
+                | Self::Quarantine { .. }
+                | Self::ActivateBuild(_)
+                | Self::TryBuild(_)
+                | Self::RollBack(_)
+        )
     }
 }
 

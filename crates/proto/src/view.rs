@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::effect::Salt;
 use crate::evidence::Evidence;
 use crate::history::{Beginning, RestoreId};
-use crate::order::{Order, Revisions, ServiceEdit};
+use crate::order::{Order, Policies, Revisions, ServiceEdit};
 use crate::outcome::AttemptId;
 use crate::slots::{Cancellation, SlotMap, Split, SplitOrder};
 use crate::version::{Version, Versions};
@@ -335,9 +335,18 @@ pub enum Change {
     Order(Box<Sealed<Order>>),
     /// Answered with the policies.
     Nothing,
+    /// From a shard's leader: its shard has logged policies that the view with this seal lacks.
+    Reinstate(Box<Sealed<(Seal, Policies)>>),
 }
 
 impl ServicePolicy {
+    /// That of a service which has no entry among these.
+    pub fn of_unlisted(services: &BTreeMap<Name, Self>) -> Self {
+        let Self { paused, paused_by_restore, .. } =
+            services.get(OTHER_SERVICES).copied().unwrap_or_default();
+        Self { paused, paused_by_restore, ..Self::default() }
+    }
+
     pub fn is_held_by_restore(self) -> bool {
         self.paused && self.paused_by_restore
     }
@@ -494,11 +503,8 @@ impl View {
     }
 
     pub fn policy(&self, service: &str) -> ServicePolicy {
-        self.services.get(service).copied().unwrap_or_else(|| {
-            let ServicePolicy { paused, paused_by_restore, .. } =
-                self.services.get(OTHER_SERVICES).copied().unwrap_or_default();
-            ServicePolicy { paused, paused_by_restore, ..ServicePolicy::default() }
-        })
+        let listed = self.services.get(service).copied();
+        listed.unwrap_or_else(|| ServicePolicy::of_unlisted(&self.services))
     }
 
     pub fn trust(&self, machine: MachineId) -> &Trust {

@@ -53,6 +53,7 @@ use timing::{PER_PRELUDE, PER_STEP};
 use twinrun_proto::admin::{AdminAnswer, Health, LaneAsk};
 use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::fault::Faults;
+use twinrun_proto::order::Policies;
 use twinrun_proto::outcome::AttemptId;
 use twinrun_proto::time::WitnessedTime;
 use twinrun_proto::view::{Change, View};
@@ -69,6 +70,9 @@ pub struct Scheduler {
     /// Both by the number of the attempt.
     crews: BTreeMap<u64, Box<CrewAttempt>>,
     recorders: BTreeMap<u64, PreludeAttempt>,
+    /// The lane's. The pool has it with the policies of `overriding`.
+    view: Arc<View>,
+    overriding: BTreeMap<ShardId, Arc<Policies>>,
     /// Work was handed in since the last flush.
     has_news: bool,
 }
@@ -100,7 +104,7 @@ impl Context {
 impl Scheduler {
     pub fn new(config: &Config, view: Arc<View>, now: Now) -> Self {
         let cx = Context {
-            pool: Pool::new(config, view, now),
+            pool: Pool::new(config, view.clone(), now),
             hazards: Hazards::default(),
             costs: Costs::default(),
             analyses: Analyses::new(config),
@@ -110,12 +114,33 @@ impl Scheduler {
             executions: 0,
             rng: ChaCha12Rng::from_seed(config.seed),
         };
-        let (retries, crews, recorders, has_news) = Default::default();
-        Self { cx, jobs: Queue::new(), preludes: Queue::new(), retries, crews, recorders, has_news }
+        let (retries, crews, recorders, overriding, has_news) = Default::default();
+        let (jobs, preludes) = (Queue::new(), Queue::new());
+        Self { cx, jobs, preludes, retries, crews, recorders, view, overriding, has_news }
     }
 
     pub fn set_view(&mut self, now: Now, view: Arc<View>) {
         self.cx.pool.clock.advance(now);
+        self.view = view;
+        self.update_pool();
+    }
+
+    /// Says which policies a shard's leader follows, if not the view's. The builds and quarantines
+    /// in them then hold for all work.
+    pub fn follow(&mut self, shard: ShardId, policies: Option<&Arc<Policies>>) {
+        if self.overriding.get(&shard) != policies {
+            self.overriding.remove(&shard);
+            self.overriding.extend(policies.map(|it| (shard, it.clone())));
+            self.update_pool();
+        }
+    }
+
+    fn update_pool(&mut self) {
+        let (mut view, mut overriding) = (self.view.clone(), self.overriding.values());
+        if let Some(first) = overriding.next() {
+            let merged = overriding.fold(Policies::clone(first), |all, it| all.merged_with(it));
+            merged.apply_to(Arc::make_mut(&mut view));
+        }
         if view.builds != self.cx.pool.view().builds {
             self.cx.hazards.forget_all();
         }
@@ -228,6 +253,7 @@ impl Scheduler {
 
     /// The shard's leader has stepped down. Nothing more is returned for it.
     pub fn cancel(&mut self, shard: ShardId) {
+        self.follow(shard, None);
         self.jobs.cancel(shard);
         self.preludes.cancel(shard);
         self.each_attempt(|crew, cx| crew.cancel(cx, shard), |batch, cx| batch.cancel(cx, shard));

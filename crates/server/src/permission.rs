@@ -37,10 +37,21 @@ pub(crate) fn check(caller: &Peer, ask: &Ask) -> Result<(), String> {
     }
 }
 
+/// A complaint has no evidence. From a caller who may not move leaders, it only has one check itself.
+pub(crate) fn weigh_complaint(caller: &Peer, ask: &mut Ask) {
+    if let Ask::Distrust(shard) = *ask
+        && check(caller, ask).is_err()
+    {
+        *ask = Ask::Doubt(shard);
+    }
+}
+
 fn scope_needed(ask: &Ask) -> Scope {
     match ask {
         Ask::Read { .. } | Ask::Recall { .. } | Ask::Subscribe | Ask::Introduce(_) => Scope::Read,
-        Ask::Invoke(_) | Ask::Cancel(_) | Ask::Distrust(_) => Scope::Invoke,
+        Ask::Doubt(_) => Scope::Read,
+        Ask::Invoke(_) | Ask::Cancel(_) => Scope::Invoke,
+        Ask::Distrust(_) => Scope::Admin,
         Ask::Admin(admin, _) => match **admin {
             AdminAsk::Shard(_, ShardAsk::Past(PastAsk::Feed(_)) | ShardAsk::WatchFeed(_)) => {
                 Scope::Feed
@@ -103,7 +114,8 @@ mod tests {
             (Ask::Read { entity, nonce: Seal::default() }, "friak"),
             (admin(AdminAsk::Lane(LaneAsk::Status)), "friak"),
             (Ask::Invoke(deposit), "iak"),
-            (Ask::Distrust(ShardId(0)), "iak"),
+            (Ask::Distrust(ShardId(0)), "ak"),
+            (Ask::Doubt(ShardId(0)), "friak"),
             (admin(AdminAsk::Lane(LaneAsk::ForceRecovery(ShardId(0)))), "ak"),
             (admin(AdminAsk::Node(NodeId(1), NodeAsk::ClearFaults)), "ak"),
             (admin(AdminAsk::Directory(pause)), "ak"),
@@ -117,9 +129,7 @@ mod tests {
         }
     }
 
-    /// A known issue: the README lists it.
     #[test]
-    #[should_panic(expected = "no evidence")]
     fn an_invoke_token_cannot_depose_a_leader() {
         let allowed = check(&Peer::Client(Scope::Invoke), &Ask::Distrust(ShardId(0)));
         assert!(allowed.is_err(), "a complaint with no evidence is heard");

@@ -17,10 +17,8 @@ pub fn log(cx: &mut Context, sealed: Sealed<Policies>) -> Result<AdminAnswer, Da
         return Ok(AdminAnswer::Refused("this shard has no slots yet".into()));
     }
     let slot = cx.tables.open(&PoliciesKey)?;
-    let held = slot.row.as_ref().filter(|held| !policies.supersede(held));
-    let revision = held.unwrap_or(&policies).revision;
-    if held.is_none() {
-        cx.tables.replace(&slot, Some(&policies));
-    }
+    let merged = slot.row.iter().fold(policies, Policies::merged_with);
+    let revision = merged.revision;
+    cx.tables.replace(&slot, Some(&merged));
     Ok(AdminAnswer::PoliciesLogged { revision, shards: cx.layout().routes.count() })
 }

@@ -22,7 +22,7 @@ const LATEST_COPY: Duration = Duration::from_secs(8);
 
 #[derive(Default)]
 pub(crate) struct Orders {
-    /// The last command on each service, handler and keeper.
+    /// The last command on each service, handler, machine and keeper, and on `builds`.
     latest: BTreeMap<Name, Command>,
     issued: u64,
 }
@@ -50,38 +50,37 @@ enum Stage {
     Logging(ShardId, Policies),
 }
 
-fn matter(change: &Change) -> Option<&Name> {
+fn matter(change: &Change) -> Option<Name> {
     match change {
         Change::SetService(name, _)
         | Change::PauseHandler { name, .. }
-        | Change::Drain { keeper: name, .. } => Some(name),
+        | Change::Quarantine { machine: name, .. }
+        | Change::Drain { keeper: name, .. } => Some(name.clone()),
+        Change::ActivateBuild(_) | Change::TryBuild(_) | Change::RollBack(_) => {
+            Some("builds".into())
+        }
         _ => None,
     }
 }
 
 impl Cluster {
-    pub(crate) fn order(&mut self, change: Change) {
+    pub fn order(&mut self, change: Change) {
         let number = self.note_latest(&change);
         let step = Step { number, change, stage: Stage::Reading };
         self.ask_directory(Duration::ZERO, Change::Nothing, Purpose::Order(Box::new(step)));
     }
 
-    /// Whether every shard has logged the last command on this service or handler.
+    /// Whether every shard has logged the last command on this matter.
     pub fn is_confirmed(&self, name: &str) -> bool {
         let command = &self.orders.latest[name];
         command.asked > 0 && command.logged.len() == usize::from(command.asked)
     }
 
-    /// For after a loss of commits.
-    pub(crate) fn repeat_orders(&mut self) {
-        let changes = self.orders.latest.values().map(|command| command.change.clone());
-        changes.collect::<Vec<_>>().into_iter().for_each(|change| self.order(change));
-    }
-
-    /// A restore pauses the bank.
+    /// A restored cluster has no drains and no commands under way, and has paused the bank.
     pub(crate) fn note_restore(&mut self) {
         self.orders.latest.remove("bank");
-        self.repeat_orders();
+        let changes = self.orders.latest.values().map(|command| command.change.clone());
+        changes.collect::<Vec<_>>().into_iter().for_each(|change| self.order(change));
         let policy = ServicePolicy { paused: true, ..self.outside.policy };
         self.note_latest(&Change::SetService("bank".into(), policy));
     }
@@ -103,7 +102,7 @@ impl Cluster {
 
     pub(crate) fn continue_order(&mut self, step: Step, result: &Result<Answer, Error>) {
         let Step { number, change, stage } = step;
-        let command = matter(&change).and_then(|name| self.orders.latest.get_mut(name));
+        let command = matter(&change).and_then(|name| self.orders.latest.get_mut(&name));
         if matter(&change).is_some() && command.as_ref().is_none_or(|it| it.number != number) {
             return;
         }
@@ -154,15 +153,15 @@ impl Cluster {
         let number = self.orders.issued;
         if let Some(name) = matter(change) {
             let (change, asked, logged) = (change.clone(), 0, BTreeSet::new());
-            self.orders.latest.insert(name.clone(), Command { number, change, asked, logged });
+            self.orders.latest.insert(name, Command { number, change, asked, logged });
         }
         number
     }
 
     /// Asks those of the first `shards` shards that have not been asked yet.
     fn log_in_shards(&mut self, number: u64, change: &Change, policies: &Policies, shards: u16) {
-        let command = matter(change).and_then(|name| self.orders.latest.get_mut(name));
-        let asked = &mut command.expect("a policy is of a service or a handler").asked;
+        let command = matter(change).and_then(|name| self.orders.latest.get_mut(&name));
+        let asked = &mut command.expect("every policy has a matter").asked;
         for shard in (std::mem::replace(asked, shards.max(*asked))..shards).map(ShardId) {
             let ask = AdminAsk::Shard(shard, ShardAsk::LogPolicies(Sealed::new(policies.clone())));
             let stage = Stage::Logging(shard, policies.clone());

@@ -84,7 +84,6 @@ impl Cluster {
             self.force_recovery();
         }
         self.plan.kinds = kinds;
-        self.repeat_orders();
         self.start_a_new_record();
     }
 

@@ -302,6 +302,11 @@ impl Cluster {
         self.workers.iter().map(Worker::unforgotten).sum()
     }
 
+    /// From now on, clients' tokens have less than the `admin` scope.
+    pub fn disbelieve_clients(&mut self) {
+        self.keepers.iter_mut().for_each(|keeper| keeper.believes_clients = false);
+    }
+
     /// Sends a client's complaint that a reply for this shard failed its proof.
     pub fn distrust(&mut self, keeper: Host, shard: ShardId) {
         let call = Message::Call(Call { number: 0, ask: Ask::Distrust(shard) });

@@ -23,10 +23,32 @@ pub(crate) struct EntityTypes(Mutex<HashMap<BuildId, Vec<Name>>>);
 impl Admin {
     /// Fails only if the entity's type is known not to exist.
     pub async fn check_type(&self, entity: &Entity) -> Result<(), Error> {
+        self.ask_about_type(entity, ASKING_TIME).await.unwrap_or(Ok(()))
+    }
+
+    /// Succeeds only if the entity's type is known to exist.
+    pub(crate) async fn prove_type(&self, entity: &Entity, wait: Duration) -> Result<(), Error> {
+        if let Some(verdict) = self.ask_about_type(entity, ASKING_TIME.min(wait)).await {
+            return verdict;
+        }
+        if self.client.get_raw(entity).await?.is_some() {
+            return Ok(());
+        }
+        // A client hears of a new view only when a shard moves, so its own may have no build yet.
+        self.view().await?;
+        self.ask_about_type(entity, wait).await.unwrap_or_else(|| {
+            Err(Error::Unavailable(format!(
+                "the key is cancelled on {entity}, which has no state, and no worker answers to say \
+                 whether that type exists: repeat this once one does"
+            )))
+        })
+    }
+
+    /// `None` if no worker says in time.
+    async fn ask_about_type(&self, entity: &Entity, wait: Duration) -> Option<Result<(), Error>> {
         let view = self.client.view();
-        let Some(active) = view.builds.active else { return Ok(()) };
-        let builds = [Some(active), view.builds.trial.map(|trial| trial.build)];
-        let is_listed = async {
+        let builds = [Some(view.builds.active?), view.builds.trial.map(|trial| trial.build)];
+        let verdict = async {
             let mut known = self.client.entity_types().0.lock().await;
             known.retain(|build, _| builds.contains(&Some(*build)));
             for build in builds.into_iter().flatten() {
@@ -35,15 +57,12 @@ impl Admin {
                     Entry::Vacant(it) => it.insert(self.catalog_of(build).await.ok()?.entity_types),
                 };
                 if types.iter().any(|kind| **kind == *entity.kind()) {
-                    return Some(true);
+                    return Some(Ok(()));
                 }
             }
-            Some(false)
-        };
-        if tokio::time::timeout(ASKING_TIME, is_listed).await == Ok(Some(false)) {
             let message = format!("there is no entity type {:?}", entity.kind());
-            return Err(Error::Refused { why: Refusal::UnknownType, message });
-        }
-        Ok(())
+            Some(Err(Error::Refused { why: Refusal::UnknownType, message }))
+        };
+        tokio::time::timeout(wait, verdict).await.ok()?
     }
 }

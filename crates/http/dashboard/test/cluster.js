@@ -93,6 +93,13 @@ export class LocalCluster {
     return (await fetch(`${this.nodes[0].http}/v1/${path}`, { method, headers, body: text })).json();
   }
 
+  /** Makes an operator's change as of the present revision.
+   * @param {string} path @param {object} body */
+  async order(path, body) {
+    const { revision } = await this.call('revision');
+    return this.call(`${path}?revision=${revision}`, body);
+  }
+
   /** Invokes a handler of an account, and resends until the outcome is known.
    * @param {string} account @param {string} handler @param {object | string} body @param {string} [key] */
   invoke(account, handler, body, key = crypto.randomUUID()) {

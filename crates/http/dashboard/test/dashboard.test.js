@@ -100,7 +100,7 @@ scenario('the headline follows what callers get, at whichever keeper they ask', 
     await cluster.invoke('a', 'deposit', DEPOSIT);
     await headline(/Most payments are not going through.*503/);
   });
-  await cluster.call('handlers/account/withdraw/resume', {});
+  await cluster.order('handlers/account/withdraw/resume', {});
 });
 
 scenario('a bank that refuses every payout is no success', async () => {
@@ -183,7 +183,7 @@ scenario('a dead service explains the 503s and the stuck payouts', async () => {
   await picture('a paused bank');
 
   cluster.service.stop();
-  await cluster.call('services/bank', { paused: false });
+  await cluster.order('services/bank', { paused: false });
   await headline(/through bank are stuck.*Check the service/);
   await page.reload();
   await cluster.underLoad('payer', 'authorize', AUTHORIZATION, async () => {

@@ -1,15 +1,21 @@
 //! Routes clients' calls to the shard's leader, or answers them for the lane.
 
+use std::time::Duration;
+
+use twinrun_proto::ShardId;
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, Counters, LaneAsk, LaneStatus};
-use twinrun_proto::client::{Ask, Call, Reply};
+use twinrun_proto::client::{Ask, Call, Reply, ToClient};
 use twinrun_proto::outcome::Refusal;
 
 use super::Lane;
 use super::survey::Gathering;
-use crate::ClientId;
 use crate::leader::EntityAsk;
 use crate::out::Asker;
 use crate::replica::Replica;
+use crate::{ClientId, Output};
+
+/// Longer than a client waits before it repeats a call whose reply failed.
+const CHECK_REPLIES_FOR: Duration = Duration::from_secs(10);
 
 impl Lane {
     pub(super) fn handle_call(&mut self, client: ClientId, Call { number, ask }: Call) {
@@ -26,15 +32,32 @@ impl Lane {
             Ask::Cancel(it) => self.ask_about_entity(asker, EntityAsk::Cancel(it)),
             Ask::Subscribe => self.out.subscribe(client, number),
             Ask::Introduce(name) => self.out.callers.introduce(client, name),
-            Ask::Distrust(shard) => {
-                if self.replicas.get(&shard).is_some_and(|replica| replica.is_leader())
-                    && self.local.fitness.note_distrust(self.env.now.moment)
-                {
-                    tracing::warn!(%shard, "a client got a reply that fails its proof");
-                }
-            }
+            Ask::Distrust(shard) => self.distrust_self(shard),
+            Ask::Doubt(_) => self.checks_replies_until = self.env.now.moment + CHECK_REPLIES_FOR,
             Ask::Admin(..) if ask.is_damaged_admin() => self.out.reply(asker, Reply::Garbled),
             Ask::Admin(ask, _) => self.handle_admin(asker, *ask),
+        }
+    }
+
+    /// Looks for the evidence that a caller's doubt lacks.
+    pub(super) fn check_replies(&mut self, outputs: &[Output]) {
+        if self.env.now.moment >= self.checks_replies_until {
+            return;
+        }
+        for output in outputs {
+            if let Output::Client(_, ToClient::Proven(bundle)) = output
+                && !bundle.is_valid()
+            {
+                self.distrust_self(bundle.proof.place.shard);
+            }
+        }
+    }
+
+    fn distrust_self(&mut self, shard: ShardId) {
+        if self.replicas.get(&shard).is_some_and(|replica| replica.is_leader())
+            && self.local.fitness.note_distrust(self.env.now.moment)
+        {
+            tracing::warn!(%shard, "a client got a reply that fails its proof");
         }
     }
 

@@ -59,6 +59,7 @@ pub struct Lane {
     balancing: Balancing,
     cuts: Cuts,
     fork_watch: ForkWatch,
+    checks_replies_until: Moment,
     ended: Vec<Ended>,
     next_wake: Moment,
 }
@@ -89,6 +90,7 @@ impl Lane {
             balancing: Balancing::default(),
             cuts: Cuts::default(),
             fork_watch: ForkWatch::default(),
+            checks_replies_until: now.moment,
             ended: Vec::new(),
             next_wake: now.moment,
         };
@@ -149,6 +151,7 @@ impl Lane {
 
         self.scheduler.flush(now, |worker, message| self.out.send_to_worker(worker, message));
         self.out.drain_into(outputs);
+        self.check_replies(outputs);
         let replicas = self.replicas.values().map(|it| it.next_wake(&self.env, &self.local));
         let own = [self.views.next_wake(), self.changes.next_wake(), self.holdings.next_wake()];
         let own = own.into_iter().fold(self.balancing.next_census, Moment::min);

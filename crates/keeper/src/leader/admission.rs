@@ -196,7 +196,7 @@ fn refusal(env: &Env, limit: usize, queues: &Queues, request: &EncodedRequest) -
     match limit.saturating_sub(queues.open.calls()) {
         _ if env.is_disk_full => Some(disk_is_full(env)),
         _ if has_paused && queues.view.is_paused(request.entity(), request.handler()) => {
-            Some(Reply::Unavailable { message: "an operator has paused this handler".into() })
+            Some(handler_is_paused())
         }
         0 => Some(Reply::Full),
         // Small calls are bounded by their number, so that large ones cannot crowd them out.
@@ -216,6 +216,10 @@ fn portion(in_office: Duration, waiting: usize) -> usize {
     } else {
         waiting
     }
+}
+
+pub(super) fn handler_is_paused() -> Reply {
+    Reply::Unavailable { message: "an operator has paused this handler".into() }
 }
 
 pub(super) fn still_running() -> Reply {

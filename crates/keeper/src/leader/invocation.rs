@@ -7,6 +7,7 @@ use twinrun_proto::activity::Meter;
 use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::request::Purpose;
 use twinrun_proto::tape::Event;
+use twinrun_proto::view::View;
 use twinrun_proto::{Moment, Seal, Timestamp};
 use twinrun_scheduler::{Past, Recording};
 use twinrun_shard::entry::Candidate;
@@ -123,6 +124,14 @@ impl Invocation {
     #[inline]
     pub fn has_diverged(&self) -> bool {
         !self.past().diverged.is_empty()
+    }
+
+    /// Whether an operator has paused its handler. One that has issued an inline effect must go on.
+    #[inline]
+    pub fn is_paused(&self, view: &View) -> bool {
+        !view.paused_handlers.is_empty()
+            && !self.is_suspended
+            && view.is_paused(self.request.entity(), self.request.handler())
     }
 
     /// Notes where its time went, once its end is proven.

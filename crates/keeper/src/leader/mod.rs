@@ -11,7 +11,7 @@
 //! | `proposal` | Gathers log items into entries. |
 //! | `sends` | Streams to and from other shards, and the replies that wait for them. |
 //! | `effects`, `timers`, `splitter` | Claims effects, fires timers, and leads a split. |
-//! | `policies` | Says which pauses and declarations the other parts follow. |
+//! | `policies` | Says which pauses, declarations, builds and quarantines the other parts follow. |
 //! | `operator` | Answers an operator's questions and commands. `feed_watchers` holds those that wait for a commit. |
 //! | `timing` | Every timeout, with its reason. |
 
@@ -288,6 +288,8 @@ impl Leader {
             self.proposal.push(publication(env, self.proposal.term));
         }
         self.follow_policies(env);
+        scheduler.follow(self.proposal.shard, self.policies.overriding.as_ref());
+        self.policies.offer_lost(env, out);
         self.load.poll(now, self.open());
         let limit = self.load.limit().saturating_sub(self.sends.replies.counted());
         self.admission.poll(
@@ -341,7 +343,12 @@ impl Leader {
             self.sends.warn_senders(out);
         }
         self.queues.limit_background(self.brake.limit());
-        self.queues.dispatch(env, self.proposal.unproven_bytes(), scheduler, tables)
+        self.queues.dispatch(env, self.proposal.unproven_bytes(), scheduler, tables)?;
+        for call in std::mem::take(&mut self.queues.paused_calls) {
+            let reply = (&admission::handler_is_paused(), String::new());
+            turn_away(call, reply, &mut self.queues, &mut self.proposal, out);
+        }
+        Ok(())
     }
 
     pub fn next_wake(&self, env: &Env) -> Moment {
@@ -511,7 +518,8 @@ impl Leader {
 
     fn follow_policies(&mut self, env: &Env) {
         if let Some(view) = self.policies.changed_view(env) {
-            (self.effects.view, self.queues.view) = (view.clone(), view);
+            self.queues.follow(view.clone());
+            self.effects.view = view;
         }
     }
 

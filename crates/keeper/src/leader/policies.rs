@@ -1,15 +1,16 @@
-//! The policies that a leader follows: its view's, or its shard's if those are newer.
+//! The policies that a leader follows: its view's, with any later changes that its shard has logged.
 //!
 //! A keeper that is cut off from the directory, or has restarted, may have any old view. Its shard's
-//! log has every change of policy that was confirmed.
+//! log has every change of policy that was confirmed, even one that the directory has lost.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use twinrun_proto::Sealed;
 use twinrun_proto::client::Reply;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::order::Policies;
-use twinrun_proto::view::View;
+use twinrun_proto::view::{Change, View};
+use twinrun_proto::{Moment, Sealed};
 use twinrun_shard::Tables;
 use twinrun_shard::entry::Item;
 use twinrun_shard::rows::PoliciesKey;
@@ -18,17 +19,25 @@ use super::proposal::Proposal;
 use crate::env::Env;
 use crate::out::{Asker, Out};
 
+const REINSTATE_EVERY: Duration = Duration::from_millis(150);
+
 pub struct ShardPolicies {
     /// The newest that are in the log, or on their way into it.
     logged: Option<Policies>,
     /// The lane's view at the last call of `changed_view` and whether it was trusted, unless
     /// `logged` has changed since.
     seen: Option<(Arc<View>, bool)>,
+    /// When next to tell the directory of `logged`, if that view lacks any of it.
+    reinstate_at: Moment,
+    offers: u32,
+    /// What the leader follows, if that is not what the view says.
+    pub overriding: Option<Arc<Policies>>,
 }
 
 impl ShardPolicies {
     pub fn load(tables: &mut Tables) -> Result<Self, Damaged> {
-        Ok(Self { logged: tables.get(&PoliciesKey)?, seen: None })
+        let logged = tables.get(&PoliciesKey)?;
+        Ok(Self { logged, seen: None, reinstate_at: Moment::NEVER, offers: 0, overriding: None })
     }
 
     /// The lane's view with the policies to follow, if it may have changed since the last call.
@@ -40,18 +49,27 @@ impl ShardPolicies {
         }
         self.seen = Some((env.view.clone(), is_trusted));
         let mut view = env.view.clone();
-        let Some(logged) = self.logged.as_ref().filter(|it| it.history == view.history) else {
-            return Some(view);
-        };
-        if logged.are_newer_than(&view) {
-            let View { services, paused_handlers, .. } = Arc::make_mut(&mut view);
-            (*services, *paused_handlers) =
-                (logged.services.clone(), logged.paused_handlers.clone());
-        } else if !is_trusted {
-            // It may be a rehearsal's, so it resumes no handler. No effect is claimed under it anyway.
-            Arc::make_mut(&mut view).paused_handlers.extend(logged.paused_handlers.iter().cloned());
-        }
+        let logged = self.logged.as_ref().filter(|it| it.history == view.history);
+        let may_be_lost =
+            view.added.recoveries > 0 && logged.is_some_and(|it| it.are_news_to(&view));
+        self.reinstate_at = if may_be_lost { env.now.moment } else { Moment::NEVER };
+        self.overriding = logged.and_then(|logged| {
+            let own = Policies::of(&view);
+            let merge = if is_trusted { Policies::merged_with } else { Policies::held_to };
+            Some(merge(own.clone(), logged)).filter(|it| *it != own).map(Arc::new)
+        });
+        self.overriding.iter().for_each(|policies| policies.apply_to(Arc::make_mut(&mut view)));
         Some(view)
+    }
+
+    /// Repeated until the view shows them, so that operators see the policies that are in force.
+    pub fn offer_lost(&mut self, env: &Env, out: &mut Out) {
+        if let Some(logged) = self.logged.as_ref().filter(|_| env.now.moment >= self.reinstate_at) {
+            self.reinstate_at = env.now.moment + REINSTATE_EVERY;
+            let sealed = Sealed::new((env.view_seal, logged.clone()));
+            out.suggest(Change::Reinstate(Box::new(sealed)), self.offers);
+            self.offers = self.offers.wrapping_add(1);
+        }
     }
 
     /// The directory has committed these, so the leader follows them at once. Whatever it started
@@ -67,9 +85,8 @@ impl ShardPolicies {
         else {
             return out.reply(asker, Reply::Garbled);
         };
-        if self.logged.as_ref().is_none_or(|logged| policies.supersede(logged)) {
-            (self.logged, self.seen) = (Some(policies), None);
-        }
+        let merged = self.logged.iter().fold(policies, Policies::merged_with);
+        (self.logged, self.seen) = (Some(merged), None);
         proposal.ask(env, (asker, 0), Item::Policies(Box::new(sealed)), out);
     }
 }

@@ -70,12 +70,13 @@ pub(super) async fn serve(network: Arc<Network>, link: Connection) {
 
 impl Client {
     /// Gives back a call that is for the lanes, and itself answers any other.
-    pub fn admit(&self, network: &Arc<Network>, call: Call) -> Option<Input> {
+    pub fn admit(&self, network: &Arc<Network>, mut call: Call) -> Option<Input> {
         let number = call.number;
         if call.ask.is_damaged_admin() {
             self.replies.send(&call.answer(Reply::Garbled));
             return None;
         }
+        permission::weigh_complaint(&self.caller, &mut call.ask);
         if let Err(message) = permission::check(&self.caller, &call.ask) {
             self.replies.send(&call.answer(Reply::Forbidden { message }));
             return None;

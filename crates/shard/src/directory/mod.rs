@@ -39,6 +39,7 @@ pub fn apply(view: &mut View, change: &Change, at: Timestamp) -> Result<(), Stri
             apply(view, &Change::SetService(name.clone(), edit.applied_to(view.policy(name))), at)
         }
         Change::Order(_) | Change::Nothing => Err("this is no change to the view".into()),
+        Change::Reinstate(sealed) => orders::reinstate(view, sealed),
         Change::PauseHandler { name, is_paused: true } => {
             check_handler_name(name).map_err(|bad| bad.to_string())?;
             if view.paused_handlers.len() >= PAUSED_HANDLERS && !view.paused_handlers.contains(name)

@@ -1,16 +1,17 @@
-//! Refuses an operator's change that a later one has overtaken.
+//! Keeps an operator's change from being undone, by one that comes late or by a forced recovery.
 
 use twinrun_proto::Timestamp;
 use twinrun_proto::admin::AdminAnswer;
 use twinrun_proto::order::{Order, Policies, Revision, Revisions, Setting, Subject};
+use twinrun_proto::proof::Statement;
 use twinrun_proto::version::Version;
 use twinrun_proto::view::{Change, OTHER_SERVICES, View};
-use twinrun_proto::{Name, Sealed};
+use twinrun_proto::{Name, Seal, Sealed};
 
 use super::{apply, quarantine};
 
-/// How many subjects have a revision of their own. An order that has been on its way for this many
-/// other changes is refused whatever its subject.
+/// How many subjects have a revision of their own, apart from policies. An order on such a subject
+/// is refused if it has been on its way for this many changes to others.
 const RECENT_SUBJECTS: usize = 64;
 
 /// As [`apply`], for a change that comes from the log.
@@ -42,6 +43,11 @@ fn obey(view: &mut View, order: &Order, at: Timestamp) -> Result<(), String> {
         return Err("the order is for another cluster".into());
     }
     let subjects = subjects(view, change).ok_or("an operator cannot make this change")?;
+    if *issued_at < view.added.revisions.recovered_at {
+        return Err("the directory has been recovered since this command was issued: repeat the \
+                    command if you still want it"
+            .into());
+    }
     let mut changed = view.clone();
     apply(&mut changed, change, at)?;
     let inherited = subjects.iter().filter_map(|subject| default_of(view, subject));
@@ -64,6 +70,23 @@ fn obey(view: &mut View, order: &Order, at: Timestamp) -> Result<(), String> {
             *view = changed;
         }
     }
+    Ok(())
+}
+
+/// The directory no longer knows which orders have been overtaken, so it takes all for that.
+pub fn note_recovery(revisions: &mut Revisions, at: Timestamp) {
+    revise(revisions, Vec::new(), at);
+    revisions.recovered_at = revisions.latest;
+}
+
+/// Takes back from a shard the changes of policy that a forced recovery has lost.
+pub fn reinstate(view: &mut View, sealed: &Sealed<(Seal, Policies)>) -> Result<(), String> {
+    let (seen, logged) = sealed.clone().open().ok_or("the policies were damaged on their way")?;
+    // A leader with another view may only be behind, or may be part of a rehearsal.
+    if view.added.recoveries == 0 || seen != Statement::seal(view) {
+        return Err("the directory has lost no policy that this leader can know of".into());
+    }
+    Policies::of(view).merged_with(&logged).apply_to(view);
     Ok(())
 }
 
@@ -128,6 +151,7 @@ fn subjects(view: &View, change: &Change) -> Option<Vec<Subject>> {
         | Prefer { .. }
         | EndCancellation { .. }
         | Order(_)
+        | Reinstate(_)
         | Nothing => return None,
     })
 }
@@ -148,15 +172,17 @@ fn inherit_pause(before: &View, revisions: &mut Revisions, service: &Name) {
 }
 
 fn revision_of(revisions: &Revisions, subject: &Subject) -> Revision {
-    revisions.recent.get(subject).copied().unwrap_or(revisions.of_others)
+    let unlisted = if subject.is_of_policy() { 0 } else { revisions.of_others };
+    revisions.recent.get(subject).copied().unwrap_or(unlisted)
 }
 
 fn revise(revisions: &mut Revisions, subjects: Vec<Subject>, at: Timestamp) {
-    let Revisions { latest, recent, of_others } = revisions;
+    let Revisions { latest, recent, of_others, .. } = revisions;
     *latest = at.0.max(latest.saturating_add(1));
     recent.extend(subjects.into_iter().map(|subject| (subject, *latest)));
-    while recent.len() > RECENT_SUBJECTS {
-        *of_others = recent.values().copied().fold(*latest, Revision::min);
-        recent.retain(|_, revision| revision > of_others);
+    let others = recent.iter().filter(|(subject, _)| !subject.is_of_policy());
+    if others.clone().count() > RECENT_SUBJECTS {
+        *of_others = others.map(|(_, revision)| *revision).fold(*latest, Revision::min);
+        recent.retain(|subject, revision| subject.is_of_policy() || revision > of_others);
     }
 }

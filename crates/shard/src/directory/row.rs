@@ -25,6 +25,7 @@ impl ViewRow {
         let (history, beginning) = (leaders.history, leaders.beginning);
         let (is_current, recoveries) =
             (cx.entry.version >= Version::THIRD, cx.entry.term / TERMS_PER_RECOVERY);
+        let at = cx.entry.at;
         let stored = self.view(cx)?;
         let has_recovered =
             is_current && recoveries != stored.as_ref().map_or(0, |stored| stored.added.recoveries);
@@ -37,6 +38,7 @@ impl ViewRow {
                 (view.version / VERSIONS_PER_RECOVERY + 1).saturating_mul(VERSIONS_PER_RECOVERY);
             view.protocol = view.protocol.max(Version::THIRD);
             view.added.recoveries = recoveries;
+            super::orders::note_recovery(&mut view.added.revisions, at);
         }
         // A view that the release stored names no history.
         if view.history == Default::default() {

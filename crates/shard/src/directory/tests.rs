@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use twinrun_proto::evidence::{Charge, Evidence, Testimony};
-use twinrun_proto::order::{Order, ServiceEdit};
+use twinrun_proto::order::{Order, Policies, ServiceEdit};
 use twinrun_proto::outcome::{AttemptId, Execution, Member};
 use twinrun_proto::request::{Origin, Request};
 use twinrun_proto::version::Versions;
@@ -374,11 +374,71 @@ fn a_pause_of_all_services_still_overtakes_an_order_once_its_service_has_a_polic
 #[test]
 fn an_order_stays_overtaken_however_many_others_follow() {
     let mut directory = Directory::new(3);
-    let abandoned = directory.order(pause("bank", false));
+    let removal = |name: &str| Change::Remove(name.into());
+    let abandoned = [pause("bank", false), removal("w0")].map(|it| directory.order(it));
     directory.command(pause("bank", true));
-    (0..200).for_each(|nth| directory.command(pause(&format!("s{nth}"), true)));
+    directory.command(removal("w0"));
+    directory.log(&Change::Join(node("w0", Role::Worker, Some(1)))).unwrap();
+    (0..200).for_each(|nth| directory.command(removal(&format!("gone{nth}"))));
     assert!(directory.view.added.revisions.recent.len() < 100);
-    directory.refuse_as_late(&abandoned);
+    (0..200).for_each(|nth| directory.command(pause(&format!("s{nth}"), true)));
+    abandoned.iter().for_each(|order| directory.refuse_as_late(order));
+}
+
+impl Directory {
+    /// Makes these changes and loses them in a forced recovery. Returns what the shards have logged.
+    fn lose(&mut self, changes: impl IntoIterator<Item = Change>) -> Policies {
+        let kept = self.view.clone();
+        changes.into_iter().for_each(|change| self.command(change));
+        let logged = Policies::of(&std::mem::replace(&mut self.view, kept));
+        self.now = Timestamp(logged.revision + 1);
+        self.view.added.recoveries += 1;
+        super::orders::note_recovery(&mut self.view.added.revisions, self.now);
+        logged
+    }
+
+    fn reinstatement(&self, logged: &Policies) -> Change {
+        let seen = twinrun_proto::proof::Statement::seal(&self.view);
+        Change::Reinstate(Box::new(Sealed::new((seen, logged.clone()))))
+    }
+}
+
+#[test]
+fn lost_policies_are_reinstated_without_undoing_later_changes() {
+    let limit = ServiceEdit { max_per_s: Some(Some(5)), ..ServiceEdit::default() };
+    let limit = || Change::EditService("bank".into(), limit);
+    for (lost, later, is_paused) in [
+        (pause("bank", true), limit(), true),
+        (pause("*", true), limit(), true),
+        (limit(), pause("*", true), true),
+        (pause("bank", true), pause("*", false), true),
+        (pause("bank", true), pause("bank", false), false),
+        (pause("bank", false), pause("bank", true), true),
+    ] {
+        let context = format!("{lost:?}, {later:?}");
+        let has_limit = [&lost, &later].contains(&&limit());
+        let mut directory = Directory::new(7);
+        directory.join(7..14, 2);
+        directory.command(Change::ActivateBuild(BuildId(2)));
+        let quarantine = Change::Quarantine { machine: "w0".into(), note: String::new() };
+        let logged = directory.lose([lost, quarantine, Change::RollBack(BuildId(2))]);
+        let outdated = directory.reinstatement(&logged);
+        directory.command(later);
+        directory.log(&outdated).unwrap_err();
+        directory.log(&directory.reinstatement(&logged)).unwrap();
+        let (view, bank) = (&directory.view, directory.view.policy("bank"));
+        assert_eq!((bank.paused, bank.max_per_s.is_some()), (is_paused, has_limit), "{context}");
+        assert!(view.is_quarantined(member(0).machine) && view.builds.active == Some(BuildId(1)));
+        assert!(!logged.are_news_to(view), "{context}");
+    }
+}
+
+#[test]
+fn an_order_from_before_a_recovery_cannot_undo_a_pause_that_it_lost() {
+    let mut directory = Directory::new(3);
+    let abandoned = directory.order(pause("bank", false));
+    directory.lose([pause("bank", true)]);
+    assert!(directory.log(&abandoned).unwrap_err().contains("has been recovered"));
 }
 
 #[test]

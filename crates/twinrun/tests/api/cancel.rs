@@ -49,17 +49,24 @@ fn a_key_is_cancelled_for_good_or_else_its_outcome_is_given() {
 fn a_misspelt_type_is_not_taken_for_an_entity_on_which_nothing_ran() {
     let rig = Rig::start(|_| {});
     rig.fund("alice", 10);
-    // The type passes while no worker answers in time, as on a busy host.
-    let refused = eventually("the cancellation is refused", || {
-        let answer = rig.post("/v1/entities/acount/alice/invocations/funds/cancel", json!({}));
-        (answer.status != 200).then_some(answer)
-    });
+    let path = "/v1/entities/acount/alice/invocations/funds/cancel";
+    let refused = rig.request("POST", path).header("prefer", "wait=60").send("");
     refused.problem(404, "unknown_type", "acount");
     for line in ["cancel acount/alice funds", "history acount/alice", "get acount/alice"] {
         let mut command = std::process::Command::new(crate::rig::PROGRAM);
         command.args(line.split(' ')).arg("--cluster").arg(rig.dir());
         eventually(line, || (command.output().unwrap().status.code() == Some(2)).then_some(()));
     }
+}
+
+#[test]
+fn with_no_worker_up_a_cancellation_is_confirmed_only_if_its_type_is_known_to_exist() {
+    let mut rig = Rig::start(|_| {});
+    rig.fund("alice", 10);
+    (0..6).for_each(|nth| rig.cluster.kill(&format!("worker-{nth}")).unwrap());
+    let misspelt = rig.post("/v1/entities/acount/alice/invocations/funds/cancel", json!({}));
+    assert_eq!(misspelt.status, 503, "{}", misspelt.body);
+    assert_eq!(cancel(&rig, "alice", "unused"), json!({"cancelled": true}));
 }
 
 #[test]

@@ -40,7 +40,7 @@ fn an_unknown_payout_stays_debited_until_it_is_settled_once() {
 #[test]
 fn a_paused_service_holds_its_effects_and_cursors_list_each_once() {
     let rig = Rig::start(|_| {});
-    rig.post("/v1/services/bank", json!({"deduplicates_for_s": 60})).ok();
+    rig.order("/v1/services/bank", json!({"deduplicates_for_s": 60})).ok();
     let policy = rig.post("/v1/services/bank", json!({"paused": true})).ok();
     assert_eq!(policy, json!({"paused": true, "deduplicates_for_s": 60}));
     let is_known = || metric(&rig, "twinrun_service_paused{service=\"bank\"}") == 3.0;
@@ -63,7 +63,7 @@ fn a_paused_service_holds_its_effects_and_cursors_list_each_once() {
         (20, 20, 0)
     );
 
-    rig.post("/v1/services/bank", json!({"paused": false, "deduplicates_for_s": null})).ok();
+    rig.order("/v1/services/bank", json!({"paused": false, "deduplicates_for_s": null})).ok();
     rig.await_list("/v1/effects?state=pending", "effects", 0);
     assert_eq!(rig.bank_log().len(), 20);
 }
@@ -99,8 +99,8 @@ fn a_quarantined_machine_gets_no_work_until_it_is_released() {
         let answer = rig.invoke(&format!("account/a{n}/deposit"), "k", json!({"amount": 1})).ok();
         assert!(!answer["copies"].as_array().unwrap().contains(&json!("worker-1")));
     }
-    assert_eq!(rig.post("/v1/machines/worker-1/release", json!({})).ok()["trust"], "probation");
-    rig.post("/v1/machines/worker-2/release", json!({})).problem(
+    assert_eq!(rig.order("/v1/machines/worker-1/release", json!({})).ok()["trust"], "probation");
+    rig.order("/v1/machines/worker-2/release", json!({})).problem(
         409,
         "conflict",
         "not quarantined",
@@ -114,7 +114,7 @@ fn a_quarantined_machine_gets_no_work_until_it_is_released() {
 #[test]
 fn every_alert_watches_a_real_metric_and_has_a_runbook_entry() {
     let rig = Rig::start(|_| {});
-    rig.post("/v1/services/bank", json!({"paused": false})).ok();
+    rig.order("/v1/services/bank", json!({"paused": false})).ok();
     let served = eventually("the service is known", || {
         Some(rig.get("/metrics").ok().to_string()).filter(|text| text.contains("service_paused"))
     });

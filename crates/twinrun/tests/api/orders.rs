@@ -15,8 +15,8 @@ fn concurrent_edits_of_different_settings_all_hold() {
     for round in 1..=10 {
         let paused = round % 2 == 1;
         std::thread::scope(|scope| {
-            scope.spawn(|| rig.post("/v1/services/bank", json!({"paused": paused})).ok());
-            scope.spawn(|| rig.post("/v1/services/bank", json!({"max_per_s": round})).ok());
+            scope.spawn(|| rig.order("/v1/services/bank", json!({"paused": paused})).ok());
+            scope.spawn(|| rig.order("/v1/services/bank", json!({"max_per_s": round})).ok());
         });
         let policy = rig.post("/v1/services/bank", json!({})).ok();
         assert_eq!((&policy["paused"], &policy["max_per_s"]), (&json!(paused), &json!(round)));
@@ -70,9 +70,35 @@ fn a_resumption_that_was_given_up_at_a_frozen_keeper_undoes_no_pause() {
     abandon_a_resumption(true);
 }
 
-/// A known issue: the README lists it.
 #[test]
-#[should_panic(expected = "the pause was undone")]
+fn only_a_change_that_holds_work_back_needs_no_revision() {
+    let rig = Rig::start(|_| {});
+    let build = rig.await_list("/v1/builds", "builds", 1)[0]["id"].as_str().unwrap().to_owned();
+    let [activate, trial, rollback] =
+        ["activate", "try", "rollback"].map(|action| format!("builds/{build}/{action}"));
+    for (path, body, is_taken) in [
+        ("services/bank", json!({"paused": true, "deduplicates_for_s": null}), true),
+        ("handlers/account/deposit/pause", json!({}), true),
+        ("machines/worker-1/quarantine", json!({"note": ""}), true),
+        ("services/bank", json!({"paused": false}), false),
+        ("services/bank", json!({"deduplicates_for_s": 60}), false),
+        ("services/bank", json!({"paused": true, "max_per_s": null}), false),
+        ("services/bank", json!({"max_in_flight": 9}), false),
+        ("handlers/account/deposit/resume", json!({}), false),
+        ("machines/worker-1/release", json!({}), false),
+        (&activate, json!({}), false),
+        (&trial, json!({"percent": 5}), false),
+        (&rollback, json!({}), false),
+    ] {
+        let answer = rig.post(&format!("/v1/{path}"), body);
+        match is_taken {
+            true => _ = answer.ok(),
+            false => _ = answer.problem(400, "bad_request", "?revision=N"),
+        }
+    }
+}
+
+#[test]
 fn a_resumption_that_was_given_up_behind_a_proxy_undoes_no_pause() {
     abandon_a_resumption(false);
 }

@@ -112,6 +112,12 @@ impl Rig {
         self.request("POST", path).send(body.to_string())
     }
 
+    /// Posts an operator's change as of the present revision.
+    pub fn order(&self, path: &str, body: Value) -> Answer {
+        let revision = &self.get("/v1/revision").ok()["revision"];
+        self.post(&format!("{path}?revision={revision}"), body)
+    }
+
     /// `target` is such as `account/alice/deposit`.
     pub fn invocation(&self, target: &str, key: &str) -> Request<'_> {
         self.request("POST", &format!("/v1/entities/{target}")).header("idempotency-key", key)

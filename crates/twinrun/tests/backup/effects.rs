@@ -125,6 +125,7 @@ fn a_backup_has_the_policies_that_shards_have_logged_however_old_the_view_is() {
         let admin = site.client.admin();
         let mut policies = admin.current_policies().await.unwrap();
         policies.revision += 1;
+        policies.changed.values_mut().for_each(|revision| *revision += 1);
         policies.services.get_mut("bank").unwrap().deduplicates_for_s = None;
         admin.ask_shard(ShardId(1), ShardAsk::LogPolicies(Sealed::new(policies))).await.unwrap();
     });

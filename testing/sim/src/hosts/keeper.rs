@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use twinrun_keeper::{Bookings, ClientId, Config, Forked, Input, Lane, Output, Router, ViewRank};
+use twinrun_proto::client::Ask;
 use twinrun_proto::fault::{FaultKind, Faults};
 use twinrun_proto::version::Versions;
 use twinrun_proto::view::View;
@@ -35,6 +36,8 @@ pub struct Keeper {
     saved_rank: ViewRank,
     /// While this is set, no view reaches its disk.
     pub holds_back_views: bool,
+    /// Whether it takes a complaint as it does an administrator's.
+    pub believes_clients: bool,
 }
 
 struct Thread {
@@ -57,6 +60,7 @@ impl Keeper {
             is_saving,
             saved_rank: ViewRank::default(),
             holds_back_views: false,
+            believes_clients: true,
         }
     }
 
@@ -176,7 +180,10 @@ impl Keeper {
     fn route(&mut self, world: &World, packet: Packet) -> (Option<Range<u16>>, Input) {
         let (link, node) = (packet.link(), world.process(packet.from.port.host).id);
         match packet.message {
-            Message::Call(call) => {
+            Message::Call(mut call) => {
+                if let (Ask::Distrust(shard), false) = (&call.ask, self.believes_clients) {
+                    call.ask = Ask::Doubt(*shard);
+                }
                 self.clients.insert(link);
                 let newest = self.lanes().max_by_key(|lane| lane.view_rank()).map(Lane::view);
                 let lanes = newest.map(|view| self.router.route_call(view, &call.ask));

@@ -173,24 +173,3 @@ fn draining_a_dead_keeper_keeps_every_shard_in_three_zones() {
         view.placement.values().all(|it| !it.is_held_by(NodeId::of("keeper-0")))
     });
 }
-
-#[test]
-#[should_panic(expected = "it ran after the pause")]
-fn a_call_that_waits_in_a_queue_does_not_run_once_its_handler_is_paused() {
-    let mut cluster = funded(|_| {});
-    cluster.set_bank_paused(true);
-    cluster.run_for(SECOND);
-    cluster.invoke("ann", Operation::PayoutNow { destination: "iban".into(), amount: 1 });
-    cluster.run_for(SECOND / 10);
-    let key = cluster.invoke("ann", Operation::Deposit { amount: 1 });
-    cluster.run_for(SECOND / 10);
-    cluster.set_handler_paused("account/deposit", true);
-    cluster.run_for(SECOND);
-    assert!(!matches!(cluster.answer(&key), Some(Answer::Committed { .. })));
-    cluster.set_bank_paused(false);
-    cluster.run_for(2 * SECOND);
-    assert!(
-        !matches!(cluster.answer(&key), Some(Answer::Committed { .. })),
-        "it ran after the pause"
-    );
-}

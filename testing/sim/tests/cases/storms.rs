@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use twinrun_proto::ShardId;
+use twinrun_proto::fault::{Fault, FaultKind};
 use twinrun_sim::{Cluster, Failure, Load, Plan, Trial};
 
 use crate::{SECOND, count, deposit};
@@ -61,5 +62,24 @@ fn complaints_without_end_move_the_lead_ever_more_seldom() -> Result<(), Failure
     }
     let handovers = count(&cluster, "a leader hands over");
     assert!((2..35).contains(&handovers), "{handovers} hand-overs");
+    cluster.audit()
+}
+
+#[test]
+fn an_ordinary_clients_complaints_move_the_lead_only_if_they_are_true() -> Result<(), Failure> {
+    let mut cluster = Cluster::start(Plan::calm(0));
+    cluster.disbelieve_clients();
+    assert_eq!(deposit(&mut cluster, 1), Some(1));
+    cluster.run_for(Duration::from_secs(5));
+    let handovers = count(&cluster, "a leader hands over");
+    for balance in 2..20 {
+        cluster.distrust(crate::leader(&cluster), ShardId(0));
+        assert_eq!(deposit(&mut cluster, 1), Some(balance));
+        cluster.run_for(Duration::from_millis(500));
+    }
+    assert_eq!(count(&cluster, "a leader hands over"), handovers);
+    cluster.run_for(Duration::from_secs(20));
+    cluster.inject(crate::leader(&cluster), Fault::always(FaultKind::FlipReply));
+    assert_eq!(deposit(&mut cluster, 1), Some(20));
     cluster.audit()
 }

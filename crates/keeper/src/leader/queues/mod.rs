@@ -20,14 +20,14 @@ mod queue;
 mod runs;
 mod starting;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use slotmap::SlotMap;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::view::View;
-use twinrun_proto::{Entity, InvocationId, Moment, Name, ShardId};
+use twinrun_proto::{Entity, InvocationId, Moment, ShardId};
 use twinrun_scheduler::{JobStep, Scheduler};
 use twinrun_shard::Tables;
 use twinrun_shard::rows::{HoldKey, StrikesKey};
@@ -65,8 +65,8 @@ pub struct Queues {
     /// What the runs on large states may write, and what is logged and not yet proven.
     running_bytes: usize,
     unproven_bytes: usize,
-    /// As of the last dispatch.
-    paused_handlers: BTreeSet<Name>,
+    /// Calls that a dispatch found paused. The leader turns them away.
+    pub paused_calls: Vec<InvocationId>,
     with_paused_sends: Vec<QueueId>,
     /// The sends of the run that is ending which will run again before any others.
     keeping_place: Vec<Slot>,
@@ -100,7 +100,7 @@ impl Queues {
             running_bytes: 0,
             unproven_bytes: 0,
             view: env.view.clone(),
-            paused_handlers: BTreeSet::new(),
+            paused_calls: Vec::new(),
             with_paused_sends: Vec::new(),
             keeping_place: Vec::new(),
             job_steps: Vec::new(),

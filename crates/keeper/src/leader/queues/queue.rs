@@ -71,6 +71,9 @@ pub trait Opener {
     /// Whether a send is for a handler that an operator has paused.
     fn is_paused(&mut self, send: &WaitingSend) -> Result<bool, Damaged>;
 
+    /// The same for a client's call.
+    fn is_call_paused(&self, call: Slot) -> bool;
+
     /// How many more sends of this class may be at the workers.
     fn room(&self, class: Class) -> usize;
 }
@@ -85,6 +88,8 @@ pub struct Steps {
     pub starved: Option<Class>,
     /// How many sends were set aside as paused. At [`LONGEST_RUN`], there may be more.
     pub paused: usize,
+    /// Calls that have left the queue, as their handler was paused while they waited.
+    pub paused_calls: Vec<Slot>,
     bytes: usize,
     casualties: u8,
     /// Nothing may be added, as its last step runs alone or it is as large as a run may be.
@@ -181,8 +186,15 @@ impl Queue {
 
     fn take_calls(&mut self, steps: &mut Steps, most: usize, open: &impl Opener) {
         while steps.slots.len() < most
-            && self.calls.pop_front_if(|slot| steps.add(*slot, open.get(*slot))).is_some()
-        {}
+            && let Some(&call) = self.calls.front()
+        {
+            if open.is_call_paused(call) {
+                steps.paused_calls.push(call);
+            } else if !steps.add(call, open.get(call)) {
+                break;
+            }
+            self.calls.pop_front();
+        }
     }
 
     /// Takes sends from the front, but none that is behind an absent one of the same sender.
@@ -201,6 +213,13 @@ impl Queue {
         {
             if sender.is_repair && open.is_paused(&send)? {
                 self.await_resume();
+                passed.push((sender, send));
+                continue;
+            }
+            // An open send is older than any that is set aside, so it waits in its place.
+            if matches!(send, WaitingSend::Open(_)) && open.is_paused(&send)? {
+                self.paused.get_or_insert_default().senders.insert(sender.entity);
+                blocked.push(sender.entity);
                 passed.push((sender, send));
                 continue;
             }
@@ -322,6 +341,10 @@ mod tests {
         fn is_paused(&mut self, send: &WaitingSend) -> Result<bool, Damaged> {
             Ok(!self.is_resumed
                 && matches!(send, WaitingSend::Fresh(it) if self.open[*it].request.handler().ends_with('!')))
+        }
+
+        fn is_call_paused(&self, _: Slot) -> bool {
+            false
         }
 
         fn room(&self, _: Class) -> usize {

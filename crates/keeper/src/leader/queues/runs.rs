@@ -33,7 +33,7 @@ pub struct Running {
     pub steps: Slots,
     /// So many first steps are logged already.
     pub logged: usize,
-    /// The step at which a guess or a cancelled call was withdrawn. What the crew did from there on is void.
+    /// The first step that was a withdrawn guess, or is cancelled or paused. What the crew did from there on is void.
     pub void_from: Option<usize>,
     /// How many sends of each class it has.
     pub sends: [u16; 2],
@@ -132,6 +132,15 @@ impl Queues {
                 run.steps.remove(at);
                 run.void_from = Some(run.void_from.map_or(at, |earlier| earlier.min(at)));
             }
+        }
+    }
+
+    /// A run may wait for workers for any time, so a pause voids it from its first paused step on.
+    pub(super) fn void_paused_steps(&mut self) {
+        for run in self.runs.values_mut() {
+            let is_paused = |at: &usize| self.open[run.steps[*at]].is_paused(&self.view);
+            let paused = (run.logged..run.void_from.unwrap_or(run.steps.len())).find(is_paused);
+            run.void_from = paused.or(run.void_from);
         }
     }
 

@@ -48,10 +48,6 @@ impl Queues {
         tables: &mut Tables,
     ) -> Result<(), Damaged> {
         self.unproven_bytes = unproven_bytes;
-        if self.paused_handlers != self.view.paused_handlers {
-            self.paused_handlers = self.view.paused_handlers.clone();
-            self.resume_all();
-        }
         while self.has_room_for_bytes()
             && let Some(queue) = self.awaiting_bytes.pop_front()
         {
@@ -82,6 +78,15 @@ impl Queues {
         self.open.tighten();
         crate::tighten(&mut self.preludes.running);
         Ok(())
+    }
+
+    /// Takes the view with the policies that this leader follows.
+    pub fn follow(&mut self, view: Arc<View>) {
+        let before = std::mem::replace(&mut self.view, view);
+        if before.paused_handlers != self.view.paused_handlers {
+            self.void_paused_steps();
+            self.resume_all();
+        }
     }
 
     /// Every paused send is looked at again. Their entities get in line, as there may be millions.
@@ -131,13 +136,14 @@ impl Queues {
         let mut opener =
             Opening { open, preludes, room, office: *office, scheduler, env, view, tables };
         let (had_paused, mut resumed) = (queue.paused.is_some(), None);
-        let Steps { slots, sends, starved, paused, is_closed, .. } = match hold {
+        let Steps { slots, sends, starved, paused, paused_calls, is_closed, .. } = match hold {
             None => queue.take_run(&mut opener)?,
             Some(hold) => Steps::only(match hold.suspended {
                 None => opener.take_repair(queue)?,
                 Some(suspended) => opener.resume(resumed.insert(suspended))?,
             }),
         };
+        self.paused_calls.extend(paused_calls.iter().map(|call| self.open[*call].request.id()));
         if queue.paused.is_some() && !had_paused {
             self.with_paused_sends.push(id);
         }
@@ -315,15 +321,16 @@ impl Opener for Opening<'_> {
         let view = self.view;
         Ok(match *send {
             _ if view.paused_handlers.is_empty() => false,
-            WaitingSend::Fresh(slot) | WaitingSend::Open(slot) => {
-                let request = &self.open[slot].request;
-                view.is_paused(request.entity(), request.handler())
-            }
+            WaitingSend::Fresh(slot) | WaitingSend::Open(slot) => self.open[slot].is_paused(view),
             WaitingSend::Stored(id) => self
                 .tables
                 .get(&QueuedKey(id))?
                 .is_some_and(|it| view.is_paused(&it.send.to, &it.send.handler)),
         })
+    }
+
+    fn is_call_paused(&self, call: Slot) -> bool {
+        self.open[call].is_paused(self.view)
     }
 
     fn room(&self, class: Class) -> usize {
