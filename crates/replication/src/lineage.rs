@@ -32,6 +32,10 @@ pub(crate) struct Generation {
 }
 
 impl Generation {
+    pub fn name(&self) -> Seal {
+        self.seal + Seal(self.begins.term)
+    }
+
     /// Whether nothing can have committed in its term, and no keeper was done without.
     pub fn came_to_nothing(&self) -> bool {
         !self.is_established && !self.begins.term.is_multiple_of(TERMS_PER_RECOVERY)
@@ -118,7 +122,7 @@ impl Lineage {
 
     /// Names the last generation. Two logs with the same one have not forked.
     pub fn tip(&self) -> Seal {
-        self.generations.last().map_or(Seal::default(), |it| it.seal + Seal(it.begins.term))
+        self.generations.last().map_or(Seal::default(), Generation::name)
     }
 
     /// Of the last generation, established or not.
@@ -140,6 +144,14 @@ impl Lineage {
 
     pub(crate) fn elections_after(&self, term: u64) -> &[Generation] {
         &self.generations[self.generations.partition_point(|it| it.begins.term <= term)..]
+    }
+
+    pub(crate) fn last_election(&self) -> Option<&Generation> {
+        self.generations.last()
+    }
+
+    pub(crate) fn last_established(&self) -> Option<&Generation> {
+        self.generations.iter().rfind(|it| it.is_established)
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -174,7 +186,7 @@ impl Lineage {
 
     /// Whether this log lacks the other's last established generation.
     pub(crate) fn is_behind(&self, other: &Self) -> bool {
-        other.generations.iter().rfind(|it| it.is_established).is_some_and(|it| self.lacks(it))
+        other.last_established().is_some_and(|it| self.lacks(it))
     }
 
     /// Whether a store with this lineage can hold the beginning of a log with that one.
@@ -182,12 +194,12 @@ impl Lineage {
         !self.conflicts_with(log) && !self.generations.iter().any(|it| log.lacks(it))
     }
 
-    fn lacks(&self, generation: &Generation) -> bool {
+    pub(crate) fn lacks(&self, generation: &Generation) -> bool {
         let LogId { term, index } = generation.begins;
         (index > self.known_after || term > self.last_term) && !self.has(generation)
     }
 
-    fn has(&self, generation: &Generation) -> bool {
+    pub(crate) fn has(&self, generation: &Generation) -> bool {
         let found = self.generations.binary_search_by_key(&generation.begins, |it| it.begins);
         found.is_ok_and(|at| self.generations[at].seal == generation.seal)
     }

@@ -127,7 +127,8 @@ pub enum Body {
     /// From a replica that has lost its store, and with it the membership at the start of its log.
     AskMembership(ReplicaId, LogId),
     Membership(LogId, Membership),
-    /// Only carries the sender's [`Descent`], which is not what the receiver took it for.
+    /// Only carries the sender's [`Descent`], which is not what the receiver took it for. With no
+    /// lineage in that, it asks for the receiver's.
     Lineage,
 }
 

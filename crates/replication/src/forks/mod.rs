@@ -3,6 +3,7 @@
 //! Every packet passes through here before the consensus sees even its term. Dropping a packet is
 //! always safe. `docs/replication.md` gives the rules under "Forks".
 
+mod hearsay;
 mod landmarks;
 mod witnesses;
 
@@ -65,14 +66,24 @@ pub struct Forks {
     leaders: Option<Box<Lineage>>,
     /// Two peers have shown that an operator gave up this log's commits, in this many recoveries.
     superseded_by: u64,
+    /// The election that was last found to be real. The log may take long to reach it.
+    believed: Option<Seal>,
 }
 
 impl Forks {
     /// `stored` is the lineage of the checkpoint that the log continues.
     pub fn new(mut stored: Lineage, log: &Log) -> Self {
         stored.follow(log);
-        let (peers, witnesses, leaders) = Default::default();
-        Self { ours: stored, read_at: shape(log), peers, witnesses, leaders, superseded_by: 0 }
+        let (peers, witnesses, leaders, superseded_by, believed) = Default::default();
+        Self {
+            ours: stored,
+            read_at: shape(log),
+            peers,
+            witnesses,
+            leaders,
+            superseded_by,
+            believed,
+        }
     }
 
     /// It must follow each change to the log, before that change is compacted.
@@ -213,22 +224,31 @@ impl Forks {
             return Some(Fork::Outvoted);
         }
         let rival = self.rivals(now).next().map(|(node, _)| Fork::With(node));
-        let (log, me) = (consensus.log(), consensus.me().node);
-        let is_heard = |node| {
-            let heard_at = self.peers.get(&node).and_then(|peer| peer.heard_at);
-            node == me || heard_at.is_some_and(|at| now - at < FORK_HEARD_WITHIN)
-        };
-        let has_heard_all =
-            || log.membership().is_some_and(|all| all.electors().all(|it| is_heard(it.node)));
+        let (log, has_heard_all) =
+            (consensus.log(), || self.has_heard_all_electors(now, consensus));
         rival.or_else(|| match consensus.leader() {
             Some(_) => None,
             None => self.witnesses.fork(now, (&self.ours, log), has_heard_all()).or_else(|| {
                 self.unwitting_voters(log)
                     .into_iter()
-                    .find(|it| is_heard(*it))
+                    .find(|it| self.has_heard(now, *it))
                     .map(Fork::Unwitnessed)
             }),
         })
+    }
+
+    pub fn tip(&self) -> Seal {
+        self.ours.tip()
+    }
+
+    fn has_heard(&self, now: Moment, node: NodeId) -> bool {
+        let heard_at = self.peers.get(&node).and_then(|peer| peer.heard_at);
+        heard_at.is_some_and(|at| now - at < FORK_HEARD_WITHIN)
+    }
+
+    fn has_heard_all_electors(&self, now: Moment, consensus: &Consensus) -> bool {
+        let is_heard = |node| node == consensus.me().node || self.has_heard(now, node);
+        consensus.log().membership().is_some_and(|all| all.electors().all(|it| is_heard(it.node)))
     }
 
     /// False for a vote that could let a rehearsal win. An operator's override needs no witness.

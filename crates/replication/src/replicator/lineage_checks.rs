@@ -4,12 +4,19 @@ use rand::Rng;
 use twinrun_proto::disk::LogId;
 use twinrun_proto::{Incarnation, Moment, NodeId};
 
-use super::{Host, Replicator};
+use super::{Action, Host, Replicator};
 use crate::Lineage;
 use crate::forks::{Fork, Forks};
 use crate::log::Reader;
-use crate::message::{Body, Descent, Message, Rider};
-use crate::timing::LEADERLESS_GRACE;
+use crate::message::{Body, Descent, Message, Packet, Rider};
+use crate::timing::{INQUIRY_LAPSES, LEADERLESS_GRACE, WITNESS_PATIENCE};
+
+/// The peers are being asked about an election that only one of them has shown.
+#[derive(Clone, Copy)]
+pub(super) struct Inquiry {
+    since: Moment,
+    asked_at: Moment,
+}
 
 impl Replicator {
     /// The checkpoint that the log continues has this lineage.
@@ -65,16 +72,45 @@ impl Replicator {
         message: &mut Message,
     ) -> bool {
         self.forks.follow(self.consensus.log());
+        // Between peers with the same tip, a question is answered only by one that has a leader.
+        let is_lineage = message.body == Body::Lineage && descent.tip == self.forks.tip();
+        let shows_leader = is_lineage && descent.lineage.is_none() && self.has_leader(now);
+        if is_lineage && descent.lineage.is_some() {
+            self.inquiry = None;
+        }
         let ruling = self.forks.judge(now, &self.consensus, (from, descent), message);
         if ruling.is_conflict {
             // A term that was logged without an election looks like a fork too.
             self.doubt_elections(self.log().last().index);
         }
-        if ruling.needs_answer {
+        if ruling.needs_answer || shows_leader {
             let answer = Message { term: self.term, body: Body::Lineage, entries: Vec::new() };
             self.send(from, answer, Rider::None);
         }
-        ruling.is_admitted
+        ruling.is_admitted && self.believes(now, from, message)
+    }
+
+    /// See [`Forks::believes`].
+    fn believes(&mut self, now: Moment, from: NodeId, message: &Message) -> bool {
+        let is_open = |it: &Inquiry| {
+            now - it.asked_at < INQUIRY_LAPSES && self.led_at.is_none_or(|at| at < it.since)
+        };
+        let inquiry = self.inquiry.filter(is_open);
+        let since = inquiry.map_or(now, |it| it.since);
+        let is_stranded = now - since > WITNESS_PATIENCE;
+        if self.forks.believes(now, &self.consensus, (from, message), is_stranded) {
+            return true;
+        }
+        self.inquiry = Some(Inquiry { since, asked_at: now });
+        // A peer answers a packet that lacks the lineage which it needs.
+        let (shard, me) = (self.log().shard(), self.consensus.me().node);
+        for peer in self.peers().into_iter().filter(|it| *it != from) {
+            let question = Message { term: self.term, body: Body::Lineage, entries: Vec::new() };
+            let descent = Descent { tip: self.forks.tip(), ..Descent::default() };
+            let packet = Packet::new(shard, me, question, Rider::None, descent);
+            self.actions.push_back(Action::Send(peer, packet));
+        }
+        false
     }
 
     /// Drops the log from the first entry, up to `through`, that begins a term and whose votes do not

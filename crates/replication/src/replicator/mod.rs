@@ -23,6 +23,7 @@ use twinrun_proto::{HistoryId, Incarnation, Moment, NodeId, Seal};
 
 use self::election_timer::ElectionTimer;
 use self::leading::{Exit, Leading};
+use self::lineage_checks::Inquiry;
 use self::results::Results;
 use crate::consensus::{Consensus, Output, Peers};
 use crate::forks::Forks;
@@ -80,6 +81,7 @@ pub struct Replicator {
     history: HistoryId,
     results: Results,
     forks: Forks,
+    inquiry: Option<Inquiry>,
     abstains: bool,
     timer: ElectionTimer,
     /// While the consensus says that this replica leads.
@@ -138,6 +140,7 @@ impl Replicator {
             history,
             results,
             forks,
+            inquiry: None,
             abstains: false,
             timer,
             leading: None,
@@ -458,6 +461,10 @@ impl Replicator {
         self.log().membership().is_some_and(|members| members.is_voter(self.consensus.me()))
     }
 
+    fn has_leader(&self, now: Moment) -> bool {
+        self.is_leader() || self.timer.trusts_leader(now)
+    }
+
     fn silent_peers(&self, now: Moment, span: Duration) -> Vec<NodeId> {
         let mut peers = self.consensus.peers();
         peers.retain(|peer| self.heard.get(peer).is_none_or(|heard| now - *heard > span));
@@ -466,7 +473,7 @@ impl Replicator {
 
     /// Whether the consensus should see a message. It must be safe whatever this says.
     fn admits(&mut self, now: Moment, from: NodeId, message: &Message) -> bool {
-        let has_leader = self.is_leader() || self.timer.trusts_leader(now);
+        let has_leader = self.has_leader(now);
         if let Some(sender) = message.body.sender()
             && self.log().membership().is_some_and(|members| members.is_fenced(sender.disk))
         {

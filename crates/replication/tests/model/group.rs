@@ -139,6 +139,9 @@ pub struct Group {
     proven: (Vec<Seal>, LogId),
     pub has_contradiction: bool,
     checks_lineages: bool,
+    /// Whether a process wants a second peer to show an election. Against a rehearsal's disk alone, the
+    /// other checks must be enough.
+    pub doubts_hearsay: bool,
 }
 
 impl Group {
@@ -154,6 +157,7 @@ impl Group {
             proven,
             has_contradiction,
             checks_lineages,
+            doubts_hearsay: false,
         };
         for (node, count) in (0..).zip(inherited) {
             let place = |index| Place { shard: ShardId(0), term: 1, index };
@@ -394,6 +398,11 @@ impl Group {
         if ruling.needs_answer {
             receiver.consensus.send(sender, Body::Lineage);
         }
-        ruling.is_admitted && receiver.consensus.handle(sender, message)
+        // The wait for a witness is taken to have run out.
+        let is_doubted =
+            |it: &mut Forks| !it.believes(Moment(0), &receiver.consensus, (sender, &message), true);
+        ruling.is_admitted
+            && !(self.doubts_hearsay && receiver.forks.as_mut().is_some_and(is_doubted))
+            && receiver.consensus.handle(sender, message)
     }
 }

@@ -593,12 +593,33 @@ fn a_rehearsals_keeper_that_still_runs() {
     assert!(!group.has_adopted_rehearsal(NodeId(0)), "broken: no rehearsal is adopted");
 }
 
-/// A known issue: the README lists it.
+/// The first node's process is a rehearsal's leader, with these fellow voters.
+fn joined_by_a_rehearsal(partners: &[usize]) -> Group {
+    let mut group = Group::founded(3, true);
+    group.processes[0] = group.rehearse(0, partners).unwrap();
+    group.doubts_hearsay = true;
+    group
+}
+
+#[test]
+fn a_rehearsals_leader_that_still_runs() {
+    let mut group = joined_by_a_rehearsal(&[1, 2]);
+    (0..20).for_each(|turn| _ = group.replicate(0, 1 + turn % 2));
+    assert!(!group.has_adopted_rehearsal(NodeId(0)), "a rehearsal is adopted");
+}
+
+#[test]
+fn a_rehearsals_candidate_that_still_runs_with_two_voters() {
+    let mut group = joined_by_a_rehearsal(&[1]);
+    assert!(!group.elect(0, &[1]), "a rehearsal is elected");
+}
+
+/// A known issue: the README lists it. The second node looks like a real fellow voter on an old disk.
 #[test]
 #[should_panic(expected = "a rehearsal is adopted")]
-fn a_rehearsals_leader_that_still_runs() {
-    let mut group = Group::founded(3, true);
-    group.processes[0] = group.rehearse(0, &[1, 2]).unwrap();
+fn a_rehearsals_leader_that_meets_a_restarted_keeper_of_a_stopped_shard() {
+    let mut group = joined_by_a_rehearsal(&[1]);
+    group.start_like(1, 1, group.processes[1].disk.clone());
     (0..10).for_each(|_| _ = group.replicate(0, 1));
     assert!(!group.has_adopted_rehearsal(NodeId(0)), "a rehearsal is adopted");
 }

@@ -1,0 +1,61 @@
+//! Keeps a sound replica from following a rehearsal's keeper that is still running.
+//!
+//! That keeper's own peers have witnessed its elections, so it does not doubt them. In a shard where
+//! nothing conflicts with it, it looks like a real leader or candidate to a replica that is behind.
+//! So a replica does not take one peer's word for an election in which it had no part.
+
+use twinrun_proto::{Moment, NodeId};
+
+use super::Forks;
+use crate::consensus::Consensus;
+use crate::entry;
+use crate::message::{Body, Message};
+
+impl Forks {
+    /// Whether a message that [`Forks::judge`] has admitted may take this replica beyond an election
+    /// that it lacks. If not, the other peers should be asked for their lineages.
+    ///
+    /// `is_stranded` if they have been asked for long, and none has shown a leader of this log.
+    pub fn believes(
+        &mut self,
+        now: Moment,
+        consensus: &Consensus,
+        (from, message): (NodeId, &Message),
+        is_stranded: bool,
+    ) -> bool {
+        let Some(theirs) = self.peers.get(&from).and_then(|peer| peer.lineage.as_deref()) else {
+            return true;
+        };
+        let (election, shown) = match &message.body {
+            Body::Append { elections, .. } => (theirs.last_election(), &elections[..]),
+            Body::TakeSnapshot { .. } | Body::Fenced { .. } => (theirs.last_established(), &[][..]),
+            // One that came to nothing may have no second holder, and has no commits either.
+            Body::RequestVote(it) if !it.is_pre_vote && !it.is_forced => {
+                (theirs.last_established(), &[][..])
+            }
+            _ => return true,
+        };
+        let Some(election) = election.filter(|it| self.ours.lacks(it)) else { return true };
+        let me = consensus.me();
+        let had_part = || {
+            let first = shown.iter().find(|it| entry::id(&it.first) == election.begins);
+            let members = first.and_then(|it| entry::parse(&it.first)?.header?.membership);
+            members.is_some_and(|members| members.is_elector(me))
+        };
+        let others = self.peers.iter().filter(|(node, _)| **node != from);
+        let mut lineages = others.filter_map(|(_, peer)| peer.lineage.as_deref());
+        // A process that its own log lists did not start on an old disk. If its node has voted without
+        // it, a second process did that. Fellow electors that it cannot hear may know better.
+        let members = consensus.log().membership();
+        let may_be_faulty = !members.is_some_and(|members| members.is_elector(me))
+            || self.has_heard_all_electors(now, consensus);
+        let is_believed = self.believed == Some(election.name())
+            || had_part()
+            || lineages.any(|it| it.has(election))
+            || is_stranded && may_be_faulty;
+        if is_believed {
+            self.believed = Some(election.name());
+        }
+        is_believed
+    }
+}
