@@ -140,9 +140,15 @@ impl Page {
         for &(worker, health) in lanes.iter().flat_map(|lane| &lane.workers) {
             worst.entry(worker).and_modify(|seen| *seen = health.max(*seen)).or_insert(health);
         }
-        let states = [Health::Up, Health::Slow, Health::Quarantined, Health::Down].map(|state| {
-            (state_label(state), worst.values().filter(|health| **health == state).count() as u64)
-        });
+        let states =
+            [Health::Up, Health::Slow, Health::Recovering, Health::Quarantined, Health::Down].map(
+                |state| {
+                    (
+                        state_label(state),
+                        worst.values().filter(|health| **health == state).count() as u64,
+                    )
+                },
+            );
         self.gauge("workers", "The workers that this keeper draws crews from", states);
     }
 

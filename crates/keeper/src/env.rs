@@ -33,6 +33,8 @@ pub struct Env {
     /// The disk's state, read once a flush.
     pub synced: u64,
     pub is_disk_full: bool,
+    /// Some replica of this lane has long been waiting for it.
+    pub is_disk_stuck: bool,
 }
 
 impl Env {
@@ -52,6 +54,7 @@ impl Env {
             reaches_no_crew,
             synced,
             is_disk_full,
+            is_disk_stuck: false,
         }
     }
 

@@ -29,6 +29,11 @@ pub enum Input {
     /// Nothing has come from this keeper for much longer than its keepalives allow. It is said once
     /// for each silence, and the link stays open.
     Silent(NodeId),
+    /// For one lane: the shell has dialled this keeper's listed address, as a caller would.
+    Dialled {
+        keeper: NodeId,
+        has_connected: bool,
+    },
     /// This whole process has just stood still for so long.
     Stalled(std::time::Duration),
     Survey(Survey),

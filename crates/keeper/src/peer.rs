@@ -43,7 +43,7 @@ pub enum Peer {
     Changed {
         number: u64,
     },
-    /// For the directory's leader.
+    /// For the directory's replicas.
     Census(Census),
     /// Whichever of the two has the newer view, or more trust in the same one, sends it to the other.
     ViewSummary(Sealed<ViewSummary>),
@@ -64,4 +64,8 @@ pub enum Peer {
     Effects(ShardId, EffectMessage),
     /// This worker should send no effects for so long.
     AvoidSender(Sealed<(NodeId, Duration)>),
+    /// The sender has dialled the receiver as a caller would.
+    Dialled {
+        has_connected: bool,
+    },
 }

@@ -361,6 +361,7 @@ pub enum ReplicaRole {
 pub enum Health {
     Up,
     Slow,
+    /// Of a worker: it answers and is given no work, as it is stopping or its clock is wrong.
     Recovering,
     Quarantined,
     Down,

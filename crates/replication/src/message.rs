@@ -211,6 +211,8 @@ pub struct Health {
     pub fitness: Fitness,
     /// It has no usable store, and is copying a snapshot.
     pub is_copying: bool,
+    /// It answers, but its disk takes no writes or its copy gets no further.
+    pub is_stuck: bool,
     /// How long a sync takes on its disk.
     pub sync_ms: u16,
     /// How often its process has stood still of late, and for how long in all.

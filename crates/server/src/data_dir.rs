@@ -6,6 +6,7 @@
 
 mod format_1;
 mod lock;
+mod unowned;
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};

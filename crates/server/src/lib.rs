@@ -13,6 +13,7 @@
 mod args;
 mod certificates;
 mod data_dir;
+mod dialling;
 mod disk_faults;
 mod founding;
 mod http;

@@ -13,6 +13,7 @@ use twinrun_proto::view::{Role, View};
 use twinrun_storage::Storage;
 
 use crate::data_dir::{DataDir, Folder, Past};
+use crate::dialling::dial_peers;
 use crate::disk_faults::storage_options;
 use crate::founding::{Newcomer, answer_as_member, identify_restore};
 use crate::lane::Lanes;
@@ -34,6 +35,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
     let data_dir = DataDir::at(&args.data_dir);
     let folder = data_dir.present_folder();
+    data_dir.set_unowned_shards_aside()?;
     let mut past = data_dir.past(&node.identity(), &config)?;
     if let Past::Member(view) = &past {
         node.adopt_version(view.protocol)?;
@@ -86,6 +88,7 @@ async fn serve(
     let lanes = Lanes::start(&node, storage, &data_dir, view)?;
     let http = http::Server::start(args, http_listener, &node, &lanes)?;
     tokio::spawn(deal_links(listener, node.clone(), lanes.clone()));
+    tokio::spawn(dial_peers(node.clone(), lanes.clone()));
     tokio::spawn(keep_listed(node.clone(), lanes.clone()));
 
     tokio::select! {

@@ -121,6 +121,11 @@ impl Drop for Directory {
     }
 }
 
+/// Whether release 0.1 was the last to open this directory.
+pub fn has_first_format(path: &Path) -> bool {
+    fs::read_to_string(path.join("format")).is_ok_and(|line| line == format_line(OLDEST_FORMAT))
+}
+
 /// The checksum tells a newer version from a flipped bit, which must not stop the keeper.
 pub fn format_line(version: u32) -> String {
     format!("twinrun-storage {version} {:016x}\n", xxh3_64(&version.to_le_bytes()))

@@ -29,6 +29,7 @@ use twinrun_proto::disk::Disk;
 
 pub use crate::damage::{last_damage, note_damage};
 use crate::directory::Directory;
+pub use crate::directory::has_first_format;
 use crate::lane::Lane;
 use crate::log::Log;
 use crate::store::Stores;

@@ -13,8 +13,20 @@ use crate::world::{Host, Status, World};
 
 const NOTICED_AFTER: std::ops::Range<Duration> =
     Duration::from_millis(80)..Duration::from_millis(100);
+const DIAL_EVERY: Duration = Duration::from_secs(1);
 
 impl Cluster {
+    /// Until the network heals, nobody can dial this keeper. The links that it dials itself work.
+    pub fn wall_in(&mut self, keeper: Host) {
+        let clients: Vec<_> = self.clients.iter().map(|client| client.host).collect();
+        self.block(&clients, &[keeper]);
+        self.block(&[keeper], &clients);
+        self.world.network.walled_in = Some(keeper);
+        for peer in self.keepers().into_iter().filter(|it| *it != keeper) {
+            self.world.remind(DIAL_EVERY, peer.port(0), Chore::Dial(keeper));
+        }
+    }
+
     /// A keeper's lanes do nothing else for so long, while its links stay alive.
     pub fn keep_busy(&mut self, keeper: Host, span: Duration) {
         let process = self.world.process_mut(keeper);
@@ -44,6 +56,15 @@ impl Cluster {
 }
 
 impl World {
+    /// What a keeper is told of a dial. It goes on dialling for as long as that fails.
+    pub(crate) fn dial(&mut self, from: Host, to: Host) -> Input {
+        let has_connected = self.network.walled_in != Some(to);
+        if !has_connected {
+            self.remind(DIAL_EVERY, from.port(0), Chore::Dial(to));
+        }
+        Input::Dialled { keeper: self.process(to).id, has_connected }
+    }
+
     /// What a keeper is told if a silence that it was to expect has lasted.
     pub(crate) fn listen(&self, speaker: Host, listener: Host) -> Option<Input> {
         let process = self.process(speaker);

@@ -69,6 +69,8 @@ pub(crate) struct Network {
     /// One way.
     pub latency: Duration,
     pub is_steady: bool,
+    /// If set, each link carries so many bytes a second, and queues the rest.
+    pub bandwidth: Option<u32>,
     pub weather: Weather,
     /// A machine that flips a bit in this share of the messages that pass through its memory.
     pub scribbler: Option<(Host, f64)>,
@@ -77,6 +79,8 @@ pub(crate) struct Network {
     pub hosts: HashMap<NodeId, Host, FixedState>,
     /// From the first host, nothing reaches the second.
     pub blocked: HashSet<(Host, Host), FixedState>,
+    /// A keeper that nobody can dial.
+    pub walled_in: Option<Host>,
     /// If set, blocked messages wait here until the network heals, as they do in TCP's buffers.
     pub held: Option<Vec<Packet>>,
     pub sent: BTreeMap<&'static str, Traffic>,
@@ -156,6 +160,7 @@ impl World {
 
     pub fn heal_network(&mut self) {
         self.network.blocked.clear();
+        self.network.walled_in = None;
         for packet in self.network.held.take().unwrap_or_default() {
             self.carry(packet);
         }
@@ -234,6 +239,10 @@ impl World {
         let earliest = self.now + self.about(self.network.latency);
         let last = self.network.arrivals.entry((packet.from.port, packet.to.port)).or_default();
         *last = earliest.max(*last);
+        if let Some(bandwidth) = self.network.bandwidth {
+            let bytes = codec::with_encoded(&packet.message, <[u8]>::len);
+            *last = *last + Duration::from_secs(bytes as u64) / bandwidth;
+        }
         let at = *last;
         self.schedule(at, Event::Arrival(packet));
     }

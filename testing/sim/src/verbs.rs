@@ -150,6 +150,11 @@ impl Cluster {
         self.world.network.latency = latency;
     }
 
+    /// Sets how many bytes a second each link carries.
+    pub fn set_bandwidth(&mut self, bandwidth: Option<u32>) {
+        self.world.network.bandwidth = bandwidth;
+    }
+
     pub fn heal(&mut self) {
         info!("fault: heal");
         self.world.heal_network();

@@ -196,7 +196,7 @@ impl Cluster {
 /// The keepers that can run no handler. If that is all of them, the fault is the workers'.
 fn without_workers(statuses: &Statuses) -> impl Iterator<Item = NodeId> {
     let reaches_any = |lanes: &[LaneStatus]| {
-        lanes.iter().flat_map(|lane| &lane.workers).any(|(_, health)| *health <= Health::Slow)
+        lanes.iter().flat_map(|lane| &lane.workers).any(|(_, health)| *health <= Health::Recovering)
     };
     let are_any_up = statuses.values().any(|lanes| reaches_any(lanes));
     let stranded =

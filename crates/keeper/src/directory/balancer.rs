@@ -10,10 +10,15 @@ use twinrun_proto::view::{Change, View};
 use twinrun_proto::{Moment, NodeId, ShardId};
 
 use super::survey::{Survey, Weights};
-use super::{leaders, replicas};
+use super::{Attendance, leaders, replicas};
 
 /// A keeper that has not reported for this long is not counted on.
 const FRESH: Duration = Duration::from_millis(2500);
+/// A new balancer gives no keeper up before it has itself listened for this long. Its own keeper may
+/// have been cut off or paused, and links take some seconds to be made again.
+const FIRST_LISTENS_FOR: Duration = Duration::from_secs(15);
+/// A move is given up once its new keeper has been unfit for this long, as with a full disk.
+const UNFIT_FOR: Duration = Duration::from_secs(5);
 /// A shard is taken to be at least this busy, a second, so that noise moves nothing.
 const IDLE_LOAD: f64 = 1000.0;
 /// Replicas are placed by the median of this many seconds' loads, so that a burst moves no data.
@@ -36,6 +41,9 @@ pub struct Census {
 pub struct Balancer {
     since: Moment,
     planned_at: Moment,
+    /// What was heard before that.
+    earlier: Attendance,
+    unfit_since: BTreeMap<NodeId, Moment>,
     censuses: BTreeMap<NodeId, (Census, Moment)>,
     /// Each shard's load at every turn, oldest first.
     history: BTreeMap<ShardId, VecDeque<u32>>,
@@ -45,8 +53,15 @@ pub struct Balancer {
 
 impl Balancer {
     pub fn new(now: Moment) -> Self {
-        let (censuses, history, uneven_turns) = Default::default();
-        Self { since: now, planned_at: now, censuses, history, uneven_turns }
+        let (censuses, history, uneven_turns, unfit_since) = Default::default();
+        let earlier = Attendance::new(now);
+        Self { since: now, planned_at: now, earlier, unfit_since, censuses, history, uneven_turns }
+    }
+
+    /// Otherwise a dead keeper would keep its shards for as long as the directory kept changing leaders.
+    #[must_use]
+    pub fn after(self, earlier: Attendance) -> Self {
+        Self { earlier, ..self }
     }
 
     /// Whether it has missed its turns, and so cannot tell a silent keeper from its own pause.
@@ -55,6 +70,11 @@ impl Balancer {
     }
 
     pub fn record(&mut self, now: Moment, from: NodeId, census: Census) {
+        if census.is_fit {
+            self.unfit_since.remove(&from);
+        } else {
+            self.unfit_since.entry(from).or_insert(now);
+        }
         self.censuses.insert(from, (census, now));
     }
 
@@ -67,14 +87,22 @@ impl Balancer {
         let holders = view.placement.values().flat_map(|placement| placement.holders());
         // One that an operator drains is given up as soon as it falls silent.
         let is_dead = |node: &NodeId| {
-            silence(node) > if view.draining.contains(node) { FRESH } else { dead_after }
+            let is_long_gone = !self.censuses.contains_key(node)
+                && now - self.since > FIRST_LISTENS_FOR
+                && now - self.earlier.silent_since(*node) > dead_after;
+            is_long_gone
+                || silence(node) > if view.draining.contains(node) { FRESH } else { dead_after }
+        };
+        let has_failed = |node: &NodeId| {
+            silence(node) > FRESH
+                || self.unfit_since.get(node).is_some_and(|it| now - *it > UNFIT_FOR)
         };
         let fresh = self.censuses.iter().filter(|(node, _)| silence(node) < FRESH);
         let mut survey = Survey {
             view,
             placements: view.placement.clone(),
             censuses: fresh.map(|(node, (census, _))| (*node, census)).collect(),
-            silent: holders.clone().filter(|node| silence(node) > FRESH).collect(),
+            failed: holders.clone().filter(has_failed).collect(),
             dead: holders.filter(is_dead).collect(),
         };
         let mut changes = replicas::plan(&mut survey, &self.weights(view, REPLICA_HISTORY));

@@ -116,12 +116,11 @@ impl<'a> Planner<'a> {
         best.map(|(_, best)| best)
     }
 
-    /// Whether a replica that still votes has a keeper to go to that keeps the shard's zones, even if
-    /// that one is busy with another move.
+    /// Whether a replica has a keeper to go to that keeps the shard's zones, even if that one is busy
+    /// with another move.
     fn can_wait_for_its_zone(&self, Move { shard, from, .. }: Move) -> bool {
         let mut moves = self.survey.available().map(|to| Move { shard, from, to });
-        self.survey.votes(from, shard)
-            && moves.any(|it| self.merit(it).zones_gained >= 0 && self.is_apart(it))
+        moves.any(|it| self.merit(it).zones_gained >= 0 && self.is_apart(it))
     }
 
     fn unplanned(&self) -> impl Iterator<Item = (ShardId, &Placement)> {
@@ -147,8 +146,9 @@ impl<'a> Planner<'a> {
             let zones = nodes.into_iter().filter_map(|node| node?.zone.as_ref());
             zones.collect::<BTreeSet<_>>().len() as isize
         };
-        let has_failed =
-            survey.placements[&shard].joining.contains(&from) && survey.silent.contains(&from);
+        let has_failed = survey.placements[&shard].joining.contains(&from)
+            && survey.failed.contains(&from)
+            && !survey.votes(from, shard);
         Merit {
             is_needed: survey.view.draining.contains(&from)
                 || survey.dead.contains(&from)

@@ -19,9 +19,9 @@ pub struct Survey<'a> {
     pub placements: BTreeMap<ShardId, Placement>,
     /// Of the keepers that have reported lately.
     pub censuses: BTreeMap<NodeId, &'a Census>,
-    /// Keepers that have had time to report, and have not.
-    pub silent: BTreeSet<NodeId>,
-    /// Those of them that have been given up.
+    /// Keepers that have had time to report, and have not, or that have been unfit for a while.
+    pub failed: BTreeSet<NodeId>,
+    /// Silent ones that have been given up.
     pub dead: BTreeSet<NodeId>,
 }
 

@@ -7,7 +7,7 @@ use twinrun_proto::{Moment, NodeId, ShardId};
 
 use super::Lane;
 use super::survey::Gathering;
-use crate::directory::{Balancer, Census};
+use crate::directory::{Attendance, Balancer, Census};
 use crate::out::Asker;
 use crate::replica::Replica;
 
@@ -18,11 +18,14 @@ const REPORT_EVERY: Duration = Duration::from_millis(100);
 pub struct Balancing {
     pub next_census: Moment,
     report_at: Moment,
+    /// While this lane has a replica of the directory.
+    attendance: Option<Attendance>,
     balancer: Option<Balancer>,
 }
 
 impl Lane {
     pub(super) fn record_census(&mut self, from: NodeId, census: Census) {
+        self.balancing.attendance.iter_mut().for_each(|it| it.note(self.env.now.moment, from));
         match &mut self.balancing.balancer {
             Some(balancer) => balancer.record(self.env.now.moment, from, census),
             None => {
@@ -44,8 +47,15 @@ impl Lane {
 
         let leads = self.replicas.get(&ShardId::DIRECTORY).is_some_and(|it| it.load().is_some());
         self.balancing.balancer.take_if(|balancer| !leads || balancer.has_lapsed(now));
+        if !self.replicas.contains_key(&ShardId::DIRECTORY) {
+            self.balancing.attendance = None;
+            return;
+        }
+        let Balancing { attendance, balancer, .. } = &mut self.balancing;
+        let attendance = attendance.get_or_insert_with(|| Attendance::new(now));
         if leads {
-            let balancer = self.balancing.balancer.get_or_insert_with(|| Balancer::new(now));
+            let balancer =
+                balancer.get_or_insert_with(|| Balancer::new(now).after(attendance.clone()));
             for change in
                 balancer.plan(now, &self.env.view, self.env.config.tuning.keeper_dead_after)
             {

@@ -122,9 +122,7 @@ impl Lane {
         LaneStatus {
             view_version: env.view.version.min(env.saved_view.version),
             counters: Counters { executions: scheduler.executions(), ..out.counters },
-            shards: counted
-                .map(|replica| replica.status(now, &env.view, env.is_disk_full))
-                .collect(),
+            shards: counted.map(|replica| replica.status(env)).collect(),
             workers: scheduler.health(),
             queues,
             activity: out.meter.read(env.now.moment),

@@ -109,6 +109,9 @@ impl Lane {
             Input::Silent(node) => {
                 self.replicas.values_mut().for_each(|it| it.handle_silence(now.moment, node));
             }
+            Input::Dialled { keeper, has_connected } => {
+                self.out.send(keeper, Peer::Dialled { has_connected });
+            }
             Input::Stalled(span) => self.local.fitness.note_stall(now.moment, span),
             Input::Refused(node) => self.handle_link_lost(node, true),
             Input::Survey(Survey(gathering)) => self.survey(*gathering),
@@ -124,6 +127,7 @@ impl Lane {
         self.set_time(now);
         (self.env.synced, self.env.is_disk_full) =
             (self.local.disk.synced(), self.local.disk.is_full());
+        self.env.is_disk_stuck = self.replicas.values().any(|it| it.finds_disk_stuck(&self.env));
         self.act_on_news();
 
         let mut ended = std::mem::take(&mut self.ended);
@@ -177,7 +181,7 @@ impl Lane {
         self.scheduler.reports().restore(saved);
     }
 
-    /// Whether it can do its work: it knows what it should hold, has room on its disk, and votes in
+    /// Whether it can do its work: it knows what it should hold, is in order, has room on its disk, and votes in
     /// each of its shards that is not moving, all of which serve. A split's child counts only once it
     /// has started.
     pub fn is_ready(&self) -> bool {
@@ -190,6 +194,7 @@ impl Lane {
         env.view_trust.is_trusted()
             && !holdings.lacks_replica()
             && !env.is_disk_full
+            && !self.local.is_out_of_order(env)
             && replicas.iter().all(is_ready)
     }
 
@@ -279,6 +284,9 @@ impl Lane {
                 if let Some((worker, pause)) = sealed.open() {
                     self.scheduler.distrust_sender(self.env.now, worker, pause);
                 }
+            }
+            Peer::Dialled { has_connected } => {
+                self.local.dials.note(self.env.now.moment, has_connected);
             }
             Peer::Census(census) => self.record_census(from, census),
             Peer::ViewSummary(sealed) => {

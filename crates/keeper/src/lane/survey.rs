@@ -23,6 +23,8 @@ pub(super) enum Gathering {
 impl Lane {
     pub(super) fn survey(&mut self, mut gathering: Gathering) {
         match &mut gathering {
+            // The balancer then treats it like any keeper that has fallen silent.
+            Gathering::Census(_) if self.local.is_out_of_order(&self.env) => return,
             Gathering::Census(census) => self.add_to_census(census),
             Gathering::Answers { ask, parts, .. } => parts.push(self.answer_for_lane(ask)),
         }
@@ -33,7 +35,11 @@ impl Lane {
         }
         match gathering {
             Gathering::Census(census) => {
-                out.send_to_leader(ShardId::DIRECTORY, 0, Peer::Census(census));
+                // A follower must know for how long a keeper has been silent, in case it comes to lead.
+                out.send_to_leader(ShardId::DIRECTORY, 0, Peer::Census(census.clone()));
+                if out.knows_leader(ShardId::DIRECTORY) {
+                    out.send_to_leader(ShardId::DIRECTORY, 1, Peer::Census(census));
+                }
             }
             Gathering::Answers { asker, parts, .. } => {
                 out.reply_admin(asker, AdminAnswer::Parts(parts));

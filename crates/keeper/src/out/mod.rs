@@ -277,6 +277,10 @@ impl Out {
         }
     }
 
+    pub fn knows_leader(&self, shard: ShardId) -> bool {
+        self.leaders.of(shard).is_some()
+    }
+
     /// For someone who has wrongly taken this lane for the shard's leader.
     pub fn other_leader(&self, shard: ShardId) -> Option<Leadership> {
         self.leaders.of(shard).filter(|known| known.leader != self.node)

@@ -9,11 +9,11 @@ use twinrun_replication::{Lineage, Membership};
 use twinrun_shard::{Head, ShardState};
 
 use super::messages::Chunk;
-use super::timing::{BREATHER, BUSY_PACE, SESSION_TIMEOUT};
+use super::timing::{BREATHER, BUSY_PACE, QUEUED_AFTER, SESSION_TIMEOUT};
 use crate::env::Env;
 
 /// How many chunks may be on their way, so that a round trip does not set the pace.
-const WINDOW: usize = 8;
+const WIDEST_WINDOW: usize = 8;
 
 /// A store as it was at one moment, in numbered chunks.
 pub struct Export {
@@ -69,8 +69,10 @@ impl Export {
 /// An export to a peer. It sends one chunk a turn at most, which leaves the thread to its requests.
 pub struct Feed {
     export: Export,
-    /// From the chunk that was last pulled.
-    unacknowledged: VecDeque<Chunk>,
+    /// From the chunk that was last pulled, each with when it was read.
+    unacknowledged: VecDeque<(Chunk, Moment)>,
+    /// How many of those may be on their way. All shards share the link, so it narrows when that queues.
+    window: usize,
     pulled: u64,
     /// How many of those have been sent.
     sent: usize,
@@ -85,7 +87,8 @@ impl Feed {
     pub fn new(mut export: Export, scan: u64, now: Moment) -> Self {
         export.last.scan = scan;
         Self {
-            unacknowledged: VecDeque::from([export.last.clone()]),
+            unacknowledged: VecDeque::from([(export.last.clone(), now)]),
+            window: 2,
             pulled: 0,
             sent: 0,
             send_at: now,
@@ -109,15 +112,15 @@ impl Feed {
             let is_busy = std::mem::replace(&mut self.index_at_last_chunk, index) < index;
             self.send_at = env.now.moment
                 + chunk.rows.as_ref().map_or(Duration::ZERO, |rows| pause_after(rows, is_busy));
-            self.unacknowledged.push_back(chunk.clone());
+            self.unacknowledged.push_back((chunk.clone(), env.now.moment));
         }
         self.sent += 1;
-        Ok(Some(self.unacknowledged[self.sent - 1].clone()))
+        Ok(Some(self.unacknowledged[self.sent - 1].0.clone()))
     }
 
     pub fn next_wake(&self) -> Moment {
         let has_more = self.sent < self.unacknowledged.len() || !self.export.is_finished();
-        if has_more && self.sent < WINDOW { self.send_at } else { Moment::NEVER }
+        if has_more && self.sent < self.window { self.send_at } else { Moment::NEVER }
     }
 
     pub fn is_abandoned(&self, now: Moment) -> bool {
@@ -130,7 +133,13 @@ impl Feed {
         let Some(count) = chunk.checked_sub(self.pulled).filter(|count| *count <= held) else {
             return;
         };
-        self.unacknowledged.drain(..count as usize);
+        self.window = match self.unacknowledged.drain(..count as usize).next_back() {
+            Some((_, read_at)) if now - read_at < QUEUED_AFTER => {
+                WIDEST_WINDOW.min(self.window + 1)
+            }
+            Some(_) => self.window.div_ceil(2),
+            None => 1,
+        };
         self.sent = if count == 0 { 0 } else { self.sent.saturating_sub(count as usize) };
         (self.pulled, self.pulled_at) = (chunk, now);
     }

@@ -47,7 +47,7 @@ impl Fitness {
     }
 
     /// What a replica tells its leader, and goes by itself.
-    pub fn health(&self, now: Moment, is_fit: bool, is_copying: bool) -> Health {
+    pub fn health(&self, now: Moment, is_fit: bool) -> Health {
         let fitness = match self.caught_at.is_some_and(|at| now - at < JUST_CAUGHT) {
             true => twinrun_replication::Fitness::Caught,
             false if is_fit => twinrun_replication::Fitness::Fit,
@@ -57,7 +57,8 @@ impl Fitness {
         let stalls = recent.clone().count().try_into().unwrap_or(u8::MAX);
         let stalled = recent.map(|(_, span)| *span).sum();
         let ms = |span: Duration| span.as_millis().try_into().unwrap_or(u16::MAX);
-        Health { fitness, is_copying, sync_ms: ms(self.sync_time()), stalls, stall_ms: ms(stalled) }
+        let (sync_ms, stall_ms) = (ms(self.sync_time()), ms(stalled));
+        Health { fitness, sync_ms, stalls, stall_ms, ..Health::default() }
     }
 
     /// One fault often shows in several places at once, and those count as one offence.

@@ -4,6 +4,8 @@
 //! the rows must add up to the head's sum. A fork has proofs too, so the lineage must be the leader's.
 //! The old store stays until the copy is checked and on disk.
 
+use std::time::Duration;
+
 use rand::Rng;
 use twinrun_proto::disk::{LogId, Row, Store};
 use twinrun_proto::{HistoryId, Moment, NodeId, ShardId};
@@ -13,7 +15,10 @@ use twinrun_shard::{Head, Sum, WARM_KEYS};
 use super::Local;
 use super::messages::{Chunk, Pull, ReplicaMessage};
 use super::send;
-use super::timing::{BREATHER, KEEP_ALIVE, NEXT_SOURCE_AFTER, RESEND_AFTER, SOURCE_TIMEOUT};
+use super::timing::{
+    BREATHER, KEEP_ALIVE, NEXT_SOURCE_AFTER, RESEND_AFTER, RESEND_AT_LATEST, STALLED_AFTER,
+    WAITS_FOR_SOURCE,
+};
 use crate::env::Env;
 use crate::out::Out;
 
@@ -24,6 +29,13 @@ pub struct Import {
     pub began_at: LogId,
     /// How many sources have been given up. It picks the next.
     failures: usize,
+    /// When it last took a chunk, from any source.
+    advanced_at: Moment,
+    /// How long it waits for a chunk before it asks again. Many shards may share one slow link, where
+    /// asking too soon only lengthens the queue.
+    patience: Duration,
+    /// It has run out of patience, and has yet to see whether that was too soon.
+    has_timed_out: bool,
     session: Session,
 }
 
@@ -74,7 +86,16 @@ impl Import {
     pub fn new(local: &mut Local, log: &Log, min_index: u64, start: Moment) -> Self {
         let (shard, min_index) = (log.shard(), min_index.max(log.base().index));
         let session = Session::new(local.rng.random(), start);
-        Self { shard, min_index, began_at: log.last(), failures: 0, session }
+        Self {
+            shard,
+            min_index,
+            began_at: log.last(),
+            failures: 0,
+            advanced_at: start,
+            patience: RESEND_AFTER,
+            has_timed_out: false,
+            session,
+        }
     }
 
     /// A new leader's log may reach further back than that of the leader which called for this copy.
@@ -96,6 +117,11 @@ impl Import {
         chunk: Chunk,
     ) {
         let session = &mut self.session;
+        // A chunk that comes twice, or from a source that was given up, was not lost but late.
+        let is_late = chunk.session != session.id || chunk.number < session.next_chunk;
+        if is_late && std::mem::take(&mut self.has_timed_out) {
+            self.patience = (self.patience * 2).min(RESEND_AT_LATEST);
+        }
         if (chunk.session, chunk.number) != (session.id, session.next_chunk)
             || !session.is_filling()
         {
@@ -122,7 +148,13 @@ impl Import {
             return self.try_other_source(env, local);
         };
         let now = env.now.moment;
+        // A wait that took a repeat may be due to a loss, and says nothing of the link.
+        if now - session.heard < self.patience {
+            let needed = ((now - session.heard) * 2).max(self.patience * 15 / 16);
+            self.patience = needed.clamp(RESEND_AFTER, RESEND_AT_LATEST);
+        }
         (session.next_chunk, session.heard, session.pull_at) = (number + 1, now, now);
+        self.advanced_at = now;
         match (rows, progress) {
             (Some(rows), Progress::Filling(sum)) => {
                 sum.add_rows(&rows);
@@ -177,14 +209,15 @@ impl Import {
                 return None;
             }
         }
-        if now - session.heard.max(env.resumed_at) > SOURCE_TIMEOUT {
+        self.has_timed_out |= now - session.heard >= self.patience;
+        if now - session.heard.max(env.resumed_at) > self.patience * WAITS_FOR_SOURCE {
             self.try_other_source(env, local);
         }
         if now >= self.session.pull_at {
             let next = sources.iter().cycle().nth(self.failures % sources.len().max(1));
             self.session.source = self.session.source.or(next.copied());
             self.pull(env, out, self.session.next_chunk);
-            self.session.pull_at = now + RESEND_AFTER;
+            self.session.pull_at = now + self.patience;
         }
         None
     }
@@ -192,6 +225,17 @@ impl Import {
     /// Whether its store is replacing the old one on disk, which cannot be called off.
     pub fn is_saving(&self) -> bool {
         !self.session.is_filling()
+    }
+
+    pub fn is_stalled(&self, now: Moment) -> bool {
+        now - self.advanced_at > STALLED_AFTER
+    }
+
+    /// Whether it has stalled, and not for want of a source.
+    pub fn finds_disk_stuck(&self, now: Moment) -> bool {
+        let is_congested = |(snapshot, _): &(Snapshot, _)| snapshot.store.is_congested();
+        self.is_stalled(now)
+            && (self.is_saving() || self.session.snapshot.as_ref().is_some_and(is_congested))
     }
 
     pub fn next_wake(&self) -> Moment {

@@ -3,6 +3,7 @@
 use rand_chacha::ChaCha12Rng;
 use twinrun_proto::disk::Disk;
 
+use super::dials::Dials;
 use super::fitness::Fitness;
 use crate::env::Env;
 
@@ -10,11 +11,18 @@ pub struct Local {
     pub disk: Box<dyn Disk>,
     pub rng: ChaCha12Rng,
     pub fitness: Fitness,
+    pub dials: Dials,
 }
 
 impl Local {
     pub fn new(disk: Box<dyn Disk>, rng: ChaCha12Rng) -> Self {
-        Self { disk, rng, fitness: Fitness::default() }
+        Self { disk, rng, fitness: Fitness::default(), dials: Dials::default() }
+    }
+
+    /// Whether the keeper is no more use than a dead one, although it still answers its peers.
+    /// A full disk is left out: the shards that it would shed could fill the others' too.
+    pub fn is_out_of_order(&self, env: &Env) -> bool {
+        env.is_disk_stuck && !env.is_disk_full || self.dials.all_fail(env.now.moment)
     }
 
     /// Whether this lane should lead.
@@ -29,6 +37,7 @@ impl Local {
     pub fn may_hold_shards(&self, env: &Env) -> bool {
         self.fitness.is_fit(env.now.moment)
             && !env.is_disk_full
+            && !self.is_out_of_order(env)
             && !env.view.draining.contains(&env.config.node)
             && !env.clock_is_wrong
             && !env.config.forked.is_outvoted(env.now.moment)

@@ -4,6 +4,7 @@
 //! The log and the store fail apart. A replica whose store is wrong, or too far behind, copies
 //! another, and meanwhile goes on voting and keeping its log.
 
+mod dials;
 mod discharge;
 mod export;
 mod fitness;
@@ -26,7 +27,7 @@ use twinrun_proto::stream::Epoch;
 use twinrun_proto::view::Placement;
 use twinrun_proto::{Moment, NodeId, Seal, ShardId, limits};
 use twinrun_replication::{
-    Action, Checkpoint, Host, Lineage, Log, Membership, Reader, Replicator, entry,
+    Action, Checkpoint, Health, Host, Lineage, Log, Membership, Reader, Replicator, entry,
 };
 use twinrun_scheduler::Scheduler;
 use twinrun_shard::entry::Entry;
@@ -38,7 +39,7 @@ use self::export::Feed;
 use self::import::{Import, Snapshot};
 pub use self::local::Local;
 pub use self::messages::ReplicaMessage;
-use self::timing::{CURED_AFTER, REBUILD};
+use self::timing::{CURED_AFTER, REBUILD, STUCK_AFTER};
 use self::upkeep::Upkeep;
 use crate::env::Env;
 use crate::leader::{Leader, Proofs};
@@ -210,6 +211,13 @@ impl Replica {
         };
         let leader = self.leader.as_ref().map_or(Moment::NEVER, |leader| leader.next_wake(env));
         own.min(leader).min(self.replicator.next_wake(self.host(env, local).health))
+    }
+
+    /// Whether it has waited for its disk for longer than a working one takes.
+    pub fn finds_disk_stuck(&self, env: &Env) -> bool {
+        let oldest = self.unsynced.iter().find(|(ticket, _)| *ticket > env.synced);
+        oldest.is_some_and(|(_, since)| env.now.moment - *since > STUCK_AFTER)
+            || self.import.as_ref().is_some_and(|import| import.finds_disk_stuck(env.now.moment))
     }
 
     /// A copy of the store as it is now, if this replica leads and takes requests.
@@ -513,9 +521,15 @@ impl Replica {
     }
 
     fn host(&self, env: &Env, local: &Local) -> Host {
-        let health = local.fitness.health(env.now.moment, local.is_fit(env), !self.can_apply());
+        let now = env.now.moment;
+        let is_stalled = |import: &Import| env.is_disk_full || import.is_stalled(now);
+        let health = Health {
+            is_copying: !self.can_apply(),
+            is_stuck: env.is_disk_stuck || self.import.as_ref().is_some_and(is_stalled),
+            ..local.fitness.health(now, local.is_fit(env))
+        };
         let doubts_placement = !env.view_trust.is_trusted();
-        Host { now: env.now.moment, resumed_at: env.resumed_at, health, doubts_placement }
+        Host { now, resumed_at: env.resumed_at, health, doubts_placement }
     }
 
     fn is_copying(&self) -> bool {

@@ -6,6 +6,7 @@ use twinrun_proto::{Moment, NodeId};
 use twinrun_replication::{Fork, Standing};
 
 use super::Replica;
+use crate::env::Env;
 
 impl Replica {
     pub fn is_leader(&self) -> bool {
@@ -83,9 +84,13 @@ impl Replica {
         Ok(())
     }
 
-    pub fn status(&self, now: Moment, view: &View, is_disk_full: bool) -> ShardStatus {
-        let waits_for_room = is_disk_full && self.leader.is_none();
-        let cause = waits_for_room.then(|| "waiting for room on its disk".into());
+    pub fn status(&self, env: &Env) -> ShardStatus {
+        let (now, view) = (env.now.moment, &*env.view);
+        let cause = match (env.is_disk_full, env.is_disk_stuck) {
+            (true, _) => self.leader.is_none().then(|| "waiting for room on its disk".into()),
+            (false, true) => Some("waiting for its disk, which does not finish writes".into()),
+            (false, false) => None,
+        };
         let cause = cause.or_else(|| self.waits_for_fork(now, view));
         let role = match cause.or_else(|| self.waits_for(now, view)) {
             Some(cause) => ReplicaRole::Recovering(cause),

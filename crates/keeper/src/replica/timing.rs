@@ -14,10 +14,19 @@ pub const REBUILD: Backoff = Backoff::new(ms(10), ms(5000));
 /// A store that has lasted this long was a cure, and the next rebuild starts at once.
 pub const CURED_AFTER: Duration = ms(10_000);
 
-/// A request for a chunk that gets no answer is repeated after this long.
+/// A disk is stuck if a write to the log has waited this long. A busy one can take a second or two.
+pub const STUCK_AFTER: Duration = ms(3000);
+/// A copy has stalled if it has taken no chunk for this long. Saving a large one takes many seconds.
+pub const STALLED_AFTER: Duration = ms(60_000);
+
+/// A request for a chunk that gets no answer is repeated after this long, or on a slow link after
+/// as much as the second. That is well within the time for which a source keeps a session.
 pub const RESEND_AFTER: Duration = ms(200);
-/// A source that is silent for this long is given up for another.
-pub const SOURCE_TIMEOUT: Duration = ms(1000);
+pub const RESEND_AT_LATEST: Duration = ms(5000);
+/// A source that is silent for so many of those waits is given up for another.
+pub const WAITS_FOR_SOURCE: u32 = 5;
+/// A chunk that is acknowledged later than this has stood in a queue, so fewer are sent ahead.
+pub const QUEUED_AFTER: Duration = ms(100);
 /// The pause when the source has no rows at hand, or the receiver's disk is behind.
 pub const BREATHER: Duration = ms(2);
 /// The pause before another source is tried, so that peers with no snapshot are not flooded.

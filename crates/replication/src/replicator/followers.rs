@@ -51,7 +51,7 @@ pub struct FollowerWatch {
     applied: u64,
     /// An index that it has yet to sync, and since when the leader has had that entry.
     awaited: Option<(u64, Moment)>,
-    /// Its durable index, and when that last rose or it said that it was copying a snapshot.
+    /// Its durable index, and when that last rose or it said that its copy of a snapshot went on.
     advanced: (u64, Moment),
     /// It has been sent entries since the last heartbeat was due, and so needs none.
     pub was_sent_entries: bool,
@@ -91,7 +91,7 @@ impl FollowerWatch {
         }
         (self.applied, self.health) = (applied, health);
         self.awaited.take_if(|(index, _)| *index <= durable);
-        if durable != self.advanced.0 || health.is_copying {
+        if durable != self.advanced.0 || health.is_copying && !health.is_stuck {
             self.advanced = (durable, now);
         }
     }
@@ -123,6 +123,7 @@ impl FollowerWatch {
         let done = progress.durable.min(self.applied);
         let is_level = is_responsive
             && !self.health.is_copying
+            && !self.health.is_stuck
             && done >= log.base().index.max(1)
             && log.bytes_between(done, log.committed().index) <= LAG_BYTES
             && self.awaited.is_none_or(|(_, since)| now - since < LEVEL_WITHIN);
@@ -147,7 +148,17 @@ pub(super) mod tests {
     use super::*;
     use crate::membership::tests::replica;
 
+    #[test]
+    fn the_log_is_kept_for_a_copy_only_while_that_goes_on() {
+        for is_stuck in [false, true] {
+            let (mut watch, end) = (FollowerWatch::new(Moment(0)), Moment(0) + LAGGARD_PATIENCE);
+            watch.note_ack(end, 0, 0, Health { is_copying: true, is_stuck, ..Health::default() });
+            assert_eq!(watch.needs_log_after(end).is_none(), is_stuck);
+        }
+    }
+
     /// `"b1"` is well, `"b1-"` is behind, `"b1?"` has just fallen silent and `"b1!"` long ago.
+    /// `"b1#"` answers, and is stuck.
     pub fn sightings(names: &str) -> Vec<Sighting> {
         let sight = |name: &str| {
             let (id, state) = (replica(&name[..2]), &name[2..]);
@@ -159,10 +170,10 @@ pub(super) mod tests {
                     "!" => 5000,
                     _ => 0,
                 }),
-                is_responsive: matches!(state, "" | "-"),
+                is_responsive: matches!(state, "" | "-" | "#"),
                 is_level: state.is_empty(),
                 has_whole_log: state.is_empty(),
-                health: Health::default(),
+                health: Health { is_stuck: state == "#", ..Health::default() },
                 fit_for: Duration::from_secs(60),
             }
         };

@@ -94,7 +94,11 @@ impl Survey<'_> {
     }
 
     fn demotion(&self) -> Option<Change> {
-        let is_gone = |voter| !self.is(voter, |it| it.silence < DEMOTE_AFTER);
+        // One that cannot store a term would stop the shard at the next restart of another.
+        let works = |it: &Sighting| {
+            it.silence < DEMOTE_AFTER && (!it.health.is_stuck || it.node == self.me.node)
+        };
+        let is_gone = |voter| !self.is(voter, works);
         let is_leaving = |voter| {
             voter != self.me && !self.is_wanted(voter) && self.successor(Some(voter)).is_some()
         };
@@ -104,7 +108,10 @@ impl Survey<'_> {
         let leaver = self.sightings.iter().find(|it| it.node == voter.node && !is_gone(voter));
         let can_work = |it: &Sighting| {
             let keeps_up = |leaver: &Sighting| it.is_level && !it.health.holds_up(leaver.health);
-            it.is_responsive && !it.health.is_copying && leaver.is_none_or(keeps_up)
+            it.is_responsive
+                && !it.health.is_copying
+                && !it.health.is_stuck
+                && leaver.is_none_or(keeps_up)
         };
         let mut rest = self.current.voters().filter(|other| *other != voter);
         rest.all(|other| self.is(other, can_work))
@@ -156,6 +163,9 @@ mod tests {
             ("a1 b1 c1", "a1 b1 c1", "a1 b1 c1?", None),
             ("a1 b1 c1", "a1 b1 c1", "a1 b1 c1!", demote("c1", None)),
             ("a1 b1 c1", "a1 b1 c1", "a1 b1? c1!", None),
+            ("a1 b1 c1", "a1 b1 c1", "a1 b1 c1#", demote("c1", None)),
+            ("a1 b1 c1", "a1 b1 c1", "a1 b1# c1#", None),
+            ("a1 b1 c1", "a1 b1 c1", "a1# b1 c1", None),
             ("a1 b1 c1", "a1 b1 c1", "a1 b1 c2-", demote("c1", None)),
             ("a1 b1 c1", "a1 b1 c1", "a1 b1 c2", demote("c1", Some("c2"))),
             ("a1 b1 c1", "a1 b1 d1", "a1 b1 c1 d1-", None),

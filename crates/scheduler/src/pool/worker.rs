@@ -309,7 +309,9 @@ impl Worker {
         let behind = self.lapse.as_ref().map_or(self.rest_until - now, |lapse| now - lapse.since);
         if self.is_down(now) {
             Health::Down
-        } else if self.is_out(now) || behind.max(self.silence(now)) > SLOW_AFTER {
+        } else if self.is_out(now) {
+            Health::Recovering
+        } else if behind.max(self.silence(now)) > SLOW_AFTER {
             Health::Slow
         } else {
             Health::Up

@@ -124,7 +124,7 @@ fn a_skewed_worker_is_left_out_and_costs_no_retry() {
     rig.load(MIX, ms(200));
     rig.assert_all_committed();
     assert!(!rig.scheduler.clock_is_wrong());
-    assert_eq!((rig.health(5), rig.divergences()), (Health::Slow, 0));
+    assert_eq!((rig.health(5), rig.divergences()), (Health::Recovering, 0));
     assert!(rig.longest_wait() < ms(10));
 }
 

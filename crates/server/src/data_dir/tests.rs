@@ -50,3 +50,25 @@ fn no_damage_makes_a_folder_forget_its_history() {
         }
     }
 }
+
+#[test]
+fn shards_are_set_aside_only_once_no_file_says_whose_they_are() {
+    let folder = tempfile::tempdir().unwrap();
+    let (dir, ours) = (DataDir::at(folder.path()), keeper("a", "keeper-0"));
+    dir.enter(&ours, &view(7)).unwrap();
+    for name in ["log", "stores"] {
+        fs::create_dir(folder.path().join(name)).unwrap();
+        fs::write(folder.path().join(name).join("rows"), name).unwrap();
+    }
+    let entries = || fs::read_dir(folder.path()).unwrap().map(|it| it.unwrap().path());
+    for file in entries().filter(|path| path.is_file()).collect::<Vec<_>>() {
+        dir.set_unowned_shards_aside().unwrap();
+        assert_eq!(dir.past(&ours, &config()).unwrap().history(), Some(HistoryId(7)));
+        fs::remove_file(file).unwrap();
+    }
+    dir.set_unowned_shards_aside().unwrap();
+    assert_eq!(dir.past(&ours, &config()).unwrap(), Past::Nothing);
+    let [aside] = entries().collect::<Vec<_>>().try_into().unwrap();
+    assert_eq!(fs::read_to_string(aside.join("stores/rows")).unwrap(), "stores");
+    assert_eq!(fs::read_to_string(aside.join("log/rows")).unwrap(), "log");
+}

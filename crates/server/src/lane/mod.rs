@@ -131,8 +131,12 @@ impl Lanes {
 
     /// Offers the directory a change, once, over the links between keepers.
     pub fn suggest(&self, change: Change) {
+        self.tell_one(Input::Suggest(Box::new(change)));
+    }
+
+    pub fn tell_one(&self, input: Input) {
         let mut delivery = self.0.inboxes.delivery();
-        delivery.add(0..1, Input::Suggest(Box::new(change)));
+        delivery.add(0..1, input);
         delivery.post();
         delivery.wake();
     }

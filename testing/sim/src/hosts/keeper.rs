@@ -153,6 +153,10 @@ impl Keeper {
                 inputs.extend(world.listen(speaker, self.host));
                 all
             }
+            Mail::Chore(Chore::Dial(peer)) => {
+                inputs.push(world.dial(self.host, peer));
+                own
+            }
             Mail::Chore(Chore::Stalled(span)) => {
                 inputs.push(Input::Stalled(span));
                 all

@@ -17,6 +17,8 @@ pub(crate) use worker::Worker;
 pub(crate) enum Chore {
     /// A keeper checks whether this one has stayed silent.
     Listen(crate::Host),
+    /// A keeper dials this one as a caller would.
+    Dial(crate::Host),
     Stalled(std::time::Duration),
     /// A keeper's log is durable up to this ticket.
     Synced(u64),

@@ -1,18 +1,16 @@
 //! Each test asserts a promise that the system breaks today, and is expected to fail at that
 //! assertion. The README lists them as known issues.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use twinrun_check::{Answer, Operation};
 use twinrun_proto::view::ServicePolicy;
-use twinrun_proto::{NodeId, ShardId};
 use twinrun_sim::{Cluster, Plan, Services};
 
-use crate::{SECOND, balance, deposit, slow_disk};
+use crate::{SECOND, balance, deposit};
 
 /// Nothing splits, and ann holds 1,000.
-fn funded(adjust: impl FnOnce(&mut Plan)) -> Cluster {
+pub fn funded(adjust: impl FnOnce(&mut Plan)) -> Cluster {
     let mut plan = Plan::calm(0);
     plan.tuning.split.rate_with_idle_keepers = f64::INFINITY;
     adjust(&mut plan);
@@ -22,26 +20,13 @@ fn funded(adjust: impl FnOnce(&mut Plan)) -> Cluster {
     cluster
 }
 
-fn fund(cluster: &mut Cluster, count: usize) -> Vec<String> {
+pub fn fund(cluster: &mut Cluster, count: usize) -> Vec<String> {
     let accounts: Vec<_> = (0..count).map(|nth| format!("payer{nth}")).collect();
     for account in &accounts {
         cluster.invoke(account, Operation::Deposit { amount: 100 });
         cluster.await_calls();
     }
     accounts
-}
-
-#[test]
-#[should_panic(expected = "it passes for ready")]
-fn a_keeper_whose_disk_has_hung_is_not_ready() {
-    let mut cluster = funded(|_| {});
-    let hung = cluster.keepers()[2];
-    cluster.inject(hung, slow_disk(600_000));
-    for nth in 1..=20 {
-        assert_eq!(deposit(&mut cluster, 1), Some(1000 + nth));
-        cluster.run_for(SECOND);
-    }
-    assert!(!cluster.is_ready(hung), "it passes for ready");
 }
 
 #[test]
@@ -77,27 +62,6 @@ fn payouts_to_a_limited_bank_go_round_a_broken_link() {
         let are_sent = |it: &Cluster| it.bank_requests() == payers.len();
         assert!(cluster.run_until(20 * SECOND, are_sent), "payouts wait behind {pair:?}");
     }
-}
-
-#[test]
-#[should_panic(expected = "it is never called off")]
-fn a_move_to_a_keeper_whose_disk_fills_goes_to_another() {
-    let mut cluster = funded(|plan| (plan.keepers, plan.tuning.chunk_bytes) = (5, 1));
-    fund(&mut cluster, 50);
-    let placement = |it: &Cluster| {
-        it.views().max_by_key(|view| view.version).unwrap().placement[&ShardId(0)].clone()
-    };
-    let keepers = cluster.keepers();
-    let node = |nth: usize| NodeId::of(&format!("keeper-{nth}"));
-    let leaver = (0..5).find(|nth| placement(&cluster).is_held_by(node(*nth))).unwrap();
-    cluster.kill(keepers[leaver]);
-    cluster.run_for(3 * SECOND);
-    cluster.evacuate(keepers[leaver], true);
-    assert!(cluster.run_until(10 * SECOND, |it| placement(it).is_moving()));
-    let joiner = (0..5).find(|nth| placement(&cluster).joining.contains(&node(*nth))).unwrap();
-    cluster.set_disk_full(keepers[joiner], true);
-    let has_ended = |it: &Cluster| !placement(it).is_held_by(node(leaver));
-    assert!(cluster.run_until(60 * SECOND, has_ended), "it is never called off");
 }
 
 #[test]
@@ -153,23 +117,4 @@ fn a_bank_that_stalls_gets_no_more_than_its_limit_of_open_requests() {
     }
     cluster.run_for(130 * SECOND);
     assert_eq!(cluster.bank_requests(), 2, "too many are open at the bank");
-}
-
-#[test]
-#[should_panic(expected = "two replicas in one zone")]
-fn draining_a_dead_keeper_keeps_every_shard_in_three_zones() {
-    let mut cluster = funded(|plan| (plan.keepers, plan.zones, plan.shape.shards) = (6, 3, 18));
-    cluster.run_for(10 * SECOND);
-    let dead = cluster.keepers()[0];
-    cluster.kill(dead);
-    cluster.run_for(3 * SECOND);
-    cluster.evacuate(dead, true);
-    cluster.run_until(60 * SECOND, |it| {
-        let view = it.views().max_by_key(|view| view.version).unwrap();
-        for placement in view.placement.values() {
-            let zones = BTreeSet::from(placement.replicas.map(|it| &view.nodes[&it].zone));
-            assert_eq!(zones.len(), 3, "a shard has two replicas in one zone");
-        }
-        view.placement.values().all(|it| !it.is_held_by(NodeId::of("keeper-0")))
-    });
 }

@@ -19,6 +19,7 @@ mod snapshots;
 mod splits;
 mod storms;
 mod stragglers;
+mod unfit_keepers;
 mod upgrades;
 mod views;
 mod workers;
