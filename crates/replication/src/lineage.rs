@@ -32,10 +32,6 @@ pub(crate) struct Generation {
 }
 
 impl Generation {
-    pub fn name(&self) -> Seal {
-        self.seal + Seal(self.begins.term)
-    }
-
     /// Whether nothing can have committed in its term, and no keeper was done without.
     pub fn came_to_nothing(&self) -> bool {
         !self.is_established && !self.begins.term.is_multiple_of(TERMS_PER_RECOVERY)
@@ -122,7 +118,7 @@ impl Lineage {
 
     /// Names the last generation. Two logs with the same one have not forked.
     pub fn tip(&self) -> Seal {
-        self.generations.last().map_or(Seal::default(), Generation::name)
+        self.generations.last().map_or(Seal::default(), |it| it.seal + Seal(it.begins.term))
     }
 
     /// Of the last generation, established or not.

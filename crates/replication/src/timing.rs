@@ -65,7 +65,7 @@ pub const VACANT_AFTER: Duration = ms(5000);
 pub const FORK_HEARD_WITHIN: Duration = ms(2000);
 /// A replica waits this long for a second peer to show an election, or for a leader that lacks it. A
 /// shard whose leader has just failed elects another sooner.
-pub const WITNESS_PATIENCE: Duration = ms(2000);
+pub const WITNESS_PATIENCE: Duration = ms(1000);
 /// That wait starts again after so long a gap. A candidate that keeps failing asks more often.
 pub const INQUIRY_LAPSES: Duration = ms(10_000);
 

@@ -36,6 +36,10 @@ impl Forks {
             _ => return true,
         };
         let Some(election) = election.filter(|it| self.ours.lacks(it)) else { return true };
+        // Whoever has that one has this one before it.
+        if self.believed.as_ref().is_some_and(|it| it.begins >= election.begins && theirs.has(it)) {
+            return true;
+        }
         let me = consensus.me();
         let had_part = || {
             let first = shown.iter().find(|it| entry::id(&it.first) == election.begins);
@@ -49,12 +53,10 @@ impl Forks {
         let members = consensus.log().membership();
         let may_be_faulty = !members.is_some_and(|members| members.is_elector(me))
             || self.has_heard_all_electors(now, consensus);
-        let is_believed = self.believed == Some(election.name())
-            || had_part()
-            || lineages.any(|it| it.has(election))
-            || is_stranded && may_be_faulty;
+        let is_believed =
+            had_part() || lineages.any(|it| it.has(election)) || is_stranded && may_be_faulty;
         if is_believed {
-            self.believed = Some(election.name());
+            self.believed = Some(election.clone());
         }
         is_believed
     }

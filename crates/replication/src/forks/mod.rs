@@ -15,6 +15,7 @@ use twinrun_proto::{Moment, NodeId, Seal};
 pub use self::landmarks::Landmarks;
 use self::witnesses::Witnesses;
 use crate::consensus::Consensus;
+use crate::lineage::Generation;
 use crate::membership::QUORUM;
 use crate::message::{Body, Descent, Message};
 use crate::timing::FORK_HEARD_WITHIN;
@@ -67,7 +68,7 @@ pub struct Forks {
     /// Two peers have shown that an operator gave up this log's commits, in this many recoveries.
     superseded_by: u64,
     /// The election that was last found to be real. The log may take long to reach it.
-    believed: Option<Seal>,
+    believed: Option<Generation>,
 }
 
 impl Forks {

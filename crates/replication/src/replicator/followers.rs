@@ -13,6 +13,8 @@ use crate::timing::{DEMOTE_AFTER, LAGGARD_PATIENCE, LEVEL_WITHIN, QUIET_BEAT, SU
 
 /// A follower that has more than this left to write or to apply is behind.
 const LAG_BYTES: u64 = 1 << 20;
+/// No more log is kept for a follower that is stuck. It may stay so until the leader's disk is full.
+const KEPT_FOR_STUCK_BYTES: u64 = 32 << 20;
 
 /// A replica at one moment, for the choice of a successor or of the next change of membership.
 #[derive(Clone, Copy, Debug)]
@@ -51,7 +53,7 @@ pub struct FollowerWatch {
     applied: u64,
     /// An index that it has yet to sync, and since when the leader has had that entry.
     awaited: Option<(u64, Moment)>,
-    /// Its durable index, and when that last rose or it said that its copy of a snapshot went on.
+    /// Its durable index, and when that last rose or it said that it was copying a snapshot.
     advanced: (u64, Moment),
     /// It has been sent entries since the last heartbeat was due, and so needs none.
     pub was_sent_entries: bool,
@@ -91,17 +93,19 @@ impl FollowerWatch {
         }
         (self.applied, self.health) = (applied, health);
         self.awaited.take_if(|(index, _)| *index <= durable);
-        if durable != self.advanced.0 || health.is_copying && !health.is_stuck {
+        if durable != self.advanced.0 || health.is_copying {
             self.advanced = (durable, now);
         }
     }
 
     /// The index after which the leader should keep its log for this follower, if there is one.
-    pub fn needs_log_after(&self, now: Moment) -> Option<u64> {
+    /// `bytes_after` gives how much of the log follows an index.
+    pub fn needs_log_after(&self, now: Moment, bytes_after: impl Fn(u64) -> u64) -> Option<u64> {
         let (durable, advanced_at) = self.advanced;
         let is_catching_up =
             now - advanced_at < LAGGARD_PATIENCE && now - self.heard < DEMOTE_AFTER;
-        is_catching_up.then_some(durable)
+        let is_too_dear = self.health.is_stuck && bytes_after(durable) > KEPT_FOR_STUCK_BYTES;
+        (is_catching_up && !is_too_dear).then_some(durable)
     }
 
     /// A silence of up to `patience` is normal.
@@ -149,11 +153,13 @@ pub(super) mod tests {
     use crate::membership::tests::replica;
 
     #[test]
-    fn the_log_is_kept_for_a_copy_only_while_that_goes_on() {
-        for is_stuck in [false, true] {
-            let (mut watch, end) = (FollowerWatch::new(Moment(0)), Moment(0) + LAGGARD_PATIENCE);
-            watch.note_ack(end, 0, 0, Health { is_copying: true, is_stuck, ..Health::default() });
-            assert_eq!(watch.needs_log_after(end).is_none(), is_stuck);
+    fn only_so_much_log_is_kept_for_a_copy_that_is_stuck() {
+        for (is_stuck, bytes, is_kept) in
+            [(false, 1 << 30, true), (true, 1 << 20, true), (true, 1 << 30, false)]
+        {
+            let (mut watch, now) = (FollowerWatch::new(Moment(0)), Moment(0) + LAGGARD_PATIENCE);
+            watch.note_ack(now, 0, 0, Health { is_copying: true, is_stuck, ..Health::default() });
+            assert_eq!(watch.needs_log_after(now, |_| bytes).is_some(), is_kept);
         }
     }
 

@@ -18,7 +18,7 @@ use crate::log::Reader;
 use crate::membership::ReplicaId;
 use crate::message::{Body, Fitness, Rider};
 use crate::timing::{BUSY_BEAT, BUSY_PATIENCE, HANDOVER_TIMEOUT, QUIET_AFTER, QUIET_BEAT};
-use crate::{Membership, entry};
+use crate::{Log, Membership, entry};
 
 /// Why a leader cannot go on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -134,8 +134,10 @@ impl Leading {
     }
 
     /// The index after which the log is still needed by followers that are catching up.
-    pub fn needs_log_after(&self, now: Moment) -> Option<u64> {
-        self.followers.values().filter_map(|watch| watch.needs_log_after(now)).min()
+    pub fn needs_log_after(&self, now: Moment, log: &Log) -> Option<u64> {
+        let bytes_after =
+            |index: u64| log.bytes_between(index.max(log.base().index), log.last().index);
+        self.followers.values().filter_map(|watch| watch.needs_log_after(now, bytes_after)).min()
     }
 
     /// Changes the membership or begins a hand-over, if either is called for.

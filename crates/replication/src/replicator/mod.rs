@@ -416,7 +416,7 @@ impl Replicator {
     /// `has_room`, whatever a follower that is catching up still needs.
     pub fn compact(&mut self, now: Moment, index: u64, retained: u64, has_room: bool) {
         let leading = self.leading.as_ref().filter(|_| has_room);
-        let needed = leading.and_then(|it| it.needs_log_after(now)).unwrap_or(index);
+        let needed = leading.and_then(|it| it.needs_log_after(now, self.log())).unwrap_or(index);
         self.forks.follow(self.consensus.log());
         self.consensus.log_mut().compact(index.min(needed), retained);
     }
