@@ -6,7 +6,7 @@
 
 **Cause.** A keeper takes one move at a time. While the other keeper of the zone was busy, a move that a drain needed went to any keeper.
 
-**Fix.** A replica that still votes waits for a keeper that keeps its shard's zones. One that no longer votes goes to any keeper as before, since its shard has only two.
+**Fix.** A replica that still votes waits for a keeper that keeps its shard's zones. One that no longer votes went to any keeper as before, [until that was fixed too](bug-dead-keepers-shards.md).
 
 **Cost.** A drain in a zone with one other keeper copies one shard at a time.
 

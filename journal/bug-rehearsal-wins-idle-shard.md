@@ -17,9 +17,9 @@ That rule is from the work that was set aside, `8e97e64`, whose `journal/witness
 | An election that came to nothing was allowed to win unwitnessed, as a power cut alone leaves one on a single disk. An early copy of a rehearsal's disk so gave its election to a sound log, which then was a witness for the late copy. | The replica drops that election once every other elector has voted in a later term without it. Nobody can have committed under it, or can any longer. | Asking the witness to show the election as established: a power cut just after the first promotion leaves the same disks. Sending the entry only together with the next: a torn write parts them. |
 | A rehearsal's process that still runs has been witnessed by its own peers, and could win with two sound voters. | Two voters that both lack the last election never count, as in release 0.3. | |
 
-One case stays open, as it was in release 0.3: a rehearsal that is still running when its network is joined to production's. Its leader needs no election, and to a follower it looks like the
+One case stayed open, as it was in release 0.3: a rehearsal that is still running when its network is joined to production's. Its leader needs no election, and to a follower it looks like the
 real leader seen from an old disk. With two voters, a candidate of that rehearsal looks like a sound one too. A follower would have to ask a third keeper before it took an election that it does not know.
-`a_rehearsals_leader_that_still_runs` shows it, and is expected to fail.
+It [now does](bug-running-rehearsal-wins-idle-shard.md).
 
 No message says to empty a disk any more. They say to set it aside, as the operator may choose the wrong one.
 

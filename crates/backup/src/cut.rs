@@ -11,6 +11,7 @@
 use twinrun_keeper::image::first_position;
 use twinrun_proto::ShardId;
 use twinrun_proto::positions::Positions;
+use twinrun_proto::slots::{SlotMap, Split};
 use twinrun_proto::stream::Epoch;
 
 use crate::survey::{Received, Survey};
@@ -47,6 +48,18 @@ impl Cut {
             }
         }
         Ok(Self(surveys))
+    }
+
+    /// Fails if a shard is in a handover that neither these slots nor this split account for. A view
+    /// that is older than the cut can lack one whose child is a spare, and so is in the cut all the same.
+    pub fn check_handovers(
+        &self,
+        slots: &SlotMap,
+        split: Option<Split>,
+    ) -> Result<(), Inconsistent> {
+        let mut handovers = self.0.iter().filter_map(|survey| survey.handover);
+        let unknown = handovers.find(|it| Some(*it) != split && it.child >= slots.next_shard());
+        unknown.map_or(Ok(()), |it| Err(Inconsistent::Split(it.parent)))
     }
 
     pub fn surveys(&self) -> &[Survey] {
@@ -112,7 +125,6 @@ fn check_pair(sender: &Survey, receiver: &Survey) -> Result<(), Inconsistent> {
 #[cfg(test)]
 mod tests {
     use twinrun_keeper::image::Head;
-    use twinrun_proto::slots::SlotMap;
 
     use super::*;
     use crate::survey::Sent;
@@ -143,6 +155,17 @@ mod tests {
             assert_eq!(cut(old, 258, &[255, 256, 257]).unwrap().sends_in_flight(), 2);
         }
         assert_eq!(cut(true, 256, &[7]).unwrap().sends_in_flight(), 1);
+    }
+
+    #[test]
+    fn a_handover_that_the_view_lacks_is_found() {
+        let (mut cut, slots) = (cut(false, 256, &[]).unwrap(), SlotMap::unsplit(1));
+        let split = Split { parent: FROM, child: TO, offset: 7 };
+        cut.0[0].handover = Some(split);
+        assert_eq!(cut.check_handovers(&slots, Some(split)), Ok(()));
+        for known in [None, Some(Split { offset: 8, ..split })] {
+            assert_eq!(cut.check_handovers(&slots, known), Err(Inconsistent::Split(FROM)));
+        }
     }
 
     #[test]

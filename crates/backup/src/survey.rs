@@ -32,6 +32,8 @@ pub struct Survey {
     pub owned: Option<SlotRange>,
     /// The child of its latest split, unless that is over.
     pub child: Option<ShardId>,
+    /// That split, if its handover has begun and not ended.
+    pub handover: Option<Split>,
     /// What it holds if the cut lies before the handover of a split that is under way, and if after.
     /// The row that tells which may come last.
     pub sides: [Holdings; 2],
@@ -124,6 +126,7 @@ impl Survey {
             policies: None,
             owned,
             child,
+            handover: None,
             sides,
         }
     }
@@ -161,7 +164,11 @@ impl Survey {
                 Content::Id(id) => self.declined.extend(id.as_send_to(self.shard)),
                 Content::Policies(policies) => self.policies = Some(policies),
                 Content::Owned(slots) => self.owned = slots,
-                Content::Splitting { child } => self.child = Some(child),
+                Content::Splitting { child, handover } => {
+                    self.child = Some(child);
+                    self.handover =
+                        handover.map(|offset| Split { parent: self.shard, child, offset });
+                }
                 Content::Outbound { to, next } => self.sent.entry(to).or_default().next = next,
                 Content::Batch(Unacknowledged { batch, .. }) => {
                     self.sent.entry(batch.stream.to).or_default().add(&batch)?

@@ -97,6 +97,7 @@ async fn attempt(source: &Source, dir: &Path) -> anyhow::Result<Backup> {
         copied.with_context(|| format!("cannot copy shard {} from {keeper}", part.shard))
     };
     let cut = Cut::check(try_join_all(parts.iter().map(copy)).await?)?;
+    cut.check_handovers(&view.slots, split)?;
     // The view may be of any age, but every shard has logged each change that was confirmed.
     let logged = cut.surveys().iter().filter_map(|survey| survey.policies.as_ref());
     let Policies { services, paused_handlers, .. } =

@@ -10,7 +10,7 @@ use twinrun_proto::request::Record;
 use twinrun_proto::slots::SlotRange;
 use twinrun_proto::version::Version;
 use twinrun_proto::{Entity, InvocationId, ShardId, Timestamp, codec};
-use twinrun_shard::split::{Layout, LayoutKey, Splitting, SplittingKey};
+use twinrun_shard::split::{Layout, LayoutKey, Phase, Splitting, SplittingKey};
 
 use twinrun_shard::entry::{Entry, Item};
 pub use twinrun_shard::migration::convert;
@@ -53,6 +53,8 @@ pub enum Content {
     Owned(Option<SlotRange>),
     Splitting {
         child: ShardId,
+        /// The first slot that moves, while a handover is under way.
+        handover: Option<u16>,
     },
     Policies(Policies),
     /// A row that no other shard's depend on, and that is not exported.
@@ -98,7 +100,12 @@ impl Content {
             EffectKey::PREFIX => Self::Effect(codec::decode(value)?),
             LayoutKey::PREFIX => Self::Owned(codec::decode::<Layout>(value)?.owned),
             SplittingKey::PREFIX => {
-                Self::Splitting { child: codec::decode::<Splitting>(value)?.child }
+                let Splitting { child, moving, phase } = codec::decode(value)?;
+                let is_under_way = matches!(
+                    phase,
+                    Phase::Rerouting { .. } | Phase::Draining { .. } | Phase::Adopting { .. }
+                );
+                Self::Splitting { child, handover: is_under_way.then_some(moving.first) }
             }
             PoliciesKey::PREFIX => Self::Policies(codec::decode(value)?),
             _ => Self::Other,

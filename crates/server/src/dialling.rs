@@ -6,8 +6,8 @@ use rand::seq::IteratorRandom;
 use tokio::time::sleep;
 use twinrun_keeper::Input;
 use twinrun_net::{Node, Purpose};
-use twinrun_proto::NodeId;
 use twinrun_proto::view::Role;
+use twinrun_proto::{NodeId, ShardId};
 
 use crate::lane::Lanes;
 
@@ -20,11 +20,12 @@ pub async fn dial_peers(node: Node, lanes: Lanes) {
         sleep(DIAL_EVERY).await;
         let view = lanes.view();
         // A keeper that nobody can dial hears of it only from peers that it has reason to dial.
-        let shares_shard = |peer: NodeId| {
-            view.placement.values().any(|it| it.is_held_by(peer) && it.is_held_by(node.id()))
+        let has_link = |peer: NodeId| {
+            let mut held = view.placement.iter().filter(|(_, it)| it.is_held_by(node.id()));
+            held.any(|(shard, it)| *shard == ShardId::DIRECTORY || it.is_held_by(peer))
         };
         let peers = view.with_role(Role::Keeper).filter(|(id, _)| *id != node.id());
-        let chosen = peers.filter(|(id, _)| shares_shard(*id)).choose(&mut rand::rng());
+        let chosen = peers.filter(|(id, _)| has_link(*id)).choose(&mut rand::rng());
         let Some((peer, listed)) = chosen else { continue };
         let (dialer, lanes, address) = (node.dialer(), lanes.clone(), listed.address.clone());
         tokio::spawn(async move {

@@ -42,9 +42,14 @@ impl Cluster {
     /// The record stays whole, because nobody hears from the old cluster after the cut: workers are
     /// killed first, and clients give up their calls.
     pub fn back_up_and_restore(&mut self) -> bool {
+        self.back_up_by_view_and_restore(self.newest_view())
+    }
+
+    /// The same with a view that may be old. Like release 0.3, it does not check that for handovers.
+    pub fn back_up_by_view_and_restore(&mut self, view: Arc<View>) -> bool {
         self.workers().into_iter().for_each(|worker| self.kill(worker));
         self.hold_clients(true);
-        let backup = self.back_up();
+        let backup = self.back_up(view);
         if let Some(backup) = &backup {
             self.restore(backup);
             self.note_restore();
@@ -123,8 +128,8 @@ impl Cluster {
         }
     }
 
-    fn back_up(&mut self) -> Option<Backup> {
-        let (view, cut) = (self.newest_view(), CutId(self.world.dice.random()));
+    fn back_up(&mut self, view: Arc<View>) -> Option<Backup> {
+        let cut = CutId(self.world.dice.random());
         let of_leaders = |ask: &dyn Fn(ShardId) -> AdminAsk| -> Vec<_> {
             view.shards().map(|shard| (Destination::Leader(shard), ask(shard))).collect()
         };

@@ -229,9 +229,9 @@ impl Splitter {
     }
 
     /// The offset of a handover that this shard has begun, and that a forced recovery of the directory
-    /// has lost. The shard never goes back on it, so those slots serve nobody until the view has it.
+    /// or a backup has lost. The shard never goes back on it, so those slots serve nobody until the view has it.
     fn forgotten_split(&self, view: &View, tables: &mut Tables) -> Result<Option<u16>, Damaged> {
-        if view.added.recoveries == 0 {
+        if view.added.recoveries == 0 && !view.beginning.is_backup() {
             return Ok(None);
         }
         let agreed = tables.all::<LayoutKey>()?.next();

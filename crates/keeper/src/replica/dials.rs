@@ -22,8 +22,12 @@ pub struct Dials {
 impl Dials {
     /// One success is enough, as a peer's failure may be that peer's fault.
     pub fn note(&mut self, now: Moment, has_connected: bool) {
+        let did_all_fail = self.all_fail(now);
         let first = self.recent_failures(now).map_or(now, |(first, _)| first);
         self.failures = (!has_connected).then_some((first, now));
+        if self.all_fail(now) && !did_all_fail {
+            tracing::error!("no peer can dial this keeper's listed address, so it hands over");
+        }
     }
 
     pub fn all_fail(&self, now: Moment) -> bool {

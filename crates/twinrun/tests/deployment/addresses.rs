@@ -1,7 +1,10 @@
 //! A keeper that is no founder, and so is dialled where the view says, at more than one address.
 
-use std::fs;
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::{fs, io, thread};
 
 use twinrun_local::{Cluster, Options};
 
@@ -81,4 +84,46 @@ fn a_view_that_only_one_disk_speaks_for_outranks_no_other() {
     eventually("it is up", || Http::of(&manifest, "keeper-0").get("/healthz").0 != 0);
     // A new keeper, a worker or a client that reaches only this keeper starts from what it is shown.
     assert_eq!(shown_view(&manifest).version, 0);
+}
+
+/// Returns an address that leads to `target`, for the connections that are made while it `is_open`.
+fn gate(target: String, is_open: Arc<AtomicBool>) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    thread::spawn(move || {
+        for near in listener.incoming().flatten().filter(|_| is_open.load(Ordering::Relaxed)) {
+            let Ok(far) = TcpStream::connect(&target) else { continue };
+            let back = (far.try_clone().unwrap(), near.try_clone().unwrap());
+            for (mut from, mut to) in [(near, far), back] {
+                thread::spawn(move || {
+                    _ = to.set_nodelay(true);
+                    _ = io::copy(&mut from, &mut to);
+                    _ = to.shutdown(Shutdown::Both);
+                });
+            }
+        }
+    });
+    address
+}
+
+#[test]
+fn a_keeper_is_not_healthy_while_nobody_can_dial_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut cluster = cluster_with_mover(dir.path());
+    let manifest = cluster.manifest().clone();
+    cluster.kill(MOVER).unwrap();
+    let (address, is_open) = (free_address(), Arc::new(AtomicBool::new(true)));
+    let listed = gate(address.clone(), is_open.clone());
+    let _mover = run_with(
+        manifest.node(MOVER).unwrap(),
+        &[("--listen", &address), ("--advertise", &listed)],
+    );
+    let health = || Http::of(&manifest, MOVER).get("/healthz").0;
+    eventually("it is healthy behind the gate", || health() == 200);
+
+    is_open.store(false, Ordering::Relaxed);
+    eventually("it fails its check", || health() == 503);
+    deposit_everywhere(&Http::of(&manifest, "keeper-0"), "beside", 1);
+    is_open.store(true, Ordering::Relaxed);
+    eventually("it is healthy again", || health() == 200);
 }

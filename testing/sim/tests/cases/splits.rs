@@ -209,3 +209,30 @@ fn a_shard_that_splits_for_its_size_does_not_count_the_rows_that_have_moved() ->
     assert_eq!(cluster.shard_count(), 2);
     cluster.audit()
 }
+
+#[test]
+fn a_restored_parent_brings_back_a_handover_that_its_backup_lacks() -> Result<(), Failure> {
+    let mut cluster = busy(0, 3);
+    let absent = cluster.keepers()[1];
+    cluster.kill(absent);
+    cluster.split(ShardId(0), 1 << 15);
+    cluster.run_for(SECOND);
+    cluster.cancel_split();
+    cluster.restart(absent);
+    assert!(cluster.run_until(10 * SECOND, |it| !it.is_splitting()));
+    cluster.run_for(5 * SECOND);
+    let with_a_spare = cluster.views().next().unwrap().clone();
+
+    // The handover waits for the other shard's answer.
+    cluster.tamper(|_, _, message| {
+        if message.pointer("/Stream/to") == Some(&1.into()) {
+            *message = "Pong".into();
+        }
+    });
+    cluster.split(ShardId(0), 1 << 14);
+    cluster.run_for(2 * SECOND);
+    assert!(cluster.is_splitting() && cluster.back_up_by_view_and_restore(with_a_spare.into()));
+    cluster.calm_down();
+    assert!(cluster.run_until(10 * SECOND, |it| it.shard_count() == 3), "the split is lost");
+    cluster.audit()
+}
