@@ -140,15 +140,10 @@ impl Page {
         for &(worker, health) in lanes.iter().flat_map(|lane| &lane.workers) {
             worst.entry(worker).and_modify(|seen| *seen = health.max(*seen)).or_insert(health);
         }
-        let states =
-            [Health::Up, Health::Slow, Health::Recovering, Health::Quarantined, Health::Down].map(
-                |state| {
-                    (
-                        state_label(state),
-                        worst.values().filter(|health| **health == state).count() as u64,
-                    )
-                },
-            );
+        let all = [Health::Up, Health::Slow, Health::Recovering, Health::Quarantined, Health::Down];
+        let states = all.map(|state| {
+            (state_label(state), worst.values().filter(|health| **health == state).count() as u64)
+        });
         self.gauge("workers", "The workers that this keeper draws crews from", states);
     }
 

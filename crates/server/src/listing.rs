@@ -60,9 +60,10 @@ pub async fn keep_listed(node: Node, lanes: Lanes) {
         let may_join = holder.is_none() || !is_displaced && outranks();
         if may_join && (!has_joined || other.is_some()) {
             let has_moved = other.is_some() && lanes.holds_shards();
+            let version = view.version;
             let joined = tokio::select! {
                 joined = join(&node, view) => joined,
-                () = suggest_join(&node, &lanes), if has_moved => true,
+                () = suggest_join(&node, &lanes, version), if has_moved => true,
             };
             if !joined {
                 retries.wait().await;
@@ -76,8 +77,10 @@ pub async fn keep_listed(node: Node, lanes: Lanes) {
 
 /// Returns once the view lists this keeper's address. The keeper may itself lead the directory, where
 /// no client can reach it until then.
-async fn suggest_join(node: &Node, lanes: &Lanes) {
-    while !lanes.are_listed() {
+///
+/// The view of `version` lists another. The lanes may have an older one, which still lists this address.
+async fn suggest_join(node: &Node, lanes: &Lanes, version: u64) {
+    while !lanes.are_listed() || lanes.view().version < version {
         lanes.suggest(Change::Join(node.describe(None)));
         sleep(CHECK_EVERY).await;
     }

@@ -136,7 +136,9 @@ pub(super) fn adopt(network: &Arc<Network>, from: NodeId, mut connection: Connec
     match connection.dialled_from.take().filter(is_current) {
         Some(address) if is_wanted => {
             link.open.iter().for_each(|(superseded, _)| superseded.close());
-            *link = Link { open: Some((sender, address)), ..Link::default() };
+            // The spare's caller still has its link, and so would not call again.
+            let spare = link.spare.take();
+            *link = Link { open: Some((sender, address)), spare, ..Link::default() };
         }
         Some(_) => {}
         None => link.spare = Some(sender),
