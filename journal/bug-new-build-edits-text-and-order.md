@@ -26,12 +26,28 @@ Rejected: allowing a new order when the schema is unchanged, since forgetting to
 A build that changes the order of a stored `BTreeSet`, as by reordering an enum's variants, now needs a `migrate`. Pending sends with such a set are parked. State that a build rewrites is encoded once more,
 to find its hash sets. That was not timed.
 
-## What is left
+## Hash sets, and variants that a conversion merges
 
-A list that a hash set reads is reordered, as stored text does not say which of the two wrote it. A `From` that maps `Frozen` to `Open` makes the same calls and gives the same results as an alias. An element that is renamed
-in either way is not seen to move. Telling them apart needs a record of the type that wrote the text.
+Two cases stayed open at first, as stored text does not say which type wrote it. Neither needs that.
+
+**A list that a hash set reads.** The JSON writer now sorts every hash set by its elements' text, so the exception is gone: any change of order is refused. Rejected:
+
+| Option | Why not |
+| --- | --- |
+| Keep the stored order while the set is unchanged | The first insertion reorders the rest. |
+| Write an order that the set reads back in | Colliding elements can swap at each reading, so there may be none. |
+| Accept the set's own order too | Half of all lists of two elements have it by chance, and would then be sorted. |
+
+It costs an upgrade step. A hash set with a fixed hasher that 0.3 stored, against its manual's advice, is in the order of its hashes, just as a list could be. It gets 503 until a `migrate` reads it, and a pending send
+with one is parked until a build reads it as a `Vec`.
+
+**A `From` that maps `Frozen` to `Open`.** Serde also takes a variant by its number, and an alias has none of its own. So each number is tried in the name's place, and the text is refused if two variants give the stored one's result.
+That works inside serde's buffers too, where watching `variant_seed` would not. A flattened enum takes no numbers, so there an alias is refused too, and needs a `migrate`. Each changed text costs a trial for each variant.
+
+A new spelling must also give the same result as the stored one, which shows a renamed element that has moved.
 
 ## Tests
 
 In `crates/handler/tests/lossless.rs`: `a_stored_list_keeps_its_order`, `text_is_not_cut_or_folded_whatever_its_characters`, `a_new_field_with_the_same_value_does_not_excuse_one_that_is_discarded`,
-`an_alias_needs_no_migration_in_an_enum_that_takes_any_text` and two expected failures. An older test required that `[3,1,2]` be read as a set, and that case is now refused.
+`an_alias_needs_no_migration_in_an_enum_that_takes_any_text`, `a_stored_list_keeps_its_order_when_a_hash_set_reads_it`, `a_conversion_does_not_turn_one_variant_into_another` and
+`an_alias_of_a_variant_needs_no_migration_unless_it_moves_an_element`. An older test required that `[3,1,2]` be read as a set, and that case is now refused.

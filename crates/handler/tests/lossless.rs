@@ -472,6 +472,74 @@ fn text_is_not_cut_or_folded_whatever_its_characters() {
 }
 
 #[test]
+fn a_number_that_is_stored_as_text_is_neither_rounded_nor_respelt() {
+    edited! {
+        Cents = |it| it.parse::<f64>().ok().map(|it| format!("{it:.2}"));
+        OrZero = |it| Some(format!("{:.2}", it.parse::<f64>().unwrap_or_default()));
+        Account = |it| it.parse::<u64>().ok().map(|it| it.to_string());
+    }
+    fn parsed<'de, D: serde::Deserializer<'de>>(from: D) -> Result<u64, D::Error> {
+        let number = match Value::deserialize(from)? {
+            Value::String(text) => text.parse::<f64>().ok().map(|it| it.round() as u64),
+            other => other.as_u64(),
+        };
+        number.ok_or_else(|| serde::de::Error::custom("no number"))
+    }
+    data!(
+        struct Whole(#[serde(deserialize_with = "parsed")] u64);
+    );
+    for digit in 1..=9 {
+        unreadable::<Cents>(&format!(r#""12.34{digit}""#), "`held` is stored");
+        unreadable::<OrZero>(&format!(r#""12.34{digit}""#), "`held` is stored");
+        unreadable::<Whole>(&format!(r#""12.{digit}""#), "`held` is stored");
+    }
+    for account in [r#""0012345678""#, r#""+4930123456""#] {
+        unreadable::<Account>(account, "`held` is stored");
+        unreadable::<Whole>(account, "`held` is stored");
+    }
+    assert_eq!(read::<Vec<Cents>>(r#"["12","12.5"]"#).unwrap(), r#"["12.00","12.50"]"#);
+    assert_eq!(read::<Whole>(r#""112""#).unwrap(), "112");
+}
+
+#[test]
+fn a_list_keeps_its_order_when_its_elements_gain_a_field() {
+    data! {
+        #[derive(Eq, PartialOrd, Ord)]
+        struct Payee<T> { name: T, #[serde(default)] limit: u8 }
+    }
+    let cause = "`held[0].name` is stored";
+    unreadable::<BTreeSet<Payee<String>>>(r#"[{"name":"zoe"},{"name":"ann"}]"#, cause);
+    unreadable::<BTreeSet<Payee<bool>>>(r#"[{"name":true},{"name":false}]"#, cause);
+    read::<BTreeSet<Payee<String>>>(r#"[{"name":"ann"},{"name":"zoe"}]"#).unwrap();
+}
+
+#[test]
+fn what_commits_can_be_read_by_the_same_build() {
+    type Pockets = HashMap<(u8, u8), u8, BuildHasherDefault<DefaultHasher>>;
+    fn as_pairs<S: serde::Serializer>(pockets: &Pockets, to: S) -> Result<S::Ok, S::Error> {
+        to.collect_seq(pockets.iter().map(|(key, value)| (*key, *value)))
+    }
+    fn from_pairs<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Pockets, D::Error> {
+        Vec::deserialize(from).map(|pairs: Vec<_>| pairs.into_iter().collect())
+    }
+    data! {
+        struct Wallet(#[serde(serialize_with = "as_pairs", deserialize_with = "from_pairs")] Pockets);
+        /// Like a hash set that is not known for one, it comes back in another order.
+        #[serde(from = "Vec<u8>")]
+        struct Bag(Vec<u8>);
+    }
+    impl From<Vec<u8>> for Bag {
+        fn from(items: Vec<u8>) -> Self {
+            Self(items.into_iter().rev().collect())
+        }
+    }
+    let mut thinned: Pockets = (0..200).map(|id| ((id, 1), 5)).collect();
+    thinned.retain(|(id, _), _| *id < 20);
+    accepted(Wallet(thinned));
+    refused(Uncompared(Bag(vec![1, 2])), "would change its order");
+}
+
+#[test]
 fn an_alias_needs_no_migration_in_an_enum_that_takes_any_text() {
     data! {
         #[derive(Eq, PartialOrd, Ord)]
@@ -526,34 +594,91 @@ fn a_stored_list_keeps_its_order() {
 }
 
 #[test]
-fn a_hash_set_is_read_in_whatever_order_it_was_written() {
+fn a_hash_set_is_read_back_whatever_order_it_had() {
     let mut thinned: FixedHashSet = (0..1000).collect();
     thinned.retain(|id| *id < 20);
     accepted(thinned);
+    accepted((0..20).collect::<HashSet<u8>>());
 }
 
-/// A known issue: the README lists it.
 #[test]
-#[should_panic(expected = "Ok(")]
 fn a_stored_list_keeps_its_order_when_a_hash_set_reads_it() {
-    unreadable::<FixedHashSet>("[1,2,3,4,5,6,7,8,9]", "would change its order");
+    let cause = "would change its order";
+    unreadable::<FixedHashSet>("[9,8,7,6,5,4,3,2,1]", cause);
+    unreadable::<HashSet<u8>>("[2,1]", cause);
+
+    type Ids = Holder<FixedHashSet>;
+    let add = async |cx: Context<Ids>, id: u64| Ok(cx.state().await.held.insert(id));
+    let mut kit = kit(App::new().public("add", add));
+    kit.store::<Ids>("a", 1, json!({"held": [1, 2, 3, 4, 5, 6, 7, 8]}));
+    kit.invoke("holder/a", "add", 9).unwrap();
+    let show = async |cx: Context<Holder<Vec<u64>>>, ()| Ok(cx.state().await.held.clone());
+    kit.deploy(App::new().public("show", show));
+    assert_eq!(kit.invoke("holder/a", "show", ()).unwrap(), json!([1, 2, 3, 4, 5, 6, 7, 8, 9]));
 }
 
-/// A known issue: the README lists it.
 #[test]
-#[should_panic(expected = r#"Ok("\"Open\"")"#)]
 fn a_conversion_does_not_turn_one_variant_into_another() {
     data! {
-        enum Stored { #[default] Open, Frozen }
+        enum Stored { #[default] Open, Held { by: u8 }, Frozen, Closed }
         #[serde(from = "Stored")]
-        enum Status { #[default] Open }
+        #[derive(Eq, PartialOrd, Ord)]
+        enum Status { #[default] Open, Closed }
+        struct Sparse { #[serde(default, skip_serializing_if = "is_open")] status: Status }
+        #[serde(tag = "kind")]
+        enum Buffered { #[default] None, One { status: Status }, Many { counts: BTreeMap<Status, u8> } }
+        #[serde(tag = "kind")]
+        enum StoredSide { Credit { amount: u8 }, Debit { amount: u8 }, #[default] #[serde(other)] None }
+        #[serde(tag = "kind", from = "StoredSide")]
+        enum Side { Credit { amount: u8 }, #[default] None }
     }
     impl From<Stored> for Status {
-        fn from(_: Stored) -> Self {
-            Self::Open
+        fn from(stored: Stored) -> Self {
+            if stored == Stored::Closed { Self::Closed } else { Self::Open }
         }
     }
+    impl From<StoredSide> for Side {
+        fn from(stored: StoredSide) -> Self {
+            match stored {
+                StoredSide::Credit { amount } | StoredSide::Debit { amount } => {
+                    Self::Credit { amount }
+                }
+                StoredSide::None => Self::None,
+            }
+        }
+    }
+    fn is_open(status: &Status) -> bool {
+        *status == Status::Open
+    }
     unreadable::<Status>(r#""Frozen""#, "`held` is stored");
+    unreadable::<Sparse>(r#"{"status":"Frozen"}"#, "`held.status` is stored");
+    unreadable::<BTreeMap<Status, u8>>(r#"{"Frozen":1}"#, "`held.Frozen` is stored");
+    unreadable::<Buffered>(r#"{"kind":"One","status":"Frozen"}"#, "`held.status` is stored");
+    unreadable::<Buffered>(r#"{"counts":{"Frozen":1},"kind":"Many"}"#, "Frozen` is stored");
+    unreadable::<Side>(r#"{"amount":5,"kind":"Debit"}"#, "`held.kind` is stored");
+    assert_eq!(read::<Vec<Status>>(r#"["Open","Closed"]"#).unwrap(), r#"["Open","Closed"]"#);
+}
+
+#[test]
+fn an_alias_of_a_variant_needs_no_migration_unless_it_moves_an_element() {
+    data! {
+        #[derive(Eq, PartialOrd, Ord)]
+        enum Step { #[default] #[serde(alias = "hold")] Hold, #[serde(alias = "pay")] Pay }
+        #[serde(tag = "kind")]
+        enum Tagged { #[default] None, #[serde(alias = "one")] One { step: Step }, Two { step: Step } }
+        enum Means { #[default] None, #[serde(alias = "card")] Card(u8) }
+        struct Flat { #[serde(flatten)] means: Means }
+        #[derive(Eq, PartialOrd, Ord)]
+        enum Coin { #[default] #[serde(alias = "euro")] Eur, #[serde(alias = "dollar")] Usd }
+    }
+    let tagged = read::<Tagged>(r#"{"kind":"one","step":"pay"}"#).unwrap();
+    assert_eq!(tagged, r#"{"kind":"One","step":"Pay"}"#);
+    let purse = read::<BTreeMap<Coin, u8>>(r#"{"dollar":5,"euro":5}"#).unwrap();
+    assert_eq!(purse, r#"{"Eur":5,"Usd":5}"#);
+    // Here serde leaves no way to tell an alias from a conversion.
+    unreadable::<Flat>(r#"{"card":7}"#, "`held.card` is stored");
+    assert_eq!(read::<BTreeSet<Step>>(r#"["hold","pay"]"#).unwrap(), r#"["Hold","Pay"]"#);
+    unreadable::<BTreeSet<Step>>(r#"["pay","hold"]"#, "`held[0]` is stored");
 }
 
 #[test]

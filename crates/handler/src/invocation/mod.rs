@@ -229,7 +229,7 @@ impl Invocation {
     ) -> Bytes {
         self.with_scratch(|scratch| {
             let encoded = self.encode(what, value, BODY_BYTES, scratch);
-            self.require_lossless(what, lossless::check(value, encoded));
+            self.require_lossless(what, lossless::check_stored(value, encoded));
             Bytes::copy_from_slice(encoded)
         })
     }

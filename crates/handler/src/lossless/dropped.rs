@@ -7,7 +7,7 @@
 //!
 //! No place stands for another, as two places that look alike may belong to different variants.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use serde_json::value::RawValue;
 
@@ -18,16 +18,11 @@ use super::place::{Container, Place, Rewrite, Trial, Trials};
 
 const DROPPED: &str = "is stored, and this build would drop it";
 
-/// `rewritten` is what `rewrite` makes of `stored`, and `hash_sets` are the sorted texts of those in it.
+/// `rewritten` is what `rewrite` makes of `stored`.
 #[cold]
-pub(super) fn check(
-    stored: &[u8],
-    rewritten: &[u8],
-    hash_sets: Vec<Vec<u8>>,
-    rewrite: Rewrite,
-) -> Result<(), Loss> {
+pub(super) fn check(stored: &[u8], rewritten: &[u8], rewrite: Rewrite) -> Result<(), Loss> {
     let [stored, rewritten] = [stored, rewritten].map(serde_json::from_slice::<&RawValue>);
-    compare(&Place::whole(stored?.get(), rewritten?.get(), &Trials::new(rewrite, hash_sets)))
+    compare(&Place::whole(stored?.get(), rewritten?.get(), &Trials::new(rewrite)))
 }
 
 fn compare(place: &Place) -> Result<(), Loss> {
@@ -122,15 +117,17 @@ fn take_renamed<'a>(
     index: usize,
     added: &mut Vec<&'a Member<'a>>,
 ) -> Result<Option<&'a Member<'a>>, Loss> {
-    if let Some(same) = added.iter().position(|it| it.text == old.parts.members[index].text) {
-        return Ok(Some(added.remove(same)));
-    }
-    for (position, Member { key, .. }) in added.iter().enumerate() {
-        if old.try_edit(|parts| parts.members[index].key.clone_from(key))? == Trial::Same {
-            return Ok(Some(added.remove(position)));
+    let has_same_value = |it: &Member| it.text == old.parts.members[index].text;
+    let (alike, others): (Vec<_>, Vec<_>) =
+        (0..added.len()).partition(|at| has_same_value(added[*at]));
+    for &at in alike.iter().chain(&others) {
+        if old.try_edit(|parts| parts.members[index].key.clone_from(&added[at].key))? == Trial::Same
+        {
+            return Ok(Some(added.remove(at)));
         }
     }
-    Ok(None)
+    // A conversion may have moved the value to another field.
+    Ok(alike.first().map(|at| added.remove(*at)))
 }
 
 /// The order of a list is data, so each element must keep its position.
@@ -139,25 +136,10 @@ fn compare_arrays(old: &Container, new: &Parts) -> Result<(), Loss> {
     if after < before {
         return Err(old.place.loss(format_args!("would shrink from {before} to {after} elements")));
     }
-    let compare_pair = |(index, partner): (usize, usize)| {
-        compare(&old.member(index, Some(&new.members[partner].text)))
-    };
-    let changed = (0..before).filter(|at| old.parts.members[*at].text != new.members[*at].text);
+    let mut changed = (0..before).filter(|at| old.parts.members[*at].text != new.members[*at].text);
     let arrived: BTreeSet<_> = changed.clone().map(|at| &new.members[at].text).collect();
-    if !changed.clone().any(|at| arrived.contains(&old.parts.members[at].text)) {
-        return changed.map(|at| (at, at)).try_for_each(compare_pair);
-    }
-    // A hash set may read back in another order than it was written in, under one and the same build.
-    if !old.place.is_hash_set(new) {
+    if changed.clone().any(|at| arrived.contains(&old.parts.members[at].text)) {
         return Err(old.place.loss("is stored, and this build would change its order"));
     }
-    without(&old.parts, new).into_iter().zip(without(new, &old.parts)).try_for_each(compare_pair)
-}
-
-/// The indexes of the elements of `these` that are left when each of `those` cancels one.
-fn without(these: &Parts, those: &Parts) -> Vec<usize> {
-    let mut counts = BTreeMap::<&str, usize>::new();
-    those.members.iter().for_each(|it| *counts.entry(&it.text).or_default() += 1);
-    let mut cancel = |text: &str| counts.get_mut(text).filter(|n| **n > 0).map(|n| *n -= 1);
-    (0..these.members.len()).filter(|index| cancel(&these.members[*index].text).is_none()).collect()
+    changed.try_for_each(|at| compare(&old.member(at, Some(&new.members[at].text))))
 }

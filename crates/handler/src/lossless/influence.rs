@@ -9,13 +9,18 @@ use std::fmt::Display;
 use serde_json::Value;
 
 use super::Loss;
+use super::numbered;
 use super::place::Trial;
 
 /// Tries some JSON text in place of the stored one.
-type Try<'a> = &'a dyn Fn(&str) -> Result<Trial, Loss>;
+pub(super) type Try<'a> = &'a dyn Fn(&str) -> Result<Trial, Loss>;
 
 /// `new` is the text that now stands where `old` did, if any does.
 pub(super) fn is_kept(old: &str, new: Option<&str>, trial: Try) -> Result<bool, Loss> {
+    // A new spelling gives the same result as the stored one. Any other value has moved here.
+    if matches!(new.map(trial).transpose()?, Some(Trial::Different(_))) {
+        return Ok(false);
+    }
     match old {
         "true" => all_matter(["false".into()], trial, false),
         "false" => all_matter(["true".into()], trial, false),
@@ -24,49 +29,45 @@ pub(super) fn is_kept(old: &str, new: Option<&str>, trial: Try) -> Result<bool, 
         _ if old.starts_with('"') => {
             is_text_kept(&serde_json::from_str::<String>(old)?, new, trial)
         }
-        _ => all_matter(variations(old, next_digit), trial, false),
+        _ => all_matter(neighbours(old), trial, false),
     }
 }
 
 fn is_text_kept(old: &str, new: Option<&str>, trial: Try) -> Result<bool, Loss> {
-    let is_respelt = new.is_some_and(|new| new.starts_with('"'));
+    let variants = numbered::count_same(trial)?;
     // No enum has this name, and no type that trims, cuts or folds its text leaves it as it is.
     let strange = quote(format!(" Aa{old}Zz? "));
-    let others = (variations(old, next_digit).chain(variations(old, other_case)))
-        .chain(variations(old, doubled_sign))
-        .map(quote)
-        .filter(|other| Some(&**other) != new);
     let has_mattered = match trial(&strange)? {
         Trial::Same => return Ok(false),
-        // The type takes any text. It has moved the stored one whole, or knows it as an alias.
-        Trial::Different(rewritten) if rewritten.contains(&strange) => {
-            return Ok(!is_respelt || all_come_back(others, trial)?);
-        }
-        // An enum gives one fallback for all that it does not know. Any other type has edited the text.
-        first @ Trial::Different(_) => {
-            if is_respelt && trial(&quote(format!(" Bb7{old}Yy! ")))? != first {
-                return Ok(false);
-            }
-            true
-        }
+        _ if variants > 1 => return Ok(false),
         Trial::Refused(why) if why.starts_with("unknown variant") => {
             return Ok(new.is_some() || any_variant_matters(&why, trial)?);
         }
+        _ if variants == 1 => return Ok(true),
+        // Another text stands here, and the stored one is no alias.
+        _ if new.is_some_and(|new| new.starts_with('"')) => {
+            let new: String = serde_json::from_str(new.unwrap_or_default())?;
+            return Ok(has_gained_only_zeros(old, &new));
+        }
+        // The type takes any text, and has moved the stored one whole.
+        Trial::Different(rewritten) if rewritten.contains(&strange) => return Ok(true),
+        Trial::Different(_) => true,
         Trial::Refused(_) => false,
     };
-    all_matter(others, trial, has_mattered || is_respelt)
+    let others = (neighbours(old).chain(variations(old, other_case)))
+        .chain(variations(old, doubled_sign))
+        .chain(variations(old, |_| Some("")))
+        .map(quote);
+    all_matter(others, trial, has_mattered)
 }
 
-/// Tells an enum with a variant for any other text from a type that edits text of some form.
-fn all_come_back(others: impl Iterator<Item = String>, trial: Try) -> Result<bool, Loss> {
-    let mut is_shown = false;
-    for other in others {
-        if !matches!(trial(&other)?, Trial::Different(rewritten) if rewritten.contains(&other)) {
-            return Ok(false);
-        }
-        is_shown = true;
-    }
-    Ok(is_shown)
+/// As when the amount `12.5` is written as `12.50`, or `12` as `12.00`.
+fn has_gained_only_zeros(old: &str, new: &str) -> bool {
+    let decimals = match new.strip_prefix(old) {
+        Some(added) if !old.contains('.') => added.strip_prefix('.'),
+        added => added,
+    };
+    old.parse::<f64>().is_ok() && decimals.is_some_and(|it| it.bytes().all(|digit| digit == b'0'))
 }
 
 /// Whether none of these gives the same result. Unless the value `is_shown` to reach the result, one
@@ -108,8 +109,11 @@ fn variations<R: Display>(
     })
 }
 
-fn next_digit(old: char) -> Option<char> {
-    old.to_digit(10).and_then(|digit| char::from_digit(if digit == 9 { 8 } else { digit + 1 }, 10))
+/// The text with one digit raised or lowered. Either alone could cross the edge at which it is rounded.
+fn neighbours(text: &str) -> impl Iterator<Item = String> {
+    let raised = |old: char| char::from_digit(old.to_digit(10)? + 1, 10);
+    let lowered = |old: char| char::from_digit(old.to_digit(10)?.checked_sub(1)?, 10);
+    variations(text, raised).chain(variations(text, lowered))
 }
 
 fn other_case(old: char) -> Option<char> {

@@ -6,12 +6,13 @@
 //! | Check | On every invocation | Only if that finds something |
 //! | --- | --- | --- |
 //! | [`check`] | decodes the text, and compares the two values with `==` and by their [`fingerprint`]s, with the [`variants`] of any untagged enums | builds their [`tree`]s, to name the field |
-//! | [`read`] | encodes the value again, and compares the bytes | asks [`dropped`] whether data went missing |
+//! | [`read`], and [`check_stored`] too | encodes the value again, and compares the bytes | asks [`dropped`] whether data went missing |
 
 mod dropped;
 mod fingerprint;
 mod influence;
 mod model;
+mod numbered;
 mod parts;
 mod place;
 mod tree;
@@ -50,14 +51,31 @@ impl From<serde_json::Error> for Loss {
     }
 }
 
-/// Checks that [`read`] will give this value back from its encoding.
-///
-/// Only `==` sees what `Serialize` leaves out. Only the fingerprint sees what a `PartialEq` that was
-/// written by hand leaves out, and it can name the field, so it goes first.
+/// Checks that [`read`] will accept this text, and give this value back.
+pub(crate) fn check_stored<T: Serialize + DeserializeOwned + PartialEq>(
+    value: &T,
+    text: &[u8],
+) -> Result<(), Loss> {
+    // An equal value may have its elements in another order, which `read` takes for a loss.
+    rewrite_checking(&checked_copy(value, text)?, text).map(drop)
+}
+
+/// Checks that decoding this text gives this value back.
 pub(crate) fn check<T: Serialize + DeserializeOwned + PartialEq>(
     value: &T,
     text: &[u8],
 ) -> Result<(), Loss> {
+    checked_copy(value, text).map(drop)
+}
+
+/// Decodes a value from its encoding, unless that gives another.
+///
+/// Only `==` sees what `Serialize` leaves out. Only the fingerprint sees what a `PartialEq` that was
+/// written by hand leaves out, and it can name the field, so it goes first.
+fn checked_copy<T: Serialize + DeserializeOwned + PartialEq>(
+    value: &T,
+    text: &[u8],
+) -> Result<T, Loss> {
     let notes = Notes::default();
     let read_back: T = notes.decode(text).map_err(|_| explain::<T>(value, text))?;
     match notes.buffered() {
@@ -72,7 +90,7 @@ pub(crate) fn check<T: Serialize + DeserializeOwned + PartialEq>(
             std::any::type_name::<T>()
         )));
     }
-    Ok(())
+    Ok(read_back)
 }
 
 fn compare<T: Serialize>(value: &T, read_back: &T, variants: impl Variants) -> Result<(), Loss> {
@@ -92,7 +110,7 @@ pub(crate) fn read<T: Serialize + DeserializeOwned>(stored: &[u8]) -> Result<T, 
 pub(crate) fn read_state<T: Serialize + DeserializeOwned + PartialEq>(
     stored: &[u8],
 ) -> Result<T, Loss> {
-    read_checking(stored, check)
+    read_checking(stored, check_stored)
 }
 
 fn read_checking<T: Serialize + DeserializeOwned>(
@@ -100,17 +118,25 @@ fn read_checking<T: Serialize + DeserializeOwned>(
     check_rewritten: impl FnOnce(&T, &[u8]) -> Result<(), Loss>,
 ) -> Result<T, Loss> {
     let value: T = serde_json::from_slice(stored).map_err(|_| locate::<T>(stored))?;
-    let rewritten = json::with_encoded(&value, |text| (text != stored).then(|| text.to_vec()));
-    if let Some(rewritten) = rewritten.map_err(|why| Loss(why.to_string()))? {
-        let hash_sets = json::hash_sets(&value).map_err(|why| Loss(why.to_string()))?;
-        dropped::check(stored, &rewritten, hash_sets, &|altered| {
-            let value = serde_json::from_str::<T>(altered).map_err(|why| why.to_string())?;
-            json::with_encoded(&value, |text| String::from_utf8_lossy(text).into())
-                .map_err(|why| why.to_string())
-        })?;
+    if let Some(rewritten) = rewrite_checking(&value, stored)? {
         check_rewritten(&value, &rewritten)?;
     }
     Ok(value)
+}
+
+/// The encoding of a value that was decoded from `stored`, if that differs and has lost nothing.
+fn rewrite_checking<T: Serialize + DeserializeOwned>(
+    value: &T,
+    stored: &[u8],
+) -> Result<Option<Vec<u8>>, Loss> {
+    let rewritten = json::with_encoded(value, |text| (text != stored).then(|| text.to_vec()));
+    let Some(rewritten) = rewritten.map_err(|why| Loss(why.to_string()))? else { return Ok(None) };
+    dropped::check(stored, &rewritten, &|altered| {
+        let value = numbered::decode::<T>(altered).map_err(|why| why.to_string())?;
+        json::with_encoded(&value, |text| String::from_utf8_lossy(text).into())
+            .map_err(|why| why.to_string())
+    })?;
+    Ok(Some(rewritten))
 }
 
 /// Decodes text that has just failed to decode, this time tracking the path, which is slower.

@@ -5,7 +5,6 @@
 //! type allows. An excerpt is used only if the value comes out of it as it does out of the whole.
 
 use std::cell::{Cell, OnceCell};
-use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::rc::Rc;
 
@@ -14,6 +13,8 @@ use super::parts::{Kind, Parts};
 
 /// The trials of one stored value may decode this much in all, which takes about a second.
 const TRIAL_BYTES: usize = 128 << 20;
+/// A trial takes as long as decoding this many bytes does, however short its text.
+const LEAST_TRIAL_BYTES: usize = 64;
 /// A member of a long map or list takes as long to try as this many bytes do, however short it is.
 const MEMBER_BYTES: usize = 64;
 /// Few structs have more fields, and a struct's fields are cheap.
@@ -35,13 +36,11 @@ pub(super) enum Trial {
 pub(super) struct Trials<'a> {
     rewrite: Rewrite<'a>,
     spent: Cell<usize>,
-    /// The hash sets of the decoded value, each as text with its elements sorted.
-    hash_sets: BTreeSet<Vec<u8>>,
 }
 
 impl<'a> Trials<'a> {
-    pub fn new(rewrite: Rewrite<'a>, hash_sets: Vec<Vec<u8>>) -> Self {
-        Self { rewrite, spent: Cell::new(0), hash_sets: hash_sets.into_iter().collect() }
+    pub fn new(rewrite: Rewrite<'a>) -> Self {
+        Self { rewrite, spent: Cell::new(0) }
     }
 }
 
@@ -152,13 +151,6 @@ impl<'a> Place<'a> {
         })
     }
 
-    /// Whether a hash set wrote this array, which is not empty.
-    pub fn is_hash_set(&self, new: &Parts) -> bool {
-        let mut sorted = new.clone();
-        sorted.members.sort_by(|a, b| a.text.cmp(&b.text));
-        self.trials.hash_sets.contains(sorted.text().as_bytes())
-    }
-
     fn path(&self) -> String {
         let path = |(outer, index): (&Container, _)| outer.place.path() + &outer.parts.step(index);
         self.within.map(path).unwrap_or_default()
@@ -174,7 +166,7 @@ impl<'a> Place<'a> {
     fn rewrite(&self, frame: &Frame, value: &str) -> Result<Result<Rc<str>, String>, Loss> {
         let Trials { rewrite, spent, .. } = self.trials;
         let text = [&frame.before, value, &frame.after].concat();
-        spent.update(|spent| spent + text.len());
+        spent.update(|spent| spent + text.len().max(LEAST_TRIAL_BYTES));
         if spent.get() > TRIAL_BYTES {
             return Err(self.loss("is one of too many changes to check"));
         }

@@ -14,6 +14,7 @@ use serde::de::{
 };
 use smallvec::SmallVec;
 
+use super::numbered::Numbered;
 use super::variants::Buffered;
 
 type Name = &'static str;
@@ -47,9 +48,15 @@ pub(super) struct Notes {
     buffered: RefCell<Option<Buffered>>,
     /// Serde has filled a buffer, and has not yet returned the value that it makes of it.
     has_buffer: Cell<bool>,
+    /// Whether a text may stand for a [`Numbered`] variant.
+    has_numbered: bool,
 }
 
 impl Notes {
+    pub fn with_numbered_variant() -> Self {
+        Self { has_numbered: true, ..Self::default() }
+    }
+
     #[inline]
     fn watch<D>(&self, inner: D) -> Watch<'_, D> {
         Watch { inner, notes: self, within: "" }
@@ -169,7 +176,7 @@ impl<'de, X: Deserializer<'de>> Deserializer<'de> for Watch<'_, X> {
     /// has no external tag. What is then decoded from that buffer cannot be watched.
     #[inline]
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, X::Error> {
-        if std::any::type_name::<V>().starts_with("serde::") {
+        if std::any::type_name::<V>().starts_with("serde::") && !self.notes.has_numbered {
             self.notes.has_buffer.set(true);
             return self.inner.deserialize_any(visitor);
         }
@@ -232,9 +239,18 @@ impl<'de, X: Visitor<'de>> Visitor<'de> for Watch<'_, X> {
     // These are all that `serde_json` calls.
     scalars! {
         visit_bool(value: bool) visit_i64(value: i64) visit_i128(value: i128) visit_u64(value: u64)
-        visit_u128(value: u128) visit_f64(value: f64) visit_str(value: &str)
+        visit_u128(value: u128) visit_f64(value: f64)
         visit_borrowed_str(value: &'de str) visit_string(value: String) visit_bytes(value: &[u8])
         visit_borrowed_bytes(value: &'de [u8]) visit_none() visit_unit()
+    }
+
+    /// The stand-in for a numbered variant has an escape, so it is never borrowed.
+    #[inline]
+    fn visit_str<E: Error>(self, text: &str) -> Result<X::Value, E> {
+        match self.notes.has_numbered.then(|| Numbered::parse(text)).flatten() {
+            Some(variant) => variant.visit(self.inner),
+            None => self.inner.visit_str(text),
+        }
     }
 
     containers! {
@@ -295,6 +311,7 @@ impl<'a, 'de, X: EnumAccess<'de>> EnumAccess<'de> for Watch<'a, X> {
         self,
         seed: V,
     ) -> Result<(V::Value, Self::Variant), X::Error> {
+        let seed = self.wrap(seed);
         let Self { inner, notes, within } = self;
         inner.variant_seed(seed).map(|(variant, inner)| (variant, Watch { inner, notes, within }))
     }

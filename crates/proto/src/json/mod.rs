@@ -29,7 +29,7 @@ impl BadJson {
     }
 }
 
-/// Encodes a value so that equal values give equal bytes, whatever the order of their maps.
+/// Encodes a value so that equal values give equal bytes, whatever the order of their maps and hash sets.
 ///
 /// Refuses NaN and the infinities, which JSON would turn into a `null` that does not read back.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Result<Bytes, BadJson> {
@@ -54,39 +54,21 @@ pub fn with_encoded<T: Serialize + ?Sized, R>(
 /// Like [`encode`], but appends the text to `out`. After an error, `out` may hold a part of it.
 #[inline]
 pub fn encode_into<T: Serialize + ?Sized>(value: &T, out: &mut Vec<u8>) -> Result<(), BadJson> {
-    write(value, out, false).map(drop)
+    write(value, out, 0)
 }
 
-/// Like [`encode`], and whatever the order of their hash sets. That differs in each process, and a
-/// caller that restarts must make the same request again.
-pub fn encode_with_sorted_sets<T: Serialize + ?Sized>(value: &T) -> Result<Vec<u8>, BadJson> {
-    let mut out = Vec::new();
-    write(value, &mut out, true).map(|_| out)
-}
-
-/// The text of each hash set in a value, as [`encode_with_sorted_sets`] writes it.
-pub fn hash_sets<T: Serialize + ?Sized>(value: &T) -> Result<Vec<Vec<u8>>, BadJson> {
-    write(value, &mut Vec::new(), true).map(Option::unwrap_or_default)
-}
-
-/// Gives the sets that it has sorted.
+/// `depth` arrays and objects lie round the value.
 #[inline]
-fn write<T: Serialize + ?Sized>(
-    value: &T,
-    out: &mut Vec<u8>,
-    sorts_sets: bool,
-) -> Result<Option<Vec<Vec<u8>>>, BadJson> {
+fn write<T: Serialize + ?Sized>(value: &T, out: &mut Vec<u8>, depth: usize) -> Result<(), BadJson> {
     let start = out.len();
-    let mut writer = Writer::new(out);
-    writer.sorted_sets = sorts_sets.then(Vec::new);
+    let mut writer = Writer::new(out, depth);
     value.serialize(&mut writer).map_err(BadJson::new)?;
-    let Writer { needs_rewrite, sorted_sets, .. } = writer;
-    if needs_rewrite {
+    if writer.needs_rewrite {
         let sorted = rewrite::rewrite(&out[start..])?;
         out.truncate(start);
         out.extend_from_slice(&sorted);
     }
-    Ok(sorted_sets)
+    Ok(())
 }
 
 /// Checks JSON text, and rewrites it in canonical form.

@@ -23,14 +23,26 @@ pub(super) struct Writer<'a> {
     depth: usize,
     /// A key was not above the one before it, or the value brought text of its own.
     pub needs_rewrite: bool,
-    /// The texts of the hash sets so far, if their elements are to be sorted.
-    pub sorted_sets: Option<Vec<Vec<u8>>>,
 }
 
 impl<'a> Writer<'a> {
     #[inline]
-    pub fn new(out: &'a mut Vec<u8>) -> Self {
-        Self { out, depth: 0, needs_rewrite: false, sorted_sets: None }
+    pub fn new(out: &'a mut Vec<u8>, depth: usize) -> Self {
+        Self { out, depth, needs_rewrite: false }
+    }
+
+    /// A hash set's own order differs between processes, and may change each time it is read.
+    fn hash_set(&mut self, items: impl IntoIterator<Item: Serialize>) -> Result<()> {
+        self.enter("[")?;
+        let mut elements = Vec::new();
+        for item in items {
+            let mut text = Vec::new();
+            super::write(&item, &mut text, self.depth).map_err(Error::custom)?;
+            elements.push(text);
+        }
+        elements.sort();
+        self.out.extend(elements.join(&b','));
+        self.leave("]")
     }
 
     #[inline(always)]
@@ -78,6 +90,20 @@ impl<'a> Writer<'a> {
         self.depth -= brackets.len();
         self.put(brackets)
     }
+}
+
+/// Whether this type is a hash set or a hash map, or yields one item for each of theirs.
+#[inline]
+fn has_hash_order(type_name: &str) -> bool {
+    const ONE_FOR_ONE: [&str; 3] = ["::Map", "::Copied", "::Cloned"];
+    const HASHED: [&str; 4] =
+        ["std::collections::hash::", "hashbrown::set::", "hashbrown::map::", "ahash::hash_"];
+    let is_adapter = |it: &&str| {
+        it.starts_with("core::iter::") && ONE_FOR_ONE.iter().any(|end| it.ends_with(end))
+    };
+    let mut outermost_first = type_name.split('<').map(|it| it.trim_start_matches('&'));
+    let source = outermost_first.find(|it| !is_adapter(it)).unwrap_or_default();
+    HASHED.iter().any(|module| source.starts_with(module))
 }
 
 /// Whether it needs no escape. With no early exit, many bytes are checked at a time.
@@ -182,18 +208,8 @@ impl<'w, 'a> Serializer for &'w mut Writer<'a> {
     /// Serde has no type for sets. It passes the whole collection here, so its name tells.
     #[inline]
     fn collect_seq<I: IntoIterator<Item: Serialize>>(self, items: I) -> Result<()> {
-        let is_hash_set =
-            || type_name::<I>().split('<').next().is_some_and(|it| it.ends_with("HashSet"));
-        if let Some(sets) = self.sorted_sets.as_mut().filter(|_| is_hash_set()) {
-            let encoded = items.into_iter().map(|item| super::encode_with_sorted_sets(&item));
-            let mut encoded: Vec<_> =
-                encoded.collect::<std::result::Result<_, _>>().map_err(Error::custom)?;
-            encoded.sort();
-            let elements = encoded.join(&b',');
-            sets.push([b"[", &*elements, b"]"].concat());
-            self.enter("[")?;
-            self.out.extend(elements);
-            return self.leave("]");
+        if has_hash_order(type_name::<I>()) {
+            return self.hash_set(items);
         }
         let mut array = self.serialize_seq(None)?;
         items
