@@ -9,7 +9,7 @@ use twinrun_proto::time::WitnessedTime;
 use super::proposal::Proposal;
 use twinrun_shard::Tables;
 use twinrun_shard::entry::Item;
-use twinrun_shard::rows::TimerKey;
+use twinrun_shard::sends::{FiringOrder, NextTimers};
 
 /// How many fire at a time, so that a backlog does not crowd out requests.
 const BATCH: usize = 256;
@@ -22,11 +22,13 @@ pub struct Timers {
     /// How far this keeper's time was ahead of the workers' when a timer was last due by it. A clock
     /// that was slow when it set a timer must not also be fast when it fires it.
     lead: Duration,
+    order: FiringOrder,
 }
 
 impl Timers {
     pub fn new() -> Self {
-        Self { earliest: Some(Timestamp::default()), firing: 0, lead: Duration::ZERO }
+        let (earliest, order) = (Some(Timestamp::default()), FiringOrder::default());
+        Self { earliest, firing: 0, lead: Duration::ZERO, order }
     }
 
     pub fn note_set(&mut self, due: Timestamp) {
@@ -52,8 +54,9 @@ impl Timers {
         if self.wait(time) != Some(Duration::ZERO) {
             return Ok(());
         }
-        let listed = tables.list::<TimerKey>(&[], BATCH)?.into_iter().map(|(_, timer)| timer.key);
-        let mut timers: Vec<_> = listed.collect();
+        let NextTimers::Listed(mut timers) = self.order.next(tables, time.at, BATCH)? else {
+            return Ok(());
+        };
         self.earliest = timers.first().map(|timer| Timestamp(timer.due));
         timers.retain(|timer| Timestamp(timer.due) + self.lead <= time.at);
         self.firing = timers.len();

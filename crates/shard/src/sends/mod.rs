@@ -8,6 +8,7 @@
 //! statement, and a send that runs in the entry that takes it costs the receiver no row at all.
 
 mod by_shard;
+mod firing_order;
 mod inbox;
 mod intake;
 mod interventions;
@@ -16,6 +17,7 @@ mod progress;
 mod queue;
 mod timers;
 
+pub use self::firing_order::{FiringOrder, NextTimers};
 pub(crate) use self::inbox::{Cursors, Inbox};
 pub use self::intake::{Intake, intake, taken_of};
 pub(crate) use self::interventions::intervene;

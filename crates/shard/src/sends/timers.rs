@@ -90,26 +90,63 @@ mod tests {
     use twinrun_proto::outcome::{Commit, Ending};
 
     use super::*;
+    use crate::entry::Item;
     use crate::rig::{Rig, account, request};
+    use crate::sends::{FiringOrder, NextTimers};
+
+    /// Sets timers with these numbers as their bodies: 300 in one entry, and then one in each.
+    fn set_timers(rig: &mut Rig, mut numbers: std::ops::Range<u32>) {
+        let (ann, mut count) = (account("ann"), 300);
+        let timer = |number: u32| Outgoing {
+            to: ann.clone(),
+            handler: "note".into(),
+            body: number.to_string().into(),
+            delay: Some(Duration::from_secs(1)),
+            bounce: None,
+        };
+        while !numbers.is_empty() {
+            let subject = request(&ann, &numbers.start.to_string()).subject;
+            let sends =
+                numbers.by_ref().take(std::mem::replace(&mut count, 1)).map(timer).collect();
+            let commit = Ending::Commit(Commit { sends, ..rig.commit(&ann) });
+            let turn = rig.turn(&subject, commit);
+            rig.apply(vec![turn]);
+        }
+    }
 
     #[test]
     fn timers_that_are_due_together_are_listed_in_the_order_in_which_they_were_set() {
-        let (mut rig, ann, mut set) = (Rig::new(), account("ann"), 0..);
+        let mut rig = Rig::new();
         rig.version = Version::THIRD;
-        for entry in 0..300 {
-            let timer = |number: u32| Outgoing {
-                to: ann.clone(),
-                handler: "note".into(),
-                body: number.to_string().into(),
-                delay: Some(Duration::from_secs(1)),
-                bounce: None,
-            };
-            let sends = set.by_ref().take(if entry == 0 { 300 } else { 1 }).map(timer).collect();
-            let commit = Ending::Commit(Commit { sends, ..rig.commit(&ann) });
-            let turn = rig.turn(&request(&ann, &entry.to_string()).subject, commit);
-            rig.apply(vec![turn]);
-        }
+        set_timers(&mut rig, 0..599);
         let listed = rig.state.tables.all::<TimerKey>().unwrap().map(|timer| timer.send.body);
         assert_eq!(listed.collect::<Vec<_>>(), Vec::from_iter((0..599).map(|it| it.to_string())));
+    }
+
+    #[test]
+    fn timers_that_an_earlier_release_set_fire_in_the_order_in_which_they_were_set() {
+        for batch in [7, 256, 1000] {
+            let mut rig = Rig::new();
+            rig.version = Version::SECOND;
+            set_timers(&mut rig, 0..200);
+            rig.now = rig.now + Duration::from_secs(1);
+            set_timers(&mut rig, 200..800);
+            rig.version = Version::THIRD;
+            set_timers(&mut rig, 800..1200);
+
+            let (mut order, mut fired) = (FiringOrder::default(), Vec::new());
+            let time = WitnessedTime::agreed(rig.now + Duration::from_secs(1));
+            loop {
+                let tables = &mut rig.state.tables;
+                let timers = match order.next(tables, time.at, batch).unwrap() {
+                    NextTimers::Sorting => continue,
+                    NextTimers::Listed(timers) if timers.is_empty() => break,
+                    NextTimers::Listed(timers) => timers,
+                };
+                fired.extend(timers.iter().map(|key| tables.get(key).unwrap().unwrap().send.body));
+                assert_eq!(rig.apply(vec![Item::Fire { timers, time }]).voided, 0);
+            }
+            assert_eq!(fired, Vec::from_iter((0..1200).map(|it| it.to_string())), "{batch}");
+        }
     }
 }
