@@ -18,3 +18,9 @@ It costs one more hash for a path with an escape. Behind such a proxy, these cal
 
 Tests: `the_answer_for_a_key_whose_slashes_were_decoded_is_not_bound` in `crates/twinrun/tests/api/digests.rs`, and "a proxy that decodes slashes makes nothing look
 absent" in both clients.
+
+## What no keeper can fix
+
+Behind such a proxy, a caller without the path's digest who reads the entity `a%2Fhistory` gets the history of `a`. Its request arrives with the very bytes and digests of a sound request for that history, so any
+answer is wrong for one of the two. Refusing such keys does not help, as the keeper never sees one. Requiring the path's digest on those routes would break every caller that follows 0.3's manual.
+`a_key_that_a_proxy_turns_into_another_route_is_noticed_without_a_path_digest` shows it, and is expected to fail.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use tokio::sync::oneshot;
+use twinrun_proto::disk::TERMS_PER_RECOVERY;
 use twinrun_proto::names::check_key;
 use twinrun_proto::request::Record;
 use twinrun_proto::view::View;
@@ -167,6 +168,16 @@ impl Client {
     /// The keeper that was last heard to lead `shard`.
     pub fn leader(&self, shard: ShardId) -> Option<NodeId> {
         self.driver().inspect(|calls| calls.leader(shard))
+    }
+
+    /// Whether a forced recovery may ever have lost commits of a shard that has just answered.
+    pub(crate) async fn was_recovered(&self, shard: ShardId) -> Result<bool, Error> {
+        // Keepers announce each new leader. This has one repeated that the client has given up on.
+        self.ask(Question::View(Destination::Leader(shard))).await?;
+        let term = self.driver().inspect(|calls| calls.term(shard));
+        let term =
+            term.ok_or_else(|| Error::Unavailable(format!("shard {shard} has no leader")))?;
+        Ok(term >= TERMS_PER_RECOVERY)
     }
 
     fn shard_of(&self, entity: &Entity) -> ShardId {

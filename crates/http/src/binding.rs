@@ -20,7 +20,7 @@ use crate::Problem;
 use crate::response::Response;
 use crate::route::Route;
 
-const REQUEST_DIGEST: HeaderName = HeaderName::from_static("twinrun-request-digest");
+pub(crate) const REQUEST_DIGEST: HeaderName = HeaderName::from_static("twinrun-request-digest");
 const ANSWER_DIGEST: HeaderName = HeaderName::from_static("twinrun-answer-digest");
 const PATH_DIGEST: HeaderName = HeaderName::from_static("twinrun-path-digest");
 const NONCE: HeaderName = HeaderName::from_static("twinrun-nonce");

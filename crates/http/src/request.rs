@@ -1,5 +1,6 @@
 //! Reads a request's body, headers and query.
 
+use std::borrow::Cow;
 use std::fmt::Display;
 use std::str::FromStr;
 use std::time::Duration;
@@ -15,8 +16,10 @@ use twinrun_net::budget::Lease;
 use twinrun_proto::digest::check_content_digest;
 use twinrun_proto::limits::BODY_BYTES;
 
+use crate::binding::REQUEST_DIGEST;
 use crate::budget::NoRoom;
 use crate::response::DIGEST;
+use crate::route::Route;
 use crate::{Caller, Code, Problem};
 
 const BODY_TIME: Duration = Duration::from_secs(30);
@@ -25,12 +28,14 @@ const LONGEST_WAIT: Duration = Duration::from_secs(300);
 
 // A name that is given as text is parsed again at each lookup.
 const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
+const KEY_PADDING: HeaderName = HeaderName::from_static("twinrun-key-padding");
 const PREFER: HeaderName = HeaderName::from_static("prefer");
 const TRACEPARENT: HeaderName = HeaderName::from_static("traceparent");
 
 pub(crate) struct Request<'a> {
     head: &'a Parts,
     body: Bytes,
+    trailers: HeaderMap,
 }
 
 /// What follows a request's head. A caller that streams its body sends the digest as a trailer.
@@ -91,13 +96,34 @@ pub(crate) fn bearer_token(head: &Parts) -> Result<&str, Problem> {
 
 impl<'a> Request<'a> {
     pub fn new(head: &'a Parts, Content { body, trailers }: Content) -> Result<Self, Problem> {
+        let request = Self { head, body, trailers };
+        request.check_digests().map(|()| request)
+    }
+
+    #[cfg(test)]
+    pub fn unchecked(head: &'a Parts, body: &'static str) -> Self {
+        Self { head, body: body.into(), trailers: HeaderMap::new() }
+    }
+
+    pub fn has_digest(&self) -> bool {
+        let Self { head, trailers, .. } = self;
+        head.headers.contains_key(DIGEST)
+            || trailers.contains_key(DIGEST)
+            || head.headers.contains_key(REQUEST_DIGEST)
+    }
+
+    pub fn check_digests(&self) -> Result<(), Problem> {
+        let Self { head, body, trailers } = self;
         for field in head.headers.get_all(DIGEST).iter().chain(trailers.get_all(DIGEST)) {
             // Any other field is malformed, and so is the stand-in.
             let field = str::from_utf8(field.as_bytes()).unwrap_or("\u{fffd}");
-            check_content_digest(field, &body).map_err(Problem::bad_request)?;
+            check_content_digest(field, body).map_err(Problem::bad_request)?;
         }
-        crate::binding::check_request(head, &trailers)?;
-        Ok(Self { head, body })
+        crate::binding::check_request(head, trailers)
+    }
+
+    pub fn route(&self) -> Result<Route, Problem> {
+        Route::parse(&self.head.method, self.head.uri.path())
     }
 
     pub fn body(&self) -> Result<&[u8], Problem> {
@@ -112,7 +138,19 @@ impl<'a> Request<'a> {
             .map_err(|error| Problem::bad_request(format!("the body is not acceptable: {error}")))
     }
 
-    pub fn idempotency_key(&self) -> Result<&'a str, Problem> {
+    /// With the spaces that [`KEY_PADDING`] says it had, as release 0.1 may have stored it with them.
+    pub fn idempotency_key(&self) -> Result<Cow<'a, str>, Problem> {
+        let key = self.bare_idempotency_key()?;
+        let Some(padding) = self.head.headers.get(KEY_PADDING) else { return Ok(key.into()) };
+        let count = |text: &str| text.parse::<u8>().ok().map(usize::from);
+        let counts = padding.to_str().ok().and_then(|it| it.split_once(' '));
+        match counts.and_then(|(before, after)| count(before).zip(count(after))) {
+            Some((before, after)) => Ok(format!("{:before$}{key}{:after$}", "", "").into()),
+            None => Err(Problem::bad_request("Twinrun-Key-Padding is two numbers, as in `0 26`")),
+        }
+    }
+
+    fn bare_idempotency_key(&self) -> Result<&'a str, Problem> {
         let mut fields = self.head.headers.get_all(IDEMPOTENCY_KEY).iter();
         match (fields.next(), fields.next()) {
             (Some(field), None) => std::str::from_utf8(field.as_bytes())

@@ -91,6 +91,11 @@ impl<T> Calls<T> {
         self.routes.leader(shard)
     }
 
+    /// That of the [`leader`](Self::leader).
+    pub fn term(&self, shard: ShardId) -> Option<u64> {
+        self.routes.term(shard)
+    }
+
     pub fn open_calls(&self) -> usize {
         self.open.len()
     }

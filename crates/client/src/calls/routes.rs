@@ -59,6 +59,10 @@ impl Routes {
         self.leaders.get(&shard).map(|leadership| leadership.leader)
     }
 
+    pub fn term(&self, shard: ShardId) -> Option<u64> {
+        self.leaders.get(&shard).map(|leadership| leadership.term)
+    }
+
     /// Returns whether this is news.
     pub fn learn(&mut self, heard: Leadership, from: NodeId) -> bool {
         // Until the next election, followers go on naming a leader that has stepped down.

@@ -70,6 +70,16 @@ fn batches_are_taken_in_order_and_each_send_runs_once() {
     assert_eq!(rig.record(&account("bob")).unwrap().version, 1);
 }
 
+/// A known issue: the README lists it.
+#[test]
+#[should_panic(expected = "the later send committed first")]
+fn replicas_void_a_send_that_passes_an_earlier_one_between_the_same_entities() {
+    let mut rig = Rig::new();
+    let [(first, _), (second, later)] = ["one", "two"].map(|key| pay(&mut rig, key));
+    let items = vec![accept(prove(first)), accept(prove(second)), credit(&mut rig, &later)];
+    assert_eq!(rig.apply(items).voided, 1, "the later send committed first");
+}
+
 #[test]
 fn what_a_replica_keeps_between_entries_changes_no_verdict() {
     type Detour = fn(&mut Rig, &Batch);

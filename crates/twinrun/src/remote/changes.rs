@@ -5,6 +5,7 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use serde::Serialize;
+use serde_json::json;
 use twinrun_client::admin::{CommitReport, FeedCursor, PAGE_ITEMS};
 use twinrun_client::{Client, Error};
 use twinrun_http::Problem;
@@ -19,7 +20,8 @@ pub struct Args {
     /// Go on after the line that had this cursor [default: from the oldest commit]
     #[arg(long)]
     cursor: Option<FeedCursor>,
-    /// Without a cursor, start at this RFC 3339 time, or `now`
+    /// Without a cursor, start at this RFC 3339 time, or `now`. If there is no commit yet, the first
+    /// line has only a cursor
     #[arg(long, value_name = "TIME")]
     since: Option<String>,
     /// Only the entities of this type
@@ -40,6 +42,7 @@ struct Line<'a> {
 }
 
 pub async fn run(args: Args, client: Client, _: Output) -> anyhow::Result<()> {
+    let mut lacks_cursor = args.cursor.is_none() && args.since.is_some();
     let mut cursor =
         FeedCursor::chosen(args.cursor, args.since.as_deref(), args.entity_type.as_deref())?;
     // The first page does not wait, so that a failure cannot move a start of `now`.
@@ -54,7 +57,13 @@ pub async fn run(args: Args, client: Client, _: Output) -> anyhow::Result<()> {
             page => page.map_err(Problem::of_cursor)?,
         };
         let is_last = !page.more && !args.follow;
-        if write_lines(&page.commits, Some(&page.next.to_string()))?.is_break() || is_last {
+        let next = page.next.to_string();
+        // A consumer that restarted with no cursor would start at a later `now`, and skip commits.
+        let written = match std::mem::take(&mut lacks_cursor) && page.commits.is_empty() {
+            true => write(format!("{}\n", json!({"cursor": next})).as_bytes())?,
+            false => write_lines(&page.commits, Some(&next))?,
+        };
+        if written.is_break() || is_last {
             return Ok(());
         }
         (cursor, wait) = (page.next, if args.follow { FOLLOW_WAIT } else { Duration::ZERO });
@@ -72,7 +81,11 @@ pub fn write_lines(
         serde_json::to_writer(&mut text, &Line { commit, cursor })?;
         text.push(b'\n');
     }
-    match std::io::stdout().write_all(&text) {
+    write(&text)
+}
+
+fn write(text: &[u8]) -> anyhow::Result<ControlFlow<()>> {
+    match std::io::stdout().write_all(text) {
         Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => Ok(ControlFlow::Break(())),
         written => Ok(ControlFlow::Continue(written?)),
     }

@@ -51,3 +51,16 @@ fn the_answer_for_a_key_whose_slashes_were_decoded_is_not_bound() {
     }
     assert_eq!(read("a/invocations/k", "a/invocations/k", true), (400, false));
 }
+
+/// A known issue: the README lists it.
+#[test]
+#[should_panic(expected = "another entity's answer is bound")]
+fn a_key_that_a_proxy_turns_into_another_route_is_noticed_without_a_path_digest() {
+    let rig = Rig::start(|_| {});
+    // The caller asked for the entity `account/a%2Fhistory`.
+    let path = "/v1/entities/account/a/history";
+    let digest = content_digest(format!("GET\n{path}\n\n").as_bytes());
+    let answer = rig.request("GET", path).header("twinrun-request-digest", &digest).send("");
+    let is_bound = answer.headers.contains_key("twinrun-answer-digest");
+    assert!(!is_bound, "another entity's answer is bound");
+}

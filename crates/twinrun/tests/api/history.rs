@@ -182,7 +182,12 @@ fn the_feed_starts_now_or_at_a_time_and_keeps_to_one_type() {
     }
     assert_eq!(feed("type=account", &now).0.len(), 80);
     let (none, of_others) = feed("type=accoun", "");
+    let [start] = &json_lines(&twinrun(&rig, &["changes", "--since", "now"]))[..] else {
+        panic!("a start with no news gives no cursor")
+    };
     rig.fund("another", 1);
+    let news = twinrun(&rig, &["changes", "--cursor", start["cursor"].as_str().unwrap()]);
+    assert_eq!(json_lines(&news)[0]["entity"], "account/another");
     assert!(none.is_empty() && feed("limit=9", &of_others).0.is_empty());
     assert_eq!(twinrun(&rig, &["changes", "--type", "card"]), "");
     for (query, cause) in [

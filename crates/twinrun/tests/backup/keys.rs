@@ -20,11 +20,18 @@ fn restored(fixture: &str, dir: &TempDir) -> Site {
 }
 
 fn deposit_by_http(site: &Site, key: &str) -> Value {
+    deposit_with_padding(site, key, None)
+}
+
+fn deposit_with_padding(site: &Site, key: &str, padding: Option<&str>) -> Value {
     let manifest = site.cluster.manifest();
     let keeper = manifest.keepers().next().unwrap().http.as_ref().unwrap();
-    let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
+    let agent: ureq::Agent =
+        ureq::Agent::config_builder().proxy(None).http_status_as_error(false).build().into();
     let request = agent.post(format!("{keeper}/v1/entities/account/alice/deposit"));
     let request = request.header("Authorization", format!("Bearer {}", manifest.token.expose()));
+    let request =
+        padding.into_iter().fold(request, |all, it| all.header("Twinrun-Key-Padding", it));
     let answer =
         request.header("Idempotency-Key", key).header("Prefer", "wait=60").send(r#"{"amount":1}"#);
     serde_json::from_slice(&answer.unwrap().body_mut().read_to_vec().unwrap()).unwrap()
@@ -49,6 +56,17 @@ fn recall_and_cancel_find_a_key_that_the_first_release_stored_with_spaces() {
     assert!(refusal.contains("too late"), "{refusal}");
     assert_eq!(deposit_by_http(&site, "three   ")["version"], 1);
     assert_eq!(site.balance("alice"), 2);
+}
+
+#[test]
+fn a_key_with_many_spaces_does_not_run_again_if_its_request_counts_them() {
+    let dir = TempDir::new().unwrap();
+    let site = restored("wide-keys", &dir);
+    for (key, padding, version) in [("column", "0 26", 2), ("new", "2 26", 3), ("new", "0 0", 3)] {
+        assert_eq!(deposit_with_padding(&site, key, Some(padding))["version"], version, "{key}");
+    }
+    assert_eq!(deposit_with_padding(&site, "other", Some("26"))["status"], 400);
+    assert_eq!(site.balance("alice"), 3);
 }
 
 /// A known issue: the README lists it.

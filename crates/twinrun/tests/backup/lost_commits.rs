@@ -1,17 +1,20 @@
 //! Two keepers of a shard lose their disks while the third is behind. Commits are then gone, but no
 //! later send or effect may be taken for one of them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use twinrun_client::admin::{FeedCursor, Order, Selection};
 use twinrun_client::{Ended, Error, Patience};
 use twinrun_local::Signal;
-use twinrun_proto::ShardId;
+use twinrun_proto::commits::FeedFilter;
+use twinrun_proto::{HistoryId, Seal, Sealed, ShardId, codec};
 
 use crate::site::{Site, eventually, invocation};
 
@@ -51,6 +54,18 @@ fn accept_the_loss(site: &mut Site) {
     });
 }
 
+/// The same place, without the seal over the commits before it.
+fn as_of_release_0_2(cursor: &FeedCursor) -> FeedCursor {
+    type Marked = (u8, Option<HistoryId>, Vec<(u64, usize)>, Option<Seal>, FeedFilter, u16);
+    let bytes = URL_SAFE_NO_PAD.decode(cursor.to_string()).unwrap();
+    let (_, history, positions, .., turn) =
+        codec::decode::<Sealed<Marked>>(&bytes).unwrap().open().unwrap();
+    let positions = (0..).map(ShardId).zip(positions);
+    let positions: BTreeMap<_, _> =
+        positions.map(|(shard, (page, read))| (shard, codec::encode(&(page - 1, read)))).collect();
+    URL_SAFE_NO_PAD.encode(codec::encode(&Sealed::new((history, positions, turn)))).parse().unwrap()
+}
+
 #[test]
 fn a_cursor_past_lost_commits_stays_expired_however_the_shard_grows() {
     let dir = TempDir::new().unwrap();
@@ -86,6 +101,8 @@ fn a_cursor_past_lost_commits_stays_expired_however_the_shard_grows() {
     .map(|(order, limit, stands)| {
         (history(&site, None, order, limit).unwrap().next, order, stands)
     });
+    let unmarked = as_of_release_0_2(&past_the_loss);
+    assert_eq!(follow(&site, &unmarked, 1000).unwrap().commits.len(), 0);
     lose_two_disks(&mut site, dir.path());
     accept_the_loss(&mut site);
 
@@ -105,6 +122,8 @@ fn a_cursor_past_lost_commits_stays_expired_however_the_shard_grows() {
         }
         deposit(&site, &format!("new-{round}"), 7);
     }
+    let page = follow(&site, &unmarked, 1000);
+    assert!(matches!(page, Err(Error::NotFound(_))), "{page:?}");
     let news = follow(&site, &before_the_loss, 1000).unwrap().commits;
     assert_eq!(news.len(), 1 + 1 + 15 * 7);
 }

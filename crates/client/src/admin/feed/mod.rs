@@ -166,6 +166,9 @@ impl<'a> Reading<'a> {
         });
         let parts = try_join_all(asks).await?;
         self.check_marks(&parts)?;
+        if self.cursor.marks.is_none() {
+            self.check_unmarked().await?;
+        }
         for (shard, FeedPart { commits, next, next_mark, is_at_end, owned, .. }) in parts {
             self.commits.extend(commits);
             self.cursor.positions.insert(shard, next);
@@ -186,6 +189,19 @@ impl<'a> Reading<'a> {
             false => sum(parts.iter().filter_map(|(shard, _)| self.marks.get(shard).copied())),
         };
         (found == expected).then_some(()).ok_or_else(lost_commits)
+    }
+
+    /// A cursor of release 0.2 has no marks to show that the commits before it still stand. So it
+    /// holds only if no shard that it has read from was ever recovered.
+    async fn check_unmarked(&self) -> Result<(), Error> {
+        let read = self.cursor.positions.iter().filter(|(_, at)| **at != FeedPosition::START);
+        let asks = read.map(|(shard, _)| self.admin.client.was_recovered(*shard));
+        if try_join_all(asks).await?.contains(&true) {
+            let why =
+                "the cursor is of release 0.2, and a recovery may have lost commits before it";
+            return Err(Error::NotFound(why.into()));
+        }
+        Ok(())
     }
 
     /// Starts on the shards that have split off one which is at its end, and which then owns these slots.
