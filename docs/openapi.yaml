@@ -22,6 +22,10 @@ paths:
         - $ref: '#/components/parameters/key'
         - {name: handler, in: path, required: true, schema: {$ref: '#/components/schemas/Identifier'}}
         - {name: Idempotency-Key, in: header, required: true, schema: {$ref: '#/components/schemas/Key'}}
+        - name: Twinrun-Key-Padding
+          in: header
+          description: How many spaces the key has before and after it, which a header cannot carry
+          schema: {type: string, pattern: '^[0-9]+ [0-9]+$'}
         - $ref: '#/components/parameters/prefer'
         - {name: traceparent, in: header, schema: {type: string}}
       requestBody:

@@ -18,6 +18,15 @@ A model that tested this fix gave a set a JSON serializer that writes `[min, max
 
 Python now dumps a copy whose sets run backwards, and leaves an array alone if that does not change it. Comparing the array with the set's own order was rejected: a serializer's order can match that by chance, in one process and not in the next.
 
-A model with a set is dumped three times. A serializer that builds a new set must sort it itself, or a repeat may get `KeyReused`.
+A model with a set is dumped three times.
 
 **Test.** `test_a_set_keeps_the_order_that_its_own_serializer_gives_it`.
+
+## A set that a serializer builds
+
+Such a set does not change when the model's own sets are reversed, so it was left in the order of its hashes, and a repeat from another process got `KeyReused`. Python now dumps the value once more, through a copy of its schema whose
+serializers have each set in their result reversed, and sorts the arrays that turn round. `sys.setprofile` could see the results too, but it would displace a profiler.
+
+It cannot see a set that the serializer itself turns into a list, or the serializers of a model in a field of type `Any`. The first is a list in an order of the program's own making. Both are refused as `KeyReused`, and neither runs twice.
+
+**Test.** `test_a_set_that_a_serializer_builds_is_sorted`.

@@ -3,8 +3,10 @@
 import asyncio
 import pickle
 
+import httpx
 import pytest
 from cluster import TOKEN, URLS, admin
+from proxy import Proxies, direct
 
 import twinrun
 from twinrun import Client, State
@@ -109,3 +111,17 @@ def test_the_asyncio_client_fails_over_and_gives_the_same_answers(account: str) 
                 assert await client.get(account) == State(attempt + 1, paid.result)
 
     asyncio.run(pay())
+
+
+def test_the_spaces_round_a_key_reach_the_keeper(proxies: Proxies, account: str) -> None:
+    seen: list[object] = []
+
+    def note(request: httpx.Request) -> httpx.Response:
+        seen.append(request.headers.get("twinrun-key-padding") or request.url.path.split("/")[-1])
+        return direct.send(request)
+
+    with Client(proxies.faulty(*[note] * 99), TOKEN) as client:
+        paid = client.invoke(account, "deposit", {"amount": 1}, key=" k     ")
+        assert client.recall(account, "k  ") == paid
+        assert client.invoke(account, "deposit", {"amount": 1}, key="k") == paid
+    assert set(seen) == {"1 5", "k  ", "deposit"}

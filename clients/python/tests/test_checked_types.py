@@ -112,6 +112,32 @@ def test_a_set_keeps_the_order_that_its_own_serializer_gives_it() -> None:
         }
 
 
+class Labels(pydantic.BaseModel):
+    tags: set[str]
+    names: list[str]
+
+    @pydantic.field_serializer("tags")
+    def lowered(self, tags: set[str]) -> set[str]:
+        return {it.lower() for it in tags}
+
+    @pydantic.field_serializer("names", when_used="json")
+    def distinct(self, names: list[str]) -> dict[str, object]:
+        return {"all": names, "distinct": frozenset(names)}
+
+
+class Parcel(pydantic.BaseModel):
+    labels: list[Labels]
+
+
+def test_a_set_that_a_serializer_builds_is_sorted() -> None:
+    letters = list(string.ascii_lowercase)
+    parcel = Parcel(labels=[Labels(tags=set(string.ascii_uppercase), names=letters[::-1])])
+    handlers: list[str | Handler[Parcel, Parcel]] = ["ship", Handler("ship", Parcel, Parcel)]
+    for handler in handlers:
+        [sent] = json.loads(invoke("till/a", handler, parcel, "k").body)["labels"]
+        assert sent == {"tags": letters, "names": {"all": letters[::-1], "distinct": letters}}
+
+
 class Leg(pydantic.BaseModel, frozen=True):
     to: str | pydantic.SecretStr
 

@@ -56,7 +56,7 @@ export class Attempt implements Dispatcher.DispatchHandler, Waiter {
 
   /** The keeper may hold the request for `waitMs`. */
   send(operation: Operation, authorization: string, waitMs: number): void {
-    const { method, target, key, body, isImmediate } = operation;
+    const { method, target, key, keyPadding, body, isImmediate } = operation;
     const headers = (this.#sent = requestHeaders(operation));
     this.#isWrite = operation.isWrite ?? false;
     headers.authorization = authorization;
@@ -66,6 +66,7 @@ export class Attempt implements Dispatcher.DispatchHandler, Waiter {
     if (!isImmediate) headers.prefer = `wait=${(waitMs / 1000).toFixed(3)}`;
     // Each character of a header is written as one byte, and a key is UTF-8.
     if (key !== undefined) headers['idempotency-key'] = Buffer.from(key).toString('latin1');
+    if (keyPadding !== undefined) headers['twinrun-key-padding'] = keyPadding;
     const silenceMs = Math.ceil(waitMs) + GRACE_MS;
     this.#givenUpAt = performance.now() + silenceMs;
     this.#connection?.client.dispatch({ method, path: this.keeper.prefix + target, headers, body, headersTimeout: silenceMs, bodyTimeout: silenceMs }, this);

@@ -5,6 +5,7 @@ import { addAbortListener, setMaxListeners } from 'node:events';
 import { Attempt, type Ending, type Failure, GRACE_MS } from './attempt.js';
 import { Misconfigured, Unavailable } from './errors.js';
 import type { Keeper, Keepers } from './keepers.js';
+import type { Guest } from './lobby.js';
 import type { Answer, Operation } from './operations.js';
 
 /** How long a keeper may hold a request. A resend joins an invocation that is still running. */
@@ -22,11 +23,12 @@ const LONGEST_TIMER_MS = 2 ** 31 - 1;
 const FINAL_CODES = ['bounced', 'cancelled', 'declined', 'diverged', 'handler_failed', 'key_reused'];
 
 /** One operation's attempts, of which several may be open at once. The first answer counts. */
-export class Call {
+export class Call implements Guest {
+  readonly staleAt: number;
   readonly #deadline: number;
   readonly #silenceMs: number;
   readonly #latestHedgeMs: number;
-  readonly #first: Keeper;
+  #first: Keeper;
   #next: Keeper;
   #open: Attempt[] = [];
   #timer?: NodeJS.Timeout;
@@ -40,6 +42,7 @@ export class Call {
   constructor(private readonly operation: Operation, private readonly keepers: Keepers, private readonly timeoutMs: number) {
     if (!(timeoutMs > 0)) throw new RangeError(`a timeout is a positive number of milliseconds, and not ${timeoutMs}`);
     this.#deadline = performance.now() + timeoutMs;
+    this.staleAt = this.#deadline - timeoutMs / 2;
     this.#silenceMs = Math.min(SILENCE_MS, timeoutMs / 4);
     this.#latestHedgeMs = Math.min(LATEST_HEDGE_MS, timeoutMs / 2);
     this.#first = this.#next = keepers.current;
@@ -53,21 +56,33 @@ export class Call {
     const listener = signal && addAbortListener(signal, () => this.#end());
     await new Promise<void>((resolve) => {
       this.#onEnd = resolve;
-      this.#send();
+      this.#start();
     });
     listener?.[Symbol.dispose]();
     if (this.#answer) return this.#answer;
     signal?.throwIfAborted();
-    const causes = [...(this.#failures ?? [])].map(([{ url }, { why }]) => `${url}: ${why}`).join('; ');
+    const causes = [...(this.#failures ?? [])].map(([{ url }, { why }]) => `${url}: ${why}`).join('; ') || 'too many other calls waited for a connection';
     if (this.#hasOnlyWrongUrls() && this.#mayHaveRun === 0) throw new Misconfigured(`no URL leads to a keeper that is trusted: ${causes}`);
     throw new Unavailable(`${this.#mayHaveRun > 0 ? 'the outcome is unknown' : 'this call started nothing'}: ${causes}`);
+  }
+
+  sendFirst(): void {
+    this.#first = this.#next = this.keepers.current;
+    this.#send();
+  }
+
+  #start(): void {
+    const [{ lobby }, now] = [this.keepers, performance.now()];
+    // A caller that repeats at once must leave the client time for other calls.
+    if (lobby.isTooSlowFor(this.timeoutMs)) this.#wake(now + FIRST_BACKOFF_MS, now, () => this.#end());
+    else if (lobby.enter(this)) this.sendFirst();
+    else this.#awaitDeadline();
   }
 
   #send(): void {
     const [now, keeper] = [performance.now(), this.#freeKeeper()];
     if (!keeper || now >= this.#deadline) return this.#awaitDeadline();
-    const staleAt = this.#deadline - this.timeoutMs / 2;
-    const attempt: Attempt = new Attempt(keeper, staleAt, () => this.#begin(attempt), (ending) => this.#note(attempt, ending));
+    const attempt: Attempt = new Attempt(keeper, this.staleAt, () => this.#begin(attempt), (ending) => this.#note(attempt, ending));
     this.#mayHaveRun += 1;
     this.#next = this.keepers.after(keeper);
     this.#open.push(attempt);
@@ -76,6 +91,7 @@ export class Call {
   }
 
   #begin(attempt: Attempt): void {
+    this.keepers.lobby.leave(this);
     // Of the attempts that queue together, only the first to get a connection is sent.
     for (const other of this.#open.filter((it) => it.isQueued)) {
       other.withdraw();
@@ -180,6 +196,7 @@ export class Call {
   }
 
   #end(): void {
+    this.keepers.lobby.leave(this);
     clearTimeout(this.#timer);
     for (const attempt of this.#open.splice(0)) {
       attempt.withdraw();

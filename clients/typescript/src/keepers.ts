@@ -4,6 +4,7 @@ import { readFileSync } from 'node:fs';
 import { createSecureContext, type SecureContext } from 'node:tls';
 
 import { Connections } from './connections.js';
+import { Lobby } from './lobby.js';
 
 export class Keeper {
   readonly connections: Connections;
@@ -27,6 +28,7 @@ export class Keeper {
 export class Keepers {
   readonly all: Keeper[];
   readonly authorization: string;
+  readonly lobby = new Lobby();
   /** The keeper that calls try first. */
   current: Keeper;
 

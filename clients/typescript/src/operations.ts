@@ -6,11 +6,14 @@ import { encode } from './json.js';
 import type { BouncedSend, Commit, Committed } from './results.js';
 
 const PAGE_SIZE = 1000;
+const KEY_BYTES = 256;
 
 export interface Operation {
   method: 'GET' | 'POST';
   target: string;
   key?: string;
+  /** Counts the spaces round the key, which its header cannot carry. */
+  keyPadding?: string;
   body?: string;
   /** The keeper is not asked to wait for news. */
   isImmediate?: boolean;
@@ -47,7 +50,10 @@ interface Page<Event, Next> {
 
 export function invoke(entity: string, handler: string, body: unknown, key: string): Operation {
   const target = `${entityPath(entity)}/${segment('handler', handler)}`;
-  return { method: 'POST', target, key: idempotencyKey(key), body: encode(body), isWrite: true };
+  const padded = idempotencyKey(key);
+  const [bare, before] = [withoutSpaces(padded), padded.search(/[^ ]/)];
+  const keyPadding = bare === padded ? undefined : `${before} ${padded.length - bare.length - before}`;
+  return { method: 'POST', target, key: bare, keyPadding, body: encode(body), isWrite: true };
 }
 
 export function recall(entity: string, key: string): Operation {
@@ -92,9 +98,12 @@ const segment = (what: string, name: string) => encodeURIComponent(checked(what,
 
 function idempotencyKey(key: unknown): string {
   if (typeof key !== 'string') throw new TypeError(`an idempotency key is a string, and not of the type ${typeof key}`);
-  // Every interface of Twinrun drops these spaces, because a header cannot carry them.
-  return checked('idempotency key', key.replace(/^ +| +$/g, ''));
+  const bare = checked('idempotency key', withoutSpaces(key));
+  // A keeper drops the spaces, unless release 0.1 stored the key with them.
+  return Buffer.byteLength(key) <= KEY_BYTES ? key : bare;
 }
+
+const withoutSpaces = (key: string) => key.replace(/^ +| +$/g, '');
 
 const invocationPath = (entity: string, key: string) => `${entityPath(entity)}/invocations/${encodeURIComponent(idempotencyKey(key))}`;
 

@@ -116,3 +116,16 @@ test('a request that cannot run is refused', async () => {
   await assert.rejects(client.get('acount/a'), refusedAs('unknown_type'));
   await assert.rejects(new Client(urls, 'wrong').get(newAccount()), refusedAs('unauthorized'));
 });
+
+test('the spaces round a key reach the keeper', async (t) => {
+  const seen = new Set<string | undefined>();
+  const note: Fault = (request) => {
+    seen.add(request.headers.get('twinrun-key-padding') ?? request.url.split('/').at(-1));
+    return fetch(request);
+  };
+  const [watched, account] = [new Client(await faulty(t, Array<Fault>(99).fill(note)), token), newAccount()];
+  const paid = await watched.invoke(account, 'deposit', { amount: 1 }, { key: ' k     ' });
+  assert.deepEqual(await watched.recall(account, 'k  '), paid);
+  assert.deepEqual(await watched.invoke(account, 'deposit', { amount: 1 }, { key: 'k' }), paid);
+  assert.deepEqual(seen, new Set(['1 5', 'k%20%20', 'deposit']));
+});

@@ -8,7 +8,7 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { Client, Unavailable } from 'twinrun';
 
 import { ca, tls } from './certificate.js';
-import { newAccount, token } from './cluster.js';
+import { newAccount, token, urls } from './cluster.js';
 import { type Fault, faulty, paused } from './proxy.js';
 
 /** The list grows by each connection that is opened to the URL. */
@@ -43,4 +43,25 @@ test('a hedge that loses keeps its connection', async (t) => {
   const [slow, dials] = [new Client(url, token, { ca }), dialsOf(t, url)];
   for (let calls = 0; calls < 12; calls++) assert.equal(await slow.get(newAccount()), null);
   assert.ok(dials.length <= 8, `${dials.length} connections`);
+});
+
+test('a call is turned away if its turn would come too late', async (t) => {
+  // Time passes only as the test says.
+  let now = 0;
+  t.mock.method(performance, 'now', () => now);
+  const stuck = new Client(await paused(t), token, { timeoutMs: 1_000_000 });
+  const [first, rest] = [new AbortController(), new AbortController()];
+  t.after(() => rest.abort());
+  const offer = (count: number, { signal }: AbortController) => Array.from({ length: count }, () => stuck.get('account/a', { signal }).catch(() => null));
+  const ended = offer(100, first);
+  void offer(9000, rest);
+  first.abort();
+  await Promise.all(ended);
+  now = 400_000;
+  await assert.rejects(stuck.get('account/a', { signal: AbortSignal.timeout(60_000) }), /started nothing: too many other calls/);
+});
+
+test('every call of a burst gets its turn', async () => {
+  const [client, account] = [new Client(urls, token, { timeoutMs: 300_000 }), newAccount()];
+  assert.deepEqual(await Promise.all(Array.from({ length: 1500 }, () => client.get(account))), Array(1500).fill(null));
 });

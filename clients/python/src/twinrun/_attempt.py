@@ -115,6 +115,8 @@ class Attempt:
             headers["prefer"] = f"wait={wait:.3f}"
         if operation.key is not None:
             headers["idempotency-key"] = operation.key
+        if operation.key_padding is not None:
+            headers["twinrun-key-padding"] = operation.key_padding
         url, pieces = URL(self.keeper.url + operation.target, encoded=True), []
         async with pool.session.request(
             operation.method,

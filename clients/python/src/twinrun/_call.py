@@ -51,10 +51,22 @@ class Call(Generic[T]):
     def start(self) -> None:
         self._loop = asyncio.get_running_loop()
         self._deadline = self._loop.time() + self._timeout - (monotonic() - self._made_at)
-        self._first = self._next = self._keepers.current
-        self._send()
+        self._stale_at = self._deadline - self._timeout / 2
+        self._lobby = self._keepers.pool(self._loop).lobby
+        if self._lobby.is_too_slow_for(self._timeout):
+            # A caller that repeats at once must leave the client time for other calls. To keep
+            # every caller waiting would give the garbage collector most of that time.
+            if self._lobby.turn_away(asyncio.current_task()):
+                self._wake(self._loop.time() + FIRST_BACKOFF_S, self._end)
+            else:
+                self._end()
+        elif self._lobby.enter(self, self._stale_at, self._send_first):
+            self._send_first()
+        else:
+            self._wake(self._deadline, self._end)
 
     def stop(self) -> None:
+        self._lobby.leave(self)
         if self._timer is not None:
             self._timer.cancel()
         while self._open:
@@ -64,10 +76,15 @@ class Call(Generic[T]):
         if self._answer is not None:
             return self._operation.decode(self._answer)
         causes = "; ".join(f"{keeper.url}: {it.why}" for keeper, it in self._failures.items())
+        causes = causes or "too many other calls waited for a connection"
         if self._has_only_wrong_urls() and not self._may_have_run:
             raise Misconfigured(f"no URL leads to a keeper that is trusted: {causes}")
         outcome = "the outcome is unknown" if self._may_have_run else "this call started nothing"
         raise Unavailable(f"{outcome}: {causes}")
+
+    def _send_first(self) -> None:
+        self._first = self._next = self._keepers.current
+        self._send()
 
     def _send(self) -> None:
         now = self._loop.time()
@@ -78,14 +95,14 @@ class Call(Generic[T]):
             return self._make_room()
         self._may_have_run += 1
         self._next = self._keepers.after(keeper)
-        stale_at = self._deadline - self._timeout / 2
-        attempt = Attempt(keeper, self._keepers.pool(self._loop), stale_at, self._begin)
+        attempt = Attempt(keeper, self._keepers.pool(self._loop), self._stale_at, self._begin)
         self._open.append(attempt)
         attempt.enqueue()
         if attempt.is_queued:
             self._hedge_from_queue(keeper, queued_at=now)
 
     def _begin(self, attempt: Attempt) -> None:
+        self._lobby.leave(self)
         # Of the attempts that queue together, only the first to get a connection is sent.
         for other in [it for it in self._open if it.is_queued and it is not attempt]:
             self._open.remove(other)

@@ -4,6 +4,7 @@ from dataclasses import replace
 from functools import partial
 from typing import Any, Generic, TypeVar
 
+from ._built_sets import mirror_of
 from ._errors import UnexpectedResult
 from ._models import json_form
 from ._results import Committed, Result
@@ -22,10 +23,11 @@ class Handler(Generic[Input, Result]):
 
         self.name = name
         self._input, self._result = TypeAdapter(input), TypeAdapter(result)
+        self._mirror = mirror_of(self._input.core_schema)
 
     def encode(self, body: Input) -> object:
         checked = self._input.validate_python(body, strict=True)
-        return json_form(checked, partial(self._input.dump_python, warnings="error"))
+        return json_form(checked, partial(self._input.dump_python, warnings="error"), self._mirror)
 
     def decode(self, committed: Committed[Any]) -> Committed[Result]:
         try:

@@ -5,19 +5,19 @@ which differs from one process to the next. Its JSON shows none of that, and its
 """
 
 import dataclasses
-import json
 import math
 from collections import deque
 from collections.abc import Callable, Iterator
 from itertools import chain, repeat
 from typing import Any
 
+from ._built_sets import Mirror, sorted_by_text, with_built_sets_sorted
 from ._reversed_sets import with_reversed_sets
 
 _MASK = "**********"
 
 
-def json_form(value: object, dump: Callable[..., object]) -> object:
+def json_form(value: object, dump: Callable[..., object], mirror_built: Mirror | None) -> object:
     """`dump` takes a value of this type, and the arguments of `model_dump`."""
     plain = dump(value, mode="json", by_alias=True)
     try:
@@ -26,6 +26,8 @@ def json_form(value: object, dump: Callable[..., object]) -> object:
         # A set of models has no Python form, as they become dicts, which no set can hold.
         original = value
     _check_nothing_is_lost(list(_leaves(plain)), list(_leaves(original)))
+    if mirror_built is not None:
+        plain = with_built_sets_sorted(plain, mirror_built(value))
     mirror = None
     if (twin := with_reversed_sets(value)) is not value:
         # `round_trip` leaves out computed fields, whose sets the twin has not reversed.
@@ -68,7 +70,7 @@ def _with_sorted_sets(plain: object, original: object, mirror: object) -> object
             # A serializer has chosen this order, and the handler may depend on it.
             if items == mirror:
                 return items
-            return sorted(items, key=lambda item: json.dumps(item, sort_keys=True))
+            return sorted_by_text(items)
         case list(items), list() | tuple() | deque() as originals if len(items) == len(originals):
             mirrors = chain(mirror if isinstance(mirror, list) else [], repeat(None))
             return list(map(_with_sorted_sets, items, originals, mirrors))

@@ -9,6 +9,7 @@ from typing import Any, Generic, Literal, TypeVar
 from urllib.parse import quote, urlencode
 from uuid import UUID
 
+from ._built_sets import mirror_of_model
 from ._errors import (
     Bounced,
     Cancelled,
@@ -33,6 +34,7 @@ Order = Literal["newest", "oldest"]
 Since = datetime | Literal["now"] | None
 
 _HAS_COMMITTED = "The invocation itself committed, so do not retry it under a new key."
+_KEY_BYTES = 256
 _PLAIN_NAME = re.compile("[A-Za-z0-9_-]+")
 # A URL drops the segments "." and "..", so that the request would name something else.
 _BAD_NAME = re.compile(r"\A\.{0,2}\Z|[\x00-\x1f\x7f-\x9f\ud800-\udfff]")
@@ -41,7 +43,8 @@ _BAD_NAME = re.compile(r"\A\.{0,2}\Z|[\x00-\x1f\x7f-\x9f\ud800-\udfff]")
 def _plain(model: object) -> object:
     """The JSON form of a model from pydantic or from openapi-python-client."""
     if hasattr(model, "model_dump"):
-        return json_form(model, lambda it, **options: it.model_dump(**options))
+        mirror = mirror_of_model(type(model))  # type: ignore[arg-type]
+        return json_form(model, lambda it, **options: it.model_dump(**options), mirror)
     if hasattr(model, "to_dict"):
         return model.to_dict()
     raise TypeError(f"a {type(model).__name__} has no JSON form")
@@ -62,6 +65,8 @@ class Operation(Generic[T]):
     is_poll: bool = False
     """Whether a sound keeper may be silent for that whole wait."""
     is_read: bool = True
+    key_padding: str | None = None
+    """Counts the spaces round the key, which its header cannot carry."""
 
 
 def invoke(
@@ -71,14 +76,11 @@ def invoke(
         plain = invoke(entity, handler.name, handler.encode(body), key)
         return replace(plain, decode=lambda answer: handler.decode(_committed(answer)))
     target = f"{_entity_path(entity)}/{_segment('handler', handler)}"
-    return Operation(
-        "POST",
-        target,
-        _committed,
-        _idempotency_key(key),
-        _JSON.encode(body).encode(),
-        is_read=False,
-    )
+    key = _idempotency_key(key)
+    bare, before = key.strip(" "), len(key) - len(key.lstrip(" "))
+    padding = None if bare == key else f"{before} {len(key) - len(bare) - before}"
+    content = _JSON.encode(body).encode()
+    return Operation("POST", target, _committed, bare, content, is_read=False, key_padding=padding)
 
 
 def recall(entity: str, key: Key) -> Operation[Committed | None]:
@@ -168,8 +170,9 @@ def _idempotency_key(key: Key) -> str:
         return str(key)
     if not isinstance(key, str):
         raise TypeError(f"an idempotency key is a str or a UUID, and not {key!r}")
-    # Every interface of Twinrun drops these spaces, because a header cannot carry them.
-    return _checked("idempotency key", key.strip(" "))
+    bare = _checked("idempotency key", key.strip(" "))
+    # A keeper drops the spaces, unless release 0.1 stored the key with them.
+    return key if len(key.encode()) <= _KEY_BYTES else bare
 
 
 def _entity_path(entity: str) -> str:

@@ -16,6 +16,7 @@ from aiohttp.connector import Connection
 
 from . import _process
 from ._connections import Connections, Ticket
+from ._lobby import Lobby
 from ._resolver import Resolver
 
 # It is below the idle time of keepers and of common load balancers.
@@ -52,6 +53,7 @@ class Pool:
         self.loop = loop
         self.connections: dict[str, Connections] = defaultdict(lambda: Connections(loop))
         """By the keeper's URL."""
+        self.lobby = Lobby(loop)
         self.tasks: set[asyncio.Task[None]] = set()
         """Those of all attempts, some of which outlive their calls."""
         # A session ignores `HTTP_PROXY` by default, so the token goes only to the given URLs.
@@ -82,6 +84,7 @@ class Pool:
         return f"{self._name}-{next(self._requests)}"
 
     async def close(self) -> None:
+        self.lobby.close()
         for connections in self.connections.values():
             connections.close()
         for task in self.tasks:
