@@ -415,7 +415,7 @@ impl Leader {
             ),
             AnyStatement::View(view) => out.publish_view((*view).into(), seal),
             AnyStatement::Answer(answer) => {
-                let Some(asker) = self.proposal.questions.pop() else { return Ok(()) };
+                let Some((asker, held)) = self.proposal.questions.pop() else { return Ok(()) };
                 match answer {
                     Answer::Reading(statement) => sends.replies.answer_read(asker, statement, seal),
                     Answer::Unused(statement) => {
@@ -425,7 +425,7 @@ impl Leader {
                         self.proposal.ending.remove(&statement.id);
                         sends.replies.answer(asker.call(), &statement, seal)
                     }
-                    Answer::Admin(answer) => out.reply_admin(asker, *answer),
+                    Answer::Admin(answer) => out.reply_admin(asker, *held.unwrap_or(answer)),
                     Answer::Concluded(entity, statement) => {
                         self.proposal.ending.remove(&statement.id);
                         let owed =

@@ -6,7 +6,7 @@ use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::EffectKey;
 use twinrun_proto::request::Purpose;
 use twinrun_proto::stream::PendingSend;
-use twinrun_proto::{Timestamp, limits};
+use twinrun_proto::{Timestamp, codec, limits};
 use twinrun_shard::entry::Item;
 use twinrun_shard::rows::{EffectRow, InterventionKey, QueuedKey, Timer, TimerKey};
 use twinrun_shard::{Tables, check_closing, check_settlement, no_such_effect};
@@ -103,7 +103,10 @@ pub fn handle(
             return Ok(());
         }
         ShardAsk::Slots => AdminAnswer::Slots(tables.layout()?.owned),
-        ShardAsk::CatchUp => AdminAnswer::CaughtUp { term: proposal.term },
+        ShardAsk::CatchUp => {
+            out.reply_admin(asker, AdminAnswer::CaughtUp { term: proposal.term });
+            return Ok(());
+        }
         ShardAsk::Effect(key) => match tables.get(&key)? {
             Some(row) => AdminAnswer::Effect(describe_effect(env, effects, row)),
             None => no_such_effect(),
@@ -127,7 +130,11 @@ pub fn handle(
             return Ok(());
         }
     };
-    out.reply_admin(asker, answer);
+    if proposal.questions.admit(env, asker, codec::with_encoded(&answer, <[u8]>::len), out) {
+        // This leader may have been deposed. Only the proof of a later entry shows that it was not.
+        proposal.questions.hold_answer(answer);
+        proposal.push(Item::Barrier);
+    }
     Ok(())
 }
 

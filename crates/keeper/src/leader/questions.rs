@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use twinrun_proto::admin::AdminAnswer;
 use twinrun_proto::client::Reply;
 
 use crate::Tuning;
@@ -13,8 +14,9 @@ use crate::out::{Asker, Out};
 
 #[derive(Default)]
 pub struct Questions {
-    /// In log order, each with the size that its answer is expected to have.
-    askers: VecDeque<(Asker, usize)>,
+    /// In log order, each with the size that its answer is expected to have, and any answer that the
+    /// leader has made itself.
+    askers: VecDeque<(Asker, usize, Option<Box<AdminAnswer>>)>,
     answer_bytes: usize,
 }
 
@@ -37,15 +39,20 @@ impl Questions {
     }
 
     pub fn push(&mut self, asker: Asker, answer_bytes: usize) {
-        self.askers.push_back((asker, answer_bytes));
+        self.askers.push_back((asker, answer_bytes, None));
         self.answer_bytes += answer_bytes;
     }
 
-    /// Whoever the log's next answer is for.
-    pub fn pop(&mut self) -> Option<Asker> {
-        let (asker, answer_bytes) = self.askers.pop_front()?;
+    /// Keeps the leader's own answer to the last question, to be given in place of the log's.
+    pub fn hold_answer(&mut self, answer: AdminAnswer) {
+        self.askers.back_mut().expect("a question was admitted").2 = Some(Box::new(answer));
+    }
+
+    /// Whoever the log's next answer is for, and the answer that was held for them.
+    pub fn pop(&mut self) -> Option<(Asker, Option<Box<AdminAnswer>>)> {
+        let (asker, answer_bytes, held) = self.askers.pop_front()?;
         self.answer_bytes -= answer_bytes;
-        Some(asker)
+        Some((asker, held))
     }
 }
 

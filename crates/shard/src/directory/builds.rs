@@ -83,11 +83,14 @@ pub fn roll_back(view: &mut View, build: BuildId) -> Result<(), String> {
     let was_on_trial = view.builds.trial.take_if(|trial| trial.build == build).is_some();
     let was_active = view.builds.active == Some(build);
     if was_active {
-        activate(view, view.builds.previous.ok_or("no build was active before this one")?)?;
+        let none =
+            "no build was active before this one, or it was rolled back: use `build activate`";
+        activate(view, view.builds.previous.ok_or(none)?)?;
     }
     if view.protocol >= Version::THIRD && (was_on_trial || was_active) {
         // Whoever deploys by restarts will deploy the corrected build in that way too.
         view.builds.pinned = was_pinned;
+        view.builds.previous.take_if(|previous| *previous == build);
         view.added.withdrawn_build = Some(build);
     }
     Ok(())

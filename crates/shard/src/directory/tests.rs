@@ -485,6 +485,23 @@ fn a_rollback_is_remembered_and_does_not_end_deployment_by_restarts() {
 }
 
 #[test]
+fn no_rollback_returns_to_a_withdrawn_build() {
+    let (sound, bad) = (BuildId(2), BuildId(3));
+    let on_trial =
+        [Change::ActivateBuild(sound), Change::TryBuild(Trial { build: bad, percent: 5 })];
+    for before in [&[][..], &on_trial] {
+        let mut directory = Directory::new(6);
+        directory.join(6..12, 2);
+        directory.join(12..18, 3);
+        [sound, bad].into_iter().for_each(|build| directory.command(Change::ActivateBuild(build)));
+        before.iter().for_each(|change| directory.command(change.clone()));
+        directory.command(Change::RollBack(bad));
+        directory.command(Change::ActivateBuild(sound));
+        directory.refuse(Change::RollBack(sound), "build activate");
+    }
+}
+
+#[test]
 fn neither_a_restart_nor_a_removal_brings_a_withdrawn_build_back() {
     let mut directory = Directory::new(12);
     directory.join(0..12, 2);

@@ -96,6 +96,16 @@ fn a_leader_is_paused_past_an_election_and_then_woken() -> Result<(), Failure> {
 }
 
 #[test]
+fn a_leader_that_is_cut_off_lists_nothing() -> Result<(), Failure> {
+    script(|cluster, old, followers| {
+        // For all that it knows, the others have elected a leader and issued effects.
+        cluster.isolate(&[old]);
+        followers.into_iter().for_each(|follower| cluster.pause(follower));
+        assert!(cluster.effects(twinrun_proto::admin::EffectState::Unknown).is_none());
+    })
+}
+
+#[test]
 fn one_replica_is_on_an_old_disk_while_the_deposed_leader_wakes() -> Result<(), Failure> {
     script(|cluster, deposed, [forgetful, witness]| {
         let old_disk = cluster.image(forgetful);
