@@ -1,5 +1,6 @@
 use twinrun_net::config::Founder;
 use twinrun_proto::view::Role;
+use twinrun_proto::{BuildId, Timestamp};
 
 use super::*;
 
@@ -71,4 +72,28 @@ fn shards_are_set_aside_only_once_no_file_says_whose_they_are() {
     let [aside] = entries().collect::<Vec<_>>().try_into().unwrap();
     assert_eq!(fs::read_to_string(aside.join("stores/rows")).unwrap(), "stores");
     assert_eq!(fs::read_to_string(aside.join("log/rows")).unwrap(), "log");
+}
+
+/// Whether keepers of release 0.1 work out two timelines, if one has missed the last of many builds.
+fn part_at_the_upgrade(config: &Config) -> bool {
+    let histories = [1..=17, 2..=18].into_iter().filter_map(|builds| {
+        let mut view = view(0);
+        view.builds.registered = builds.map(|nth| (BuildId(nth), Timestamp(nth))).collect();
+        format_1::history_of("a", &view, config)
+    });
+    histories.collect::<BTreeSet<_>>().len() > 1
+}
+
+#[test]
+fn founders_that_remember_different_builds_get_one_timeline() {
+    assert!(!part_at_the_upgrade(&config()));
+}
+
+/// A known issue: the README lists it.
+#[test]
+#[should_panic(expected = "two timelines")]
+fn later_keepers_that_remember_different_builds_get_one_timeline() {
+    let mut config = config();
+    config.founders[0].name = "replaced".into();
+    assert!(!part_at_the_upgrade(&config), "two timelines");
 }

@@ -89,6 +89,11 @@ fn a_send_that_cannot_commit_is_pending_and_listed() {
 #[test]
 fn a_quarantined_machine_gets_no_work_until_it_is_released() {
     let rig = Rig::start(|options| options.copies = Some(2));
+    // A keeper does not list a worker that it first hears of as quarantined.
+    eventually("every keeper has every worker", || {
+        let count = |state| metric(&rig, &format!("twinrun_workers{{state=\"{state}\"}}"));
+        (count("up") + count("slow") == 3.0 * 6.0).then_some(())
+    });
     let machine = rig.post("/v1/machines/worker-1/quarantine", json!({"note": "bad fan"})).ok();
     assert_eq!((&machine["trust"], &machine["note"]), (&json!("quarantined"), &json!("bad fan")));
     eventually("every keeper knows", || {
