@@ -100,7 +100,7 @@ groups:
       - alert: EffectConflict
         expr: sum(twinrun_effects{state="conflict"}) > 0
         labels: {severity: page}
-        annotations: {summary: "A service's late answer contradicts a settlement"}
+        annotations: {summary: "A settlement is wrong, or a refund needs a second look"}
 
       - alert: EffectsBackedUp
         expr: sum(twinrun_effects{state="pending"}) >= 1000

@@ -64,12 +64,12 @@ function details({ key, entity, idempotency_key, service, request, issued, state
   ]);
   if (!settlement) return [known, settlementForm(key, service)];
   const settled = `${settlement.by} settled it as ${settlement.performed ? 'performed' : 'not performed'} at `;
-  const advice = ". The entity's state is wrong. Correct it with a handler of your own, and then record below what really happened. That closes the conflict, and runs no handler.";
-  return [known, note(settled, time(settlement.at), advice), settlementForm(key, service)];
+  const advice = ". The entity's state is wrong, or may be. Look the key up again, correct the entity with a handler of your own if need be, and then record below what really happened. That closes the conflict, and runs no handler.";
+  return [known, note(settled, time(settlement.at), advice), settlementForm(key, service, true)];
 }
 
-/** @param {string} key @param {string} service */
-function settlementForm(key, service) {
+/** @param {string} key @param {string} service @param {boolean} close */
+function settlementForm(key, service, close = false) {
   const [yes, no] = [0, 1].map(() => tag('input', { type: 'radio', name: 'performed', required: true }));
   const [evidence, by] = [0, 1].map(() => tag('input', { required: true }));
   const token = tag('input', { type: 'password', placeholder: 'if yours is not one', pattern: ' *[!-~]+ *' });
@@ -87,7 +87,7 @@ function settlementForm(key, service) {
   );
   form.onsubmit = (event) => {
     event.preventDefault();
-    const body = { performed: yes.checked, note: evidence.value, by: by.value };
+    const body = { performed: yes.checked, note: evidence.value, by: by.value, close };
     call(`effects/${key}/settle`, { body, token: token.value.trim() || undefined }).then(
       () => form.replaceWith(tag('p', { className: 'up' }, `Settled as ${body.performed ? 'performed' : 'not performed'}.`)),
       ({ message, status }) => {

@@ -172,8 +172,8 @@ function unfinished({ conflicts, doubts, sends }) {
   /** @type {Finding[]} */
   const findings = [];
   if (conflicts?.items.length) {
-    const text = `${counted(conflicts, 'effect')} turned out otherwise than settled, which leaves an entity's state wrong. Resolve each one below.`;
-    findings.push({ level: 'impaired', title: 'Some payments are booked wrongly.', text });
+    const text = `${counted(conflicts, 'effect')} turned out otherwise than settled, or still can, which leaves an entity's state wrong. Resolve each one below.`;
+    findings.push({ level: 'impaired', title: 'Some payments may be booked wrongly.', text });
   }
   if (doubts?.items.length) {
     const text = `${counted(doubts, 'effect')} may or may not have been performed. Check the service's records, and settle each one below.`;

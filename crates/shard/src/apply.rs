@@ -153,11 +153,11 @@ impl<'e> Parts<'_, 'e> {
                 answer(cx, |cx| Effects { cx, outbox }.withhold_at(key, time))?
             }
             Item::Close { key, settlement, seal, time } => {
-                answer(cx, |cx| Effects { cx, outbox }.close(key, settlement, seal, time))?
+                answer(cx, |cx| Effects { cx, outbox }.settle(key, settlement, true, seal, time))?
             }
             Item::UndatedReport(report) => Effects { cx, outbox }.take_undated_report(report)?,
             Item::Settle { key, settlement, seal, time } => {
-                answer(cx, |cx| Effects { cx, outbox }.settle(key, settlement, seal, time))?
+                answer(cx, |cx| Effects { cx, outbox }.settle(key, settlement, false, seal, time))?
             }
 
             Item::Commits(ask) => {

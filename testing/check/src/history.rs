@@ -29,10 +29,6 @@ pub struct History {
     pub reads: Vec<Read>,
     /// Every request that reached the bank.
     pub bank: Vec<BankRequest>,
-    /// The references of payouts that the bank paid, and then hung up on with no answer.
-    /// Nothing in the cluster can know that those were paid.
-    #[serde(default)]
-    pub unheard: Vec<Name>,
     /// The operator's settlements that the cluster accepted.
     pub settlements: Vec<Settled>,
     /// Effects that were pending, unknown, orphaned or in conflict at the end.

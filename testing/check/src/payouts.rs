@@ -38,7 +38,7 @@ pub fn check<'a>(
         let altered = |r: &&BankRequest| r.amount != *amount || r.destination != *destination;
         let fault = match () {
             () if trail.requests.len() > 1 => Some("reached the bank more than once"),
-            () if trail.is_paid_and_refunded_unlisted() && !history.unheard.contains(&call.key) => {
+            () if trail.is_paid_and_refunded_unlisted() => {
                 Some("was paid and refunded, and is not listed")
             }
             () if invocation.in_doubt => None,

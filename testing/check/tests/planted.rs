@@ -191,7 +191,7 @@ fn a_payout_is_sent_once_unaltered_and_only_on_commit() {
 }
 
 #[test]
-fn a_payout_that_is_paid_and_refunded_is_listed_if_anyone_can_know() {
+fn a_payout_that_is_paid_and_refunded_is_listed() {
     let mut history = sound();
     history.bank[1].outcome = PayoutOutcome::Paid;
     history.settlements.push(Settled { account: "ann".into(), key: "e".into(), performed: false });
@@ -199,8 +199,7 @@ fn a_payout_that_is_paid_and_refunded_is_listed_if_anyone_can_know() {
 
     let conflict =
         ListedEffect { account: "ann".into(), key: "e".into(), state: EffectState::Conflict };
-    assert!(check(&History { effects: vec![conflict], ..history.clone() }).violations.is_empty());
-    assert!(check(&History { unheard: vec!["e".into()], ..history }).violations.is_empty());
+    assert!(check(&History { effects: vec![conflict], ..history }).violations.is_empty());
 }
 
 #[test]

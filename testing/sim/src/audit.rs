@@ -200,7 +200,6 @@ impl Cluster {
         self.await_calls();
         let history = &mut self.record.history;
         history.bank = self.outside.payouts.iter().filter(|p| !is_wire(p)).cloned().collect();
-        history.unheard = self.outside.unheard_payments();
         let reads = history.reads[first_read..].iter();
         history.closing = reads.map(|read| (read.account.clone(), read.state)).collect();
         if let Some(violation) = twinrun_check::check(history).violations.first() {

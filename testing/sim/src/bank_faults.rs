@@ -4,10 +4,8 @@ use std::time::Duration;
 
 use crate::Host;
 use tracing::info;
-use twinrun_check::PayoutOutcome;
 use twinrun_client::calls::{Destination, Patience};
 use twinrun_client::{Invocation, Question};
-use twinrun_proto::Name;
 use twinrun_proto::ShardId;
 use twinrun_proto::admin::{AdminAsk, ShardAsk};
 use twinrun_proto::effect::Claim;
@@ -15,7 +13,6 @@ use twinrun_proto::effect::ClaimReport;
 use twinrun_proto::view::ServicePolicy;
 
 use crate::hosts::{Job, Purpose};
-use crate::outside::Outside;
 use crate::plan::pick;
 use crate::{Cluster, Services};
 
@@ -105,15 +102,5 @@ impl Cluster {
         let question = Question::Admin(Destination::Leader(shard), ask);
         let patience = Patience::yielding(Duration::from_millis(200));
         self.submit(Duration::ZERO, Job { question, patience, purpose });
-    }
-}
-
-impl Outside {
-    /// The payments that nobody can report, as the bank hung up on every request for them.
-    pub fn unheard_payments(&self) -> Vec<Name> {
-        let paid = self.payouts.iter().filter(|payout| payout.outcome == PayoutOutcome::Paid);
-        paid.map(|payout| payout.reference.clone())
-            .filter(|it| !self.told_paid.contains(it))
-            .collect()
     }
 }

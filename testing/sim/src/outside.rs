@@ -81,8 +81,6 @@ pub(crate) struct Outside {
     /// What the operator has declared about the bank, pauses aside.
     pub policy: ServicePolicy,
     pub payouts: Vec<BankRequest>,
-    /// The payouts that the bank has answered as paid, each with the claim that it answered.
-    pub told_paid: Vec<Name>,
     /// The requests that the bank is holding.
     stalled: Vec<EffectKey>,
     /// Reports that workers are taking to the leaders themselves.
@@ -107,14 +105,13 @@ struct Payout {
 
 impl Outside {
     pub fn new() -> Self {
-        let (deduplicates, policy, payouts, told_paid, stalled) = Default::default();
+        let (deduplicates, policy, payouts, stalled) = Default::default();
         let (pushed, webhooks, sent, mangled, doubted) = Default::default();
         Self {
             services: Services::SOUND,
             deduplicates,
             policy,
             payouts,
-            told_paid,
             stalled,
             pushed,
             webhooks,
@@ -199,9 +196,6 @@ impl Outside {
             outcome == Some(PayoutOutcome::Paid) || (outcome.is_some() && !self.deduplicates);
         if is_final && account == Desk::TYPE && world.happens(self.services.webhooks) {
             self.webhooks.push((claim.clone(), outcome == Some(PayoutOutcome::Paid)));
-        }
-        if outcome == Some(PayoutOutcome::Paid) && !hangs_up {
-            self.told_paid.push(reference.clone());
         }
         if let Some(outcome) = outcome {
             self.book(BankRequest { account, reference, destination, amount, outcome });

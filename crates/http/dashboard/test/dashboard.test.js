@@ -232,6 +232,10 @@ scenario('an effect in doubt shows its request, and can be settled', async () =>
   await page.getByLabel('Admin token').fill('');
   await page.click('#dialog form button');
   await shows('#dialog', 'Settled as not performed');
+  await page.click('#dialog header button');
+  await page.click('#effects button:text("Resolve")');
+  await shows('#dialog', 'never heard');
+  await settle('It was not performed');
   await shows('#effects', 'None.');
   await until(async () => (await cluster.call(`entities/account/${LONGEST_KEY}`)).state.balance === 5);
 });

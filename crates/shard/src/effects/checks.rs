@@ -12,7 +12,7 @@ use twinrun_proto::request::Purpose;
 use twinrun_proto::time::WitnessedTime;
 
 use crate::Tables;
-use crate::rows::{EffectRow, Hold, Stage};
+use crate::rows::{BY_HANDLER, EffectRow, Hold, Stage};
 
 const REPAIR_UNDERWAY: &str =
     "its repair handler has made an inline effect of its own; try again once that has ended";
@@ -71,9 +71,22 @@ pub fn check_closing(
              check the effect again, and close it with a new note",
         ),
         () if is_repair_underway(&row, hold.as_ref()) => refuse(REPAIR_UNDERWAY),
+        () if closing.performed == earlier.performed && may_be_unseen_conflict(&row, is_held) => {
+            refuse(&format!(
+                "this effect is in conflict, perhaps only since you looked: {}; \
+                 correct its entity, and close it with `--performed {}`",
+                row.detail, !earlier.performed
+            ))
+        }
         () if closing.performed => None,
         () => check_fence(&row, row.fenced_at(), time),
     })
+}
+
+/// Whether the effect could also be closed before it came into conflict, as unheard or to free its
+/// entity. An order that upholds the settlement may then have been given without knowing of the conflict.
+fn may_be_unseen_conflict(row: &EffectRow, is_held: bool) -> bool {
+    matches!(&row.stage, Stage::Conflict(it) if is_held || (!it.performed && it.by != BY_HANDLER))
 }
 
 pub(super) fn check_withholding(

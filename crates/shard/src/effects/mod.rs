@@ -173,7 +173,13 @@ impl Effects<'_, '_> {
         let performed = findings.performed(Findings::NOTIFIED);
         match admitted.subject.purpose() {
             Some(Purpose::Outcome(key)) => self.change_effect(key, |this, row| {
-                Ok(if row.stage == Stage::Open { this.heard(row, performed) } else { Row::Keep })
+                if row.stage == Stage::Open {
+                    return Ok(this.heard(row, performed));
+                }
+                if row.stage.settlement().is_some() {
+                    row.deferred = None;
+                }
+                Ok(Row::Keep)
             })?,
             Some(Purpose::Repair(key)) => self.change_effect(key, |this, row| {
                 this.release_entity(row)?;
@@ -311,7 +317,7 @@ impl Effects<'_, '_> {
                 row.detail = why;
                 self.record_setback(row, setback);
                 if was_on_time {
-                    self.note_attempt(row, sender, failed);
+                    self.note_attempt(row, sender, result_of(setback, row));
                 }
             }
         }
@@ -343,14 +349,7 @@ impl Effects<'_, '_> {
                 self.list_as_unheard(row);
                 row.inconclusive = (row.stage == Stage::Inline).then_some(received.answer);
                 self.record_setback(row, setback);
-                let result = match setback {
-                    Setback::Busy(pause) | Setback::PersistentWithPause(pause) => {
-                        AttemptResult::Busy(pause)
-                    }
-                    Setback::Accepted => AttemptResult::Succeeded,
-                    _ => AttemptResult::Failed { is_repeat: row.attempts > 1 },
-                };
-                (result, "the service's answer proves nothing")
+                (result_of(setback, row), "the service's answer proves nothing")
             }
         };
         row.detail = detail.into();
@@ -439,6 +438,15 @@ fn start_judging(row: &mut EffectRow) -> Option<(bytes::Bytes, bool)> {
 
 fn finish_judging(row: &mut EffectRow) -> Option<Received> {
     std::mem::take(&mut row.is_judging).then(|| row.answers.remove(0))
+}
+
+/// What an attempt that did not decide its effect shows of the service.
+fn result_of(setback: Setback, row: &EffectRow) -> AttemptResult {
+    match setback {
+        Setback::Busy(pause) | Setback::PersistentWithPause(pause) => AttemptResult::Busy(pause),
+        Setback::Accepted => AttemptResult::Succeeded,
+        _ => AttemptResult::Failed { is_repeat: row.attempts > 1 },
+    }
 }
 
 /// A pause that the service asked for is never shortened by another attempt's.

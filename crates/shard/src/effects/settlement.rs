@@ -79,32 +79,51 @@ impl Effects<'_, '_> {
         refusal.map_or_else(|| self.withhold(key), Ok)
     }
 
+    /// Carries out an operator's settlement. One that `closes` an effect says that the operator has
+    /// taken over the entity's books for it, so no handler runs.
     pub fn settle(
         &mut self,
         key: EffectKey,
         settlement: Settlement,
+        closes: bool,
         seal: Seal,
         time: Option<WitnessedTime>,
     ) -> Result<AdminAnswer, Damaged> {
-        if seal != settlement.seal_for(key) {
+        if seal != if closes { settlement.closing_seal_for(key) } else { settlement.seal_for(key) }
+        {
             return Ok(damaged());
         }
-        let answer = match self.replays_earlier_release() {
-            true => self.check_as_earlier_releases(key, &settlement, time)?,
-            false => check_settlement(self.cx.tables, key, &settlement, time)?,
+        let answer = match () {
+            () if closes => check_closing(self.cx.tables, key, &settlement, time)?,
+            () if self.replays_earlier_release() => {
+                self.check_as_earlier_releases(key, &settlement, time)?
+            }
+            () => check_settlement(self.cx.tables, key, &settlement, time)?,
         };
-        if let Some(answer) = answer {
-            return Ok(answer);
+        match answer {
+            Some(answer) => return Ok(answer),
+            None if closes => self.close(key, settlement)?,
+            None => self.settle_from_operator(key, settlement)?,
         }
+        Ok(AdminAnswer::Done)
+    }
+
+    fn settle_from_operator(
+        &mut self,
+        key: EffectKey,
+        settlement: Settlement,
+    ) -> Result<(), Damaged> {
         self.cx.output.note(Note::Notable(key, "an effect is settled"));
         self.change_effect(key, |this, row| {
             this.record_settlement(row, settlement)?;
-            if row.claims.iter().any(|it| it.progress == Progress::SenderLost) {
+            // A request can outlive its connection, as behind a gateway that has given up.
+            if row.maybe_performed
+                || row.claims.iter().any(|it| it.progress == Progress::SenderLost)
+            {
                 this.list_as_unheard(row);
             }
             Ok(Row::Keep)
-        })?;
-        Ok(AdminAnswer::Done)
+        })
     }
 
     /// In their entries any settlement closes a conflict, and one with a new note frees an entity.
@@ -124,20 +143,7 @@ impl Effects<'_, '_> {
         Ok(check_decision(&row, settlement.performed, time))
     }
 
-    /// An operator takes over the entity's books for this effect, so no handler runs.
-    pub fn close(
-        &mut self,
-        key: EffectKey,
-        settlement: Settlement,
-        seal: Seal,
-        time: Option<WitnessedTime>,
-    ) -> Result<AdminAnswer, Damaged> {
-        if seal != settlement.closing_seal_for(key) {
-            return Ok(damaged());
-        }
-        if let Some(answer) = check_closing(self.cx.tables, key, &settlement, time)? {
-            return Ok(answer);
-        }
+    fn close(&mut self, key: EffectKey, settlement: Settlement) -> Result<(), Damaged> {
         self.cx.output.note(Note::Notable(key, "an effect is closed by hand"));
         self.change_effect(key, |this, row| {
             this.record_settlement(row, settlement)?;
@@ -146,7 +152,7 @@ impl Effects<'_, '_> {
         if let Some(row) = self.cx.tables.get(&key)? {
             self.end_abandoned_repair(&row)?;
         }
-        Ok(AdminAnswer::Done)
+        Ok(())
     }
 
     /// An operator has discarded an outcome handler that can never run again. The entity has not
@@ -161,6 +167,8 @@ impl Effects<'_, '_> {
             }
             if row.stage == Stage::Open {
                 finish_judging(row);
+            } else {
+                row.deferred = None;
             }
             (row.stage, row.maybe_performed, row.is_stopped) = (Stage::Open, true, true);
             row.detail = "an operator discarded the call of its outcome handler".into();
@@ -207,10 +215,12 @@ impl Effects<'_, '_> {
     pub(super) fn apply_deferred_settlement(&mut self, row: &mut EffectRow) -> Result<(), Damaged> {
         let is_quiet = !row.is_busy() && row.fenced_at() <= row.witnessed;
         let is_open = row.stage == Stage::Open;
-        match row.deferred.take_if(|it| is_open && (it.performed || is_quiet)) {
-            Some(settlement) => self.record_settlement(row, settlement),
-            None => Ok(()),
+        if let Some(settlement) = row.deferred.take_if(|it| is_open && (it.performed || is_quiet)) {
+            self.record_settlement(row, settlement.clone())?;
+            row.deferred =
+                Some(settlement).filter(|it| it.performed && !self.replays_earlier_release());
         }
+        Ok(())
     }
 
     /// Has the next answer judged, or lists a conflict if no attempt can have performed an effect
@@ -224,8 +234,9 @@ impl Effects<'_, '_> {
             let why = "it was settled as performed, and it was refused or never sent";
             self.list_conflict(row, settlement, why);
         } else if performed && settlement.by == BY_HANDLER && row.claims.is_empty() {
-            // For a service that reports by webhook this is how every effect ends.
-            return Ok(Row::Close);
+            // For a service that reports by webhook this is how every effect ends. Until its outcome
+            // handler has committed, an operator may discard that call, and the effect must be listed.
+            return Ok(if row.deferred.is_some() { Row::Keep } else { Row::Close });
         } else if !row.may_have_happened() {
             // If it was unheard, its sender has come back and shown that the settlement is right.
             row.stage = Stage::Settled(settlement);

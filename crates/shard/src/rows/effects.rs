@@ -55,7 +55,8 @@ pub struct EffectRow {
     pub first_sent: Option<Timestamp>,
     pub last_sender: Option<NodeId>,
 
-    /// A handler's settlement that waits for an open attempt or for an answer to be judged.
+    /// A handler's settlement that waits for an open attempt or for an answer to be judged. Once
+    /// applied, one as performed stays here until the outcome handler has committed.
     pub deferred: Option<Settlement>,
     /// The position of the send that invokes its repair handler, unless that was called off.
     pub repair: Option<u64>,

@@ -87,7 +87,7 @@ impl Watch {
         let is_listened_for = row.is_presumed_unperformed() && !row.claims.is_empty();
         is_awaited
             || is_listened_for
-            || row.deferred.is_some()
+            || (row.deferred.is_some() && row.stage.settlement().is_none())
             || (row.wants_claim() && row.may_have_happened())
     }
 }

@@ -158,17 +158,17 @@ impl Case {
             Operator(performed) => {
                 let settlement = settlement(performed);
                 let seal = settlement.seal_for(key);
-                return self.ask(|it| it.settle(key, settlement, seal, Some(time)));
+                return self.ask(|it| it.settle(key, settlement, false, seal, Some(time)));
             }
             SecondOperator(performed) => {
                 let settlement = Settlement { note: "by phone".into(), ..settlement(performed) };
                 let seal = settlement.seal_for(key);
-                return self.ask(|it| it.settle(key, settlement, seal, Some(time)));
+                return self.ask(|it| it.settle(key, settlement, false, seal, Some(time)));
             }
             Closed(performed) => {
                 let settlement = Settlement { note: "corrected".into(), ..settlement(performed) };
                 let seal = settlement.closing_seal_for(key);
-                return self.ask(|it| it.close(key, settlement, seal, Some(time)));
+                return self.ask(|it| it.settle(key, settlement, true, seal, Some(time)));
             }
             Judged(performed) => {
                 let Some(row) = self.row().filter(|row| row.is_judging) else { return };
@@ -375,7 +375,7 @@ fn an_effect_ends_closed_or_listed() {
         (doubted(&[Webhook(false), TimedOut]), Some(Settled)),
         (vec![Claimed(0), Webhook(false), TimedOut], Some(Pending)),
         (vec![Claimed(0), Webhook(false), broke(0)], Some(Settled)),
-        (vec![Claimed(0), Webhook(true), answered(0), Ruled(Ruling::Performed)], None),
+        (vec![Claimed(0), Webhook(true), Heard(Some(true)), answered(0), Judged(true)], None),
         (vec![Claimed(0), answered(0), Webhook(true), Heard(Some(false))], Some(Conflict)),
         (vec![Claimed(0), answered(0), Restored, Ruled(Ruling::TryLater(TIMEOUT))], Some(Unknown)),
     ];
@@ -436,7 +436,9 @@ fn an_inline_effect_resumes_its_invocation_or_withdraws_it() {
 fn what_one_machine_has_damaged_changes_nothing() {
     let mut case = Case::play(false, &[Claimed(0), broke(0), GaveUp]);
     let (key, before, mut time) = (case.key, case.row(), WitnessedTime::agreed(case.rig.now));
-    case.ask(|it| it.settle(key, settlement(false), settlement(true).seal_for(key), Some(time)));
+    case.ask(|it| {
+        it.settle(key, settlement(false), false, settlement(true).seal_for(key), Some(time))
+    });
     time.at = time.at + TIMEOUT;
     assert!(
         case.with(|it| it.take_steps(time, vec![EffectStep::TimeOut(key)], |_, _| Ok(()))).is_err()

@@ -57,7 +57,7 @@ fn events() -> Vec<Vec<Event>> {
 /// which commits as if it had been told that the effect was performed.
 const TABLE: &str = "
           paid refu unse brok lost yes  no   cl-y cl-n wh-y wh-n with repa decl rest
-waiting   p    p    p    p    p    p!   p!   p!   p!   -+   n+   u    p    p    u
+waiting   p    p    p    p    p    p!   p!   p!   p!   y+   n+   u    p    p    u
 sending   -+   -+   p    p    p    p!   p!   p!   p!   y+   p    p!   p    p    u
 fencing   -+   -+   p    u    u    y+   u!   u!   u!   y+   u    u!   u    u    u
 unknown   -+   -+   p    u    u    y+   n+   u!   u!   y+   u    u    u    u    u
@@ -70,7 +70,7 @@ owed      y#+  c#+  c#   y#   y#   y#   y#!  y    y#!  y#   c#   y#!  y+   y#   
 debited   y+   c+   c    y    y    y    y!   y!   y!   y    c    y!   y    y    y
 refunded  c+   n+   n    h    h    n!   n    n!   n!   c    n    n!   n    n    h
 unheard   c+   n+   n    h    h    h!   h    y    n    c    n    h!   h    h    h
-conflict  c    c    c    c    c    c!   c    y    n    c    c    c!   c    c    c
+conflict  c    c    c    c    c    c!   c    y    c!   c    c    c!   c    c    c
 ended     -    -    -    -    -    -!   -!   -!   -!   -    -    -!   -    -    -
 ";
 
@@ -206,16 +206,55 @@ fn an_effect_whose_outcome_handler_is_discarded_is_unknown_and_can_be_settled() 
         let key = case.key;
         case.with(|it| it.outcome_discarded(key)).unwrap();
         assert_eq!(case.cell(&[Claimed(1)]), "u");
-        assert_eq!(case.cell(&[Operator(false)]), "n+");
+        assert_eq!(case.cell(&[Operator(false)]), "h+");
     }
 }
 
-/// A known issue: the README lists it.
 #[test]
-#[should_panic(expected = "it is listed")]
-fn an_effect_that_a_handler_settled_as_performed_is_unknown_if_its_outcome_is_discarded() {
-    let mut case = Case::play(false, &[Claimed(0), broke(0), GaveUp, Webhook(true)]);
-    let key = case.key;
-    case.with(|it| it.outcome_discarded(key)).unwrap();
-    assert_eq!(case.cell(&[]), "u", "it is listed");
+fn an_effect_that_a_handler_settled_as_performed_is_kept_until_its_outcome_handler_commits() {
+    let unanswered = [Claimed(0), broke(0), GaveUp, Webhook(true)];
+    let answered_later = [Claimed(0), Webhook(true), answered(0), Judged(true)];
+    for lead in [unanswered, answered_later] {
+        assert_eq!(Case::play(false, &lead).cell(&[Heard(Some(true))]), "-");
+
+        let mut case = Case::play(false, &lead);
+        let key = case.key;
+        case.with(|it| it.outcome_discarded(key)).unwrap();
+        assert_eq!(case.cell(&[]), "u", "it is listed");
+        assert_eq!(case.cell(&[Webhook(true)]), "y+");
+        assert_eq!(case.cell(&[Heard(Some(true))]), "-");
+    }
+}
+
+#[test]
+fn a_refund_is_listed_if_an_attempt_had_ended_without_proof() {
+    let inconclusive =
+        |setback| vec![Claimed(0), answered(0), Ruled(Ruling::Inconclusive(setback))];
+    let leads = [
+        vec![Claimed(0), broke(0)],
+        inconclusive(Setback::Accepted),
+        inconclusive(Setback::Transient),
+        vec![Restored],
+    ];
+    for lead in leads {
+        for (then, cell) in [(Webhook(true), "c"), (Webhook(false), "n"), (Closed(false), "n")] {
+            let mut case = Case::play(false, &lead);
+            assert_eq!(case.cell(&[GaveUp, Operator(false)]), "h+", "{lead:?}");
+            assert_eq!(case.cell(&[then]), cell, "{lead:?}");
+        }
+    }
+}
+
+#[test]
+fn a_closing_cannot_erase_a_conflict_that_came_up_after_the_operator_looked() {
+    let unheard = [Claimed(0), lost(), GaveUp, Waited(60), Operator(false)];
+    for paid in [&[answered(0), Judged(true)][..], &[Webhook(true)]] {
+        let mut case = Case::play(false, &[&unheard[..], paid].concat());
+        assert_eq!(case.cell(&[Closed(false)]), "c!");
+        assert_eq!(case.cell(&[Closed(true)]), "y");
+    }
+    let owed = [Claimed(0), overdue(0), GaveUp, Waited(60), Rejected, Operator(true)];
+    let mut case = Case::play(true, &[&owed[..], &[answered(0), Judged(false)]].concat());
+    assert_eq!(case.cell(&[Closed(true)]), "c#!");
+    assert_eq!(case.cell(&[Closed(false)]), "n");
 }

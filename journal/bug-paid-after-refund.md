@@ -1,0 +1,34 @@
+# A service paid after a refund, and nothing was listed
+
+Models that reviewed [bug-unheard-answers](bug-unheard-answers.md) left two cases open, and suspected a third.
+
+| Case | Cause | Fix |
+| --- | --- | --- |
+| A gateway answered 504, the bank 202, or the connection broke. The operator found no payment and refunded. The bank then paid. | Only an attempt that ended *after* the settlement listed the effect as unheard. | An operator's refund is listed whenever an attempt has ended without proof, or the effect was withheld or restored. |
+| The operator looked at an unheard effect, the bank's "paid" arrived, and `--close --performed false` erased that conflict. | A closing does not say which state its author saw. | Where the effect could be closed before the conflict came up, a closing that upholds the contradicted settlement is refused. |
+| The bank pays after `--close`, and no worker listens. | | None is possible. |
+
+The earlier fix rejected listing these refunds, on the ground that the operator had seen all the evidence. But Twinrun does not know when the operator looked, and the end of a connection
+does not show that the service has let go of the request. The order of two events that the operator cannot see decided whether a refund was listed.
+
+The simulator's checker excused a payout that was paid and refunded if the bank had hung up. That excuse is deleted.
+
+While reading, the model that made this fix also found that the dashboard's Resolve form never sent `close`, so it could not close a conflict. It now does.
+
+## What was rejected
+
+- Listing a refund only within an hour of the attempt's end. A service that answers 202 can take days.
+- A revision in each closing. The command line would read it just before it sends the order, long after the operator looked.
+- A flag to overrule the evidence. Twinrun already takes any "performed" from the service or a handler as final, and the note can say that a payment was recalled.
+
+## Why the last case has no fix
+
+Take two runs in which the request's connection has ended and the operator has closed the effect. In one the bank drops the request, and in the other it pays a day later. The cluster gets the same
+inputs in both, so it lists the effect in both or in neither. Listing it in both means that no refund can ever be closed. Only the service can tell them apart, and a webhook that calls `cx.settle`
+does list the conflict, since a settled row is kept.
+
+## Cost
+
+Nearly every refund by an operator now needs a second look and a `--close`, and fires `EffectConflict` until then.
+
+Tests: `a_refund_is_listed_if_an_attempt_had_ended_without_proof` and `a_closing_cannot_erase_a_conflict_that_came_up_after_the_operator_looked` in `crates/shard/src/effects/tests/stages.rs`.
