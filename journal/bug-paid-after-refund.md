@@ -15,6 +15,11 @@ The simulator's checker excused a payout that was paid and refunded if the bank 
 
 While reading, the model that made this fix also found that the dashboard's Resolve form never sent `close`, so it could not close a conflict. It now does.
 
+A model that tested on real processes found one more way. It paused the outcome handler, refunded a payout, and closed the conflict as performed, with a balance that needed no correction. The refund ran
+after the resume. The row now keeps the settlement that its outcome handler is being told, and a closing the other way is refused until that call commits or is discarded. Calling the handler off was
+rejected, as it may be running or may have made inline effects. A row that release 0.3 settled has no such mark.
+Test: `a_settlement_cannot_be_reversed_while_its_outcome_handler_has_yet_to_run`.
+
 ## What was rejected
 
 - Listing a refund only within an hour of the attempt's end. A service that answers 202 can take days.

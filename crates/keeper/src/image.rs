@@ -8,11 +8,12 @@ use twinrun_proto::positions::Positions;
 use twinrun_proto::proof::Place;
 use twinrun_proto::request::Record;
 use twinrun_proto::slots::SlotRange;
+use twinrun_proto::stream::Epoch;
 use twinrun_proto::version::Version;
-use twinrun_proto::{Entity, InvocationId, ShardId, Timestamp, codec};
+use twinrun_proto::{Entity, InvocationId, Seal, ShardId, Timestamp, codec};
 use twinrun_shard::split::{Layout, LayoutKey, Phase, Splitting, SplittingKey};
 
-use twinrun_shard::entry::{Entry, Item};
+use twinrun_shard::entry::{Entry, Item, Sending};
 pub use twinrun_shard::migration::convert;
 use twinrun_shard::rows::{
     BatchKey, BookKey, InboundKey, Outbound, OutboundKey, PoliciesKey, QueuedKey, ReleasedKey,
@@ -123,11 +124,20 @@ pub fn restored_log(
     effects: &[EffectKey],
     at: Timestamp,
 ) -> Vec<LogWrite> {
+    let mut items = restored_items(head, effects, at).into_iter();
+    let entries = std::iter::repeat_with(|| Vec::from_iter(items.by_ref().take(ITEMS_PER_ENTRY)));
+    log_after(shard, head.last_entry(), entries.take_while(|items| !items.is_empty()), at)
+}
+
+/// Keepers that restore on their own must come to the same items.
+fn restored_items(head: &Head, effects: &[EffectKey], at: Timestamp) -> Vec<Item> {
     let mut effects = effects.to_vec();
-    // Keepers that restore on their own must write the same log.
     effects.sort_unstable();
-    let items = |keys: &[EffectKey]| keys.iter().copied().map(Item::Restored).collect();
-    log_after(shard, head.last_entry(), effects.chunks(ITEMS_PER_ENTRY).map(items), at)
+    // These items can post sends. In the old leader's epoch, those would have the IDs of sends that
+    // the old cluster made after the cut, and their handlers' effects would have those sends' keys.
+    let epoch = Epoch(Seal::of(&(head.encode(), at)).0.max(1));
+    let begin = (!effects.is_empty()).then_some(Item::Sending(Sending::Epoch(epoch)));
+    begin.into_iter().chain(effects.into_iter().map(Item::Restored)).collect()
 }
 
 /// Entries in a term of their own, which the first leader commits along with its first.
@@ -150,4 +160,14 @@ fn log_after(
     };
     let ballot = LogWrite::Ballot(Ballot { term, disk: 0 });
     [ballot].into_iter().chain((last.index + 1..).zip(entries).map(append)).collect()
+}
+
+#[test]
+fn what_a_restore_sends_has_ids_that_the_old_cluster_never_gave_out() {
+    let effects = [EffectKey::new(ShardId(0), InvocationId([1; 16]), 0)];
+    let epoch = |taken| match restored_items(&Head::default(), &effects, Timestamp(taken))[..] {
+        [Item::Sending(Sending::Epoch(epoch)), Item::Restored(_)] => epoch,
+        _ => panic!("the sends would go on in the old leader's epoch"),
+    };
+    assert!(epoch(1) == epoch(1) && epoch(1) != epoch(2) && epoch(1) != Epoch::RELEASED);
 }

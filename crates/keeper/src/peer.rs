@@ -68,4 +68,6 @@ pub enum Peer {
     Dialled {
         has_connected: bool,
     },
+    /// As `Effects`, from a keeper that got it and does not lead the shard.
+    PassedEffects(ShardId, EffectMessage),
 }

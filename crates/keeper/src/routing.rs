@@ -121,7 +121,7 @@ impl PeerMessage {
             Peer::Relayed { envelope, .. } => Some(envelope.to),
             Peer::Ping => Some(ShardId::DIRECTORY),
             Peer::Pong => None,
-            Peer::Effects(shard, _) => Some(*shard),
+            Peer::Effects(shard, _) | Peer::PassedEffects(shard, _) => Some(*shard),
             Peer::AskDischarge(shard) | Peer::Discharge(shard, _) => Some(*shard),
             Peer::AvoidSender(_) | Peer::Dialled { .. } => None,
             Peer::Change { .. } | Peer::Census(_) | Peer::ViewSummary(_) | Peer::AskView(_) => {

@@ -210,7 +210,7 @@ async fn an_answer_is_bounded() {
     let failure = Http::new(&server.url).unwrap().call(payout(), &effect()).await.unwrap_err();
     assert_eq!(
         failure,
-        Failure::Unknown("the answer cannot be read: it is over 262144 bytes".into())
+        Failure::Unknown("the answer cannot be read: status 200: it is over 262144 bytes".into())
     );
 }
 

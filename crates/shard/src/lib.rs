@@ -46,7 +46,7 @@ pub use keys::paddings_of;
 use output::Output;
 pub use output::{Answer, AnyStatement, AttemptResult, Note};
 pub use sum::Sum;
-pub use tables::{Tables, WARM_KEYS, decode_state};
+pub use tables::{Portion, Tables, WARM_KEYS, decode_state};
 use twinrun_proto::disk::{Damaged, LogId, Store};
 use twinrun_proto::effect::Salt;
 use twinrun_proto::fault::Faults;

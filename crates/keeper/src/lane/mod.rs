@@ -21,6 +21,7 @@ pub use survey::Survey;
 use twinrun_proto::client::Reply;
 use twinrun_proto::disk::{Damaged, Disk};
 use twinrun_proto::divergence::Divergence;
+use twinrun_proto::version::Version;
 use twinrun_proto::view::View;
 use twinrun_proto::worker::FromWorker;
 use twinrun_proto::{Moment, NodeId, Now, ShardId};
@@ -33,7 +34,7 @@ use self::holdings::Holdings;
 use self::proving::ViewQuestions;
 use self::views::Views;
 use crate::env::Env;
-use crate::leader::{Envelope, Leader};
+use crate::leader::{EffectMessage, Envelope, Leader};
 use crate::out::{Asker, News, Out};
 use crate::peer::{Peer, PeerMessage};
 use crate::replica::{Local, Replica};
@@ -275,10 +276,9 @@ impl Lane {
             }
             Peer::Changed { number } => self.changes.note_changed(number),
             Peer::Cut(cut) => cut.open().into_iter().for_each(|cut| self.take_cut(cut)),
-            Peer::Effects(shard, message) => {
-                if let Some((leader, _)) = self.replicas.get_mut(&shard).and_then(Replica::leader) {
-                    leader.handle_effect_message(&self.env, from, message, &mut self.out);
-                }
+            Peer::Effects(shard, message) => self.handle_effects((from, false), shard, message),
+            Peer::PassedEffects(shard, message) => {
+                self.handle_effects((from, true), shard, message)
             }
             Peer::AvoidSender(sealed) => {
                 if let Some((worker, pause)) = sealed.open() {
@@ -321,6 +321,21 @@ impl Lane {
                 let (origin, target, envelope) = (from, known.leader, Box::new(envelope));
                 self.out.send(target, Peer::Relayed { origin, target, envelope });
             }
+        }
+    }
+
+    /// A keeper that does not lead the shard passes the message on, once, as the link between its
+    /// sender and that leader may be broken. The answer comes back the same way.
+    fn handle_effects(
+        &mut self,
+        from @ (_, is_passed_on): (NodeId, bool),
+        shard: ShardId,
+        message: EffectMessage,
+    ) {
+        if let Some((leader, _)) = self.replicas.get_mut(&shard).and_then(Replica::leader) {
+            leader.handle_effect_message(&self.env, from, message, &mut self.out);
+        } else if !is_passed_on && self.env.view.protocol >= Version::THIRD {
+            self.out.send_to_leader(shard, 0, Peer::PassedEffects(shard, message));
         }
     }
 

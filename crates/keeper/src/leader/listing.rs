@@ -6,15 +6,15 @@ use twinrun_proto::admin::{Page, ParkedSend};
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::view::View;
 use twinrun_proto::{codec, limits};
-use twinrun_shard::Tables;
 use twinrun_shard::rows::{
     BatchKey, BookKey, Loss, Losses, LossesKey, Queued, QueuedKey, Unacknowledged,
 };
+use twinrun_shard::{Portion, Tables};
 
 use super::timing::LIST_SEND_AFTER;
 use crate::env::Env;
 
-/// How many rows one page looks at, which bounds how long a listing keeps the lane.
+/// The most rows that one page looks at. It looks at fewer if they are large.
 const ROWS_PER_PAGE: usize = 2000;
 
 /// The items that `pick` makes of the rows after `after`. A page never ends within a row's items.
@@ -24,9 +24,8 @@ pub fn page<K: BookKey, T: Serialize, I: IntoIterator<Item = T>>(
     limit: u32,
     pick: impl Fn(K::Row) -> I,
 ) -> Result<Page<T>, Damaged> {
-    let rows = tables.list::<K>(after, ROWS_PER_PAGE)?;
+    let Portion { rows, next, .. } = tables.portion::<K>(after, ROWS_PER_PAGE)?;
     let owned = tables.layout()?.owned;
-    let is_last_page = rows.len() < ROWS_PER_PAGE;
     let (mut items, mut bytes, mut seen) = (Vec::new(), 0, Bytes::copy_from_slice(after));
     for (key, row) in rows {
         let mut picked = pick(row).into_iter().peekable();
@@ -37,7 +36,7 @@ pub fn page<K: BookKey, T: Serialize, I: IntoIterator<Item = T>>(
         items.extend(picked.inspect(|item| bytes += codec::with_encoded(item, <[u8]>::len)));
         seen = key;
     }
-    Ok(Page { items, next: (!is_last_page).then_some(seen), owned })
+    Ok(Page { items, next, owned })
 }
 
 /// Lost sends, then those in this shard's queue that are parked or have waited long, and then this

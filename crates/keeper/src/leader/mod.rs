@@ -267,7 +267,7 @@ impl Leader {
     pub fn handle_effect_message(
         &mut self,
         env: &Env,
-        from: NodeId,
+        from: (NodeId, bool),
         message: EffectMessage,
         out: &mut Out,
     ) {
@@ -307,6 +307,7 @@ impl Leader {
         // An unproven view may be a rehearsal's, with splits and policies that nobody ordered here.
         if env.view_trust.is_trusted() {
             self.splitter.poll(&it, tables, (&mut self.proposal, out))?;
+            self.effects.follow_rows(env, tables)?;
             self.effects.poll(env, scheduler, &mut self.proposal, out);
         }
         self.feed_watchers.poll(now, tables, out)?;

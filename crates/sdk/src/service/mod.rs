@@ -5,7 +5,7 @@ mod registry;
 
 use std::fmt;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use twinrun_handler::Wire;
 pub use twinrun_proto::effect::EffectKey;
@@ -101,6 +101,8 @@ pub enum Failure {
 
 const UNSENDABLE: &str = "the request is malformed, and was not sent";
 const UNREADABLE: &str = "the answer cannot be read";
+const ACCEPTED: &str = "the service has accepted it";
+const BUSY: &str = "the service asks for a pause of ";
 
 impl Failure {
     /// For an answer that no worker could read, so that sending the effect again would not help.
@@ -111,6 +113,19 @@ impl Failure {
     /// For a request that no worker could send. As `Unsent`, it would be offered again for ever.
     fn unsendable(cause: impl fmt::Display) -> Self {
         Self::Unknown(format!("{UNSENDABLE}: {cause}"))
+    }
+
+    /// The setback travels in the text, so that it passes through a service that wraps another.
+    fn advised(setback: Setback, cause: impl fmt::Display) -> Self {
+        match setback {
+            Setback::Unreadable => Self::unreadable(cause),
+            Setback::Accepted => Self::Unknown(format!("{ACCEPTED}: {cause}")),
+            Setback::Busy(pause) => {
+                let ms = u64::try_from(pause.as_millis()).unwrap_or(u64::MAX);
+                Self::Unknown(format!("{BUSY}{ms} ms: {cause}"))
+            }
+            _ => Self::Unknown(cause.to_string()),
+        }
     }
 
     fn too_large() -> Self {
@@ -127,8 +142,16 @@ impl Failure {
             _ if self == Self::expired() => Fate::Unsent(Unsent::Expired),
             Self::Unsent(why) => Fate::Unsent(Unsent::Unreachable(why)),
             Self::Unknown(why) => {
-                let would_recur = why.starts_with(UNREADABLE) || why.starts_with(UNSENDABLE);
-                let setback = if would_recur { Setback::Unreadable } else { Setback::Transient };
+                let pause =
+                    why.strip_prefix(BUSY).and_then(|it| it.split(' ').next()?.parse().ok());
+                let setback = match pause {
+                    Some(ms) => Setback::Busy(Duration::from_millis(ms)),
+                    None if why.starts_with(ACCEPTED) => Setback::Accepted,
+                    None if why.starts_with(UNREADABLE) || why.starts_with(UNSENDABLE) => {
+                        Setback::Unreadable
+                    }
+                    None => Setback::Transient,
+                };
                 Fate::Unanswered { why, setback }
             }
         }

@@ -71,6 +71,12 @@ pub fn check_closing(
              check the effect again, and close it with a new note",
         ),
         () if is_repair_underway(&row, hold.as_ref()) => refuse(REPAIR_UNDERWAY),
+        () if row.untold_settlement().is_some_and(|it| it.performed != closing.performed) => {
+            refuse(
+                "its outcome handler has yet to run on the settlement, and would undo your correction; \
+             resume or retry that handler, correct the entity, and then close the effect",
+            )
+        }
         () if closing.performed == earlier.performed && may_be_unseen_conflict(&row, is_held) => {
             refuse(&format!(
                 "this effect is in conflict, perhaps only since you looked: {}; \

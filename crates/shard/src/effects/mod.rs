@@ -176,9 +176,7 @@ impl Effects<'_, '_> {
                 if row.stage == Stage::Open {
                     return Ok(this.heard(row, performed));
                 }
-                if row.stage.settlement().is_some() {
-                    row.deferred = None;
-                }
+                row.end_telling();
                 Ok(Row::Keep)
             })?,
             Some(Purpose::Repair(key)) => self.change_effect(key, |this, row| {
@@ -187,10 +185,8 @@ impl Effects<'_, '_> {
                     return Ok(this.heard(row, performed));
                 }
                 // The repair was posted before the settlement, so the entity has yet to hear that.
-                if let (None, Some(settled)) = (performed, row.stage.settlement())
-                    && !this.replays_earlier_release()
-                {
-                    this.notify_outcome(row, News::Settled { performed: settled.performed })?;
+                if performed.is_none() && !this.replays_earlier_release() {
+                    this.tell_settlement(row)?;
                 }
                 Ok(Row::Keep)
             })?,

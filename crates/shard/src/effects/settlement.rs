@@ -159,6 +159,7 @@ impl Effects<'_, '_> {
     /// heard the outcome, so the effect is unknown, and a settlement invokes the handler afresh.
     pub fn outcome_discarded(&mut self, key: EffectKey) -> Result<(), Damaged> {
         self.change_effect(key, |_, row| {
+            row.end_telling();
             // As an unknown effect, it would accept a repeat of the settlement that is known to be wrong.
             if matches!(row.stage, Stage::Conflict(_)) {
                 row.detail += "; an operator discarded the call of its outcome handler, \
@@ -167,8 +168,6 @@ impl Effects<'_, '_> {
             }
             if row.stage == Stage::Open {
                 finish_judging(row);
-            } else {
-                row.deferred = None;
             }
             (row.stage, row.maybe_performed, row.is_stopped) = (Stage::Open, true, true);
             row.detail = "an operator discarded the call of its outcome handler".into();
@@ -215,12 +214,18 @@ impl Effects<'_, '_> {
     pub(super) fn apply_deferred_settlement(&mut self, row: &mut EffectRow) -> Result<(), Damaged> {
         let is_quiet = !row.is_busy() && row.fenced_at() <= row.witnessed;
         let is_open = row.stage == Stage::Open;
-        if let Some(settlement) = row.deferred.take_if(|it| is_open && (it.performed || is_quiet)) {
-            self.record_settlement(row, settlement.clone())?;
-            row.deferred =
-                Some(settlement).filter(|it| it.performed && !self.replays_earlier_release());
+        match row.deferred.take_if(|it| is_open && (it.performed || is_quiet)) {
+            Some(settlement) => self.record_settlement(row, settlement),
+            None => Ok(()),
         }
-        Ok(())
+    }
+
+    /// Invokes the outcome handler with the row's settlement, and notes that it has yet to commit.
+    pub(super) fn tell_settlement(&mut self, row: &mut EffectRow) -> Result<(), Damaged> {
+        let Some(settlement) = row.stage.settlement().cloned() else { return Ok(()) };
+        let performed = settlement.performed;
+        row.deferred = (!self.replays_earlier_release()).then_some(settlement);
+        self.notify_outcome(row, News::Settled { performed })
     }
 
     /// Has the next answer judged, or lists a conflict if no attempt can have performed an effect
@@ -236,7 +241,7 @@ impl Effects<'_, '_> {
         } else if performed && settlement.by == BY_HANDLER && row.claims.is_empty() {
             // For a service that reports by webhook this is how every effect ends. Until its outcome
             // handler has committed, an operator may discard that call, and the effect must be listed.
-            return Ok(if row.deferred.is_some() { Row::Keep } else { Row::Close });
+            return Ok(if row.untold_settlement().is_some() { Row::Keep } else { Row::Close });
         } else if !row.may_have_happened() {
             // If it was unheard, its sender has come back and shown that the settlement is right.
             row.stage = Stage::Settled(settlement);
@@ -282,9 +287,12 @@ impl Effects<'_, '_> {
         let performed = settlement.performed;
         // Whoever says so of an effect that was never sent from here knows more than this shard.
         row.maybe_performed |= performed && !row.may_have_happened();
-        (row.is_stopped, row.deferred, row.inconclusive) = (true, None, None);
+        (row.is_stopped, row.inconclusive) = (true, None);
+        if row.stage.settlement().is_none() {
+            row.deferred = None;
+        }
         match std::mem::replace(&mut row.stage, Stage::Settled(settlement)) {
-            Stage::Open => self.notify_outcome(row, News::Settled { performed }),
+            Stage::Open => self.tell_settlement(row),
             Stage::Orphaned => {
                 // The answer that the repair was given must now be compared with the settlement.
                 row.is_judging = false;

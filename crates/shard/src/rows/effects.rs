@@ -55,8 +55,8 @@ pub struct EffectRow {
     pub first_sent: Option<Timestamp>,
     pub last_sender: Option<NodeId>,
 
-    /// A handler's settlement that waits for an open attempt or for an answer to be judged. Once
-    /// applied, one as performed stays here until the outcome handler has committed.
+    /// A handler's settlement that waits for an open attempt or for an answer to be judged. In a
+    /// settled row it is the settlement that the outcome handler is being told, until that commits.
     pub deferred: Option<Settlement>,
     /// The position of the send that invokes its repair handler, unless that was called off.
     pub repair: Option<u64>,
@@ -205,6 +205,16 @@ impl EffectRow {
     /// service still holds can make wrong. A handler's settlement passes on the service's own word.
     pub fn is_presumed_unperformed(&self) -> bool {
         matches!(&self.stage, Stage::Settled(it) if !it.performed && it.by != BY_HANDLER)
+    }
+
+    /// The settlement that the outcome handler was invoked with, and has yet to commit on.
+    pub fn untold_settlement(&self) -> Option<&Settlement> {
+        self.stage.settlement().and(self.deferred.as_ref())
+    }
+
+    /// The call of the outcome handler has ended.
+    pub fn end_telling(&mut self) {
+        self.deferred.take_if(|_| self.stage.settlement().is_some());
     }
 
     /// Whether logging this report would change the row.

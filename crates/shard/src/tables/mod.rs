@@ -27,6 +27,20 @@ type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
 
 /// How many keys to [`Tables::warm`] at a time: about as many cache misses as a core overlaps.
 pub const WARM_KEYS: usize = 32;
+/// A portion ends once its rows are this large.
+const PORTION_BYTES: usize = 4 << 20;
+/// The store copies rows before their size is known, so this bounds how far a portion overshoots.
+const COPIED_AT_A_TIME: usize = 16;
+
+/// One step of a listing.
+pub struct Portion<R> {
+    /// In key order, with their raw keys.
+    pub rows: Vec<(Bytes, R)>,
+    /// Those of entities that a split has given to another shard, or has yet to give to this one.
+    pub foreign: Vec<R>,
+    /// The raw key after which the listing goes on, unless it has ended.
+    pub next: Option<Bytes>,
+}
 
 /// A row that was read in order to be changed. Write it back before opening the same key again.
 pub(crate) struct Slot<R> {
@@ -267,6 +281,39 @@ impl Tables {
         Ok(listed)
     }
 
+    /// The next agreed rows of one kind after the raw key `after`. It looks at no more than `limit`
+    /// rows and about [`PORTION_BYTES`], so that a step of a long listing takes bounded time.
+    pub fn portion<K: BookKey>(
+        &mut self,
+        after: &[u8],
+        limit: usize,
+    ) -> Result<Portion<K::Row>, Damaged> {
+        let mut portion = Portion { rows: Vec::new(), foreign: Vec::new(), next: None };
+        let (mut last, end) = (Bytes::copy_from_slice(after), [K::PREFIX + 1]);
+        let (mut left, mut bytes) = (limit, 0);
+        while left > 0 && bytes < PORTION_BYTES {
+            let start = [&last[..], &[0]].concat().max(vec![K::PREFIX]);
+            if start[..] >= end[..] {
+                return Ok(portion);
+            }
+            let wanted = left.min(COPIED_AT_A_TIME);
+            let rows = self.store.book(&start[..]..&end[..], wanted)?;
+            let is_last = rows.len() < wanted;
+            for Row { key, value, .. } in rows {
+                (last, left, bytes) = (key.clone(), left - 1, bytes + value.len());
+                let row = decode(&value)?;
+                match self.is_foreign::<K>(&row)? {
+                    true => portion.foreign.push(row),
+                    false => portion.rows.push((key, row)),
+                }
+            }
+            if is_last {
+                return Ok(portion);
+            }
+        }
+        Ok(Portion { next: Some(last), ..portion })
+    }
+
     /// Every agreed row of one kind.
     pub fn all<K: BookKey>(&mut self) -> Result<impl Iterator<Item = K::Row> + use<K>, Damaged> {
         Ok(self.list::<K>(&[], usize::MAX)?.into_iter().map(|(_, row)| row))
@@ -364,11 +411,14 @@ impl Tables {
     }
 
     fn unless_foreign<K: Key>(&mut self, row: Option<K::Row>) -> Result<Option<K::Row>, Damaged> {
-        let is_foreign = match row.as_ref().and_then(K::entity) {
-            Some(entity) => !self.layout()?.owns(entity),
-            None => false,
-        };
-        Ok(row.filter(|_| !is_foreign))
+        Ok(match row {
+            Some(row) if !self.is_foreign::<K>(&row)? => Some(row),
+            _ => None,
+        })
+    }
+
+    fn is_foreign<K: Key>(&mut self, row: &K::Row) -> Result<bool, Damaged> {
+        K::entity(row).map_or(Ok(false), |entity| Ok(!self.layout()?.owns(entity)))
     }
 
     fn address<'a>(&self, table: Table, key: &'a [u8]) -> Address<'a> {

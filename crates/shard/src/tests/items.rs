@@ -274,3 +274,29 @@ fn the_directory_counts_each_change_and_takes_a_keepers_view_only_after_a_recove
         assert_eq!(summary(&rig.apply(vec![publish(offered)])), format!("view {expected}"));
     }
 }
+
+#[test]
+fn a_portion_of_a_listing_is_bounded_in_rows_and_in_bytes() {
+    use twinrun_proto::disk::{Store, Table};
+    use twinrun_proto::{InvocationId, codec};
+
+    use crate::rows::{Key, Strikes, StrikesKey};
+
+    for (crew_count, limit, most) in [(1, 30, 30), (50_000, 2000, 32)] {
+        let mut rig = Rig::new();
+        let (mut store, crew) = (rig.store.clone(), rig::witnesses().crew);
+        for nth in 0..100 {
+            let id = InvocationId([nth; 16]);
+            let row = Strikes { id, crews: vec![crew.clone(); crew_count] };
+            store.put(Table::Book, &StrikesKey(id).raw(), Some(&codec::encode(&row)));
+        }
+        let (mut next, mut seen) = (Some(bytes::Bytes::new()), Vec::new());
+        while let Some(after) = next {
+            let portion = rig.state.tables.portion::<StrikesKey>(&after, limit).unwrap();
+            assert!(portion.rows.len() <= most, "{} rows", portion.rows.len());
+            seen.extend(portion.rows.iter().map(|(_, row)| row.id.0[0]));
+            next = portion.next;
+        }
+        assert!(seen.into_iter().eq(0..100));
+    }
+}

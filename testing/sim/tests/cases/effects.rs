@@ -304,3 +304,69 @@ fn a_rate_limit_holds_for_the_whole_cluster_through_the_loss_of_each_keeper() ->
         cluster.audit()
     })
 }
+
+fn small_payout() -> Operation {
+    Operation::Payout { destination: "iban".into(), amount: 1 }
+}
+
+/// Gives so many accounts enough for one small payout.
+fn fund(cluster: &mut Cluster, count: usize) -> Vec<String> {
+    let accounts = Vec::from_iter((0..count).map(|nth| format!("a{nth}")));
+    accounts.iter().for_each(|it| drop(cluster.invoke(it, Operation::Deposit { amount: 1 })));
+    cluster.await_calls();
+    accounts
+}
+
+#[test]
+fn payouts_to_a_limited_bank_go_round_a_broken_link() {
+    for pair in [[0, 1], [0, 2], [1, 2]] {
+        let mut plan = Plan::calm(0);
+        (plan.shape.shards, plan.tuning.split.rate_with_idle_keepers) = (6, f64::INFINITY);
+        let mut cluster = Cluster::start(plan);
+        let payers = fund(&mut cluster, 30);
+        cluster.set_bank_policy(ServicePolicy { max_per_s: Some(1000), ..Default::default() });
+        cluster.run_for(SECOND);
+        cluster.sever(pair.map(|nth| cluster.keepers()[nth]));
+        cluster.run_for(3 * SECOND);
+        for payer in &payers {
+            cluster.invoke(payer, small_payout());
+        }
+        let are_sent = |it: &Cluster| it.bank_requests() == payers.len();
+        assert!(cluster.run_until(20 * SECOND, are_sent), "payouts wait behind {pair:?}");
+    }
+}
+
+#[test]
+fn requests_that_a_service_holds_past_their_timeout_count_against_its_limit() -> Result<(), Failure>
+{
+    script(|cluster, _, _| {
+        declare(cluster, ServicePolicy { max_in_flight: Some(2), ..Default::default() });
+        cluster.set_services(stalls(100));
+        (0..6).for_each(|_| drop(cluster.invoke("ann", small_payout())));
+        cluster.run_for(70 * SECOND);
+        assert!(settle(cluster, false));
+        cluster.run_for(20 * SECOND);
+        assert_eq!(cluster.bank_requests(), 2);
+        cluster.set_services(Services::SOUND);
+        assert!(cluster.run_until(20 * SECOND, |it| it.bank_requests() == 6));
+    })
+}
+
+#[test]
+fn a_split_does_not_pass_the_limit_on_requests_in_flight() -> Result<(), Failure> {
+    script(|cluster, _, _| {
+        declare(cluster, ServicePolicy { max_in_flight: Some(16), ..Default::default() });
+        cluster.set_services(stalls(25));
+        for payer in fund(cluster, 64) {
+            cluster.invoke(&payer, small_payout());
+        }
+        cluster.run_for(2 * SECOND);
+        let shards = cluster.shard_count();
+        cluster.split(twinrun_proto::ShardId(0), 1 << 15);
+        assert!(cluster.run_until(5 * SECOND, |it| it.shard_count() > shards));
+        cluster.run_for(10 * SECOND);
+        assert_eq!(cluster.bank_requests(), 16);
+        cluster.set_services(Services::SOUND);
+        assert!(cluster.run_until(20 * SECOND, |it| it.bank_requests() == 64));
+    })
+}

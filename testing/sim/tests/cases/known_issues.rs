@@ -47,24 +47,6 @@ fn inline_payouts_that_wait_for_the_bank_leave_room_for_other_calls() {
 }
 
 #[test]
-#[should_panic(expected = "payouts wait")]
-fn payouts_to_a_limited_bank_go_round_a_broken_link() {
-    for pair in [[0, 1], [0, 2], [1, 2]] {
-        let mut cluster = funded(|plan| plan.shape.shards = 6);
-        let payers = fund(&mut cluster, 30);
-        cluster.set_bank_policy(ServicePolicy { max_per_s: Some(1000), ..Default::default() });
-        cluster.run_for(SECOND);
-        cluster.sever(pair.map(|nth| cluster.keepers()[nth]));
-        cluster.run_for(3 * SECOND);
-        for payer in &payers {
-            cluster.invoke(payer, Operation::Payout { destination: "iban".into(), amount: 1 });
-        }
-        let are_sent = |it: &Cluster| it.bank_requests() == payers.len();
-        assert!(cluster.run_until(20 * SECOND, are_sent), "payouts wait behind {pair:?}");
-    }
-}
-
-#[test]
 #[should_panic(expected = "the shard has stopped")]
 fn a_keeper_may_restart_just_after_another_has_died() {
     let mut cluster = funded(|_| {});
@@ -102,19 +84,4 @@ fn a_burst_of_large_new_states_holds_up_no_other_account() {
         cluster.run_for(SECOND / 100);
     }
     assert!(longest < SECOND / 2, "ann waits for {longest:?}");
-}
-
-#[test]
-#[should_panic(expected = "are open at the bank")]
-fn a_bank_that_stalls_gets_no_more_than_its_limit_of_open_requests() {
-    let mut cluster = funded(|_| {});
-    cluster.set_bank_policy(ServicePolicy { max_in_flight: Some(2), ..Default::default() });
-    cluster.run_for(SECOND);
-    let stalling = Services { bank_stalls: 1.0, stall: 600 * SECOND, ..Services::SOUND };
-    cluster.set_services(stalling);
-    for _ in 0..10 {
-        cluster.invoke("ann", Operation::Payout { destination: "iban".into(), amount: 1 });
-    }
-    cluster.run_for(130 * SECOND);
-    assert_eq!(cluster.bank_requests(), 2, "too many are open at the bank");
 }

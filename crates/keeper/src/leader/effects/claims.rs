@@ -25,7 +25,9 @@ use super::timing::{FIRST_INQUIRY, SILENT_SENDER};
 use crate::Map;
 
 /// A new leader that finds more effects waiting for one service releases them gradually.
-const BACKLOG: usize = 64;
+const BACKLOG: u64 = 64;
+/// How many effects one poll looks at, which bounds how long it keeps the lane.
+const CHECKED_AT_A_TIME: usize = 4096;
 
 /// What the scheduler knows of the workers.
 pub trait Workers {
@@ -48,7 +50,9 @@ pub enum Action {
 pub struct Claims {
     shard: ShardId,
     term: u64,
-    watches: Map<EffectKey, Watch>,
+    /// A hash table would stop the lane each time that a large backlog made it grow.
+    watches: BTreeMap<EffectKey, Box<Watch>>,
+    is_loading: bool,
     schedule: BTreeSet<(Moment, EffectKey)>,
     queues: BTreeMap<Name, Queue>,
     /// The number of the next token of each worker process.
@@ -67,14 +71,15 @@ struct Watch {
     /// When this leader first knew of its latest claim. A worker is given its time from then on.
     claim_known: Moment,
     is_queued: bool,
+    /// Whether that pause had yet to end when it was last looked at.
+    is_pausing: bool,
     /// Whether a claim for it is on its way into the log.
     is_proposed: bool,
 }
 
 impl Watch {
     fn in_flight(&self) -> usize {
-        let open = if self.row.is_presumed_unperformed() { 0 } else { self.row.claims.len() };
-        open + usize::from(self.is_proposed)
+        self.row.claims.len() + usize::from(self.is_proposed)
     }
 
     fn wants_claim(&self) -> bool {
@@ -84,28 +89,42 @@ impl Watch {
     fn has_deadline(&self) -> bool {
         let row = &self.row;
         let is_awaited = row.stage == Stage::Inline && !row.is_judging;
-        let is_listened_for = row.is_presumed_unperformed() && !row.claims.is_empty();
         is_awaited
-            || is_listened_for
-            || (row.deferred.is_some() && row.stage.settlement().is_none())
+            || (row.deferred.is_some() && row.untold_settlement().is_none())
             || (row.wants_claim() && row.may_have_happened())
     }
 }
 
 impl Claims {
-    pub fn new(now: Now, shard: ShardId, term: u64, rows: impl Iterator<Item = EffectRow>) -> Self {
+    /// It claims nothing until it has been given every row.
+    pub fn new(shard: ShardId, term: u64) -> Self {
         let (watches, schedule, queues, tokens, forgettable) = Default::default();
-        let mut claims = Self { shard, term, watches, schedule, queues, tokens, forgettable };
-        let mut waiting = BTreeMap::<Name, usize>::new();
+        Self { shard, term, watches, is_loading: true, schedule, queues, tokens, forgettable }
+    }
+
+    /// Takes a portion of the rows that were there when the leader took office.
+    pub fn load(&mut self, now: Now, rows: impl Iterator<Item = EffectRow>, is_last: bool) {
         for row in rows {
-            *waiting.entry(row.effect.service.clone()).or_default() +=
-                usize::from(row.wants_claim());
-            claims.watch(now, row, Duration::ZERO);
+            if !self.watches.contains_key(&row.key) {
+                self.watch(now, row, Duration::ZERO);
+            }
         }
-        for (service, _) in waiting.iter().filter(|(_, count)| **count > BACKLOG) {
-            claims.queue(now.moment, service).pacer.ramp_up(now.moment);
+        self.is_loading = !is_last;
+        for queue in self.queues.values_mut().filter(|_| is_last) {
+            queue.is_loading = false;
+            if queue.waiting.iter().sum::<u64>() > BACKLOG {
+                queue.pacer.ramp_up(now.moment);
+            }
         }
-        claims
+    }
+
+    /// Counts the claims of an effect that a split has moved to another shard.
+    pub fn note_moved(&mut self, now: Moment, row: &EffectRow) {
+        self.queue(now, &row.effect.service).moved += row.claims.len();
+    }
+
+    pub fn forget_moved(&mut self) {
+        self.queues.values_mut().for_each(|queue| queue.moved = 0);
     }
 
     /// Call this when an effect's row has changed, or is gone.
@@ -147,9 +166,9 @@ impl Claims {
     /// `now.wall` must be a time that other machines bear out.
     pub fn poll(&mut self, now: Now, view: &View, workers: &mut impl Workers) -> Vec<Action> {
         let mut actions = Vec::new();
-        while let Some(&(due, key)) = self.schedule.first()
-            && due <= now.moment
-        {
+        for _ in 0..CHECKED_AT_A_TIME {
+            let due = self.schedule.first().filter(|(due, _)| *due <= now.moment);
+            let Some(&(_, key)) = due else { break };
             let mut watch = self.unwatch(key).expect("only watched effects are scheduled");
             check_claims(now, view, workers, &mut watch, &mut actions);
             self.check_deadlines(now, view, &mut watch, &mut actions);
@@ -184,25 +203,17 @@ impl Claims {
     }
 
     pub fn status(&self, now: Moment, view: &View) -> Vec<ServiceQueue> {
-        let mut waiting = BTreeMap::<&Name, BTreeMap<WaitReason, u64>>::new();
-        for (key, watch) in &self.watches {
-            if let Some(reason) = self.wait_reason(now, view, *key) {
-                *waiting
-                    .entry(&watch.row.effect.service)
-                    .or_default()
-                    .entry(reason)
-                    .or_default() += 1;
+        let describe = |(service, queue): (&Name, &Queue)| {
+            let [ready, pausing] = queue.waiting;
+            let waiting = match queue.reason(now, view.policy(service)) {
+                WaitReason::Paused => vec![(WaitReason::Paused, ready + pausing)],
+                reason => vec![(reason, ready), (WaitReason::Backoff, pausing)],
+            };
+            ServiceQueue {
+                service: service.clone(),
+                in_flight: queue.in_flight as u64,
+                waiting: waiting.into_iter().filter(|(_, count)| *count > 0).collect(),
             }
-        }
-        let describe = |(service, queue): (&Name, &Queue)| ServiceQueue {
-            service: service.clone(),
-            in_flight: queue.in_flight as u64,
-            waiting: waiting
-                .get(service)
-                .into_iter()
-                .flatten()
-                .map(|(why, n)| (*why, *n))
-                .collect(),
         };
         self.queues.iter().map(describe).collect()
     }
@@ -266,6 +277,7 @@ impl Claims {
             *next += 1;
             actions.push(Action::Log(EffectStep::Claim { key, token, deduplication }));
             (watch.is_queued, watch.is_proposed) = (false, true);
+            queue.waiting[usize::from(watch.is_pausing)] -= 1;
             (allowed, queue.in_flight) = (allowed - 1, queue.in_flight + 1);
             queue.pacer.note_claimed(now.moment);
         }
@@ -279,7 +291,7 @@ impl Claims {
         actions: &mut Vec<Action>,
     ) {
         if let Some(Ask { number, wanted, unanswered }) = queue.ask(now, view.policy(service)) {
-            let (service, in_flight) = (service.clone(), queue.in_flight as u32);
+            let (service, in_flight) = (service.clone(), queue.open() as u32);
             let demand = Demand {
                 service,
                 shard: self.shard,
@@ -299,19 +311,20 @@ impl Claims {
         let earlier = self.unwatch(row.key);
         let latest = |row: &EffectRow| row.claims.last().map(|claim| claim.token);
         let same_claim = earlier.as_ref().filter(|earlier| latest(&earlier.row) == latest(&row));
-        let watch = Watch {
+        let watch = Box::new(Watch {
             due: now.moment + pause,
             ready_at: now.moment + (row.not_before - now.wall),
             claim_known: same_claim.map_or(now.moment, |earlier| earlier.claim_known),
             is_queued: earlier.is_some_and(|earlier| earlier.is_queued),
+            is_pausing: false,
             is_proposed: false,
             row,
-        };
+        });
         self.insert(now.moment, watch);
     }
 
     /// Puts back a watch that has just been looked at.
-    fn keep(&mut self, now: Now, mut watch: Watch) {
+    fn keep(&mut self, now: Now, mut watch: Box<Watch>) {
         let age = now.moment - watch.claim_known;
         let check = now.moment + (age / 2).clamp(FIRST_INQUIRY, SLOWEST_INQUIRY);
         let needs_checks = watch.in_flight() > 0 || watch.has_deadline();
@@ -321,24 +334,33 @@ impl Claims {
         self.insert(now.moment, watch);
     }
 
-    fn insert(&mut self, now: Moment, watch: Watch) {
+    fn insert(&mut self, now: Moment, mut watch: Box<Watch>) {
         if watch.in_flight() > 0 || watch.has_deadline() || watch.wants_claim() {
-            self.queue(now, &watch.row.effect.service).in_flight += watch.in_flight();
+            watch.is_pausing = watch.ready_at > now;
+            let queue = self.queue(now, &watch.row.effect.service);
+            queue.in_flight += watch.in_flight();
+            queue.waiting[usize::from(watch.is_pausing)] += u64::from(watch.wants_claim());
             self.schedule.insert((watch.due, watch.row.key));
             self.watches.insert(watch.row.key, watch);
         }
     }
 
-    fn unwatch(&mut self, key: EffectKey) -> Option<Watch> {
+    fn unwatch(&mut self, key: EffectKey) -> Option<Box<Watch>> {
         let watch = self.watches.remove(&key)?;
         self.schedule.remove(&(watch.due, key));
         let queue = self.queues.get_mut(&watch.row.effect.service);
-        queue.expect("a watched effect has a queue").in_flight -= watch.in_flight();
+        let queue = queue.expect("a watched effect has a queue");
+        queue.in_flight -= watch.in_flight();
+        queue.waiting[usize::from(watch.is_pausing)] -= u64::from(watch.wants_claim());
         Some(watch)
     }
 
     fn queue(&mut self, now: Moment, service: &Name) -> &mut Queue {
-        self.queues.entry(service.clone()).or_insert_with(|| Queue::new(now))
+        self.queues.entry(service.clone()).or_insert_with(|| {
+            let mut queue = Queue::new(now);
+            queue.is_loading = self.is_loading;
+            queue
+        })
     }
 }
 
@@ -351,12 +373,13 @@ fn check_claims(
     actions: &mut Vec<Action>,
 ) {
     let (key, timeout) = (row.key, row.effect.timeout);
-    // Nothing more can be sent under these. A worker that hears an answer brings it unasked.
+    // A request is open at its service for as long as its worker listens. Nothing more can be sent
+    // under the claims that are dropped here, and a worker that hears an answer brings it unasked.
     // Once the entity has acted as if the effect was not performed, the loss of that worker is news.
     let (open, needs_listener) = (row.claims.len(), row.is_presumed_unperformed());
     row.claims.retain(|it| match it.progress {
         Progress::Sending => true,
-        Progress::Overdue if needs_listener => true,
+        Progress::Overdue if needs_listener || !workers.is_down(it.token.worker) => true,
         Progress::Overdue | Progress::SenderLost => now.wall < it.fenced_at(timeout),
     });
     row.maybe_performed |= row.claims.len() < open;

@@ -12,19 +12,21 @@ mod timing;
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use twinrun_proto::client::Reply;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::{ClaimReport, EffectKey, Fate, Unsent};
 use twinrun_proto::view::View;
 use twinrun_proto::{Incarnation, Moment, NodeId, Now, Sealed, ShardId};
 use twinrun_scheduler::{Scheduler, Shortage};
-use twinrun_shard::Tables;
 use twinrun_shard::entry::{EffectStep, Item};
+use twinrun_shard::split::{Phase, SplittingKey};
+use twinrun_shard::{Portion, Tables};
 
 use self::claims::{Action, Claims, Workers};
 use self::coordinator::Coordinator;
 pub use self::coordinator::Message;
-use self::timing::AVOID_SENDER;
+use self::timing::{AVOID_SENDER, IN_FLIGHT_LAPSES};
 use super::proposal::Proposal;
 use crate::env::Env;
 use crate::out::{Asker, Out};
@@ -33,6 +35,7 @@ use crate::peer::Peer;
 /// Roughly the encoded size of a step that holds no answer.
 const STEP_BYTES: usize = 64;
 const STEPS_PER_ITEM: usize = 1024;
+const LOADED_AT_A_TIME: usize = 4096;
 
 impl Workers for Scheduler {
     fn pick_sender(&mut self, avoid: Option<NodeId>) -> Result<(NodeId, Incarnation), Shortage> {
@@ -51,6 +54,11 @@ impl Workers for Scheduler {
 /// The time that effects go by: one that other machines bear out, if there is one.
 fn now(env: &Env) -> Now {
     Now { moment: env.now.moment, wall: env.wall() }
+}
+
+/// The phase of the split that this shard is the parent of.
+fn phase(tables: &mut Tables) -> Result<Option<Phase>, Damaged> {
+    Ok(tables.get(&SplittingKey)?.map(|it| it.phase))
 }
 
 /// The item that logs a report, and roughly its size. It needs no time that other machines bear out,
@@ -109,6 +117,12 @@ pub struct Effects {
     pub view: Arc<View>,
     /// Only the directory's leader is sent work for it.
     coordinator: Coordinator,
+    /// The raw key after which rows are yet to be read.
+    loading: Option<Bytes>,
+    /// Set while this leader answers for claims that a split has moved, to when it will stop.
+    counts_moved_until: Option<Moment>,
+    /// The keeper that passed on the latest grant, and so has a link to the coordinator.
+    via: Option<NodeId>,
 }
 
 impl Effects {
@@ -117,13 +131,57 @@ impl Effects {
         (shard, term): (ShardId, u64),
         tables: &mut Tables,
     ) -> Result<Self, Damaged> {
-        let claims = Claims::new(now(env), shard, term, tables.all::<EffectKey>()?);
-        Ok(Self { claims, view: env.view.clone(), coordinator: Coordinator::new(env.now.moment) })
+        let has_released = matches!(
+            phase(tables)?,
+            Some(Phase::Draining { .. } | Phase::Adopting { .. } | Phase::Pruning)
+        );
+        let mut effects = Self {
+            claims: Claims::new(shard, term),
+            view: env.view.clone(),
+            coordinator: Coordinator::new(env.now.moment),
+            loading: Some(Bytes::new()),
+            counts_moved_until: has_released.then_some(Moment::NEVER),
+            via: None,
+        };
+        effects.follow_rows(env, tables).map(|()| effects)
     }
 
-    pub fn handle_message(&mut self, env: &Env, from: NodeId, message: Message, out: &mut Out) {
+    /// Reads the next portion of the rows, and lets go of those that a split has moved.
+    pub fn follow_rows(&mut self, env: &Env, tables: &mut Tables) -> Result<(), Damaged> {
+        let now = now(env);
+        if let Some(after) = self.loading.take() {
+            let Portion { rows, foreign, next } =
+                tables.portion::<EffectKey>(&after, LOADED_AT_A_TIME)?;
+            for row in foreign.iter().filter(|_| self.counts_moved_until.is_some()) {
+                self.claims.note_moved(now.moment, row);
+            }
+            self.claims.load(now, rows.into_iter().map(|(_, row)| row), next.is_none());
+            self.loading = next;
+        }
+        match self.counts_moved_until {
+            Some(Moment::NEVER) if matches!(phase(tables)?, None | Some(Phase::Pruning)) => {
+                self.counts_moved_until = Some(now.moment + IN_FLIGHT_LAPSES);
+            }
+            Some(until) if until <= now.moment => {
+                self.counts_moved_until = None;
+                self.claims.forget_moved();
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// `is_passed_on` says that `from` is not the keeper that made the message.
+    pub fn handle_message(
+        &mut self,
+        env: &Env,
+        (from, is_passed_on): (NodeId, bool),
+        message: Message,
+        out: &mut Out,
+    ) {
         match message {
             Message::Grant(grant) => {
+                self.via = is_passed_on.then_some(from);
                 grant.open().iter().for_each(|it| self.claims.handle_grant(it))
             }
             Message::Demand(demand) => {
@@ -156,7 +214,11 @@ impl Effects {
     }
 
     pub fn next_wake(&self, env: &Env) -> Moment {
-        env.witnessed.map_or(Moment::NEVER, |_| self.claims.next_wake(&self.view))
+        if self.loading.is_some() {
+            return env.now.moment;
+        }
+        let claims = env.witnessed.map_or(Moment::NEVER, |_| self.claims.next_wake(&self.view));
+        claims.min(self.counts_moved_until.unwrap_or(Moment::NEVER))
     }
 
     pub fn poll(
@@ -175,7 +237,12 @@ impl Effects {
                 Action::Worker(worker, message) => out.send_to_worker(worker, message),
                 Action::Coordinator(message, unanswered) => {
                     let directory = ShardId::DIRECTORY;
-                    out.send_to_leader(directory, unanswered, Peer::Effects(directory, message));
+                    let message = Peer::Effects(directory, message);
+                    self.via.take_if(|_| unanswered > 0);
+                    match self.via {
+                        Some(via) => out.send(via, message),
+                        None => out.send_to_leader(directory, unanswered, message),
+                    }
                 }
             }
         }

@@ -18,6 +18,12 @@ const MOST_IN_FLIGHT: usize = 2048;
 pub struct Queue {
     pub ready: VecDeque<EffectKey>,
     pub in_flight: usize,
+    /// Claims that a split has moved, and that their new shard may not have reported yet.
+    pub moved: usize,
+    /// Whether rows are yet to be read, which may hold any number of claims.
+    pub is_loading: bool,
+    /// How many effects want a claim now, and how many after a pause of their own.
+    pub waiting: [u64; 2],
     pub pacer: Pacer,
     /// When this leader last saw the service paused by a restore.
     pub held_until: Timestamp,
@@ -58,6 +64,9 @@ impl Queue {
         Self {
             ready: VecDeque::new(),
             in_flight: 0,
+            moved: 0,
+            is_loading: false,
+            waiting: [0; 2],
             pacer: Pacer::new(now),
             held_until: Timestamp::default(),
             no_worker_until: None,
@@ -65,6 +74,11 @@ impl Queue {
             results: Vec::new(),
             results_due: now,
         }
+    }
+
+    /// The most requests of this shard that may be at the service.
+    pub fn open(&self) -> usize {
+        if self.is_loading { MOST_IN_FLIGHT } else { self.in_flight + self.moved }
     }
 
     /// How many effects may be claimed now. Permits that this does not use are gone.
@@ -98,12 +112,12 @@ impl Queue {
         if self.ask_at(policy) > now || self.permits.granted > 0 {
             return None;
         }
-        let wanted = self.wanted(now, policy) as u32;
+        let (wanted, open) = (self.wanted(now, policy) as u32, self.open());
         let permits = &mut self.permits;
         permits.unanswered = if permits.awaited.is_some() { permits.unanswered + 1 } else { 0 };
         permits.demands += 1;
         (permits.awaited, permits.asked_at) = (Some(permits.demands), Some(now));
-        permits.counted = self.in_flight;
+        permits.counted = open;
         Some(Ask { number: permits.demands, wanted, unanswered: permits.unanswered })
     }
 
@@ -141,7 +155,7 @@ impl Queue {
             _ if policy.paused => WaitReason::Paused,
             _ if self.no_worker_until.is_some() => WaitReason::NoWorker,
             Some(WaitReason::RampUp) if is_limited(policy) => WaitReason::Limit,
-            Some(reason) if self.in_flight < MOST_IN_FLIGHT => reason,
+            Some(reason) if self.open() < MOST_IN_FLIGHT => reason,
             _ => WaitReason::Limit,
         }
     }
@@ -151,11 +165,11 @@ impl Queue {
         if self.ready_at(policy) > now {
             return 0;
         }
-        self.ready.len().min(self.pacer.allowance(now)).min(MOST_IN_FLIGHT - self.in_flight)
+        self.ready.len().min(self.pacer.allowance(now)).min(MOST_IN_FLIGHT - self.open())
     }
 
     fn ready_at(&self, policy: ServicePolicy) -> Moment {
-        if policy.paused || self.ready.is_empty() || self.in_flight >= MOST_IN_FLIGHT {
+        if policy.paused || self.ready.is_empty() || self.open() >= MOST_IN_FLIGHT {
             return Moment::NEVER;
         }
         self.pacer.ready_at().max(self.no_worker_until.unwrap_or_default())
@@ -163,11 +177,11 @@ impl Queue {
 
     fn ask_at(&self, policy: ServicePolicy) -> Moment {
         let after = |pause| self.permits.asked_at.map_or(Moment::default(), |at| at + pause);
-        let reminder = if self.in_flight > 0 { after(PERMIT_RETRY) } else { Moment::NEVER };
+        let reminder = if self.open() > 0 { after(PERMIT_RETRY) } else { Moment::NEVER };
         match () {
             () if !is_limited(policy) => Moment::NEVER,
             () if self.permits.awaited.is_some() => after(PERMIT_RETRY),
-            () if self.permits.counted != self.in_flight => after(PERMIT_PAUSE),
+            () if self.permits.counted != self.open() => after(PERMIT_PAUSE),
             () => after(PERMIT_PAUSE).max(self.ready_at(policy)).min(reminder),
         }
     }

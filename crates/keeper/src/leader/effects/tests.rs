@@ -54,6 +54,33 @@ fn row(stage: Stage) -> EffectRow {
     EffectRow::new(key, ("account/ann".parse().unwrap(), None), effect, stage, Timestamp(0))
 }
 
+fn claims_of(row: EffectRow) -> Claims {
+    let mut claims = Claims::new(SHARD, 2);
+    claims.load(at(0), [row].into_iter(), true);
+    claims
+}
+
+#[test]
+fn a_leader_claims_nothing_until_it_has_read_every_row_and_then_looks_at_a_few_at_a_time() {
+    let keeper = Node::named("k", Role::Keeper);
+    let view = View::founding(Shape { copies: 2, shards: 1 }, vec![keeper]);
+    let nth = |ordinal| EffectRow {
+        key: EffectKey::new(SHARD, InvocationId([0; 16]), ordinal),
+        maybe_performed: ordinal > 0,
+        ..row(Stage::Open)
+    };
+    let mut claims = Claims::new(SHARD, 2);
+    let poll = |claims: &mut Claims| claims.poll(at(0), &view, &mut OneWorker { is_gone: false });
+    claims.load(at(0), [nth(0)].into_iter(), false);
+    assert!(poll(&mut claims).is_empty());
+    claims.load(at(0), (1..10_000).map(nth), true);
+    let steps = [(); 4].map(|()| poll(&mut claims).len());
+    assert!(steps.iter().all(|steps| *steps < 5000), "{steps:?}");
+    assert_eq!(steps.iter().sum::<usize>(), 10_000);
+    let status = claims.status(at(0).moment, &view).remove(0);
+    assert_eq!((status.in_flight, status.waiting.iter().map(|it| it.1).sum()), (1, 9999u64));
+}
+
 #[test]
 fn a_leader_logs_what_each_row_needs_and_says_why_it_waits() {
     use WaitReason::{Backoff, Limit, NoWorker, Paused};
@@ -99,7 +126,7 @@ fn a_leader_logs_what_each_row_needs_and_says_why_it_waits() {
         let keeper = Node { name, role: Role::Keeper, address, machine, zone, build, versions };
         let mut view = View::founding(Shape { copies: 2, shards: 1 }, vec![keeper]);
         view.services.insert("bank".into(), policy);
-        let mut claims = Claims::new(at(0), SHARD, 2, [row.clone()].into_iter());
+        let mut claims = claims_of(row.clone());
         let name = |action| match action {
             Action::Log(EffectStep::Claim { deduplication: None, .. }) => "claim",
             Action::Log(EffectStep::Claim { .. }) => "resend",
@@ -139,7 +166,7 @@ fn an_inline_effect_that_a_restore_held_gets_a_whole_timeout_after_the_resumptio
     let mut view = View::founding(Shape { copies: 2, shards: 1 }, vec![keeper]);
     let held = ServicePolicy { paused: true, paused_by_restore: true, ..Default::default() };
     view.services.insert("bank".into(), held);
-    let mut claims = Claims::new(at(0), SHARD, 2, [row(Stage::Inline)].into_iter());
+    let mut claims = claims_of(row(Stage::Inline));
     let mut times_out = |ms, view: &View| {
         let actions = claims.poll(at(ms), view, &mut OneWorker { is_gone: true });
         actions.iter().any(|action| matches!(action, Action::Log(EffectStep::TimeOut(_))))

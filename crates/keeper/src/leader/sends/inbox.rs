@@ -268,9 +268,9 @@ impl Inbox {
     ) -> Result<(), Damaged> {
         self.reacknowledged.clear();
         if let Some(after) = self.loading.take() {
-            let rows = tables.list::<QueuedKey>(&after, LOADED_AT_A_TIME)?;
-            self.loading = rows.get(LOADED_AT_A_TIME - 1).map(|(key, _)| key.clone());
-            for (_, queued) in rows {
+            let portion = tables.portion::<QueuedKey>(&after, LOADED_AT_A_TIME)?;
+            self.loading = portion.next;
+            for (_, queued) in portion.rows {
                 match queued.parked {
                     Some(_) => self.schedule(now, queued, 0),
                     None => {

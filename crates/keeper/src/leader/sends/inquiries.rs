@@ -19,6 +19,7 @@ use crate::leader::timing::INQUIRE_EVERY;
 
 /// How many sends are asked about in one flush.
 const AT_A_TIME: usize = 1024;
+const LOADED_AT_A_TIME: usize = 4096;
 
 #[derive(Default)]
 pub struct Inquiries {
@@ -28,13 +29,23 @@ pub struct Inquiries {
     sweep_at: Moment,
     /// The last send that the sweeps have come to, and how many there have been.
     swept: (Option<OutstandingKey>, u32),
+    /// The raw key after which rows are yet to be read.
+    loading: Option<bytes::Bytes>,
 }
 
 impl Inquiries {
     pub fn load(tables: &mut Tables) -> Result<Self, Damaged> {
-        let rows = tables.all::<OutstandingKey>()?;
-        let outstanding = rows.map(|row| (row.send.id.into(), false)).collect();
-        Ok(Self { outstanding, ..Self::default() })
+        let mut inquiries = Self::default();
+        inquiries.load_after(&[], tables).map(|()| inquiries)
+    }
+
+    fn load_after(&mut self, after: &[u8], tables: &mut Tables) -> Result<(), Damaged> {
+        let portion = tables.portion::<OutstandingKey>(after, LOADED_AT_A_TIME)?;
+        self.loading = portion.next;
+        for (_, row) in portion.rows {
+            self.outstanding.entry(row.send.id.into()).or_insert(false);
+        }
+        Ok(())
     }
 
     /// Its receipt may have passed already, so it is asked about at once.
@@ -74,6 +85,9 @@ impl Inquiries {
         tables: &mut Tables,
         outgoing: &mut Vec<Outgoing>,
     ) -> Result<(), Damaged> {
+        if let Some(after) = self.loading.take() {
+            self.load_after(&after, tables)?;
+        }
         let mut silences = 0;
         if now >= self.sweep_at && self.due.is_empty() {
             self.sweep_at = now + INQUIRE_EVERY;
@@ -95,7 +109,7 @@ impl Inquiries {
     }
 
     pub fn next_wake(&self, now: Moment) -> Moment {
-        match (self.due.is_empty(), self.outstanding.is_empty()) {
+        match (self.due.is_empty() && self.loading.is_none(), self.outstanding.is_empty()) {
             (false, _) => now,
             (true, false) => self.sweep_at,
             (true, true) => Moment::NEVER,

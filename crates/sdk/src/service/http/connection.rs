@@ -4,20 +4,22 @@ use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
 use std::pin::pin;
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
 use hyper::client::conn::http1::{self, SendRequest};
+use hyper::http::response::Parts;
 use hyper_util::rt::TokioIo;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpStream, lookup_host};
 use tokio::time::{Instant, timeout, timeout_at};
+use twinrun_handler::Wire;
 use twinrun_handler::http::{HEAD_BYTES, HttpResponse};
-use twinrun_proto::effect::TRANSMIT_TIME;
-use twinrun_proto::limits;
+use twinrun_proto::effect::{Setback, TRANSMIT_TIME};
+use twinrun_proto::{Timestamp, limits};
 
 use super::fenced::{Fence, Fenced};
 use super::message::{self, Outgoing};
@@ -121,7 +123,8 @@ impl Connection {
                 }
             };
             *has_answered = true;
-            let body = Limited::new(body, limits::BODY_BYTES).collect().await.map_err(broken)?;
+            let body = Limited::new(body, limits::BODY_BYTES).collect().await;
+            let body = body.map_err(|error| incomplete(&head, error))?;
             Ok(Exchange::Answered(message::answer(&head, body)))
         };
         socket.drive(exchange).await
@@ -153,10 +156,26 @@ fn unanswered(error: hyper::Error, has_answered: bool) -> Failure {
 }
 
 fn broken(error: Box<dyn std::error::Error + Send + Sync>) -> Failure {
-    if error.is::<LengthLimitError>() {
-        return Failure::too_large();
-    }
     Failure::Unknown(format!("{:#}", anyhow::Error::from_boxed(error)))
+}
+
+/// Without its body an answer proves nothing, but its head still says whether and when to try again.
+fn incomplete(head: &Parts, error: Box<dyn std::error::Error + Send + Sync>) -> Failure {
+    let is_too_large = error.is::<LengthLimitError>();
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+    let setback = match message::answer(head, Default::default()).setback(Timestamp(0) + now) {
+        Setback::Persistent | Setback::PersistentWithPause(_) if is_too_large => {
+            Setback::Unreadable
+        }
+        Setback::Persistent => Setback::Transient,
+        Setback::PersistentWithPause(pause) => Setback::Busy(pause),
+        setback => setback,
+    };
+    let cause = match is_too_large {
+        true => format!("it is over {} bytes", limits::BODY_BYTES),
+        false => format!("its body was cut: {}", broken(error)),
+    };
+    Failure::advised(setback, format_args!("status {}: {cause}", head.status.as_u16()))
 }
 
 #[tokio::test]
@@ -217,5 +236,37 @@ async fn a_certificate_alert_proves_nothing_once_the_server_has_answered() {
         }
         let failure = connection.exchange(Outgoing::default(), &call).await.err().unwrap();
         assert_eq!(matches!(failure, Failure::Unsent(_)), is_unsent, "{failure}");
+    }
+}
+
+#[tokio::test]
+async fn a_cut_or_oversize_answer_keeps_its_status_and_its_pause() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use twinrun_proto::effect::Fate;
+
+    let (cut, whole) = (5, limits::BODY_BYTES + 1);
+    let busy = |seconds| Setback::Busy(Duration::from_secs(seconds));
+    for (head, sent, expected) in [
+        ("429 Slow\r\nretry-after: 7", cut, busy(7)),
+        ("503 Down\r\nretry-after: 7", whole, busy(7)),
+        ("503 Down", cut, busy(0)),
+        ("500 Oops", whole, Setback::Transient),
+        ("202 Accepted", cut, Setback::Accepted),
+        ("200 OK", cut, Setback::Transient),
+        ("200 OK", whole, Setback::Unreadable),
+    ] {
+        let (client, mut server) = tokio::io::duplex(2 * whole);
+        let answer =
+            format!("HTTP/1.1 {head}\r\ncontent-length: {whole}\r\n\r\n{}", "x".repeat(sent));
+        tokio::spawn(async move {
+            assert!(server.read(&mut [0; 4096]).await.unwrap() > 0);
+            server.write_all(answer.as_bytes()).await.unwrap();
+        });
+        let mut connection = Connection::over(client).await.unwrap();
+        let failure =
+            connection.exchange(Outgoing::default(), &Call::lookup()).await.err().unwrap();
+        let Fate::Unanswered { why, setback } = failure.into_fate() else { panic!("it was sent") };
+        assert_eq!(setback, expected, "{why}");
+        assert!(why.contains(&head[..3]), "{why}");
     }
 }

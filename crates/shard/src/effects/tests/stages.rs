@@ -23,8 +23,8 @@ fn stages() -> Vec<(&'static str, bool, Vec<Event>)> {
         ("owed", true, late(&[Rejected, Operator(true)])),
         ("debited", false, late(&[Operator(true)])),
         ("refunded", false, late(&[Operator(false)])),
-        ("unheard", false, late(&[Operator(false), lost()])),
-        ("conflict", false, late(&[&[Operator(false)], &paid[..]].concat())),
+        ("unheard", false, late(&[Operator(false), Heard(Some(false)), lost()])),
+        ("conflict", false, late(&[&[Operator(false), Heard(Some(false))], &paid[..]].concat())),
         ("ended", false, late(&paid)),
     ]
 }
@@ -247,7 +247,7 @@ fn a_refund_is_listed_if_an_attempt_had_ended_without_proof() {
 
 #[test]
 fn a_closing_cannot_erase_a_conflict_that_came_up_after_the_operator_looked() {
-    let unheard = [Claimed(0), lost(), GaveUp, Waited(60), Operator(false)];
+    let unheard = [Claimed(0), lost(), GaveUp, Waited(60), Operator(false), Heard(Some(false))];
     for paid in [&[answered(0), Judged(true)][..], &[Webhook(true)]] {
         let mut case = Case::play(false, &[&unheard[..], paid].concat());
         assert_eq!(case.cell(&[Closed(false)]), "c!");
@@ -257,4 +257,18 @@ fn a_closing_cannot_erase_a_conflict_that_came_up_after_the_operator_looked() {
     let mut case = Case::play(true, &[&owed[..], &[answered(0), Judged(false)]].concat());
     assert_eq!(case.cell(&[Closed(true)]), "c#!");
     assert_eq!(case.cell(&[Closed(false)]), "n");
+}
+
+#[test]
+fn a_settlement_cannot_be_reversed_while_its_outcome_handler_has_yet_to_run() {
+    let unheard = [Claimed(0), broke(0), GaveUp, Operator(false)];
+    let mut case = Case::play(false, &unheard);
+    assert_eq!(case.cell(&[Closed(true)]), "h!", "the refund would follow, and be on no list");
+    assert_eq!(case.cell(&[Heard(Some(false)), Closed(true)]), "y");
+
+    let mut case = Case::play(false, &[&unheard[..], &[Closed(false), Webhook(true)]].concat());
+    assert_eq!(case.cell(&[Closed(true)]), "c!");
+    let key = case.key;
+    case.with(|it| it.outcome_discarded(key)).unwrap();
+    assert_eq!(case.cell(&[Closed(true)]), "y");
 }
