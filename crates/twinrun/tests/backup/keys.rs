@@ -78,15 +78,16 @@ fn a_key_that_the_first_release_stored_with_many_spaces_does_not_run_again_over_
     assert_eq!(deposit_by_http(&site, &format!("{:32}", "column"))["version"], 2, "it ran again");
 }
 
+fn bank_key(site: Site) -> String {
+    site.fund("a", 100);
+    site.invoke("account/a payout_now", "rent", json!({"amount": 30, "destination": "iban"}));
+    site.payout_keys().remove(0)
+}
+
 #[test]
 fn only_a_restored_cluster_gives_a_payout_the_bank_key_that_another_gave_it() {
     let dir = TempDir::new().unwrap();
     let path = |name| dir.path().join(name);
-    let bank_key = |site: Site| {
-        site.fund("a", 100);
-        site.invoke("account/a payout_now", "rent", json!({"amount": 30, "destination": "iban"}));
-        site.payout_keys().remove(0)
-    };
     let first = Site::start(&path("first"), |_| {});
     first.backup(&path("backup"));
     let key = bank_key(first);
@@ -97,4 +98,18 @@ fn only_a_restored_cluster_gives_a_payout_the_bank_key_that_another_gave_it() {
     let third = Site::restore(&path("next backup"), &path("third"), |_| {});
     third.run("service resume *");
     assert_eq!(bank_key(third), key);
+}
+
+/// A known issue: the README lists it.
+#[test]
+#[should_panic(expected = "they share it")]
+fn two_clusters_that_the_first_release_founded_give_a_payout_different_bank_keys() {
+    let [one, other] = ["padded-keys", "wide-keys"].map(|fixture| {
+        let dir = TempDir::new().unwrap();
+        let site = restored(fixture, &dir);
+        site.run("service resume *");
+        bank_key(site)
+    });
+    // Its first four digits only name the shard.
+    assert_ne!(one[4..], other[4..], "they share it");
 }

@@ -337,6 +337,23 @@ fn payouts_to_a_limited_bank_go_round_a_broken_link() {
 }
 
 #[test]
+fn a_bank_that_stalls_gets_no_more_than_its_limit_of_open_requests() {
+    let mut plan = Plan::calm(0);
+    plan.tuning.split.rate_with_idle_keepers = f64::INFINITY;
+    let mut cluster = Cluster::start(plan);
+    assert_eq!(deposit(&mut cluster, 1000), Some(1000));
+    cluster.set_bank_policy(ServicePolicy { max_in_flight: Some(2), ..Default::default() });
+    cluster.run_for(SECOND);
+    let stalling = Services { bank_stalls: 1.0, stall: 600 * SECOND, ..Services::SOUND };
+    cluster.set_services(stalling);
+    for _ in 0..10 {
+        cluster.invoke("ann", small_payout());
+    }
+    cluster.run_for(130 * SECOND);
+    assert_eq!(cluster.bank_requests(), 2, "too many are open at the bank");
+}
+
+#[test]
 fn requests_that_a_service_holds_past_their_timeout_count_against_its_limit() -> Result<(), Failure>
 {
     script(|cluster, _, _| {
