@@ -4,8 +4,7 @@
 use std::time::Duration;
 
 use twinrun_check::{Answer, Operation};
-use twinrun_proto::view::ServicePolicy;
-use twinrun_sim::{Cluster, Plan, Services};
+use twinrun_sim::{Cluster, Plan};
 
 use crate::{SECOND, balance, deposit};
 
