@@ -572,6 +572,37 @@ fn a_new_field_with_the_same_value_does_not_excuse_one_that_is_discarded() {
     assert_eq!(read::<Moves>(r#"{"limit":100}"#).unwrap(), r#"{"score":100}"#);
 }
 
+#[test]
+fn an_alias_does_not_excuse_another_field_with_the_same_value() {
+    data! {
+        #[serde(default)]
+        struct Forgotten { available_cents: u64, #[serde(alias = "booked")] booked_cents: u64 }
+        struct Stored { #[allow(dead_code)] available: Option<u64>, #[serde(alias = "booked")] cents: u64 }
+        #[serde(from = "Stored")]
+        struct Discards { cents: u64 }
+        struct Both { #[serde(alias = "booked")] a: u64, #[serde(alias = "available")] b: u64 }
+    }
+    impl From<Stored> for Discards {
+        fn from(Stored { cents, .. }: Stored) -> Self {
+            Self { cents }
+        }
+    }
+    let stored = r#"{"available":500,"booked":500}"#;
+    unreadable::<Forgotten>(stored, "`held.available` is stored");
+    unreadable::<Discards>(stored, "`held.available` is stored");
+    assert_eq!(read::<Both>(stored).unwrap(), r#"{"a":500,"b":500}"#);
+}
+
+#[test]
+fn a_variant_that_leaves_out_its_content_is_accepted_by_a_thread_that_has_seen_no_other() {
+    data! {
+        #[serde(tag = "type", content = "value")]
+        enum Status { #[default] Open, Frozen { reason: String } }
+    }
+    accepted(Status::Open);
+    accepted(Status::Frozen { reason: "fraud".into() });
+}
+
 /// The same order on every copy, which depends on what the set has held.
 type FixedHashSet = HashSet<u64, BuildHasherDefault<DefaultHasher>>;
 

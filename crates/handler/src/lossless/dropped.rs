@@ -72,9 +72,10 @@ fn compare_objects(old: &Container, new: Option<&Parts>) -> Result<(), Loss> {
                 parts.members.insert(index, twin);
             })
         };
-        let renamed = take_renamed(old, index, &mut added)?;
-        let under_both_names = renamed.map(|it| repeat_as(&it.key)).transpose()?;
-        if !matches!(under_both_names, Some(Trial::Refused(_))) {
+        let (renamed, is_interchangeable) = take_renamed(old, index, &mut added)?;
+        // Refusing both names shows nothing by itself, as the new one may clash with a third.
+        let under_both_names = renamed.filter(|_| is_interchangeable).map(|it| repeat_as(&it.key));
+        if !matches!(under_both_names.transpose()?, Some(Trial::Refused(_))) {
             if repeat_as(key)? == Trial::Same {
                 check_key(old, index, renamed, new.is_some())?;
             } else if renamed.is_some() {
@@ -111,23 +112,24 @@ fn check_key(
     Err(old.member(index, None).loss(loss))
 }
 
-/// Takes from `added` the member that a stored one has become, whose key is gone.
+/// Takes from `added` the member that a stored one has become, whose key is gone. Also says whether
+/// the new key gives the same result in the stored one's place.
 fn take_renamed<'a>(
     old: &Container,
     index: usize,
     added: &mut Vec<&'a Member<'a>>,
-) -> Result<Option<&'a Member<'a>>, Loss> {
+) -> Result<(Option<&'a Member<'a>>, bool), Loss> {
     let has_same_value = |it: &Member| it.text == old.parts.members[index].text;
     let (alike, others): (Vec<_>, Vec<_>) =
         (0..added.len()).partition(|at| has_same_value(added[*at]));
     for &at in alike.iter().chain(&others) {
         if old.try_edit(|parts| parts.members[index].key.clone_from(&added[at].key))? == Trial::Same
         {
-            return Ok(Some(added.remove(at)));
+            return Ok((Some(added.remove(at)), true));
         }
     }
     // A conversion may have moved the value to another field.
-    Ok(alike.first().map(|at| added.remove(*at)))
+    Ok((alike.first().map(|at| added.remove(*at)), false))
 }
 
 /// The order of a list is data, so each element must keep its position.

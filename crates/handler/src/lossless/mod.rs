@@ -82,8 +82,8 @@ fn checked_copy<T: Serialize + DeserializeOwned + PartialEq>(
         None => compare(value, &read_back, AllTagged)?,
         Some(buffered) => compare(value, &read_back, &*buffered)?,
     }
-    unwritten::check(value, text, &notes.structs())?;
     if *value != read_back {
+        unwritten::check(value, text, &notes.structs())?;
         return Err(Loss(format!(
             "the {} that is read back is not equal to it; look for a field that serde skips or \
              rounds, and for untagged variants that are written alike",

@@ -1,12 +1,9 @@
 //! Finds a field that a struct reads and never writes, as with `#[serde(skip_serializing)]`.
 //!
 //! `Serialize` does not mention such a field, so its value is lost without changing any
-//! fingerprint. Only `Deserialize` lists it. That is a fact about the type, so each thread checks
-//! each struct once.
+//! fingerprint. Only `Deserialize` lists it. A sound type may leave out a field too, so this only
+//! names a loss that `==` has found.
 
-use std::cell::RefCell;
-
-use foldhash::HashSet;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -16,22 +13,16 @@ use super::tree::Tree;
 use super::variants::AllTagged;
 use super::watch::{Notes, Struct};
 
-thread_local!(static SOUND: RefCell<HashSet<[usize; 2]>> = RefCell::default());
-
 /// `structs` are those that were met while `text`, the encoding of `value`, was decoded.
-#[inline]
+#[cold]
 pub(super) fn check<T: Serialize + DeserializeOwned>(
     value: &T,
     text: &[u8],
     structs: &[Struct],
 ) -> Result<(), Loss> {
-    if SOUND.with_borrow(|sound| structs.iter().all(|it| sound.contains(&it.address()))) {
-        return Ok(());
-    }
     let tree = summarize(value, AllTagged)?;
     for declared in structs {
         check_struct(declared, &tree, &|name| Notes::identify::<T>(text, *declared, name))?;
-        SOUND.with_borrow_mut(|sound| sound.insert(declared.address()));
     }
     Ok(())
 }
