@@ -13,7 +13,7 @@
 | Log the receipt before the 200 | It adds a round of replication to every transfer. |
 | Redefine 202 as "not known to have committed" | A caller's record would still go back from paid to pending. |
 
-**What is left.** The receiver's word is its leader's, and has no proof. A leader that is deposed and does not know it yet could confirm a send that its successor has committed. The repeat then gets 202 only if the successor's receipt does not arrive within the wait either.
+**What is left.** The receiver's word is its leader's, and has no proof. A leader that is deposed and does not know it yet could confirm a send that its successor has committed. The repeat then gets 202 only if the successor's receipt does not arrive within the wait either. [A later fix](bug-deposed-leader-says-overload.md) closed that.
 
 **Cost.** While the payee's shard is down or has not taken the send, a repeat, recall or cancellation gets 503 after its whole wait, where it got the commit with 202. An inquiry that finds queued sends gets an answer.
 

@@ -11,7 +11,9 @@ use bell::Ring;
 use echo::Echo;
 use serde::{Deserialize, Serialize};
 use twinrun_handler::author::*;
-use twinrun_handler::engine::{Engine, Identity, LinkId, Output, TaskId};
+use twinrun_handler::engine::{
+    Command, Engine, Executor, ExecutorId, Frontend, Identity, LinkId, Output, TaskId, Update,
+};
 use twinrun_proto::fault::{Fault, FaultKind, Faults};
 use twinrun_proto::outcome::{self, AttemptId, Ending, Execution, Member, input_seal};
 use twinrun_proto::request::{Origin, Record, Request};
@@ -133,9 +135,12 @@ struct Worker {
 }
 
 impl Worker {
+    fn identity(node: u32) -> Identity {
+        Identity { member: member(node), incarnation: Incarnation(0), build: BuildId(9) }
+    }
+
     fn new(node: u32) -> Self {
-        let identity =
-            Identity { member: member(node), incarnation: Incarnation(0), build: BuildId(9) };
+        let identity = Self::identity(node);
         let faults = Faults::new(node.into());
         let (reports, streamed, messages, lookups, threads, cancelled, stalls) = Default::default();
         let engine = Engine::new(app(), identity, faults.clone());
@@ -449,6 +454,42 @@ fn a_sleep_counts_from_its_own_start_and_not_from_its_runs() {
 #[test]
 fn a_run_stops_before_its_clock_reading_is_stale() {
     assert_eq!(slow_lead(SECOND, vec![step("add", 1); 10]).gists(), ["1", "2", "3"]);
+}
+
+/// A lead's executor that got to this message's work only at `now`.
+fn executor_given(message: ToWorker, now: Now) -> Executor {
+    let identity = Worker::identity(LEAD);
+    let mut frontend = Frontend::new(identity, 1, Faults::new(0));
+    let mut executor = Executor::new(ExecutorId(0), app(), identity, Faults::new(0));
+    frontend.handle(NOW, LINK, message);
+    let Some(Command::Queue(batch)) = frontend.poll_command() else { panic!() };
+    batch.for_each(|work| executor.start(now, work));
+    executor
+}
+
+#[test]
+fn each_event_of_a_replayed_tape_is_a_sign_of_life() {
+    let mut suspended = step("ring_then_clock", 0);
+    let worker = Worker::running(LEAD, None, vec![suspended.clone()]);
+    let Ending::Suspend { call, asked, mut tape, .. } = ending(&worker.reports[0]) else {
+        panic!()
+    };
+    tape.events.push(Event::new(call, asked, NOW.wall, Observed::NotSent("withheld".into())));
+    (suspended.tape, suspended.resumed) = (*tape, true);
+    assert_eq!(executor_given(dispatch(None, vec![suspended]), NOW).progress().steps(), 2);
+}
+
+#[test]
+fn work_that_waited_for_a_thread_until_its_clock_reading_was_stale_does_not_start() {
+    let steps = vec![step("clock", 0)];
+    let preludes = Preludes { attempt: ATTEMPT, salt: Default::default(), steps: steps.clone() };
+    for message in [dispatch(None, steps), ToWorker::Preludes(preludes)] {
+        for (waited, runs) in [(4, true), (6, false)] {
+            let mut executor = executor_given(message.clone(), after(waited * SECOND));
+            let updates: Vec<_> = executor.take_updates(Duration::ZERO).collect();
+            assert_eq!(!matches!(updates[..], [Update::Ended(_)]), runs, "after {waited} s");
+        }
+    }
 }
 
 #[test]

@@ -153,6 +153,11 @@ impl Scheduler {
         crew.demand_of_successor(&self.cx.pool).map(|_| Predecessor { attempt: crew.id(), run })
     }
 
+    /// Whether a copy of this run has said that its handler waits.
+    pub fn is_waiting(&self, ticket: Ticket) -> bool {
+        self.crews.values().any(|crew| crew.is_waiting(ticket))
+    }
+
     /// Queues a run. Unless it is a retry, it waits here for as long as no crew can be drawn.
     pub fn run(&mut self, Job { ticket, input, steps, past }: Job) {
         let (demand, is_probe) = match self.plan(input, steps, past) {

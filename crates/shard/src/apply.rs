@@ -135,7 +135,7 @@ impl<'e> Parts<'_, 'e> {
             Item::Sending(item) => outbox.apply(cx, item)?,
             Item::Receiving(Receiving::Reacknowledge(stream)) => inbox.reacknowledge(cx, stream)?,
             Item::Receiving(Receiving::Report(send)) => inbox.report_again(cx, *send)?,
-            Item::Receiving(Receiving::Park { send, reason }) => inbox.park(cx, send, reason)?,
+            Item::Receiving(Receiving::Park { send, reason }) => inbox.put_off(cx, send, reason)?,
             Item::Fire { timers, time } => sends::fire(cx, outbox, &timers, time)?,
             Item::Intervene(order) => answer(cx, |cx| match order.open() {
                 Some(order) => sends::intervene(cx, inbox, outbox, order),

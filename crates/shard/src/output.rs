@@ -128,12 +128,21 @@ pub enum SendNote {
     Ended(SendId),
     /// A send to this shard has stepped aside.
     Parked(SendId),
-    /// A send that no client waits for has made this many more.
-    Relayed(usize),
+    /// A send that no client waits for has made more.
+    Relayed(Offspring),
     /// This entity's parked sends should be tried at once.
     Retry(Entity),
     /// An operator wants this parked send tried at once.
     RetryOne(SendId),
+}
+
+/// The sends that some sends have made.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Offspring {
+    /// How many are due within a second, and how many later.
+    pub soon: usize,
+    pub later: usize,
+    pub bytes: usize,
 }
 
 impl From<SendNote> for Note {

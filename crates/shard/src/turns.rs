@@ -22,7 +22,7 @@ use crate::effects::Effects;
 use crate::entry::Witnesses;
 use crate::history;
 use crate::in_place::{CommitRef, Committed, SubjectRef, TurnRef};
-use crate::output::{AnyStatement, SendNote};
+use crate::output::{AnyStatement, Offspring, SendNote};
 use crate::sends::{Inbox, Outbox, Timers, refusal};
 use crate::tables::State;
 
@@ -148,9 +148,14 @@ impl<'e> Turns<'_, 'e> {
     ) -> Result<Undelayed, Damaged> {
         let (from, is_direct, mut undelayed) =
             (by.subject.entity.name, by.send.is_none(), Undelayed::new());
+        let mut made = Offspring::default();
         for send in commit.sends {
+            let is_soon = send.delay.is_none_or(|delay| delay.as_secs() == 0);
+            made.soon += usize::from(is_soon);
+            made.later += usize::from(!is_soon);
+            made.bytes += send.encoded.len();
             if let Some(delay) = send.delay {
-                timers.set(self.cx, by.entity(), cause, send, commit.record.at + delay)?;
+                timers.set(self.cx, by.entity(), cause, send, (commit.record.at, delay))?;
                 continue;
             }
             let relayed = cause.filter(|_| !is_direct).map(|it| it.text(from));
@@ -159,8 +164,8 @@ impl<'e> Turns<'_, 'e> {
             let id = self.outbox.post_encoded(self.cx, send.to, write)?;
             undelayed.push((id.stream.to, id.position));
         }
-        if !undelayed.is_empty() && by.send.as_ref().is_some_and(|it| !it.send.is_direct) {
-            self.cx.output.note(SendNote::Relayed(undelayed.len()));
+        if made.bytes > 0 && by.send.as_ref().is_some_and(|it| !it.send.is_direct) {
+            self.cx.output.note(SendNote::Relayed(made));
         }
         Ok(undelayed)
     }

@@ -30,13 +30,15 @@ pub struct Executor {
     waiting: HashMap<RunId, (Box<RunCopy>, TaskId)>,
     waits: Waits,
     updates: Vec<Update>,
+    /// The run that was played last, if it waits again.
+    played: Option<RunId>,
 }
 
 impl Executor {
     pub fn new(id: ExecutorId, app: App, identity: Identity, faults: Faults) -> Self {
         let stage = Stage::new(Host { app, faults, pulse: Arc::default() });
         let (waiting, updates) = Default::default();
-        Self { stage, identity, waiting, waits: Waits::new(id), updates }
+        Self { stage, identity, waiting, waits: Waits::new(id), updates, played: None }
     }
 
     /// Lets it see the time pass while handlers compute.
@@ -56,6 +58,7 @@ impl Executor {
         let deadline = self.waits.start(run, Wait::Deadline, now.moment + DEADLINE_TICK);
         self.waiting.insert(run, (Box::new(copy), deadline));
         self.updates.push(Update::Waiting(run));
+        self.played = Some(run);
     }
 
     pub fn handle(&mut self, now: Now, notice: Notice) {
@@ -96,9 +99,12 @@ impl Executor {
 
     /// What has happened since the last call, for which the thread was `busy` so long.
     pub fn take_updates(&mut self, busy: Duration) -> impl Iterator<Item = Update> {
+        if let Some((copy, _)) = self.played.take().and_then(|run| self.waiting.get_mut(&run)) {
+            copy.note_busy(busy);
+        }
         self.updates.drain(..).map(move |mut update| {
             if let Update::Ran(_, ran) = &mut update {
-                ran.busy_us = busy.as_micros().try_into().unwrap_or(u32::MAX);
+                ran.add_busy(busy);
             }
             update
         })
@@ -163,6 +169,8 @@ impl Executor {
             self.waits.remove(*deadline);
             let (copy, _) = self.waiting.remove(&run).expect("it was just played");
             copy.retire(&mut self.stage);
+        } else {
+            self.played = Some(run);
         }
     }
 

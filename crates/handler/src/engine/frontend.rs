@@ -141,9 +141,11 @@ impl Frontend {
     }
 
     /// Gives up the runs that wait on an executor whose thread is held, but for the one that holds
-    /// it. Their keepers hear of that at the next roll call, and run them elsewhere.
-    pub fn give_up_on(&mut self, executor: ExecutorId, except: Option<RunId>) {
-        let runs = self.attempts.iter().flat_map(|(&(link, attempt), open)| {
+    /// it and those that arrived before `since`. Their keepers hear of that at the next roll call, and
+    /// run them elsewhere.
+    pub fn give_up_on(&mut self, executor: ExecutorId, except: Option<RunId>, since: Moment) {
+        let recent = self.attempts.iter().filter(|(_, open)| open.arrived >= since);
+        let runs = recent.flat_map(|(&(link, attempt), open)| {
             let is_there =
                 |(_, state): &(_, &_)| matches!(state, RunState::Waiting(on) if *on == executor);
             open.open_runs().filter(is_there).map(move |(index, _)| RunId { link, attempt, index })

@@ -1,6 +1,7 @@
 //! One copy of a run: its steps in order, each on the state that the one before left.
 
 use std::mem::{replace, take};
+use std::time::Duration;
 
 use twinrun_proto::cursor::Put;
 use twinrun_proto::effect::Salt;
@@ -35,11 +36,15 @@ pub(super) struct RunCopy {
 }
 
 impl RunCopy {
-    /// `None` for a run with no steps, or one that has waited too long for its predecessor.
+    /// `None` for a run with no steps, or one that has waited so long that its clock reading is stale.
+    /// Its keeper finds that out at the next roll call, and dispatches it again.
     #[inline]
     pub fn new(stage: &mut Stage, now: Now, Work { id, role, input }: Work) -> Option<Self> {
         let (salt, player, later_steps) = match input {
             Input::Dispatched { dispatch, start, arrived, inherited } => {
+                if !dispatch.stamp.clock.is_near(now.wall) {
+                    return None;
+                }
                 let salt = dispatch.stamp.salt;
                 let (mut steps, record) = DispatchedSteps::new(dispatch, arrived, id.index, start)?;
                 if inherited.is_some() && !steps.is_fresh(now) {
@@ -50,6 +55,9 @@ impl RunCopy {
             }
             Input::Single(single) => {
                 let Single { salt, record, step } = *single;
+                if role == Role::Prelude && !step.tape.began.is_near(now.wall) {
+                    return None;
+                }
                 let seals = Seals::of(&step.request);
                 (salt, Player::new(stage, role, salt, (step, seals), record), None)
             }
@@ -73,6 +81,11 @@ impl RunCopy {
     pub fn witnessed_wait(&self, now: Timestamp) -> Option<Seal> {
         let is_witness = self.role != Role::Follower || self.player.would_wait_as_lead(now);
         (is_witness && !self.was_crowded_out).then_some(self.player.step().request.subject.seal)
+    }
+
+    /// It has computed for this long, and now waits.
+    pub fn note_busy(&mut self, busy: Duration) {
+        self.ran.add_busy(busy);
     }
 
     pub fn finish(&mut self, call: u32, observed: Observed) {

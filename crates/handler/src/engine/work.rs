@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 use std::vec;
 
 use smallvec::SmallVec;
@@ -75,6 +76,11 @@ impl Ran {
     pub(super) fn head(&self, run: u32) -> ReportHead {
         let Self { added, busy_us, .. } = *self;
         ReportHead { run, steps: self.attestations.len() as u32, added, busy_us }
+    }
+
+    #[inline]
+    pub(super) fn add_busy(&mut self, busy: Duration) {
+        self.busy_us = self.busy_us.saturating_add(busy.as_micros().try_into().unwrap_or(u32::MAX));
     }
 
     /// Room for one run's bytes, and for so many `more` of the usual size.

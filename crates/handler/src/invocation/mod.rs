@@ -56,8 +56,8 @@ pub struct Progress {
 }
 
 impl Progress {
-    /// Counts each time that a handler starts or resumes. If it stands still while the engine is
-    /// busy, one handler is holding the thread.
+    /// Counts each time that a handler starts, resumes or is given an event. If it stands still while
+    /// the engine is busy, one handler is holding the thread.
     pub fn steps(&self) -> u64 {
         self.steps.load(Relaxed)
     }

@@ -422,6 +422,8 @@ impl Player {
             }
             other => return Progress::Ended(off_tape(event.call, other)),
         }
+        // A replay has all its events at hand, and its stretches of computing must not add up to a hang.
+        invocation.host.pulse.tick(invocation.step.request.subject.seal);
         self.taken += 1;
         self.taken_bytes += event.size();
         invocation.answer(event);

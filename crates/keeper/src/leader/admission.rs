@@ -15,11 +15,11 @@ use twinrun_scheduler::Scheduler;
 use twinrun_shard::entry::Item;
 use twinrun_shard::{Tables, WARM_KEYS};
 
-use super::invocation::{Invocation, is_large};
+use super::invocation::{Invocation, large_bytes};
 use super::padded_keys;
 use super::proposal::Proposal;
 use super::questions::disk_is_full;
-use super::queues::Queues;
+use super::queues::{Queues, Rivals};
 use super::timing::EASE_IN_FOR;
 use crate::env::Env;
 use crate::out::{Asker, Out};
@@ -162,7 +162,7 @@ impl Admission {
                 } else if let Some(refusal) = refusal(env, limit, queues, &request) {
                     out.counters.overloaded +=
                         u64::from(matches!(refusal, Reply::Full | Reply::Overloaded));
-                    out.refuse(asker, seal, refusal);
+                    proposal.refuse(asker, seal, refusal, out);
                 } else {
                     let mut call = Invocation::new(request, None, env.now.moment);
                     call.askers.push((asker, seal));
@@ -190,8 +190,7 @@ fn repeat(
 
 /// Why a new call is not started, if it is not.
 fn refusal(env: &Env, limit: usize, queues: &Queues, request: &EncodedRequest) -> Option<Reply> {
-    // No entity, and no slow lookup, gets more than is left over for all the others.
-    let beside = queues.waiting_beside(request);
+    let (Rivals { waiting, beside }, bytes) = (queues.rivals_of(request), large_bytes(request));
     let has_paused = !queues.view.paused_handlers.is_empty();
     match limit.saturating_sub(queues.open.calls()) {
         _ if env.is_disk_full => Some(disk_is_full(env)),
@@ -200,12 +199,14 @@ fn refusal(env: &Env, limit: usize, queues: &Queues, request: &EncodedRequest) -
         }
         0 => Some(Reply::Full),
         // Small calls are bounded by their number, so that large ones cannot crowd them out.
-        _ if is_large(request)
-            && queues.open.large_bytes() + request.body_bytes() > env.config.tuning.open_bytes =>
+        _ if bytes > 0
+            && queues.open.large_bytes() + waiting.large_bytes + bytes
+                > env.config.tuning.open_bytes =>
         {
             Some(Reply::Overloaded)
         }
-        room => (beside >= room).then_some(Reply::Overloaded),
+        // No entity, and no slow lookup, gets more than is left over for all the others.
+        room => (waiting.calls + beside >= room).then_some(Reply::Overloaded),
     }
 }
 

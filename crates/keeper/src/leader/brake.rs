@@ -5,11 +5,16 @@
 //! while the backlog is large and background sends make more sends than they end, ever fewer of them
 //! run at a time. That leaves an operator hours to pause the handler, and a batch still drains at speed.
 //!
+//! Timers are sends too. But a periodic timer that sets itself again and also makes a send does not
+//! multiply, so the sends that are due soon and those that are due later are judged apart.
+//!
 //! One shard may pass on so many of those sends that its own backlog stays small. So a shard that is
 //! flooded tells the shards that send to it, and they slow their sends too if those multiply.
 
 use twinrun_proto::Moment;
+use twinrun_shard::sends::Offspring;
 
+use super::invocation::LARGE_BYTES;
 use super::timing::BRAKE_WINDOW;
 
 /// For how many windows a receiver's word holds. It repeats it in each.
@@ -25,7 +30,7 @@ pub struct Brake {
     /// A shard that this one sends to has a large backlog that multiplies.
     warned_until: Moment,
     ended: usize,
-    made: usize,
+    made: Offspring,
 }
 
 impl Brake {
@@ -37,7 +42,7 @@ impl Brake {
             window_ends: Moment::default(),
             warned_until: Moment::default(),
             ended: 0,
-            made: 0,
+            made: Offspring::default(),
         }
     }
 
@@ -49,8 +54,10 @@ impl Brake {
         self.ended += 1;
     }
 
-    pub fn note_made(&mut self, sends: usize) {
-        self.made += sends;
+    pub fn note_made(&mut self, Offspring { soon, later, bytes }: Offspring) {
+        self.made.soon += soon;
+        self.made.later += later;
+        self.made.bytes += bytes;
     }
 
     pub fn note_flooded_receiver(&mut self, now: Moment) {
@@ -58,11 +65,16 @@ impl Brake {
     }
 
     /// Returns whether the shards that send to this one are to be told that it is flooded.
-    pub fn poll(&mut self, now: Moment, backlog: usize) -> bool {
+    pub fn poll(&mut self, now: Moment, backlog: impl FnOnce() -> usize) -> bool {
         if now < self.window_ends {
             return false;
         }
-        let (is_large, multiplies) = (backlog > self.threshold, self.made > self.ended);
+        let (Offspring { soon, later, bytes }, backlog) =
+            (std::mem::take(&mut self.made), backlog());
+        // A backlog of large sends fills the memory sooner.
+        let weight = (bytes / (soon + later).max(1) / LARGE_BYTES).max(1);
+        let (is_large, multiplies) =
+            (backlog * weight > self.threshold, soon.max(later) > self.ended);
         let is_wary = is_large || now < self.warned_until;
         if is_wary && multiplies {
             if self.limit == self.ceiling {
@@ -75,7 +87,7 @@ impl Brake {
         } else if self.ended > 0 || !is_wary {
             self.limit = self.ceiling.min(2 * self.limit);
         }
-        (self.window_ends, self.ended, self.made) = (now + BRAKE_WINDOW, 0, 0);
+        (self.window_ends, self.ended) = (now + BRAKE_WINDOW, 0);
         is_large && multiplies
     }
 }
@@ -88,9 +100,9 @@ fn only_a_large_backlog_that_grows_by_being_run_is_slowed() {
         let mut run = |brake: &mut Brake, made_by_each| {
             for _ in 0..10 {
                 brake.note_ended();
-                brake.note_made(made_by_each);
+                brake.note_made(Offspring { soon: made_by_each, ..Offspring::default() });
                 now = now + BRAKE_WINDOW;
-                brake.poll(now, backlog);
+                brake.poll(now, || backlog);
             }
             brake.limit()
         };
@@ -109,7 +121,23 @@ fn a_flooded_receiver_slows_only_sends_that_multiply_and_its_word_is_not_passed_
         let (mut brake, now) = (Brake::new(64, 1000), Moment::default());
         brake.note_flooded_receiver(now);
         brake.note_ended();
-        brake.note_made(made);
-        assert_eq!((brake.poll(now, 0), brake.limit()), (false, limit));
+        brake.note_made(Offspring { soon: made, ..Offspring::default() });
+        assert_eq!((brake.poll(now, || 0), brake.limit()), (false, limit));
+    }
+}
+
+#[test]
+fn timers_count_as_sends_and_large_sends_count_for_more() {
+    for (backlog, soon, later, bytes, limit) in [
+        (5000, 0, 2, 100, 16),
+        (5000, 1, 1, 100, 64),
+        (500, 2, 0, 100, 64),
+        (500, 2, 0, 20_000, 16),
+    ] {
+        let mut brake = Brake::new(64, 1000);
+        brake.note_ended();
+        brake.note_made(Offspring { soon, later, bytes });
+        brake.poll(Moment::default(), || backlog);
+        assert_eq!(brake.limit(), limit, "{backlog} waiting, {soon} and {later} made");
     }
 }

@@ -36,6 +36,8 @@ pub struct Invocation {
     pub is_away: bool,
     /// It is a send that was queued before it had a proof.
     pub is_guess: bool,
+    /// It is a call that has waited long, and has left the room that all calls share.
+    pub is_waiting: bool,
 }
 
 /// What few invocations have.
@@ -62,7 +64,7 @@ pub struct Sender {
 }
 
 /// Each class of sends has its own share of a shard's runs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Class {
     /// A client waits for it.
     Direct,
@@ -81,8 +83,9 @@ impl Sender {
 /// A body or a state of more than this is limited by its bytes, and a smaller one only by its count.
 pub const LARGE_BYTES: usize = 2048;
 
-pub fn is_large(request: &EncodedRequest) -> bool {
-    request.body_bytes() > LARGE_BYTES
+/// The size of its body, or 0 if that is small.
+pub fn large_bytes(request: &EncodedRequest) -> usize {
+    Some(request.body_bytes()).filter(|bytes| *bytes > LARGE_BYTES).unwrap_or(0)
 }
 
 impl Invocation {
@@ -101,6 +104,7 @@ impl Invocation {
             is_suspended: false,
             is_away: false,
             is_guess: false,
+            is_waiting: false,
         }
     }
 
@@ -150,9 +154,10 @@ impl Invocation {
         self.has_diverged() || self.past().casualties > 1 || self.request.is_repair()
     }
 
-    /// What it counts for against the limit on the bytes of open calls.
-    pub fn large_bytes(&self) -> usize {
-        if self.sender.is_none() && is_large(&self.request) { self.request.body_bytes() } else { 0 }
+    /// Whether it counts against the limits on open calls.
+    #[inline]
+    pub fn takes_room(&self) -> bool {
+        self.sender.is_none() && !self.is_waiting
     }
 
     /// What it adds to a dispatch.

@@ -8,7 +8,7 @@
 //! | `admission` | Lets clients' calls in, or refuses them. `load` sets the limit. |
 //! | `queues` | Keeps the open invocations, and starts each entity's runs. `brake` slows sends that multiply. |
 //! | `endings` | Turns what comes back from a crew into log items. |
-//! | `proposal` | Gathers log items into entries. |
+//! | `proposal` | Gathers log items into entries. `until_proven` holds the answers that wait for one. |
 //! | `sends` | Streams to and from other shards, and the replies that wait for them. |
 //! | `effects`, `timers`, `splitter` | Claims effects, fires timers, and leads a split. |
 //! | `policies` | Says which pauses, declarations, builds and quarantines the other parts follow. |
@@ -34,6 +34,7 @@ mod sends;
 mod splitter;
 mod timers;
 mod timing;
+mod until_proven;
 
 use std::collections::VecDeque;
 
@@ -63,7 +64,7 @@ use self::invocation::Class;
 use self::load::Load;
 use self::policies::ShardPolicies;
 use self::proposal::Proposal;
-use self::queues::Queues;
+use self::queues::{BACKGROUND_SHARE, Queues};
 pub use self::sends::Envelope;
 use self::sends::{Inbox, Owed, Sends};
 use self::splitter::{Splitter, Surroundings};
@@ -71,9 +72,7 @@ use self::timers::Timers;
 use crate::env::Env;
 use crate::out::{Asker, Out};
 
-/// Sends that no client waits for may have one in so many of the limit on open calls at the workers.
-const BACKGROUND_SHARE: usize = 16;
-/// A backlog of sends is large at this many times that limit.
+/// A backlog of sends is large at this many times the limit on open calls.
 const BACKLOG_FACTOR: usize = 2;
 
 /// What a proven entry gave rise to.
@@ -144,7 +143,8 @@ impl Leader {
         Ok(leader)
     }
 
-    /// The work in hand. A call counts until it is answered, so a slow receiver slows its senders.
+    /// The work in hand. A call counts until it is answered or has waited long, so a slow receiver
+    /// slows its senders.
     pub fn open(&self) -> usize {
         self.queues.open.calls() + self.sends.replies.counted()
     }
@@ -290,6 +290,12 @@ impl Leader {
         self.follow_policies(env);
         scheduler.follow(self.proposal.shard, self.policies.overriding.as_ref());
         self.policies.offer_lost(env, out);
+        for id in self.queues.sweep_waiting(now, &env.config.tuning) {
+            let message = "too many calls wait for entities that are held or slow";
+            let reply = Reply::Unavailable { message: message.into() };
+            out.counters.unavailable += 1;
+            turn_away(id, (&reply, message.into()), &mut self.queues, &mut self.proposal, out);
+        }
         self.load.poll(now, self.open());
         let limit = self.load.limit().saturating_sub(self.sends.replies.counted());
         self.admission.poll(
@@ -340,7 +346,9 @@ impl Leader {
         out: &mut Out,
     ) -> Result<(), Damaged> {
         self.sends.announce(unproven, out);
-        if self.brake.poll(env.now.moment, self.sends.inbox.backlog()) {
+        let Sends { inbox, outbox, .. } = &self.sends;
+        let backlog = || inbox.backlog() + outbox.backlog() + self.timers.backlog();
+        if self.brake.poll(env.now.moment, backlog) {
             self.sends.warn_senders(out);
         }
         self.queues.limit_background(self.brake.limit());
@@ -360,7 +368,7 @@ impl Leader {
         let timers = self.time_for_timers(env).and_then(|time| self.timers.wait(time));
         let by_view = self.effects.next_wake(env).min(self.splitter.next_wake());
         let wakes = [
-            self.waits.next_wake(),
+            self.waits.next_wake(now, &self.proposal),
             self.proposal.next_wake(now),
             self.sends.next_wake(now),
             if env.view_trust.is_trusted() { by_view } else { Moment::NEVER },
@@ -376,7 +384,8 @@ impl Leader {
         tables: &mut Tables,
         out: &mut Out,
     ) -> Result<(), Damaged> {
-        self.proposal.note_proven();
+        self.proposal.note_proven(out);
+        self.sends.release_answers(&self.proposal);
         for sealed in proofs.statements.into_iter().zip(proofs.seals) {
             self.let_out(env, sealed, &proofs.proof, tables, out)?;
         }

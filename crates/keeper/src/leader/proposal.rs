@@ -4,20 +4,24 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
+use twinrun_proto::client::Reply;
 use twinrun_proto::proof::Proven;
 use twinrun_proto::stream::{Batch, SendId, StreamId};
-use twinrun_proto::{InvocationId, Moment, ShardId, limits};
+use twinrun_proto::{InvocationId, Moment, Seal, ShardId, limits};
 use twinrun_replication::consensus::TERMS_PER_RECOVERY;
 use twinrun_scheduler::Witnesses;
 use twinrun_shard::entry::{self, EncodedTurn, EntryWriter, Item};
 use twinrun_shard::sends::Receiving;
 
 use super::questions::Questions;
+use super::until_proven::UntilProven;
 use crate::env::Env;
 use crate::out::{Asker, Out};
 
 /// What an item is taken to need, besides the bytes that its maker counts.
 const ITEM_BYTES: usize = 128;
+/// How many refusals may wait for the log. Any more callers are told to ask again.
+const HELD_REFUSALS: usize = 1 << 17;
 
 pub struct Proposal {
     pub shard: ShardId,
@@ -34,6 +38,9 @@ pub struct Proposal {
     accept_at: Moment,
     /// The size of each entry that was taken and is not yet proven.
     unproven: VecDeque<usize>,
+    /// How many of this leader's entries are proven.
+    proven: u64,
+    overloaded: UntilProven<(Asker, Seal, Reply)>,
     pub questions: Questions,
     /// The IDs that unproven items use up without a run. The tables may not show that yet, and a turn
     /// that was logged after such an item would be void.
@@ -52,6 +59,8 @@ impl Proposal {
             unlogged,
             accept_at: Moment::NEVER,
             unproven,
+            proven: 0,
+            overloaded: UntilProven::default(),
             questions,
             ending: BTreeSet::new(),
         }
@@ -120,8 +129,34 @@ impl Proposal {
         self.unproven.iter().sum()
     }
 
-    pub fn note_proven(&mut self) {
-        self.unproven.pop_front();
+    pub fn note_proven(&mut self, out: &mut Out) {
+        self.proven += u64::from(self.unproven.pop_front().is_some());
+        self.overloaded.release(self.proven, |(asker, seal, reply)| out.refuse(asker, seal, reply));
+    }
+
+    /// Turns a call away. Overload is told only once the log has shown that this leader still leads.
+    pub fn refuse(&mut self, asker: Asker, request: Seal, reply: Reply, out: &mut Out) {
+        if !matches!(reply, Reply::Full | Reply::Overloaded) {
+            out.refuse(asker, request, reply);
+        } else if self.overloaded.len() < HELD_REFUSALS {
+            let entry = self.next_entry();
+            self.overloaded.hold(entry, (asker, request, reply));
+        } else {
+            out.reply(asker, Reply::Unavailable { message: "the shard is overloaded".into() });
+        }
+    }
+
+    /// The number of the last entry that has not left yet. It is logged even if it stays empty.
+    pub fn next_entry(&mut self) -> u64 {
+        if self.entries.is_empty() {
+            self.room_for(0);
+        }
+        self.proven + (self.unproven.len() + self.entries.len() - 1) as u64
+    }
+
+    /// The entries with a lower number are proven.
+    pub fn proven(&self) -> u64 {
+        self.proven
     }
 
     pub fn next_wake(&self, now: Moment) -> Moment {

@@ -18,6 +18,19 @@ pub const LOAD_WINDOW: Duration = ms(50);
 pub const LATE: Duration = ms(50);
 /// Late windows for this long on end are an overload. A shorter spell is a burst, and drains.
 pub const OVERLOAD_AFTER: Duration = ms(400);
+/// A call that has been open this long waits for something of its own, and takes no others' room.
+pub const LONG_WAIT: Duration = ms(500);
+/// How often calls and runs are checked for long waits.
+pub const SWEEP_WAITS_EVERY: Duration = ms(100);
+/// A run on a large state that has been out this long is not on its way, and makes room for others.
+/// One whose crew says that it waits does so at once.
+pub const SLOW_RUN: Duration = ms(2000);
+/// After a search through all of an entity's sends, there is none for this long for each that it passed.
+pub const REST_FOR_EACH_SEARCHED: Duration = Duration::from_micros(1);
+/// Timers that fire later than this are a backlog.
+pub const TIMERS_BEHIND: Duration = ms(100);
+/// That backlog is large if they are this late, however few this leader has fired.
+pub const TIMERS_FAR_BEHIND: Duration = ms(5000);
 /// Sends that multiply are slowed down, or let go again, by one step in this time.
 pub const BRAKE_WINDOW: Duration = ms(50);
 /// The pause before a suspended invocation that asked to be tried again is run. It holds its entity

@@ -105,6 +105,11 @@ impl CrewAttempt {
         self.runs[index].is_some().then_some(index as u32)
     }
 
+    pub fn is_waiting(&self, ticket: Ticket) -> bool {
+        let run = self.find(ticket).and_then(|index| self.runs[index as usize].as_ref());
+        run.is_some_and(|run| run.waiting != 0)
+    }
+
     /// What a run asks that is to follow one of these. `None` if this crew should be given no more.
     pub fn demand_of_successor(&self, pool: &Pool) -> Option<Demand> {
         let is_well = |copy: &Assignment| {
@@ -226,8 +231,8 @@ impl CrewAttempt {
             }
             // These are in microseconds, as arithmetic on durations would be a third of this loop.
             let fed = run.rare.as_ref().map_or(since, |rare| rare.fed.max(since));
+            let busy_us = u64::from(busy_us).min(now.0.saturating_sub(since.0));
             let took_us = now.0.saturating_sub(fed.0);
-            let busy_us = u64::from(busy_us).min(took_us);
             let first = run.first_report.get_or_insert_with(|| FirstReport {
                 at: now,
                 took: Duration::from_micros(took_us),

@@ -62,7 +62,7 @@ pub(super) struct FirstReport {
     pub at: Moment,
     /// Since that copy was last given something to work on.
     pub took: Duration,
-    /// How much of that it computed. Another copy may share its core, and take twice as long.
+    /// How long it computed in all. Another copy may share its core, and take twice as long.
     pub busy: Duration,
 }
 

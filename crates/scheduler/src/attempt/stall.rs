@@ -168,9 +168,19 @@ impl CrewAttempt {
             let wait = if is_full { cx.pool.patience.for_lookups() } else { MOST_FOR_CREWS };
             let has_waited = cx.pool.clock.reached(self.copies[self.copies.len() - 1].since + wait);
             for short in short.iter().filter(|short| has_waited || !short.could_end) {
-                self.give_up(cx, short.run, Setback::Abandoned);
+                if !(short.should_end && self.is_worth_waiting_for(cx, short.run)) {
+                    self.give_up(cx, short.run, Setback::Abandoned);
+                }
             }
         }
+    }
+
+    /// Starting again would take as long as the first copy did, and the next crew could lag as much.
+    fn is_worth_waiting_for(&self, cx: &mut Context, index: usize) -> bool {
+        let first = self.runs[index].as_ref().and_then(|run| run.first_report);
+        first.is_some_and(|FirstReport { at, busy, .. }| {
+            !cx.pool.clock.reached(at + (at - self.copies[LEAD].since) + 2 * busy)
+        })
     }
 
     fn is_unusually_late(&self, cx: &mut Context, short: &[Short]) -> bool {
@@ -203,6 +213,8 @@ impl CrewAttempt {
     /// Whether a copy is further behind the first to report than its own work can explain.
     fn is_late(&self, cx: &mut Context, run: &OpenRun, copy: usize, standing: Standing) -> bool {
         let Some(FirstReport { at: first, took, busy }) = run.first_report else { return false };
+        // A lead's event leaves only when it next waits, so the others may have its computing ahead.
+        let (first, took) = (first + busy.saturating_sub(took), took.max(busy));
         let assignment = &self.copies[copy];
         if standing.ailing {
             return cx.pool.clock.reached(assignment.since + took + took / 2);

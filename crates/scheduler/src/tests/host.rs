@@ -39,6 +39,8 @@ pub struct Host {
     pub step_time: Duration,
     pub lookup_time: Duration,
     pub replay_time: Duration,
+    /// How long it computes on each event of a lead, which it reports. It answers pings meanwhile.
+    pub event_time: Duration,
     pub inbox: VecDeque<ToWorker>,
     pub dispatches: usize,
     pub last_dispatch: Moment,
@@ -49,6 +51,7 @@ pub struct Host {
     pub engine: Engine,
     index: usize,
     answers: VecDeque<(Moment, TaskId, bool)>,
+    events: VecDeque<(Moment, ToWorker)>,
     outbox: Vec<FromWorker>,
 }
 
@@ -70,6 +73,8 @@ impl Host {
             step_time: Duration::ZERO,
             lookup_time: Duration::from_millis(1),
             replay_time: Duration::ZERO,
+            event_time: Duration::ZERO,
+            events: VecDeque::new(),
             inbox: VecDeque::new(),
             dispatches: 0,
             last_dispatch: Moment(0),
@@ -96,6 +101,7 @@ impl Host {
     pub fn next_wake(&self) -> Moment {
         let has_work = !(self.inbox.is_empty() && self.outbox.is_empty());
         let answer = self.answers.front().map_or(Moment::NEVER, |(due, ..)| *due);
+        let answer = self.events.front().map_or(answer, |(due, _)| answer.min(*due));
         let wake = if has_work { Moment(0) } else { answer.min(self.engine.next_wake()) };
         if self.dead { Moment::NEVER } else { wake.max(self.paused_until) }
     }
@@ -113,6 +119,10 @@ impl Host {
             {
                 self.dead |= deadly;
                 self.engine.finish(now, task, Observed::Answer("42".into()));
+            } else if let Some((_, events)) =
+                self.events.pop_front_if(|(due, _)| *due <= now.moment)
+            {
+                self.engine.handle(now, LinkId(0), events);
             } else if let Some(mut message) = self.inbox.pop_front() {
                 // A worker answers a dispatch's ping before it starts any handler.
                 if let ToWorker::Dispatch(dispatch) = &mut message
@@ -128,6 +138,9 @@ impl Host {
     }
 
     fn receive(&mut self, now: Now, message: ToWorker) {
+        if matches!(message, ToWorker::Events(_)) && !self.event_time.is_zero() {
+            return self.events.push_back((now.moment + self.event_time, message));
+        }
         let steps: Vec<Request> = match &message {
             ToWorker::Dispatch(dispatch) => {
                 let runs = dispatch.runs.decode().unwrap();
@@ -168,7 +181,8 @@ impl Host {
                     if let FromWorker::Reports { runs, .. } = &mut message {
                         self.outcomes += runs.steps().filter(|it| !it.outcome.is_empty()).count();
                         for run in &mut runs.heads {
-                            run.busy_us = (self.step_time * run.steps).as_micros() as u32;
+                            run.busy_us =
+                                (self.step_time * run.steps + self.event_time).as_micros() as u32;
                         }
                     }
                     self.outbox.push(message);

@@ -86,6 +86,32 @@ fn waiting_on_a_service_is_not_a_stall() {
 }
 
 #[test]
+fn followers_are_given_the_time_that_their_lead_computed_after_a_lookup() {
+    for (lookup, computing) in [(1, 1500), (5500, 100)] {
+        let mut rig = Rig::new(3, 6);
+        for host in &mut rig.hosts {
+            // A lead's event leaves once it has computed.
+            (host.lookup_time, host.event_time) = (ms((lookup + computing) / 2), ms(computing));
+        }
+        rig.invoke("a", "ask_in_turn", "1");
+        rig.assert_all_committed();
+        assert_eq!(rig.scheduler.executions(), 3);
+    }
+}
+
+#[test]
+fn a_long_run_waits_for_followers_that_are_a_little_late_when_no_spare_can_join() {
+    let mut rig = Rig::new(3, 9);
+    rig.hosts.iter_mut().for_each(|host| host.lookup_time = ms(3000));
+    rig.invoke("a", "ask_in_turn", "1");
+    rig.run_for(ms(1));
+    let follower = rig.hosts.iter_mut().find(|host| host.dispatches == 1 && host.lookups == 0);
+    follower.unwrap().event_time = ms(1000);
+    rig.assert_all_committed();
+    assert_eq!(rig.total(|invocation| invocation.setbacks), 0);
+}
+
+#[test]
 fn a_pool_that_is_late_all_over_starts_no_storm() {
     let mut rig = Rig::new(3, 15);
     for _ in 0..3000 {

@@ -15,7 +15,7 @@ use twinrun_proto::{Moment, Now};
 
 use super::pool::{Held, Pool};
 
-/// Runs that wait on a thread which another has held for this long are handed back to their keepers.
+/// Runs that wait on a thread which another has held for this long may be handed back to their keepers.
 pub const HELD: Duration = Duration::from_millis(100);
 const TURNS: usize = 0;
 
@@ -97,8 +97,12 @@ impl Front {
     }
 
     pub fn give_up_on_held_threads(&mut self, now: Moment) {
-        for Held { executor, by, is_hung } in self.pools.iter().flat_map(|it| it.held(now, HELD)) {
-            self.frontend.give_up_on(executor, by);
+        for held @ Held { executor, by, is_hung, .. } in
+            self.pools.iter().flat_map(|it| it.held(now, HELD))
+        {
+            if let Some(since) = held.displaces_since(now) {
+                self.frontend.give_up_on(executor, by, since);
+            }
             if let Some(run) = by.filter(|_| is_hung) {
                 self.frontend.update(executor, Update::Ended(run));
             }

@@ -62,6 +62,21 @@ pub struct Held {
     pub by: Option<RunId>,
     /// The watchdog has found that it will never go on.
     pub is_hung: bool,
+    since: Moment,
+    /// Some run that waits on it could go on.
+    has_notices: bool,
+}
+
+impl Held {
+    /// The runs that wait on this thread are better started again if they arrived since this time.
+    /// One that has nothing to do loses nothing by staying, and an old one would lose more by leaving.
+    pub fn displaces_since(&self, now: Moment) -> Option<Moment> {
+        let held_us = now.0.saturating_sub(self.since.0);
+        match self.is_hung {
+            true => Some(Moment::default()),
+            false => self.has_notices.then(|| Moment(self.since.0.saturating_sub(held_us))),
+        }
+    }
 }
 
 impl Pool {
@@ -148,8 +163,9 @@ impl Pool {
     /// The threads that have been in one run since before `limit`.
     pub fn held(&self, now: Moment, limit: Duration) -> impl Iterator<Item = Held> {
         (self.first..).zip(&self.threads).filter_map(move |(id, slot)| {
-            let (_, by) = slot.running.filter(|(since, _)| now - *since >= limit)?;
-            Some(Held { executor: ExecutorId(id), by, is_hung: slot.pulse.is_hung() })
+            let (since, by) = slot.running.filter(|(since, _)| now - *since >= limit)?;
+            let (is_hung, has_notices) = (slot.pulse.is_hung(), !slot.notices.is_empty());
+            Some(Held { executor: ExecutorId(id), by, is_hung, since, has_notices })
         })
     }
 
@@ -231,4 +247,15 @@ fn threads_follow_the_work_that_is_queued() {
     assert_eq!(threads_for(5000, cheap, 32), 3);
     assert_eq!(threads_for(5000, cheap, 2), 2);
     assert_eq!(threads_for(1, costly, 32), 32);
+}
+
+#[test]
+fn a_held_thread_displaces_only_young_runs_and_only_once_one_could_go_on() {
+    for (is_hung, has_notices, displaced_since) in
+        [(false, false, None), (false, true, Some(880)), (true, false, Some(0))]
+    {
+        let since = Moment(1000);
+        let held = Held { executor: ExecutorId(0), by: None, is_hung, since, has_notices };
+        assert_eq!(held.displaces_since(Moment(1120)), displaced_since.map(Moment));
+    }
 }

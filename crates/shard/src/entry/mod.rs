@@ -27,7 +27,7 @@ pub struct Entry {
     /// The cluster's version, as the leader knew it. It comes first in every format, and says which
     /// items may follow and how they are applied.
     pub version: Version,
-    /// The leader's clock. It dates rows for operators, and decides nothing.
+    /// The leader's clock. It dates rows for operators, and may delay a timer by up to a minute.
     pub at: Timestamp,
     pub items: Vec<Item>,
 }

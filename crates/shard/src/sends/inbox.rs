@@ -117,8 +117,20 @@ impl<'e> Inbox<'e> {
     /// Lets later sends pass this one, which is tried again from time to time.
     pub fn park(&mut self, cx: &mut Context, id: SendId, reason: String) -> Result<(), Damaged> {
         if let Some(received) = self.queue.find(cx, id)? {
-            // Each later try has its own count of divergences.
+            // This try has had its outcome, and each later one has its own count of divergences.
             cx.tables.remove(&StrikesKey(id.invocation()))?;
+            self.set_aside(cx, &received, Parked { reason, retry: Retry::Automatic });
+        }
+        Ok(())
+    }
+
+    /// Parks a send whose try has had no outcome. Its divergences stand, so that it does not go on
+    /// with the machines of its last crew.
+    pub fn put_off(&mut self, cx: &mut Context, id: SendId, reason: String) -> Result<(), Damaged> {
+        if cx.entry.version < Version::THIRD {
+            return self.park(cx, id, reason);
+        }
+        if let Some(received) = self.queue.find(cx, id)? {
             self.set_aside(cx, &received, Parked { reason, retry: Retry::Automatic });
         }
         Ok(())

@@ -71,6 +71,9 @@ fn carry_out(
         (SendAction::Discard, _) => "an operator discarded it",
     };
     let (request, end) = (Seal::default(), End::Declined { reason: reason.into() });
+    if !is_earlier_release(cx) {
+        cx.tables.clear_strikes(id.invocation())?;
+    }
     let slot = cx.tables.open(&id.invocation())?;
     cx.tables.replace(&slot, Some(&Conclusion { request, attempts: 0, end, orphans: Vec::new() }));
     match order.action {

@@ -29,4 +29,4 @@ pub(crate) use self::queue::Received;
 pub(crate) use self::timers::{Timers, fire};
 pub use crate::entry::{Receiving, Sending};
 pub use crate::in_place::BatchRef;
-pub use crate::output::SendNote;
+pub use crate::output::{Offspring, SendNote};

@@ -1,7 +1,10 @@
 //! Delayed sends.
 
+use std::time::Duration;
+
 use twinrun_proto::commits::Cause;
 use twinrun_proto::disk::Damaged;
+use twinrun_proto::limits::{ATTEMPT_TIME, STAMP_LIFE};
 use twinrun_proto::outcome::Outgoing;
 use twinrun_proto::request::Purpose;
 use twinrun_proto::stream::PendingSend;
@@ -28,8 +31,9 @@ impl Timers {
         from: Entity,
         cause: Option<Cause>,
         send: &OutgoingRef,
-        due: Timestamp,
+        (clock, delay): (Timestamp, Duration),
     ) -> Result<(), Damaged> {
+        let due = clock + age_of(clock, cx) + delay;
         let send = Outgoing { delay: None, ..decode(send.encoded)? };
         let cause = cause.map(|it| it.text(from.as_str()));
         // A split brings timers that another shard's entries have set.
@@ -43,6 +47,16 @@ impl Timers {
         cx.tables.insert(&key, &Timer { key, from, send, cause });
         cx.output.note(Note::TimerSet(due));
         Ok(())
+    }
+}
+
+/// How much a timer is put off because its handler's clock was old by the time of the commit. That
+/// clock stands still while a handler computes, and while it replays the work of its past.
+fn age_of(clock: Timestamp, cx: &Context) -> Duration {
+    match cx.entry.version >= Version::THIRD {
+        // The entry's time is one machine's word, so it may delay a timer only so much.
+        true => (cx.entry.at - clock).saturating_sub(STAMP_LIFE).min(ATTEMPT_TIME),
+        false => Duration::ZERO,
     }
 }
 
@@ -85,8 +99,6 @@ pub fn fire(
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use twinrun_proto::outcome::{Commit, Ending};
 
     use super::*;
@@ -111,6 +123,21 @@ mod tests {
             let commit = Ending::Commit(Commit { sends, ..rig.commit(&ann) });
             let turn = rig.turn(&subject, commit);
             rig.apply(vec![turn]);
+        }
+    }
+
+    #[test]
+    fn a_delay_does_not_run_out_while_its_handlers_clock_stands_still() {
+        for (clock_age, due_after) in [(0, 8), (2, 8), (9, 15), (3600, 68)] {
+            let (mut rig, ann, seconds) = (Rig::new(), account("ann"), Duration::from_secs);
+            let (to, handler, delay) = (ann.clone(), "note".into(), Some(seconds(8)));
+            let timer = Outgoing { to, handler, body: "1".into(), delay, bounce: None };
+            let commit = Ending::Commit(Commit { sends: vec![timer], ..rig.commit(&ann) });
+            let (turn, clock) = (rig.turn(&request(&ann, "k").subject, commit), rig.now);
+            (rig.version, rig.now) = (Version::THIRD, clock + seconds(clock_age));
+            rig.apply(vec![turn]);
+            let due = rig.state.tables.all::<TimerKey>().unwrap().next().unwrap().key.due;
+            assert_eq!(Timestamp(due) - clock, seconds(due_after));
         }
     }
 

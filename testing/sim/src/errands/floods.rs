@@ -30,6 +30,11 @@ pub(super) fn register(app: App) -> App {
         .public("fill", fill)
         .public("pour", pour)
         .public("rearm", rearm)
+        .public("swell", swell)
+        .public("doze", doze)
+        .public("scatter", scatter)
+        .internal("ponder", ponder)
+        .public("lull", lull)
 }
 
 async fn spark(cx: Context<Sack>, (): ()) -> Result<()> {
@@ -50,6 +55,40 @@ async fn rearm(cx: Context<Sack>, number: u32) -> Result<()> {
     for next in [2 * number % 1009, (2 * number + 1) % 1009] {
         cx.send(&next.to_string(), rearm, next).after(Duration::from_millis(1));
     }
+    Ok(())
+}
+
+/// It never ends.
+async fn swell(cx: Context<Sack>, sand: String) -> Result<()> {
+    cx.send("1", swell, sand.clone());
+    cx.send("2", swell, sand);
+    Ok(())
+}
+
+async fn doze(cx: Context<Sack>, seconds: u64) -> Result<()> {
+    let _turn = cx.state().await;
+    cx.sleep(Duration::from_secs(seconds)).await;
+    Ok(())
+}
+
+async fn scatter(cx: Context<Sack>, sacks: usize) -> Result<()> {
+    for sack in 0..sacks {
+        cx.send(&sack.to_string(), ponder, ()).after(Duration::from_millis(1));
+    }
+    Ok(())
+}
+
+async fn lull(cx: Context<Sack>, sacks: usize) -> Result<()> {
+    for sack in 0..sacks {
+        cx.send(&sack.to_string(), doze, 20).after(Duration::from_millis(1));
+    }
+    Ok(())
+}
+
+/// Its prelude is slow.
+async fn ponder(cx: Context<Sack>, (): ()) -> Result<()> {
+    cx.sleep(Duration::from_secs(3)).await;
+    cx.state().await.sand.push('.');
     Ok(())
 }
 
@@ -79,6 +118,23 @@ impl Cluster {
         (0..calls).for_each(|nth| {
             self.ask_unheeded(on_sack(nth % entities, "fill", round + nth, &bytes))
         });
+    }
+
+    /// Starts a call of one of this module's handlers.
+    pub fn start_on_sack(&mut self, sack: usize, handler: &str, input: &impl Serialize) {
+        let key = self.new_key();
+        self.ask_unheeded(on_sack(sack, handler, key, input));
+    }
+
+    pub fn is_served_on_sack(
+        &mut self,
+        sack: usize,
+        handler: &str,
+        input: &impl Serialize,
+        within: Duration,
+    ) -> bool {
+        let call = on_sack(sack, handler, self.new_key(), input);
+        self.ask(Patience::yielding(within), [call]).iter().all(|answer| answer.is_ok())
     }
 
     /// Makes so many calls at once with bodies of this size, and counts those refused as overloaded.
@@ -121,7 +177,7 @@ impl Cluster {
     }
 }
 
-fn on_sack(sack: usize, handler: &str, key: usize, input: &impl Serialize) -> Question {
+fn on_sack(sack: usize, handler: &str, key: impl ToString, input: &impl Serialize) -> Question {
     let sack = Entity::new(Sack::TYPE, &format!("s{sack}")).expect("its names are valid");
     Invocation::new(sack, handler, &key.to_string(), input).expect("its requests are valid").into()
 }

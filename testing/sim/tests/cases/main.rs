@@ -13,6 +13,7 @@ mod membership;
 mod moves;
 mod policies;
 mod rehearsals;
+mod rooms;
 mod round_trips;
 mod sends;
 mod snapshots;

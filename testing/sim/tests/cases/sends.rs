@@ -1,8 +1,11 @@
 //! Sends between shards, while one of their two ends is in trouble.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use twinrun_check::{Answer, Operation};
+use twinrun_proto::fault::{Fault, FaultKind};
 use twinrun_sim::{Cluster, Failure, Host, Plan};
 
 use crate::{SECOND, SEEDS, balance, count, deposit, leader};
@@ -78,6 +81,74 @@ fn sends_go_round_a_broken_link_between_two_leaders_until_it_is_mended() -> Resu
     cluster.heal();
     cluster.run_for(SECOND);
     assert!(pays_ann(&mut cluster, &payer, 10 * latency + 2 * sync));
+    cluster.audit()
+}
+
+#[test]
+fn a_leader_that_may_be_deposed_does_not_say_that_a_send_is_still_queued() -> Result<(), Failure> {
+    let (mut cluster, payer, sender) = payer_apart_from_ann(0);
+    cluster.set_handler_paused("account/credit", true);
+    cluster.run_for(SECOND);
+    assert!(!pays_ann(&mut cluster, &payer, SECOND));
+    cluster.await_calls();
+    let (receiver, said) = (leader(&cluster), Rc::new(Cell::new(0)));
+    let counted = said.clone();
+    cluster.tamper(move |from, _, message| {
+        let says_queued = from == receiver && message.to_string().contains(r#""Queued""#);
+        counted.set(counted.get() + usize::from(says_queued));
+    });
+    cluster.repeat_last();
+    cluster.await_calls();
+    assert!(said.take() > 0);
+
+    let others: Vec<_> = cluster.keepers().into_iter().filter(|it| *it != sender).collect();
+    cluster.block(&[receiver], &others);
+    cluster.repeat_last();
+    cluster.run_for(SECOND);
+    assert_eq!(said.get(), 0, "another leader may have run it");
+    cluster.audit()
+}
+
+#[test]
+fn a_leader_that_may_be_deposed_refuses_no_key_as_overload() -> Result<(), Failure> {
+    let mut plan = Plan::calm(0);
+    plan.tuning.open_invocations = 4;
+    let mut cluster = Cluster::start(plan);
+    assert_eq!(deposit(&mut cluster, 1), Some(1));
+    let is_any_refused_within = |cluster: &mut Cluster, span| {
+        let earlier = cluster.history().calls.len();
+        (0..10).for_each(|_| drop(cluster.invoke("ann", Operation::Deposit { amount: 1 })));
+        cluster.run_for(span);
+        cluster.history().calls[earlier..].iter().any(|call| call.answer == Answer::NotRun)
+    };
+    assert!(is_any_refused_within(&mut cluster, SECOND));
+    cluster.block(&[leader(&cluster)], &cluster.keepers());
+    assert!(!is_any_refused_within(&mut cluster, 50 * MS), "another leader may have run them");
+    cluster.audit()
+}
+
+#[test]
+fn a_send_that_diverges_with_no_fresh_crew_up_does_not_run_on_its_last_one() -> Result<(), Failure>
+{
+    let mut cluster = Cluster::start(Plan::calm(0));
+    assert_eq!(deposit(&mut cluster, 100), Some(100));
+    cluster.invoke("payer", Operation::Deposit { amount: 100 });
+    cluster.await_calls();
+    let workers = cluster.workers();
+    workers[3..].iter().for_each(|worker| cluster.kill(*worker));
+    cluster.run_for(20 * SECOND);
+    cluster.set_handler_paused("account/credit", true);
+    cluster.run_for(SECOND);
+    assert!(!pays_ann(&mut cluster, "payer", SECOND));
+    cluster.inject(workers[0], Fault { count: Some(1), ..Fault::always(FaultKind::WrongResult) });
+    cluster.set_handler_paused("account/credit", false);
+    assert!(cluster.run_until(SECOND, |it| count(it, "a send is parked") > 0));
+    cluster.run_for(10 * SECOND);
+    assert_eq!(balance(&mut cluster), Some(100), "it ran on the same machines");
+
+    workers[3..].iter().for_each(|worker| cluster.restart(*worker));
+    cluster.run_for(40 * SECOND);
+    assert_eq!(balance(&mut cluster), Some(101));
     cluster.audit()
 }
 

@@ -1,5 +1,6 @@
 //! What a leader does when a run or a prelude comes back from the scheduler.
 
+mod large;
 #[cfg(test)]
 mod tests;
 mod waits;
@@ -20,6 +21,7 @@ use twinrun_scheduler::{
 use twinrun_shard::entry::{EncodedTurn, Item, Turn};
 use twinrun_shard::sends::Receiving;
 
+use self::large::unforeseen_bytes;
 use self::waits::Guessed;
 pub use self::waits::Waits;
 use super::invocation::Invocation;
@@ -47,7 +49,7 @@ impl<G: Guessed> Endings<'_, G> {
             _ if ended.ticket().term != self.proposal.term => {}
             Ended::Run(run) => self.run_returned(run)?,
             Ended::Prelude(ticket, end) => {
-                if let Some(slot) = self.queues.take_prelude(ticket) {
+                if let Some(slot) = self.queues.take_prelude(self.scheduler, ticket) {
                     self.prelude_ended(slot, end);
                 }
             }
@@ -61,7 +63,14 @@ impl<G: Guessed> Endings<'_, G> {
         while let Some((_, entity)) = self.waits.resumptions.pop_front_if(|(at, _)| *at <= now) {
             self.queues.wake(entity);
         }
-        self.waits.release(now, self.guesses).into_iter().try_for_each(|run| self.settle(run))
+        self.waits.release(now, self.guesses).into_iter().try_for_each(|run| self.settle(run))?;
+        while let Some(id) = self.waits.large.release(self.proposal) {
+            if let Some(bytes) = self.queues.runs.get(id).map(unforeseen_bytes) {
+                self.settle_with_room(id, Some(id))?;
+                self.waits.large.note_logged(bytes.unwrap_or(0), self.proposal);
+            }
+        }
+        Ok(())
     }
 
     fn requeue(&mut self, Retry { id, arrived, .. }: Retry) {
@@ -97,13 +106,22 @@ impl<G: Guessed> Endings<'_, G> {
 
     /// Ends a run that is back if it depends on nothing, and then any that this confirms.
     fn settle(&mut self, id: RunId) -> Result<(), Damaged> {
+        self.settle_with_room(id, None)
+    }
+
+    /// The run `has_room` is logged however large it is.
+    fn settle_with_room(&mut self, id: RunId, has_room: Option<RunId>) -> Result<(), Damaged> {
         let (now, mut next) = (self.env.now.moment, Some(id));
         while let Some(id) = next
             && self.queues.runs.get(id).is_some_and(|run| run.back.is_some())
         {
             match self.queues.dependency_of(id, |send| self.guesses.deadline(send)) {
-                None => next = self.end_run(id)?,
                 Some(Dependency::EarlierRun) => break,
+                _ if has_room != Some(id) && unforeseen_bytes(&self.queues.runs[id]).is_some() => {
+                    self.waits.large.hold(id);
+                    break;
+                }
+                None => next = self.end_run(id)?,
                 Some(Dependency::Proof { send, deadline, .. }) if now >= deadline => {
                     self.out.counters.late_proofs += 1;
                     self.guesses.withdraw(now, send.stream.from, self.queues);
@@ -247,6 +265,9 @@ impl<G: Guessed> Endings<'_, G> {
             request: suspended.as_deref(),
         };
         self.proposal.push_turn(witnesses, request.send_id(), turn);
+        if suspended.is_some() {
+            self.queues.note_waiting(slot);
+        }
         Ok(())
     }
 
@@ -369,6 +390,6 @@ pub fn turn_away(
     for (nth, (asker, seal)) in invocation.askers.iter().enumerate() {
         // Another request under the same ID has not been tried yet, and should come again.
         let is_meant = *seal == invocation.request.seal() && nth < in_time;
-        out.refuse(*asker, *seal, if is_meant { reply.clone() } else { Reply::Garbled });
+        proposal.refuse(*asker, *seal, if is_meant { reply.clone() } else { Reply::Garbled }, out);
     }
 }

@@ -5,6 +5,8 @@ use std::collections::VecDeque;
 use twinrun_proto::stream::SendId;
 use twinrun_proto::{Entity, Moment, ShardId};
 
+use super::large::LargeRuns;
+use crate::leader::proposal::Proposal;
 use crate::leader::queues::{Queues, RunId};
 use crate::leader::sends::Inbox;
 
@@ -33,6 +35,7 @@ pub struct Waits {
     pub(super) resumptions: VecDeque<(Moment, Entity)>,
     /// By sender: runs that are held for the proof of a guess, in the order of those sends.
     for_proofs: Vec<(ShardId, VecDeque<Held>)>,
+    pub(super) large: LargeRuns,
 }
 
 struct Held {
@@ -42,7 +45,10 @@ struct Held {
 }
 
 impl Waits {
-    pub fn next_wake(&self) -> Moment {
+    pub fn next_wake(&self, now: Moment, proposal: &Proposal) -> Moment {
+        if self.large.can_release(proposal) {
+            return now;
+        }
         let resumption = self.resumptions.front().map_or(Moment::NEVER, |(at, _)| *at);
         let first_held = self.for_proofs.iter().filter_map(|(_, held)| held.front());
         first_held.fold(resumption, |wake, held| wake.min(held.deadline))

@@ -13,7 +13,7 @@ use super::queue::Queue;
 /// When all are idle and there are more than this, they are dropped.
 const MOST_IDLE: usize = 4096;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct QueueId(u32);
 
 #[derive(Default)]

@@ -11,6 +11,7 @@
 //! | `preludes` | Follows the invocations that look something up before their turn. |
 //! | `starting` | Hands runs to the scheduler, as far as the shard has room. |
 //! | `runs` | Follows each run until it is confirmed or void. |
+//! | `waiting` | Keeps the calls that wait long from taking the room of others. |
 
 mod arrivals;
 mod entities;
@@ -19,8 +20,9 @@ mod preludes;
 mod queue;
 mod runs;
 mod starting;
+mod waiting;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use slotmap::SlotMap;
@@ -37,13 +39,17 @@ use self::entities::{Entities, Named, QueueId};
 use self::open::Open;
 pub use self::open::Slot;
 use self::preludes::Preludes;
-use self::queue::{LONGEST_RUN, WaitingSend};
+use self::queue::WaitingSend;
 pub use self::runs::{Dependency, Remainder, RunId, Running};
+pub use self::waiting::Rivals;
+use self::waiting::Waiting;
 use super::invocation::Invocation;
 use crate::env::Env;
 
 /// Direct sends may have one in so many of the limit on open calls at the workers.
 const DIRECT_SHARE: usize = 4;
+/// The same for sends that no client waits for.
+pub const BACKGROUND_SHARE: usize = 16;
 
 pub struct Queues {
     /// With the policies that this leader follows.
@@ -52,6 +58,7 @@ pub struct Queues {
     pub runs: SlotMap<RunId, Running>,
     entities: Entities,
     preludes: Preludes,
+    waiting: Waiting,
     /// The shard, and this leader's term.
     office: (ShardId, u64),
     /// As it was when this leader took office. A change of the shard's slots ends its term.
@@ -67,6 +74,11 @@ pub struct Queues {
     unproven_bytes: usize,
     /// Calls that a dispatch found paused. The leader turns them away.
     pub paused_calls: Vec<InvocationId>,
+    /// The same for the runs that have proved slow, and when others are next checked for that.
+    slow_bytes: usize,
+    check_runs_at: Moment,
+    /// Entities whose sends are to be searched for one that can go.
+    searches: BTreeSet<(Moment, Entity)>,
     with_paused_sends: Vec<QueueId>,
     /// The sends of the run that is ending which will run again before any others.
     keeping_place: Vec<Slot>,
@@ -74,7 +86,7 @@ pub struct Queues {
     job_steps: Vec<JobStep>,
 }
 
-/// By class: how many more sends may be in runs and preludes. A retried prelude may overdraw it.
+/// By class: how many more sends may be in runs. The brake may leave it overdrawn.
 struct Room([isize; 2]);
 
 impl Queues {
@@ -90,7 +102,11 @@ impl Queues {
             open: Open::default(),
             runs: SlotMap::default(),
             entities: Entities::default(),
-            preludes: Preludes::default(),
+            preludes: Preludes::new(
+                office,
+                [DIRECT_SHARE, BACKGROUND_SHARE].map(|it| limit.div_ceil(it)),
+            ),
+            waiting: Waiting::default(),
             office,
             layout: Layout::clone(&*tables.layout()?),
             room: Room([limit.div_ceil(DIRECT_SHARE) as isize, 0]),
@@ -99,6 +115,9 @@ impl Queues {
             awaiting_bytes: VecDeque::new(),
             running_bytes: 0,
             unproven_bytes: 0,
+            slow_bytes: 0,
+            check_runs_at: Moment::default(),
+            searches: BTreeSet::new(),
             view: env.view.clone(),
             paused_calls: Vec::new(),
             with_paused_sends: Vec::new(),
@@ -110,25 +129,18 @@ impl Queues {
             let Some(suspended) = hold.suspended else { continue };
             let invocation =
                 Invocation::new(EncodedRequest::new(&suspended.request), None, env.now.moment);
-            this.open.insert(Invocation { is_suspended: true, ..invocation });
+            let slot = this.open.insert(Invocation { is_suspended: true, ..invocation });
+            this.note_waiting(slot);
             this.wake(hold.entity);
         }
         Ok(this)
-    }
-
-    /// How many invocations a new call would wait among: in its entity's queue, or in their preludes.
-    pub fn waiting_beside(&self, request: &EncodedRequest) -> usize {
-        let queue = self.entities.find(Named(request.entity(), request.entity_hash()));
-        let calls = queue.map_or(0, |queue| self.entities[queue].calls.len());
-        let preludes = self.preludes.running.len();
-        let is_among_them = preludes > LONGEST_RUN && self.preludes.is_expected(|| request.kind());
-        if is_among_them { calls.max(preludes) } else { calls }
     }
 
     /// Opens a client's call.
     #[inline]
     pub fn admit(&mut self, scheduler: &mut Scheduler, call: Invocation) {
         let slot = self.open.insert(call);
+        self.waiting.note_admitted(slot);
         self.go_on(scheduler, slot);
     }
 
@@ -158,7 +170,6 @@ impl Queues {
         self.open.strikes.remove(&id);
         let slot = self.open.find(id).filter(|slot| !self.open[*slot].is_suspended)?;
         let call = self.close(id)?;
-        self.preludes.running.retain(|_, (prelude, _)| *prelude != slot);
         self.entities.wake(name_of(&call)).calls.retain(|waiting| *waiting != slot);
         self.void_step(self.entities.find(name_of(&call))?, slot);
         Some(call)

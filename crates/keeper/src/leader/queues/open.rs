@@ -11,7 +11,7 @@ use twinrun_proto::InvocationId;
 use twinrun_proto::outcome::Crew;
 
 use crate::Map;
-use crate::leader::invocation::Invocation;
+use crate::leader::invocation::{Invocation, large_bytes};
 
 slotmap::new_key_type! {
     pub struct Slot;
@@ -23,9 +23,8 @@ pub struct Open {
     /// It also holds the sends that wait in memory for their turn, which are not open yet.
     slab: SlotMap<Slot, Invocation>,
     by_id: HashTable<(InvocationId, Slot)>,
-    /// How many open ones are sends that run in order.
-    sends: usize,
-    /// The size of the large bodies of clients' calls, together.
+    /// How many open ones take up the room of clients' calls, and the size of their large bodies.
+    calls: usize,
     large_bytes: usize,
     /// Logged divergences of invocations that are not open.
     pub(super) strikes: Map<InvocationId, Vec<Crew>>,
@@ -36,9 +35,9 @@ impl Open {
         self.by_id.len()
     }
 
-    /// How many are clients' calls, and so take up their room.
+    /// How many are clients' calls that have not waited long.
     pub fn calls(&self) -> usize {
-        self.by_id.len() - self.sends
+        self.calls
     }
 
     pub fn large_bytes(&self) -> usize {
@@ -60,7 +59,7 @@ impl Open {
 
     #[cfg(test)]
     pub(super) fn is_vacant(&self) -> bool {
-        self.slab.is_empty() && self.by_id.is_empty() && self.sends == 0
+        self.slab.is_empty() && self.by_id.is_empty() && self.calls == 0
     }
 
     /// Keeps an invocation that is not open until it [enters](Self::enter).
@@ -82,8 +81,10 @@ impl Open {
         {
             invocation.rare().past.diverged = crews;
         }
-        self.sends += usize::from(invocation.sender.is_some());
-        self.large_bytes += invocation.large_bytes();
+        if invocation.takes_room() {
+            self.calls += 1;
+            self.large_bytes += large_bytes(&invocation.request);
+        }
         self.by_id.entry(hash(id), |(it, _)| *it == id, |(it, _)| hash(*it)).insert((id, slot));
     }
 
@@ -97,10 +98,25 @@ impl Open {
     #[inline]
     pub(super) fn remove(&mut self, id: InvocationId) -> Option<(Slot, Invocation)> {
         let ((_, slot), _) = self.by_id.find_entry(hash(id), |(it, _)| *it == id).ok()?.remove();
-        let invocation = self.slab.remove(slot)?;
-        self.sends -= usize::from(invocation.sender.is_some());
-        self.large_bytes -= invocation.large_bytes();
-        Some((slot, invocation))
+        self.free_room_of(slot);
+        Some((slot, self.slab.remove(slot)?))
+    }
+
+    /// Returns false unless it is an open call that was not marked before.
+    pub(super) fn mark_waiting(&mut self, slot: Slot) -> bool {
+        let had_room = self.free_room_of(slot);
+        if had_room {
+            self.slab[slot].is_waiting = true;
+        }
+        had_room
+    }
+
+    #[inline]
+    fn free_room_of(&mut self, slot: Slot) -> bool {
+        let Some(call) = self.slab.get(slot).filter(|it| it.takes_room()) else { return false };
+        self.calls -= 1;
+        self.large_bytes -= large_bytes(&call.request);
+        true
     }
 
     /// Shrinks the index after a burst, or each use of it would miss the cache. The slab reuses the

@@ -5,15 +5,17 @@ use std::collections::VecDeque;
 use smallvec::SmallVec;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::stream::SendId;
-use twinrun_proto::{Entity, Seal, limits};
+use twinrun_proto::{Entity, Moment, Seal, limits};
 
 use super::{RunId, Slot};
 use crate::Set;
 use crate::leader::invocation::{Class, Invocation, Sender};
+use crate::leader::timing::REST_FOR_EACH_SEARCHED;
 
 /// The most steps in one run. It bounds how long a run keeps a worker's thread.
 pub const LONGEST_RUN: usize = 1024;
-/// How many waiting sends a run may pass over in search of one that can go.
+/// How many sends are opened ahead of their turn, so that their preludes overlap. Beyond those, only
+/// each sender's first is, and only in a search.
 const LOOKAHEAD: usize = 256;
 /// A queue that goes to another entity keeps buffers of up to this many invocations.
 const KEPT_CAPACITY: usize = 8;
@@ -42,6 +44,8 @@ pub struct Queue {
     /// The size of the entity's state when it was last read.
     pub state_bytes: usize,
     pub paused: Option<Box<Paused>>,
+    /// No run looks beyond [`LOOKAHEAD`] before this, so that a long backlog cannot keep the lane.
+    pub search_at: Moment,
     sends_go_first: bool,
 }
 
@@ -76,6 +80,8 @@ pub trait Opener {
 
     /// How many more sends of this class may be at the workers.
     fn room(&self, class: Class) -> usize;
+
+    fn now(&self) -> Moment;
 }
 
 /// A run as it is put together.
@@ -90,6 +96,8 @@ pub struct Steps {
     pub paused: usize,
     /// Calls that have left the queue, as their handler was paused while they waited.
     pub paused_calls: Vec<Slot>,
+    /// There are sends beyond the lookahead that were not looked at.
+    pub needs_search: bool,
     bytes: usize,
     casualties: u8,
     /// Nothing may be added, as its last step runs alone or it is as large as a run may be.
@@ -110,6 +118,7 @@ impl Queue {
             awaits_bytes: false,
             state_bytes: 0,
             paused: None,
+            search_at: Moment::default(),
             sends_go_first: false,
         }
     }
@@ -204,13 +213,23 @@ impl Queue {
         most: usize,
         open: &mut impl Opener,
     ) -> Result<(), Damaged> {
-        let (mut passed, mut blocked) = (Vec::new(), Vec::new());
+        let (mut passed, mut blocked) = (Vec::new(), Set::default());
+        // How many more sends may be opened beyond the lookahead.
+        let may_search = open.now() >= self.search_at;
+        let mut openings = if may_search { LONGEST_RUN } else { 0 };
         while steps.slots.len() < most
-            && passed.len() < LOOKAHEAD
+            && (passed.len() < LOOKAHEAD || openings > 0)
             && !steps.is_closed
             && steps.paused < LONGEST_RUN
             && let Some((sender, send)) = self.sends.pop_front()
         {
+            if passed.len() >= LOOKAHEAD {
+                if blocked.contains(&sender.entity) {
+                    passed.push((sender, send));
+                    continue;
+                }
+                openings -= usize::from(!matches!(send, WaitingSend::Open(_)));
+            }
             if sender.is_repair && open.is_paused(&send)? {
                 self.await_resume();
                 passed.push((sender, send));
@@ -219,7 +238,7 @@ impl Queue {
             // An open send is older than any that is set aside, so it waits in its place.
             if matches!(send, WaitingSend::Open(_)) && open.is_paused(&send)? {
                 self.paused.get_or_insert_default().senders.insert(sender.entity);
-                blocked.push(sender.entity);
+                blocked.insert(sender.entity);
                 passed.push((sender, send));
                 continue;
             }
@@ -246,7 +265,7 @@ impl Queue {
             let invocation = open.get(slot);
             let is_blocked = blocked.contains(&sender.entity);
             if invocation.is_away && !is_blocked {
-                blocked.push(sender.entity);
+                blocked.insert(sender.entity);
             }
             if invocation.is_away || is_blocked {
                 passed.push((sender, WaitingSend::Open(slot)));
@@ -255,6 +274,12 @@ impl Queue {
             } else {
                 passed.push((sender, WaitingSend::Open(slot)));
                 break;
+            }
+        }
+        if passed.len() >= LOOKAHEAD {
+            steps.needs_search = !self.sends.is_empty();
+            if may_search {
+                self.search_at = open.now() + REST_FOR_EACH_SEARCHED * passed.len() as u32;
             }
         }
         passed.into_iter().rev().for_each(|send| self.sends.push_front(send));
@@ -286,7 +311,6 @@ impl Steps {
 #[cfg(test)]
 mod tests {
     use slotmap::SlotMap;
-    use twinrun_proto::Moment;
     use twinrun_proto::encoded_request::EncodedRequest;
     use twinrun_proto::request::{Origin, Request};
 
@@ -350,6 +374,10 @@ mod tests {
         fn room(&self, _: Class) -> usize {
             self.room
         }
+
+        fn now(&self) -> Moment {
+            Moment(0)
+        }
     }
 
     #[test]
@@ -380,15 +408,13 @@ mod tests {
         }
     }
 
-    /// A known issue: the README lists it.
     #[test]
-    #[should_panic(expected = "another sender's send passes")]
     fn a_send_passes_any_backlog_of_a_sender_that_waits_for_a_prelude() {
         let mut queue = Queue::new("account/ann".parse().unwrap(), Seal(0));
         let mut script = Script { room: 16, ..Script::default() };
         script.add(&mut queue, "a0?");
         (1..=LOOKAHEAD).for_each(|n| script.add(&mut queue, &format!("a{n}")));
-        script.add(&mut queue, "b1");
+        ["b1", "a999", "d1?", "d2"].into_iter().for_each(|name| script.add(&mut queue, name));
         let slots = queue.take_run(&mut script).unwrap().slots;
         assert_eq!(script.names(&slots), "b1", "another sender's send passes");
     }

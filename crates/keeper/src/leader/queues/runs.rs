@@ -39,6 +39,8 @@ pub struct Running {
     pub sends: [u16; 2],
     /// How much its outcomes may hold, if its entity's state is large.
     pub bytes: usize,
+    /// The same in its place, once the run has proved slow.
+    pub slow_bytes: usize,
     /// It may stop early, or its replicas may not write what its crew did, so no run may follow it.
     pub is_closed: bool,
     /// `None` while it is at its crew.
@@ -148,6 +150,7 @@ impl Queues {
     pub fn take_run(&mut self, id: RunId) -> Option<Running> {
         let run = self.runs.remove(id)?;
         self.running_bytes -= run.bytes;
+        self.slow_bytes -= run.slow_bytes;
         self.room.0.iter_mut().zip(run.sends).for_each(|(room, sends)| *room += sends as isize);
         Some(run)
     }

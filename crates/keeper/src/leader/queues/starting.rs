@@ -2,13 +2,15 @@
 
 use std::sync::Arc;
 
+use twinrun_proto::Moment;
 use twinrun_proto::admin::SendAction;
 use twinrun_proto::disk::{Damaged, Table};
 use twinrun_proto::limits::BATCH_BYTES;
 use twinrun_proto::view::View;
-use twinrun_proto::{Moment, ShardId};
 use twinrun_scheduler::{Input, Job, JobStep, Past, Recording, Scheduler};
-use twinrun_shard::rows::{InterventionKey, Parked, Queued, QueuedKey, Retry, Suspended};
+use twinrun_shard::rows::{
+    InterventionKey, Parked, Queued, QueuedKey, Retry, StrikesKey, Suspended,
+};
 use twinrun_shard::{Tables, WARM_KEYS};
 
 use super::entities::QueueId;
@@ -20,10 +22,13 @@ use super::{Queues, Room, Slot};
 use crate::env::Env;
 use crate::leader::invocation::{Class, Invocation, LARGE_BYTES};
 use crate::leader::sends::ArrivingSend;
+use crate::leader::timing::{SLOW_RUN, SWEEP_WAITS_EVERY};
 
 /// No run on a large state starts while this much is at the workers or on its way to the replicas, so
 /// that small calls never queue behind more.
 const BYTES_IN_FLIGHT: usize = 2 * BATCH_BYTES;
+/// How much slow runs may hold besides, which bounds the memory that they take at the workers.
+const SLOW_BYTES: usize = 64 * BATCH_BYTES;
 /// How many waiting entities one flush looks at, which bounds how long it keeps the lane.
 const STARVED_AT_A_TIME: usize = 4096;
 
@@ -48,6 +53,17 @@ impl Queues {
         tables: &mut Tables,
     ) -> Result<(), Damaged> {
         self.unproven_bytes = unproven_bytes;
+        self.preludes.advance_all(&self.open, &self.view, scheduler);
+        let now = env.now.moment;
+        while self.searches.first().is_some_and(|(at, _)| *at <= now)
+            && let Some((_, entity)) = self.searches.pop_first()
+        {
+            self.wake(entity);
+        }
+        if !self.awaiting_bytes.is_empty() && now >= self.check_runs_at {
+            self.check_runs_at = now + SWEEP_WAITS_EVERY;
+            self.excuse_slow_runs(now, scheduler);
+        }
         while self.has_room_for_bytes()
             && let Some(queue) = self.awaiting_bytes.pop_front()
         {
@@ -103,6 +119,26 @@ impl Queues {
         }
     }
 
+    /// A run whose handler waits or computes has nothing on its way, so it need not hold up others.
+    fn excuse_slow_runs(&mut self, now: Moment, scheduler: &Scheduler) {
+        for (id, run) in &mut self.runs {
+            let is_slow = || {
+                let first = run.steps.first().and_then(|slot| self.open.get(*slot));
+                first.is_some_and(|it| now - it.started >= SLOW_RUN)
+                    || scheduler.is_waiting(id.ticket(self.office))
+            };
+            if run.bytes > 0
+                && run.back.is_none()
+                && self.slow_bytes + run.bytes <= SLOW_BYTES
+                && is_slow()
+            {
+                run.slow_bytes = std::mem::take(&mut run.bytes);
+                self.running_bytes -= run.slow_bytes;
+                self.slow_bytes += run.slow_bytes;
+            }
+        }
+    }
+
     fn has_room_for_bytes(&self) -> bool {
         self.running_bytes + self.unproven_bytes < BYTES_IN_FLIGHT
     }
@@ -127,23 +163,26 @@ impl Queues {
             return Ok(());
         }
         let Some(start) = self.start_of_next(id, scheduler) else { return Ok(()) };
-        let Self { open, preludes, room, entities, office, view, .. } = self;
+        let Self { open, preludes, room, entities, view, .. } = self;
         let queue = &mut entities[id];
         let hold = tables.hold(&queue.entity)?;
         if hold.is_some() && !queue.running.is_empty() {
             return Ok(());
         }
-        let mut opener =
-            Opening { open, preludes, room, office: *office, scheduler, env, view, tables };
+        let mut opener = Opening { open, preludes, room, scheduler, env, view, tables };
         let (had_paused, mut resumed) = (queue.paused.is_some(), None);
-        let Steps { slots, sends, starved, paused, paused_calls, is_closed, .. } = match hold {
-            None => queue.take_run(&mut opener)?,
-            Some(hold) => Steps::only(match hold.suspended {
-                None => opener.take_repair(queue)?,
-                Some(suspended) => opener.resume(resumed.insert(suspended))?,
-            }),
-        };
+        let Steps { slots, sends, starved, paused, paused_calls, is_closed, needs_search, .. } =
+            match hold {
+                None => queue.take_run(&mut opener)?,
+                Some(hold) => Steps::only(match hold.suspended {
+                    None => opener.take_repair(queue)?,
+                    Some(suspended) => opener.resume(resumed.insert(suspended))?,
+                }),
+            };
         self.paused_calls.extend(paused_calls.iter().map(|call| self.open[*call].request.id()));
+        if needs_search {
+            self.searches.insert((queue.search_at, queue.entity.clone()));
+        }
         if queue.paused.is_some() && !had_paused {
             self.with_paused_sends.push(id);
         }
@@ -156,7 +195,7 @@ impl Queues {
             return Ok(());
         }
         self.room.0.iter_mut().zip(sends).for_each(|(room, sends)| *room -= sends as isize);
-        let (logged, void_from, bytes, back) = Default::default();
+        let (logged, void_from, bytes, slow_bytes, back) = Default::default();
         let run = self.runs.insert(Running {
             queue: id,
             steps: slots,
@@ -164,6 +203,7 @@ impl Queues {
             void_from,
             sends,
             bytes,
+            slow_bytes,
             is_closed,
             back,
         });
@@ -233,8 +273,7 @@ impl Queues {
 struct Opening<'a> {
     open: &'a mut Open,
     preludes: &'a mut Preludes,
-    room: &'a mut Room,
-    office: (ShardId, u64),
+    room: &'a Room,
     scheduler: &'a mut Scheduler,
     env: &'a Env,
     view: &'a View,
@@ -305,14 +344,19 @@ impl Opener for Opening<'_> {
                     {
                         self.scheduler.pardon(send.request.seal(), retry.at);
                     }
+                    if parked.is_some()
+                        && let Some(strikes) = self.tables.get(&StrikesKey(id.invocation()))?
+                    {
+                        self.open.strikes.insert(strikes.id, strikes.crews);
+                    }
                     self.open.keep(send)
                 }
             },
         };
         self.open.enter(slot);
-        let invocation = &mut self.open[slot];
+        let invocation = &self.open[slot];
         if !invocation.is_guess && self.preludes.is_expected(|| invocation.request.kind()) {
-            self.preludes.start(self.office, slot, invocation, self.room, self.scheduler);
+            self.preludes.start(slot, self.open, self.view, self.scheduler);
         }
         Ok(Some(slot))
     }
@@ -335,5 +379,9 @@ impl Opener for Opening<'_> {
 
     fn room(&self, class: Class) -> usize {
         self.room.0[class as usize].max(0) as usize
+    }
+
+    fn now(&self) -> Moment {
+        self.env.now.moment
     }
 }

@@ -215,7 +215,8 @@ impl Inbox {
         for send in sends {
             if tables.size_of(&QueuedKey(send.id))? == 0 {
                 proposal.push(Item::Receiving(Receiving::Report(Box::new(send))));
-            } else {
+            } else if tables.layout()?.owns(&send.to) {
+                // Otherwise a split has left the row behind, and another shard may have run it.
                 queued.push(send.id);
             }
         }

@@ -1,7 +1,8 @@
 //! Finds out what became of direct sends that were still queued when their batch was acknowledged.
 //!
 //! A repeat of their invocation is answered from the sender's rows, which must therefore learn how
-//! each one ended. An inquiry about a send that is still queued costs neither shard a log entry.
+//! each one ended. An inquiry about a send that is still queued costs no log entry, unless a repeat
+//! waits for the answer.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -15,7 +16,7 @@ use twinrun_shard::Tables;
 use twinrun_shard::rows::OutstandingKey;
 
 use super::messages::{Outgoing, StreamMessage};
-use crate::leader::timing::INQUIRE_EVERY;
+use crate::leader::timing::{FORGET_REPLY_AFTER, INQUIRE_EVERY};
 
 /// How many sends are asked about in one flush.
 const AT_A_TIME: usize = 1024;
@@ -27,6 +28,8 @@ pub struct Inquiries {
     outstanding: BTreeMap<OutstandingKey, bool>,
     due: BTreeSet<OutstandingKey>,
     sweep_at: Moment,
+    /// No repeat waits beyond this.
+    awaited_until: Moment,
     /// The last send that the sweeps have come to, and how many there have been.
     swept: (Option<OutstandingKey>, u32),
     /// The raw key after which rows are yet to be read.
@@ -72,7 +75,8 @@ impl Inquiries {
     }
 
     /// A caller waits for this send.
-    pub fn hurry(&mut self, send: OutstandingKey) {
+    pub fn hurry(&mut self, now: Moment, send: OutstandingKey) {
+        self.awaited_until = now + FORGET_REPLY_AFTER;
         if self.outstanding.contains_key(&send) {
             self.due.insert(send);
         }
@@ -102,7 +106,7 @@ impl Inquiries {
         let ask = |(to, sends)| Outgoing::Ask {
             to,
             silences,
-            message: StreamMessage::Inquiry(sends, now.0),
+            message: StreamMessage::Inquiry(sends, (now < self.awaited_until).then_some(now.0)),
         };
         outgoing.extend(by_receiver.into_iter().map(ask));
         Ok(())

@@ -58,8 +58,9 @@ pub enum StreamMessage {
     Receipt(Proven<Receipt>, Positions),
     /// An offer has come before the one that it follows, or a confirmation without its announcement.
     Gap,
-    /// Asks for reports on those of these sends that have ended. With the time on the asker's clock.
-    Inquiry(Vec<TrackedSend>, u64),
+    /// Asks for reports on those of these sends that have ended. With the time on the asker's clock,
+    /// if a caller may be waiting to hear of the others.
+    Inquiry(Vec<TrackedSend>, Option<u64>),
     /// Those of an inquiry's sends that have not ended, with that inquiry's time.
     Queued(Vec<SendId>, u64),
     Report(Box<Proven<Report>>),

@@ -43,6 +43,7 @@ use super::brake::Brake;
 use super::load::Load;
 use super::proposal::Proposal;
 use super::queues::Queues;
+use super::until_proven::UntilProven;
 use crate::Map;
 use crate::env::Env;
 use crate::out::Out;
@@ -55,6 +56,8 @@ pub struct Sends {
     pub inbox: Inbox,
     /// What the parts have for other shards, until [`Sends::flush`] addresses it.
     outgoing: Vec<Outgoing>,
+    /// Answers that say which sends are still queued here.
+    queued: UntilProven<Outgoing>,
     /// The keeper that last spoke for each shard, and so gets the answers.
     speakers: Map<ShardId, NodeId>,
     /// The last entry whose batches are announced.
@@ -75,6 +78,7 @@ impl Sends {
             replies: Replies::new(env.config.faults.clone()),
             inbox: Inbox::new(),
             outgoing: Vec::new(),
+            queued: UntilProven::default(),
             speakers: Map::default(),
             announced: 0,
         })
@@ -110,8 +114,9 @@ impl Sends {
             },
             Inquiry(sends, asked) => {
                 let queued = inbox.handle_inquiry(sends, tables, proposal)?;
-                if !queued.is_empty() {
-                    outgoing.push(Outgoing::Answer { to: from, message: Queued(queued, asked) });
+                if let Some(asked) = asked.filter(|_| !queued.is_empty()) {
+                    let answer = Outgoing::Answer { to: from, message: Queued(queued, asked) };
+                    self.queued.hold(proposal.next_entry(), answer);
                 }
             }
             Queued(sends, asked) => {
@@ -147,6 +152,10 @@ impl Sends {
         }
         self.flush(out);
         Ok(())
+    }
+
+    pub fn release_answers(&mut self, proposal: &Proposal) {
+        self.queued.release(proposal.proven(), |answer| self.outgoing.push(answer));
     }
 
     /// Tells every shard that has been in touch that this one is flooded.
@@ -209,7 +218,7 @@ impl Sends {
             Ok(match receipt.filter(|it| it.statement.committed.contains(send.position)) {
                 Some(receipt) => Known::Committed(receipt),
                 None if is_pending(tables, send)? => {
-                    self.inquiries.hurry(send);
+                    self.inquiries.hurry(now, send);
                     Known::Pending
                 }
                 None => Known::Settled,

@@ -243,6 +243,11 @@ impl Outbox {
         self.streams.get(&to)?.receipt.as_ref().filter(|it| self.is_current(&it.statement))
     }
 
+    /// How many sends wait behind their streams' windows.
+    pub fn backlog(&self) -> usize {
+        self.streams.values().map(|it| it.next.saturating_sub(it.offered) as usize).sum()
+    }
+
     /// Whether that shard takes batches about as fast as they are made.
     pub fn is_keeping_up(&self, to: ShardId) -> bool {
         self.streams.get(&to).is_none_or(|stream| {

@@ -1,0 +1,12 @@
+# A timer of 8 s fired at once after 9 s of work on a thread
+
+A model that tested the system found it, with no fault.
+
+**Cause.** A turn's clock is read when it is dispatched. Every copy then replays the prelude, which runs the thread again, and a delay counted from that clock.
+
+**Fix.** From protocol 6 on, a delay counts from 2 s before its entry's time, if the handler's clock is older than that. The entry's time is one machine's word, so it can put a timer off by at most 60 s, and never bring one forward.
+A further clock event on the tape was rejected, as stored tapes and every copy's outcome depend on the events. `now()` in such a turn is still the time at which the turn began.
+
+**Cost.** A timer that is aimed at a fixed time fires late by as much as its handler's clock was over 2 s old.
+
+**Test.** `a_delay_does_not_run_out_while_its_handlers_clock_stands_still` in `crates/shard/src/sends/timers.rs`.

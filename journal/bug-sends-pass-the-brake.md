@@ -1,0 +1,15 @@
+# Sends and timers that multiplied passed the brake
+
+Models that tested release 0.3 found it, with no fault. Every replica gained up to 216 MB a second.
+
+**Cause.** The brake saw only the receiver's queue, and only undelayed sends. The backlog gathered behind the streams' windows, or as overdue timers.
+
+**Fix.** Both count as backlog, and timers count as made. Overdue timers cannot be counted without listing them, so the number that have fired since they were last on time stands in. With that alone, one run on a busy host was not braked in 30 s. A change of leader loses the count, so timers that are 5 s late now count as a large backlog at once. Large sends count once for each 2 KiB.
+
+Adding long timers and other sends together was rejected. A periodic timer that sets itself again and makes one send would look like doubling, and once slowed it would never catch up.
+
+**What is left.** A handler that calls itself both at once and after a second or more, once each, multiplies unseen.
+
+**Cost.** A batch of over 32,768 overdue timers that each set two more is slowed, as such a batch of sends was already.
+
+**Tests.** `timers_that_double_are_slowed` and `sends_that_double_are_slowed_though_they_gather_at_their_sender` in `testing/sim/tests/cases/rooms.rs`.

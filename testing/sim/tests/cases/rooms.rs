@@ -1,0 +1,135 @@
+//! Work that waits, multiplies or is large, and the other work of its shard.
+
+use std::time::Duration;
+
+use twinrun_check::{Answer, Operation};
+use twinrun_sim::Cluster;
+
+use crate::known_issues::{fund, funded};
+use crate::{SECOND, count, deposit};
+
+const SLOWED: &str = "sends multiply, and are slowed down (see `twinrun handler pause`)";
+
+/// The shard has room for 64 calls, and the bank is paused.
+fn with_payers(count: usize) -> (Cluster, Vec<String>) {
+    let mut cluster = funded(|plan| plan.tuning.open_invocations = 64);
+    let payers = fund(&mut cluster, count);
+    cluster.set_bank_paused(true);
+    cluster.run_for(SECOND);
+    (cluster, payers)
+}
+
+fn hold(cluster: &mut Cluster, payer: &str) {
+    cluster.invoke(payer, Operation::PayoutNow { destination: "iban".into(), amount: 1 });
+    cluster.run_for(SECOND / 50);
+}
+
+fn queue_deposits(cluster: &mut Cluster, account: &str, count: usize) {
+    (0..count).for_each(|_| drop(cluster.invoke(account, Operation::Deposit { amount: 1 })));
+    cluster.run_for(SECOND);
+}
+
+fn is_ann_served(cluster: &mut Cluster) -> bool {
+    let key = cluster.invoke("ann", Operation::Deposit { amount: 1 });
+    cluster.run_for(SECOND);
+    matches!(cluster.answer(&key), Some(Answer::Committed { .. }))
+}
+
+pub fn does_a_timer_ring(cluster: &mut Cluster) -> bool {
+    cluster.set_timers(1, SECOND / 5);
+    cluster.run_for(SECOND / 10);
+    let before = cluster.executions();
+    cluster.run_for(SECOND / 2);
+    cluster.executions() > before
+}
+
+#[test]
+fn inline_payouts_that_wait_for_the_bank_leave_room_for_other_calls() {
+    let (mut cluster, payers) = with_payers(80);
+    payers.iter().for_each(|payer| hold(&mut cluster, payer));
+    assert!(is_ann_served(&mut cluster), "ann is refused");
+    let refused = cluster.history().calls.iter().filter(|call| call.answer == Answer::NotRun);
+    assert!(refused.count() > 0, "they have no limit of their own");
+}
+
+#[test]
+fn any_number_of_held_accounts_leave_room_for_other_calls() {
+    let (mut cluster, payers) = with_payers(12);
+    for payer in &payers {
+        hold(&mut cluster, payer);
+        queue_deposits(&mut cluster, payer, 40);
+    }
+    assert!(is_ann_served(&mut cluster), "ann is refused");
+    cluster.audit().unwrap();
+}
+
+#[test]
+fn calls_that_wait_for_a_held_account_stop_no_timer() {
+    let (mut cluster, payers) = with_payers(1);
+    hold(&mut cluster, &payers[0]);
+    queue_deposits(&mut cluster, &payers[0], 40);
+    assert!(does_a_timer_ring(&mut cluster));
+}
+
+#[test]
+fn large_calls_that_wait_for_one_entity_leave_room_for_others() {
+    let mut cluster = funded(|plan| plan.tuning.open_bytes = 100_000);
+    cluster.start_on_sack(0, "doze", &20);
+    cluster.run_for(SECOND / 10);
+    for _ in 0..3 {
+        (0..20).for_each(|_| cluster.start_on_sack(0, "pour", &".".repeat(10_000)));
+        cluster.run_for(SECOND);
+    }
+    assert!(cluster.is_served_on_sack(1, "pour", &".".repeat(20_000), SECOND));
+}
+
+#[test]
+fn slow_handlers_on_large_states_hold_up_no_other_large_state() {
+    let mut cluster = funded(|_| {});
+    cluster.fill_sacks(4, 4, 900_000);
+    cluster.run_for(SECOND);
+    (0..3).for_each(|sack| cluster.start_on_sack(sack, "doze", &20));
+    cluster.run_for(SECOND / 10);
+    assert!(cluster.is_served_on_sack(3, "fill", &1, SECOND));
+}
+
+#[test]
+fn sends_with_slow_preludes_hold_up_no_timer_and_all_run_in_the_end() {
+    let mut cluster = funded(|plan| plan.tuning.open_invocations = 64);
+    cluster.start_on_sack(0, "scatter", &20);
+    cluster.run_for(SECOND);
+    assert!(does_a_timer_ring(&mut cluster));
+    cluster.audit().unwrap();
+}
+
+#[test]
+fn timers_that_double_are_slowed() {
+    let mut cluster = funded(|plan| plan.tuning.open_invocations = 256);
+    cluster.spark_timers();
+    cluster.run_for(SECOND);
+    let before = cluster.executions();
+    cluster.run_for(SECOND / 2);
+    let executions = cluster.executions() - before;
+    assert!(executions < 7500, "nothing slows them: {executions} copies ran");
+}
+
+#[test]
+fn sends_that_double_are_slowed_though_they_gather_at_their_sender() {
+    let mut cluster = funded(|plan| plan.tuning.open_invocations = 4096);
+    cluster.start_on_sack(0, "swell", &".".repeat(32 << 10));
+    assert!(cluster.run_until(SECOND / 2, |it| count(it, SLOWED) > 0));
+}
+
+#[test]
+fn a_burst_of_large_new_states_holds_up_no_other_account() {
+    let mut cluster = funded(|_| {});
+    cluster.fill_sacks(200, 200, (1 << 20) - 100);
+    let mut longest = Duration::ZERO;
+    for _ in 0..20 {
+        let began = cluster.tally().elapsed;
+        deposit(&mut cluster, 1);
+        longest = longest.max(cluster.tally().elapsed - began);
+        cluster.run_for(SECOND / 100);
+    }
+    assert!(longest < SECOND / 2, "ann waits for {longest:?}");
+}
