@@ -220,7 +220,7 @@ pub enum Trust {
     Trusted,
     /// Its workers get no work. `note` is the operator's, or `None` if strikes brought this about.
     Quarantined { since: Timestamp, note: Option<String> },
-    /// Released. Until then one strike quarantines it again, and it is nobody's witness.
+    /// Released. Until then one strike quarantines it again, and it is a witness only for want of others.
     Probation { until: Timestamp },
 }
 

@@ -59,9 +59,14 @@ impl Analysis {
     ) -> Self {
         let mut parties: Vec<_> = dispute.copies.iter().map(|(member, _)| *member).collect();
         parties.extend(dispute.recorder.filter(|recorder| !parties.contains(recorder)));
-        let mut witnesses = pool.draw_witnesses(dispute.build, &parties, WITNESSES).to_vec();
+        let mut witnesses = pool.draw_witnesses(dispute.build, &parties, WITNESSES, false).to_vec();
         if witnesses.len() < 2 && !suspects.is_empty() {
             witnesses.extend(parties.extract_if(.., |party| !suspects.contains(&party.node)));
+        }
+        // Without two witnesses nobody could be struck. Their replays must agree with each other.
+        if witnesses.len() < 2 {
+            let taken = [&parties[..], &witnesses[..]].concat();
+            witnesses.extend(pool.draw_witnesses(dispute.build, &taken, 2 - witnesses.len(), true));
         }
         let roles =
             witnesses.into_iter().map(|w| (w, true)).chain(parties.into_iter().map(|p| (p, false)));

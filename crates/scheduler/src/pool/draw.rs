@@ -168,15 +168,23 @@ impl Pool {
             && builds.all(|build| self.prospects(build, allowed, copies).len() < copies)
     }
 
-    /// Up to `count` workers with a clean record, none on the machines of `excluded`.
-    pub fn draw_witnesses(&mut self, build: BuildId, excluded: &[Member], count: usize) -> Crew {
+    /// Up to `count` workers that are not suspect, none on the machines of `excluded`.
+    pub fn draw_witnesses(
+        &mut self,
+        build: BuildId,
+        excluded: &[Member],
+        count: usize,
+        takes_probation: bool,
+    ) -> Crew {
         let (now, wall) = (self.now(), self.clock.wall());
         let fits = |worker: &Worker| {
             let machine = worker.member.machine;
+            let is_on_probation =
+                matches!(self.view.trust(machine), Trust::Probation { until } if wall < *until);
             worker.build == Some(build)
                 && !worker.is_suspect(now)
                 && !self.view.is_quarantined(machine)
-                && !matches!(self.view.trust(machine), Trust::Probation { until } if wall < *until)
+                && (takes_probation || !is_on_probation)
                 && !excluded.iter().any(|member| member.machine == machine)
         };
         let witnesses = self.best(count, Order::Scattered, fits, |_| Reluctance::None);

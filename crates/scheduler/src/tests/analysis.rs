@@ -37,6 +37,20 @@ fn a_corrupt_worker_is_dropped_at_once_and_quarantined() {
 }
 
 #[test]
+fn a_corrupt_worker_is_found_though_the_only_other_machines_are_on_probation() {
+    let mut rig = Rig::new(2, 4);
+    for host in [0, 1] {
+        let machine = rig.hosts[host].node.machine.clone();
+        rig.change(Change::Quarantine { machine: machine.clone(), note: String::new() });
+        rig.change(Change::Release { machine });
+    }
+    rig.inject(2, FlipWrite, None);
+    rig.load(&["add"; 5], ms(100));
+    rig.run_for(ms(1200));
+    assert_eq!(rig.quarantined(), [2], "{:?}", rig.reports());
+}
+
+#[test]
 fn a_corrupt_worker_is_found_though_the_handler_takes_seconds() {
     let mut rig = Rig::new(3, 6);
     rig.hosts.iter_mut().for_each(|host| host.replay_time = ms(6000));
