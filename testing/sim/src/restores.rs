@@ -9,7 +9,7 @@ use tracing::info;
 use twinrun_backup::{Cut, Survey};
 use twinrun_check::History;
 use twinrun_client::calls::{Destination, Patience};
-use twinrun_client::{Answer, Question};
+use twinrun_client::{Answer, Error, Question};
 use twinrun_keeper::image::{Head, restored_log};
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, BackupAsk, CutId, LaneAsk, ShardAsk};
 use twinrun_proto::disk::Row;
@@ -18,7 +18,8 @@ use twinrun_proto::view::{REPLICAS, Role, View};
 use twinrun_proto::{HistoryId, ShardId, codec};
 
 use crate::cluster::node;
-use crate::hosts::Client;
+use crate::hosts::{Client, Purpose};
+use crate::orders::Step;
 use crate::plan::pick;
 use crate::workload::Kind;
 use crate::world::EPOCH;
@@ -48,11 +49,14 @@ impl Cluster {
     /// The same with a view that may be old. Like release 0.3, it does not check that for handovers.
     pub fn back_up_by_view_and_restore(&mut self, view: Arc<View>) -> bool {
         self.workers().into_iter().for_each(|worker| self.kill(worker));
-        self.hold_clients(true);
+        let given_up = self.hold_clients(true);
         let backup = self.back_up(view);
         if let Some(backup) = &backup {
             self.restore(backup);
             self.note_restore();
+        } else {
+            // The operator repeats the commands that were cut off, as it does after a restore.
+            given_up.into_iter().for_each(|(step, result)| self.continue_order(step, &result));
         }
         self.hold_clients(false);
         self.workers().into_iter().for_each(|worker| self.restart(worker));
@@ -119,13 +123,19 @@ impl Cluster {
         self.record.has_lost_commits = true;
     }
 
-    fn hold_clients(&mut self, is_held: bool) {
+    /// Returns the steps of an operator's commands that this has ended.
+    fn hold_clients(&mut self, is_held: bool) -> Vec<(Step, Result<Answer, Error>)> {
+        let mut steps = Vec::new();
         for client in &mut self.clients {
             client.hold(is_held);
             while let Some(finished) = client.poll_finished() {
-                self.record.note(self.world.now, finished);
+                match finished.purpose {
+                    Purpose::Order(step) => steps.push((*step, finished.result)),
+                    _ => self.record.note(self.world.now, finished),
+                }
             }
         }
+        steps
     }
 
     fn back_up(&mut self, view: Arc<View>) -> Option<Backup> {
