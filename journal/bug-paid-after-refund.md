@@ -20,6 +20,9 @@ after the resume. The row now keeps the settlement that its outcome handler is b
 rejected, as it may be running or may have made inline effects. A row that release 0.3 settled has no such mark.
 Test: `a_settlement_cannot_be_reversed_while_its_outcome_handler_has_yet_to_run`.
 
+Another model showed the first case after a restore, for an effect that was unclaimed at the cut, and after an upgrade from 0.1. The same rule covers both. It also found that a restore listed
+again every unheard effect that had been closed. A restore now lists only those whose sender it is the first to lose. Test: `a_restore_does_not_list_an_effect_again_that_was_closed`.
+
 ## What was rejected
 
 - Listing a refund only within an hour of the attempt's end. A service that answers 202 can take days.

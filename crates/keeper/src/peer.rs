@@ -6,8 +6,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use twinrun_proto::admin::CutId;
 use twinrun_proto::client::Leadership;
+use twinrun_proto::incident::Withholding;
 use twinrun_proto::view::{Change, View};
-use twinrun_proto::{NodeId, Sealed, ShardId};
+use twinrun_proto::{NodeId, Seal, Sealed, ShardId};
 
 use crate::directory::Census;
 use crate::leader::{EffectMessage, Envelope};
@@ -70,4 +71,6 @@ pub enum Peer {
     },
     /// As `Effects`, from a keeper that got it and does not lead the shard.
     PassedEffects(ShardId, EffectMessage),
+    /// For every scheduler: requests that have cost workers under these builds.
+    Withheld(Sealed<(Seal, Vec<Withholding>)>),
 }

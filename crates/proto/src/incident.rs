@@ -54,3 +54,13 @@ impl Incident {
         })
     }
 }
+
+/// A request whose workers keep being lost without a word, as one scheduler tells another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Withholding {
+    pub request: Seal,
+    /// How many times it has been withheld.
+    pub times: u32,
+    /// For how much longer it is not to be run.
+    pub left: std::time::Duration,
+}

@@ -9,19 +9,24 @@
 //! whose probes keep being lost without a word is only withheld for a while, as a run of killed
 //! machines looks just the same.
 //!
+//! Nothing of that is logged. Schedulers tell each other what they withhold, and go on doing so, so
+//! that the next leader does not lose as many workers again, even on a keeper that has just started.
+//!
 //! The steps of one run share their first probe, as a hot entity could not afford one for each in
 //! turn. If it is lost, it counts as the first lost probe of them all, and they go on singly.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use twinrun_proto::incident::Incident;
+use twinrun_proto::incident::{Incident, Withholding};
 use twinrun_proto::limits::BUSY_TIME;
 use twinrun_proto::{Incarnation, MachineId, Moment, NodeId, Seal, Timestamp};
 
 use super::attempt::{Assignment, Setback};
 use super::pool::Pool;
-use crate::timing::{COOL_OFF, COOL_OFF_SPREAD, DOWN_AFTER, INCIDENT_KEPT, PROBE_PING, WITHHELD};
+use crate::timing::{
+    COOL_OFF, COOL_OFF_SPREAD, DOWN_AFTER, INCIDENT_KEPT, PROBE_PING, TELL_WITHHELD, WITHHELD,
+};
 
 /// The worker was lost between taking the request and answering the ping behind it.
 const LOST_AT_ONCE: u8 = 2;
@@ -48,6 +53,8 @@ pub struct Hazards {
     pardons: BTreeMap<Seal, Pardon>,
     /// The latest requests whose probe survived, and ended too late for other copies to follow it.
     cleared: VecDeque<Seal>,
+    /// When other schedulers are next told what is withheld.
+    tell_at: Moment,
 }
 
 #[derive(Default)]
@@ -55,6 +62,8 @@ struct Record {
     score: u8,
     /// How many times its score has had it withheld.
     times_withheld: u32,
+    /// Whether the latest of those times was another scheduler's.
+    is_hearsay: bool,
     not_before: Moment,
     /// At most one from each machine, with when it was last heard.
     incidents: Vec<(Incident, Moment)>,
@@ -110,6 +119,33 @@ impl Hazards {
         let why =
             "the workers that last ran this request were lost, so it is held back for a while";
         (record.times_withheld > 0 && now < record.not_before).then_some(Setback::Withheld(why))
+    }
+
+    /// What other schedulers are to be told now.
+    pub fn tell(&mut self, now: Moment, repeats_hearsay: bool) -> Vec<Withholding> {
+        if now < self.tell_at {
+            return Vec::new();
+        }
+        self.tell_at = now + TELL_WITHHELD;
+        let is_told = |it: &Record| {
+            it.times_withheld > 0 && now < it.not_before && (repeats_hearsay || !it.is_hearsay)
+        };
+        let describe = |(request, it): (&Seal, &Record)| Withholding {
+            request: *request,
+            times: it.times_withheld,
+            left: it.not_before - now,
+        };
+        self.records.iter().filter(|(_, record)| is_told(record)).map(describe).collect()
+    }
+
+    /// Only a further withholding is news, so one that is passed round does not grow longer.
+    pub fn hear(&mut self, now: Moment, Withholding { request, times, left }: Withholding) {
+        let known = self.records.get(&request).map_or(0, |record| record.times_withheld);
+        if times > known && !self.pardons.contains_key(&request) {
+            let record = self.record(request);
+            (record.score, record.times_withheld) = (SCORE_LIMIT, times);
+            (record.not_before, record.is_hearsay) = (now + left, true);
+        }
     }
 
     /// The machines that have named this request, and from which a second word would add nothing.
@@ -246,10 +282,11 @@ impl Hazards {
             let mut pause = COOL_OFF + Duration::from_millis(spread);
             if record.score >= limit {
                 pause = WITHHELD.pause(2 * record.times_withheld);
-                record.times_withheld += 1;
+                (record.times_withheld, record.is_hearsay) = (record.times_withheld + 1, false);
             }
             record.not_before = pool.now() + pause;
         }
+        self.tell_at = pool.now();
         Setback::Casualty
     }
 

@@ -53,6 +53,7 @@ use timing::{PER_PRELUDE, PER_STEP};
 use twinrun_proto::admin::{AdminAnswer, Health, LaneAsk};
 use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::fault::Faults;
+use twinrun_proto::incident::Withholding;
 use twinrun_proto::order::Policies;
 use twinrun_proto::outcome::AttemptId;
 use twinrun_proto::time::WitnessedTime;
@@ -377,6 +378,19 @@ impl Scheduler {
     /// At the time `ordered`, an operator asked for this request to run again.
     pub fn pardon(&mut self, request: Seal, ordered: Timestamp) {
         self.cx.hazards.pardon(&self.cx.pool, request, ordered);
+    }
+
+    /// What every other scheduler is to hear now, if anything, with the builds that it holds for.
+    pub fn tell_withheld(&mut self, repeats_hearsay: bool) -> Option<(Seal, Vec<Withholding>)> {
+        let Context { pool, hazards, .. } = &mut self.cx;
+        let told = hazards.tell(pool.now(), repeats_hearsay);
+        (!told.is_empty()).then(|| (Seal::of(&pool.view().builds), told))
+    }
+
+    pub fn hear_withheld(&mut self, now: Now, (builds, told): (Seal, Vec<Withholding>)) {
+        if builds == Seal::of(&self.cx.pool.view().builds) {
+            told.into_iter().for_each(|it| self.cx.hazards.hear(now.moment, it));
+        }
     }
 
     /// Call this before asking about senders, whose silence is measured on this clock.

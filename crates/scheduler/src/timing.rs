@@ -115,6 +115,8 @@ pub const COOL_OFF_SPREAD: Duration = secs(1);
 /// How long a request is withheld after each further lost probe. A sound one that was unlucky is
 /// soon let through, and a deadly send that is offered again and again seldom costs a worker.
 pub const WITHHELD: Backoff = Backoff::new(secs(5), secs(600));
+/// How often other schedulers are told what is withheld. A keeper that restarts takes longer to lead.
+pub const TELL_WITHHELD: Duration = ms(250);
 /// An incident is forgotten once no worker has repeated it for this long, as its cause may be gone.
 pub const INCIDENT_KEPT: Duration = secs(600);
 

@@ -24,7 +24,7 @@ use twinrun_proto::divergence::Divergence;
 use twinrun_proto::version::Version;
 use twinrun_proto::view::View;
 use twinrun_proto::worker::FromWorker;
-use twinrun_proto::{Moment, NodeId, Now, ShardId};
+use twinrun_proto::{Moment, NodeId, Now, Sealed, ShardId};
 
 use self::census::Balancing;
 use self::changes::Changes;
@@ -149,6 +149,7 @@ impl Lane {
         self.poll_views();
         self.poll_changes();
         self.poll_holdings();
+        self.tell_withheld();
         for keeper in self.out.detours.poll(now.moment) {
             self.out.send(keeper, Peer::Ping);
         }
@@ -288,6 +289,10 @@ impl Lane {
             Peer::Dialled { has_connected } => {
                 self.local.dials.note(self.env.now.moment, has_connected);
             }
+            Peer::Withheld(sealed) => sealed
+                .open()
+                .into_iter()
+                .for_each(|it| self.scheduler.hear_withheld(self.env.now, it)),
             Peer::Census(census) => self.record_census(from, census),
             Peer::ViewSummary(sealed) => {
                 sealed.open().into_iter().for_each(|theirs| self.compare_views(from, theirs))
@@ -336,6 +341,15 @@ impl Lane {
             leader.handle_effect_message(&self.env, from, message, &mut self.out);
         } else if !is_passed_on && self.env.view.protocol >= Version::THIRD {
             self.out.send_to_leader(shard, 0, Peer::PassedEffects(shard, message));
+        }
+    }
+
+    /// One lane of each keeper also repeats what it has heard, which so outlasts a rolling restart.
+    fn tell_withheld(&mut self) {
+        if let Some(told) = self.scheduler.tell_withheld(self.out.speaks_for(ShardId::DIRECTORY))
+            && self.env.view.protocol >= Version::THIRD
+        {
+            self.out.broadcast(&Peer::Withheld(Sealed::new(told)));
         }
     }
 

@@ -52,18 +52,18 @@ fn a_deadly_send_that_is_offered_again_costs_no_more() {
     }
 }
 
-/// A known issue: the README lists it.
 #[test]
-#[should_panic(expected = "it has killed again")]
-fn a_deadly_request_stays_withheld_under_the_next_leader() {
+fn a_deadly_request_stays_withheld_under_the_next_leaders() {
     let mut rig = Rig::new(3, 15);
-    for _ in 0..2 {
+    for _ in 0..3 {
         let now = rig.now();
         rig.leader.invoke(&mut rig.scheduler, now, step(ABORTS, "add", "1", 0));
         rig.settle();
         assert_eq!(lost(&rig), 6, "it has killed again");
-        // The next leader has a scheduler of its own, and the log tells it nothing of lost probes.
+        // The next leader has a scheduler of its own, which knows only what it is told.
+        let told = rig.scheduler.tell_withheld(true).unwrap();
         rig.scheduler.cx.hazards = Default::default();
+        rig.scheduler.hear_withheld(rig.now(), told);
     }
 }
 

@@ -30,13 +30,14 @@ impl Effects<'_, '_> {
             if this.replays_earlier_release() {
                 row.claims.clear();
             }
+            // A claim that was lost already has been listed, and an operator may have closed that.
+            if row.claims.iter().any(|it| it.progress != Progress::SenderLost) {
+                this.list_as_unheard(row);
+            }
             // The service may still hold these requests, so a refund must be listed. The claims
             // count as expired, since waiting would not stop that cluster from granting new ones.
             for claim in &mut row.claims {
                 (claim.progress, claim.granted) = (Progress::SenderLost, Timestamp::default());
-            }
-            if !row.claims.is_empty() {
-                this.list_as_unheard(row);
             }
             if matches!(row.state(), EffectState::Pending) {
                 row.detail = "it was open in the backup that this cluster was restored from".into();

@@ -124,8 +124,11 @@ impl Columns {
     }
 
     fn row(&self, record: &StringRecord) -> anyhow::Result<Row> {
-        let overflows = record.iter().skip(self.width).any(|cell| !cell.is_empty());
-        ensure!(!overflows, "it has more cells than the header: put the note in double quotes");
+        // Even an empty one may have been pushed out by a stray separator, which shifts `performed`.
+        ensure!(
+            record.len() <= self.width,
+            "it has more cells than the header: put a cell that holds the separator in double quotes"
+        );
         let cell = |at| record.get(at).unwrap_or_default();
         Row::new(cell(self.key), cell(self.performed), self.note.map_or("", cell))
     }
@@ -198,6 +201,7 @@ mod tests {
             (format!("{A},maybe,"), "line 2: `performed` is \"maybe\""),
             (format!("{A},true,\n{A},false,"), "is on line 2 too"),
             (format!("{A},true,paid, late"), "line 2: it has more cells"),
+            (format!("{A},0,true,"), "line 2: it has more cells"),
             (format!("{A},true,\"paid\n{B},false,"), "line 2: a cell runs on"),
             ("1.00E+35,true,".into(), "line 2: `key` is \"1.00E+35\""),
         ] {

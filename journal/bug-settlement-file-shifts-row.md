@@ -1,0 +1,9 @@
+# A stray comma in a settlement file refunded a paid payout
+
+A model that tested the command line found it. Under the header `key,amount,performed,note`, the row `KEY,100,0,true,` was read as not performed.
+
+Surplus cells were refused only if they held something, and the one that a stray comma pushes out is the note, which is often empty. Any row that is longer than the header is now refused.
+
+A file whose rows are padded beyond its header must be mended. A row that both has a stray comma and leaves its last cell out still cannot be told from a sound one.
+
+Test: `a_doubtful_row_is_named_and_never_guessed` in `crates/twinrun/src/remote/settlements.rs`.
