@@ -13,3 +13,5 @@ Adding long timers and other sends together was rejected. A periodic timer that 
 **Cost.** A batch of over 32,768 overdue timers that each set two more is slowed, as such a batch of sends was already.
 
 **Tests.** `timers_that_double_are_slowed` and `sends_that_double_are_slowed_though_they_gather_at_their_sender` in `testing/sim/tests/cases/rooms.rs`.
+
+**After the fix,** braked sends of 2 KB on 9 shards still ran 10,000 a second on one host, and three keepers gained 90 MB a second together. One at a time is a slow pace only where a round trip is slow.
