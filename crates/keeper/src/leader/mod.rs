@@ -149,6 +149,11 @@ impl Leader {
         self.queues.open.calls() + self.sends.replies.counted()
     }
 
+    /// What operators are shown. It includes calls that have waited long, or a hang would look idle.
+    pub fn unanswered(&self) -> usize {
+        self.open() + self.queues.open.waiting()
+    }
+
     pub fn load(&self) -> u32 {
         self.load.per_second()
     }

@@ -103,7 +103,7 @@ impl Replica {
             term: self.replicator.term(),
             leader: self.replicator.leader().filter(|_| !self.is_leaderless(now)),
             agreed: self.state.head().index(),
-            open: self.leader.as_ref().map_or(0, |leader| leader.open() as u64),
+            open: self.leader.as_ref().map_or(0, |leader| leader.unanswered() as u64),
         }
     }
 

@@ -26,6 +26,8 @@ pub struct Open {
     /// How many open ones take up the room of clients' calls, and the size of their large bodies.
     calls: usize,
     large_bytes: usize,
+    /// How many open calls have left that room, as they have waited long.
+    waiting: usize,
     /// Logged divergences of invocations that are not open.
     pub(super) strikes: Map<InvocationId, Vec<Crew>>,
 }
@@ -38,6 +40,10 @@ impl Open {
     /// How many are clients' calls that have not waited long.
     pub fn calls(&self) -> usize {
         self.calls
+    }
+
+    pub fn waiting(&self) -> usize {
+        self.waiting
     }
 
     pub fn large_bytes(&self) -> usize {
@@ -81,6 +87,7 @@ impl Open {
         {
             invocation.rare().past.diverged = crews;
         }
+        self.waiting += usize::from(invocation.is_waiting);
         if invocation.takes_room() {
             self.calls += 1;
             self.large_bytes += large_bytes(&invocation.request);
@@ -99,7 +106,9 @@ impl Open {
     pub(super) fn remove(&mut self, id: InvocationId) -> Option<(Slot, Invocation)> {
         let ((_, slot), _) = self.by_id.find_entry(hash(id), |(it, _)| *it == id).ok()?.remove();
         self.free_room_of(slot);
-        Some((slot, self.slab.remove(slot)?))
+        let invocation = self.slab.remove(slot)?;
+        self.waiting -= usize::from(invocation.is_waiting);
+        Some((slot, invocation))
     }
 
     /// Returns false unless it is an open call that was not marked before.
@@ -107,6 +116,7 @@ impl Open {
         let had_room = self.free_room_of(slot);
         if had_room {
             self.slab[slot].is_waiting = true;
+            self.waiting += 1;
         }
         had_room
     }
