@@ -27,6 +27,18 @@ A model with a set is dumped three times.
 Such a set does not change when the model's own sets are reversed, so it was left in the order of its hashes, and a repeat from another process got `KeyReused`. Python now dumps the value once more, through a copy of its schema whose
 serializers have each set in their result reversed, and sorts the arrays that turn round. `sys.setprofile` could see the results too, but it would displace a profiler.
 
-It cannot see a set that the serializer itself turns into a list, or the serializers of a model in a field of type `Any`. The first is a list in an order of the program's own making. Both are refused as `KeyReused`, and neither runs twice.
-
 **Test.** `test_a_set_that_a_serializer_builds_is_sorted`.
+
+## A set that a serializer lists, and models under `Any`
+
+A serializer that returned `list(tags)` kept the order of the hashes. Python now dumps a copy of the value whose sets iterate in a fixed order. Sorting the arrays afterwards was rejected: two lists that are made from one set
+would be sorted separately, and no longer match. The copied schema also reaches the serializers of models in a field of type `Any`. A model with such a field is dumped once more.
+
+**Tests.** `test_a_serializer_that_lists_a_set_finds_it_in_a_fixed_order` and `test_a_set_that_a_serializer_builds_under_any_is_sorted`.
+
+## Open: `list(set(names))`
+
+No fix is possible in the client. The set exists only inside the serializer, and the client gets a list. Within one process it is the same list each time, so it cannot be told from one whose order means something, and
+sorting those changed payments, as above. The two requests do differ, so `KeyReused` is true, and nothing runs twice.
+
+`test_a_set_that_a_serializer_both_builds_and_lists_is_the_same_in_every_process` shows it, and is expected to fail.

@@ -5,6 +5,7 @@ import os
 import string
 import subprocess
 import sys
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -13,6 +14,7 @@ import pydantic
 import pytest
 from cluster import TOKEN, URLS
 from proxy import direct
+from typing_extensions import TypedDict
 
 from twinrun import Client, Handler, UnexpectedResult
 from twinrun._operations import invoke
@@ -179,3 +181,140 @@ def test_a_value_that_pydantic_would_replace_is_not_sent() -> None:
             invoke("account/a", handler, Payout(notes={"rate": float("inf")}), "k")
     sent = invoke("account/a", "pay", RevealedPayout(destination=secret), "k").body
     assert json.loads(sent)["destination"] == "DE89"
+
+
+def sent_by_both(kind: Any, body: object) -> Iterator[Any]:
+    """What is sent for a handler's name, and for a `Handler` with this input."""
+    handlers: list[str | Handler[Any, Any]] = ["pay", Handler("pay", kind, int)]
+    for handler in handlers:
+        try:
+            yield json.loads(invoke("till/a", handler, body, "k").body)
+        except (TypeError, ValueError) as error:
+            yield error
+
+
+def assert_refused(kind: Any, body: object, cause: str) -> None:
+    for sent in sent_by_both(kind, body):
+        assert isinstance(sent, Exception)
+        assert cause in str(sent)
+
+
+class Price(pydantic.BaseModel, frozen=True):
+    amount: int = pydantic.Field(serialization_alias="Amount")
+
+
+class ForeignPrice(Price, frozen=True):
+    currency: str
+
+
+class CachedPrice(Price, frozen=True):
+    shown: str = pydantic.Field("", exclude=True)
+
+
+@dataclass
+class ForeignChange(Change):
+    currency: str
+
+
+class Basket(pydantic.BaseModel):
+    prices: dict[str, list[Price]] = {}
+    distinct: set[Price] = set()
+    change: Change | None = None
+    either: Price | ForeignPrice | None = None
+    anything: Any = None
+
+
+def test_a_field_that_a_subclass_adds_is_not_dropped() -> None:
+    yen = ForeignPrice(amount=5, currency="JPY")
+    assert_refused(Basket, Basket(prices={"a": [Price(amount=1), yen]}), "currency")
+    assert_refused(Basket, Basket(distinct={Price(amount=1), yen}), "currency")
+    assert_refused(Basket, Basket(change=ForeignChange(5, "JPY")), "currency")
+    with pytest.raises(TypeError, match="currency"):
+        invoke("till/a", Handler("pay", Price, int), yen, "k")
+    whole = Basket(prices={"a": [CachedPrice(amount=1, shown="1")]}, either=yen, anything=yen)
+    for sent in sent_by_both(Basket, whole):
+        assert sent["either"] == sent["anything"] == {"Amount": 5, "currency": "JPY"}
+
+
+class Fee(TypedDict):
+    amount: int
+
+
+class Open(pydantic.BaseModel, extra="allow", defer_build=True):
+    price: Price
+
+
+def test_a_key_that_the_input_s_type_lacks_is_not_dropped() -> None:
+    yen = {"amount": 5, "currency": "JPY"}
+    cases: list[tuple[Any, object]] = [(Fee, yen), (list[Price], [yen]), (Open, {"price": yen})]
+    for kind, body in cases:
+        with pytest.raises(ValueError, match="currency"):
+            invoke("till/a", Handler("pay", kind, int), body, "k")
+    sent = invoke("till/a", Handler("pay", Open, int), {"price": {"amount": 5}, "note": 1}, "k")
+    assert json.loads(sent.body) == {"price": {"Amount": 5}, "note": 1}
+
+
+class Payees(pydantic.BaseModel):
+    secrets: Iterable[pydantic.SecretStr] | None = None
+    amounts: Iterable[int] | None = None
+
+
+class LazyPayees(pydantic.BaseModel):
+    names: list[str]
+
+    @pydantic.field_serializer("names")
+    def hidden(self, names: list[str]) -> Iterable[pydantic.SecretStr]:
+        return map(pydantic.SecretStr, names)
+
+
+def test_an_iterable_is_sent_neither_masked_nor_used_up() -> None:
+    assert_refused(Payees, Payees(secrets=[pydantic.SecretStr("DE89")]), "only once")
+    assert_refused(Payees, Payees(amounts=[1, 2]), "only once")
+    assert_refused(LazyPayees, LazyPayees(names=["DE89"]), "mask")
+
+
+class Tagged(pydantic.BaseModel):
+    tags: set[str]
+
+    @pydantic.field_serializer("tags")
+    def side_by_side(self, tags: set[str]) -> dict[str, list[object]]:
+        return {"names": list(tags), "codes": [ord(it) for it in tags]}
+
+
+def test_a_serializer_that_lists_a_set_finds_it_in_a_fixed_order() -> None:
+    letters = list(string.ascii_lowercase)
+    for sent in sent_by_both(Tagged, Tagged(tags=set(letters))):
+        assert sent == {"tags": {"names": letters, "codes": list(map(ord, letters))}}
+
+
+def test_a_set_that_a_serializer_builds_under_any_is_sorted() -> None:
+    letters = list(string.ascii_lowercase)
+    labels = Labels(tags=set(string.ascii_uppercase), names=letters[::-1])
+    for sent in sent_by_both(Basket, Basket(anything={"labels": [labels]})):
+        assert sent["anything"]["labels"] == [
+            {"tags": letters, "names": {"all": letters[::-1], "distinct": letters}}
+        ]
+
+
+DISTINCT_PROGRAM = """
+import string, pydantic
+from twinrun._operations import invoke
+
+class Names(pydantic.BaseModel):
+    names: list[str]
+
+    @pydantic.field_serializer("names")
+    def distinct(self, names):
+        return list(set(names))
+
+print(invoke("till/a", "pay", Names(names=list(string.ascii_lowercase)), "k").body)
+"""
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the client never sees that set")
+def test_a_set_that_a_serializer_both_builds_and_lists_is_the_same_in_every_process() -> None:
+    command = [sys.executable, "-c", DISTINCT_PROGRAM]
+    first, second = (
+        subprocess.check_output(command, env=os.environ | {"PYTHONHASHSEED": seed}) for seed in "12"
+    )
+    assert first == second

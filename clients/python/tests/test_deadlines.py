@@ -13,6 +13,8 @@ from cluster import KEEPERS, TOKEN, URLS
 from proxy import Fault, Proxies, direct
 
 from twinrun import AsyncClient, Client, State, Unavailable
+from twinrun._attempt import GRACE_S
+from twinrun._call import WAIT_S
 
 # How late a busy host may make a call.
 SLACK_S = 2
@@ -85,7 +87,14 @@ def test_connections_that_stay_silent_are_replaced(proxies: Proxies, account: st
         assert client.get(account) is None
 
 
-def test_cancelled_calls_leave_the_client_whole(account: str) -> None:
+@pytest.mark.parametrize("may_losers_finish", [False, True])
+def test_cancelled_calls_leave_the_client_whole(
+    account: str, may_losers_finish: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    # An attempt that has lost may finish until its answer is overdue. Nothing else may linger.
+    allowance = WAIT_S + GRACE_S if may_losers_finish else 0
+    monkeypatch.setattr("twinrun._attempt.GRACE_S", allowance - WAIT_S)
+
     async def cancel_many() -> None:
         async with AsyncClient(URLS[0], TOKEN) as client:
             for turns in range(12):
@@ -96,9 +105,9 @@ def test_cancelled_calls_leave_the_client_whole(account: str) -> None:
                     call.cancel()
                 await asyncio.wait(calls)
             assert await asyncio.gather(*(client.get(account) for _ in range(600))) == [None] * 600
-            # An attempt that has lost may finish its request, and must then end by itself.
             if losers := asyncio.all_tasks() - {asyncio.current_task()}:
-                await asyncio.wait(losers, timeout=30)
+                await asyncio.wait(losers, timeout=allowance)
+            await asyncio.sleep(0.1)
             assert len(asyncio.all_tasks()) == 1
 
     asyncio.run(cancel_many())

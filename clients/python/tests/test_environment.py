@@ -136,13 +136,22 @@ def test_a_certificate_that_is_not_trusted_is_named(https_urls: list[str], accou
 
 
 def test_a_url_that_leads_to_no_keeper_is_named(proxies: Proxies, account: str) -> None:
-    stranger = proxies.faulty(*[lambda _: httpx.Response(404, text="<h1>Not Found</h1>")] * 9)[0]
-    for url in (stranger, f"{URLS[0]}/v1", URLS[0].replace("http:", "https:")):
+    def stranger() -> str:
+        """It leads to a keeper from its second request on, so a resend would succeed."""
+        return proxies.faulty(lambda _: httpx.Response(404, text="<h1>Not Found</h1>"))[0]
+
+    wrong = (f"{URLS[0]}/v1", URLS[0].replace("http:", "https:"))
+    for url in (stranger(), *wrong):
         with Client(url, TOKEN) as client, pytest.raises(Misconfigured, match=url):
-            client.get(account)
-    # A proxy's error page looks the same, and may follow a write that ran.
-    with Client(stranger, TOKEN) as client, pytest.raises(Unavailable, match="not from Twinrun"):
-        client.invoke(account, "deposit", {"amount": 1}, key="k")
+            client.get(account, timeout=5)
+    for url in wrong:
+        with Client(url, TOKEN) as client, pytest.raises(Misconfigured, match=url):
+            client.invoke(account, "deposit", {"amount": 1}, key="k", timeout=5)
+    # A proxy's error page looks the same as a stranger's, and may follow a write that ran.
+    for url in (stranger(), f"{stranger()}/twinrun"):
+        named = f"outcome is unknown: {url}: .* not from Twinrun"
+        with Client(url, TOKEN) as client, pytest.raises(Unavailable, match=named):
+            client.invoke(account, "deposit", {"amount": 1}, key="k", timeout=5)
 
 
 def test_an_unknown_host_is_named(monkeypatch: pytest.MonkeyPatch, account: str) -> None:

@@ -36,7 +36,7 @@ export class Attempt implements Dispatcher.DispatchHandler, Waiter {
   #sent: Record<string, string> = {};
   #isWritten = false;
   #isReleased = false;
-  #isWrite = false;
+  #operation?: Operation;
   /** When a withdrawn attempt stops reading an answer that trickles. */
   #givenUpAt = Infinity;
   #status = 0;
@@ -58,7 +58,7 @@ export class Attempt implements Dispatcher.DispatchHandler, Waiter {
   send(operation: Operation, authorization: string, waitMs: number): void {
     const { method, target, key, keyPadding, body, isImmediate } = operation;
     const headers = (this.#sent = requestHeaders(operation));
-    this.#isWrite = operation.isWrite ?? false;
+    this.#operation = operation;
     headers.authorization = authorization;
     headers['content-type'] = 'application/json';
     // A compressed answer would no longer match its digests.
@@ -113,14 +113,20 @@ export class Attempt implements Dispatcher.DispatchHandler, Waiter {
     this.#isReleased = true;
   }
 
+  /** Any answer but a keeper's own may be a proxy's error page, after a write that ran. */
+  #mayFollowWrite(body: Buffer): boolean {
+    if (!this.#operation?.isWrite) return false;
+    const asGot = requestHeaders({ ...this.#operation, target: this.keeper.prefix + this.#operation.target }, this.#sent['twinrun-nonce']);
+    return !isAnswerTo(asGot, this.#status, this.#headers, body);
+  }
+
   #judge(body: Buffer): Ending {
     const status = this.#status;
     if (!isAnswerTo(this.#sent, status, this.#headers, body)) {
       // A keeper binds its 404 to the path that it got, which is another one if the URL has a path.
       const isStranger = !this.#headers['twinrun-answer-digest'] || this.keeper.prefix !== '';
-      // A stranger's answer may be a proxy's error page, for a keeper that died while it ran the request.
       return isStranger && STRANGERS_STATUSES.includes(status)
-        ? { why: `its answer (${status}) is not from Twinrun's API`, mayHaveRun: this.#isWrite, isWrongUrl: !this.keeper.hasAnswered }
+        ? { why: `its answer (${status}) is not from Twinrun's API`, mayHaveRun: this.#mayFollowWrite(body), isWrongUrl: !this.keeper.hasAnswered }
         : { why: `its answer (${status}) failed the digest check`, mayHaveRun: true };
     }
     this.keeper.hasAnswered = true;

@@ -8,8 +8,8 @@ import type { Operation } from './operations.js';
 const digest = (content: string | Buffer) => `sha-256=:${hash('sha256', content, 'base64')}:`;
 
 /** Without the nonce, the answer to an earlier read would pass for that to a later one. */
-export function requestHeaders({ method, target, key = '', body = '' }: Operation): Record<string, string> {
-  const [content, nonce] = [digest(body), randomUUID()];
+export function requestHeaders({ method, target, key = '', body = '' }: Operation, nonce: string = randomUUID()): Record<string, string> {
+  const content = digest(body);
   const request = digest(`${method}\n${decodeURIComponent(target)}\n${key}\n${content}\n${nonce}`);
   const headers: Record<string, string> = { 'content-digest': content, 'twinrun-nonce': nonce, 'twinrun-request-digest': request };
   const [path = ''] = target.split('?', 1);

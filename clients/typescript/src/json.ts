@@ -22,6 +22,8 @@ function plain(part: unknown): unknown {
     throw new RangeError(`the number ${part} may not be exact; give an integer over 2^53 as a bigint`);
   }
   if (typeof part !== 'object' || part === null) return part;
+  // Its `toJSON` gives null, which a handler would take for no date at all.
+  if (isInvalidDate(part)) throw new RangeError('an invalid date has no JSON form');
   // `lossless-json` would call it after this check, where `JSON.stringify` calls it before.
   if ('toJSON' in part && typeof part.toJSON === 'function') return plain((part.toJSON as () => unknown).call(part));
   if (Array.isArray(part)) return part;
@@ -31,6 +33,11 @@ function plain(part: unknown): unknown {
   const kind = Object.prototype.toString.call(part).slice('[object '.length, -1);
   if (kind !== 'Object') throw new TypeError(`a value of the type ${kind} has no JSON form`);
   return part;
+}
+
+/** The dates of libraries such as Luxon and Day.js are not `Date`s, and their value is NaN too. */
+function isInvalidDate(part: object): boolean {
+  return 'toJSON' in part && typeof part.valueOf === 'function' && Number.isNaN(part.valueOf());
 }
 
 function fields(map: Map<unknown, unknown>): object {

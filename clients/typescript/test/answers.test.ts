@@ -39,6 +39,14 @@ test('what toJSON gives is checked and converted like any other value', async ()
   assert.deepEqual((await client.invoke(newAccount(), 'deposit', body, { key })).result, { balance: 3 });
 });
 
+test('an invalid Date is not sent as null', async (t) => {
+  const echo: Fault = async (request) => answerWith(`{"result": ${await request.text()}}`)(request);
+  const echoing = new Client(await faulty(t, Array<Fault>(99).fill(echo)), token);
+  const sent = async (due: unknown) => (await echoing.invoke(newAccount(), 'deposit', { due }, { key })).result;
+  await assert.rejects(sent(new Date('31/12/2030')), RangeError);
+  assert.deepEqual(await sent([new Date(0), { toJSON: () => null }]), { due: ['1970-01-01T00:00:00.000Z', null] });
+});
+
 test('a field that is named __proto__ is sent and read like any other', async (t) => {
   const echo: Fault = async (request) => answerWith(`{"result": ${await request.text()}}`)(request);
   const echoing = new Client(await faulty(t, Array<Fault>(99).fill(echo)), token);

@@ -28,10 +28,14 @@ test('a certificate that is not trusted is named', async (t) => {
 });
 
 test('a URL that leads to no keeper is named', async (t) => {
-  const [stranger = ''] = await faulty(t, Array.from({ length: 9 }, () => () => Promise.resolve(new Response('<h1>Not Found</h1>', { status: 404 }))));
-  for (const url of [stranger, `${urls[0]}/v1`, urls[0]!.replace('http:', 'https:')]) {
-    await assert.rejects(new Client(url, token).get(newAccount()), (error) => error instanceof Misconfigured && error.message.includes(url));
+  // It leads to a keeper from its second request on, so a resend would succeed.
+  const stranger = async () => (await faulty(t, [() => Promise.resolve(new Response('<h1>Not Found</h1>', { status: 404 }))]))[0]!;
+  const isNamed = (url: string) => (error: unknown) => error instanceof Misconfigured && error.message.includes(url);
+  const wrong = [`${urls[0]}/v1`, urls[0]!.replace('http:', 'https:')];
+  for (const url of [await stranger(), ...wrong]) await assert.rejects(new Client(url, token).get(newAccount(), { timeoutMs: 5000 }), isNamed(url));
+  for (const url of wrong) await assert.rejects(deposit(new Client(url, token)), isNamed(url));
+  // A proxy's error page looks the same as a stranger's, and may follow a write that ran.
+  for (const url of [await stranger(), `${await stranger()}/twinrun`]) {
+    await assert.rejects(deposit(new Client(url, token)), new RegExp(`Unavailable.*outcome is unknown.*${url}.*not from Twinrun`));
   }
-  // A proxy's error page looks the same, and may follow a write that ran.
-  await assert.rejects(deposit(new Client(stranger, token)), /Unavailable.*not from Twinrun/);
 });

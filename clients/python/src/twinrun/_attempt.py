@@ -131,7 +131,10 @@ class Attempt:
         self._is_reusable = response.headers.get("connection") != "close"
         status, body = response.status, b"".join(pieces)
         if not _digests.is_answer_to(headers, status, response.headers, body):
-            return _unbound(self.keeper, response, operation.is_read)
+            # Any answer but a keeper's own may be a proxy's error page, after a write that ran.
+            as_got = _digests.with_prefix(headers, operation, URL(self.keeper.url).raw_path)
+            is_keepers = _digests.is_answer_to(as_got, status, response.headers, body)
+            return _unbound(self.keeper, response, not (operation.is_read or is_keepers))
         self.keeper.has_answered = True
         answer: Answer = json.loads(body.decode())
         if status in (429, 503):
@@ -148,11 +151,10 @@ def _broken(error: Exception) -> Failure:
     return Failure(f"{type(error).__name__}: {error}", not is_unsent, is_wrong_url=is_wrong_url)
 
 
-def _unbound(keeper: Keeper, response: aiohttp.ClientResponse, is_read: bool) -> Failure:
+def _unbound(keeper: Keeper, response: aiohttp.ClientResponse, may_have_run: bool) -> Failure:
     # A keeper binds its 404 to the path that it got, which is another one if the URL has a path.
     is_stranger = "twinrun-answer-digest" not in response.headers or URL(keeper.url).path != "/"
     if is_stranger and response.status in STRANGERS_STATUSES:
         why = f"its answer ({response.status}) is not from Twinrun's API"
-        # It may be a proxy's error page, for a keeper that died while it ran the request.
-        return Failure(why, may_have_run=not is_read, is_wrong_url=not keeper.has_answered)
+        return Failure(why, may_have_run, is_wrong_url=not keeper.has_answered)
     return Failure(f"its answer ({response.status}) failed the digest check", may_have_run=True)

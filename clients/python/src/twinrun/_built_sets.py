@@ -5,11 +5,13 @@ more, with each set that a serializer returns reversed. The arrays that turn rou
 """
 
 import json
+from collections import deque
 from collections.abc import Callable
 from functools import lru_cache
 from typing import Any
 
-from ._reversed_sets import with_reversed_sets
+from ._ordered_sets import with_reversed_sets
+from ._schemas import Node, compiled, rewritten
 
 Mirror = Callable[[object], object]
 
@@ -37,28 +39,30 @@ def mirror_of_model(model: Any) -> Mirror | None:
 
 
 def mirror_of(schema: Any) -> Mirror | None:
-    """What makes that second dump for a schema of pydantic, if the schema has serializers."""
-    if (reversing := _reversing(schema)) == schema:
+    """What makes that second dump for a schema of pydantic, if the schema may reach serializers."""
+    if (reversing := rewritten(schema, _reversing)) == schema:
         return None
     from pydantic_core import SchemaSerializer
 
-    make: Any = SchemaSerializer
-    try:
-        serializer = make(reversing, _use_prebuilt=False)
-    except TypeError:
-        # Older versions have no such option.
-        serializer = make(reversing)
+    serializer = compiled(SchemaSerializer, reversing)
     return lambda value: serializer.to_python(value, mode="json", by_alias=True, warnings=False)
 
 
-def _reversing(schema: Any) -> Any:
-    if type(schema) is list:
-        return list(map(_reversing, schema))
-    if type(schema) is not dict:
-        return schema
+def _reversing(node: Node) -> Node:
     # A validator has these types too, and its function is a dict.
-    function = schema.get("function")
-    copy = {name: _reversing(part) for name, part in schema.items()}
-    if schema.get("type") in ("function-plain", "function-wrap") and callable(function):
-        copy["function"] = lambda *arguments: with_reversed_sets(function(*arguments))
-    return copy
+    function = node.get("function")
+    if node["type"] in ("function-plain", "function-wrap") and callable(function):
+        return node | {"function": lambda *arguments: with_reversed_sets(function(*arguments))}
+    if node["type"] == "any" and "serialization" not in node:
+        return node | {"serialization": {"type": "function-plain", "function": _mirrored_models}}
+    return node
+
+
+def _mirrored_models(value: Any) -> object:
+    """In a field of type `Any`, pydantic dumps each model by a schema that is the model's own."""
+    if isinstance(value, dict):
+        return {name: _mirrored_models(it) for name, it in value.items()}
+    if isinstance(value, list | tuple | deque):
+        return list(map(_mirrored_models, value))
+    mirror = mirror_of_model(type(value))  # type: ignore[arg-type]
+    return value if mirror is None else mirror(value)

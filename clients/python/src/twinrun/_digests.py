@@ -2,6 +2,7 @@
 
 from binascii import b2a_base64
 from collections.abc import Mapping
+from dataclasses import replace
 from hashlib import sha256
 from urllib.parse import unquote
 
@@ -23,6 +24,14 @@ def request_headers(operation: Operation[object], nonce: str) -> dict[str, str]:
         segments = map(unquote, path.split("/")[1:])
         headers["twinrun-path-digest"] = digest("\n".join(segments).encode())
     return headers
+
+
+def with_prefix(
+    sent: Mapping[str, str], operation: Operation[object], prefix: str
+) -> dict[str, str]:
+    """The headers as a keeper computes them, if it gets the target with this before it."""
+    prefixed = replace(operation, target=prefix.rstrip("/") + operation.target)
+    return request_headers(prefixed, sent["twinrun-nonce"])
 
 
 def is_answer_to(

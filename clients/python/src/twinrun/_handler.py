@@ -1,10 +1,12 @@
 """A handler's name, together with the types of its input and its result."""
 
+from collections.abc import Callable
 from dataclasses import replace
-from functools import partial
+from functools import cached_property, partial
 from typing import Any, Generic, TypeVar
 
-from ._built_sets import mirror_of
+from ._built_sets import Mirror, mirror_of
+from ._dropped_fields import validator_of
 from ._errors import UnexpectedResult
 from ._models import json_form
 from ._results import Committed, Result
@@ -23,11 +25,16 @@ class Handler(Generic[Input, Result]):
 
         self.name = name
         self._input, self._result = TypeAdapter(input), TypeAdapter(result)
-        self._mirror = mirror_of(self._input.core_schema)
+
+    @cached_property
+    def _checks(self) -> tuple[Callable[[object], object], Mirror | None]:
+        """Made at the first call, as pydantic may put off building a schema until it is read."""
+        schema = dict(self._input.core_schema)
+        return validator_of(schema), mirror_of(schema)
 
     def encode(self, body: Input) -> object:
-        checked = self._input.validate_python(body, strict=True)
-        return json_form(checked, partial(self._input.dump_python, warnings="error"), self._mirror)
+        validate, mirror = self._checks
+        return json_form(validate(body), partial(self._input.dump_python, warnings="error"), mirror)
 
     def decode(self, committed: Committed[Any]) -> Committed[Result]:
         try:

@@ -4,28 +4,33 @@ Pydantic masks secrets, writes some infinities as null, and writes a set in the 
 which differs from one process to the next. Its JSON shows none of that, and its Python form does.
 """
 
-import dataclasses
 import math
 from collections import deque
 from collections.abc import Callable, Iterator
 from itertools import chain, repeat
-from typing import Any
 
 from ._built_sets import Mirror, sorted_by_text, with_built_sets_sorted
-from ._reversed_sets import with_reversed_sets
+from ._dropped_fields import check_no_field_is_dropped
+from ._ordered_sets import with_fixed_sets, with_reversed_sets
+from ._parts import leaves, opened
 
 _MASK = "**********"
 
 
 def json_form(value: object, dump: Callable[..., object], mirror_built: Mirror | None) -> object:
     """`dump` takes a value of this type, and the arguments of `model_dump`."""
+    # The checks would find it empty, and so would a repeat of the call, which might then commit.
+    if any(isinstance(leaf, Iterator) for leaf in leaves(value)):
+        raise TypeError("an Iterable or an iterator can be read only once; use a list")
+    value = with_fixed_sets(value)
     plain = dump(value, mode="json", by_alias=True)
+    check_no_field_is_dropped(value, dump(value, mode="json", by_alias=False))
     try:
         original = dump(value, mode="python", by_alias=True)
     except TypeError:
         # A set of models has no Python form, as they become dicts, which no set can hold.
         original = value
-    _check_nothing_is_lost(list(_leaves(plain)), list(_leaves(original)))
+    _check_nothing_is_lost(list(leaves(plain)), list(_dumped_leaves(original)))
     if mirror_built is not None:
         plain = with_built_sets_sorted(plain, mirror_built(value))
     mirror = None
@@ -48,21 +53,16 @@ def _check_nothing_is_lost(plain: list[object], original: list[object]) -> None:
         raise ValueError("an infinity or a NaN has no JSON form")
 
 
-def _leaves(value: object) -> Iterator[object]:
-    value = _opened(value)
-    if isinstance(value, dict):
-        value = list(value.items())
-    if isinstance(value, list | tuple | deque | set | frozenset):
-        for item in value:
-            yield from _leaves(item)
-    else:
-        yield value
+def _dumped_leaves(dumped: object) -> Iterator[object]:
+    """A serializer's iterator belongs to this one dump, so it may be used up."""
+    for leaf in leaves(dumped):
+        yield from _dumped_leaves([*leaf]) if isinstance(leaf, Iterator) else [leaf]
 
 
 def _with_sorted_sets(plain: object, original: object, mirror: object) -> object:
     """`mirror` is what `plain` becomes when each set gives its members in the opposite order."""
     # A model's own serializer may give the two forms different shapes.
-    match plain, _opened(original):
+    match plain, opened(original):
         case list(items), set() | frozenset() as members:
             # The two forms list a set's members in different orders, so they cannot be paired.
             if any(map(_holds_set, members)):
@@ -86,19 +86,7 @@ def _with_sorted_sets(plain: object, original: object, mirror: object) -> object
 
 
 def _holds_set(member: object) -> bool:
-    member = _opened(member)
+    member = opened(member)
     if isinstance(member, dict | tuple):
         return any(map(_holds_set, member.values() if isinstance(member, dict) else member))
     return isinstance(member, frozenset)
-
-
-def _opened(value: Any) -> object:
-    """The fields of a model or a dataclass, by the names that they have in JSON."""
-    if getattr(value, "__pydantic_root_model__", False):
-        return _opened(value.root)
-    if fields := getattr(type(value), "model_fields", None):
-        aliases = {name: field.serialization_alias for name, field in fields.items()}
-        return {aliases.get(name) or name: it for name, it in value}
-    if dataclasses.is_dataclass(value):
-        return {field.name: getattr(value, field.name) for field in dataclasses.fields(value)}
-    return value

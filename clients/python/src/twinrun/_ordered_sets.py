@@ -1,7 +1,7 @@
-"""Copies a value, so that each of its sets gives its members in the opposite order.
+"""Copies a value, so that each of its sets gives its members in a chosen order.
 
-An array in the JSON that changes with that has the order of a set's hashes. One that does not has
-the order that a serializer gave it.
+In a fixed order, whatever a serializer makes of a set is the same in every process. In the opposite
+order, an array in the JSON that changes has a set's order, and not one that a serializer gave it.
 """
 
 import copy
@@ -11,32 +11,48 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator, MutableMapping
 from typing import Any
 
+from ._parts import leaves
 
-class _Reversed:
-    """Its order comes from the original, as a copy of a set may have another."""
 
-    original: Iterable[object]
+class _Ordered:
+    order: list[object]
 
     def __iter__(self) -> Iterator[object]:
-        return reversed([*self.original])
+        return iter(self.order)
 
 
-class _ReversedSet(_Reversed, set[object]):
+class _OrderedSet(_Ordered, set[object]):
     pass
 
 
-class _ReversedFrozenSet(_Reversed, frozenset[object]):
+class _OrderedFrozenSet(_Ordered, frozenset[object]):
     pass
+
+
+def with_fixed_sets(value: Any) -> Any:
+    return _arranged(value, lambda members: sorted(members, key=_content))
 
 
 def with_reversed_sets(value: Any) -> Any:
+    return _arranged(value, lambda members: [*members][::-1])
+
+
+def _content(member: object) -> list[str]:
+    """A secret's own `repr` is its mask."""
+    return [
+        repr(it.get_secret_value() if hasattr(it, "get_secret_value") else it)
+        for it in leaves(member)
+    ]
+
+
+def _arranged(value: Any, arrange: Callable[[Iterable[object]], list[object]]) -> Any:
     """Gives the value itself if it holds no set. Nothing in the value is changed."""
     if isinstance(value, set | frozenset):
-        members = _ReversedSet(value) if isinstance(value, set) else _ReversedFrozenSet(value)
-        members.original = value
+        members = _OrderedSet(value) if isinstance(value, set) else _OrderedFrozenSet(value)
+        members.order = arrange(value)
         return members
     if isinstance(value, list | tuple | deque):
-        items = [with_reversed_sets(it) for it in value]
+        items = [_arranged(it, arrange) for it in value]
         if all(map(operator.is_, items, value)):
             return value
         return getattr(type(value), "_make", type(value))(items)
@@ -52,7 +68,7 @@ def with_reversed_sets(value: Any) -> Any:
         return value
     twin = value
     for name, part in parts.items():
-        if (changed := with_reversed_sets(part)) is not part:
+        if (changed := _arranged(part, arrange)) is not part:
             twin = copy.copy(value) if twin is value else twin
             assign(twin, name, changed)
     return twin

@@ -1,0 +1,67 @@
+"""Refuses a field that pydantic would drop in silence, because the declared type lacks it."""
+
+import dataclasses
+from collections.abc import Callable
+from typing import Any
+
+from ._parts import COLLECTIONS
+from ._schemas import Node, compiled, rewritten
+
+
+def validator_of(schema: Any) -> Callable[[object], object]:
+    """It is strict, and refuses the keys of a dict that the schema would ignore."""
+    from pydantic_core import SchemaValidator
+
+    validator = compiled(SchemaValidator, rewritten(schema, _forbidding_extras))
+    return lambda value: validator.validate_python(value, strict=True)
+
+
+def _forbidding_extras(node: Node) -> Node:
+    if node["type"] not in ("model", "dataclass", "typed-dict"):
+        return node
+    config = node.get("config") or {}
+    if "allow" in (node.get("extra_behavior"), config.get("extra_fields_behavior")):
+        return node
+    if node["type"] == "typed-dict":
+        return node | {"extra_behavior": "forbid"}
+    return node | {"config": config | {"extra_fields_behavior": "forbid"}}
+
+
+def check_no_field_is_dropped(value: Any, dumped: object) -> None:
+    """`dumped` is the value's JSON form, without aliases."""
+    if getattr(value, "__pydantic_root_model__", False):
+        return check_no_field_is_dropped(value.root, dumped)
+    if isinstance(value, dict) and isinstance(dumped, dict):
+        value, dumped = [*value.values()], [*dumped.values()]
+    if isinstance(value, COLLECTIONS) and isinstance(dumped, list) and len(value) == len(dumped):
+        for item, dumped_item in zip(value, dumped, strict=True):
+            check_no_field_is_dropped(item, dumped_item)
+    elif (declared := _declared(type(value))) is not None and isinstance(dumped, dict):
+        extras = getattr(value, "__pydantic_extra__", None) or {}
+        if (declared | extras.keys()) - dumped.keys():
+            _check_not_dumped_as_a_base(value, declared, set(dumped))
+        for name in declared & dumped.keys():
+            check_no_field_is_dropped(getattr(value, name), dumped[name])
+
+
+def _check_not_dumped_as_a_base(value: Any, declared: set[str], dumped: set[str]) -> None:
+    """Fields may also be left out on purpose, by the value's own class or by a serializer."""
+    serializer = vars(type(value)).get("__pydantic_serializer__")
+    own = serializer.to_python(value, mode="json", by_alias=False) if serializer else declared
+    missing = set(own) - dumped if isinstance(own, dict | set) else set()
+    for base in type(value).__mro__[1:]:
+        inherited = _declared(base)
+        if inherited is None or (dumped and not inherited):
+            continue
+        if missing and not missing & inherited and not (declared - inherited) & dumped:
+            raise TypeError(
+                f"a {type(value).__name__} would be sent as a {base.__name__}, without "
+                f"{', '.join(sorted(missing))}; declare its own type, or convert it"
+            )
+
+
+def _declared(kind: Any) -> set[str] | None:
+    """The names of a model's or a dataclass's fields."""
+    if hasattr(kind, "model_fields"):
+        return {*kind.model_fields, *kind.model_computed_fields}
+    return {it.name for it in dataclasses.fields(kind)} if dataclasses.is_dataclass(kind) else None
