@@ -7,19 +7,20 @@
 **Cause.** Only the holder of an election doubted it, and a process that still runs has been witnessed by its own peers. The receiver took any election that did not conflict with its log.
 
 **Fix.** The receiver doubts it too (`forks/hearsay.rs`). It takes an election that it lacks if the election lists this very process, or if a second peer shows it. It asks its peers, and one that has a leader of
-the same lineage says so. Only after a second with neither does it follow. A process that its own log lists did not start on an old disk, so it must also hear all its electors. If those are
-running voters, they elect a leader meanwhile.
+the same lineage says so. After a second with neither, it follows only if the one fault is known to lie elsewhere: its own log, or a third keeper's, is empty or damaged.
+A vote in a forced election is an operator's word for that candidate's log.
 
-**Still open, and why.**
+**The first fix left a case open.** In `7de0ebe` a stranded replica always followed, taking itself for a keeper on an old disk. So a rehearsal's leader still won a production keeper whose shard had
+no leader. The two worlds have the same disks and messages, so no rule can heal one and refuse the other. We first kept the healing, as an old disk is the likelier event. That put
+availability before safety, and the replica now refuses.
 
-| Case | The world that looks the same |
-| --- | --- |
-| Production's shard has no leader, as its keepers are down or have just restarted, and one of them hears the rehearsal's leader. | Two voters, the third keeper dead, and one voter back on a disk from before their last election. The disks and the messages are the same. `one_of_two_voters_heals_from_a_disk_that_predates_their_election` requires that this heals. |
-| A production keeper hears two of the rehearsal's keepers. | It is a clone that was paused while its twin voted. Two faulty keepers in one shard are beyond the fault model. |
+**Still open.** A production keeper that hears two of the rehearsal's keepers follows them. To it, it is a clone that was paused while its twin voted. Two faulty keepers in one shard are beyond
+the fault model, and no rule can tell them from two sound ones.
 
-Never following without a second peer would close the first case. It was rejected, as one old disk would then stop a shard whose other voter never went down, and that is the likelier event.
+**Cost.** A replica that missed a unanimous election follows one round trip later, and an empty disk beside the only other voter heals a second later. An old disk beside the only other holder of
+the last election no longer heals: with one keeper dead, a restart of a second on a disk from before their last election stops their shards. `twinrun status` names it, and an empty disk or `recover` ends the stop.
+Release 0.3 healed that by itself, and two of its tests required so: `one_of_two_voters_heals_from_a_disk_that_predates_their_election`, and the old-disk third of
+`with_one_keeper_dead_for_good_each_other_can_restart_on_any_disk`. Both now require the stop, its name, and that nothing is lost once the disk is emptied.
 
-**Cost.** A replica that missed a unanimous election follows one round trip later. An old or empty disk beside the only other voter heals a second later.
-
-**Tests.** `a_rehearsals_leader_that_still_runs` and `a_rehearsals_candidate_that_still_runs_with_two_voters` in the model checker, which has no timers and so does not cover the wait.
-`a_rehearsals_leader_that_meets_a_restarted_keeper_of_a_stopped_shard` shows the first open case, and is expected to fail.
+**Tests.** `a_rehearsals_leader_that_still_runs`, `a_rehearsals_candidate_that_still_runs_with_two_voters` and `a_rehearsals_leader_that_meets_a_restarted_keeper_of_a_stopped_shard` in the model checker,
+which has no timers and so takes the wait to have run out. `two_keepers_of_a_rehearsal_that_still_run` shows the open case, and is expected to fail.

@@ -4,7 +4,7 @@
 //! nothing conflicts with it, it looks like a real leader or candidate to a replica that is behind.
 //! So a replica does not take one peer's word for an election in which it had no part.
 
-use twinrun_proto::{Moment, NodeId};
+use twinrun_proto::NodeId;
 
 use super::Forks;
 use crate::consensus::Consensus;
@@ -18,7 +18,6 @@ impl Forks {
     /// `is_stranded` if they have been asked for long, and none has shown a leader of this log.
     pub fn believes(
         &mut self,
-        now: Moment,
         consensus: &Consensus,
         (from, message): (NodeId, &Message),
         is_stranded: bool,
@@ -30,7 +29,7 @@ impl Forks {
             Body::Append { elections, .. } => (theirs.last_election(), &elections[..]),
             Body::TakeSnapshot { .. } | Body::Fenced { .. } => (theirs.last_established(), &[][..]),
             // One that came to nothing may have no second holder, and has no commits either.
-            Body::RequestVote(it) if !it.is_pre_vote && !it.is_forced => {
+            Body::RequestVote(it) if !it.is_pre_vote || it.is_forced => {
                 (theirs.last_established(), &[][..])
             }
             _ => return true,
@@ -48,13 +47,16 @@ impl Forks {
         };
         let others = self.peers.iter().filter(|(node, _)| **node != from);
         let mut lineages = others.filter_map(|(_, peer)| peer.lineage.as_deref());
-        // A process that its own log lists did not start on an old disk. If its node has voted without
-        // it, a second process did that. Fellow electors that it cannot hear may know better.
-        let members = consensus.log().membership();
-        let may_be_faulty = !members.is_some_and(|members| members.is_elector(me))
-            || self.has_heard_all_electors(now, consensus);
-        let is_believed =
-            had_part() || lineages.any(|it| it.has(election)) || is_stranded && may_be_faulty;
+        // Only one keeper is faulty. If that is this one or a third, the sender is not a rehearsal's.
+        // An old disk gives no such sign, as it looks like a sound one beside a rehearsal.
+        let log = consensus.log();
+        let is_fault_elsewhere =
+            self.ours.is_empty() || log.is_cut_short() || self.witnesses.knows_of_emptied(from);
+        let is_ordered = matches!(message.body, Body::RequestVote(it) if it.is_forced);
+        let is_believed = is_ordered
+            || had_part()
+            || lineages.any(|it| it.has(election))
+            || is_stranded && is_fault_elsewhere;
         if is_believed {
             self.believed = Some(election.clone());
         }

@@ -230,10 +230,11 @@ impl Forks {
         rival.or_else(|| match consensus.leader() {
             Some(_) => None,
             None => self.witnesses.fork(now, (&self.ours, log), has_heard_all()).or_else(|| {
-                self.unwitting_voters(log)
-                    .into_iter()
-                    .find(|it| self.has_heard(now, *it))
-                    .map(Fork::Unwitnessed)
+                let unwitting = self.unwitting_voters(log);
+                let is_alone = unwitting.len() < QUORUM;
+                let heals = |it: &NodeId| is_alone && self.witnesses.is_emptied(*it);
+                let mut heard = unwitting.iter().copied().filter(|it| self.has_heard(now, *it));
+                heard.find(|it| !heals(it)).map(Fork::Unwitnessed)
             }),
         })
     }
@@ -262,21 +263,22 @@ impl Forks {
     ) -> bool {
         let Body::Vote { candidacy, vote: Some(vote), .. } = message.body else { return true };
         let (log, ballot) = (consensus.log(), (from, vote.last));
+        // One fault cannot explain two such voters, whoever has been a witness: a rehearsal's keeper that
+        // still runs was shown the election by its own peers.
+        let unwitting = self.unwitting_voters(log);
         candidacy.is_forced
             || self.witnesses.counts(now, (&self.ours, log), candidacy, ballot)
-                && !self.unwitting_voters(log).contains(&from)
+                && !(unwitting.len() >= QUORUM && unwitting.contains(&from))
     }
 
-    /// The voters that lack this log's last established election, if there are two. One fault cannot explain
-    /// that, whoever has been a witness: a rehearsal's keeper that still runs was shown it by its own peers.
+    /// The voters that lack this log's last established election.
     fn unwitting_voters(&self, log: &Log) -> Vec<NodeId> {
         let lacks_it = |node: &NodeId| {
             let lineage = self.peers.get(node).and_then(|peer| peer.lineage.as_ref());
             lineage.is_some_and(|it| it.is_behind(&self.ours))
         };
         let voters = log.membership().into_iter().flat_map(|all| all.voters());
-        let unwitting: Vec<_> = voters.map(|it| it.node).filter(lacks_it).collect();
-        if unwitting.len() >= QUORUM { unwitting } else { Vec::new() }
+        voters.map(|it| it.node).filter(lacks_it).collect()
     }
 
     fn rivals(&self, now: Moment) -> impl Iterator<Item = (NodeId, &Lineage)> {

@@ -55,6 +55,15 @@ impl Witnesses {
         }
     }
 
+    /// Whether some other peer than this one has shown itself to be faulty.
+    pub fn knows_of_emptied(&self, besides: NodeId) -> bool {
+        self.emptied.iter().any(|it| *it != besides)
+    }
+
+    pub fn is_emptied(&self, peer: NodeId) -> bool {
+        self.emptied.contains(&peer)
+    }
+
     /// Whether to count the vote of a peer whose log ends at `last`.
     pub fn counts(
         &mut self,

@@ -98,7 +98,7 @@ impl Replicator {
         let inquiry = self.inquiry.filter(is_open);
         let since = inquiry.map_or(now, |it| it.since);
         let is_stranded = now - since > WITNESS_PATIENCE;
-        if self.forks.believes(now, &self.consensus, (from, message), is_stranded) {
+        if self.forks.believes(&self.consensus, (from, message), is_stranded) {
             return true;
         }
         self.inquiry = Some(Inquiry { since, asked_at: now });

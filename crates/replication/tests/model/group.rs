@@ -236,6 +236,11 @@ impl Group {
     /// Starts copies of all the disks, and returns the process that wins their election. With no `partners`
     /// the rehearsal ends there. Otherwise they become its fellow voters, and commit a request.
     pub fn rehearse(&self, winner: usize, partners: &[usize]) -> Option<Process> {
+        Some(self.rehearsal(winner, partners)?.processes.swap_remove(winner))
+    }
+
+    /// The same, and returns all of the rehearsal.
+    pub fn rehearsal(&self, winner: usize, partners: &[usize]) -> Option<Self> {
         let (mut copy, nodes) = (self.clone(), 0..self.nodes());
         // No process of the rehearsal is one of production's.
         copy.starts += 1000;
@@ -252,7 +257,7 @@ impl Group {
             copy.processes[winner].consensus.propose(None, 0, |data| data.extend(REHEARSED));
             copy.settle_with(winner, partners);
         }
-        Some(copy.processes.swap_remove(winner))
+        Some(copy)
     }
 
     /// Whether any node but this one has taken a rehearsal's request.
@@ -400,7 +405,7 @@ impl Group {
         }
         // The wait for a witness is taken to have run out.
         let is_doubted =
-            |it: &mut Forks| !it.believes(Moment(0), &receiver.consensus, (sender, &message), true);
+            |it: &mut Forks| !it.believes(&receiver.consensus, (sender, &message), true);
         ruling.is_admitted
             && !(self.doubts_hearsay && receiver.forks.as_mut().is_some_and(is_doubted))
             && receiver.consensus.handle(sender, message)

@@ -614,13 +614,27 @@ fn a_rehearsals_candidate_that_still_runs_with_two_voters() {
     assert!(!group.elect(0, &[1]), "a rehearsal is elected");
 }
 
-/// A known issue: the README lists it. The second node looks like a real fellow voter on an old disk.
+/// The second node cannot tell itself from a real fellow voter on an old disk.
 #[test]
-#[should_panic(expected = "a rehearsal is adopted")]
 fn a_rehearsals_leader_that_meets_a_restarted_keeper_of_a_stopped_shard() {
     let mut group = joined_by_a_rehearsal(&[1]);
     group.start_like(1, 1, group.processes[1].disk.clone());
     (0..10).for_each(|_| _ = group.replicate(0, 1));
+    assert!(!group.has_adopted_rehearsal(NodeId(0)), "a rehearsal is adopted");
+}
+
+/// A known issue: the README lists it.
+#[test]
+#[should_panic(expected = "a rehearsal is adopted")]
+fn two_keepers_of_a_rehearsal_that_still_run() {
+    let production = Group::founded(3, true);
+    let mut group = production.rehearsal(0, &[1, 2]).unwrap();
+    group.processes[2] = production.processes[2].clone();
+    group.doubts_hearsay = true;
+    // The second keeper shows its lineage by standing for election.
+    group.elect(1, &[2]);
+    (0..10).for_each(|_| _ = group.replicate(0, 2));
+    group.processes[1] = production.processes[1].clone();
     assert!(!group.has_adopted_rehearsal(NodeId(0)), "a rehearsal is adopted");
 }
 

@@ -6,6 +6,7 @@ use twinrun_proto::ShardId;
 use twinrun_proto::fault::{Fault, FaultKind};
 use twinrun_sim::{Cluster, Failure, Host, Image, Plan};
 
+use crate::rehearsals::{UNWITNESSED, replace_disk};
 use crate::{SECOND, balance, count, deposit, script};
 
 /// Stops a keeper, and gives it the disk that it is to start on. The image is an old one of its own.
@@ -17,12 +18,30 @@ const STOPS: [Stop; 3] = [
     |cluster, keeper, _| cluster.swap_disk(keeper, Image::default()),
 ];
 
+const ON_OLD_DISK: usize = 1;
+
+fn share_a_shard(cluster: &Cluster, keepers: [Host; 2]) -> bool {
+    let view = cluster.views().max_by_key(|view| view.version).unwrap();
+    view.placement.values().any(|placement| {
+        let names: Vec<_> = placement.holders().map(|node| view.name_of(node)).collect();
+        keepers.iter().all(|keeper| names.contains(&cluster.name(*keeper).to_string()))
+    })
+}
+
+fn empty_once_named(cluster: &mut Cluster, keeper: Host) {
+    let before = count(cluster, UNWITNESSED);
+    assert!(cluster.run_until(15 * SECOND, |it| count(it, UNWITNESSED) > before), "{keeper:?}");
+    assert!(!cluster.is_ready(keeper));
+    replace_disk(cluster, keeper, Image::default());
+}
+
 fn start(keepers: usize) -> Cluster {
     let mut plan = Plan::calm(0);
     plan.keepers = keepers;
     Cluster::start(plan)
 }
 
+/// An old disk beside one other voter must be emptied first, as that voter may be a rehearsal's.
 #[test]
 fn with_one_keeper_dead_for_good_each_other_can_restart_on_any_disk() -> Result<(), Failure> {
     [3, 5]
@@ -34,12 +53,16 @@ fn with_one_keeper_dead_for_good_each_other_can_restart_on_any_disk() -> Result<
             assert_eq!(deposit(&mut cluster, 1), Some(expected));
             let old: Vec<_> =
                 living.iter().map(|keeper| (*keeper, cluster.image(*keeper))).collect();
-            cluster.cut_power(living.remove(dead));
+            let dead = living.remove(dead);
+            cluster.cut_power(dead);
             cluster.run_for(3 * SECOND);
-            for stop in STOPS {
+            for (nth, stop) in STOPS.into_iter().enumerate() {
                 for (keeper, image) in old.iter().filter(|(keeper, _)| living.contains(keeper)) {
                     stop(&mut cluster, *keeper, image.clone());
                     cluster.restart(*keeper);
+                    if nth == ON_OLD_DISK && share_a_shard(&cluster, [*keeper, dead]) {
+                        empty_once_named(&mut cluster, *keeper);
+                    }
                     expected += 1;
                     assert_eq!(deposit(&mut cluster, 1), Some(expected), "{keeper:?} of {keepers}");
                     assert!(cluster.run_until(2 * SECOND, |cluster| cluster.is_ready(*keeper)));

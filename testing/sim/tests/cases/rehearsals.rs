@@ -1,5 +1,7 @@
 //! A keeper boots on a disk from a rehearsal, which began with copies of the cluster's disks.
 
+use std::collections::BTreeSet;
+
 use twinrun_check::Operation;
 use twinrun_proto::ShardId;
 use twinrun_sim::{Cluster, Failure, Host, Image, Plan, Rehearsal};
@@ -9,7 +11,7 @@ use crate::{SECOND, balance, count, deposit, leader};
 const BEHIND: &str = "a replica is behind its leader's log";
 const INSTALLED: &str = "a snapshot is installed";
 pub const CONFLICT: &str = "a peer's log has forked from this one, and is refused";
-const UNWITNESSED: &str = "no peer knows of an election that this replica has logged";
+pub const UNWITNESSED: &str = "no peer knows of an election that this replica has logged";
 const OUTVOTED: &str =
     "this keeper's disk is from another run of the cluster, and counts for nothing";
 
@@ -471,12 +473,31 @@ fn a_rehearsals_bare_election_does_not_undo_a_commit_after_failed_elections() ->
     })
 }
 
-/// The keeper that stays up has seen the other vote, so it knows which of the two disks is wrong.
+/// To the keeper on the old disk, the other looks like a rehearsal's that still runs. An empty
+/// disk ends the stop, with the third keeper or without, and so does `recover`. Nothing is lost.
 #[test]
-fn one_of_two_voters_heals_from_a_disk_that_predates_their_election() -> Result<(), Failure> {
-    (0..6).try_for_each(|seed| {
-        let (mut cluster, (voter, disk), _) = with_two_voters_since(seed);
+fn one_of_two_voters_waits_on_a_disk_that_predates_their_election() -> Result<(), Failure> {
+    (0..18).try_for_each(|seed| {
+        let (mut cluster, (voter, disk), dead) = with_two_voters_since(seed % 6);
         replace_disk(&mut cluster, voter, disk);
+        cluster.run_for(15 * SECOND);
+        assert_eq!(balance(&mut cluster), None);
+        assert!(count(&cluster, UNWITNESSED) > 0);
+        match seed / 6 {
+            0 => replace_disk(&mut cluster, voter, Image::default()),
+            1 => {
+                cluster.restart(dead);
+                replace_disk(&mut cluster, voter, Image::default());
+            }
+            _ => {
+                let shards = cluster.views().flat_map(|view| view.placement.keys().copied());
+                let living = cluster.keepers().into_iter().filter(|it| *it != dead);
+                for shard in shards.collect::<BTreeSet<_>>() {
+                    living.clone().for_each(|keeper| cluster.force_replica(keeper, shard));
+                }
+            }
+        }
+        cluster.run_for(5 * SECOND);
         assert_eq!(balance(&mut cluster), Some(101));
         cluster.audit()
     })
