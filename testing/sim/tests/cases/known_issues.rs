@@ -4,8 +4,9 @@
 use twinrun_check::Operation;
 use twinrun_sim::{Cluster, Plan};
 
+use crate::rehearsals::{REHEARSALS, go_on, rehearsed, replace_disk, with_two_voters_since};
 use crate::rooms::does_a_timer_ring;
-use crate::{SECOND, balance, deposit};
+use crate::{SECOND, balance, deposit, slow_disk};
 
 /// Nothing splits, and ann holds 1,000.
 pub fn funded(adjust: impl FnOnce(&mut Plan)) -> Cluster {
@@ -47,4 +48,41 @@ fn sends_that_wait_in_their_turns_hold_up_no_timer() {
     cluster.start_on_sack(0, "lull", &20);
     cluster.run_for(SECOND);
     assert!(does_a_timer_ring(&mut cluster), "the timer waits");
+}
+
+#[test]
+#[should_panic(expected = "it passes for ready")]
+fn an_idle_keeper_whose_disk_has_hung_is_not_ready() {
+    let mut cluster = funded(|_| {});
+    let hung = cluster.keepers()[2];
+    cluster.inject(hung, slow_disk(600_000));
+    cluster.run_for(20 * SECOND);
+    assert!(!cluster.is_ready(hung), "it passes for ready");
+}
+
+#[test]
+#[should_panic(expected = "the shard has stopped")]
+fn one_of_two_voters_heals_from_a_disk_that_predates_their_election() {
+    let (mut cluster, (voter, disk), _) = with_two_voters_since(0);
+    replace_disk(&mut cluster, voter, disk);
+    cluster.run_for(15 * SECOND);
+    assert_eq!(balance(&mut cluster), Some(101), "the shard has stopped");
+}
+
+#[test]
+#[should_panic(expected = "the shard has stopped")]
+fn two_keepers_may_restart_in_quick_succession_beside_a_rehearsals_disk() {
+    for gap_ms in (0..2000).step_by(100) {
+        let (mut cluster, mut disks) = rehearsed(0, 3, REHEARSALS[1]);
+        go_on(&mut cluster, 0);
+        let [stray, sound @ ..]: [_; 3] = cluster.keepers().try_into().unwrap();
+        replace_disk(&mut cluster, stray, disks.swap_remove(0));
+        for keeper in sound {
+            cluster.run_for(SECOND / 1000 * gap_ms);
+            cluster.kill(keeper);
+            cluster.restart(keeper);
+        }
+        cluster.run_for(15 * SECOND);
+        assert_eq!(balance(&mut cluster), Some(110), "the shard has stopped after {gap_ms} ms");
+    }
 }

@@ -627,7 +627,7 @@ fn an_election_that_the_other_keepers_had_compacted_before_an_upgrade_stops_noth
 }
 
 /// Ann holds 101. Returns a voter with the disk that it had before it restarted, and the dead keeper.
-fn with_two_voters_since(seed: usize) -> (Cluster, (Host, Image), Host) {
+pub fn with_two_voters_since(seed: usize) -> (Cluster, (Host, Image), Host) {
     let (mut cluster, [voter, _, dead]) = in_some_order(seed);
     cluster.cut_power(dead);
     cluster.run_for(4 * SECOND);
