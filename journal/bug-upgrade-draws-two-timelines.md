@@ -6,11 +6,11 @@
 
 **Cause.** Each keeper derived the timeline from the oldest build in its saved view. Release 0.1 keeps 16 retired builds, so that changes with each deployment.
 
-**Fix.** A keeper that may have forgotten a build derives nothing. It joins a peer that has a timeline, or else the first founder draws one, as after a restore.
+**A fix that lost data, and is undone.** In `ab085ec` a keeper that might have forgotten a build derived nothing, and joined a peer's timeline or had one drawn. A model that tried to break that
+started one keeper on the disk of another cluster with the same credentials. Release 0.1's logs have no lineage, so that disk won each founding election, and all 100 balances were replaced. Deriving the timeline is
+what keeps such disks apart, and the old bug was only a stop.
 
-**Still open.** That draw needs the founders to hold the shards. A cluster with added or replaced keepers derives its timeline as before, since it would otherwise never start. Nothing else in a view of release 0.1 is both fixed
-and different between two clusters with the same credentials. Deriving from the cluster's name would let those mix, which is worse than a stop.
+**Still open.** Nothing else in a view of release 0.1 is both fixed and different between two clusters with the same credentials. Keepers could show each other all the builds that they remember, and join only with
+those that share one. That changes how every keeper enters a cluster, for a stop that loses nothing and that one step of the upgrade avoids, so we did not build it.
 
-**Cost.** Such an upgrade serves no shard until every founder has started.
-
-**Tests.** `founders_that_remember_different_builds_get_one_timeline`. `later_keepers_that_remember_different_builds_get_one_timeline` shows what is open, and is expected to fail.
+**Tests.** `clusters_that_have_had_many_builds_keep_apart_at_the_upgrade`. `keepers_that_remember_different_builds_get_one_timeline` shows what is open, and is expected to fail.

@@ -26,6 +26,16 @@ impl ViewTrust {
     pub fn is_proven(self) -> bool {
         matches!(self, Self::Proven { .. })
     }
+
+    /// Tells this run of the cluster from a rehearsal, whose proofs are valid too. A rehearsal begins
+    /// with an election of its own in the directory. Until a directory has spoken, keepers that have
+    /// the very same view count as one run, so that sends go on while it is down.
+    pub fn run(self, view_seal: Seal) -> Seal {
+        match self {
+            Self::Proven { lineage } => lineage,
+            Self::Unproven | Self::Corroborated => view_seal,
+        }
+    }
 }
 
 /// Of the views of one keeper's lanes, that of the highest rank is the keeper's.

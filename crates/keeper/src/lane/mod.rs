@@ -7,6 +7,7 @@ mod cuts;
 mod forks;
 mod holdings;
 mod proving;
+mod runs;
 mod survey;
 mod views;
 
@@ -54,6 +55,7 @@ pub struct Lane {
     out: Out,
     replicas: BTreeMap<ShardId, Replica>,
     views: Views,
+    shown: runs::Shown,
     view_questions: ViewQuestions,
     changes: Changes,
     holdings: Holdings,
@@ -83,6 +85,7 @@ impl Lane {
             scheduler: Scheduler::new(&scheduling, view.clone(), now),
             out: Out::new(&config, view.clone()),
             views: Views::default(),
+            shown: runs::Shown::default(),
             view_questions: ViewQuestions::default(),
             changes: Changes::default(),
             holdings: Holdings::default(),
@@ -253,8 +256,12 @@ impl Lane {
                 }
                 None => self.send_view_summary(from),
             },
+            Peer::Stream(envelope) if envelope.run != self.out.run() => self.doubt_run_of(from),
             Peer::Stream(envelope) => self.handle_stream(from, envelope),
             Peer::Relayed { origin, target, envelope } if target == self.env.config.node => {
+                if envelope.run != self.out.run() {
+                    return self.doubt_run_of(origin);
+                }
                 self.out.detours.note_relayed(self.env.now.moment, origin, from);
                 self.with_leader(envelope.to, |leader, env, _, tables, out| {
                     leader.handle_stream(env, origin, *envelope, tables, out)

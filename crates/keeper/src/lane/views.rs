@@ -37,6 +37,8 @@ pub struct Views {
     /// so an answer is never older than the view that it replaces.
     question: Option<u64>,
     questions_sent: u32,
+    /// Since the directory last answered, a peer has seemed to be of another run.
+    doubts_lineage: bool,
     /// When `Env::rumoured_view` was first and last heard of.
     rumoured: Option<(Moment, Moment)>,
     spread_at: Moment,
@@ -61,13 +63,21 @@ impl Lane {
         self.out.send(to, Peer::ViewSummary(self.env.view_summary()));
     }
 
+    /// The directory is asked soon, and until it answers. Returns whether the doubt is new.
+    pub(super) fn doubt_view(&mut self) -> bool {
+        let soon = self.env.now.moment.next_multiple_of(COMPARE_IN_DOUBT_EVERY);
+        self.views.compare_at = self.views.compare_at.min(soon);
+        !std::mem::replace(&mut self.views.doubts_lineage, true)
+    }
+
     pub(super) fn compare_views(&mut self, with: NodeId, theirs: ViewSummary) {
+        self.compare_runs(with, theirs.trust);
         let Self { env, .. } = self;
         if theirs.version > env.view.version {
             return self.send_view_summary(with);
         }
         let is_of_use = match theirs.seal == env.view_seal {
-            true if env.view_trust.is_proven() => !theirs.trust.is_proven(),
+            true if env.view_trust.is_proven() => theirs.trust != env.view_trust,
             true => !theirs.trust.is_trusted(),
             false => env.view_trust.is_trusted() || !self.is_disk_suspect(with),
         };
@@ -91,10 +101,14 @@ impl Lane {
         (theirs, answers): (ViewSummary, Vec<u64>),
     ) {
         let ViewSummary { seal, trust, .. } = theirs;
+        self.compare_runs(from, trust);
         let (own, own_trust) = (&self.env.view, self.env.view_trust);
         if self.views.question.is_some_and(|it| answers.contains(&it)) {
-            if self.adopt_view(view, seal, trust) {
+            let is_witness = self.is_other_lineage(trust) && self.has_logged(trust);
+            if self.is_of_this_run(from, trust) && self.adopt_view(view, seal, trust) {
                 self.forget_rumour();
+                self.views.doubts_lineage = false;
+                self.views.has_unspread |= is_witness;
             }
         } else if seal == self.env.view_seal {
             let is_witness = trust.is_trusted() || own.share_a_shard(from, self.env.config.node);
@@ -144,7 +158,7 @@ impl Lane {
             scheduler.set_view(env.now, view);
         }
         (env.view_trust, views.question) = (trust, None);
-        out.set_view(env.view.clone(), seal);
+        out.set_view(env.view.clone(), seal, trust);
         if env.rumoured_view.as_ref().is_some_and(|(it, _)| it.version <= env.view.version) {
             self.forget_rumour();
         }
@@ -197,10 +211,11 @@ impl Lane {
         if now < views.compare_at {
             return;
         }
-        let needs_proof = !env.view_trust.is_proven() || views.rumoured.is_some();
+        let is_disputed = views.rumoured.is_some() || views.doubts_lineage;
+        let needs_proof = !env.view_trust.is_proven() || is_disputed;
         // A forced recovery goes on from the newest view that the directory's next leader knows of.
         let may_recover = replicas.get(&ShardId::DIRECTORY).is_some_and(|it| it.is_leaderless(now));
-        let is_in_doubt = !env.view_trust.is_trusted() || views.rumoured.is_some() || may_recover;
+        let is_in_doubt = !env.view_trust.is_trusted() || is_disputed || may_recover;
         let period = if is_in_doubt { COMPARE_IN_DOUBT_EVERY } else { COMPARE_EVERY };
         views.compare_at = now.next_multiple_of(period);
         // Every lane hears the answers, so one asks often for all.

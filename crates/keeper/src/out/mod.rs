@@ -25,6 +25,7 @@ use self::detours::Detours;
 use self::leaders::Leaders;
 use crate::leader::Envelope;
 use crate::peer::{Peer, PeerMessage};
+use crate::view_trust::ViewTrust;
 use crate::{ClientId, Config, Output, Router};
 
 /// Whoever waits for an answer, with the number that they gave their question.
@@ -55,8 +56,7 @@ pub struct Out {
     lane: (Router, u16),
     view: Arc<View>,
     view_seal: Seal,
-    /// It is not only this keeper's disk that says that the view is the cluster's.
-    is_view_trusted: bool,
+    view_trust: ViewTrust,
     leaders: Leaders,
     subscribers: BTreeSet<ClientId>,
 }
@@ -89,7 +89,7 @@ impl Out {
             lane,
             view,
             view_seal,
-            is_view_trusted: false,
+            view_trust: ViewTrust::Unproven,
             leaders,
             subscribers,
         }
@@ -108,14 +108,19 @@ impl Out {
     }
 
     /// For a view that is trusted.
-    pub fn set_view(&mut self, view: Arc<View>, seal: Seal) {
+    pub fn set_view(&mut self, view: Arc<View>, seal: Seal, trust: ViewTrust) {
         self.view_seal = seal;
         let old = std::mem::replace(&mut self.view, view);
-        if !std::mem::replace(&mut self.is_view_trusted, true)
+        if !std::mem::replace(&mut self.view_trust, trust).is_trusted()
             || (&old.placement, &old.slots) != (&self.view.placement, &self.view.slots)
         {
             self.show_view_to_subscribers();
         }
+    }
+
+    /// See [`ViewTrust::run`].
+    pub fn run(&self) -> Seal {
+        self.view_trust.run(self.view_seal)
     }
 
     fn show_view_to_subscribers(&mut self) {
@@ -126,7 +131,7 @@ impl Out {
         if !self.speaks_for(ShardId::DIRECTORY) {
             return;
         }
-        let reply = if self.is_view_trusted {
+        let reply = if self.view_trust.is_trusted() {
             Reply::View(self.view.clone(), self.view_seal)
         } else {
             // The client needs an answer to see that this keeper is up.

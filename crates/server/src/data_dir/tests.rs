@@ -74,26 +74,23 @@ fn shards_are_set_aside_only_once_no_file_says_whose_they_are() {
     assert_eq!(fs::read_to_string(aside.join("log/rows")).unwrap(), "log");
 }
 
-/// Whether keepers of release 0.1 work out two timelines, if one has missed the last of many builds.
-fn part_at_the_upgrade(config: &Config) -> bool {
-    let histories = [1..=17, 2..=18].into_iter().filter_map(|builds| {
-        let mut view = view(0);
-        view.builds.registered = builds.map(|nth| (BuildId(nth), Timestamp(nth))).collect();
-        format_1::history_of("a", &view, config)
-    });
-    histories.collect::<BTreeSet<_>>().len() > 1
+/// The timeline that a keeper of release 0.1 works out, if it remembers builds that joined at these times.
+fn timeline_at_the_upgrade(joined: std::ops::RangeInclusive<u64>) -> Option<HistoryId> {
+    let mut view = view(0);
+    view.builds.registered = joined.map(|at| (BuildId(at), Timestamp(at))).collect();
+    format_1::history_of("a", &view)
 }
 
+/// A keeper with no timeline would join the other cluster's.
 #[test]
-fn founders_that_remember_different_builds_get_one_timeline() {
-    assert!(!part_at_the_upgrade(&config()));
+fn clusters_that_have_had_many_builds_keep_apart_at_the_upgrade() {
+    let [one, other] = [1..=17, 101..=117].map(timeline_at_the_upgrade);
+    assert!(one.is_some() && other.is_some() && one != other);
 }
 
 /// A known issue: the README lists it.
 #[test]
 #[should_panic(expected = "two timelines")]
-fn later_keepers_that_remember_different_builds_get_one_timeline() {
-    let mut config = config();
-    config.founders[0].name = "replaced".into();
-    assert!(!part_at_the_upgrade(&config), "two timelines");
+fn keepers_that_remember_different_builds_get_one_timeline() {
+    assert_eq!(timeline_at_the_upgrade(1..=17), timeline_at_the_upgrade(2..=18), "two timelines");
 }

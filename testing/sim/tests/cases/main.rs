@@ -15,6 +15,7 @@ mod policies;
 mod rehearsals;
 mod rooms;
 mod round_trips;
+mod running_rehearsals;
 mod sends;
 mod snapshots;
 mod splits;

@@ -43,6 +43,8 @@ pub enum Outgoing {
 pub struct Envelope {
     pub from: ShardId,
     pub to: ShardId,
+    /// See [`ViewTrust::run`](crate::view_trust::ViewTrust::run).
+    pub run: Seal,
     pub message: StreamMessage,
 }
 

@@ -1,0 +1,83 @@
+//! A rehearsal is still running, and some of its messages reach production.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use serde_json::Value;
+use twinrun_check::{Answer, Operation};
+use twinrun_proto::ShardId;
+use twinrun_sim::{Cluster, Failure, Plan};
+
+use crate::rehearsals::cut_all;
+use crate::{SECOND, balance, deposit};
+
+/// Ann holds 100, and so does a payer in another shard. One seed gives the same disks each time.
+fn with_payer(keepers: usize) -> (Cluster, String) {
+    let mut plan = Plan::calm(0);
+    (plan.keepers, plan.shape.shards) = (keepers, 6);
+    let mut cluster = Cluster::start(plan);
+    assert_eq!(deposit(&mut cluster, 100), Some(100));
+    cluster.run_for(3 * SECOND);
+    let is_apart = |key: &String| {
+        let [theirs, anns] = [key.as_str(), "ann"].map(|it| cluster.leader(&Cluster::account(it)));
+        theirs != anns
+    };
+    let payer = (0..1000).map(|nth| format!("payer{nth}")).find(is_apart).unwrap();
+    cluster.invoke(&payer, Operation::Deposit { amount: 100 });
+    cluster.await_calls();
+    (cluster, payer)
+}
+
+fn pay_ann(cluster: &mut Cluster, payer: &str) {
+    let key = cluster.invoke(payer, Operation::Transfer { to: "ann".into(), amount: 7 });
+    cluster.await_calls();
+    assert!(matches!(cluster.answer(&key), Some(Answer::Committed { delivered: true, .. })));
+}
+
+#[test]
+fn a_rehearsals_sends_credit_nobody_in_production() -> Result<(), Failure> {
+    let (mut copies, payer) = with_payer(3);
+    cut_all(&mut copies);
+    copies.calm_down();
+    copies.run_for(5 * SECOND);
+    let overheard = Rc::new(RefCell::new(Vec::<Value>::new()));
+    let record = overheard.clone();
+    copies.tamper(move |_, _, message| {
+        if message.get("Stream").is_some() {
+            record.borrow_mut().push(message.clone());
+        }
+    });
+    pay_ann(&mut copies, &payer);
+
+    // They take the place of messages that compare views, which are repeated anyway.
+    let (mut cluster, _) = with_payer(3);
+    let (leader, mut strays) = (crate::leader(&cluster), overheard.take().into_iter());
+    assert!(strays.len() > 0);
+    cluster.tamper(move |_, to, message| {
+        if to == leader && message.get("ViewSummary").is_some() {
+            strays.next().into_iter().for_each(|stray| *message = stray);
+        }
+    });
+    cluster.run_for(30 * SECOND);
+    assert_eq!(balance(&mut cluster), Some(100));
+    cluster.audit()
+}
+
+/// The other keepers' views stay current, but their proofs are of the directory's earlier lineage.
+#[test]
+fn sends_go_on_after_the_directorys_keepers_have_all_restarted() -> Result<(), Failure> {
+    let (mut cluster, _) = with_payer(6);
+    let view = cluster.views().next().unwrap().clone();
+    let names: Vec<_> = view.replicas(ShardId::DIRECTORY).map(|it| view.name_of(it)).collect();
+    let mut directors = cluster.keepers();
+    directors.retain(|it| names.contains(&cluster.name(*it).to_string()));
+    directors.iter().for_each(|keeper| cluster.kill(*keeper));
+    directors.iter().for_each(|keeper| cluster.restart(*keeper));
+    cluster.run_for(5 * SECOND);
+    for payer in (0..20).map(|nth| format!("other{nth}")) {
+        cluster.invoke(&payer, Operation::Deposit { amount: 7 });
+        cluster.await_calls();
+        pay_ann(&mut cluster, &payer);
+    }
+    cluster.audit()
+}
