@@ -175,7 +175,7 @@ impl Page {
     }
 
     fn directory(&mut self, view: &View) {
-        let quarantined = view.machines.keys().filter(|id| view.is_quarantined(**id)).count();
+        let quarantined = view.machines_in_quarantine().len();
         self.gauge("quarantined_machines", "In the whole cluster", [(None, quarantined as u64)]);
         let help = "Whether so many machines look guilty that quarantine has stopped";
         self.gauge("quarantine_alarm", help, [(None, view.alarm.is_some().into())]);

@@ -4,7 +4,7 @@
 //! | --- | --- | --- |
 //! | `ca.key` | the authority's key | nobody |
 //! | `ca.pem` | the trusted authorities | clients |
-//! | `twinrun.toml` | the configuration | every keeper |
+//! | `twinrun.toml` | the configuration | every node |
 //! | `nodes/NAME.pem` | one node's credentials | that node |
 //! | `tokens/NAME.token` | one token | its clients |
 

@@ -521,6 +521,12 @@ impl View {
         workers.map(|(_, node)| node.machine_id()).filter(|id| !self.is_quarantined(*id)).collect()
     }
 
+    /// Only those that have a worker. One that has been replaced is quarantined again if it returns.
+    pub fn machines_in_quarantine(&self) -> BTreeSet<MachineId> {
+        let machines = self.with_role(Role::Worker).map(|(_, node)| node.machine_id());
+        machines.filter(|id| self.is_quarantined(*id)).collect()
+    }
+
     /// A node's name, or its ID in hexadecimal if this view does not know it.
     pub fn name_of(&self, id: NodeId) -> String {
         self.nodes.get(&id).map_or_else(|| format!("{:08x}", id.0), |node| node.name.to_string())

@@ -21,10 +21,13 @@ const SOON: Duration = Duration::from_secs(30 * 86_400);
 /// The first end of a worker's certificate, in seconds since the Unix epoch, and whose it is.
 pub(crate) type FirstExpiry = watch::Receiver<Option<(i64, Name)>>;
 
+/// A worker's last known expiry, and when to dial it again.
+type Seen = (Option<(i64, Name)>, Instant);
+
 pub(crate) fn follow_workers(node: Node, views: watch::Receiver<Arc<View>>) -> FirstExpiry {
     let (publish, first) = watch::channel(None);
     tokio::spawn(async move {
-        let mut seen = BTreeMap::<NodeId, (Option<(i64, Name)>, Instant)>::new();
+        let mut seen = BTreeMap::<NodeId, Seen>::new();
         loop {
             let view = views.borrow().clone();
             seen.retain(|worker, _| view.nodes.contains_key(worker));
@@ -35,9 +38,7 @@ pub(crate) fn follow_workers(node: Node, views: watch::Receiver<Arc<View>>) -> F
                         Ok(Peer::Node(worker)) => Some((worker.expires, worker.name)),
                         _ => None,
                     };
-                    let is_far = expiry.as_ref().is_some_and(|(at, _)| is_far(*at));
-                    let due = Instant::now() + if is_far { RECHECK } else { RECHECK_SOON };
-                    seen.insert(id, (expiry, due));
+                    seen.insert(id, after_dial(seen.get(&id), expiry));
                 }
             }
             publish.send_replace(seen.values().filter_map(|(expiry, _)| expiry.clone()).min());
@@ -47,7 +48,22 @@ pub(crate) fn follow_workers(node: Node, views: watch::Receiver<Arc<View>>) -> F
     first
 }
 
+/// A dial fails once the certificate has expired, which is when its alert matters most.
+fn after_dial(before: Option<&Seen>, shown: Option<(i64, Name)>) -> Seen {
+    let is_far = shown.as_ref().is_some_and(|(at, _)| is_far(*at));
+    let due = Instant::now() + if is_far { RECHECK } else { RECHECK_SOON };
+    (shown.or_else(|| before?.0.clone()), due)
+}
+
 fn is_far(expires: i64) -> bool {
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     expires > (now + SOON + RECHECK).as_secs() as i64
+}
+
+#[test]
+fn a_failed_dial_keeps_the_expiry_that_was_known() {
+    let expiry = |at| Some((at, Name::from("worker-0")));
+    let known = after_dial(None, expiry(1));
+    assert_eq!(after_dial(Some(&known), None).0, expiry(1));
+    assert_eq!(after_dial(Some(&known), expiry(2)).0, expiry(2));
 }

@@ -165,8 +165,10 @@ fn create(args: &Args) -> anyhow::Result<()> {
         folder.authority_file().display(),
         folder.token_file("admin").display()
     );
-    println!("Make a worker's credentials with `twinrun init worker NAME`, and run:");
-    println!("  twinrun worker --credentials NAME.pem --seed {}", founders[0].address);
+    println!(
+        "Make a worker's credentials with `twinrun init worker NAME`, copy them and twinrun.toml, and run:"
+    );
+    println!("  twinrun worker --config twinrun.toml --credentials NAME.pem");
     println!("Give each client ca.pem and a file from tokens/.");
     Ok(())
 }

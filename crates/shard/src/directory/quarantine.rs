@@ -64,8 +64,9 @@ enum Sentence {
 fn sentence(view: &View, evidence: &Evidence, handler: &str, at: Timestamp) -> Sentence {
     let machine = evidence.accused.machine;
     let in_service = view.machines_in_service(|_| true);
-    let by_strikes = |s: &&Standing| matches!(s.trust, Trust::Quarantined { note: None, .. });
-    let quarantined = view.machines.values().filter(by_strikes).count();
+    let by_strikes =
+        |id: &MachineId| matches!(view.trust(*id), Trust::Quarantined { note: None, .. });
+    let quarantined = view.machines_in_quarantine().into_iter().filter(by_strikes).count();
     let cap = ((in_service.len() + quarantined) / CAP_DIVISOR).max(1);
 
     let is_alike = |strike: &Strike| strike.handler == handler && at - strike.at < DAY;

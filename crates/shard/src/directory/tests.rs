@@ -163,6 +163,19 @@ fn quarantine_is_capped() {
 }
 
 #[test]
+fn a_machine_that_has_been_replaced_leaves_room_for_the_next_quarantine() {
+    let mut directory = Directory::new(8);
+    directory.strike(0, 3);
+    let on_new_hardware = Node { machine: "new".into(), ..node("w0", Role::Worker, Some(1)) };
+    directory.accept(Change::Join(on_new_hardware));
+    directory.strike(1, 3);
+    assert_eq!(directory.view.machines_in_quarantine(), [member(1).machine].into());
+
+    directory.join(0..1, 1);
+    assert_eq!(directory.quarantined(), [0, 1]);
+}
+
+#[test]
 fn an_operator_quarantines_and_releases() {
     let mut directory = Directory::new(4);
     let quarantine = |name: &str| Change::Quarantine { machine: name.into(), note: String::new() };

@@ -42,3 +42,12 @@ fn mistakes_name_their_cause() {
         assert!(complaint.contains(cause), "{command}: {complaint}");
     }
 }
+
+#[test]
+fn the_printed_commands_name_the_configuration() {
+    let dir = tempfile::tempdir().unwrap();
+    let printed = twinrun(dir.path(), &["init", "--dir", "c"]).unwrap();
+    for role in ["keeper", "worker"] {
+        assert!(printed.contains(&format!("twinrun {role} --config twinrun.toml ")), "{printed}");
+    }
+}
