@@ -10,12 +10,43 @@ use serde::{Deserialize, Serialize};
 use crate::limits::ATTEMPT_TIME;
 use crate::{MachineId, Seal};
 
+/// A request, with the state that its handler runs on.
+///
+/// That state may never commit, as runs start on the outcomes of earlier ones. What the handler does
+/// there says nothing of any other state.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Suspect {
+    pub request: Seal,
+    /// The seal of the record. `None` in a prelude, which sees no state.
+    pub state: Option<Seal>,
+}
+
+impl Suspect {
+    const NO_STATE: u64 = u64::MAX;
+
+    /// For keeping it in atomics.
+    pub fn to_words(self) -> [u64; 2] {
+        [self.request.0, self.state.map_or(Self::NO_STATE, |state| state.0)]
+    }
+
+    pub fn from_words([request, state]: [u64; 2]) -> Self {
+        Self { request: Seal(request), state: (state != Self::NO_STATE).then_some(Seal(state)) }
+    }
+}
+
+impl From<Seal> for Suspect {
+    fn from(request: Seal) -> Self {
+        Self { request, state: None }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Incident {
     /// The seal of the request whose handler was running.
     pub request: Seal,
     pub harm: Harm,
     pub machine: MachineId,
+    /// Also covers the state that the handler ran on, if it had one.
     seal: Seal,
 }
 
@@ -31,17 +62,21 @@ pub enum Harm {
 }
 
 impl Incident {
-    pub fn new(request: Seal, harm: Harm, machine: MachineId) -> Self {
-        Self { request, harm, machine, seal: Seal::of(&(request, harm, machine)) }
+    pub fn new(suspect: impl Into<Suspect>, harm: Harm, machine: MachineId) -> Self {
+        let Suspect { request, state } = suspect.into();
+        let seal = Seal::of(&(request, harm, machine));
+        Self { request, harm, machine, seal: state.map_or(seal, |state| seal.then(state)) }
     }
 
-    pub fn is_intact(&self) -> bool {
-        *self == Self::new(self.request, self.harm, self.machine)
+    /// Whether it is intact, and arose from this request on this state or before it had any.
+    pub fn holds_against(&self, suspect: Suspect) -> bool {
+        let is_of = |suspect: Suspect| *self == Self::new(suspect, self.harm, self.machine);
+        is_of(suspect) || is_of(suspect.request.into())
     }
 
     /// The message with which a request fails, if so many `machines` hold incidents against it.
-    pub fn verdict(incidents: &[Self], request: Seal, machines: usize) -> Option<String> {
-        let against = incidents.iter().filter(|it| it.request == request && it.is_intact());
+    pub fn verdict(incidents: &[Self], suspect: Suspect, machines: usize) -> Option<String> {
+        let against = incidents.iter().filter(|it| it.holds_against(suspect));
         let count = against.clone().map(|it| it.machine).collect::<BTreeSet<_>>().len();
         let harm = against.map(|it| it.harm).next_back().filter(|_| count >= machines)?;
         Some(match harm {

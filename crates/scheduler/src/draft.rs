@@ -4,7 +4,7 @@
 //! bytes the scheduler keeps only what it needs to judge the reports.
 
 use twinrun_proto::worker::{Predecessor, Runs};
-use twinrun_proto::{Seal, ShardId};
+use twinrun_proto::ShardId;
 
 use crate::attempt::OpenRun;
 use crate::queue::Work;
@@ -73,10 +73,6 @@ impl Work for Draft {
 
     fn bytes(&self) -> usize {
         self.encoded.len()
-    }
-
-    fn request(&self) -> Seal {
-        self.steps[0].request.seal()
     }
 
     fn cancel(&mut self, shard: ShardId) {

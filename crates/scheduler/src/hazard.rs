@@ -5,9 +5,10 @@
 //! rest of its crew follows only once that worker has survived. If the probe was too slow for them
 //! to join it, the request starts afresh on a whole crew.
 //!
-//! A request fails for good only when a crew's worth of machines name it in an [`Incident`]. One
-//! whose probes keep being lost without a word is only withheld for a while, as a run of killed
-//! machines looks just the same.
+//! A request fails for good only when a crew's worth of machines name it in an [`Incident`], on the
+//! state that it would now run on. One whose probes keep being lost without a word is only withheld for a
+//! while, as a run of killed machines looks just the same. So is one that the same few machines name
+//! again and again.
 //!
 //! Nothing of that is logged. Schedulers tell each other what they withhold, and go on doing so, so
 //! that the next leader does not lose as many workers again, even on a keeper that has just started.
@@ -15,10 +16,10 @@
 //! The steps of one run share their first probe, as a hot entity could not afford one for each in
 //! turn. If it is lost, it counts as the first lost probe of them all, and they go on singly.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use twinrun_proto::incident::{Incident, Withholding};
+use twinrun_proto::incident::{Incident, Suspect, Withholding};
 use twinrun_proto::limits::BUSY_TIME;
 use twinrun_proto::{Incarnation, MachineId, Moment, NodeId, Seal, Timestamp};
 
@@ -40,6 +41,8 @@ const SCORE_LIMIT_IF_SHORT: u8 = 3;
 /// So that one lost probe cannot crowd out the scores of all others.
 pub const PROBE_STEPS: usize = 256;
 const RECORDS_KEPT: usize = 4 * PROBE_STEPS;
+/// For each request. Several crews' worth, as some may be of states that are gone.
+const INCIDENTS_KEPT: usize = 32;
 
 #[derive(Default)]
 pub struct Hazards {
@@ -65,8 +68,8 @@ struct Record {
     /// Whether the latest of those times was another scheduler's.
     is_hearsay: bool,
     not_before: Moment,
-    /// At most one from each machine, with when it was last heard.
-    incidents: Vec<(Incident, Moment)>,
+    /// With when each was last heard, oldest first.
+    incidents: VecDeque<(Incident, Moment)>,
 }
 
 /// An operator's order to run a request again, whatever it did before.
@@ -85,6 +88,8 @@ struct Probe {
     ping_ahead: u64,
     ping: u64,
     acknowledged: bool,
+    /// Its worker's machine has named the request before, so doing so again brings no verdict nearer.
+    is_repeat: bool,
 }
 
 impl Hazards {
@@ -109,10 +114,11 @@ impl Hazards {
     }
 
     /// Why this request is not to be run now, if it is not.
-    pub fn ban(&self, pool: &Pool, request: Seal) -> Option<Setback> {
-        let (record, now) = (self.records.get(&request)?, pool.now());
-        let recent = record.incidents.iter().filter(|(_, heard)| now - *heard < INCIDENT_KEPT);
-        let incidents: Vec<_> = recent.map(|(incident, _)| *incident).collect();
+    pub fn ban(&self, pool: &Pool, suspect: Suspect) -> Option<Setback> {
+        let (record, now) = (self.records.get(&suspect.request)?, pool.now());
+        let mut machines = BTreeSet::new();
+        let incidents: Vec<_> =
+            self.incidents(now, suspect).filter(|it| machines.insert(it.machine)).collect();
         if incidents.len() >= pool.copies() {
             return Some(Setback::Fatal(incidents));
         }
@@ -149,9 +155,23 @@ impl Hazards {
     }
 
     /// The machines that have named this request, and from which a second word would add nothing.
-    pub fn accusers(&self, request: Seal) -> impl Iterator<Item = MachineId> {
-        let incidents = self.records.get(&request).into_iter().flat_map(|it| &it.incidents);
-        incidents.map(|(incident, _)| incident.machine)
+    pub fn accusers(&self, now: Moment, suspect: Suspect) -> impl Iterator<Item = MachineId> {
+        self.incidents(now, suspect).map(|incident| incident.machine)
+    }
+
+    /// Whether any machine has named this request, on whatever state.
+    pub fn is_named(&self, request: Seal) -> bool {
+        self.on_any_state(request).next().is_some()
+    }
+
+    fn incidents(&self, now: Moment, suspect: Suspect) -> impl Iterator<Item = Incident> {
+        self.on_any_state(suspect.request)
+            .filter(move |(it, heard)| now - *heard < INCIDENT_KEPT && it.holds_against(suspect))
+            .map(|(incident, _)| *incident)
+    }
+
+    fn on_any_state(&self, request: Seal) -> impl Iterator<Item = &(Incident, Moment)> {
+        self.records.get(&request).into_iter().flat_map(|record| &record.incidents)
     }
 
     /// Another build deserves another chance.
@@ -189,9 +209,11 @@ impl Hazards {
             (worker.probe, ping_ahead) = (Some(attempt), worker.last_ping());
         });
         let ping = pool.ping(worker.member.node);
+        let is_repeat =
+            self.on_any_state(requests[0]).any(|(it, _)| it.machine == worker.member.machine);
         self.probes.insert(
             attempt,
-            Probe { requests, worker, began, ping_ahead, ping, acknowledged: false },
+            Probe { requests, worker, began, ping_ahead, ping, acknowledged: false, is_repeat },
         );
     }
 
@@ -207,11 +229,21 @@ impl Hazards {
 
     /// Workers repeat these in their pongs, so unlike a score they outlast a change of leader.
     pub fn note_incident(&mut self, now: Moment, incident: Incident) {
-        if incident.is_intact() {
-            let record = self.record(incident.request);
-            record.incidents.retain(|(known, _)| known.machine != incident.machine);
-            record.incidents.push((incident, now));
-            record.not_before = record.not_before.max(now);
+        let record = self.record(incident.request);
+        record.incidents.retain(|(known, _)| *known != incident);
+        if record.incidents.len() == INCIDENTS_KEPT {
+            record.incidents.pop_front();
+        }
+        record.incidents.push_back((incident, now));
+        record.not_before = record.not_before.max(now);
+    }
+
+    /// This request has just stopped this worker. It must not go on doing so for free where too few
+    /// machines can run it for a verdict, or where its state keeps changing.
+    pub fn charge_repeat(&mut self, pool: &Pool, worker: NodeId, request: Seal) {
+        let is_it = |it: &&mut Probe| it.worker.member.node == worker && it.requests == [request];
+        if self.probes.values_mut().filter(is_it).any(|it| std::mem::take(&mut it.is_repeat)) {
+            self.charge(pool, &[request], LOST_LATER);
         }
     }
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::evidence::Disagreement;
-use twinrun_proto::incident::Incident;
+use twinrun_proto::incident::{Incident, Suspect};
 pub use twinrun_proto::outcome::Crew;
 use twinrun_proto::outcome::{AttemptId, Ending, Member};
 use twinrun_proto::tape::{Event, Tape};
@@ -39,6 +39,17 @@ pub enum Input<'a> {
     /// Whatever this run leaves, from [`Scheduler::predecessor`](crate::Scheduler::predecessor).
     /// The job is abandoned if that one stops early.
     After(Predecessor),
+}
+
+impl Input<'_> {
+    /// A first step on this state. Only the crew knows what a predecessor leaves.
+    pub(crate) fn suspect(self, first: &JobStep) -> Suspect {
+        let state = match self {
+            Self::Record(record) => Some(encoded_record::seal_of(record)),
+            Self::After(_) => None,
+        };
+        Suspect { request: first.request.seal(), state }
+    }
 }
 
 #[derive(Clone)]

@@ -159,6 +159,11 @@ impl Scheduler {
         self.crews.values().any(|crew| crew.is_waiting(ticket))
     }
 
+    /// Whether a worker has said that this request stopped it.
+    pub fn is_named(&self, request: Seal) -> bool {
+        self.cx.hazards.is_named(request)
+    }
+
     /// Queues a run. Unless it is a retry, it waits here for as long as no crew can be drawn.
     pub fn run(&mut self, Job { ticket, input, steps, past }: Job) {
         let (demand, is_probe) = match self.plan(input, steps, past) {
@@ -170,9 +175,9 @@ impl Scheduler {
         };
         let Context { pool, hazards, costs, .. } = &mut self.cx;
         if is_probe {
-            let mut probe = Draft::default();
+            let (suspect, mut probe) = (input.suspect(&steps[0]), Draft::default());
             probe.add(ticket, input, steps.drain(..));
-            self.jobs.push_probe(pool, hazards, demand, probe);
+            self.jobs.push_probe(pool, hazards, demand, (suspect, probe));
         } else {
             let (carrying, computing) = (PER_STEP * steps.len() as u32, costs.estimate(steps));
             let draft = self.jobs.batch_for(demand, Cost { carrying, computing }, steps.len());
@@ -210,7 +215,7 @@ impl Scheduler {
         steps.truncate(safe.min(queue::steps_that_fit(steps)));
 
         let first = &steps.first().ok_or(Stop::Together)?.request;
-        if let Some(setback) = hazards.ban(pool, first.seal()) {
+        if let Some(setback) = hazards.ban(pool, input.suspect(&steps[0])) {
             return Err(setback.into());
         }
         let demand = pool.demand(first.entity(), past, steps[0].taped_by());
@@ -232,14 +237,15 @@ impl Scheduler {
 
     pub fn run_prelude(&mut self, Prelude { ticket, request, past }: Prelude) {
         let Context { pool, hazards, ended, .. } = &mut self.cx;
-        if let Some(setback) = hazards.ban(pool, request.seal()) {
+        let suspect = request.seal().into();
+        if let Some(setback) = hazards.ban(pool, suspect) {
             return ended.push(Ended::Prelude(ticket, setback.into()));
         }
         let demand = Demand { away_from_keeper: true, ..pool.demand(request.entity(), past, None) };
         if past.casualties > 0 || hazards.is_known(request.seal()) {
             let mut probe = PreludeBatch::default();
             probe.add(ticket, request);
-            self.preludes.push_probe(pool, hazards, demand, probe);
+            self.preludes.push_probe(pool, hazards, demand, (suspect, probe));
         } else {
             let cost = Cost { carrying: PER_PRELUDE, ..Cost::default() };
             self.preludes.batch_for(demand, cost, 1).add(ticket, request);
@@ -274,10 +280,13 @@ impl Scheduler {
         cx.pool.handle_message(from, &message);
         let attempt = match message {
             FromWorker::Pong(pong) => {
-                if let Some(incident) = pong.incident
+                if let Some(incident) = pong.incident.filter(|_| pong.is_intact())
                     && !cx.hazards.is_pardoned(incident.request, (from, pong.incarnation))
                 {
                     cx.hazards.note_incident(cx.pool.now(), incident);
+                    if pong.draining {
+                        cx.hazards.charge_repeat(&cx.pool, from, incident.request);
+                    }
                 }
                 return cx.hazards.handle_pong(&mut cx.pool, from);
             }
@@ -287,6 +296,7 @@ impl Scheduler {
                 let recorder = self.recorders.get(&attempt.number).map(|it| it.id());
                 if crew.or(recorder) == Some(attempt) {
                     cx.hazards.note_incident(cx.pool.now(), incident);
+                    cx.hazards.charge_repeat(&cx.pool, from, incident.request);
                 }
                 return;
             }

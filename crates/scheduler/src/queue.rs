@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use twinrun_proto::incident::Suspect;
 use twinrun_proto::limits::BATCH_BYTES;
-use twinrun_proto::{BuildId, Moment, Seal, ShardId};
+use twinrun_proto::{BuildId, Moment, ShardId};
 
 use super::hazard::Hazards;
 use super::pool::{Cost, Demand, Pool};
@@ -26,8 +27,6 @@ pub trait Work: Default {
 
     fn steps(&self) -> usize;
     fn bytes(&self) -> usize;
-    /// The seal of its first request.
-    fn request(&self) -> Seal;
     /// Leaves out those of a shard.
     fn cancel(&mut self, shard: ShardId);
 }
@@ -68,9 +67,9 @@ impl<W: Work> Queue<W> {
         work
     }
 
-    pub fn push_probe(&mut self, pool: &Pool, hazards: &Hazards, mut demand: Demand, work: W) {
-        demand.shunned.extend(hazards.accusers(work.request()));
-        let since = pool.now().max(hazards.not_before(work.request()));
+    pub fn push_probe(&mut self, pool: &Pool, hazards: &Hazards, mut demand: Demand, (suspect, work): (Suspect, W)) {
+        demand.shunned.extend(hazards.accusers(pool.now(), suspect));
+        let since = pool.now().max(hazards.not_before(suspect.request));
         self.probes.push_back((demand, since, work));
     }
 

@@ -5,7 +5,7 @@
 
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::evidence::Disagreement;
-use twinrun_proto::incident::Incident;
+use twinrun_proto::incident::{Incident, Suspect};
 use twinrun_proto::outcome::{Crew, Ending, Outcome};
 use twinrun_proto::proof::End;
 use twinrun_proto::request::Subject;
@@ -54,8 +54,9 @@ impl<'e> Turns<'_, 'e> {
 
     pub fn fatal(&mut self, candidate: Candidate, incidents: &[Incident]) -> Result<(), Halt> {
         let admitted = self.admit(self.borrow(&candidate.subject), candidate.retried)?;
-        let message =
-            Incident::verdict(incidents, admitted.subject.seal, self.cx.entry.shape.copies.into());
+        let state = Some(self.cx.tables.state(admitted.subject.entity)?.seal);
+        let suspect = Suspect { request: admitted.subject.seal, state };
+        let message = Incident::verdict(incidents, suspect, self.cx.entry.shape.copies.into());
         let message = message.ok_or(Halt::Void("too few machines name the request"))?;
         self.reject(&admitted, End::Failed { message })?;
         // Each further try would cost a crew's worth of workers.
@@ -182,6 +183,17 @@ mod tests {
             let (mut rig, incidents) = (Rig::new(), vec![named("k", 1), named("k", 2), third]);
             rig.apply(vec![Item::Fatal { candidate: candidate(&subject("k")), incidents }]);
             assert_eq!(is_rejected(&mut rig), fails, "{third:?}");
+        }
+    }
+
+    #[test]
+    fn a_request_fails_only_for_what_it_did_on_the_present_state() {
+        for (state, fails) in [(Seal(7), false), (Seal(0), true)] {
+            let suspect = Suspect { request: subject("k").seal, state: Some(state) };
+            let named = |machine| Incident::new(suspect, Harm::Hung, MachineId(machine));
+            let (mut rig, incidents) = (Rig::new(), [1, 2, 3].map(named).into());
+            rig.apply(vec![Item::Fatal { candidate: candidate(&subject("k")), incidents }]);
+            assert_eq!(is_rejected(&mut rig), fails);
         }
     }
 

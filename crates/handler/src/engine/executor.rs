@@ -175,10 +175,10 @@ impl Executor {
     }
 
     fn report_overdue(&mut self, now: Now, run: RunId) {
-        if let Some(request) =
+        if let Some(suspect) =
             self.waiting.get(&run).and_then(|(copy, _)| copy.witnessed_wait(now.wall))
         {
-            let incident = Incident::new(request, Harm::OutOfTime, self.identity.member.machine);
+            let incident = Incident::new(suspect, Harm::OutOfTime, self.identity.member.machine);
             self.send(run, FromWorker::Overdue { attempt: run.attempt, incident });
         }
     }

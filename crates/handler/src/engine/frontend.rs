@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use twinrun_proto::fault::{FaultKind, Faults};
-use twinrun_proto::incident::{Harm, Incident};
+use twinrun_proto::incident::{Harm, Incident, Suspect};
 use twinrun_proto::limits::BATCH_BYTES;
 use twinrun_proto::outcome::AttemptId;
 use twinrun_proto::time::ClockReading;
@@ -188,8 +188,8 @@ impl Frontend {
     }
 
     /// From now on, pongs say that this request has stopped one of the worker's threads.
-    pub fn report_incident(&mut self, request: Seal, harm: Harm) {
-        self.incident = Some(Incident::new(request, harm, self.identity.member.machine));
+    pub fn report_incident(&mut self, suspect: Suspect, harm: Harm) {
+        self.incident = Some(Incident::new(suspect, harm, self.identity.member.machine));
     }
 
     /// Whether every handler has ended.

@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use twinrun_proto::outcome::Member;
 use twinrun_proto::worker::FromWorker;
-use twinrun_proto::{BuildId, Incarnation, Name, Seal};
+use twinrun_proto::incident::Suspect;
+use twinrun_proto::{BuildId, Incarnation, Name};
 
 /// Who this worker process is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,8 +55,8 @@ pub enum Output {
     Thread {
         task: TaskId,
         work: Box<dyn FnOnce() + Send>,
-        /// The seal of the request that it belongs to.
-        request: Seal,
+        /// Whose work it is.
+        suspect: Suspect,
     },
     /// Nothing waits for this task any more. Finishing it anyway does no harm.
     Cancel(TaskId),

@@ -25,10 +25,10 @@ pub use executor::Executor;
 pub use frontend::Frontend;
 pub use io::{ExecutorId, Identity, LinkId, Output, TaskId};
 use twinrun_proto::fault::Faults;
-use twinrun_proto::incident::Harm;
+use twinrun_proto::incident::{Harm, Suspect};
 use twinrun_proto::tape::Observed;
 use twinrun_proto::worker::{Pong, ToWorker};
-use twinrun_proto::{Moment, Now, Seal};
+use twinrun_proto::{Moment, Now};
 pub use work::{Batch, Command, Notice, Ran, RunId, Update, Work};
 
 use crate::App;
@@ -98,8 +98,8 @@ impl Engine {
     }
 
     /// See [`Frontend::report_incident`].
-    pub fn report_incident(&mut self, request: Seal, harm: Harm) {
-        self.frontend.report_incident(request, harm);
+    pub fn report_incident(&mut self, suspect: impl Into<Suspect>, harm: Harm) {
+        self.frontend.report_incident(suspect.into(), harm);
     }
 
     /// Whether every handler has ended.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use twinrun_proto::cursor::Put;
 use twinrun_proto::effect::Salt;
+use twinrun_proto::incident::Suspect;
 use twinrun_proto::limits::{ATTEMPT_TIME, BATCH_BYTES};
 use twinrun_proto::outcome::{AttemptId, Execution, Outcome, input_seal};
 use twinrun_proto::request::Record;
@@ -78,9 +79,9 @@ impl RunCopy {
 
     /// The request that this copy waits on, if it can tell for itself that the handler is slow. A
     /// follower cannot if it waits only for the lead's word, as the lead's machine may be what is slow.
-    pub fn witnessed_wait(&self, now: Timestamp) -> Option<Seal> {
+    pub fn witnessed_wait(&self, now: Timestamp) -> Option<Suspect> {
         let is_witness = self.role != Role::Follower || self.player.would_wait_as_lead(now);
-        (is_witness && !self.was_crowded_out).then_some(self.player.step().request.subject.seal)
+        (is_witness && !self.was_crowded_out).then(|| self.player.suspect())
     }
 
     /// It has computed for this long, and now waits.
@@ -113,7 +114,7 @@ impl RunCopy {
         let RunId { link, attempt, .. } = window.run;
         loop {
             window.step = self.ran.attestations.len() as u32;
-            window.request = self.player.step().request.subject.seal;
+            window.suspect = self.player.suspect();
             if self.lead_stops_at.is_some_and(|step| step != window.step) {
                 self.player.close_tape();
             }
@@ -190,6 +191,8 @@ impl RunCopy {
     }
 
     pub fn stop(mut self, window: &mut Window) {
+        // Its destructors run, and the handler that was played last must not answer for them.
+        self.player.tick();
         self.player.stop(window);
     }
 

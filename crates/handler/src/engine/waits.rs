@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::HashMap;
+use twinrun_proto::incident::Suspect;
 use twinrun_proto::tape::Event;
 use twinrun_proto::worker::{Events, FromWorker};
-use twinrun_proto::{Moment, Now, Seal, Timestamp};
+use twinrun_proto::{Moment, Now, Timestamp};
 
 use super::{ExecutorId, Output, RunId, TaskId, Update};
 use crate::invocation::Outside;
@@ -89,15 +90,14 @@ pub(super) struct Window<'a> {
     pub now: Now,
     pub run: RunId,
     pub step: u32,
-    /// The seal of the step's request.
-    pub request: Seal,
+    pub suspect: Suspect,
     pub waits: &'a mut Waits,
     pub updates: &'a mut Vec<Update>,
 }
 
 impl<'a> Window<'a> {
     pub fn new(now: Now, run: RunId, waits: &'a mut Waits, updates: &'a mut Vec<Update>) -> Self {
-        Self { now, run, step: 0, request: Seal::default(), waits, updates }
+        Self { now, run, step: 0, suspect: Suspect::default(), waits, updates }
     }
 
     /// Handlers may have computed for long since this window was made.
@@ -137,7 +137,7 @@ impl Outside for Window<'_> {
 
     fn thread(&mut self, call: u32, work: Box<dyn FnOnce() + Send>) -> TaskId {
         let task = self.waits.start(self.run, Wait::Thread { call }, Moment::NEVER);
-        self.output(Output::Thread { task, work, request: self.request });
+        self.output(Output::Thread { task, work, suspect: self.suspect });
         task
     }
 

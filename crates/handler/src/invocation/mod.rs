@@ -16,7 +16,7 @@ use std::cell::{Cell, RefCell};
 use std::fmt::Display;
 use std::panic::resume_unwind;
 use std::rc::Rc;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -31,6 +31,7 @@ use serde::de::DeserializeOwned;
 pub(crate) use stage::Stage;
 use twinrun_proto::effect::Salt;
 use twinrun_proto::fault::{FaultKind, Faults};
+use twinrun_proto::incident::Suspect;
 use twinrun_proto::limits::{BODY_BYTES, CALLS};
 use twinrun_proto::outcome::Ending;
 use twinrun_proto::request::Record;
@@ -52,7 +53,8 @@ pub(crate) struct Host {
 #[derive(Default)]
 pub struct Progress {
     steps: AtomicU64,
-    request: AtomicU64,
+    suspect: [AtomicU64; 2],
+    at_each_step: OnceLock<fn()>,
 }
 
 impl Progress {
@@ -62,13 +64,19 @@ impl Progress {
         self.steps.load(Relaxed)
     }
 
-    /// The seal of the request whose handler ran last.
-    pub fn request(&self) -> Seal {
-        Seal(self.request.load(Relaxed))
+    /// The handler that ran last.
+    pub fn suspect(&self) -> Suspect {
+        Suspect::from_words(self.suspect.each_ref().map(|word| word.load(Relaxed)))
     }
 
-    fn tick(&self, request: Seal) {
-        self.request.store(request.0, Relaxed);
+    /// Has the engine's thread call this as each step begins.
+    pub fn call_at_each_step(&self, function: fn()) {
+        self.at_each_step.get_or_init(|| function);
+    }
+
+    fn tick(&self, suspect: Suspect) {
+        self.at_each_step.get().inspect(|function| function());
+        self.suspect.iter().zip(suspect.to_words()).for_each(|(it, word)| it.store(word, Relaxed));
         // Only the engine's thread writes, so it needs no atomic addition.
         self.steps.store(self.steps() + 1, Relaxed);
     }

@@ -16,6 +16,7 @@ use bytes::Bytes;
 use futures_util::future::LocalBoxFuture;
 use twinrun_proto::effect::Salt;
 use twinrun_proto::fault::FaultKind;
+use twinrun_proto::incident::Suspect;
 use twinrun_proto::limits::{BODY_BYTES, TAPE_BYTES};
 use twinrun_proto::outcome::Ending;
 use twinrun_proto::request::{Record, Request};
@@ -157,6 +158,16 @@ impl Player {
         self.invocation.record.as_ref()
     }
 
+    pub fn suspect(&self) -> Suspect {
+        let state = (self.role != Role::Prelude).then(|| Record::seal_of(self.record()));
+        Suspect { request: self.step().request.subject.seal, state }
+    }
+
+    /// Says that this handler is the one whose code runs next.
+    pub fn tick(&self) {
+        self.invocation.host.pulse.tick(self.suspect());
+    }
+
     /// Adds the lead's events, which start at index `first`. Repeats, and any past a gap, are left out.
     pub fn extend(&mut self, first: usize, events: Vec<Event>) {
         if let Some(known) = self.tape_len().checked_sub(first) {
@@ -196,7 +207,7 @@ impl Player {
 
     /// Plays as far as it can. Once this has given a result, it must not be called again.
     pub fn play(&mut self, outside: &mut impl Outside) -> Option<Played> {
-        self.invocation.host.pulse.tick(self.invocation.step.request.subject.seal);
+        self.tick();
         // A forbidden call that is already noted came from another handler's destructors.
         Forbidden::take();
         let caught = catch_unwind(AssertUnwindSafe(|| self.play_on(outside)));
@@ -423,7 +434,7 @@ impl Player {
             other => return Progress::Ended(off_tape(event.call, other)),
         }
         // A replay has all its events at hand, and its stretches of computing must not add up to a hang.
-        invocation.host.pulse.tick(invocation.step.request.subject.seal);
+        self.tick();
         self.taken += 1;
         self.taken_bytes += event.size();
         invocation.answer(event);

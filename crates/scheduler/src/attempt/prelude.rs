@@ -6,7 +6,7 @@ use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::outcome::AttemptId;
 use twinrun_proto::tape::{Event, Tape};
 use twinrun_proto::worker::{FromWorker, Preludes, Stamp, Step, ToWorker};
-use twinrun_proto::{BuildId, NodeId, Seal, ShardId};
+use twinrun_proto::{BuildId, NodeId, ShardId};
 
 use super::{Age, Assignment, Presence, Setback};
 use crate::queue::{Batch, Work};
@@ -39,10 +39,6 @@ impl Work for PreludeBatch {
         self.bytes
     }
 
-    fn request(&self) -> Seal {
-        self.preludes[0].1.seal()
-    }
-
     fn cancel(&mut self, shard: ShardId) {
         self.preludes.retain(|(ticket, _)| ticket.shard != shard);
     }
@@ -65,7 +61,7 @@ impl PreludeAttempt {
     pub fn start(cx: &mut Context, id: AttemptId, batch: Batch<PreludeBatch>) -> Self {
         let Batch { demand, build, crew, cost, work: batch } = batch;
         let (by, probe) = (crew[0], demand.probe_since.is_some());
-        let (open, request) = (batch.steps(), batch.request());
+        let (open, request) = (batch.steps(), batch.preludes[0].1.seal());
         let stamp = cx.stamp();
         let (tickets, steps) = (0..)
             .zip(batch.preludes)

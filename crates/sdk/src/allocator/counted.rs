@@ -32,20 +32,32 @@ impl Allocated {
         code()
     }
 
+    /// Puts the count of this thread back to zero, if it has one.
+    pub fn count_afresh() {
+        with_count(|bytes| bytes.store(0, Relaxed));
+    }
+
     pub fn bytes(&self) -> usize {
         self.0.load(Relaxed).try_into().unwrap_or(0)
     }
 }
 
 #[inline]
-fn note(allocated: usize, freed: usize) {
+fn with_count(change: impl FnOnce(&AtomicIsize)) {
     // SAFETY: `count` borrows the counter for as long as the pointer is set.
     if let Some(Allocated(bytes)) = unsafe { COUNT.get().as_ref() } {
+        change(bytes);
+    }
+}
+
+#[inline]
+fn note(allocated: usize, freed: usize) {
+    with_count(|bytes| {
         // Only this thread writes, so it needs no atomic addition.
         let total =
             bytes.load(Relaxed).wrapping_add_unsigned(allocated).wrapping_sub_unsigned(freed);
         bytes.store(total, Relaxed);
-    }
+    });
 }
 
 /// mimalloc, with each call counted.

@@ -9,8 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::thread::{self, Thread};
 use std::time::Duration;
 
-use twinrun_proto::Seal;
-use twinrun_proto::incident::Harm;
+use twinrun_proto::incident::{Harm, Suspect};
 
 use super::crashes;
 use super::program::Restart;
@@ -21,7 +20,7 @@ const STUCK_AFTER_TICKS: u32 = 30;
 
 static THREAD: OnceLock<Thread> = OnceLock::new();
 static IS_ARMED: AtomicBool = AtomicBool::new(false);
-static CULPRIT: AtomicU64 = AtomicU64::new(0);
+static CULPRIT: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
 static HAS_CRASHED: AtomicBool = AtomicBool::new(false);
 static MAIN_HAS_RUN: AtomicBool = AtomicBool::new(false);
 
@@ -31,7 +30,8 @@ pub fn start() -> std::io::Result<()> {
     let standing_by = thread::Builder::new().name("last resort".into()).spawn(move || {
         await_stuck_main_thread();
         let harm = if HAS_CRASHED.load(SeqCst) { Harm::Crashed } else { Harm::Hung };
-        drop(restart.execute(Some((Seal(CULPRIT.load(SeqCst)), harm))));
+        let culprit = Suspect::from_words(CULPRIT.each_ref().map(|word| word.load(SeqCst)));
+        drop(restart.execute(Some((culprit, harm))));
         crashes::exit_with(1)
     })?;
     THREAD.get_or_init(|| standing_by.thread().clone());
@@ -39,8 +39,10 @@ pub fn start() -> std::io::Result<()> {
 }
 
 /// This request has stopped a thread. The first one to do so is named. A signal handler may call it.
-pub fn arm(culprit: Seal, harm: Harm) {
-    if CULPRIT.compare_exchange(0, culprit.0, SeqCst, SeqCst).is_ok() {
+pub fn arm(culprit: Suspect, harm: Harm) {
+    let [request, state] = culprit.to_words();
+    if CULPRIT[0].compare_exchange(0, request, SeqCst, SeqCst).is_ok() {
+        CULPRIT[1].store(state, SeqCst);
         HAS_CRASHED.store(harm == Harm::Crashed, SeqCst);
     }
     IS_ARMED.store(true, SeqCst);

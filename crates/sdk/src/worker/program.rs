@@ -10,8 +10,8 @@ use std::path::{Path, PathBuf};
 use std::ptr;
 
 use anyhow::Context;
-use twinrun_proto::incident::Harm;
-use twinrun_proto::{BuildId, Seal};
+use twinrun_proto::incident::{Harm, Suspect};
+use twinrun_proto::BuildId;
 
 /// Carries a request's name across a restart, which may come too soon for any keeper to hear it.
 const CULPRIT: &str = "TWINRUN_RESTARTED_BY";
@@ -49,13 +49,13 @@ impl Program {
     }
 
     /// The request that made this process restart, if one did.
-    pub fn culprit() -> Option<(Seal, Harm)> {
+    pub fn culprit() -> Option<(Suspect, Harm)> {
         let culprit: Option<_> = serde_json::from_str(&std::env::var(CULPRIT).ok()?).ok()?;
-        culprit.map(|(request, harm)| (Seal(request), harm))
+        culprit.map(|(words, harm)| (Suspect::from_words(words), harm))
     }
 
     /// Returns only if it fails.
-    pub fn restart(&self, culprit: Option<(Seal, Harm)>) -> anyhow::Error {
+    pub fn restart(&self, culprit: Option<(Suspect, Harm)>) -> anyhow::Error {
         let error = Restart::prepare().map_or_else(|error| error, |mut it| it.execute(culprit));
         anyhow::Error::new(error).context(format!("cannot restart build {}", self.build))
     }
@@ -87,12 +87,12 @@ impl Restart {
     }
 
     /// Takes no lock and allocates nothing. Returns only if it fails.
-    pub fn execute(&mut self, culprit: Option<(Seal, Harm)>) -> io::Error {
+    pub fn execute(&mut self, culprit: Option<(Suspect, Harm)>) -> io::Error {
         let mut variable = [0; CULPRIT_BYTES];
         let mut room = &mut variable[..CULPRIT_BYTES - 1];
         write!(room, "{CULPRIT}=").expect("there is room for a name");
-        let culprit = culprit.map(|(request, harm)| (request.0, harm));
-        serde_json::to_writer(room, &culprit).expect("there is room for a seal and a word");
+        let culprit = culprit.map(|(suspect, harm)| (suspect.to_words(), harm));
+        serde_json::to_writer(room, &culprit).expect("there is room for two seals and a word");
 
         let Self { path, arguments, variables, pointers } = self;
         pointers.clear();

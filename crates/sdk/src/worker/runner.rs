@@ -16,10 +16,10 @@ use tokio::time::timeout;
 use twinrun_handler::boundary::{Boundary, Links};
 use twinrun_handler::engine::{Notice, Output, TaskId};
 use twinrun_net::{Connection, LINK_FLAGS, outbox};
-use twinrun_proto::incident::Harm;
+use twinrun_proto::incident::{Harm, Suspect};
 use twinrun_proto::tape::Observed;
 use twinrun_proto::worker::{FromWorker, ToWorker};
-use twinrun_proto::{Moment, Seal, limits};
+use twinrun_proto::{Moment, limits};
 
 use super::front::{Calls, Front, HELD};
 use super::pool::Pool;
@@ -75,9 +75,9 @@ impl Runner {
     }
 
     /// Has pongs say that this request stopped one of the worker's threads.
-    pub fn name_culprit(&self, culprit: Option<(Seal, Harm)>) {
-        if let Some((request, harm)) = culprit {
-            self.shared.front.lock().frontend.report_incident(request, harm);
+    pub fn name_culprit(&self, culprit: Option<(Suspect, Harm)>) {
+        if let Some((suspect, harm)) = culprit {
+            self.shared.front.lock().frontend.report_incident(suspect, harm);
         }
     }
 
@@ -163,9 +163,9 @@ impl Runner {
                     }
                 });
             }
-            Output::Thread { task, work, request } => {
+            Output::Thread { task, work, suspect } => {
                 let pulse = self.shared.setting.watchdog.watch(limits::ATTEMPT_TIME);
-                pulse.work_for(request);
+                pulse.work_for(suspect);
                 let (runner, queued) = (self.clone(), pulse.clone());
                 let working = self.work.run(move || pulse.during(work));
                 self.start_task(task, async move {

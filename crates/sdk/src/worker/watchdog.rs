@@ -11,8 +11,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use twinrun_handler::engine::Progress;
-use twinrun_proto::Seal;
-use twinrun_proto::incident::Harm;
+use twinrun_proto::incident::{Harm, Suspect};
 
 use super::{crashes, last_resort, thread_time};
 use crate::allocator::Allocated;
@@ -25,7 +24,7 @@ pub struct Watchdog(Arc<Shared>);
 struct Shared {
     memory_limit: usize,
     watched: Mutex<Vec<Watched>>,
-    culprit: Mutex<Option<(Seal, Harm)>>,
+    culprit: Mutex<Option<(Suspect, Harm)>>,
     asleep: AtomicBool,
     bell: Notify,
 }
@@ -49,7 +48,7 @@ pub struct Pulse {
     thread: AtomicI32,
     progress: OnceLock<Arc<Progress>>,
     /// For work on a thread: the request that it belongs to.
-    request: OnceLock<Seal>,
+    request: OnceLock<Suspect>,
     /// Set by the thread itself, which then stops for good.
     crashed: AtomicBool,
     /// The watchdog has found that it will not go on.
@@ -124,7 +123,7 @@ impl Watchdog {
     }
 
     /// The request behind the latest alarm that had one.
-    pub fn culprit(&self) -> Option<(Seal, Harm)> {
+    pub fn culprit(&self) -> Option<(Suspect, Harm)> {
         *self.0.culprit.lock()
     }
 
@@ -173,7 +172,7 @@ impl Watched {
     }
 
     /// Its request, if the code that is running has taken over this much memory since it last awaited.
-    fn request_over(&self, bytes: usize) -> Option<Seal> {
+    fn request_over(&self, bytes: usize) -> Option<Suspect> {
         let pulse = self.pulse.upgrade()?;
         let (beats, request) = (pulse.read(), pulse.request());
         let touched_before = self.touched_before.filter(|_| beats == self.beats_seen);
@@ -213,8 +212,10 @@ impl Pulse {
         result
     }
 
-    /// Takes each step of an engine as a sign of life, so that a long batch is not a hang.
+    /// Takes each step of an engine as a sign of life, so that a long batch is not a hang. Nor is a
+    /// step charged for the memory that earlier ones took.
     pub fn follow(&self, progress: Arc<Progress>) {
+        progress.call_at_each_step(Allocated::count_afresh);
         let _ = self.progress.set(progress);
     }
 
@@ -224,7 +225,7 @@ impl Pulse {
     }
 
     /// Says which request the work on this thread belongs to.
-    pub fn work_for(&self, request: Seal) {
+    pub fn work_for(&self, request: Suspect) {
         let _ = self.request.set(request);
     }
 
@@ -255,13 +256,15 @@ impl Pulse {
         self.hung.load(SeqCst)
     }
 
-    fn request(&self) -> Option<Seal> {
-        self.progress.get().map(|progress| progress.request()).or(self.request.get().copied())
+    fn request(&self) -> Option<Suspect> {
+        self.progress.get().map(|progress| progress.suspect()).or(self.request.get().copied())
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use twinrun_proto::Seal;
+
     use super::*;
 
     #[test]
@@ -289,10 +292,10 @@ mod tests {
                 crate::Allocator.alloc(Layout::from_size_align(bytes, 8).unwrap())
             };
         };
-        for (bytes, culprit) in [(LIMIT / 8, None), (LIMIT, Some((Seal(7), Harm::OutOfMemory)))] {
+        for (bytes, culprit) in [(LIMIT / 8, None), (LIMIT, Some((Seal(7).into(), Harm::OutOfMemory)))] {
             let watchdog = Watchdog::new(LIMIT);
             let pulse = watchdog.watch(Duration::MAX);
-            pulse.work_for(Seal(7));
+            pulse.work_for(Seal(7).into());
             pulse.during(|| {
                 take(bytes);
                 watchdog.inspect(|_| None);
@@ -307,7 +310,7 @@ mod tests {
         let watchdog = Watchdog::new(usize::MAX / 2);
         let [queued, own, other] = [1, 1, 2].map(|request| {
             let pulse = watchdog.watch(TICK);
-            pulse.work_for(Seal(request));
+            pulse.work_for(Seal(request).into());
             pulse
         });
         own.during(|| assert!(!queued.is_crowded_out()));

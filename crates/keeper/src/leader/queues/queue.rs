@@ -176,6 +176,11 @@ impl Queue {
         [&mut self.sends].into_iter().chain(self.paused.as_mut().map(|paused| &mut paused.sends))
     }
 
+    pub fn start_next_run_with_sends(&mut self, sends_go_first: bool) {
+        // The next run turns it round.
+        self.sends_go_first = !sends_go_first;
+    }
+
     /// Calls and sends take turns to go first, and each may have half of a run, so that neither
     /// waits for a backlog of the other.
     pub fn take_run(&mut self, open: &mut impl Opener) -> Result<Steps, Damaged> {

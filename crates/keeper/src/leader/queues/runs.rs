@@ -163,6 +163,11 @@ impl Queues {
         }
     }
 
+    /// The first step of the run that is ending will also be the first of the next.
+    pub fn let_go_first(&mut self, id: QueueId, slot: Slot) {
+        self.entities[id].start_next_run_with_sends(self.open[slot].sender.is_some());
+    }
+
     /// Ends an entity's first run, once that has been taken. Returns the run that this confirms.
     pub fn end_run(&mut self, id: QueueId, remainder: Remainder) -> Option<RunId> {
         let Remainder { untried, stopped_after, is_whole } = remainder;
