@@ -33,13 +33,14 @@ impl<S: State> Context<S> {
                 answer_limit: L::Answer::MAX_BYTES,
                 show: ShowWire::of::<L::Request, L::Answer>(),
             };
-            let output = match invocation.read(question).await {
+            let interpret = |observed| match observed {
                 Observed::Answer(raw) => {
                     L::Answer::from_bytes(&raw).map_err(Unavailable::from).and_then(L::interpret)
                 }
                 Observed::NoAnswer(why) | Observed::NotSent(why) => Err(Unavailable::new(why)),
                 _ => Err(Unavailable::new("no answer")),
             };
+            let output = invocation.look_up(question, interpret).await;
             output.map_err(|why| Unavailable::new(format_args!("{}: {why}", L::SERVICE)))
         }
     }

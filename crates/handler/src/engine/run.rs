@@ -10,7 +10,7 @@ use twinrun_proto::limits::{ATTEMPT_TIME, BATCH_BYTES};
 use twinrun_proto::outcome::{AttemptId, Execution, Outcome, input_seal};
 use twinrun_proto::request::Record;
 use twinrun_proto::tape::Observed;
-use twinrun_proto::worker::{Events, FromWorker, Replayed, Report, Step};
+use twinrun_proto::worker::{Events, FromWorker, Replayed, Report};
 use twinrun_proto::{Moment, Now, Seal, Timestamp, codec, encoded_record};
 
 use super::dispatched::DispatchedSteps;
@@ -197,8 +197,7 @@ impl RunCopy {
     }
 
     fn attest(&self, attempt: AttemptId, identity: &Identity) -> Seal {
-        let Step { tape, resumed, .. } = self.player.step();
-        let input = input_seal(Record::seal_of(self.player.record()), resumed.then_some(tape));
+        let input = input_seal(Record::seal_of(self.player.record()), self.player.resumed_on());
         let (subject, outcome) =
             (self.player.subject_seal(), Outcome::digest(&self.player.outcome()));
         Execution::of_seals(attempt, identity.build, subject, input, outcome)

@@ -7,6 +7,7 @@ mod damage;
 mod player;
 mod reads;
 mod rules;
+mod second_try;
 mod stage;
 mod tasks;
 mod turn;
@@ -35,6 +36,7 @@ use twinrun_proto::incident::Suspect;
 use twinrun_proto::limits::{BODY_BYTES, CALLS};
 use twinrun_proto::outcome::Ending;
 use twinrun_proto::request::Record;
+use twinrun_proto::tape::Tape;
 use twinrun_proto::worker::Step;
 use twinrun_proto::{Entity, Name, Seal, Timestamp, json};
 
@@ -126,9 +128,10 @@ impl Invocation {
         }
     }
 
-    /// The same invocation from its start, under other rules.
-    fn again(&self, rules: Rules, calls: calls::Calls) -> Self {
-        let (host, step, record) = (self.host.clone(), self.step.clone(), self.record.clone());
+    /// The same invocation from its start, under other rules or on another tape.
+    fn again(&self, rules: Rules, tape: Tape, calls: calls::Calls) -> Self {
+        let (host, record) = (self.host.clone(), self.record.clone());
+        let step = Step { request: self.step.request.clone(), tape, resumed: self.step.resumed };
         Self { rules, ..Self::new(host, self.salt, step, record, calls) }
     }
 

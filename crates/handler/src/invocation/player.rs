@@ -26,6 +26,7 @@ use twinrun_proto::{Seal, Timestamp, codec};
 
 use super::calls::{Calls, line};
 use super::reads::{OpenRead, Question, Reads};
+use super::second_try::SecondTry;
 use super::{Invocation, Rules, Stage};
 use crate::boundary::Forbidden;
 use crate::engine::TaskId;
@@ -93,6 +94,7 @@ pub(crate) struct Player {
     taken_bytes: usize,
     /// Reads that this copy performed, which are not yet on the tape.
     finished: VecDeque<(u32, Observed)>,
+    second_try: Option<Box<SecondTry>>,
 }
 
 /// What a handler that has ended leaves behind, besides its [outcome](Player::outcome).
@@ -130,6 +132,7 @@ impl Player {
             taken: 0,
             taken_bytes: 0,
             finished: VecDeque::new(),
+            second_try: None,
         }
     }
 
@@ -148,6 +151,12 @@ impl Player {
 
     pub fn step(&self) -> &Step {
         &self.invocation.step
+    }
+
+    /// The tape that it was dispatched with, if that is a suspended invocation's.
+    pub fn resumed_on(&self) -> Option<&Tape> {
+        let Step { tape, resumed, .. } = self.step();
+        resumed.then(|| self.second_try.as_ref().map_or(tape, |it| &it.stored))
     }
 
     pub fn subject_seal(&self) -> Seal {
@@ -217,10 +226,10 @@ impl Player {
         }
         let ended = caught.unwrap_or_else(|payload| Some(Err(panicked(&*payload).into())));
         let ended = self.invocation.halted.take().map(Err).or(ended)?;
-        if self.may_be_earlier_tape(&ended) {
+        if let Some((rules, tape)) = self.other_way(&ended) {
             self.stop(outside);
             let calls = Calls::new(self.role == Role::Replay);
-            self.invocation = Rc::new(self.invocation.again(Rules::BeforeProtocol6, calls));
+            self.invocation = Rc::new(self.invocation.again(rules, tape, calls));
             (self.taken, self.taken_bytes) = (0, 0);
             self.finished.clear();
             return self.play(outside);
@@ -232,13 +241,28 @@ impl Player {
         Some(Played { is_suspended, added: take(&mut self.added), transcript })
     }
 
-    /// Whether the handler has left a stored tape, which other [`Rules`] may have recorded.
-    fn may_be_earlier_tape(&self, ended: &Ended) -> bool {
-        let Step { resumed, tape, .. } = self.step();
-        ended.as_ref().is_err_and(|ending| matches!(**ending, Ending::OffTape { .. }))
-            && *resumed
-            && self.taken < tape.events.len()
-            && self.invocation.rules == Rules::Current
+    /// How else to play a resumed handler that has ended so, if it deserves that.
+    #[inline]
+    fn other_way(&mut self, ended: &Ended) -> Option<(Rules, Tape)> {
+        let Invocation { step: Step { resumed: true, tape, .. }, rules, reads, .. } =
+            &*self.invocation
+        else {
+            return None;
+        };
+        if let Some(second_try) = &mut self.second_try {
+            return second_try.narrow(self.taken).then(|| (*rules, second_try.tape()));
+        }
+        match **ended.as_ref().err()? {
+            // Other rules may have recorded the tape that it has left.
+            Ending::OffTape { .. } if self.taken < tape.events.len() && *rules == Rules::Current => {
+                Some((Rules::BeforeProtocol6, tape.clone()))
+            }
+            Ending::Retry { .. } => {
+                let second_try = SecondTry::new(tape, &reads.borrow().failed, self.taken)?;
+                Some((*rules, self.second_try.insert(second_try.into()).tape()))
+            }
+            _ => None,
+        }
     }
 
     fn encode_outcome(&self, ended: &Ended) {

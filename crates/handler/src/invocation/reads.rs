@@ -10,6 +10,7 @@ use twinrun_proto::effect::{Effect, Ruling};
 use twinrun_proto::tape::{Event, Observed};
 use twinrun_proto::{Seal, Timestamp};
 
+use super::second_try::LEFT_OPEN;
 use super::{Call, Invocation};
 use crate::engine::TaskId;
 use crate::outside::Finding;
@@ -141,6 +142,8 @@ pub(super) struct Reads {
     /// The tasks of calls that the handler no longer waits for.
     pub abandoned: Vec<TaskId>,
     answers: Vec<(u32, Observed)>,
+    /// The lookups that gave the handler an error.
+    pub failed: Vec<u32>,
     /// False for most handlers, and then all of these are empty.
     pub is_used: bool,
 }
@@ -148,7 +151,7 @@ pub(super) struct Reads {
 impl Reads {
     #[inline]
     pub fn clear(&mut self) {
-        let Self { open, unstarted, unstarted_threads, effects, abandoned, answers, is_used } =
+        let Self { open, unstarted, unstarted_threads, effects, abandoned, answers, failed, is_used } =
             self;
         if !std::mem::take(is_used) {
             return;
@@ -160,6 +163,7 @@ impl Reads {
         effects.clear();
         abandoned.clear();
         answers.clear();
+        failed.clear();
     }
 
     /// The earliest inline effect that has no answer.
@@ -208,6 +212,20 @@ impl Drop for Withdraw<'_> {
 impl Invocation {
     /// Makes a call, and waits for the event that answers it.
     pub async fn read(&self, question: Question) -> Observed {
+        self.numbered_read(question).await.1
+    }
+
+    /// The same for a lookup, whose event `interpret` may find to be a failure.
+    pub async fn look_up<T, E>(
+        &self,
+        question: Question,
+        interpret: impl FnOnce(Observed) -> Result<T, E>,
+    ) -> Result<T, E> {
+        let (call, observed) = self.numbered_read(question).await;
+        interpret(observed).inspect_err(|_| self.reads.borrow_mut().failed.push(call))
+    }
+
+    async fn numbered_read(&self, question: Question) -> (u32, Observed) {
         let asked = question.seal();
         let call = self.call(question.kind(), asked, || question.describe());
         {
@@ -221,12 +239,15 @@ impl Invocation {
             reads.open.insert(call, OpenRead { asked, question, task: None, waker: None });
         }
         let _withdraw = Withdraw(self, call);
-        poll_fn(|task| self.reads.borrow_mut().poll(call, task.waker())).await
+        (call, poll_fn(|task| self.reads.borrow_mut().poll(call, task.waker())).await)
     }
 
     /// Gives an event to the open call that it answers, and wakes that call's task.
     pub(super) fn answer(&self, event: &Event) {
         let Event { call, at, ref observed, .. } = *event;
+        if *observed == LEFT_OPEN && self.reads.borrow().open[&call].question.kind() == Call::Lookup {
+            return self.advance_clock(at);
+        }
         let read = self.reads.borrow_mut().open.remove(&call).expect("the player matched it");
         self.amend(event.seal, || format!("#{call} {}", read.question.describe_result(observed)));
         self.advance_clock(at);
