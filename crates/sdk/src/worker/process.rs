@@ -14,7 +14,7 @@ use twinrun_proto::outcome::Member;
 use twinrun_proto::view::Role;
 
 use super::args::{MOST_THREADS, WorkerArgs};
-use super::crashes;
+use super::{crashes, last_resort};
 use super::effects::Effects;
 use super::join::{await_another_history, join};
 use super::program::Program;
@@ -91,7 +91,7 @@ pub fn run(app: App, services: Services, args: WorkerArgs) -> anyhow::Result<()>
             tracing::error!(%effect, "stopping with an answer that no keeper has confirmed");
         }
         match next {
-            Next::Exit if watchdog.culprit().is_some() => crashes::exit(),
+            Next::Exit if last_resort::is_armed() || watchdog.culprit().is_some() => crashes::exit(),
             Next::Exit => Ok(()),
             Next::Restart => Err(program.restart(watchdog.culprit())),
         }
@@ -146,7 +146,11 @@ impl Process {
         self.runner.drain();
         loop {
             match alarm.take() {
-                Some(Alarm::FarOverMemory) => return Ok(next),
+                Some(Alarm::OutOfMemory) => return Ok(next),
+                Some(Alarm::FarOverMemory) => {
+                    self.runner.drain();
+                    self.runner.hang_up();
+                }
                 Some(Alarm::Hung) => self.runner.drain(),
                 Some(Alarm::OverMemory | Alarm::AnotherHistory) | None => {}
             }

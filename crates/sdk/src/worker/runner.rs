@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
+use tokio::sync::Notify;
 use tokio::task::{AbortHandle, spawn_local};
 use tokio::time::timeout;
 use twinrun_handler::boundary::{Boundary, Links};
@@ -43,6 +44,7 @@ pub struct Runner {
     /// News of tasks, which their executors have yet to be told.
     notices: RefCell<Vec<(TaskId, Notice)>>,
     work: WorkPool,
+    hang_up: Arc<Notify>,
 }
 
 impl Runner {
@@ -51,8 +53,8 @@ impl Runner {
         let shared = Arc::new(Shared::new(setting)?);
         let links = Links { poller: shared.links.descriptor(), flags: LINK_FLAGS };
         let (work, boundary) = (WorkPool::new(boundary(None)?)?, boundary(Some(links))?);
-        let (connections, tasks, notices) = Default::default();
-        let runner = Rc::new(Self { shared, boundary, connections, tasks, notices, work });
+        let (connections, tasks, notices, hang_up) = Default::default();
+        let runner = Rc::new(Self { shared, boundary, connections, tasks, notices, work, hang_up });
         spawn_local(or_abort(runner.clone().watch()));
         Ok(runner)
     }
@@ -64,10 +66,15 @@ impl Runner {
         sender.limit_gap(Duration::ZERO);
         let Ok(frames) = link.attach::<_, ToWorker>(outbox) else { return };
         shared.front.lock().add_keeper(connection, &sender);
+        let hung_up = self.hang_up.clone().notified_owned();
         spawn_local(or_abort(async move {
             let link = KeeperLink { connection, sender, decoder: frames.decoder() };
-            let why = shared.links.carry(frames, link, || false).await;
-            tracing::debug!(%why, "a keeper's link has ended");
+            tokio::select! {
+                why = shared.links.carry(frames, link, || false) => {
+                    tracing::debug!(%why, "a keeper's link has ended");
+                }
+                () = hung_up => {}
+            }
             let front = &mut shared.front.lock();
             front.remove_keeper(connection);
             shared.flush(front);
@@ -89,6 +96,11 @@ impl Runner {
         let pong = FromWorker::Pong(front.frontend.pong(self.shared.now(), 0));
         front.announce(&pong);
         self.shared.flush(front);
+    }
+
+    /// Ends the keepers' links, so that they count the runs which they have here as lost. They dial again.
+    pub fn hang_up(&self) {
+        self.hang_up.notify_waiters();
     }
 
     pub fn has_links(&self) -> bool {

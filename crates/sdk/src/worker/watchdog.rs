@@ -25,6 +25,8 @@ struct Shared {
     memory_limit: usize,
     watched: Mutex<Vec<Watched>>,
     culprit: Mutex<Option<(Suspect, Harm)>>,
+    /// Set once all of the user's code is halted: the memory at which that has clearly not helped.
+    ceiling: OnceLock<usize>,
     asleep: AtomicBool,
     bell: Notify,
 }
@@ -63,16 +65,18 @@ pub enum Alarm {
     /// Raised once for each [`Pulse`] that stops.
     Hung,
     OverMemory,
-    /// A quarter over the limit, so there is no time to finish anything.
+    /// A quarter over the limit, so none of the user's handlers runs any more. Raised once.
     FarOverMemory,
+    /// It has gone on growing all the same, so there is no time to finish anything.
+    OutOfMemory,
     /// A process serves one history only, and the cluster that it should serve has another.
     AnotherHistory,
 }
 
 impl Watchdog {
     pub fn new(memory_limit: usize) -> Self {
-        let (watched, culprit, asleep, bell) = Default::default();
-        Self(Arc::new(Shared { memory_limit, watched, culprit, asleep, bell }))
+        let (watched, culprit, ceiling, asleep, bell) = Default::default();
+        Self(Arc::new(Shared { memory_limit, watched, culprit, ceiling, asleep, bell }))
     }
 
     /// Watches until the pulse is dropped.
@@ -114,6 +118,9 @@ impl Watchdog {
             last_resort::put_off();
             if let Some(alarm) = self.inspect(thread_time::used_if_runnable) {
                 self.name_culprit(alarm);
+                if alarm == Alarm::FarOverMemory {
+                    self.halt();
+                }
                 if let Some((request, harm)) = self.culprit().filter(|_| alarm == Alarm::Hung) {
                     last_resort::arm(request, harm);
                 }
@@ -148,6 +155,11 @@ impl Watchdog {
     }
 
     fn inspect(&self, used_if_runnable: fn(i32) -> Option<Duration>) -> Option<Alarm> {
+        let used = memory_stats::memory_stats().map_or(0, |used| used.physical_mem);
+        if let Some(ceiling) = self.0.ceiling.get() {
+            self.halt_running_code();
+            return (used > *ceiling).then_some(Alarm::OutOfMemory);
+        }
         let mut hung = false;
         self.0.watched.lock().retain_mut(|watched| {
             watched
@@ -157,11 +169,26 @@ impl Watchdog {
                 .is_some()
         });
         let limit = self.0.memory_limit;
-        match memory_stats::memory_stats().map_or(0, |used| used.physical_mem) {
-            used if used > limit + limit / 4 => Some(Alarm::FarOverMemory),
+        match used {
+            _ if used > limit + limit / 4 => Some(Alarm::FarOverMemory),
             _ if hung => Some(Alarm::Hung),
-            used => (used > limit).then_some(Alarm::OverMemory),
+            _ => (used > limit).then_some(Alarm::OverMemory),
         }
+    }
+
+    /// Keeps the process from growing, so that it has the time to finish its effects.
+    fn halt(&self) {
+        let used = memory_stats::memory_stats().map_or(0, |used| used.physical_mem);
+        self.0.ceiling.get_or_init(|| used + self.0.memory_limit / 4);
+        // A thread may be halted while it holds a lock.
+        last_resort::arm(Suspect::default(), Harm::Hung);
+        self.halt_running_code();
+    }
+
+    fn halt_running_code(&self) {
+        let pulses = self.pulses();
+        let running = pulses.iter().filter(|pulse| pulse.is_running());
+        running.for_each(|pulse| crashes::halt(pulse.thread.load(Relaxed)));
     }
 }
 
@@ -202,6 +229,9 @@ impl Watched {
 
 impl Pulse {
     pub fn during<T>(&self, users_code: impl FnOnce() -> T) -> T {
+        if self.is_halted() {
+            crashes::sleep_for_ever();
+        }
         self.thread.store(thread_time::current_thread(), Relaxed);
         self.beats.fetch_add(1, SeqCst);
         if self.watchdog.0.asleep.load(SeqCst) {
@@ -250,6 +280,11 @@ impl Pulse {
     pub fn flag_crash(&self) {
         self.crashed.store(true, SeqCst);
         last_resort::arm(self.request().unwrap_or_default(), Harm::Crashed);
+    }
+
+    /// A signal handler may call it.
+    pub fn is_halted(&self) -> bool {
+        self.watchdog.0.ceiling.get().is_some()
     }
 
     pub fn is_hung(&self) -> bool {
