@@ -135,11 +135,12 @@ impl<L: Clone> Claims<L> {
 
     /// The claim may still be on its way, so a token that was never seen is destroyed here.
     pub fn inquire(&mut self, link: L, token: Token, key: EffectKey) -> ClaimReport {
-        if self.destroy(token) {
-            self.hand_back(token, key, Unsent::HandedBack)
-        } else {
-            self.recall(link, token, key)
-        }
+        self.decline(token, key).unwrap_or_else(|| self.recall(link, token, key))
+    }
+
+    /// Hands back a claim if it has not arrived.
+    pub fn decline(&mut self, token: Token, key: EffectKey) -> Option<ClaimReport> {
+        self.destroy(token).then(|| self.hand_back(token, key, Unsent::HandedBack))
     }
 
     /// An open claim stays on record, or a later inquiry would be told that it has ended.

@@ -184,6 +184,30 @@ fn an_invocation_that_cannot_go_on_after_an_inline_effect_is_tried_for_five_minu
 }
 
 #[test]
+fn a_lookup_that_failed_before_another_legs_inline_effect_is_asked_again() {
+    // The first lookup's failure shapes the effects, so that one must stay on the tape.
+    for fails_with_a_fallback in [false, true] {
+        let mut kit = kit_of(async |cx: Cx, ()| {
+            let offset = cx.lookup(Echo(100)).await.unwrap_or(200);
+            let leg = async |n| {
+                let n = cx.lookup(Echo(n)).await?;
+                cx.effect_now(Ring(offset + n), heard, repaired).await;
+                Ok(n)
+            };
+            join_all([1, 2, 3].map(leg)).await.into_iter().sum::<Result<u64>>()
+        });
+        let mut failures = vec![1, 1, 3];
+        failures.extend(fails_with_a_fallback.then_some(100));
+        kit.service("echo", move |Json(n): Json<u64>| {
+            let failure = failures.iter().position(|it| *it == n).map(|at| failures.remove(at));
+            failure.map_or(Reply::Now(Json(n)), |_| Reply::Never)
+        });
+        assert_eq!(go(&mut kit), Ok(json!(6)));
+        assert_eq!((kit.calls_to("bell"), counted(&kit, "repaired")), (3, 0));
+    }
+}
+
+#[test]
 fn a_send_that_has_had_an_inline_effect_stays_parked() {
     async fn ring_and_decline(cx: Cx, (): ()) -> Result<()> {
         cx.effect_now(Ring(1), heard, repaired).await;

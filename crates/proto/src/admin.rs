@@ -88,6 +88,8 @@ pub enum ShardAsk {
     LogPolicies(crate::Sealed<Policies>),
     /// Which slots the shard holds.
     Slots,
+    /// From a worker process that is about to end: which of its claims are open?
+    Claims(NodeId, crate::Incarnation),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -154,6 +156,7 @@ pub enum AdminAnswer {
         shards: u16,
     },
     Slots(Option<SlotRange>),
+    Claims(crate::Sealed<Vec<(crate::effect::Token, EffectKey)>>),
 }
 
 /// A page may be short, or even empty, and still have a next.

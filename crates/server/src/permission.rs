@@ -21,10 +21,12 @@ pub(crate) fn check(caller: &Peer, ask: &Ask) -> Result<(), String> {
         Peer::Node(worker) => {
             let is_own_report = matches!(ask, Ask::Admin(admin, _) if matches!(&**admin,
                 AdminAsk::Shard(_, ShardAsk::Report(it)) if it.token.worker == worker.id()));
+            let is_for_own_claims = matches!(ask, Ask::Admin(admin, _) if matches!(**admin,
+                AdminAsk::Shard(_, ShardAsk::Claims(of, _)) if of == worker.id()));
             // By these it finds the shard to which a split has moved a claim.
             let is_for_slots = matches!(ask, Ask::Admin(admin, ..) if matches!(**admin, AdminAsk::Shard(_, ShardAsk::Slots)));
             require(
-                is_own_report || is_for_slots || matches!(ask, Ask::Subscribe | Ask::Introduce(_)),
+                is_own_report || is_for_own_claims || is_for_slots || matches!(ask, Ask::Subscribe | Ask::Introduce(_)),
                 || "a worker may only join, and report on its own claims".into(),
             )
         }
@@ -82,7 +84,7 @@ mod tests {
     use twinrun_net::Identity;
     use twinrun_proto::encoded_request::EncodedRequest;
     use twinrun_proto::view::Node;
-    use twinrun_proto::{Entity, NodeId, Seal, ShardId};
+    use twinrun_proto::{Entity, Incarnation, NodeId, Seal, ShardId};
 
     use super::*;
 
@@ -106,6 +108,9 @@ mod tests {
             let node = Node::named(name, role);
             admin(AdminAsk::Directory(Change::Join(node)))
         };
+        let claims_of = |name| {
+            admin(AdminAsk::Shard(ShardId(0), ShardAsk::Claims(NodeId::of(name), Incarnation(1))))
+        };
         let entity: Entity = "account/alice".parse().unwrap();
         let deposit = EncodedRequest::of_call(entity.clone(), "k", "deposit", b"{}");
         let pause = Change::SetService("bank".into(), Default::default());
@@ -119,6 +124,8 @@ mod tests {
             (admin(AdminAsk::Lane(LaneAsk::ForceRecovery(ShardId(0)))), "ak"),
             (admin(AdminAsk::Node(NodeId(1), NodeAsk::ClearFaults)), "ak"),
             (admin(AdminAsk::Directory(pause)), "ak"),
+            (claims_of("w"), "awk"),
+            (claims_of("other"), "ak"),
             (join(Role::Worker, "w"), "w"),
             (join(Role::Keeper, "k"), "k"),
             (join(Role::Keeper, "w"), ""),

@@ -1,4 +1,4 @@
-//! Handlers that never return.
+//! Handlers that never return, or that harm their worker.
 
 use std::hint::{black_box, spin_loop};
 
@@ -32,5 +32,16 @@ pub async fn abort_while_printing(cx: Context<Specimen>, input: Value) -> Result
 pub async fn eat_memory(cx: Context<Specimen>, input: Value) -> Result<()> {
     let eaten: Vec<Vec<u8>> = (0..3 << 10).map(|_| black_box(vec![1; 1 << 20])).collect();
     black_box(&eaten);
+    hang(cx, input).await
+}
+
+/// Takes 100 MiB for good, as a cache might.
+pub async fn keep_memory(_: Context<Specimen>, _: Value) -> Result<()> {
+    std::mem::forget(black_box(vec![1_u8; 100 << 20]));
+    Ok(())
+}
+
+pub async fn keep_memory_and_hang(cx: Context<Specimen>, input: Value) -> Result<()> {
+    keep_memory(cx.clone(), input.clone()).await?;
     hang(cx, input).await
 }

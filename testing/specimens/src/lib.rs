@@ -65,4 +65,6 @@ pub fn add_to(app: App) -> App {
         .public("abort", harmful::abort)
         .public("abort_while_printing", harmful::abort_while_printing)
         .public("eat_memory", harmful::eat_memory)
+        .public("keep_memory", harmful::keep_memory)
+        .public("keep_memory_and_hang", harmful::keep_memory_and_hang)
 }

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use serde::Serialize;
 use tokio::time::Instant;
-use twinrun_proto::ShardId;
+use twinrun_proto::{Incarnation, NodeId, ShardId};
+use twinrun_proto::effect::{EffectKey, Token};
 use twinrun_proto::admin::{AdminAnswer, ShardAsk};
 use twinrun_proto::slots::{Slot, SlotRange, Split, SplitOrder};
 use twinrun_proto::view::{Change, View};
@@ -40,19 +41,54 @@ impl Admin {
     }
 
     /// Asks a root and the shards that descend from it, until one has what is asked about. A report
-    /// goes to them all, as none says whether it had a use for it. Rows only move to shards with
-    /// higher numbers, so a split meanwhile cannot hide it.
+    /// goes to them all, as none says whether it had a use for it.
     pub(super) async fn ask_family(
         &self,
         root: ShardId,
         ask: ShardAsk,
     ) -> Result<Option<AdminAnswer>, Error> {
+        let is_for_all = matches!(ask, ShardAsk::Report(_));
+        self.walk_family(root, ask, |answer| Some(answer).filter(|_| !is_for_all)).await
+    }
+
+    /// For a worker process that takes no more claims: those that it has open in a root's family.
+    pub async fn claims_of(
+        &self,
+        root: ShardId,
+        (worker, process): (NodeId, Incarnation),
+    ) -> Result<Vec<(Token, EffectKey)>, Error> {
+        let (ask, mut claims) = (ShardAsk::Claims(worker, process), Vec::new());
+        // An answer waits for a proof of all that was proposed before it, which only the next one shows.
+        for _ in 0..2 {
+            claims.clear();
+            let gather = |answer| match answer {
+                AdminAnswer::Claims(sealed) => match sealed.open() {
+                    Some(open) => {
+                        claims.extend(open);
+                        None
+                    }
+                    None => Some(Error::Unavailable("an answer was damaged".into())),
+                },
+                other => Some(unexpected(&other)),
+            };
+            self.walk_family(root, ask.clone(), gather).await?.map_or(Ok(()), Err)?;
+        }
+        Ok(claims)
+    }
+
+    /// Goes on until `conclude` makes something of an answer. Rows only move to shards with higher
+    /// numbers, so a split meanwhile cannot hide one.
+    async fn walk_family<T>(
+        &self,
+        root: ShardId,
+        ask: ShardAsk,
+        mut conclude: impl FnMut(AdminAnswer) -> Option<T>,
+    ) -> Result<Option<T>, Error> {
         let (mut view, mut asked) = (self.client.view(), None);
         while let Some(shard) = view.slots.family(root).filter(|it| Some(*it) > asked).min() {
-            match self.ask_shard(shard, ask.clone()).await {
-                Err(Error::NotFound(_)) => {}
-                Ok(_) if matches!(ask, ShardAsk::Report(_)) => {}
-                answer => return answer.map(Some),
+            match self.ask_shard(shard, ask.clone()).await.map(&mut conclude) {
+                Err(Error::NotFound(_)) | Ok(None) => {}
+                conclusion => return conclusion,
             }
             // A shard never gains slots, so it had at least these when it answered.
             view = match self.ask_shard(shard, ShardAsk::Slots).await? {

@@ -6,7 +6,7 @@ use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::EffectKey;
 use twinrun_proto::request::Purpose;
 use twinrun_proto::stream::PendingSend;
-use twinrun_proto::{Timestamp, codec, limits};
+use twinrun_proto::{Sealed, Timestamp, codec, limits};
 use twinrun_shard::entry::Item;
 use twinrun_shard::rows::{EffectRow, InterventionKey, QueuedKey, Timer, TimerKey};
 use twinrun_shard::{Tables, check_closing, check_settlement, no_such_effect};
@@ -103,6 +103,14 @@ pub fn handle(
             return Ok(());
         }
         ShardAsk::Slots => AdminAnswer::Slots(tables.layout()?.owned),
+        ShardAsk::Claims(worker, process) => match effects.claims.held_by((worker, process)) {
+            Some(claims) => AdminAnswer::Claims(Sealed::new(claims)),
+            None => {
+                let message = "the shard's leader is still reading its effects".into();
+                out.reply(asker, Reply::Unavailable { message });
+                return Ok(());
+            }
+        },
         ShardAsk::CatchUp => {
             out.reply_admin(asker, AdminAnswer::CaughtUp { term: proposal.term });
             return Ok(());

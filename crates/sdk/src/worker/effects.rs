@@ -8,9 +8,10 @@ use futures_util::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
-use twinrun_client::Client;
+use twinrun_client::{Client, Error};
 use twinrun_handler::claims::{Claimed, Claims, LISTEN_TIME, Permit};
-use twinrun_net::{Node, Sender};
+use twinrun_net::{DialError, Node, Purpose, Sender};
+use twinrun_proto::ShardId;
 use twinrun_proto::effect::{ClaimReport, Fate, Unsent};
 use twinrun_proto::worker::{FromWorker, ToWorker};
 
@@ -80,6 +81,44 @@ impl Effects {
             other => return Some(other),
         }
         None
+    }
+
+    /// Hands back the claims that shards have logged for this process, and that have not reached it.
+    /// A leader may die or stall before it sends one, and once the process has ended nobody could say
+    /// that the effect was never sent.
+    ///
+    /// Call it once keepers know that the worker drains. It returns when every shard has answered, or
+    /// when no keeper is left that could.
+    pub async fn decline_undelivered(&self) {
+        loop {
+            if let Ok(client) = Client::discover(self.node.dialer(), &self.node.contacts()).await {
+                let roots = (0..client.view().shape.shards).map(ShardId);
+                let declined = join_all(roots.map(|root| self.decline_in(&client, root))).await;
+                if declined.iter().all(Result::is_ok) {
+                    return;
+                }
+            }
+            if self.are_keepers_gone().await {
+                return;
+            }
+            tracing::warn!("waiting for every shard to say which claims this worker has");
+            sleep(PUSH_RETRY).await;
+        }
+    }
+
+    async fn decline_in(&self, client: &Client, root: ShardId) -> Result<(), Error> {
+        let process = (self.node.id(), self.node.incarnation());
+        for (token, key) in client.admin().claims_of(root, process).await? {
+            self.claims.lock().decline(token, key);
+        }
+        Ok(())
+    }
+
+    /// Whether each has ended or turns this worker away. One that is silent may only be paused.
+    async fn are_keepers_gone(&self) -> bool {
+        let (dialer, keepers) = (self.node.dialer(), self.node.contacts());
+        let dials = keepers.iter().map(|address| dialer.dial(address, None, Purpose::Client));
+        !join_all(dials).await.iter().any(|it| matches!(it, Ok(_) | Err(DialError::Lost(_))))
     }
 
     pub fn claims(&self) -> impl std::ops::DerefMut<Target = Claims<Link>> {

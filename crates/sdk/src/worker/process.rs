@@ -31,8 +31,7 @@ const REJOIN: Duration = Duration::from_secs(30);
 const DRAIN: Duration = Duration::from_secs(90);
 /// How long it then waits for handlers to end.
 const HANDOVER: Duration = SLOWEST_INQUIRY.saturating_mul(3);
-/// A claim may be on its way through a log when draining starts. If it found this process gone, its
-/// effect would be unknown, so the process stays for this long to hand it back.
+/// How long keepers are given to learn that it drains, and so to stop claiming effects for it.
 const LINGER: Duration = Duration::from_secs(1);
 
 struct Process {
@@ -141,7 +140,11 @@ impl Process {
         let mut stop = Box::pin(shutdown_signal());
         let mut alarms = Box::pin(self.watchdog.alarm());
         let (began, mut last_sending) = (Instant::now(), Instant::now());
-        let linger_until = if self.runner.has_links() { began + LINGER } else { began };
+        let mut may_have_claims = keeps_answers && self.runner.has_had_links();
+        let mut declining = pin!(async {
+            sleep(LINGER).await;
+            self.effects.decline_undelivered().await;
+        });
         self.effects.claims().drain();
         self.runner.drain();
         loop {
@@ -164,6 +167,7 @@ impl Process {
                     Next::Exit => return Ok(next),
                     Next::Restart => (next, stop) = (Next::Exit, Box::pin(shutdown_signal())),
                 },
+                () = &mut declining, if may_have_claims => may_have_claims = false,
                 () = sleep(Duration::from_millis(10)) => {}
             }
             let claims = self.effects.claims();
@@ -180,7 +184,7 @@ impl Process {
             let is_idle = self.runner.is_idle() || last_sending.elapsed() > HANDOVER;
             let may_go = claims.open() + claims.unforgotten() == 0 && is_idle;
             let is_overdue = began.elapsed() > DRAIN && !has_answers;
-            if (may_go && Instant::now() >= linger_until) || is_overdue {
+            if (may_go && !may_have_claims) || is_overdue {
                 return Ok(next);
             }
         }

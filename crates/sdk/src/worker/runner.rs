@@ -107,6 +107,10 @@ impl Runner {
         self.shared.front.lock().has_links()
     }
 
+    pub fn has_had_links(&self) -> bool {
+        self.connections.get() > 0
+    }
+
     pub fn is_idle(&self) -> bool {
         self.shared.front.lock().frontend.is_idle()
     }

@@ -81,6 +81,28 @@ async fn stopping_workers_leaves_no_payout_in_doubt() {
     .await;
 }
 
+/// The claims that the third keeper has proposed commit only when the others go on.
+#[tokio::test]
+async fn workers_that_stop_while_shards_stall_leave_no_payout_in_doubt() {
+    let lab = Lab::start(9, &[]).await;
+    let signal_keepers = |signal| ["keeper-0", "keeper-1"].map(|it| lab.cluster.signal(it, signal).unwrap());
+    pay_through(&lab, async {
+        for workers in [0..2, 2..4, 4..6] {
+            signal_keepers(Signal::STOP);
+            for worker in workers {
+                lab.cluster.signal(&format!("worker-{worker}"), Signal::TERM).unwrap();
+            }
+            tokio::time::sleep(Duration::from_millis(1500)).await;
+            signal_keepers(Signal::CONT);
+            let paid = paid_by_the_bank(&lab).len();
+            while paid_by_the_bank(&lab).len() < paid + 4 * PAYERS {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        }
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn a_handler_that_hangs_fails_and_leaves_no_payout_in_doubt() {
     let lab = Lab::start(12, &[]).await;

@@ -11,7 +11,9 @@ use tokio::io::AsyncWriteExt;
 use twinrun_local::Signal;
 use twinrun_proto::admin::AdminAnswer;
 use twinrun_proto::client::{Ask, Call, Reply, ToClient};
-use twinrun_proto::effect::{Fate, Setback, Unsent};
+use twinrun_proto::effect::{EffectKey, Fate, Setback, Token, Unsent};
+use twinrun_proto::incident::{Harm, Suspect};
+use twinrun_proto::{InvocationId, Seal, ShardId};
 use twinrun_proto::worker::{FromWorker, Pong, ToWorker};
 
 const LONG: Duration = Duration::from_secs(60);
@@ -207,6 +209,57 @@ async fn a_handler_that_eats_memory_costs_a_restart() {
 }
 
 #[tokio::test]
+async fn a_worker_far_over_its_memory_limit_still_finishes_its_effects() {
+    let rig = Rig::start(&["--memory-limit-mib", "128", "--hang-limit-ms", "600000"]).await;
+    let link = rig.link().await;
+    let (claim, before) = (link.claim(0, "bank", LONG), link.hello.incarnation);
+    let payout = rig.payout().await;
+    rig.dispatch(&link, "eat_memory");
+    link.closed().await;
+
+    let mut halted = rig.link().await;
+    assert_eq!(halted.inquire(&claim).await, Fate::InFlight);
+    assert_eq!(halted.hello.incident.map(|incident| incident.harm), Some(Harm::OutOfMemory));
+    pay(payout).await;
+    assert!(is_paid(halted.fate().await));
+    halted.acknowledge(&claim);
+    halted.closed().await;
+    assert_ne!(rig.link().await.hello.incarnation, before);
+}
+
+#[tokio::test]
+async fn a_handler_is_not_named_for_memory_that_earlier_steps_of_its_run_took() {
+    let rig = Rig::start(&["--memory-limit-mib", "400", "--hang-limit-ms", "600000"]).await;
+    let mut link = rig.link().await;
+    let steps = ["keep_memory", "keep_memory", "keep_memory", "keep_memory_and_hang"];
+    rig.dispatch_runs(&link, [&steps[..]].into_iter());
+    assert!(matches!(link.next().await, FromWorker::Pong(Pong { draining: true, incident: None, .. })));
+}
+
+#[tokio::test]
+async fn a_request_is_named_only_for_the_state_that_it_ran_on() {
+    let rig = Rig::start(&[]).await;
+    let link = rig.link().await;
+    let request = rig.dispatch(&link, "abort");
+    link.closed().await;
+    let incident = rig.link().await.hello.incident.unwrap();
+    let holds_on = |state| incident.holds_against(Suspect { request, state: Some(state) });
+    assert!(holds_on(Seal::default()) && !holds_on(Seal(7)));
+}
+
+#[tokio::test]
+async fn a_stopping_worker_hands_back_a_claim_that_was_logged_and_never_reached_it() {
+    let mut rig = Rig::start(&[]).await;
+    let (Pong { member, incarnation, .. }, shard) = (rig.link().await.hello, ShardId(0));
+    let token = Token { worker: member.node, incarnation, shard, term: 1, number: 0 };
+    rig.undelivered.lock().unwrap().push((token, EffectKey::new(shard, InvocationId([1; 16]), 0)));
+
+    rig.cluster.signal(WORKER, Signal::TERM).unwrap();
+    let report = eventually(rig.brought_report()).await;
+    assert_eq!((report.token, report.fate), (token, Fate::Unsent(Unsent::HandedBack)));
+}
+
+#[tokio::test]
 async fn a_stopping_worker_brings_a_report_that_it_was_never_told_to_forget() {
     let mut rig = Rig::start(&[]).await;
     let mut link = rig.link().await;
@@ -238,13 +291,13 @@ async fn a_stopping_worker_keeps_an_answer_until_a_keeper_takes_it() {
 
 #[tokio::test]
 async fn a_worker_joins_over_one_link_once_it_has_a_view() {
-    let mut rig = Rig::start(&[]).await;
-    let (sender, mut receiver) = eventually(rig.joins.recv()).await.unwrap().split();
+    let (_rig, mut joins) = Rig::start_unanswered(&[]).await;
+    let (sender, mut receiver) = eventually(joins.recv()).await.unwrap().split();
     let Call { number, ask } = eventually(receiver.recv()).await.unwrap();
     assert!(matches!(ask, Ask::Admin(..)), "{ask:?}");
     sender.send(&ToClient::reply(number, None, Reply::Admin(Box::new(AdminAnswer::Done))));
     assert!(eventually(receiver.recv()).await.is_err(), "the worker hangs up");
-    let another = tokio::time::timeout(Duration::from_millis(500), rig.joins.recv());
+    let another = tokio::time::timeout(Duration::from_millis(500), joins.recv());
     assert!(another.await.is_err());
 }
 

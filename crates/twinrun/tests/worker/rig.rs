@@ -1,5 +1,6 @@
 //! A real worker process, with the test as its keeper and as its bank.
 
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, UNIX_EPOCH};
 
 use tempfile::TempDir;
@@ -9,7 +10,7 @@ use tokio::sync::mpsc;
 use twinrun_local::{Cluster, Options};
 use twinrun_net::provision::Folder;
 use twinrun_net::{Connection, Node, NodeArgs, Purpose, Receiver, Sender};
-use twinrun_proto::admin::{AdminAsk, ShardAsk};
+use twinrun_proto::admin::{AdminAnswer, AdminAsk, ShardAsk};
 use twinrun_proto::client::{Ask, Call, Reply, ToClient};
 use twinrun_proto::effect::{Claim, ClaimReport, EffectKey, Fate, Token};
 use twinrun_proto::history::{Standing, StandingAsk, StandingReply};
@@ -28,11 +29,14 @@ const SHARD: ShardId = ShardId(0);
 pub struct Rig {
     pub cluster: Cluster,
     keeper: Node,
-    /// The links over which the worker tries to join.
-    pub joins: mpsc::UnboundedReceiver<Connection>,
+    /// Claims that are in a log, and that no leader has sent.
+    pub undelivered: Undelivered,
+    brought: mpsc::UnboundedReceiver<ClaimReport>,
     bank: TcpListener,
     _dir: TempDir,
 }
+
+type Undelivered = Arc<Mutex<Vec<(Token, EffectKey)>>>;
 
 pub struct Link {
     pub sender: Sender<ToWorker>,
@@ -67,9 +71,52 @@ async fn tell_standing(keeper: Node, other_links: mpsc::UnboundedSender<Connecti
     }
 }
 
+/// Plays the only keeper on a link that the worker has dialled. It commits no join and no report.
+async fn answer(
+    link: Connection,
+    view: View,
+    undelivered: Undelivered,
+    brought: mpsc::UnboundedSender<ClaimReport>,
+) {
+    let (sender, mut receiver) = link.split();
+    while let Ok(Call { number, ask }) = receiver.recv().await {
+        let Ask::Admin(ask, _) = ask else {
+            let view = Reply::View(view.clone().into(), view.seal());
+            sender.send(&ToClient::reply(number, None, view));
+            continue;
+        };
+        let AdminAsk::Shard(shard, ask) = *ask else { continue };
+        let answer = match ask {
+            ShardAsk::Report(report) => {
+                drop(brought.send(report));
+                continue;
+            }
+            ShardAsk::Claims(..) => {
+                AdminAnswer::Claims(Sealed::new(undelivered.lock().unwrap().clone()))
+            }
+            _ => AdminAnswer::Slots(view.slots.range_of(shard)),
+        };
+        sender.send(&ToClient::reply(number, Some(shard), Reply::Admin(answer.into())));
+    }
+}
+
 impl Rig {
     /// No keeper is left running, so the worker never manages to join.
     pub async fn start(flags: &[&str]) -> Self {
+        let (mut rig, mut dialled) = Self::start_unanswered(flags).await;
+        let (view, undelivered) = (view_of(&rig.keeper), rig.undelivered.clone());
+        let (bring, brought) = mpsc::unbounded_channel();
+        rig.brought = brought;
+        tokio::spawn(async move {
+            while let Some(link) = dialled.recv().await {
+                tokio::spawn(answer(link, view.clone(), undelivered.clone(), bring.clone()));
+            }
+        });
+        rig
+    }
+
+    /// Also gives the links that the worker dials, as it does to join.
+    pub async fn start_unanswered(flags: &[&str]) -> (Self, mpsc::UnboundedReceiver<Connection>) {
         let (dir, bank) =
             (TempDir::new().unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
         let url = format!("http://{}", bank.local_addr().unwrap());
@@ -92,7 +139,8 @@ impl Rig {
         let (keeper, (hand_over, joins)) =
             (Node::start(args, Role::Keeper).unwrap(), mpsc::unbounded_channel());
         tokio::spawn(tell_standing(keeper.clone(), hand_over));
-        Self { cluster, keeper, joins, bank, _dir: dir }
+        let (undelivered, (_, brought)) = (Arc::default(), mpsc::unbounded_channel());
+        (Self { cluster, keeper, undelivered, brought, bank, _dir: dir }, joins)
     }
 
     pub async fn link(&self) -> Link {
@@ -116,30 +164,9 @@ impl Rig {
         .await
     }
 
-    /// Plays the only keeper, until the worker dials in with a report.
+    /// The next report that the worker dials in with.
     pub async fn brought_report(&mut self) -> ClaimReport {
-        let (brought, mut reports) = mpsc::unbounded_channel();
-        loop {
-            let link = tokio::select! {
-                link = eventually(self.joins.recv()) => link.unwrap(),
-                report = reports.recv() => return report.unwrap(),
-            };
-            let (brought, view) = (brought.clone(), view_of(&self.keeper));
-            let view =
-                Reply::View(view.clone().into(), twinrun_proto::proof::Statement::seal(&view));
-            tokio::spawn(async move {
-                let (sender, mut receiver) = link.split();
-                while let Ok(Call { number, ask }) = receiver.recv().await {
-                    let Ask::Admin(ask, _) = ask else {
-                        sender.send(&ToClient::reply(number, None, view.clone()));
-                        continue;
-                    };
-                    if let AdminAsk::Shard(_, ShardAsk::Report(report)) = *ask {
-                        drop(brought.send(report));
-                    }
-                }
-            });
-        }
+        self.brought.recv().await.unwrap()
     }
 
     /// The next request that reaches the bank, not yet answered.
@@ -158,18 +185,23 @@ impl Rig {
 
     /// One run for each handler. Returns the seal of the first request.
     pub fn dispatch_all(&self, link: &Link, handlers: &[&str]) -> Seal {
+        self.dispatch_runs(link, handlers.chunks(1))
+    }
+
+    pub fn dispatch_runs<'a>(&self, link: &Link, runs: impl Iterator<Item = &'a [&'a str]>) -> Seal {
         let stamp = Stamp {
             clock: self.keeper.clock().now().wall,
             seed: [0; 16],
             salt: Default::default(),
         };
-        let run = |handler: &&str| {
+        let step = |handler: &&str| {
             let (entity, key) = ("specimen/a".parse().unwrap(), "k".into());
             let request =
                 Request::new(entity, Origin::Client { key }, (*handler).into(), "null".into());
-            Run { record: None, steps: vec![StepSpec::fresh(request)] }
+            StepSpec::fresh(request)
         };
-        let runs: Vec<_> = handlers.iter().map(run).collect();
+        let run = |handlers: &[&str]| Run { record: None, steps: handlers.iter().map(step).collect() };
+        let runs: Vec<_> = runs.map(run).collect();
         let seal = runs[0].steps[0].request.subject.seal;
         let attempt = AttemptId { shard: SHARD, term: 1, number: 0 };
         let dispatch =

@@ -202,6 +202,16 @@ impl Claims {
         Some(if is_ready || reason == WaitReason::Paused { reason } else { WaitReason::Backoff })
     }
 
+    /// The logged claims that are open for this process. `None` until every row has been read.
+    pub fn held_by(&self, process: (NodeId, Incarnation)) -> Option<Vec<(Token, EffectKey)>> {
+        // An effect with a claim is always due at some time, unlike most of a backlog.
+        let scheduled = self.schedule.iter().take_while(|(due, _)| *due != Moment::NEVER);
+        let claims = scheduled
+            .flat_map(|(_, key)| self.watches[key].row.claims.iter().map(|it| (it.token, *key)));
+        let is_held = |(token, _): &(Token, _)| (token.worker, token.incarnation) == process;
+        (!self.is_loading).then(|| claims.filter(is_held).collect())
+    }
+
     pub fn status(&self, now: Moment, view: &View) -> Vec<ServiceQueue> {
         let describe = |(service, queue): (&Name, &Queue)| {
             let [ready, pausing] = queue.waiting;
