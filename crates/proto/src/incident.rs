@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::ATTEMPT_TIME;
-use crate::{MachineId, Seal};
+use crate::{MachineId, Seal, Timestamp};
 
 /// A request, with the state that its handler runs on.
 ///
@@ -98,4 +98,14 @@ pub struct Withholding {
     pub times: u32,
     /// For how much longer it is not to be run.
     pub left: std::time::Duration,
+}
+
+/// All that one scheduler has withheld, as its keeper saves it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Withheld {
+    /// The seal of the builds that it holds for.
+    pub builds: Seal,
+    /// When the requests had so much time left.
+    pub at: Timestamp,
+    pub requests: Vec<Withholding>,
 }

@@ -12,6 +12,7 @@
 //!
 //! Nothing of that is logged. Schedulers tell each other what they withhold, and go on doing so, so
 //! that the next leader does not lose as many workers again, even on a keeper that has just started.
+//! Their keepers also save it, in case all restart together.
 //!
 //! The steps of one run share their first probe, as a hot entity could not afford one for each in
 //! turn. If it is lost, it counts as the first lost probe of them all, and they go on singly.
@@ -58,6 +59,8 @@ pub struct Hazards {
     cleared: VecDeque<Seal>,
     /// When other schedulers are next told what is withheld.
     tell_at: Moment,
+    /// What is withheld has changed since it was last taken to be saved.
+    is_unsaved: bool,
 }
 
 #[derive(Default)]
@@ -136,12 +139,21 @@ impl Hazards {
         let is_told = |it: &Record| {
             it.times_withheld > 0 && now < it.not_before && (repeats_hearsay || !it.is_hearsay)
         };
+        self.withholdings(now, is_told)
+    }
+
+    /// Every request that has been withheld, if that has changed since the last call.
+    pub fn take_unsaved(&mut self, now: Moment) -> Option<Vec<Withholding>> {
+        std::mem::take(&mut self.is_unsaved).then(|| self.withholdings(now, |it| it.times_withheld > 0))
+    }
+
+    fn withholdings(&self, now: Moment, is_wanted: impl Fn(&Record) -> bool) -> Vec<Withholding> {
         let describe = |(request, it): (&Seal, &Record)| Withholding {
             request: *request,
             times: it.times_withheld,
             left: it.not_before - now,
         };
-        self.records.iter().filter(|(_, record)| is_told(record)).map(describe).collect()
+        self.records.iter().filter(|(_, record)| is_wanted(record)).map(describe).collect()
     }
 
     /// Only a further withholding is news, so one that is passed round does not grow longer.
@@ -151,6 +163,7 @@ impl Hazards {
             let record = self.record(request);
             (record.score, record.times_withheld) = (SCORE_LIMIT, times);
             (record.not_before, record.is_hearsay) = (now + left, true);
+            self.is_unsaved = true;
         }
     }
 
@@ -176,6 +189,7 @@ impl Hazards {
 
     /// Another build deserves another chance.
     pub fn forget_all(&mut self) {
+        self.is_unsaved |= !self.records.is_empty();
         self.records.clear();
     }
 
@@ -189,6 +203,7 @@ impl Hazards {
         }
         self.pardons.insert(request, Pardon { ordered, processes: pool.processes().collect() });
         self.records.entry(request).and_modify(|record| *record = Record::default());
+        self.is_unsaved = true;
     }
 
     /// Whether this process names the request only for a run that an operator has pardoned.
@@ -317,6 +332,7 @@ impl Hazards {
                 (record.times_withheld, record.is_hearsay) = (record.times_withheld + 1, false);
             }
             record.not_before = pool.now() + pause;
+            self.is_unsaved |= record.score >= limit;
         }
         self.tell_at = pool.now();
         Setback::Casualty

@@ -53,7 +53,7 @@ use timing::{PER_PRELUDE, PER_STEP};
 use twinrun_proto::admin::{AdminAnswer, Health, LaneAsk};
 use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::fault::Faults;
-use twinrun_proto::incident::Withholding;
+use twinrun_proto::incident::{Withheld, Withholding};
 use twinrun_proto::order::Policies;
 use twinrun_proto::outcome::AttemptId;
 use twinrun_proto::time::WitnessedTime;
@@ -401,6 +401,19 @@ impl Scheduler {
         if builds == Seal::of(&self.cx.pool.view().builds) {
             told.into_iter().for_each(|it| self.cx.hazards.hear(now.moment, it));
         }
+    }
+
+    /// What has been withheld, if that has changed since the last call.
+    pub fn changed_withheld(&mut self) -> Option<Withheld> {
+        let Context { pool, hazards, .. } = &mut self.cx;
+        let requests = hazards.take_unsaved(pool.now())?;
+        Some(Withheld { builds: Seal::of(&pool.view().builds), at: pool.clock.wall(), requests })
+    }
+
+    /// Takes back what an earlier process saved.
+    pub fn restore_withheld(&mut self, now: Now, Withheld { builds, at, mut requests }: Withheld) {
+        requests.iter_mut().for_each(|it| it.left = it.left.saturating_sub(now.wall - at));
+        self.hear_withheld(now, (builds, requests));
     }
 
     /// Call this before asking about senders, whose silence is measured on this clock.

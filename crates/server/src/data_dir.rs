@@ -1,5 +1,5 @@
 //! The files that the shell keeps beside the shards: whose they are, which history they belong to,
-//! the last view, and the divergence reports.
+//! the last view, the divergence reports, and the requests that are withheld.
 //!
 //! Any may be missing, old or damaged, like anything else on a keeper's disk. So the history is
 //! written three times: in `owner`, in `view`, and as the name of an empty file.
@@ -23,6 +23,7 @@ use twinrun_net::provision::private_folder;
 use twinrun_net::{Identity, Retries, files};
 use twinrun_proto::divergence::Divergence;
 use twinrun_proto::history::Beginning;
+use twinrun_proto::incident::Withheld;
 use twinrun_proto::view::View;
 use twinrun_proto::{HistoryId, Name, Seal, codec};
 
@@ -38,6 +39,7 @@ const RESTORING: &str = "restoring";
 /// These bound what a wave of joining workers, or of divergences, asks of the disk.
 const VIEW_PAUSE: Duration = Duration::from_millis(20);
 const DIVERGENCES_PAUSE: Duration = Duration::from_secs(1);
+const WITHHELD_PAUSE: Duration = Duration::from_millis(250);
 
 #[derive(Serialize, Deserialize)]
 struct Owner {
@@ -190,6 +192,14 @@ impl DataDir {
         self.keep(divergences_file(lane), reports, DIVERGENCES_PAUSE, drop).await;
     }
 
+    pub fn withheld(&self, lane: u16) -> Withheld {
+        self.load(&withheld_file(lane), FORMAT).unwrap_or_default()
+    }
+
+    pub async fn keep_withheld(self, lane: u16, withheld: watch::Receiver<Withheld>) {
+        self.keep(withheld_file(lane), withheld, WITHHELD_PAUSE, drop).await;
+    }
+
     /// Saves the newest value whenever there is one, and then pauses.
     async fn keep<T>(
         self,
@@ -248,6 +258,10 @@ impl DataDir {
         }
         value
     }
+}
+
+fn withheld_file(lane: u16) -> String {
+    format!("withheld-{lane}")
 }
 
 fn divergences_file(lane: u16) -> String {

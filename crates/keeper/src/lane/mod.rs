@@ -22,6 +22,7 @@ pub use survey::Survey;
 use twinrun_proto::client::Reply;
 use twinrun_proto::disk::{Damaged, Disk};
 use twinrun_proto::divergence::Divergence;
+use twinrun_proto::incident::Withheld;
 use twinrun_proto::version::Version;
 use twinrun_proto::view::View;
 use twinrun_proto::worker::FromWorker;
@@ -180,6 +181,15 @@ impl Lane {
     /// The divergence reports, if they have changed since the last call. The shell saves them.
     pub fn changed_divergences(&mut self) -> Option<Vec<Arc<Divergence>>> {
         self.scheduler.reports().take_if_changed()
+    }
+
+    /// The same for the requests that were withheld because their workers kept being lost.
+    pub fn changed_withheld(&mut self) -> Option<Withheld> {
+        self.scheduler.changed_withheld()
+    }
+
+    pub fn restore_withheld(&mut self, saved: Withheld) {
+        self.scheduler.restore_withheld(self.env.now, saved);
     }
 
     pub fn restore_divergences(&mut self, saved: Vec<Divergence>) {

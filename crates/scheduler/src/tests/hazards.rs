@@ -1,15 +1,16 @@
 //! Requests that take down their workers, and workers that just die.
 
 use rand::Rng;
-use twinrun_proto::incident::{Harm, Incident};
+use twinrun_proto::incident::{Harm, Incident, Suspect};
 use twinrun_proto::outcome::AttemptId;
 use twinrun_proto::worker::FromWorker;
-use twinrun_proto::{MachineId, ShardId};
+use twinrun_proto::{MachineId, Seal, ShardId};
 
 use super::host::{ABORTS, ABORTS_LATER, CRASHES, HANGS};
 use super::leader::{End, step};
 use super::ms;
 use super::rig::Rig;
+use crate::{Ended, Past, Prelude, PreludeEnd, Ticket};
 
 const MIX: &[&str] = &["add", "ask_first", "ask_in_turn"];
 
@@ -78,6 +79,59 @@ fn a_request_that_hung_a_crew_under_another_leader_is_not_run_again() {
         rig.leader.invoke(&mut rig.scheduler, now, step);
         rig.settle();
         assert_eq!(rig.leader.invocations[0].end, Some(end));
+    }
+}
+
+#[test]
+fn a_request_that_hung_a_crew_on_another_state_is_run_again() {
+    for (state, end) in [(Seal(7), End::Committed), (Seal::default(), End::Failed)] {
+        let (mut rig, step) = (Rig::new(3, 15), step("a", "add", "1", 0));
+        let suspect = Suspect { request: step.request.seal(), state: Some(state) };
+        rig.hosts[..3].iter_mut().for_each(|it| it.engine.report_incident(suspect, Harm::Hung));
+        rig.run_for(ms(10_000));
+        let now = rig.now();
+        rig.leader.invoke(&mut rig.scheduler, now, step);
+        rig.settle();
+        assert_eq!(rig.leader.invocations[0].end, Some(end));
+    }
+}
+
+#[test]
+fn a_prelude_that_crashes_the_only_two_machines_that_may_run_it_is_withheld() {
+    let (mut rig, past) = (Rig::new(3, 2), Past::default());
+    rig.add_worker("k0", 1);
+    rig.captured = Some(Vec::new());
+    let is_withheld = (0..6).any(|number| {
+        let ticket = Ticket { shard: ShardId(0), term: 1, number };
+        let request = step(CRASHES, "ask_first", "1", 0).request;
+        rig.scheduler.run_prelude(Prelude { ticket, request, past: &past });
+        let ended = loop {
+            rig.run_for(ms(10));
+            if let Some(ended) = rig.captured.as_mut().unwrap().pop() {
+                break ended;
+            }
+        };
+        for host in &mut rig.hosts {
+            if std::mem::take(&mut host.crashed) {
+                host.restart();
+            }
+        }
+        matches!(ended, Ended::Prelude(_, PreludeEnd::Withheld(_)))
+    });
+    assert!(is_withheld);
+}
+
+#[test]
+fn a_deadly_request_stays_withheld_when_all_keepers_restart() {
+    let mut rig = Rig::new(3, 15);
+    for _ in 0..3 {
+        let now = rig.now();
+        rig.leader.invoke(&mut rig.scheduler, now, step(ABORTS, "add", "1", 0));
+        rig.settle();
+        assert_eq!(lost(&rig), 6, "it has killed again");
+        let saved = rig.scheduler.changed_withheld().unwrap();
+        rig.scheduler.cx.hazards = Default::default();
+        rig.scheduler.restore_withheld(rig.now(), saved);
     }
 }
 

@@ -12,6 +12,7 @@ use twinrun_keeper::{Config, Input, Lane, Output, Tuning, ViewRank};
 use twinrun_net::{Throttle, write_due_links};
 use twinrun_proto::disk::Disk;
 use twinrun_proto::divergence::Divergence;
+use twinrun_proto::incident::Withheld;
 use twinrun_proto::view::View;
 
 use super::inbox::Mail;
@@ -37,6 +38,7 @@ pub(super) struct Driver<'a> {
     condition: Condition,
     view_rank: ViewRank,
     divergences: watch::Sender<Vec<Arc<Divergence>>>,
+    withheld: watch::Sender<Withheld>,
 }
 
 impl<'a> Driver<'a> {
@@ -46,6 +48,7 @@ impl<'a> Driver<'a> {
         view: Arc<View>,
         disk: Box<dyn Disk>,
         divergences: watch::Sender<Vec<Arc<Divergence>>>,
+        withheld: watch::Sender<Withheld>,
     ) -> Self {
         let node = &shared.node;
         let config = Config {
@@ -73,6 +76,7 @@ impl<'a> Driver<'a> {
             is_draining: false,
             condition: Condition::Recovering,
             divergences,
+            withheld,
         }
     }
 
@@ -135,6 +139,9 @@ impl<'a> Driver<'a> {
         self.publish_condition();
         if let Some(reports) = self.lane.changed_divergences() {
             self.divergences.send_replace(reports);
+        }
+        if let Some(withheld) = self.lane.changed_withheld() {
+            self.withheld.send_replace(withheld);
         }
     }
 

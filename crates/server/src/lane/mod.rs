@@ -98,9 +98,13 @@ impl Lanes {
             let (divergences, to_save) = watch::channel(Vec::new());
             let saved = data_dir.divergences(number, count as u16);
             tokio::spawn(data_dir.clone().keep_divergences(number, to_save));
+            let (withheld, to_save) = watch::channel(Default::default());
+            let was_withheld = data_dir.withheld(number);
+            tokio::spawn(data_dir.clone().keep_withheld(number, to_save));
             std::thread::Builder::new().name(format!("lane-{number}")).spawn(move || {
-                let mut driver = Driver::new(&shared, number, view, disk, divergences);
+                let mut driver = Driver::new(&shared, number, view, disk, divergences, withheld);
                 driver.lane.restore_divergences(saved);
+                driver.lane.restore_withheld(was_withheld);
                 driver.run();
             })?;
         }
