@@ -3,8 +3,8 @@
 //! Each job is encoded as it is handed in, straight from the leader's requests and rows. Beside those
 //! bytes the scheduler keeps only what it needs to judge the reports.
 
-use twinrun_proto::worker::{Predecessor, Runs};
 use twinrun_proto::ShardId;
+use twinrun_proto::worker::{Predecessor, Runs};
 
 use crate::attempt::OpenRun;
 use crate::queue::Work;

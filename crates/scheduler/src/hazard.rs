@@ -144,7 +144,8 @@ impl Hazards {
 
     /// Every request that has been withheld, if that has changed since the last call.
     pub fn take_unsaved(&mut self, now: Moment) -> Option<Vec<Withholding>> {
-        std::mem::take(&mut self.is_unsaved).then(|| self.withholdings(now, |it| it.times_withheld > 0))
+        std::mem::take(&mut self.is_unsaved)
+            .then(|| self.withholdings(now, |it| it.times_withheld > 0))
     }
 
     fn withholdings(&self, now: Moment, is_wanted: impl Fn(&Record) -> bool) -> Vec<Withholding> {

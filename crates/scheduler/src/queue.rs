@@ -67,7 +67,13 @@ impl<W: Work> Queue<W> {
         work
     }
 
-    pub fn push_probe(&mut self, pool: &Pool, hazards: &Hazards, mut demand: Demand, (suspect, work): (Suspect, W)) {
+    pub fn push_probe(
+        &mut self,
+        pool: &Pool,
+        hazards: &Hazards,
+        mut demand: Demand,
+        (suspect, work): (Suspect, W),
+    ) {
         demand.shunned.extend(hazards.accusers(pool.now(), suspect));
         let since = pool.now().max(hazards.not_before(suspect.request));
         self.probes.push_back((demand, since, work));

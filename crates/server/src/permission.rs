@@ -26,7 +26,10 @@ pub(crate) fn check(caller: &Peer, ask: &Ask) -> Result<(), String> {
             // By these it finds the shard to which a split has moved a claim.
             let is_for_slots = matches!(ask, Ask::Admin(admin, ..) if matches!(**admin, AdminAsk::Shard(_, ShardAsk::Slots)));
             require(
-                is_own_report || is_for_own_claims || is_for_slots || matches!(ask, Ask::Subscribe | Ask::Introduce(_)),
+                is_own_report
+                    || is_for_own_claims
+                    || is_for_slots
+                    || matches!(ask, Ask::Subscribe | Ask::Introduce(_)),
                 || "a worker may only join, and report on its own claims".into(),
             )
         }

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use serde::Serialize;
 use tokio::time::Instant;
-use twinrun_proto::{Incarnation, NodeId, ShardId};
-use twinrun_proto::effect::{EffectKey, Token};
 use twinrun_proto::admin::{AdminAnswer, ShardAsk};
+use twinrun_proto::effect::{EffectKey, Token};
 use twinrun_proto::slots::{Slot, SlotRange, Split, SplitOrder};
 use twinrun_proto::view::{Change, View};
+use twinrun_proto::{Incarnation, NodeId, ShardId};
 
 use super::Admin;
 use crate::Error;

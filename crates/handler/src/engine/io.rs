@@ -1,9 +1,9 @@
 //! What the engine is told about its surroundings, and what it asks of them.
 
 use bytes::Bytes;
+use twinrun_proto::incident::Suspect;
 use twinrun_proto::outcome::Member;
 use twinrun_proto::worker::FromWorker;
-use twinrun_proto::incident::Suspect;
 use twinrun_proto::{BuildId, Incarnation, Name};
 
 /// Who this worker process is.

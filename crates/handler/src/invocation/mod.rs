@@ -17,9 +17,9 @@ use std::cell::{Cell, RefCell};
 use std::fmt::Display;
 use std::panic::resume_unwind;
 use std::rc::Rc;
-use std::sync::{Arc, OnceLock};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 pub(crate) use calls::{Call, text};

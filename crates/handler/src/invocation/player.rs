@@ -254,7 +254,9 @@ impl Player {
         }
         match **ended.as_ref().err()? {
             // Other rules may have recorded the tape that it has left.
-            Ending::OffTape { .. } if self.taken < tape.events.len() && *rules == Rules::Current => {
+            Ending::OffTape { .. }
+                if self.taken < tape.events.len() && *rules == Rules::Current =>
+            {
                 Some((Rules::BeforeProtocol6, tape.clone()))
             }
             Ending::Retry { .. } => {

@@ -151,8 +151,16 @@ pub(super) struct Reads {
 impl Reads {
     #[inline]
     pub fn clear(&mut self) {
-        let Self { open, unstarted, unstarted_threads, effects, abandoned, answers, failed, is_used } =
-            self;
+        let Self {
+            open,
+            unstarted,
+            unstarted_threads,
+            effects,
+            abandoned,
+            answers,
+            failed,
+            is_used,
+        } = self;
         if !std::mem::take(is_used) {
             return;
         }
@@ -245,7 +253,8 @@ impl Invocation {
     /// Gives an event to the open call that it answers, and wakes that call's task.
     pub(super) fn answer(&self, event: &Event) {
         let Event { call, at, ref observed, .. } = *event;
-        if *observed == LEFT_OPEN && self.reads.borrow().open[&call].question.kind() == Call::Lookup {
+        if *observed == LEFT_OPEN && self.reads.borrow().open[&call].question.kind() == Call::Lookup
+        {
             return self.advance_clock(at);
         }
         let read = self.reads.borrow_mut().open.remove(&call).expect("the player matched it");

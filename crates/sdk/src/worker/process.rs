@@ -14,7 +14,6 @@ use twinrun_proto::outcome::Member;
 use twinrun_proto::view::Role;
 
 use super::args::{MOST_THREADS, WorkerArgs};
-use super::{crashes, last_resort};
 use super::effects::Effects;
 use super::join::{await_another_history, join};
 use super::program::Program;
@@ -22,6 +21,7 @@ use super::runner::Runner;
 use super::serving::Setting;
 use super::threads::runtime;
 use super::watchdog::{Alarm, Watchdog};
+use super::{crashes, last_resort};
 use crate::service::Services;
 
 /// A worker that no keeper has dialled joins again this often, in case the directory was restored.

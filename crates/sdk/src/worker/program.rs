@@ -10,8 +10,8 @@ use std::path::{Path, PathBuf};
 use std::ptr;
 
 use anyhow::Context;
-use twinrun_proto::incident::{Harm, Suspect};
 use twinrun_proto::BuildId;
+use twinrun_proto::incident::{Harm, Suspect};
 
 /// Carries a request's name across a restart, which may come too soon for any keeper to hear it.
 const CULPRIT: &str = "TWINRUN_RESTARTED_BY";

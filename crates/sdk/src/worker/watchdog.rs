@@ -327,7 +327,9 @@ mod tests {
                 crate::Allocator.alloc(Layout::from_size_align(bytes, 8).unwrap())
             };
         };
-        for (bytes, culprit) in [(LIMIT / 8, None), (LIMIT, Some((Seal(7).into(), Harm::OutOfMemory)))] {
+        for (bytes, culprit) in
+            [(LIMIT / 8, None), (LIMIT, Some((Seal(7).into(), Harm::OutOfMemory)))]
+        {
             let watchdog = Watchdog::new(LIMIT);
             let pulse = watchdog.watch(Duration::MAX);
             pulse.work_for(Seal(7).into());

@@ -85,7 +85,8 @@ async fn stopping_workers_leaves_no_payout_in_doubt() {
 #[tokio::test]
 async fn workers_that_stop_while_shards_stall_leave_no_payout_in_doubt() {
     let lab = Lab::start(9, &[]).await;
-    let signal_keepers = |signal| ["keeper-0", "keeper-1"].map(|it| lab.cluster.signal(it, signal).unwrap());
+    let signal_keepers =
+        |signal| ["keeper-0", "keeper-1"].map(|it| lab.cluster.signal(it, signal).unwrap());
     pay_through(&lab, async {
         for workers in [0..2, 2..4, 4..6] {
             signal_keepers(Signal::STOP);

@@ -13,8 +13,8 @@ use twinrun_proto::admin::AdminAnswer;
 use twinrun_proto::client::{Ask, Call, Reply, ToClient};
 use twinrun_proto::effect::{EffectKey, Fate, Setback, Token, Unsent};
 use twinrun_proto::incident::{Harm, Suspect};
-use twinrun_proto::{InvocationId, Seal, ShardId};
 use twinrun_proto::worker::{FromWorker, Pong, ToWorker};
+use twinrun_proto::{InvocationId, Seal, ShardId};
 
 const LONG: Duration = Duration::from_secs(60);
 
@@ -233,7 +233,10 @@ async fn a_handler_is_not_named_for_memory_that_earlier_steps_of_its_run_took() 
     let mut link = rig.link().await;
     let steps = ["keep_memory", "keep_memory", "keep_memory", "keep_memory_and_hang"];
     rig.dispatch_runs(&link, [&steps[..]].into_iter());
-    assert!(matches!(link.next().await, FromWorker::Pong(Pong { draining: true, incident: None, .. })));
+    assert!(matches!(
+        link.next().await,
+        FromWorker::Pong(Pong { draining: true, incident: None, .. })
+    ));
 }
 
 #[tokio::test]

@@ -96,7 +96,7 @@ async fn answer(
             }
             _ => AdminAnswer::Slots(view.slots.range_of(shard)),
         };
-        sender.send(&ToClient::reply(number, Some(shard), Reply::Admin(answer.into())));
+        sender.send(&ToClient::reply(number, None, Reply::Admin(answer.into())));
     }
 }
 
@@ -188,7 +188,11 @@ impl Rig {
         self.dispatch_runs(link, handlers.chunks(1))
     }
 
-    pub fn dispatch_runs<'a>(&self, link: &Link, runs: impl Iterator<Item = &'a [&'a str]>) -> Seal {
+    pub fn dispatch_runs<'a>(
+        &self,
+        link: &Link,
+        runs: impl Iterator<Item = &'a [&'a str]>,
+    ) -> Seal {
         let stamp = Stamp {
             clock: self.keeper.clock().now().wall,
             seed: [0; 16],
@@ -200,7 +204,8 @@ impl Rig {
                 Request::new(entity, Origin::Client { key }, (*handler).into(), "null".into());
             StepSpec::fresh(request)
         };
-        let run = |handlers: &[&str]| Run { record: None, steps: handlers.iter().map(step).collect() };
+        let run =
+            |handlers: &[&str]| Run { record: None, steps: handlers.iter().map(step).collect() };
         let runs: Vec<_> = runs.map(run).collect();
         let seal = runs[0].steps[0].request.subject.seal;
         let attempt = AttemptId { shard: SHARD, term: 1, number: 0 };

@@ -207,7 +207,8 @@ impl<G: Guessed> Endings<'_, G> {
             (stop @ (Stop::Abandoned | Stop::Casualty), _) => {
                 self.count_abandoned(untried, stop == Stop::Casualty);
                 // The machines that condemn a request must all have run it on one state.
-                let is_named = |it: &&Slot| self.scheduler.is_named(self.queues.open[**it].request.seal());
+                let is_named =
+                    |it: &&Slot| self.scheduler.is_named(self.queues.open[**it].request.seal());
                 if let Some(suspect) = untried.first().filter(is_named) {
                     self.queues.let_go_first(queue, *suspect);
                 }
