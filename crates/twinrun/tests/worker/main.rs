@@ -204,7 +204,12 @@ async fn a_handler_that_eats_memory_costs_a_restart() {
     let link = rig.link().await;
     let before = link.hello.incarnation;
     rig.dispatch(&link, "eat_memory");
+    // The first link ends when the worker halts its handlers.
     link.closed().await;
+    let next = rig.link().await;
+    if next.hello.incarnation == before {
+        next.closed().await;
+    }
     assert_ne!(rig.link().await.hello.incarnation, before);
 }
 
