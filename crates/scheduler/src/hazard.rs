@@ -71,6 +71,8 @@ struct Record {
     /// Whether the latest of those times was another scheduler's.
     is_hearsay: bool,
     not_before: Moment,
+    /// Its prelude has been probed on the keeper's own machine.
+    was_tried_at_home: bool,
     /// With when each was last heard, oldest first.
     incidents: VecDeque<(Incident, Moment)>,
 }
@@ -171,6 +173,18 @@ impl Hazards {
     /// The machines that have named this request, and from which a second word would add nothing.
     pub fn accusers(&self, now: Moment, suspect: Suspect) -> impl Iterator<Item = MachineId> {
         self.incidents(now, suspect).map(|incident| incident.machine)
+    }
+
+    /// Whether a prelude's probe may run on the keeper's machine, whose word could be the last that a
+    /// verdict lacks. A small cluster has no other.
+    pub fn may_try_at_home(&self, pool: &Pool, suspect: Suspect) -> bool {
+        let accusers: BTreeSet<_> = self.accusers(pool.now(), suspect).collect();
+        accusers.len() + 1 >= pool.copies()
+            && self.records.get(&suspect.request).is_some_and(|it| !it.was_tried_at_home)
+    }
+
+    pub fn note_tried_at_home(&mut self, request: Seal) {
+        self.record(request).was_tried_at_home = true;
     }
 
     /// Whether any machine has named this request, on whatever state.

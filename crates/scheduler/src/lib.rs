@@ -241,7 +241,8 @@ impl Scheduler {
         if let Some(setback) = hazards.ban(pool, suspect) {
             return ended.push(Ended::Prelude(ticket, setback.into()));
         }
-        let demand = Demand { away_from_keeper: true, ..pool.demand(request.entity(), past, None) };
+        let away_from_keeper = !hazards.may_try_at_home(pool, suspect);
+        let demand = Demand { away_from_keeper, ..pool.demand(request.entity(), past, None) };
         if past.casualties > 0 || hazards.is_known(request.seal()) {
             let mut probe = PreludeBatch::default();
             probe.add(ticket, request);

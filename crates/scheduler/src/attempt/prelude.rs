@@ -54,6 +54,8 @@ pub struct PreludeAttempt {
     open: usize,
     /// Some were ended here while the worker still held them.
     unfinished: bool,
+    /// It is a probe on the keeper's machine. No second clock checks its tape, so that is not used.
+    is_at_home: bool,
     age: Age,
 }
 
@@ -79,6 +81,10 @@ impl PreludeAttempt {
         if probe {
             cx.hazards.start(&mut cx.pool, id.number, vec![request], worker);
         }
+        let is_at_home = !demand.away_from_keeper && cx.pool.machine() == Some(by.machine);
+        if is_at_home {
+            cx.hazards.note_tried_at_home(request);
+        }
         Self {
             id,
             stamp,
@@ -87,6 +93,7 @@ impl PreludeAttempt {
             tickets,
             open,
             unfinished: false,
+            is_at_home,
             age: Age::new(&mut cx.pool, cost),
         }
     }
@@ -164,7 +171,7 @@ impl PreludeAttempt {
 
     fn handle_recording(&mut self, cx: &mut Context, index: usize, events: Vec<Event>) {
         let by = self.worker.member;
-        let end = match self.age.accepts(&mut cx.pool, by.node, &events) {
+        let end = match !self.is_at_home && self.age.accepts(&mut cx.pool, by.node, &events) {
             true => {
                 let (blank, prelude) =
                     (self.stamp.tape(index as u32, 0), Some(events.len() as u32));

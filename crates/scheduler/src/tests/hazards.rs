@@ -96,29 +96,38 @@ fn a_request_that_hung_a_crew_on_another_state_is_run_again() {
     }
 }
 
-#[test]
-fn a_prelude_that_crashes_the_only_two_machines_that_may_run_it_is_withheld() {
-    let (mut rig, past) = (Rig::new(3, 2), Past::default());
+/// Three machines, one of them the keeper's. Gives the first end after which a leader would not hand
+/// the prelude in again, and how many workers had crashed by then.
+fn crash_in_a_prelude(is_home_immune: bool) -> Option<(PreludeEnd, usize)> {
+    let (mut rig, past, mut crashes) = (Rig::new(3, 2), Past::default(), 0);
     rig.add_worker("k0", 1);
-    rig.captured = Some(Vec::new());
-    let is_withheld = (0..6).any(|number| {
+    (rig.hosts[2].is_immune, rig.captured) = (is_home_immune, Some(Vec::new()));
+    (0..20).find_map(|number| {
         let ticket = Ticket { shard: ShardId(0), term: 1, number };
         let request = step(CRASHES, "ask_first", "1", 0).request;
         rig.scheduler.run_prelude(Prelude { ticket, request, past: &past });
-        let ended = loop {
+        let end = loop {
             rig.run_for(ms(10));
-            if let Some(ended) = rig.captured.as_mut().unwrap().pop() {
-                break ended;
+            if let Some(Ended::Prelude(_, end)) = rig.captured.as_mut().unwrap().pop() {
+                break end;
             }
         };
-        for host in &mut rig.hosts {
-            if std::mem::take(&mut host.crashed) {
-                host.restart();
-            }
+        for host in rig.hosts.iter_mut().filter(|host| host.crashed) {
+            (host.crashed, crashes) = (false, crashes + 1);
+            host.restart();
         }
-        matches!(ended, Ended::Prelude(_, PreludeEnd::Withheld(_)))
-    });
-    assert!(is_withheld);
+        (!matches!(end, PreludeEnd::Abandoned | PreludeEnd::Casualty)).then_some((end, crashes))
+    })
+}
+
+#[test]
+fn the_keepers_machine_may_be_the_last_to_name_a_prelude() {
+    assert!(matches!(crash_in_a_prelude(false), Some((PreludeEnd::Fatal(_), 3))));
+}
+
+#[test]
+fn a_prelude_that_too_few_machines_keep_naming_is_withheld() {
+    assert!(matches!(crash_in_a_prelude(true), Some((PreludeEnd::Withheld(_), ..=5))));
 }
 
 #[test]

@@ -31,6 +31,8 @@ pub struct Host {
     pub identity: Identity,
     pub dead: bool,
     pub crashed: bool,
+    /// No handler crashes here.
+    pub is_immune: bool,
     pub paused_until: Moment,
     pub skew_s: i64,
     /// How long each dispatch keeps it busy.
@@ -67,6 +69,7 @@ impl Host {
             identity,
             dead: false,
             crashed: false,
+            is_immune: false,
             paused_until: Moment(0),
             skew_s: 0,
             dispatch_time: Duration::ZERO,
@@ -165,7 +168,9 @@ impl Host {
         if has(HANGS) {
             self.paused_until = Moment::NEVER;
         }
-        if let Some(request) = steps.iter().find(|it| it.subject.entity.key() == CRASHES) {
+        if let Some(request) =
+            steps.iter().find(|it| it.subject.entity.key() == CRASHES && !self.is_immune)
+        {
             self.crashed = true;
             self.engine.report_incident(request.subject.seal, Harm::Crashed);
             self.engine.drain();
