@@ -10,6 +10,9 @@ A report counts only for the builds that it was made under, and not against a re
 Logging it was rejected: a call has no row, and a shard's log does not reach the other half of a split. Parking the send until an operator retries it was rejected too, as a run of killed machines
 would then stop a sound send for good.
 
-It is forgotten if all keepers restart at once. A sound request that was withheld by bad luck now waits out its pause under the next leader too.
+At first it was forgotten if all keepers restarted at once. Each lane now saves what it withholds or has heard of, with the wall time, in `withheld-N`, and reads it back at its start.
+That costs one small file for each lane, written only when something is withheld. A keeper that is killed within 250 ms of that may not have saved it. The saving itself has no test on real processes.
 
-Test: `a_deadly_request_stays_withheld_under_the_next_leaders` in `crates/scheduler/src/tests/hazards.rs`.
+A sound request that was withheld by bad luck now waits out its pause under the next leader too.
+
+Tests: `a_deadly_request_stays_withheld_under_the_next_leaders` and `a_deadly_request_stays_withheld_when_all_keepers_restart` in `crates/scheduler/src/tests/hazards.rs`.

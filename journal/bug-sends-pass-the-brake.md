@@ -15,3 +15,6 @@ Adding long timers and other sends together was rejected. A periodic timer that 
 **Tests.** `timers_that_double_are_slowed` and `sends_that_double_are_slowed_though_they_gather_at_their_sender` in `testing/sim/tests/cases/rooms.rs`.
 
 **After the fix,** braked sends of 2 KB on 9 shards still ran 10,000 a second on one host, and three keepers gained 90 MB a second together. One at a time is a slow pace only where a round trip is slow.
+
+**Open.** No further fix was tried. A brake that stops a shard's background sends outright would also stop its timers and refunds, and a large tree of sends that does end. Stopping only the handler at fault needs
+its offspring counted by handler, which replicas do not report. Both forms have an expected failure in `testing/sim/tests/cases/known_issues.rs`.

@@ -14,7 +14,7 @@ Models that tested release 0.3 showed six forms of it, with no fault. A seventh 
 
 Not counting old calls at all was rejected: a handler that overloads its workers would then be let in without limit. Dropping calls whose callers have left was rejected, as a leader cannot see that, and it does not help against callers that stay.
 
-**What is left.** A burst for a held entity has the common room for up to 0.6 s. Sends whose handlers wait in their turn, on 1,024 different entities, still take every background place for that long.
+**What is left.** A burst for a held entity has the common room for up to 0.6 s. Sends whose handlers wait in their turn have [an entry of their own](bug-slow-sends-hold-up-timers.md).
 
 **Cost.** A shard can hold 16,384 calls for each handler that waits, and as many in queues, where it held that many in all. The waiting calls are walked ten times a second.
 

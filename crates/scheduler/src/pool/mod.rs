@@ -115,7 +115,7 @@ impl Pool {
     }
 
     /// The machine that this keeper runs on, once it has joined.
-    fn machine(&self) -> Option<MachineId> {
+    pub fn machine(&self) -> Option<MachineId> {
         self.view.nodes.get(&self.keeper).map(|node| node.machine_id())
     }
 

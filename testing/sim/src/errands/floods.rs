@@ -31,6 +31,7 @@ pub(super) fn register(app: App) -> App {
         .public("pour", pour)
         .public("rearm", rearm)
         .public("swell", swell)
+        .public("echo", echo)
         .public("doze", doze)
         .public("scatter", scatter)
         .internal("ponder", ponder)
@@ -62,6 +63,14 @@ async fn rearm(cx: Context<Sack>, number: u32) -> Result<()> {
 async fn swell(cx: Context<Sack>, sand: String) -> Result<()> {
     cx.send("1", swell, sand.clone());
     cx.send("2", swell, sand);
+    Ok(())
+}
+
+/// It never ends.
+async fn echo(cx: Context<Sack>, number: u32) -> Result<()> {
+    let [now, later] = [2 * number % 1009, (2 * number + 1) % 1009];
+    cx.send(&now.to_string(), echo, now);
+    cx.send(&later.to_string(), echo, later).after(Duration::from_secs(1));
     Ok(())
 }
 

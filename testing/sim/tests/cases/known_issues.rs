@@ -5,8 +5,8 @@ use twinrun_check::Operation;
 use twinrun_sim::{Cluster, Plan};
 
 use crate::rehearsals::{REHEARSALS, go_on, rehearsed, replace_disk, with_two_voters_since};
-use crate::rooms::does_a_timer_ring;
-use crate::{SECOND, balance, deposit, slow_disk};
+use crate::rooms::SLOWED;
+use crate::{SECOND, balance, count, deposit, slow_disk};
 
 /// Nothing splits, and ann holds 1,000.
 pub fn funded(adjust: impl FnOnce(&mut Plan)) -> Cluster {
@@ -42,12 +42,23 @@ fn a_keeper_may_restart_just_after_another_has_died() {
 }
 
 #[test]
-#[should_panic(expected = "the timer waits")]
-fn sends_that_wait_in_their_turns_hold_up_no_timer() {
-    let mut cluster = funded(|plan| plan.tuning.open_invocations = 64);
-    cluster.start_on_sack(0, "lull", &20);
+#[should_panic(expected = "the backlog still grows")]
+fn sends_that_double_stop_growing() {
+    let mut cluster = funded(|plan| plan.tuning.open_invocations = 256);
+    cluster.spark();
+    assert!(cluster.run_until(5 * SECOND, |it| count(it, SLOWED) > 0));
     cluster.run_for(SECOND);
-    assert!(does_a_timer_ring(&mut cluster), "the timer waits");
+    let before = cluster.executions();
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.executions(), before, "the backlog still grows");
+}
+
+#[test]
+#[should_panic(expected = "nothing slows them")]
+fn sends_that_come_back_both_at_once_and_later_are_slowed() {
+    let mut cluster = funded(|plan| plan.tuning.open_invocations = 64);
+    cluster.start_on_sack(0, "echo", &1);
+    assert!(cluster.run_until(4 * SECOND, |it| count(it, SLOWED) > 0), "nothing slows them");
 }
 
 #[test]

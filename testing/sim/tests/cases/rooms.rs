@@ -8,7 +8,7 @@ use twinrun_sim::Cluster;
 use crate::known_issues::{fund, funded};
 use crate::{SECOND, count, deposit};
 
-const SLOWED: &str = "sends multiply, and are slowed down (see `twinrun handler pause`)";
+pub const SLOWED: &str = "sends multiply, and are slowed down (see `twinrun handler pause`)";
 
 /// The shard has room for 64 calls, and the bank is paused.
 fn with_payers(count: usize) -> (Cluster, Vec<String>) {
@@ -35,7 +35,7 @@ fn is_ann_served(cluster: &mut Cluster) -> bool {
     matches!(cluster.answer(&key), Some(Answer::Committed { .. }))
 }
 
-pub fn does_a_timer_ring(cluster: &mut Cluster) -> bool {
+fn does_a_timer_ring(cluster: &mut Cluster) -> bool {
     cluster.set_timers(1, SECOND / 5);
     cluster.run_for(SECOND / 10);
     let before = cluster.executions();
@@ -99,6 +99,26 @@ fn sends_with_slow_preludes_hold_up_no_timer_and_all_run_in_the_end() {
     cluster.start_on_sack(0, "scatter", &20);
     cluster.run_for(SECOND);
     assert!(does_a_timer_ring(&mut cluster));
+    cluster.audit().unwrap();
+}
+
+#[test]
+fn sends_that_wait_in_their_turns_hold_up_no_timer() {
+    let mut cluster = funded(|plan| plan.tuning.open_invocations = 64);
+    cluster.start_on_sack(0, "lull", &20);
+    cluster.run_for(SECOND);
+    assert!(does_a_timer_ring(&mut cluster), "the timer waits");
+}
+
+#[test]
+fn sends_that_wait_in_their_turns_run_a_few_at_a_time_and_all_in_the_end() {
+    let mut cluster = funded(|plan| plan.tuning.open_invocations = 64);
+    let before = cluster.executions();
+    cluster.start_on_sack(0, "lull", &20);
+    cluster.run_for(10 * SECOND);
+    assert!(cluster.executions() - before <= 3 * 9, "they have no limit of their own");
+    cluster.run_for(100 * SECOND);
+    assert!(cluster.executions() - before >= 3 * 21, "some have not run");
     cluster.audit().unwrap();
 }
 

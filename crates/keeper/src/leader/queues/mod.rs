@@ -12,6 +12,7 @@
 //! | `starting` | Hands runs to the scheduler, as far as the shard has room. |
 //! | `runs` | Follows each run until it is confirmed or void. |
 //! | `waiting` | Keeps the calls that wait long from taking the room of others. |
+//! | `slow_sends` | Does the same for sends whose runs take long. |
 
 mod arrivals;
 mod entities;
@@ -19,6 +20,7 @@ mod open;
 mod preludes;
 mod queue;
 mod runs;
+mod slow_sends;
 mod starting;
 mod waiting;
 
@@ -41,6 +43,7 @@ pub use self::open::Slot;
 use self::preludes::Preludes;
 use self::queue::WaitingSend;
 pub use self::runs::{Dependency, Remainder, RunId, Running};
+use self::slow_sends::SlowSends;
 pub use self::waiting::Rivals;
 use self::waiting::Waiting;
 use super::invocation::Invocation;
@@ -66,7 +69,9 @@ pub struct Queues {
     room: Room,
     /// By class: entities whose next send waits for room, longest first.
     starved: [VecDeque<QueueId>; 2],
-    background_limit: usize,
+    /// By class: how many sends the room holds when it is empty.
+    send_limits: [usize; 2],
+    slow_sends: SlowSends,
     /// Entities with a large state that wait for the shard to have room, longest first.
     awaiting_bytes: VecDeque<QueueId>,
     /// What the runs on large states may write, and what is logged and not yet proven.
@@ -88,6 +93,13 @@ pub struct Queues {
 
 /// By class: how many more sends may be in runs. The brake may leave it overdrawn.
 struct Room([isize; 2]);
+
+impl Room {
+    #[inline]
+    fn give_back(&mut self, sends: [u16; 2]) {
+        self.0.iter_mut().zip(sends).for_each(|(room, sends)| *room += sends as isize);
+    }
+}
 
 impl Queues {
     /// Resumes every suspended invocation, whether or not its client comes back. `limit` is how many
@@ -111,7 +123,8 @@ impl Queues {
             layout: Layout::clone(&*tables.layout()?),
             room: Room([limit.div_ceil(DIRECT_SHARE) as isize, 0]),
             starved: Default::default(),
-            background_limit: 0,
+            send_limits: [limit.div_ceil(DIRECT_SHARE), 0],
+            slow_sends: SlowSends::default(),
             awaiting_bytes: VecDeque::new(),
             running_bytes: 0,
             unproven_bytes: 0,

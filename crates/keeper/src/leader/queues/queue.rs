@@ -81,6 +81,11 @@ pub trait Opener {
     /// How many more sends of this class may be at the workers.
     fn room(&self, class: Class) -> usize;
 
+    /// Whether this send's handler has too many slow runs for another. Its entity is woken later.
+    fn holds_back(&mut self, _send: Slot) -> bool {
+        false
+    }
+
     fn now(&self) -> Moment;
 }
 
@@ -267,14 +272,11 @@ impl Queue {
                 break;
             }
             let Some(slot) = open.open(send)? else { continue };
-            let invocation = open.get(slot);
             let is_blocked = blocked.contains(&sender.entity);
-            if invocation.is_away && !is_blocked {
+            if is_blocked || open.get(slot).is_away || open.holds_back(slot) {
                 blocked.insert(sender.entity);
-            }
-            if invocation.is_away || is_blocked {
                 passed.push((sender, WaitingSend::Open(slot)));
-            } else if steps.add(slot, invocation) {
+            } else if steps.add(slot, open.get(slot)) {
                 steps.sends[class as usize] += 1;
             } else {
                 passed.push((sender, WaitingSend::Open(slot)));

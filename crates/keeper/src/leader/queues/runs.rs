@@ -18,6 +18,7 @@ use twinrun_scheduler::{RunEnded, Scheduler, Stop, Ticket};
 
 use super::entities::QueueId;
 use super::queue::{LONGEST_RUN, Slots};
+use super::slow_sends::SlowRun;
 use super::{Queues, Slot};
 
 /// Enough for one run in each flush of two round trips.
@@ -35,8 +36,10 @@ pub struct Running {
     pub logged: usize,
     /// The first step that was a withdrawn guess, or is cancelled or paused. What the crew did from there on is void.
     pub void_from: Option<usize>,
-    /// How many sends of each class it has.
+    /// How many sends of each class it has in the common room.
     pub sends: [u16; 2],
+    /// Set once they have left that room.
+    pub slow: Option<SlowRun>,
     /// How much its outcomes may hold, if its entity's state is large.
     pub bytes: usize,
     /// The same in its place, once the run has proved slow.
@@ -151,7 +154,8 @@ impl Queues {
         let run = self.runs.remove(id)?;
         self.running_bytes -= run.bytes;
         self.slow_bytes -= run.slow_bytes;
-        self.room.0.iter_mut().zip(run.sends).for_each(|(room, sends)| *room += sends as isize);
+        self.room.give_back(run.sends);
+        run.slow.into_iter().for_each(|slow| self.slow_sends.note_ended(slow));
         Some(run)
     }
 
@@ -209,7 +213,8 @@ impl Queues {
         }
         let (mut steps, mut sends) = (0, [0, 0]);
         for run in queue.running.iter().map(|id| &self.runs[*id]) {
-            if run.is_doubtful() {
+            // A run behind a slow one would only wait, and take room meanwhile.
+            if run.is_doubtful() || run.slow.is_some() {
                 return None;
             }
             steps += run.steps.len();

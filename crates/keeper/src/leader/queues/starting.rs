@@ -18,6 +18,7 @@ use super::open::Open;
 use super::preludes::Preludes;
 use super::queue::{LONGEST_RUN, Opener, Queue, Steps, WaitingSend};
 use super::runs::{RunId, Running, Start};
+use super::slow_sends::SlowSends;
 use super::{Queues, Room, Slot};
 use crate::env::Env;
 use crate::leader::invocation::{Class, Invocation, LARGE_BYTES};
@@ -35,12 +36,15 @@ const STARVED_AT_A_TIME: usize = 4096;
 impl Queues {
     pub fn has_ready(&self) -> bool {
         let can_go_on = |class: usize| self.room.0[class] > 0 && !self.starved[class].is_empty();
-        !self.entities.ready.is_empty() || can_go_on(0) || can_go_on(1)
+        !self.entities.ready.is_empty()
+            || can_go_on(0)
+            || can_go_on(1)
+            || self.slow_sends.has_ready(self.send_limits)
     }
 
     /// Lets this many background sends be at the workers.
     pub fn limit_background(&mut self, limit: usize) {
-        let before = std::mem::replace(&mut self.background_limit, limit);
+        let before = std::mem::replace(&mut self.send_limits[Class::Background as usize], limit);
         self.room.0[Class::Background as usize] += limit as isize - before as isize;
     }
 
@@ -60,10 +64,10 @@ impl Queues {
         {
             self.wake(entity);
         }
-        if !self.awaiting_bytes.is_empty() && now >= self.check_runs_at {
-            self.check_runs_at = now + SWEEP_WAITS_EVERY;
-            self.excuse_slow_runs(now, scheduler);
+        if now >= self.check_runs_at {
+            self.make_room(now, scheduler);
         }
+        self.wake_held_back();
         while self.has_room_for_bytes()
             && let Some(queue) = self.awaiting_bytes.pop_front()
         {
@@ -119,6 +123,21 @@ impl Queues {
         }
     }
 
+    /// Looks for slow runs, if anything waits for the room that they take.
+    fn make_room(&mut self, now: Moment, scheduler: &Scheduler) {
+        let lacks_bytes = !self.awaiting_bytes.is_empty();
+        let lacks_places = self.starved.iter().any(|line| !line.is_empty());
+        if lacks_bytes {
+            self.excuse_slow_runs(now, scheduler);
+        }
+        if lacks_places {
+            self.excuse_slow_sends(now);
+        }
+        if lacks_bytes || lacks_places {
+            self.check_runs_at = now + SWEEP_WAITS_EVERY;
+        }
+    }
+
     /// A run whose handler waits or computes has nothing on its way, so it need not hold up others.
     fn excuse_slow_runs(&mut self, now: Moment, scheduler: &Scheduler) {
         for (id, run) in &mut self.runs {
@@ -163,13 +182,23 @@ impl Queues {
             return Ok(());
         }
         let Some(start) = self.start_of_next(id, scheduler) else { return Ok(()) };
-        let Self { open, preludes, room, entities, view, .. } = self;
+        let Self { open, preludes, room, entities, view, slow_sends, send_limits, .. } = self;
         let queue = &mut entities[id];
         let hold = tables.hold(&queue.entity)?;
         if hold.is_some() && !queue.running.is_empty() {
             return Ok(());
         }
-        let mut opener = Opening { open, preludes, room, scheduler, env, view, tables };
+        let mut opener = Opening {
+            open,
+            preludes,
+            room,
+            slow_sends,
+            send_limits: *send_limits,
+            scheduler,
+            env,
+            view,
+            tables,
+        };
         let (had_paused, mut resumed) = (queue.paused.is_some(), None);
         let Steps { slots, sends, starved, paused, paused_calls, is_closed, needs_search, .. } =
             match hold {
@@ -195,13 +224,14 @@ impl Queues {
             return Ok(());
         }
         self.room.0.iter_mut().zip(sends).for_each(|(room, sends)| *room -= sends as isize);
-        let (logged, void_from, bytes, slow_bytes, back) = Default::default();
+        let (logged, void_from, slow, bytes, slow_bytes, back) = Default::default();
         let run = self.runs.insert(Running {
             queue: id,
             steps: slots,
             logged,
             void_from,
             sends,
+            slow,
             bytes,
             slow_bytes,
             is_closed,
@@ -274,6 +304,8 @@ struct Opening<'a> {
     open: &'a mut Open,
     preludes: &'a mut Preludes,
     room: &'a Room,
+    slow_sends: &'a mut SlowSends,
+    send_limits: [usize; 2],
     scheduler: &'a mut Scheduler,
     env: &'a Env,
     view: &'a View,
@@ -379,6 +411,10 @@ impl Opener for Opening<'_> {
 
     fn room(&self, class: Class) -> usize {
         self.room.0[class as usize].max(0) as usize
+    }
+
+    fn holds_back(&mut self, send: Slot) -> bool {
+        self.slow_sends.holds_back(&self.open[send], self.send_limits)
     }
 
     fn now(&self) -> Moment {
