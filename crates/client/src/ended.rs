@@ -165,5 +165,5 @@ impl Outcome {
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(json: &[u8]) -> Result<T, Error> {
-    serde_json::from_slice(json).map_err(|error| Error::Shape(error.to_string()))
+    twinrun_proto::json::decode(json).map_err(|error| Error::Shape(error.to_string()))
 }

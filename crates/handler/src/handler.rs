@@ -63,14 +63,8 @@ fn client_input<I: DeserializeOwned>(body: &[u8]) -> Result<I, Box<Ending>> {
     if body.starts_with(b"[") && is_struct::<I>() {
         return Err(malformed("expected an object, not an array"));
     }
-    serde_json::from_slice(body).map_err(|error| {
-        // Tracking the path slows decoding, so only an input that failed pays for it.
-        let again = &mut serde_json::Deserializer::from_slice(body);
-        match serde_path_to_error::deserialize::<_, I>(again) {
-            Err(located) => malformed(located),
-            Ok(_) => malformed(error),
-        }
-    })
+    // Tracking the path slows decoding, so only an input that failed pays for it.
+    twinrun_proto::json::decode(body).map_err(|_| malformed(lossless::locate::<I>(body)))
 }
 
 /// Serde would fill a struct from an array, by position, and so take `[5]` for `{"amount": 5}`.

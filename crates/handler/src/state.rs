@@ -35,9 +35,11 @@ pub trait State: Serialize + DeserializeOwned + PartialEq + Default + 'static {
     }
 
     /// Like [`Self::migrate`], but given the stored JSON text. Implement this one if the state
-    /// holds integers of more than 64 bits, which a `serde_json::Value` cannot.
+    /// holds integers of more than 64 bits or decimals with more digits than an `f64` has, which a
+    /// `serde_json::Value` cannot.
     fn migrate_text(from: u32, stored: &str) -> Result<Self> {
-        let (value, rounded) = (serde_json::from_str(stored)?, lossless::wide_integer(stored, ""));
+        let (value, rounded) =
+            (serde_json::from_str(stored)?, lossless::rounded_by_value(stored, ""));
         WITHOUT_MIGRATION.set(None);
         // A migration may well panic on a float where it expects an integer.
         let migrated = catch_unwind(AssertUnwindSafe(|| Self::migrate(from, value)));

@@ -67,6 +67,6 @@ impl<T: Serialize + DeserializeOwned + PartialEq> Wire for Json<T> {
     }
 
     fn from_bytes(bytes: &Bytes) -> Result<Self, BadWire> {
-        serde_json::from_slice(bytes).map(Self).map_err(BadWire::new)
+        json::decode(bytes).map(Self).map_err(BadWire::new)
     }
 }

@@ -901,3 +901,97 @@ fn pending_work_waits_for_a_build_that_reads_all_of_it() {
     waits_for_a_fit_build(debit, Line::None, Value::Null, "held.charge");
     waits_for_a_fit_build(json!("Hrk"), Currency::Eur, String::new(), "`held` is stored");
 }
+
+#[test]
+fn a_decimal_is_not_rounded_to_the_nearest_float() {
+    for exact in ["1234567.123456789012345678", "0.10000000000000000001", "1e-400"] {
+        unreadable::<f64>(exact, &format!("`held` would change from {exact}"));
+    }
+    unreadable::<f64>("9007199254740993.0", "`held` would change from");
+    unreadable::<f64>("9223372036854775808", "`held` would change from");
+    let respelt = read::<Vec<f64>>("[1.50,15E-1,0.0015e+3,-0,1200,-0.0250]");
+    assert_eq!(respelt.unwrap(), "[1.5,1.5,1.5,-0.0,1200.0,-0.025]");
+}
+
+#[test]
+fn an_explicit_migration_never_gets_a_rounded_decimal() {
+    data!(
+        struct AsText(String);
+    );
+    impl State for AsText {
+        const TYPE: &'static str = "text";
+        const SCHEMA: u32 = 2;
+
+        fn migrate(_: u32, stored: Value) -> Result<Self> {
+            Ok(Self(stored["held"].to_string()))
+        }
+    }
+    let show = async |cx: Context<AsText>, ()| Ok(cx.state().await.0.clone());
+    let mut kit = kit(App::new().public("show", show));
+    let mut migrated = |amount: &str| {
+        let held = RawValue::from_string(amount.into()).unwrap();
+        kit.store::<AsText>("a", 1, BTreeMap::from([("held", held)]));
+        kit.invoke("text/a", "show", ())
+    };
+    assert_eq!(migrated("12.50").unwrap(), "12.5");
+    let Err(Rejection::Unavailable(why)) = migrated("1234567.123456789012345678") else { panic!() };
+    assert!(why.contains("`held` has more digits") && why.contains("migrate_text"), "{why}");
+}
+
+#[test]
+fn the_elements_of_a_hash_set_may_gain_a_field() {
+    data! {
+        #[derive(Eq, Hash)]
+        struct Old { id: u32, #[serde(skip_serializing_if = "Option::is_none")] memo: Option<u8> }
+        #[derive(Eq, Hash)]
+        struct New {
+            #[serde(default)] active: bool,
+            id: u32,
+            #[serde(skip_serializing_if = "Option::is_none")] memo: Option<u8>,
+            #[serde(default)] tries: u8,
+        }
+    }
+    let with_memos = |id| [None, Some(1), Some(10)].map(|memo| Old { id, memo });
+    let old: HashSet<_> = (0..120).flat_map(with_memos).collect();
+    let stored = twinrun_proto::json::encode(&old).unwrap();
+    type Fixed = BuildHasherDefault<DefaultHasher>;
+    read::<HashSet<New, Fixed>>(str::from_utf8(&stored).unwrap()).unwrap();
+}
+
+#[test]
+fn an_enum_whose_tag_is_stored_after_its_content_holds_any_value() {
+    data! {
+        #[serde(tag = "type", content = "content")]
+        enum Payment { #[default] None, Wide(u128), Legs { by_id: BTreeMap<u32, i128>, to: String } }
+        #[serde(tag = "type", content = "content")]
+        enum Shrunk { #[default] None, Wide(u128), Legs { by_id: BTreeMap<u32, i128> } }
+    }
+    let legs = Payment::Legs { by_id: [(7, i128::MIN)].into(), to: "bob".into() };
+    let payments = vec![Payment::None, Payment::Wide(u128::MAX), legs];
+    accepted(payments.clone());
+
+    let count = async |_: Context<Holder<u8>>, input: Vec<Payment>| Ok(input.len());
+    let mut kit = kit(App::new().public("count", count));
+    assert_eq!(kit.invoke("holder/a", "count", &payments).unwrap(), 3);
+
+    let stored = r#"{"content":{"by_id":{"7":1},"to":"bob"},"type":"Legs"}"#;
+    unreadable::<Shrunk>(stored, "`held.content.to` is stored");
+}
+
+#[test]
+fn a_hash_set_that_cannot_be_sorted_is_refused_every_time() {
+    data! {
+        enum Holders<T> { #[default] Nobody, Joint { owners: T } }
+        struct Flat<T> { balance: u8, #[serde(flatten)] holders: Holders<T> }
+    }
+    fn flat<T: FromIterator<u8>>() -> Flat<T> {
+        Flat { balance: 1, holders: Holders::Joint { owners: [2, 1].into_iter().collect() } }
+    }
+    let cause = "in a variant of a flattened or nested enum";
+    for _ in 0..20 {
+        refused(flat::<HashSet<u8>>(), cause);
+        unreadable::<Flat<HashSet<u8>>>(r#"{"Joint":{"owners":[1,2]},"balance":1}"#, cause);
+    }
+    accepted(flat::<BTreeSet<u8>>());
+    accepted(flat::<Vec<u8>>());
+}

@@ -142,7 +142,7 @@ impl HttpResponse {
     }
 
     pub fn json<T: DeserializeOwned>(&self) -> Result<T, BadWire> {
-        serde_json::from_slice(&self.body).map_err(BadWire::new)
+        json::decode(&self.body).map_err(BadWire::new)
     }
 
     /// `Retry-After` is a number of seconds or a date (RFC 9110, section 10.2.3). A date is counted

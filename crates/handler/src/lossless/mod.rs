@@ -16,6 +16,7 @@ mod numbered;
 mod parts;
 mod place;
 mod tree;
+mod unsorted;
 mod unwritten;
 mod variants;
 mod watch;
@@ -26,7 +27,7 @@ use twinrun_proto::json;
 
 use self::fingerprint::Fingerprint;
 use self::model::summarize;
-pub(crate) use self::parts::wide_integer;
+pub(crate) use self::parts::rounded_by_value;
 use self::tree::Tree;
 use self::variants::{AllTagged, Variants};
 use self::watch::Notes;
@@ -117,7 +118,7 @@ fn read_checking<T: Serialize + DeserializeOwned>(
     stored: &[u8],
     check_rewritten: impl FnOnce(&T, &[u8]) -> Result<(), Loss>,
 ) -> Result<T, Loss> {
-    let value: T = serde_json::from_slice(stored).map_err(|_| locate::<T>(stored))?;
+    let value: T = json::decode(stored).map_err(|_| locate::<T>(stored))?;
     if let Some(rewritten) = rewrite_checking(&value, stored)? {
         check_rewritten(&value, &rewritten)?;
     }
@@ -129,8 +130,14 @@ fn rewrite_checking<T: Serialize + DeserializeOwned>(
     value: &T,
     stored: &[u8],
 ) -> Result<Option<Vec<u8>>, Loss> {
-    let rewritten = json::with_encoded(value, |text| (text != stored).then(|| text.to_vec()));
-    let Some(rewritten) = rewritten.map_err(|why| Loss(why.to_string()))? else { return Ok(None) };
+    let encoded = json::with_encoded_noting_buffers(value, |text, has_buffered_list| {
+        ((text != stored).then(|| text.to_vec()), has_buffered_list)
+    });
+    let (rewritten, has_buffered_list) = encoded.map_err(|why| Loss(why.to_string()))?;
+    if has_buffered_list {
+        unsorted::check(value, stored)?;
+    }
+    let Some(rewritten) = rewritten else { return Ok(None) };
     dropped::check(stored, &rewritten, &|altered| {
         let value = numbered::decode::<T>(altered).map_err(|why| why.to_string())?;
         json::with_encoded(&value, |text| String::from_utf8_lossy(text).into())
@@ -141,9 +148,11 @@ fn rewrite_checking<T: Serialize + DeserializeOwned>(
 
 /// Decodes text that has just failed to decode, this time tracking the path, which is slower.
 #[cold]
-fn locate<T: DeserializeOwned>(text: &[u8]) -> Loss {
-    let mut reader = serde_json::Deserializer::from_slice(text);
-    match serde_path_to_error::deserialize::<_, T>(&mut reader) {
+pub(crate) fn locate<T: DeserializeOwned>(text: &[u8]) -> Loss {
+    let tracking = |text: &[u8]| {
+        serde_path_to_error::deserialize::<_, T>(&mut serde_json::Deserializer::from_slice(text))
+    };
+    match json::decode_with(text, tracking) {
         Err(error) => Loss(error.to_string()),
         Ok(_) => Loss("it does not decode".into()),
     }

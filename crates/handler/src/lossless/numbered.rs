@@ -6,6 +6,7 @@
 
 use serde::de::value::MapDeserializer;
 use serde::de::{DeserializeOwned, Error, Visitor};
+use twinrun_proto::json;
 
 use super::Loss;
 use super::influence::{Try, quote};
@@ -52,7 +53,7 @@ impl Numbered {
 pub(super) fn decode<T: DeserializeOwned>(text: &str) -> serde_json::Result<T> {
     match text.contains(ESCAPED_MARK) {
         true => Notes::with_numbered_variant().decode(text.as_bytes()),
-        false => serde_json::from_str(text),
+        false => json::decode(text.as_bytes()),
     }
 }
 

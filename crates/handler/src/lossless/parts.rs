@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
+use serde_json::Number;
 use serde_json::value::RawValue;
 
 use super::Loss;
@@ -103,21 +104,38 @@ fn is_integer(text: &str) -> bool {
     is_number(text) && !text.contains(['.', 'e', 'E'])
 }
 
-/// Whether two spellings, such as `5` and `5.0`, are exactly one number.
+/// Whether two spellings, such as `5` and `5.0`, are exactly one number. No float is made of them,
+/// as two amounts may share the nearest one.
 pub(super) fn is_same_number(a: &str, b: &str) -> bool {
-    let exact = |text: &str| {
-        let float = text.parse::<f64>().ok();
-        float.filter(|float| !is_integer(text) || format!("{float:.0}") == text)
-    };
-    exact(a).is_some() && exact(a) == exact(b)
+    decimal(a).is_some_and(|a| Some(a) == decimal(b))
 }
 
-/// The first integer in this text that a `serde_json::Value` would round to a float.
-pub(crate) fn wide_integer(text: &str, path: &str) -> Option<Loss> {
+/// A JSON number's sign with its significant digits, and the power of ten of the last.
+fn decimal(text: &str) -> Option<(String, i128)> {
+    let (mantissa, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
+    let (sign, mantissa) = mantissa.split_at(usize::from(mantissa.starts_with('-')));
+    let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+    let digits = [whole, fraction].concat();
+    let digits = digits.trim_end_matches('0');
+    let power =
+        i128::from(exponent.parse::<i64>().ok()?) + whole.len() as i128 - digits.len() as i128;
+    Some(match digits.trim_start_matches('0') {
+        "" => Default::default(),
+        significant => ([sign, significant].concat(), power),
+    })
+}
+
+/// The first number in this text that a `serde_json::Value` would round, or turn into a float.
+pub(crate) fn rounded_by_value(text: &str, path: &str) -> Option<Loss> {
     let Some(parts) = Parts::of(text).ok()? else {
-        let fits = text.parse::<u64>().is_ok() || text.parse::<i64>().is_ok();
-        return (is_integer(text) && !fits).then(|| Loss::at(path, "has more than 64 bits"));
+        if !is_number(text) || text.parse::<u64>().is_ok() || text.parse::<i64>().is_ok() {
+            return None;
+        } else if is_integer(text) {
+            return Some(Loss::at(path, "has more than 64 bits"));
+        }
+        let is_held = text.parse::<Number>().is_ok_and(|it| is_same_number(text, &it.to_string()));
+        return (!is_held).then(|| Loss::at(path, "has more digits than a float holds"));
     };
     (parts.members.iter().enumerate())
-        .find_map(|(index, it)| wide_integer(&it.text, &format!("{path}{}", parts.step(index))))
+        .find_map(|(index, it)| rounded_by_value(&it.text, &format!("{path}{}", parts.step(index))))
 }

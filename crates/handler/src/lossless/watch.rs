@@ -13,6 +13,7 @@ use serde::de::{
     VariantAccess, Visitor,
 };
 use smallvec::SmallVec;
+use twinrun_proto::json;
 
 use super::numbered::Numbered;
 use super::variants::Buffered;
@@ -63,9 +64,11 @@ impl Notes {
     }
 
     pub fn decode<T: DeserializeOwned>(&self, text: &[u8]) -> serde_json::Result<T> {
-        // Checking the UTF-8 once costs less than checking it for each key.
-        let text = str::from_utf8(text).map_err(serde_json::Error::custom)?;
-        self.watch(PhantomData::<T>).deserialize(&mut serde_json::Deserializer::from_str(text))
+        json::decode_with(text, |text| {
+            // Checking the UTF-8 once costs less than checking it for each key.
+            let text = str::from_utf8(text).map_err(serde_json::Error::custom)?;
+            self.watch(PhantomData::<T>).deserialize(&mut serde_json::Deserializer::from_str(text))
+        })
     }
 
     #[inline]

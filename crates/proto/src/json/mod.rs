@@ -3,6 +3,7 @@
 //! Canonical text has no white space, sorted and distinct keys, and the shortest escapes. Numbers
 //! keep their digits, so that none loses precision.
 
+mod decode;
 mod rewrite;
 mod write;
 
@@ -12,7 +13,9 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::IgnoredAny;
 
-use self::write::Writer;
+pub use self::decode::{decode, decode_with};
+use self::rewrite::Order;
+use self::write::{BufferedLists, Writer};
 use crate::limits::{NESTING, STATE_BYTES};
 
 #[derive(Debug, thiserror::Error)]
@@ -41,9 +44,19 @@ pub fn with_encoded<T: Serialize + ?Sized, R>(
     value: &T,
     read: impl FnOnce(&[u8]) -> R,
 ) -> Result<R, BadJson> {
+    with_encoded_noting_buffers(value, |text, _| read(text))
+}
+
+/// Like [`with_encoded`], and tells `read` whether the text has a list that came out of serde's buffer.
+/// That may be a hash set, in the order of its hashes.
+pub fn with_encoded_noting_buffers<T: Serialize + ?Sized, R>(
+    value: &T,
+    read: impl FnOnce(&[u8], bool) -> R,
+) -> Result<R, BadJson> {
     thread_local!(static SCRATCH: Cell<Vec<u8>> = const { Cell::new(Vec::new()) });
     let mut text = SCRATCH.take();
-    let lent = encode_into(value, &mut text).map(|()| read(&text));
+    let mut buffered = BufferedLists::default();
+    let lent = write(value, &mut text, 0, &mut buffered).map(|()| read(&text, buffered.has_order));
     if text.capacity() <= 2 * STATE_BYTES {
         text.clear();
         SCRATCH.set(text);
@@ -54,17 +67,30 @@ pub fn with_encoded<T: Serialize + ?Sized, R>(
 /// Like [`encode`], but appends the text to `out`. After an error, `out` may hold a part of it.
 #[inline]
 pub fn encode_into<T: Serialize + ?Sized>(value: &T, out: &mut Vec<u8>) -> Result<(), BadJson> {
-    write(value, out, 0)
+    write(value, out, 0, &mut BufferedLists::default())
+}
+
+/// Repeats an element in each list that came out of serde's buffer. No set reads that back whole.
+pub fn encode_with_buffered_repeats<T: Serialize + ?Sized>(value: &T) -> Result<Vec<u8>, BadJson> {
+    let (mut text, mut buffered) =
+        (Vec::new(), BufferedLists { has_order: false, is_repeating: true });
+    write(value, &mut text, 0, &mut buffered).map(|()| text)
 }
 
 /// `depth` arrays and objects lie round the value.
 #[inline]
-fn write<T: Serialize + ?Sized>(value: &T, out: &mut Vec<u8>, depth: usize) -> Result<(), BadJson> {
+fn write<T: Serialize + ?Sized>(
+    value: &T,
+    out: &mut Vec<u8>,
+    depth: usize,
+    buffered: &mut BufferedLists,
+) -> Result<(), BadJson> {
     let start = out.len();
-    let mut writer = Writer::new(out, depth);
+    let mut writer = Writer::new(out, depth, *buffered);
     value.serialize(&mut writer).map_err(BadJson::new)?;
+    *buffered = writer.buffered;
     if writer.needs_rewrite {
-        let sorted = rewrite::rewrite(&out[start..])?;
+        let sorted = rewrite::rewrite(&out[start..], Order::Sorted)?;
         out.truncate(start);
         out.extend_from_slice(&sorted);
     }
@@ -73,7 +99,10 @@ fn write<T: Serialize + ?Sized>(value: &T, out: &mut Vec<u8>, depth: usize) -> R
 
 /// Checks JSON text, and rewrites it in canonical form.
 pub fn canonicalize(text: &[u8]) -> Result<Bytes, BadJson> {
-    serde_json::from_str::<IgnoredAny>(str::from_utf8(text).map_err(BadJson::new)?)
-        .map_err(BadJson::new)?;
-    rewrite::rewrite(text).map(Bytes::from)
+    check_syntax(text)?;
+    rewrite::rewrite(text, Order::Sorted).map(Bytes::from)
+}
+
+fn check_syntax(text: &[u8]) -> Result<IgnoredAny, BadJson> {
+    serde_json::from_str(str::from_utf8(text).map_err(BadJson::new)?).map_err(BadJson::new)
 }

@@ -7,9 +7,17 @@ use smallvec::SmallVec;
 use super::BadJson;
 use crate::limits::NESTING;
 
+/// Of an object's members.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Order {
+    Sorted,
+    /// The same, except that of two members, one whose value is a string goes first.
+    TagsFirst,
+}
+
 /// `text` must be JSON that was just written, or that `serde_json` has accepted.
-pub(super) fn rewrite(text: &[u8]) -> Result<Vec<u8>, BadJson> {
-    let mut rewriter = Rewriter { rest: text, out: Vec::with_capacity(text.len()) };
+pub(super) fn rewrite(text: &[u8], order: Order) -> Result<Vec<u8>, BadJson> {
+    let mut rewriter = Rewriter { rest: text, out: Vec::with_capacity(text.len()), order };
     rewriter.value(0)?;
     Ok(rewriter.out)
 }
@@ -17,6 +25,7 @@ pub(super) fn rewrite(text: &[u8]) -> Result<Vec<u8>, BadJson> {
 struct Rewriter<'a> {
     rest: &'a [u8],
     out: Vec<u8>,
+    order: Order,
 }
 
 /// Where one `"key":value` stands in the output.
@@ -24,6 +33,7 @@ struct Member {
     /// Without its quotes.
     key: Range<usize>,
     end: usize,
+    goes_first: bool,
 }
 
 impl Rewriter<'_> {
@@ -58,11 +68,14 @@ impl Rewriter<'_> {
             self.string()?;
             let key = start + 1..self.out.len() - 1;
             self.punctuation();
+            let goes_first = self.order == Order::TagsFirst && self.peek() == b'"';
             self.value(depth)?;
-            members.push(Member { key, end: self.out.len() });
+            members.push(Member { key, end: self.out.len(), goes_first });
         }
+        let has_late_tag = matches!(&*members, [a, b] if b.goes_first && !a.goes_first);
         let key = |member: &Member| &self.out[member.key.clone()];
-        if members.is_sorted_by(|a, b| key(a) < key(b)) { Ok(()) } else { self.sort(&mut members) }
+        let is_sorted = members.is_sorted_by(|a, b| key(a) < key(b));
+        if is_sorted && !has_late_tag { Ok(()) } else { self.sort(&mut members) }
     }
 
     /// Reorders the members of the object that ends the output.
@@ -74,6 +87,9 @@ impl Rewriter<'_> {
         if let Some(pair) = members.windows(2).find(|pair| key(&pair[0]) == key(&pair[1])) {
             let key = String::from_utf8_lossy(key(&pair[0]));
             return Err(BadJson(format!("the key \"{key:.64}\" appears twice in one object")));
+        }
+        if members.len() == 2 {
+            members.sort_by_key(|member| !member.goes_first);
         }
         self.out.truncate(start);
         for member in members {

@@ -18,17 +18,28 @@ const RAW: &str = "$serde_json::private::";
 
 type Name = &'static str;
 
+/// Lists that serde has copied into a buffer, as it does in a variant of a flattened enum. A hash set
+/// arrives as one of these, and so cannot be sorted.
+#[derive(Clone, Copy, Default)]
+pub(super) struct BufferedLists {
+    /// Whether one has had two elements or more.
+    pub has_order: bool,
+    /// Whether to write the first element of each twice.
+    pub is_repeating: bool,
+}
+
 pub(super) struct Writer<'a> {
     out: &'a mut Vec<u8>,
     depth: usize,
     /// A key was not above the one before it, or the value brought text of its own.
     pub needs_rewrite: bool,
+    pub buffered: BufferedLists,
 }
 
 impl<'a> Writer<'a> {
     #[inline]
-    pub fn new(out: &'a mut Vec<u8>, depth: usize) -> Self {
-        Self { out, depth, needs_rewrite: false }
+    pub fn new(out: &'a mut Vec<u8>, depth: usize, buffered: BufferedLists) -> Self {
+        Self { out, depth, needs_rewrite: false, buffered }
     }
 
     /// A hash set's own order differs between processes, and may change each time it is read.
@@ -37,12 +48,26 @@ impl<'a> Writer<'a> {
         let mut elements = Vec::new();
         for item in items {
             let mut text = Vec::new();
-            super::write(&item, &mut text, self.depth).map_err(Error::custom)?;
+            super::write(&item, &mut text, self.depth, &mut self.buffered)
+                .map_err(Error::custom)?;
             elements.push(text);
         }
-        elements.sort();
+        elements.sort_by(|a, b| a.iter().map(rank).cmp(b.iter().map(rank)));
         self.out.extend(elements.join(&b','));
         self.leave("]")
+    }
+
+    #[cold]
+    fn buffered_list(&mut self, items: impl IntoIterator<Item: Serialize>) -> Result<()> {
+        let mut array = self.serialize_seq(None)?;
+        for (nth, item) in items.into_iter().enumerate() {
+            array.writer.buffered.has_order |= nth > 0;
+            if nth == 0 && array.writer.buffered.is_repeating {
+                ser::SerializeSeq::serialize_element(&mut array, &item)?;
+            }
+            ser::SerializeSeq::serialize_element(&mut array, &item)?;
+        }
+        ser::SerializeSeq::end(array)
     }
 
     #[inline(always)]
@@ -90,6 +115,14 @@ impl<'a> Writer<'a> {
         self.depth -= brackets.len();
         self.put(brackets)
     }
+}
+
+/// A byte's place in the order of a hash set's elements.
+///
+/// An object's `}` becomes a `,` when its type gains a last field. With the two next to each other,
+/// the elements keep their order: `{"id":1}` is before `{"id":10}`, with that field and without.
+fn rank(byte: &u8) -> (u8, bool) {
+    if *byte == b'}' { (b',', true) } else { (*byte, false) }
 }
 
 /// Whether this type is a hash set or a hash map, or yields one item for each of theirs.
@@ -210,6 +243,8 @@ impl<'w, 'a> Serializer for &'w mut Writer<'a> {
     fn collect_seq<I: IntoIterator<Item: Serialize>>(self, items: I) -> Result<()> {
         if has_hash_order(type_name::<I>()) {
             return self.hash_set(items);
+        } else if type_name::<I::Item>().starts_with("&serde::") {
+            return self.buffered_list(items);
         }
         let mut array = self.serialize_seq(None)?;
         items

@@ -1,0 +1,33 @@
+//! Finds a hash set that was not sorted, because serde had copied it into a buffer.
+//!
+//! Each decoding gives such a set new random keys, and so perhaps another order. Copies that happened
+//! to agree once would commit a state on which they diverge ever after.
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use twinrun_proto::json;
+
+use super::Loss;
+
+/// A set of two has a given order at most 5 times in 8. So one passes about once in 10^10.
+const DECODINGS: usize = 48;
+
+/// `value` was decoded from `text`, and has a list that came out of a buffer.
+#[cold]
+pub(super) fn check<T: Serialize + DeserializeOwned>(value: &T, text: &[u8]) -> Result<(), Loss> {
+    let rewrite = |text: &[u8]| json::encode(&json::decode::<T>(text).ok()?).ok();
+    let has_no_set = json::encode_with_buffered_repeats(value)
+        .is_ok_and(|repeats| rewrite(&repeats).is_some_and(|it| it == repeats));
+    if has_no_set {
+        return Ok(());
+    }
+    let first = rewrite(text);
+    if (1..DECODINGS).all(|_| rewrite(text) == first) {
+        return Ok(());
+    }
+    let advice = "where it cannot be sorted; use a BTreeSet";
+    Err(Loss::at(
+        "",
+        format_args!("has a hash set in a variant of a flattened or nested enum, {advice}"),
+    ))
+}

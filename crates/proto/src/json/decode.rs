@@ -1,0 +1,37 @@
+//! Decodes text whose keys may be sorted.
+//!
+//! Sorting puts the content of a `#[serde(tag = "type", content = "content")]` enum before its tag.
+//! Serde then buffers the content, and cannot read a 128-bit integer or a map's integer key out of
+//! its buffer. Such text is decoded again with its tags first.
+
+use std::fmt::Display;
+
+use serde::de::DeserializeOwned;
+
+use super::rewrite::{Order, rewrite};
+
+#[inline]
+pub fn decode<T: DeserializeOwned>(text: &[u8]) -> serde_json::Result<T> {
+    decode_with(text, |text| serde_json::from_slice(text))
+}
+
+/// Like [`decode`], by a deserializer of the caller's own.
+#[inline]
+pub fn decode_with<T, E: Display>(
+    text: &[u8],
+    decode: impl Fn(&[u8]) -> Result<T, E>,
+) -> Result<T, E> {
+    decode(text).or_else(|error| match with_tags_first(text, &error.to_string()) {
+        Some(reordered) => decode(&reordered),
+        None => Err(error),
+    })
+}
+
+/// `None` unless another order may cure this error.
+#[cold]
+fn with_tags_first(text: &[u8], error: &str) -> Option<Vec<u8>> {
+    const OF_A_BUFFER: [&str; 2] = ["128 is not supported", "invalid type: string"];
+    OF_A_BUFFER.iter().find(|it| error.contains(*it))?;
+    super::check_syntax(text).ok()?;
+    rewrite(text, Order::TagsFirst).ok().filter(|reordered| reordered != text)
+}
