@@ -12,6 +12,6 @@ rejected, as one typo would stop all payments. A model that tested this fix kept
 
 A request's token is checked again once its body has come, and before it is answered. A write whose token has gone by then gets 503, because 401 would say that it did not run. A closing connection ends its poll as a hang-up does.
 
-**Cost.** Two more SHA-256 hashes of the token for each HTTP request. An empty `twinrun.toml` now ends every token until it is mended.
+**Cost.** Two more SHA-256 hashes of the token for each HTTP request. A `twinrun.toml` that [stays empty](bug-empty-file-ends-tokens.md) now ends every token until it is mended.
 
 **Tests.** `a_faulty_file_withdraws_what_it_no_longer_has_and_nothing_else` and `a_comment_in_another_encoding_keeps_no_deleted_token_alive` in `crates/net/tests/links.rs`, and `crates/twinrun/tests/api/access.rs`.

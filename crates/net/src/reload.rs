@@ -18,6 +18,8 @@ use crate::{Identity, files, withdrawals};
 
 const POLL: Duration = Duration::from_secs(1);
 const SETTLING: Duration = Duration::from_millis(200);
+/// An editor or a copy empties a file before it writes it, and may stall in between.
+const EMPTY_WHILE_SAVED: Duration = Duration::from_secs(10);
 const WARNING_DAYS: i64 = 30;
 const WARNING_INTERVAL: Duration = Duration::from_secs(3600);
 
@@ -37,6 +39,7 @@ struct Followed {
     text: String,
     /// Why that text is not in force.
     problem: Option<String>,
+    empty_since: Option<Instant>,
 }
 
 impl Files {
@@ -73,7 +76,7 @@ fn load<T>(
 ) -> anyhow::Result<T> {
     let text = files::read_lossy(&path)?;
     let parsed = parse(&text).with_context(|| path.display().to_string())?;
-    followed.push(Followed { path, apply, text, problem: None });
+    followed.push(Followed { path, apply, text, problem: None, empty_since: None });
     Ok(parsed)
 }
 
@@ -100,6 +103,11 @@ impl Followed {
     fn reload(&mut self, access: &mut Access) -> Option<Result<(), String>> {
         let read = files::read_lossy(&self.path);
         let text = read.as_deref().unwrap_or_default().to_owned();
+        let is_empty = read.is_ok() && text.is_empty();
+        self.empty_since = is_empty.then(|| self.empty_since.unwrap_or_else(Instant::now));
+        if self.empty_since.is_some_and(|since| since.elapsed() < EMPTY_WHILE_SAVED) {
+            return None;
+        }
         let is_new = text != self.text;
         if is_new {
             // A file that is still being copied may be valid, and yet lack its last tokens.

@@ -407,6 +407,22 @@ async fn a_comment_in_another_encoding_keeps_no_deleted_token_alive() {
     }
 }
 
+#[tokio::test]
+async fn a_file_that_is_empty_while_it_is_saved_withdraws_nothing_unless_it_stays_so() {
+    let cluster = Cluster::new();
+    let (node, _) = cluster.start(Role::Keeper, "keeper").await;
+    let began = std::time::Instant::now();
+    let until = async |has_happened: &dyn Fn() -> bool| {
+        while !has_happened() {
+            assert!(began.elapsed() < Duration::from_secs(60));
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    files::replace(&cluster.dir.path().join("twinrun.toml"), "").unwrap();
+    until(&|| node.scope_of(cluster.token.expose()).is_none()).await;
+    assert!(began.elapsed() >= Duration::from_secs(10), "the token was withdrawn at once");
+}
+
 #[test]
 fn a_worker_does_not_start_without_the_list_of_revoked_nodes() {
     let cluster = Cluster::new();
