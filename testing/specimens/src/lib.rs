@@ -46,6 +46,7 @@ pub fn add_to(app: App) -> App {
     sending::add_to(lossy::add_to(app))
         .public("trespass", trespassing::trespass)
         .public("medley", sound::medley)
+        .public("proclaim", sound::proclaim)
         .public("note", sound::note)
         .public("note_later", sound::note_later)
         .public("wire_later", sound::wire_later)

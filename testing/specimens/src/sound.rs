@@ -134,3 +134,10 @@ pub async fn refused(cx: Context<Specimen>, bounced: Bounced<()>) -> Result<()> 
     cx.state().await.count(format!("{}: {}", bounced.to, bounced.reason));
     Ok(())
 }
+
+/// Emits an event of about so many bytes.
+pub async fn proclaim(cx: Context<Specimen>, bytes: usize) -> Result<()> {
+    cx.state().await.count("proclaim");
+    cx.emit(&"!".repeat(bytes));
+    Ok(())
+}

@@ -1,6 +1,7 @@
 //! What handlers can do, on a real cluster of separate processes.
 
 mod builds;
+mod feed;
 mod lab;
 mod mistakes;
 mod sends;

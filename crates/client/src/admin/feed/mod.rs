@@ -169,7 +169,13 @@ impl<'a> Reading<'a> {
         if self.cursor.marks.is_none() {
             self.check_unmarked().await?;
         }
-        for (shard, FeedPart { commits, next, next_mark, is_at_end, owned, .. }) in parts {
+        for (shard, FeedPart { from_mark, commits, next, next_mark, is_at_end, owned, .. }) in parts
+        {
+            // Each answer may be large. Those that do not fit are asked for again, for a later page.
+            if !commits.is_empty() && !has_room(&self.commits, self.limit) {
+                self.marks.insert(shard, from_mark);
+                continue;
+            }
             self.commits.extend(commits);
             self.cursor.positions.insert(shard, next);
             self.marks.insert(shard, next_mark);
