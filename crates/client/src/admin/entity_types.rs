@@ -23,20 +23,31 @@ pub(crate) struct EntityTypes(Mutex<HashMap<BuildId, Vec<Name>>>);
 impl Admin {
     /// Fails only if the entity's type is known not to exist.
     pub async fn check_type(&self, entity: &Entity) -> Result<(), Error> {
-        self.ask_about_type(entity, ASKING_TIME).await.unwrap_or(Ok(()))
+        if !matches!(self.ask_about_type(entity, ASKING_TIME).await, Some(Err(_))) {
+            return Ok(());
+        }
+        // A client hears of a new view only when a shard moves, so its own may lack the newest build.
+        match tokio::time::timeout(ASKING_TIME, self.directory_view()).await {
+            Ok(Ok(_)) => self.ask_about_type(entity, ASKING_TIME).await.unwrap_or(Ok(())),
+            _ => Ok(()),
+        }
     }
 
     /// Succeeds only if the entity's type is known to exist.
     pub(crate) async fn prove_type(&self, entity: &Entity, wait: Duration) -> Result<(), Error> {
-        if let Some(verdict) = self.ask_about_type(entity, ASKING_TIME.min(wait)).await {
-            return verdict;
-        }
-        if self.client.get_raw(entity).await?.is_some() {
+        let verdict = self.ask_about_type(entity, ASKING_TIME.min(wait)).await;
+        if verdict == Some(Ok(())) || self.client.get_raw(entity).await?.is_some() {
             return Ok(());
         }
-        // A client hears of a new view only when a shard moves, so its own may have no build yet.
+        // A client hears of a new view only when a shard moves, so its own may lack the newest build, or
+        // any. Only the directory's view is recent enough for a refusal.
         self.view().await?;
-        self.ask_about_type(entity, wait).await.unwrap_or_else(|| {
+        let mut verdict = self.ask_about_type(entity, wait).await;
+        if let Some(Err(_)) = verdict {
+            self.directory_view().await?;
+            verdict = self.ask_about_type(entity, wait).await;
+        }
+        verdict.unwrap_or_else(|| {
             Err(Error::Unavailable(format!(
                 "the key is cancelled on {entity}, which has no state, and no worker answers to say \
                  whether that type exists: repeat this once one does"

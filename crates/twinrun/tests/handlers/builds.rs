@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use twinrun_client::admin::Deployment;
-use twinrun_client::{Client, Committed, Error, Invocation, Patience};
+use twinrun_client::{Cancel, Client, Committed, Error, Invocation, Patience};
 use twinrun_net::provision::{CERTIFICATE_DAYS, Folder};
 use twinrun_proto::Entity;
 use twinrun_proto::admin::Health;
@@ -273,4 +273,24 @@ async fn a_build_whose_workers_are_down_cannot_be_chosen() {
         assert!(refusal.to_string().contains("is up on 0 machines"), "{refusal}");
     }
     assert_eq!(newest().await.state, "registered");
+}
+
+#[tokio::test]
+async fn a_client_that_outlives_a_deployment_knows_its_new_types() {
+    let lab = Lab::start_with(WORKERS, &[]).await;
+    let reader = Client::from_cluster_file(lab.cluster.manifest_file()).await.unwrap();
+    let _new_workers = NewWorkers::start(&lab);
+    let build = await_new_build(&lab).await;
+    for client in [&lab.client, &reader] {
+        let refusal = client.cancel::<Value>(&purse("early"), "k").await;
+        assert!(matches!(refusal, Err(Error::Refused { .. })), "{refusal:?}");
+    }
+    operate(&lab, &format!("build activate {build}")).await;
+    assert_eq!(lab.client.cancel::<Value>(&purse("new"), "k").await, Ok(Cancel::Done));
+    assert_eq!(reader.admin().check_type(&purse("new")).await, Ok(()));
+
+    invoke::<Counted>(&lab, purse("kept"), "add", ()).await;
+    operate(&lab, "build rollback").await;
+    lab.client.admin().directory_view().await.unwrap();
+    assert_eq!(lab.client.cancel::<Value>(&purse("kept"), "k").await, Ok(Cancel::Done));
 }

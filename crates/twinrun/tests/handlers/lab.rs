@@ -26,12 +26,17 @@ pub struct Lab {
 
 impl Lab {
     pub async fn start(workers: usize, flags: &[&str]) -> Self {
+        Self::start_with(workers, &[flags, &["--specimens"]].concat()).await
+    }
+
+    /// It serves the specimens only if `flags` say so.
+    pub async fn start_with(workers: usize, flags: &[&str]) -> Self {
         let (dir, tickets) = (TempDir::new().unwrap(), Arc::default());
         let cluster = Cluster::start(Options {
             workers,
             allow_faults: true,
             services: [("tickets".into(), serve_tickets(Arc::clone(&tickets)))].into(),
-            worker_args: flags.iter().chain(&["--specimens"]).map(|it| it.to_string()).collect(),
+            worker_args: flags.iter().map(|it| it.to_string()).collect(),
             ..Options::new(env!("CARGO_BIN_EXE_twinrun"), dir.path())
         })
         .unwrap();
