@@ -9,19 +9,27 @@ A keeper checked a request's digests, then parsed the path, canonicalized the bo
 It now seals, reads the request a second time, compares the two, and checks the digests again. Damage to a parsed copy makes the readings differ, and damage to the raw bytes fails the digests. Either gives 503, and nothing runs.
 A request with a digest costs one more canonicalization and one more set of hashes. A request without one has nothing to be checked against.
 
-Test: `an_invocation_that_is_damaged_before_it_is_sealed_does_not_run` in `crates/http/src/entities.rs`.
+Test: `an_invocation_that_is_damaged_before_it_is_sealed_does_not_run` in `crates/http/src/relay.rs`.
 
-## Answers, reads, recalls and cancellations: open
+## Answers, reads, recalls and cancellations: fixed
 
-The digests cannot be made end to end. The keeper that serves HTTP computes the answer's digest, over JSON that it writes itself, and replicas never see that JSON.
+The keeper that serves HTTP computes the answer's digest, over JSON that it writes itself, and replicas never see that JSON. A bit that flipped between the proof's check and the digest gave a wrong answer with a valid digest.
+One that flipped in a parsed path cancelled or read somebody else's key.
+
+A question's kind, entity and key are now sealed as its *topic*, which is confirmed as an invocation is. The client sends nothing that has lost its topic, and checks a cancellation only after that has its own seal.
+The answer keeps the bundles that proved it, with those of its receipts. The keeper writes it twice from those bytes, digests included, compares the two, and then checks the proofs, the topic and the workers' names again. Any failure gives 503.
 
 | Option | Why not |
 | --- | --- |
-| Check the proof again after the digest is taken | An answer is put together from a conclusion, receipts that come later from other shards, and names from the view. The client would have to keep every bundle, and hand them through its public `Outcome`. It would work. It was not built. |
 | Send the proofs to the caller | Python and TypeScript would need the binary codec, XXH3 and the view, and would become ports of the Rust client. |
 | Ask two keepers, and compare | It doubles every call, and `copies`, `sends` and a read's version may rightly differ. |
+| Seal the decoded outcome | The seal would cover any damage done while the call waited for its receipts. |
 
-No test shows it, as nothing can damage a keeper's memory between those two steps.
+**Cost.** Each HTTP answer about an entity is written and hashed twice, its statement is decoded five or six times where it was once, and its bundle of up to 8 KiB is hashed again. That was not timed.
+
+**What it does not cover.** A core that makes the same mistake in both writings. The text of a 404's `detail`. Pages of history and of the feed, between their seal's check and their digest.
+
+**Tests.** `no_flipped_bit_changes_a_final_answer_unnoticed` in `crates/client/src/calls/vouched.rs`, `a_question_that_is_damaged_after_its_topic_was_taken_is_not_sent` in `crates/client/tests/calls.rs`, and those in `crates/http/src/relay.rs`.
 
 ## The order of sends: open
 

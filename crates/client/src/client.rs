@@ -7,6 +7,7 @@ use serde::de::DeserializeOwned;
 use tokio::sync::oneshot;
 use twinrun_proto::disk::TERMS_PER_RECOVERY;
 use twinrun_proto::names::check_key;
+use twinrun_proto::proof::End;
 use twinrun_proto::request::Record;
 use twinrun_proto::view::View;
 use twinrun_proto::{Entity, NodeId, ShardId};
@@ -14,7 +15,9 @@ use twinrun_proto::{Entity, NodeId, ShardId};
 use crate::admin::Admin;
 use crate::calls::Destination;
 use crate::driver::{Driver, Running};
-use crate::{Answer, Cancel, Ended, Error, Invocation, Outcome, Patience, Question, State};
+use crate::{
+    Answer, Cancel, Ended, Error, Invocation, Outcome, Patience, Question, State, Topic, Vouched,
+};
 
 /// How long a finished invocation waits to learn the name of a worker that has just joined.
 const NAMING: Patience = Patience::yielding(Duration::from_millis(200));
@@ -101,22 +104,35 @@ impl Client {
         entity: &Entity,
         key: &str,
     ) -> Result<Cancel<R>, Error> {
-        check_key("idempotency key", key)?;
-        let ended = match self
-            .ask(Question::Cancel { entity: entity.clone(), key: key.into() })
-            .await?
-        {
-            Answer::Concluded(outcome) => self.decode(self.shard_of(entity), outcome).await,
-            Answer::Underway => Err(Error::Unavailable("this invocation is still running".into())),
+        let question = Question::Cancel { entity: entity.clone(), key: key.into() };
+        self.vouch(Topic::of(&question), question).await?.cancel(&self.view())
+    }
+
+    /// Puts a question about an entity, unless it has been damaged since its `topic` was taken. The
+    /// answer keeps its proofs, for a caller that will pass it on.
+    pub async fn vouch(&self, topic: Topic, question: Question) -> Result<Vouched, Error> {
+        let entity = match &question {
+            Question::Invoke(request) => request.entity(),
+            Question::Read(entity) => entity,
+            Question::Recall { entity, key } | Question::Cancel { entity, key } => {
+                check_key("idempotency key", key).map(|()| entity)?
+            }
+            other => return Err(Error::bad_request(format!("{other:?} has no proof"))),
+        };
+        let shard = self.shard_of(entity);
+        let cancelled = matches!(question, Question::Cancel { .. }).then(|| entity.clone());
+        let vouched = match self.ask_on(question, Some(topic)).await? {
+            Answer::Vouched(vouched) => *vouched,
             other => return Err(unexpected(&other)),
         };
-        Ok(if matches!(ended, Ok(Ended::Cancelled)) {
-            // The key may have committed on the entity that the caller meant.
-            Box::pin(self.admin().prove_type(entity, self.patience.wait)).await?;
-            Cancel::Done
-        } else {
-            Cancel::TooLate(ended)
-        })
+        if let Ok(Answer::Concluded(outcome)) = vouched.answer() {
+            self.learn_names(shard, &outcome).await;
+            if let Some(entity) = cancelled.filter(|_| outcome.conclusion.end == End::Cancelled) {
+                // The key may have committed on the entity that the caller meant.
+                Box::pin(self.admin().prove_type(&entity, self.patience.wait)).await?;
+            }
+        }
+        Ok(vouched)
     }
 
     /// Puts a question at once, and calls `done` with its result. This costs no task.
@@ -128,12 +144,17 @@ impl Client {
         question: impl Into<Question>,
         done: impl FnOnce(Result<Answer, Error>) + Send + 'static,
     ) {
-        crate::keys::submit(&self.running.0, question.into(), self.patience, Box::new(done));
+        crate::keys::submit(&self.running.0, question.into(), None, self.patience, Box::new(done));
     }
 
     pub async fn ask(&self, question: Question) -> Result<Answer, Error> {
+        self.ask_on(question, None).await
+    }
+
+    async fn ask_on(&self, question: Question, topic: Option<Topic>) -> Result<Answer, Error> {
         let (done, result) = oneshot::channel();
-        self.submit(question, |result| _ = done.send(result));
+        let done = Box::new(|result| _ = done.send(result));
+        crate::keys::submit(&self.running.0, question, topic, self.patience, done);
         result.await.unwrap_or_else(|_| Err(Error::Unavailable("the client has stopped".into())))
     }
 
@@ -205,14 +226,16 @@ impl Client {
         shard: ShardId,
         outcome: Outcome,
     ) -> Result<Ended<R>, Error> {
-        let view = self.view();
-        if outcome.workers().all(|worker| view.nodes.contains_key(&worker)) {
-            return outcome.decode(&view);
-        }
-        // The outcome stands whether or not its workers can be named.
-        let refresh = Question::View(Destination::Leader(shard));
-        _ = self.with_patience(NAMING).ask(refresh).await;
+        self.learn_names(shard, &outcome).await;
         outcome.decode(&self.view())
+    }
+
+    /// The outcome stands whether or not its workers can be named.
+    async fn learn_names(&self, shard: ShardId, outcome: &Outcome) {
+        let view = self.view();
+        if !outcome.workers().all(|worker| view.nodes.contains_key(&worker)) {
+            _ = self.with_patience(NAMING).ask(Question::View(Destination::Leader(shard))).await;
+        }
     }
 }
 

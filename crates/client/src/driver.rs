@@ -18,7 +18,7 @@ use twinrun_proto::view::View;
 use twinrun_proto::{Moment, NodeId, ShardId};
 
 use crate::admin::{EntityTypes, Watches};
-use crate::calls::Calls;
+use crate::calls::{Calls, Topic};
 use crate::{Answer, Error, Patience, Question, link};
 
 /// Calls past this backlog are not queued, and go out with their next resend. Otherwise a burst
@@ -90,8 +90,14 @@ impl Drop for Running {
 }
 
 impl Driver {
-    pub fn submit(&self, question: Question, patience: Patience, done: Callback) {
-        self.step(|calls, now| calls.submit(now, question, patience, done));
+    pub fn submit(
+        &self,
+        question: Question,
+        topic: Option<Topic>,
+        patience: Patience,
+        done: Callback,
+    ) {
+        self.step(|calls, now| calls.submit_on(now, question, topic, patience, done));
     }
 
     pub fn now(&self) -> Moment {

@@ -12,19 +12,27 @@ use twinrun_proto::names::{is_portable_key, portable_key};
 use twinrun_proto::request::Request;
 
 use crate::driver::{Callback, Driver};
-use crate::{Answer, Error, Patience, Question};
+use crate::{Answer, Error, Patience, Question, Topic};
 
-pub(crate) fn submit(driver: &Arc<Driver>, question: Question, patience: Patience, done: Callback) {
+pub(crate) fn submit(
+    driver: &Arc<Driver>,
+    question: Question,
+    topic: Option<Topic>,
+    patience: Patience,
+    done: Callback,
+) {
     let Some(lookup) = lookup_for(&question) else {
-        return driver.submit(question, patience, done);
+        return driver.submit(question, topic, patience, done);
     };
     // The driver keeps the callback, which must not keep the driver in turn.
     let weak = Arc::downgrade(driver);
     let go_on = move |stored: Result<_, _>| match stored.and_then(|it| resolve(question, &it)) {
-        Ok(question) => _ = weak.upgrade().map(|driver| driver.submit(question, patience, done)),
+        Ok(question) => {
+            _ = weak.upgrade().map(|driver| driver.submit(question, topic, patience, done))
+        }
         Err(error) => done(Err(error)),
     };
-    driver.submit(lookup, patience, Box::new(go_on));
+    driver.submit(lookup, None, patience, Box::new(go_on));
 }
 
 /// What to ask first, if the question's key is one of those.

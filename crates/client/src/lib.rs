@@ -33,7 +33,7 @@ mod link;
 pub mod survey;
 mod traceparent;
 
-pub use calls::{Answer, Outcome, Patience, Question};
+pub use calls::{Answer, Outcome, Patience, Question, Topic, Vouched};
 pub use client::Client;
 pub use connect::{Access, ConnectError, announce};
 pub use ended::{BouncedSend, Cancel, Committed, Ended, Progress, State};

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use twinrun_client::calls::{Calls, Destination, OPEN_CALLS};
-use twinrun_client::{Answer, Entity, Error, Invocation, Outcome, Patience, Question};
+use twinrun_client::{Answer, Entity, Error, Invocation, Outcome, Patience, Question, Topic};
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, LaneAsk, NodeAsk};
 use twinrun_proto::bundle::Bundle;
 use twinrun_proto::client::{Ask, Call, Leadership, Reply, Sends, ToClient};
@@ -567,4 +567,25 @@ fn open_calls_are_bounded() {
     }
     assert_eq!(rig.outcome(), Err(Error::Overloaded));
     assert_eq!(rig.calls.open_calls(), OPEN_CALLS);
+}
+
+#[test]
+fn a_question_that_is_damaged_after_its_topic_was_taken_is_not_sent() {
+    let cancel = |entity: &str, key: &str| Question::Cancel {
+        entity: entity.parse().unwrap(),
+        key: key.into(),
+    };
+    let recall = Question::Recall { entity: alice(), key: "k".into() };
+    for (meant, asked, is_sent) in [
+        (cancel("account/alice", "k "), cancel("account/alice", "k"), true),
+        (cancel("account/alice", "k"), cancel("account/alice", "j"), false),
+        (cancel("account/alice", "k"), cancel("account/alicd", "k"), false),
+        (recall, cancel("account/alice", "k"), false),
+        (Question::Read(alice()), Question::Read("account/alicd".parse().unwrap()), false),
+    ] {
+        let mut rig = Rig::new();
+        rig.calls.submit_on(rig.now, asked, Some(Topic::of(&meant)), Patience::default(), ());
+        assert_eq!(rig.sent().len(), usize::from(is_sent), "{meant:?}");
+        assert_eq!(rig.calls.poll_finished().is_none(), is_sent);
+    }
 }

@@ -41,8 +41,10 @@ pub(crate) fn check_request(head: &Parts, trailers: &HeaderMap) -> Result<(), Pr
     }
 }
 
+/// An answer that is bound already is left so, as a new digest would cover any damage done since.
 pub(crate) fn bind_answer(head: &Parts, response: &mut Response) {
-    if !head.headers.contains_key(REQUEST_DIGEST) || is_path_changed(head) {
+    let is_bound = response.headers().contains_key(ANSWER_DIGEST);
+    if is_bound || !head.headers.contains_key(REQUEST_DIGEST) || is_path_changed(head) {
         return;
     }
     // A caller that sent no path digest would take this 404 for "the key has not run".
@@ -53,6 +55,11 @@ pub(crate) fn bind_answer(head: &Parts, response: &mut Response) {
     let body = field(response.headers(), CONTENT_DIGEST);
     let digest = digest_lines(&[request.as_bytes(), status.as_str().as_bytes(), body]);
     response.headers_mut().insert(ANSWER_DIGEST, digest);
+}
+
+/// For an answer whose body has been replaced.
+pub(crate) fn unbind_answer(response: &mut Response) {
+    response.headers_mut().remove(ANSWER_DIGEST);
 }
 
 fn is_path_changed(head: &Parts) -> bool {

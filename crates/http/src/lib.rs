@@ -15,6 +15,7 @@ mod metrics;
 mod openapi;
 mod operator;
 mod problem;
+mod relay;
 mod request;
 mod response;
 mod route;
@@ -102,6 +103,7 @@ impl Api {
         let mut response = answered.await.unwrap_or_else(Response::from);
         if head.method == Method::HEAD {
             response::leave_out_body(&mut response);
+            binding::unbind_answer(&mut response);
         } else if caller.is_known() && response.body_mut().reserve(caller).is_err() {
             response = Problem::no_room_for_answer(&head.method).into();
         }

@@ -18,7 +18,7 @@ use twinrun_proto::limits::BODY_BYTES;
 
 use crate::binding::REQUEST_DIGEST;
 use crate::budget::NoRoom;
-use crate::response::DIGEST;
+use crate::response::{DIGEST, Response};
 use crate::route::Route;
 use crate::{Caller, Code, Problem};
 
@@ -120,6 +120,10 @@ impl<'a> Request<'a> {
             check_content_digest(field, body).map_err(Problem::bad_request)?;
         }
         crate::binding::check_request(head, trailers)
+    }
+
+    pub fn bind_answer(&self, response: &mut Response) {
+        crate::binding::bind_answer(self.head, response);
     }
 
     pub fn route(&self) -> Result<Route, Problem> {

@@ -6,6 +6,7 @@ mod question;
 mod routes;
 mod throttle;
 mod verify;
+mod vouched;
 mod wakes;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
@@ -25,6 +26,8 @@ use self::progress::Progress;
 pub use self::question::{Answer, Destination, Outcome, Patience, Question};
 use self::routes::Routes;
 use self::throttle::Throttle;
+use self::vouched::{Evidence, Source};
+pub use self::vouched::{Topic, Vouched};
 use self::wakes::Wakes;
 use crate::Error;
 
@@ -107,9 +110,26 @@ impl<T> Calls<T> {
 
     /// The call finishes exactly once, and no later than `patience` allows.
     pub fn submit(&mut self, now: Moment, question: Question, patience: Patience, tag: T) {
+        self.submit_on(now, question, None, patience, tag);
+    }
+
+    /// With a `topic`, a question that no longer has it is not sent, and the answer is [`Vouched`].
+    pub fn submit_on(
+        &mut self,
+        now: Moment,
+        question: Question,
+        topic: Option<Topic>,
+        patience: Patience,
+        tag: T,
+    ) {
         let number = self.last_number + 1;
         let nonce = || Seal(self.seed).then(Seal(number));
-        let open = Open::new(now, self.routes.view(), number, nonce, question, patience, tag);
+        let mut open = Open::new(now, self.routes.view(), number, nonce, question, patience, tag);
+        if topic.is_some_and(|topic| !topic.is_of(&open.call.ask)) {
+            let damaged = Error::Unavailable("the request was damaged, and was not sent".into());
+            return self.finished.push_back((open.tag, Err(damaged)));
+        }
+        open.evidence = topic.map(|topic| Box::new(Evidence::new(topic)));
         let is_throttled = match (&open.call.ask, open.destination) {
             (Ask::Invoke(_) | Ask::Read { .. }, Destination::Leader(shard)) => {
                 !self.throttle.admits(shard, now)
@@ -275,15 +295,16 @@ impl<T> Calls<T> {
         if !is_valid {
             self.unawaited.push((link, Ask::Distrust(shard)));
         }
-        for (numbers, encoded) in bundle.items() {
+        for (nth, (numbers, encoded)) in bundle.items().enumerate() {
+            let source = Source { bundle, nth };
             match if is_valid { ClientStatement::decode(encoded) } else { None } {
                 Some(ClientStatement::Receipt(receipt)) if receipt.stream.to == shard => {
-                    numbers.for_each(|number| self.handle_receipt(number, &receipt));
+                    numbers.for_each(|number| self.handle_receipt(number, &receipt, source));
                 }
                 Some(ClientStatement::Receipt(_)) | None => {
                     numbers.for_each(|number| self.handle_failed_proof(now, number));
                 }
-                Some(statement) => self.hand_out(now, link, numbers, shard, statement),
+                Some(statement) => self.hand_out(now, link, numbers, source, statement),
             }
         }
     }
@@ -294,23 +315,25 @@ impl<T> Calls<T> {
         now: Moment,
         link: NodeId,
         mut numbers: impl Iterator<Item = u64>,
-        shard: ShardId,
+        source: Source,
         statement: ClientStatement,
     ) {
         let Some(first) = numbers.next() else { return };
-        numbers.for_each(|other| self.handle_statement(now, link, other, shard, statement.clone()));
-        self.handle_statement(now, link, first, shard, statement);
+        numbers
+            .for_each(|other| self.handle_statement(now, link, other, source, statement.clone()));
+        self.handle_statement(now, link, first, source, statement);
     }
 
-    /// Two replicas of `shard` vouch for the statement.
+    /// Two replicas of its source's shard vouch for the statement.
     fn handle_statement(
         &mut self,
         now: Moment,
         link: NodeId,
         number: u64,
-        shard: ShardId,
+        source: Source,
         statement: ClientStatement,
     ) {
+        let shard = source.bundle.proof.place.shard;
         let Some(open) = self.open.get_mut(&number) else { return };
         self.progress.note_reply(open, now);
         let next = match open.destination {
@@ -318,7 +341,7 @@ impl<T> Calls<T> {
                 if let ClientStatement::Concluded(_) | ClientStatement::Reading(_) = statement {
                     self.throttle.note_ended(shard);
                 }
-                open.judge_statement(now, statement)
+                open.judge_statement(now, statement, source)
             }
             Destination::Leader(ours) if self.routes.may_be_halves(shard, ours) => {
                 return self.await_split(now, link, number);
@@ -328,8 +351,10 @@ impl<T> Calls<T> {
         self.proceed(now, link, number, next);
     }
 
-    fn handle_receipt(&mut self, number: u64, receipt: &Receipt) {
-        if let Some(answer) = self.open.get_mut(&number).and_then(|it| it.take_receipt(receipt)) {
+    fn handle_receipt(&mut self, number: u64, receipt: &Receipt, source: Source) {
+        if let Some(answer) =
+            self.open.get_mut(&number).and_then(|it| it.judge_receipt(receipt, source))
+        {
             self.finish(number, Ok(answer));
         }
     }
@@ -468,6 +493,10 @@ impl<T> Calls<T> {
     fn finish(&mut self, number: u64, result: Result<Answer, Error>) {
         let open = self.open.remove(&number).expect("a call finishes once");
         open.wake.inspect(|wake| self.wakes.clear(*wake));
+        let result = match open.evidence {
+            Some(evidence) => evidence.vouch(open.call.ask, result),
+            None => result,
+        };
         self.finished.push_back((open.tag, result));
     }
 }

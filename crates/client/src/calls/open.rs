@@ -15,6 +15,7 @@ use twinrun_proto::stream::Receipt;
 use twinrun_proto::view::View;
 use twinrun_proto::{Backoff, Moment, NodeId, Seal};
 
+use super::vouched::{Evidence, Source};
 use super::{Answer, Destination, Outcome, Patience, Question, verify};
 use crate::Error;
 
@@ -60,6 +61,8 @@ pub(super) struct Open<T> {
     early_receipts: Vec<Receipt>,
     /// What to tell the caller if the deadline comes first.
     pub obstacle: Cow<'static, str>,
+    /// If its answer is to keep its proofs.
+    pub evidence: Option<Box<Evidence>>,
 }
 
 pub(super) enum Next {
@@ -113,6 +116,7 @@ impl<T> Open<T> {
             unproven: SmallVec::new(),
             early_receipts: Vec::new(),
             obstacle: UNANSWERED.into(),
+            evidence: None,
         }
     }
 
@@ -154,17 +158,24 @@ impl<T> Open<T> {
 
     /// Takes a statement that two replicas of its shard vouch for.
     #[inline]
-    pub fn judge_statement(&mut self, now: Moment, statement: ClientStatement) -> Next {
-        let ask = &self.call.ask;
+    pub fn judge_statement(
+        &mut self,
+        now: Moment,
+        statement: ClientStatement,
+        source: Source,
+    ) -> Next {
+        if !verify::statement(&self.call.ask, &statement) {
+            return self.distrust();
+        }
+        self.evidence.iter_mut().for_each(|it| it.keep_statement(source));
         let answer = match statement {
-            ClientStatement::Concluded(it) if verify::conclusion(ask, &it) => {
-                let Concluded { conclusion, sends, .. } = it;
+            ClientStatement::Concluded(Concluded { conclusion, sends, .. }) => {
                 return self.conclude(now, Outcome { conclusion, sends });
             }
-            ClientStatement::Reading(it) if verify::reading(ask, &it) => Answer::State(it.record),
-            ClientStatement::Unused(it) if verify::unused(ask, &it) => Answer::Unused,
-            ClientStatement::Underway(it) if verify::underway(ask, &it) => Answer::Underway,
-            _ => return self.distrust(),
+            ClientStatement::Reading(it) => Answer::State(it.record),
+            ClientStatement::Unused(_) => Answer::Unused,
+            ClientStatement::Underway(_) => Answer::Underway,
+            ClientStatement::Receipt(_) => return self.distrust(),
         };
         Next::Finish(Ok(answer))
     }
@@ -217,13 +228,20 @@ impl<T> Open<T> {
     }
 
     /// Takes a receipt whose proof holds. Gives the answer once every send has one.
-    pub fn take_receipt(&mut self, receipt: &Receipt) -> Option<Answer> {
-        let Receipt { stream, committed, .. } = receipt;
+    pub fn judge_receipt(&mut self, receipt: &Receipt, source: Source) -> Option<Answer> {
+        let awaited = self.unproven.len();
+        let answer = self.take_receipt(receipt);
+        if self.pending.is_none() || self.unproven.len() < awaited {
+            self.evidence.iter_mut().for_each(|it| it.keep_receipt(source));
+        }
+        answer
+    }
+
+    fn take_receipt(&mut self, receipt: &Receipt) -> Option<Answer> {
         if self.pending.is_none() {
             self.early_receipts.push(receipt.clone());
-        } else if self.destination == Destination::Leader(stream.from) {
-            self.unproven
-                .retain(|(to, position)| *to != stream.to || !committed.contains(*position));
+        } else if self.destination == Destination::Leader(receipt.stream.from) {
+            self.unproven.retain(|send| !verify::is_receipt_of(receipt, *send));
         }
         let outcome = self.pending.take_if(|_| self.unproven.is_empty())?;
         Some(Answer::Concluded(Outcome { sends: Sends::Committed, ..outcome }))
@@ -251,10 +269,7 @@ impl<T> Open<T> {
 
     fn conclude(&mut self, now: Moment, outcome: Outcome) -> Next {
         match &self.call.ask {
-            Ask::Invoke(request)
-                if request.seal() != outcome.conclusion.request
-                    && outcome.conclusion.end != End::Cancelled =>
-            {
+            ask if verify::is_key_reused(ask, &outcome.conclusion) => {
                 Next::Finish(Err(Error::KeyReused))
             }
             _ if outcome.sends == Sends::Pending => {

@@ -11,6 +11,8 @@ use twinrun_proto::request::Record;
 use twinrun_proto::view::View;
 use twinrun_proto::{Entity, Name, NodeId, ShardId};
 
+use super::Vouched;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Destination {
     /// Whichever keeper leads this shard.
@@ -45,6 +47,8 @@ pub enum Answer {
     Underway,
     View(Arc<View>),
     Admin(Box<AdminAnswer>),
+    /// In place of any of the first four, if the question was put with its [`Topic`](super::Topic).
+    Vouched(Box<Vouched>),
 }
 
 /// How an invocation ended. It is final, except that `sends` may move on from `Pending`.

@@ -1,10 +1,34 @@
 //! Checks that a proven statement answers the question that was put.
 
-use twinrun_proto::InvocationId;
+use twinrun_proto::bundle::ClientStatement;
 use twinrun_proto::client::Ask;
-use twinrun_proto::proof::{Concluded, Reading, Underway, Unused};
+use twinrun_proto::proof::{Concluded, Conclusion, End, Reading, Underway, Unused};
+use twinrun_proto::stream::Receipt;
+use twinrun_proto::{InvocationId, ShardId};
 
-pub(super) fn conclusion(ask: &Ask, concluded: &Concluded) -> bool {
+#[inline]
+pub(super) fn statement(ask: &Ask, statement: &ClientStatement) -> bool {
+    match statement {
+        ClientStatement::Concluded(it) => conclusion(ask, it),
+        ClientStatement::Reading(it) => reading(ask, it),
+        ClientStatement::Unused(it) => unused(ask, it),
+        ClientStatement::Underway(it) => underway(ask, it),
+        ClientStatement::Receipt(_) => false,
+    }
+}
+
+/// Whether an invocation's ID has ended as that of another request.
+pub(super) fn is_key_reused(ask: &Ask, conclusion: &Conclusion) -> bool {
+    ask.request_seal().is_some_and(|seal| seal != conclusion.request)
+        && conclusion.end != End::Cancelled
+}
+
+/// The receipt must be of a stream from the send's own shard.
+pub(super) fn is_receipt_of(receipt: &Receipt, (to, position): (ShardId, u64)) -> bool {
+    to == receipt.stream.to && receipt.committed.contains(position)
+}
+
+fn conclusion(ask: &Ask, concluded: &Concluded) -> bool {
     match ask {
         Ask::Invoke(request) => concluded.id == request.id(),
         Ask::Recall { entity, key, .. } => concluded.id == InvocationId::of(entity, key),
@@ -14,18 +38,18 @@ pub(super) fn conclusion(ask: &Ask, concluded: &Concluded) -> bool {
 }
 
 /// The nonce shows that the reading was made after the call began.
-pub(super) fn reading(ask: &Ask, reading: &Reading) -> bool {
+fn reading(ask: &Ask, reading: &Reading) -> bool {
     let Ask::Read { entity, nonce } = ask else { return false };
     reading.entity == *entity
         && reading.nonce == *nonce
         && reading.record.as_ref().is_none_or(|record| record.is_intact(entity))
 }
 
-pub(super) fn unused(ask: &Ask, unused: &Unused) -> bool {
+fn unused(ask: &Ask, unused: &Unused) -> bool {
     let Ask::Recall { entity, key, nonce } = ask else { return false };
     *unused == Unused { id: InvocationId::of(entity, key), nonce: *nonce }
 }
 
-pub(super) fn underway(ask: &Ask, underway: &Underway) -> bool {
+fn underway(ask: &Ask, underway: &Underway) -> bool {
     matches!(ask, Ask::Cancel(it) if it.id() == underway.id)
 }

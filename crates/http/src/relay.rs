@@ -1,0 +1,193 @@
+//! Carries a question about an entity to its shard, and the answer back, so that damage in this
+//! keeper's memory shows. At every moment a digest, a seal or a proof covers each of them.
+
+use twinrun_client::{Answer, Client, Entity, Invocation, Question, Topic, Vouched};
+use twinrun_proto::view::View;
+
+use crate::request::Request;
+use crate::response::Response;
+use crate::route::Route;
+use crate::{Code, Problem};
+
+pub(crate) fn invocation(
+    entity: Entity,
+    handler: &str,
+    request: &Request,
+) -> Result<Question, Problem> {
+    let sealed =
+        Invocation::from_json(entity, handler, &request.idempotency_key()?, request.body()?)?;
+    Ok(match request.traceparent() {
+        Some(traceparent) => sealed.traced(traceparent).into(),
+        None => sealed.into(),
+    })
+}
+
+/// A proven answer that is yet to be written.
+pub(crate) struct Relayed<'a> {
+    client: &'a Client,
+    request: &'a Request<'a>,
+    vouched: Vouched,
+}
+
+impl<'a> Relayed<'a> {
+    pub async fn ask(
+        client: &'a Client,
+        question: Question,
+        request: &'a Request<'a>,
+    ) -> Result<Self, Problem> {
+        let vouched = client.vouch(confirm(&question, request)?, question).await?;
+        Ok(Self { client, request, vouched })
+    }
+
+    /// What to write if the answer is that there is nothing.
+    pub async fn absence(
+        &self,
+        client: &Client,
+        entity: &Entity,
+        absence: fn(&Entity) -> Problem,
+    ) -> Problem {
+        match self.vouched.answer() {
+            Ok(Answer::State(None) | Answer::Unused) => {
+                Problem::unless_mistyped(client, entity, absence).await
+            }
+            _ => damaged(),
+        }
+    }
+
+    pub fn write(
+        &self,
+        write: impl Fn(&Vouched, &View) -> Result<Response, Problem>,
+    ) -> Result<Response, Problem> {
+        let view = self.client.view();
+        write_twice(self.request, || write(&self.vouched, &view), || self.vouched.is_intact(&view))
+    }
+}
+
+/// Gives a question's topic, if the question is the one that the caller sent.
+///
+/// Damage to what was parsed makes a second reading differ. Damage to the request's own bytes, before
+/// either reading, fails the digests when they are checked afterwards.
+fn confirm(question: &Question, request: &Request) -> Result<Topic, Problem> {
+    let topic = Topic::of(question);
+    if !request.has_digest() {
+        return Ok(topic);
+    }
+    let again = request.route().ok().and_then(|route| match route {
+        Route::Invoke(entity, handler) => invocation(entity, &handler, request).ok(),
+        Route::Read(entity) => Some(Question::Read(entity)),
+        Route::Recall(entity, key) => Some(Question::Recall { entity, key }),
+        Route::Cancel(entity, key) => Some(Question::Cancel { entity, key }),
+        _ => None,
+    });
+    let is_same = again.is_some_and(|again| match (question, &again) {
+        (Question::Invoke(sealed), Question::Invoke(resealed)) if sealed != resealed => false,
+        _ => Topic::of(&again) == topic,
+    });
+    if is_same && request.check_digests().is_ok() {
+        return Ok(topic);
+    }
+    Err(Problem::new(Code::Unavailable, "this keeper damaged the request, and did not run it"))
+}
+
+/// The headers hold the digests of the body and the status. Damage before those are taken makes the
+/// two writings differ, or fails `is_source_intact`. The caller sees any later damage.
+fn write_twice(
+    request: &Request,
+    write: impl Fn() -> Result<Response, Problem>,
+    is_source_intact: impl FnOnce() -> bool,
+) -> Result<Response, Problem> {
+    let [first, second] = [(); 2].map(|()| {
+        let mut response = write().unwrap_or_else(Response::from);
+        request.bind_answer(&mut response);
+        response
+    });
+    let is_same = (first.status(), first.headers()) == (second.status(), second.headers());
+    if is_same && is_source_intact() { Ok(first) } else { Err(damaged()) }
+}
+
+pub(crate) fn damaged() -> Problem {
+    Problem::new(Code::Unavailable, "this keeper damaged the answer; ask again with the same key")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use hyper::StatusCode;
+    use twinrun_proto::digest::content_digest;
+
+    use super::*;
+
+    #[test]
+    fn an_invocation_that_is_damaged_before_it_is_sealed_does_not_run() {
+        let head = hyper::Request::post("/v1/entities/account/ann/deposit")
+            .header("idempotency-key", "k")
+            .header("content-digest", content_digest(b"10"));
+        let (head, ()) = head.body(()).unwrap().into_parts();
+        // The last has had its body damaged where it lies.
+        for (entity, handler, key, sealed, body, runs) in [
+            ("account/ann", "deposit", "k", "10", "10", true),
+            ("account/aon", "deposit", "k", "10", "10", false),
+            ("account/ann", "deposiu", "k", "10", "10", false),
+            ("account/ann", "deposit", "j", "10", "10", false),
+            ("account/ann", "deposit", "k", "90", "10", false),
+            ("account/ann", "deposit", "k", "90", "90", false),
+        ] {
+            let entity = entity.parse().unwrap();
+            let sealed = Invocation::from_json(entity, handler, key, sealed.as_bytes()).unwrap();
+            let request = Request::unchecked(&head, body);
+            assert_eq!(confirm(&sealed.clone().into(), &request).is_ok(), runs, "{sealed:?}");
+        }
+    }
+
+    #[test]
+    fn a_read_a_recall_or_a_cancellation_that_is_damaged_before_it_is_sealed_is_not_asked() {
+        type Ask = fn(Entity, &str) -> Question;
+        let asks: [(_, _, Ask); 3] = [
+            ("GET", "", |entity, _| Question::Read(entity)),
+            ("GET", "/invocations/k", |entity, key| Question::Recall { entity, key: key.into() }),
+            ("POST", "/invocations/k/cancel", |entity, key| Question::Cancel {
+                entity,
+                key: key.into(),
+            }),
+        ];
+        for (method, rest, ask) in asks {
+            let target = |key| format!("/v1/entities/account/{key}{rest}");
+            let digest = content_digest(format!("{method}\n{}\n\n", target("ann")).as_bytes());
+            // The last has had its path damaged where it lies.
+            for (path, entity, key, is_asked) in [
+                ("ann", "account/ann", "k", true),
+                ("ann", "account/aon", "k", false),
+                ("ann", "account/ann", "j", rest.is_empty()),
+                ("aon", "account/aon", "k", false),
+            ] {
+                let head = hyper::Request::builder().method(method).uri(target(path));
+                let (head, ()) =
+                    head.header("twinrun-request-digest", &digest).body(()).unwrap().into_parts();
+                let question = ask(entity.parse().unwrap(), key);
+                let confirmed = confirm(&question, &Request::unchecked(&head, ""));
+                assert_eq!(confirmed.is_ok(), is_asked, "{question:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn an_answer_that_is_damaged_before_its_digest_is_taken_is_not_given() {
+        let (head, ()) = hyper::Request::new(()).into_parts();
+        let sound = (StatusCode::OK, 70);
+        for (first, is_source_intact, is_given) in [
+            (sound, true, true),
+            (sound, false, false),
+            ((StatusCode::OK, 78), true, false),
+            ((StatusCode::ACCEPTED, 70), true, false),
+        ] {
+            let next = Cell::new(first);
+            let write = || {
+                let (status, balance) = next.replace(sound);
+                Ok(crate::response::json(status, &balance))
+            };
+            let written = write_twice(&Request::unchecked(&head, ""), write, || is_source_intact);
+            assert_eq!(written.is_ok(), is_given, "{first:?}");
+        }
+    }
+}
