@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use twinrun_proto::limits::CLOCK_SKEW;
 use twinrun_proto::{Moment, Now, Timestamp};
 
 use crate::timing::{LATE_WAKE_COUNTS, WAKE_TOLERANCE};
@@ -51,6 +52,17 @@ impl Clock {
     pub fn believes(&self, reading: Timestamp, span: Duration) -> bool {
         let earliest = Timestamp(self.wall().0.saturating_sub(span.as_micros() as u64));
         reading.is_near(reading.clamp(earliest, self.wall()))
+    }
+
+    /// Whether a machine that gave `reading` in answer to a ping would also accept this keeper's
+    /// dispatches. It judges those when they arrive, so their way there counts against the keeper.
+    pub fn is_accepted_by(&self, reading: Timestamp, round_trip: Duration) -> bool {
+        // Beyond this, it was more likely that one answer which was slow.
+        const LONGEST_WAY: Duration = Duration::from_millis(500);
+        // A dispatch may take this much longer than a ping did.
+        const SLACK: Duration = Duration::from_millis(50);
+        let later = reading + round_trip.min(LONGEST_WAY) + SLACK;
+        self.believes(reading, round_trip) && later - self.wall() <= CLOCK_SKEW
     }
 
     /// Whether `deadline` has come. If not, the alarm rings when it does.

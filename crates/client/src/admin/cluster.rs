@@ -102,6 +102,8 @@ pub struct Placement {
 
 /// The lanes that answered, by keeper.
 type Statuses = BTreeMap<NodeId, Vec<LaneStatus>>;
+/// What keepers make of each worker.
+type Opinions = BTreeMap<NodeId, Vec<Health>>;
 
 impl Admin {
     /// Waits a second for a keeper that is paused, and not at all for one that is dead.
@@ -111,12 +113,37 @@ impl Admin {
         let lanes = keepers().map(|keeper| async move { (keeper, self.lanes_of(keeper).await) });
         let answers = keepers().map(|keeper| self.http_answers_of(keeper));
         let (statuses, answers) = join(join_all(lanes), join_all(answers)).await;
-        let mut cluster = Cluster::new(&self.client.view(), &statuses.into_iter().collect());
+        let (now_known, statuses) = (self.client.view(), statuses.into_iter().collect());
+        let opinions = self.opinions_of_workers(&now_known, &statuses).await;
+        let mut cluster = Cluster::new(&now_known, &statuses, opinions);
         let mut answers: BTreeMap<_, _> = keepers().zip(answers).collect();
         for node in &mut cluster.nodes {
             node.answers = answers.remove(&NodeId::of(&node.name)).flatten();
         }
         Ok(cluster)
+    }
+
+    /// In a large cluster only one keeper watches each worker. Where that one is dead or cut off,
+    /// another is asked to reach the worker.
+    async fn opinions_of_workers(&self, view: &View, statuses: &Statuses) -> Opinions {
+        let stranded: BTreeSet<_> = without_workers(statuses).collect();
+        let believed = statuses.iter().filter(|(keeper, _)| !stranded.contains(keeper));
+        let mut opinions = Opinions::new();
+        for (worker, health) in believed.flat_map(|(_, lanes)| lanes).flat_map(|it| &it.workers) {
+            opinions.entry(*worker).or_default().push(*health);
+        }
+        let relays = statuses.iter().filter(|(_, lanes)| reaches_a_worker(lanes));
+        let unwatched = view.with_role(Role::Worker).filter(|(worker, node)| {
+            !opinions.contains_key(worker) && !view.is_quarantined(node.machine_id())
+        });
+        let probes = unwatched.zip(relays.cycle()).map(|((worker, _), (relay, _))| async move {
+            let probe = AdminAsk::Node(worker, NodeAsk::Catalog);
+            let answer = ask(&self.hasty, Destination::Keeper(*relay), probe).await;
+            answer.ok().map(|_| (worker, vec![Health::Up]))
+        });
+        let reached = join_all(probes.collect::<Vec<_>>()).await;
+        opinions.extend(reached.into_iter().flatten());
+        opinions
     }
 
     async fn http_answers_of(&self, keeper: NodeId) -> Option<BTreeMap<u16, u64>> {
@@ -144,13 +171,13 @@ impl Admin {
 }
 
 impl Cluster {
-    fn new(view: &View, statuses: &Statuses) -> Self {
+    fn new(view: &View, statuses: &Statuses, opinions: Opinions) -> Self {
         let lanes = || statuses.values().flatten();
         let mut latency = Latency::default();
         lanes().for_each(|lane| latency.merge(&lane.activity.latency));
         let mut cluster = Self {
             copies: view.shape.copies,
-            nodes: nodes(view, statuses),
+            nodes: nodes(view, statuses, opinions),
             counters: sum_counters(lanes()),
             latency: LatencyReport { bounds_us: &LATENCY_BOUNDS_US, latency },
             hot: hottest(lanes()),
@@ -195,13 +222,14 @@ impl Cluster {
 
 /// The keepers that can run no handler. If that is all of them, the fault is the workers'.
 fn without_workers(statuses: &Statuses) -> impl Iterator<Item = NodeId> {
-    let reaches_any = |lanes: &[LaneStatus]| {
-        lanes.iter().flat_map(|lane| &lane.workers).any(|(_, health)| *health <= Health::Recovering)
-    };
-    let are_any_up = statuses.values().any(|lanes| reaches_any(lanes));
+    let are_any_up = statuses.values().any(|lanes| reaches_a_worker(lanes));
     let stranded =
-        move |lanes: &[LaneStatus]| are_any_up && !lanes.is_empty() && !reaches_any(lanes);
+        move |lanes: &[LaneStatus]| are_any_up && !lanes.is_empty() && !reaches_a_worker(lanes);
     statuses.iter().filter(move |(_, lanes)| stranded(lanes)).map(|(keeper, _)| *keeper)
+}
+
+fn reaches_a_worker(lanes: &[LaneStatus]) -> bool {
+    lanes.iter().flat_map(|lane| &lane.workers).any(|(_, health)| *health <= Health::Recovering)
 }
 
 fn full_disks(view: &View, statuses: &Statuses) -> impl Iterator<Item = String> {
@@ -233,11 +261,7 @@ pub fn sum_counters<'a>(lanes: impl Iterator<Item = &'a LaneStatus>) -> BTreeMap
     sums
 }
 
-fn nodes(view: &View, statuses: &Statuses) -> Vec<NodeReport> {
-    let mut opinions = BTreeMap::<NodeId, Vec<Health>>::new();
-    for (worker, health) in statuses.values().flatten().flat_map(|lane| &lane.workers) {
-        opinions.entry(*worker).or_default().push(*health);
-    }
+fn nodes(view: &View, statuses: &Statuses, mut opinions: Opinions) -> Vec<NodeReport> {
     let report = |(id, node): (&NodeId, &Node)| NodeReport {
         name: node.name.clone(),
         role: node.role,
@@ -277,7 +301,7 @@ fn keeper_health(view: &View, keeper: NodeId, lanes: &[LaneStatus]) -> Health {
     }
 }
 
-/// The median opinion, because a keeper that is itself cut off finds every worker down.
+/// The median opinion, because a keeper that is itself partly cut off finds workers down.
 fn worker_health(mut opinions: Vec<Health>) -> Health {
     opinions.sort_unstable();
     opinions.get(opinions.len().saturating_sub(1) / 2).copied().unwrap_or(Health::Down)
@@ -366,7 +390,7 @@ mod tests {
         let view = View::founding(shape, ["k0", "k1", "k2"].map(keeper).into());
         let lanes = |is_disk_full| vec![LaneStatus { is_disk_full, ..LaneStatus::default() }; 2];
         let statuses = [(NodeId::of("k0"), lanes(false)), (NodeId::of("k1"), lanes(true))].into();
-        let mut warnings = Cluster::new(&view, &statuses).warnings;
+        let mut warnings = Cluster::new(&view, &statuses, Opinions::new()).warnings;
         warnings.retain(|warning| warning.contains("disk"));
         assert_eq!(warnings, ["the disk of k1 is full"]);
     }

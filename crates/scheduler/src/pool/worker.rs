@@ -169,7 +169,8 @@ impl Worker {
         self.process = Some(pong.incarnation);
         (self.member.machine, self.build) = (pong.member.machine, Some(pong.build));
         (self.cores, self.draining, self.lost) = (pong.cores, pong.draining, false);
-        self.skewed = !clock.believes(pong.clock.wall, clock.monotonic() - Moment(pong.number));
+        self.skewed =
+            !clock.is_accepted_by(pong.clock.wall, clock.monotonic() - Moment(pong.number));
         self.clock = Some((pong.clock, clock.monotonic()));
         for watched in self.watched.iter_mut().filter(|watched| watched.after_ping < pong.number) {
             watched.ended = watched.process != pong.incarnation;

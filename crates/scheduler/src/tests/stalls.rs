@@ -168,6 +168,15 @@ fn a_skewed_keeper_finds_out_that_it_is_the_odd_one() {
 }
 
 #[test]
+fn a_keeper_that_is_just_too_slow_for_its_workers_finds_that_out() {
+    let mut rig = busy_rig(MIX);
+    rig.skew_s = -5;
+    rig.load(MIX, ms(10));
+    rig.run_for(ms(4100));
+    assert!(rig.scheduler.clock_is_wrong());
+}
+
+#[test]
 fn with_no_spare_a_paused_copy_is_waited_for() {
     let mut rig = Rig::new(3, 3);
     rig.hosts[0].paused_until = rig.moment + ms(3000);

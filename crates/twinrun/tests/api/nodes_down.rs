@@ -97,3 +97,14 @@ fn a_leader_that_damages_its_replies_is_found_out_by_whoever_relays_them() {
     }
     assert_ne!(rig.faults_fired(), 0);
 }
+
+/// With so many workers, some are watched by only one keeper.
+#[test]
+fn a_dead_keeper_makes_no_worker_look_down() {
+    const WORKERS: usize = 27;
+    let mut rig = Rig::faulty(2, WORKERS);
+    let dead = rig.keepers.remove(1);
+    rig.cluster.kill(&dead).unwrap();
+    await_state(&rig, &dead, "down");
+    (0..WORKERS).for_each(|worker| await_state(&rig, &format!("worker-{worker}"), "up"));
+}
