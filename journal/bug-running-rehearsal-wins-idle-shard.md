@@ -19,8 +19,8 @@ the fault model, and no rule can tell them from two sound ones.
 
 **Cost.** A replica that missed a unanimous election follows one round trip later, and an empty disk beside the only other voter heals a second later. An old disk beside the only other holder of
 the last election no longer heals: with one keeper dead, a restart of a second on a disk from before their last election stops their shards. `twinrun status` names it, and an empty disk or `recover` ends the stop.
-Release 0.3 healed that by itself, and two of its tests required so: `one_of_two_voters_heals_from_a_disk_that_predates_their_election`, and the old-disk third of
-`with_one_keeper_dead_for_good_each_other_can_restart_on_any_disk`. Both now require the stop, its name, and that nothing is lost once the disk is emptied.
+Release 0.3 healed that by itself, and four of its tests required so: `one_of_two_voters_heals_from_a_disk_that_predates_their_election`, and the old-disk parts of
+`with_one_keeper_dead_for_good_each_other_can_restart_on_any_disk` and of the two `…_dead_for_good_each_other_restarts_and_nothing_is_lost`. They now require the stop, its name, and that nothing is lost once the disk is emptied.
 
 **Tests.** `a_rehearsals_leader_that_still_runs`, `a_rehearsals_candidate_that_still_runs_with_two_voters` and `a_rehearsals_leader_that_meets_a_restarted_keeper_of_a_stopped_shard` in the model checker,
 which has no timers and so takes the wait to have run out. `two_keepers_of_a_rehearsal_that_still_run` shows the open case, and is expected to fail.
