@@ -480,14 +480,14 @@ fn each_event_of_a_replayed_tape_is_a_sign_of_life() {
 }
 
 #[test]
-fn work_that_waited_for_a_thread_until_its_clock_reading_was_stale_does_not_start() {
+fn work_starts_however_long_it_has_waited_for_a_thread() {
     let steps = vec![step("clock", 0)];
     let preludes = Preludes { attempt: ATTEMPT, salt: Default::default(), steps: steps.clone() };
     for message in [dispatch(None, steps), ToWorker::Preludes(preludes)] {
-        for (waited, runs) in [(4, true), (6, false)] {
+        for waited in [4, 6, 30] {
             let mut executor = executor_given(message.clone(), after(waited * SECOND));
             let updates: Vec<_> = executor.take_updates(Duration::ZERO).collect();
-            assert_eq!(!matches!(updates[..], [Update::Ended(_)]), runs, "after {waited} s");
+            assert!(!matches!(updates[..], [Update::Ended(_)]), "dropped after {waited} s");
         }
     }
 }

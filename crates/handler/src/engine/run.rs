@@ -37,15 +37,14 @@ pub(super) struct RunCopy {
 }
 
 impl RunCopy {
-    /// `None` for a run with no steps, or one that has waited so long that its clock reading is stale.
-    /// Its keeper finds that out at the next roll call, and dispatches it again.
+    /// `None` for a run with no steps, or one that has waited too long for its predecessor.
+    ///
+    /// A run that has only waited for a thread starts on the reading that was checked when it arrived.
+    /// If each copy could drop it, an overloaded pool would waste the other copies for ever.
     #[inline]
     pub fn new(stage: &mut Stage, now: Now, Work { id, role, input }: Work) -> Option<Self> {
         let (salt, player, later_steps) = match input {
             Input::Dispatched { dispatch, start, arrived, inherited } => {
-                if !dispatch.stamp.clock.is_near(now.wall) {
-                    return None;
-                }
                 let salt = dispatch.stamp.salt;
                 let (mut steps, record) = DispatchedSteps::new(dispatch, arrived, id.index, start)?;
                 if inherited.is_some() && !steps.is_fresh(now) {
@@ -56,9 +55,6 @@ impl RunCopy {
             }
             Input::Single(single) => {
                 let Single { salt, record, step } = *single;
-                if role == Role::Prelude && !step.tape.began.is_near(now.wall) {
-                    return None;
-                }
                 let seals = Seals::of(&step.request);
                 (salt, Player::new(stage, role, salt, (step, seals), record), None)
             }

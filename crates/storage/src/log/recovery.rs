@@ -28,6 +28,7 @@ pub struct Recovered {
 
 pub fn recover(dir: &Path) -> io::Result<Recovered> {
     let numbers = numbered_files(dir, EXTENSION)?;
+    let newest = numbers.last().copied();
     let found = map_parallel(numbers, READERS, |number| {
         thread_local!(static BUFFER: RefCell<Vec<u8>> = RefCell::default());
         (number, BUFFER.with_borrow_mut(|buffer| segment::read(dir, number, buffer)))
@@ -42,6 +43,9 @@ pub fn recover(dir: &Path) -> io::Result<Recovered> {
         match read {
             Ok((segment, _)) if number < floor => retired.push(Arc::new(segment)),
             Err(_) if number < floor => volume::delete(&numbered_file(dir, number, EXTENSION)),
+            Err(_) if Some(number) == newest && segment::is_unstarted(dir, number) => {
+                volume::delete(&numbered_file(dir, number, EXTENSION));
+            }
             Ok(next) if chain.last().is_none_or(|(_, last)| continues(last, &next.1)) => {
                 chain.push(next);
             }

@@ -115,6 +115,15 @@ pub fn read(dir: &Path, number: u64, buffer: &mut Vec<u8>) -> io::Result<(Segmen
     Ok((Segment { number, salt: contents.end.salt, file }, contents))
 }
 
+/// Whether the file is still a blank, or still an earlier segment. It gets its name before its header,
+/// so a kill can leave that.
+pub fn is_unstarted(dir: &Path, number: u64) -> bool {
+    std::fs::read(numbered_file(dir, number, EXTENSION)).is_ok_and(|bytes| {
+        let has_header_of = |salt| frame::parse(&bytes, Place { salt, offset: 0 }).is_some();
+        bytes.iter().all(|it| *it == 0) || (1..number).rev().any(has_header_of)
+    })
+}
+
 pub fn parse(bytes: &[u8], number: u64) -> Option<Contents> {
     let body = frame::parse(bytes, Place { salt: number, offset: 0 })?;
     let Header { format: OLDEST_FORMAT..=FORMAT, salt, previous } =
