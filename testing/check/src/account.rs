@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use foldhash::HashMap;
 
 use crate::repeats::Invocation;
-use crate::{Answer, History, Micros, PayoutOutcome, State};
+use crate::{Answer, Call, History, Micros, PayoutOutcome, State};
 
 #[derive(Default)]
 pub struct Account<'a> {
@@ -72,7 +72,14 @@ impl<'a> Accounts<'a> {
         self.accounts.iter_mut()
     }
 
-    fn add(&mut self, invocation: &Invocation<'a>) {
+    fn credit(&mut self, call: &'a Call, began: Micros, ended: Micros) {
+        for (to, amount) in call.operation.credits() {
+            let (commits, meanwhile, change) = (1..=1, 0..=amount, amount..=amount);
+            self.named(to).unseen.push(Unseen { began, ended, commits, meanwhile, change });
+        }
+    }
+
+    fn add(&mut self, history: &History, invocation: &Invocation<'a>) {
         let Invocation { call, began, delivered, in_doubt } = *invocation;
         let (ended, debit) = (call.answered, call.operation.debit());
         let account = self.named(&call.account);
@@ -81,10 +88,8 @@ impl<'a> Accounts<'a> {
                 let refused = commit.outcome == Some(PayoutOutcome::Refused);
                 let change = Some(if refused { 0 } else { -debit });
                 account.sightings.push(Sighting { state: commit.state, began, ended, change });
-                for (to, amount) in call.operation.credits() {
-                    let (commits, meanwhile, change) = (1..=1, 0..=amount, amount..=amount);
-                    let credit = Unseen { began, ended: delivered, commits, meanwhile, change };
-                    self.named(to).unseen.push(credit);
+                if !history.lost_credits.iter().any(|(a, k)| (&**a, &**k) == invocation.id()) {
+                    self.credit(call, began, delivered);
                 }
             }
             Answer::Declined { reason } if reason == "insufficient_funds" => {
@@ -104,7 +109,10 @@ impl<'a> Accounts<'a> {
 pub fn gather<'a>(history: &'a History, invocations: &[Invocation<'a>]) -> Accounts<'a> {
     let mut accounts = Accounts::default();
     for invocation in invocations {
-        accounts.add(invocation);
+        accounts.add(history, invocation);
+    }
+    for call in &history.lost_debits {
+        accounts.credit(call, call.sent, Micros::MAX);
     }
     for read in &history.reads {
         let sighting =

@@ -35,6 +35,12 @@ pub struct History {
     pub effects: Vec<ListedEffect>,
     /// Credits that were parked at the end.
     pub parked: Vec<ParkedCredit>,
+    /// Calls, by account and key, whose credits a forced recovery lost although it kept their debits.
+    #[serde(default)]
+    pub lost_credits: Vec<(Name, Name)>,
+    /// Calls whose credits a forced recovery kept although it lost their debits.
+    #[serde(default)]
+    pub lost_debits: Vec<Call>,
     /// Every account that a call names, read last of all.
     pub closing: Vec<(Name, State)>,
 }

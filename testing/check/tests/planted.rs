@@ -181,6 +181,24 @@ fn a_credit_is_delivered_or_parked() {
 }
 
 #[test]
+fn a_forced_recovery_excuses_only_the_halves_of_transfers_that_it_lost() {
+    let lose_credit = |h: &mut History| h.lost_credits.push(("ann".into(), "b".into()));
+    fails(Check::Books, lose_credit);
+    passes(|h| {
+        lose_credit(h);
+        h.reads.clear();
+        h.closing[1].1 = State::default();
+    });
+
+    let lose_debit = |h: &mut History| h.lost_debits.push(h.calls[TRANSFER].clone());
+    fails(Check::Books, lose_debit);
+    passes(|h| {
+        lose_debit(h);
+        h.closing[1].1 = State { version: 2, balance: 60 };
+    });
+}
+
+#[test]
 fn a_payout_is_sent_once_unaltered_and_only_on_commit() {
     fails(Check::Payouts, |h| h.bank.push(h.bank[0].clone()));
     fails(Check::Payouts, |h| h.bank[0].amount += 1);

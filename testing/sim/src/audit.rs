@@ -5,11 +5,11 @@ use std::fmt;
 use std::time::Duration;
 
 use twinrun_check::{Answer as Noted, Call, ListedEffect, PayoutOutcome, Settled};
-use twinrun_proto::admin::{AdminAnswer, EffectInfo, EffectState};
-use twinrun_proto::view::Change;
+use twinrun_proto::admin::{AdminAnswer, EffectState};
 use twinrun_proto::{Moment, Name};
 
 use crate::errands::is_wire;
+use crate::runbook::NO_FRESH_CREW;
 use crate::workload::{self, PATIENT};
 use crate::{Cluster, marks};
 
@@ -69,6 +69,7 @@ impl Cluster {
         self.persist(deadline, Self::check_past_commits)?;
         self.persist(deadline, Self::recover)?;
         self.check_effects()?;
+        self.check_rejections()?;
         self.check_views()?;
         self.check_blame()
     }
@@ -78,28 +79,18 @@ impl Cluster {
         let mut pause = Duration::from_millis(20);
         loop {
             self.correct_builds();
+            let stranded = marks::count_of(NO_FRESH_CREW);
             let result = step(self);
             self.record.failure.clone().map_or(Ok(()), Err)?;
             if result.is_ok() || self.world.now > deadline {
                 return result;
             }
             self.follow_runbook_for_forks();
-            self.follow_runbook_for_quarantines();
             self.run_for(pause);
+            if marks::count_of(NO_FRESH_CREW) > stranded {
+                self.follow_runbook_for_quarantines();
+            }
             pause = (pause * 3 / 2).min(Duration::from_secs(5));
-        }
-    }
-
-    /// A retry needs a fresh crew, so repaired machines are released if fewer than two crews are left.
-    fn follow_runbook_for_quarantines(&mut self) {
-        let view = self.newest_view();
-        if view.machines_in_service(|_| true).len() >= 2 * usize::from(view.shape.copies) {
-            return;
-        }
-        let nodes = self.workers.iter().map(|worker| &worker.node);
-        let held = nodes.filter(|node| view.is_quarantined(node.machine_id()));
-        for machine in held.map(|node| node.machine.clone()).collect::<BTreeSet<_>>() {
-            self.order(Change::Release { machine });
         }
     }
 
@@ -140,7 +131,7 @@ impl Cluster {
         let unanswered = || unfinished((), "a list is not answered");
         let unknown = self.effects(EffectState::Unknown).ok_or_else(unanswered)?;
         for effect in &unknown {
-            if !self.outside.doubted.contains(&effect.key) && !self.may_have_lost_sender(effect) {
+            if !self.may_be_unknown(effect.key) {
                 let detail = format!("its sender lived and the bank answered, yet {effect:?}");
                 return Err(Failure::new("Doubt", detail));
             }
@@ -154,16 +145,8 @@ impl Cluster {
         }
         let parked = self.parked_sends().ok_or_else(unanswered)?;
         self.forget_excuses();
-        let has_lost_commits = self.record.has_lost_commits;
-        let mut parked = parked.into_iter().filter(|it| it.send.is_some() || !has_lost_commits);
-        let parked = parked.find(|send| !self.excuse_parked(send));
+        let parked = parked.into_iter().find(|send| !self.excuse_parked(send));
         parked.map_or(Ok(()), |send| Err(unfinished(send, "a send stays parked")))
-    }
-
-    /// An effect names only its last sender, and one that is resent may have had others.
-    fn may_have_lost_sender(&self, effect: &EffectInfo) -> bool {
-        let mut stopped = self.workers.iter().filter(|worker| worker.was_stopped);
-        stopped.any(|it| self.outside.deduplicates || Some(it.node.id()) == effect.claimed_by)
     }
 
     /// A settlement may have been committed although its answer was lost, so each is read back.

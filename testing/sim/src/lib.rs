@@ -9,6 +9,7 @@
 //! | `verbs`, `trouble`, `nemesis`, `clocks`, `garble` | what can be done to a cluster, and who does it at random |
 //! | `workload`, `errands`, `operator` | what clients and an operator ask |
 //! | `audit` | everything must finish, and the record must pass every check |
+//! | `excuses`, `runbook`, `lost_commits` | what the audit lets pass, and after which fault |
 //! | [`fuzz`] | what the fuzz targets run |
 //! | `scale` | one scripted run with hundreds of workers |
 //! | `timing` | latencies of the ledger's handlers at a chosen round trip |
@@ -19,10 +20,12 @@ mod clocks;
 mod cluster;
 mod disk;
 mod errands;
+mod excuses;
 pub mod fuzz;
 mod garble;
 mod hosts;
 mod liveness;
+mod lost_commits;
 mod marks;
 mod nemesis;
 mod network;
@@ -34,6 +37,7 @@ mod plan;
 mod record;
 mod rehearsals;
 mod restores;
+mod runbook;
 mod scale;
 mod splits;
 mod timing;
@@ -62,8 +66,10 @@ type Dice = rand_chacha::ChaCha8Rng;
 /// Runs a plan's traffic and troubles, and then its audit.
 pub fn run(plan: Plan) -> (Tally, Result<(), Failure>) {
     let mut cluster = Cluster::start(plan);
-    if cluster.plan.loses_commits {
-        cluster.lose_commits();
+    if cluster.plan.loses_commits
+        && let Err(failure) = cluster.lose_commits()
+    {
+        return (cluster.tally(), Err(failure));
     }
     nemesis::torment(&mut cluster);
     let verdict = if cluster.plan.troubles.contains(&Trouble::Garbling) {

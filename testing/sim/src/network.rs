@@ -1,6 +1,6 @@
 //! Messages between processes, and all that can go wrong with them.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,6 +9,7 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 use twinrun_keeper::PeerMessage;
 use twinrun_proto::client::{Call, ToClient};
+use twinrun_proto::effect::{EffectKey, Token};
 use twinrun_proto::worker::{FromWorker, ToWorker};
 use twinrun_proto::{Moment, NodeId, codec, limits};
 
@@ -83,6 +84,8 @@ pub(crate) struct Network {
     pub walled_in: Option<Host>,
     /// If set, blocked messages wait here until the network heals, as they do in TCP's buffers.
     pub held: Option<Vec<Packet>>,
+    /// The claims on each effect that a keeper has sent to a worker, or asked one about.
+    pub claims: BTreeMap<EffectKey, BTreeSet<Token>>,
     pub sent: BTreeMap<&'static str, Traffic>,
     /// If set, every message is copied here.
     pub tap: Option<Vec<Bytes>>,

@@ -95,7 +95,7 @@ impl Cluster {
         Ok(Some(part.is_at_end))
     }
 
-    fn history_of(&mut self, entity: Entity) -> Result<Vec<PastCommit>, Failure> {
+    pub(crate) fn history_of(&mut self, entity: Entity) -> Result<Vec<PastCommit>, Failure> {
         let (mut commits, shard) = (Vec::<PastCommit>::new(), self.newest_view().shard_of(&entity));
         loop {
             let through = commits.last().map_or(u64::MAX, |oldest| oldest.version - 1);

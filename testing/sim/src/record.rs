@@ -1,6 +1,6 @@
 //! What the clients of a simulation saw.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tracing::debug;
 use twinrun_check::{Answer as Noted, Call, History, Read, State};
@@ -8,6 +8,7 @@ use twinrun_client::{Answer, Error};
 use twinrun_proto::client::Sends;
 use twinrun_proto::effect::EffectKey;
 use twinrun_proto::limits::CLOCK_SKEW;
+use twinrun_proto::proof::End;
 use twinrun_proto::{Moment, Name};
 
 use crate::Failure;
@@ -27,10 +28,11 @@ pub(crate) struct Record {
     pub settling: BTreeMap<EffectKey, Name>,
     /// Effects settled as not performed, each with how many requests had left workers by then.
     pub fenced: Vec<(EffectKey, usize)>,
-    /// Sends may then be listed as lost.
-    pub has_lost_commits: bool,
+    /// The keys that a client has tried to cancel.
+    pub cancelled: BTreeSet<Name>,
     /// The keeper that was last given an old, empty or torn disk.
     pub on_wrong_disk: Option<crate::Host>,
+    pub forgotten: Vec<crate::runbook::Forgotten>,
     /// An operator has since given it an empty one.
     pub has_emptied_disk: bool,
     /// Of the feed, as they stood before a shard lost commits.
@@ -98,17 +100,18 @@ impl Record {
             Err(Error::Unavailable(_)) => Some(Noted::Unknown),
             Ok(_) | Err(_) => None,
         };
-        // The ledger never panics, and no request here is malformed.
-        if noted.as_ref().is_none_or(|noted| *noted == Noted::Failed && !is_casualty(&result)) {
+        // The ledger never panics or hangs, and no request here is malformed.
+        if noted.as_ref().is_none_or(|noted| *noted == Noted::Failed && !is_withdrawn(&result)) {
             self.fail("Replies", format!("a sound request was answered with {result:?}"));
         }
         noted.unwrap_or(Noted::Unknown)
     }
 }
 
-/// A keeper cannot tell a handler that takes down its crews from crews that keep dying.
-fn is_casualty(result: &Result<Answer, Error>) -> bool {
-    !format!("{result:?}").contains("panic")
+/// The audit checks that such a call had cause to fail.
+fn is_withdrawn(result: &Result<Answer, Error>) -> bool {
+    matches!(result, Ok(Answer::Concluded(outcome)) if matches!(&outcome.conclusion.end,
+        End::Failed { message } if message.starts_with("an effect could not be sent to bank")))
 }
 
 fn describe(answer: &Noted) -> &'static str {

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use rand::Rng;
 use twinrun_check::Operation;
-use twinrun_proto::admin::{ReplicaRole, ShardStatus};
 use twinrun_proto::view::{Change, ServicePolicy, View};
 use twinrun_proto::{Moment, ShardId};
 
@@ -62,54 +61,6 @@ impl Cluster {
             true => Err(Failure::new("Rehearsal", "a rehearsal's view has spread".into())),
             false => Ok(()),
         }
-    }
-
-    /// The next step for a shard that cannot tell an old disk from a rehearsal's. It is taken only if
-    /// the status has named, for ten seconds, the keeper that really has the wrong disk, and the disks
-    /// show one of the stops that `docs/replication.md` lists as limits. Any other must end by itself.
-    pub(crate) fn follow_runbook_for_forks(&mut self) {
-        let Some(keeper) = self.record.on_wrong_disk else { return };
-        let (advice, mut stopped) = (format!("or {}'s is old", self.name(keeper)), Vec::new());
-        for _ in 0..10 {
-            stopped = self.lane_statuses().into_iter().flat_map(|lane| lane.shards).collect();
-            stopped.retain(|it| {
-                matches!(&it.role, ReplicaRole::Recovering(why) if why.contains(&advice))
-                    && self.has_election_on_one_disk(it.shard)
-            });
-            if stopped.is_empty() {
-                return;
-            }
-            self.run_for(SECOND);
-        }
-        let disk = self.image(keeper);
-        if !std::mem::replace(&mut self.record.has_emptied_disk, true) {
-            tracing::info!("an operator empties an old disk");
-            self.swap_disk(keeper, self.rejoined_disk());
-            return self.restart(keeper);
-        }
-        for ShardStatus { shard, .. } in stopped {
-            if disk.end(shard).1.is_none() && self.may_be_sound_and_empty(keeper, shard) {
-                tracing::info!("an operator recovers a shard that has no witness");
-                self.keepers().into_iter().for_each(|keeper| self.force_replica(keeper, shard));
-            }
-        }
-    }
-
-    /// Whether some keeper's process found an election on its disk that no other disk has.
-    fn has_election_on_one_disk(&self, shard: ShardId) -> bool {
-        self.keepers.iter().any(|holder| {
-            let found = holder.drive.lock().elections_found.get(&shard).copied().unwrap_or(0);
-            let mut others = self.keepers.iter().filter(|it| it.host != holder.host);
-            others.all(|it| it.drive.lock().image.election_term(shard) < found)
-        })
-    }
-
-    /// Whether the shard has never had three voters, or is moving to this keeper or from it.
-    fn may_be_sound_and_empty(&self, keeper: Host, shard: ShardId) -> bool {
-        self.newest_view().placement.get(&shard).is_some_and(|placement| {
-            let mut movers = placement.joining.iter().chain(&placement.leaving);
-            !placement.has_started || movers.any(|node| self.world.network.hosts[node] == keeper)
-        })
     }
 
     fn run_rehearsal(&mut self, rehearsal: Rehearsal) -> Vec<Image> {

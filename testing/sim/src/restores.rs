@@ -1,5 +1,4 @@
-//! Troubles that start a cluster's history anew, or cut it short: a restore, and a recovery that
-//! loses commits.
+//! A backup and a restore, which start a cluster's history anew.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,27 +6,23 @@ use std::time::Duration;
 use rand::Rng;
 use tracing::info;
 use twinrun_backup::{Cut, Survey};
-use twinrun_check::History;
 use twinrun_client::calls::{Destination, Patience};
 use twinrun_client::{Answer, Error, Question};
 use twinrun_keeper::image::{Head, restored_log};
-use twinrun_proto::admin::{AdminAnswer, AdminAsk, BackupAsk, CutId, LaneAsk, ShardAsk};
+use twinrun_proto::admin::{AdminAnswer, AdminAsk, BackupAsk, CutId, ShardAsk};
 use twinrun_proto::disk::Row;
 use twinrun_proto::history::Beginning;
-use twinrun_proto::view::{REPLICAS, Role, View};
+use twinrun_proto::view::{Role, View};
 use twinrun_proto::{HistoryId, ShardId, codec};
 
 use crate::cluster::node;
 use crate::hosts::{Client, Purpose};
 use crate::orders::Step;
-use crate::plan::pick;
-use crate::workload::Kind;
 use crate::world::EPOCH;
 use crate::{Cluster, Host, Image};
 
 /// A backup under faults may fail, and the nemesis has better things to do than to wait.
 const PATIENCE: Patience = Patience::insisting(Duration::from_secs(1));
-const SECOND: Duration = Duration::from_secs(1);
 
 /// Each shard's head and rows, in the order of the shards.
 struct Backup {
@@ -61,66 +56,6 @@ impl Cluster {
         self.hold_clients(false);
         self.workers().into_iter().for_each(|worker| self.restart(worker));
         backup.is_some()
-    }
-
-    /// Two keepers lose their disks while the third is behind, and an operator recovers. The record
-    /// then starts again from what is left, so the audit holds every later 200 to its credit.
-    pub fn lose_commits(&mut self) {
-        let kinds = std::mem::replace(&mut self.plan.kinds, vec![Kind::Transfer]);
-        self.fund();
-        self.load(20, Duration::ZERO, SECOND / 10);
-        self.await_calls();
-        let view = self.newest_view();
-        let shard = ShardId(self.world.dice.random_range(0..view.slots.count()));
-        let mut holders = view.placement[&shard].replicas.map(|it| self.world.network.hosts[&it]);
-        holders.rotate_left(self.world.dice.random_range(0..REPLICAS));
-        let [behind, lost @ ..] = holders;
-
-        self.cut_power(behind);
-        self.load(40, Duration::ZERO, SECOND / 5);
-        let lag = SECOND.mul_f32(pick(&mut self.world.dice, &[0.1, 0.3, 1.0]));
-        self.run_for(lag);
-        self.leave_consumers(shard);
-        info!("fault: a shard loses commits");
-        lost.into_iter().for_each(|keeper| self.swap_disk(keeper, Image::default()));
-        holders.into_iter().for_each(|keeper| self.restart(keeper));
-        self.load(20, Duration::ZERO, 3 * SECOND);
-        self.run_for(SECOND);
-        while !self
-            .run_until(SECOND, |it| it.keepers().into_iter().all(|keeper| it.is_ready(keeper)))
-        {
-            assert!(self.world.now.0 < 120_000_000, "a forced recovery does not end");
-            self.force_recovery();
-        }
-        self.plan.kinds = kinds;
-        self.start_a_new_record();
-    }
-
-    fn force_recovery(&mut self) {
-        let view = self.newest_view();
-        let asks = view.placement.iter().flat_map(|(shard, placement)| {
-            let ask = || Box::new(AdminAsk::Lane(LaneAsk::ForceRecovery(*shard)));
-            placement.replicas.map(|keeper| Question::Admin(Destination::Keeper(keeper), ask()))
-        });
-        self.ask(PATIENCE, asks.collect::<Vec<_>>());
-    }
-
-    fn start_a_new_record(&mut self) {
-        self.await_calls();
-        // For the sends that were on their way.
-        self.run_for(5 * SECOND);
-        let accounts: Vec<_> = (0..self.plan.accounts).map(|nth| format!("a{nth}")).collect();
-        self.record.history.reads.clear();
-        // One at a time, as a leader may put off several.
-        for account in &accounts {
-            self.read(account);
-            self.await_calls();
-        }
-        assert_eq!(self.record.history.reads.len(), accounts.len(), "an opening read failed");
-        let History { copies, machines, reads, .. } = std::mem::take(&mut self.record.history);
-        let opening = reads.into_iter().map(|read| (read.account, read.state)).collect();
-        self.record.history = History { copies, machines, opening, ..History::default() };
-        self.record.has_lost_commits = true;
     }
 
     /// Returns the steps of an operator's commands that this has ended.

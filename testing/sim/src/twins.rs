@@ -45,7 +45,9 @@ impl Cluster {
             tracing::info!("fault: the second process ends");
             self.world.process_mut(twin.host).status = Status::Killed;
             self.world.break_links(twin.host);
-            self.world.network.diversion = None;
+            if let Some(Diversion { original, .. }) = self.world.network.diversion.take() {
+                self.note_forgotten(original, &twin.drive.lock().image);
+            }
         }
     }
 

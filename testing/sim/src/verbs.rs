@@ -201,7 +201,8 @@ impl Cluster {
     pub fn swap_disk(&mut self, keeper: Host, image: Image) {
         self.cut_power(keeper);
         info!(host = %self.name(keeper), "fault: an old or empty disk");
-        self.keepers[keeper.index()].drive.lock().image = image;
+        let taken = std::mem::replace(&mut self.keepers[keeper.index()].drive.lock().image, image);
+        self.note_forgotten(keeper, &taken);
     }
 
     /// Only an entry can go bad under a running keeper, which holds its rows in memory.
@@ -211,7 +212,11 @@ impl Cluster {
         }
         info!(host = %self.name(keeper), "fault: {damage:?}");
         self.note_corrupt(keeper);
+        let sound = self.image(keeper);
         self.keepers[keeper.index()].drive.lock().image.damage(damage, &mut self.world.dice);
+        if damage == Damage::TornLog {
+            self.note_forgotten(keeper, &sound);
+        }
     }
 
     /// So many of a keeper's next checkpoints run into damage, as when a merge finds some.

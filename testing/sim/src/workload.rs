@@ -211,7 +211,7 @@ pub(crate) fn repeat(call: &Call, patience: Patience) -> Job {
     invoke(&call.account, &call.key, call.operation.clone(), patience)
 }
 
-fn recall(call: &Call, patience: Patience) -> Job {
+pub(crate) fn recall(call: &Call, patience: Patience) -> Job {
     let question =
         Question::Recall { entity: Cluster::account(&call.account), key: call.key.clone() };
     Job { question, ..repeat(call, patience) }

@@ -164,8 +164,12 @@ impl Pool {
     pub fn lacks_fresh_crew(&self, demand: &Demand) -> bool {
         let (copies, allowed) = (self.copies(), |machine| self.allows(demand, machine));
         let mut builds = demand.build.into_iter().chain(self.view.builds.active);
-        !demand.last_crew.is_empty()
-            && builds.all(|build| self.prospects(build, allowed, copies).len() < copies)
+        let lacks = !demand.last_crew.is_empty()
+            && builds.all(|build| self.prospects(build, allowed, copies).len() < copies);
+        if lacks {
+            tracing::debug!("a retry has no fresh crew");
+        }
+        lacks
     }
 
     /// Up to `count` workers that are not suspect, none on the machines of `excluded`.

@@ -145,6 +145,15 @@ impl Image {
         logged.max(stored.map(|lineage| lineage.election_term())).unwrap_or(0)
     }
 
+    pub(crate) fn shards(&self) -> impl Iterator<Item = ShardId> {
+        self.shards.keys().copied()
+    }
+
+    /// The term and index of the last entry of the log, unless a checkpoint has emptied it.
+    pub(crate) fn last_entry(&self, shard: ShardId) -> Option<(u64, u64)> {
+        self.shards.get(&shard)?.log.values().last().map(|it| (it.term, it.index))
+    }
+
     pub fn term(&self, shard: ShardId) -> u64 {
         self.shards.get(&shard).map_or(0, |shard| shard.ballot.term)
     }

@@ -184,10 +184,25 @@ impl Cluster {
     pub(crate) fn excuse_parked(&mut self, ParkedSend { send, reason, .. }: &ParkedSend) -> bool {
         let Some(send) = send else { return false };
         let slip = send.input().and_then(|input| serde_json::from_slice::<Slip>(input).ok());
-        let has_ended = reason == "diverged" || reason.starts_with("handler_failed");
+        // The list names no crews, but crews in a row share no machine.
+        let has_ended =
+            reason == "diverged" && self.workers.iter().filter(|it| it.was_corrupt).count() > 1;
         let Some(Slip { id, .. }) = slip.filter(|_| send.handler == "Wire") else { return false };
         self.record.errands[id].is_stranded = has_ended;
         has_ended
+    }
+
+    /// An errand commits, unless it is made not to, or corrupt workers ran it.
+    pub(crate) fn check_errands_ends(&self) -> Result<(), Failure> {
+        let has_no_cause = |errand: &&Errand| match (&errand.end, errand.task) {
+            (None | Some(End::Committed { .. }), _) => false,
+            (Some(End::Diverged { crews }), task) => task != Task::Whim && !self.may_diverge(crews),
+            (Some(End::Failed { message }), Task::Panic) => !message.contains("as asked"),
+            (Some(End::Declined { .. }), Task::Wire) => !errand.slip.id.is_multiple_of(5),
+            _ => true,
+        };
+        let failure = |errand| Failure::new("Replies", format!("no fault explains {errand:?}"));
+        self.record.errands.iter().find(has_no_cause).map_or(Ok(()), |it| Err(failure(it)))
     }
 
     /// Each effect is sent at most once and, unless an operator stepped in, told once and truly.

@@ -11,6 +11,7 @@ use twinrun_proto::client::Ask;
 use twinrun_proto::fault::{FaultKind, Faults};
 use twinrun_proto::version::Versions;
 use twinrun_proto::view::View;
+use twinrun_proto::worker::ToWorker;
 use twinrun_proto::{Incarnation, Moment};
 
 use super::Chore;
@@ -244,6 +245,15 @@ impl Keeper {
     }
 }
 
+fn note_claim(world: &mut World, message: &ToWorker) {
+    let (key, token) = match message {
+        ToWorker::Claim(claim) => (claim.statement.key, claim.statement.token),
+        ToWorker::Inquire { token, key } => (*key, *token),
+        _ => return,
+    };
+    world.network.claims.entry(key).or_default().insert(token);
+}
+
 fn send(world: &mut World, view: &View, lane: Port, output: Output) {
     let shared = lane.host.port(0);
     let (from, node, message) = match output {
@@ -251,7 +261,10 @@ fn send(world: &mut World, view: &View, lane: Port, output: Output) {
             return world.answer(shared, link, Message::ToClient(message));
         }
         Output::Keeper(node, message) => (shared, node, Message::Peer(message)),
-        Output::Worker(node, message) => (lane, node, Message::ToWorker(message)),
+        Output::Worker(node, message) => {
+            note_claim(world, &message);
+            (lane, node, Message::ToWorker(message))
+        }
         Output::Lane(..) => unreachable!("it does not leave the keeper"),
     };
     // Only a node in the view has an address, and only a node of the right role takes the link.

@@ -1,6 +1,6 @@
 //! A worker process: the real engine and the real record of claims, with virtual services.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::Rng;
@@ -29,8 +29,8 @@ pub struct Worker {
     pub faults: Faults,
     /// Whether it was ever made to compute or say anything wrong.
     pub was_corrupt: bool,
-    /// Whether any of its processes has been ended.
-    pub was_stopped: bool,
+    /// Its processes that were ended, each with the claims whose reports a shard had committed.
+    ended: BTreeMap<Incarnation, BTreeSet<Token>>,
     running: Option<Running>,
 }
 
@@ -39,6 +39,8 @@ struct Running {
     faults: Faults,
     engine: Engine,
     claims: Claims<u64>,
+    incarnation: Incarnation,
+    forgotten: BTreeSet<Token>,
     will_push: bool,
     links: BTreeSet<u64>,
     /// Set during a stall: what came meanwhile.
@@ -47,7 +49,7 @@ struct Running {
 
 impl Worker {
     pub fn new(host: Host, node: Node, faults: Faults) -> Self {
-        Self { host, node, faults, was_corrupt: false, was_stopped: false, running: None }
+        Self { host, node, faults, was_corrupt: false, ended: BTreeMap::new(), running: None }
     }
 
     pub fn start(&mut self, world: &mut World, app: App) {
@@ -59,6 +61,8 @@ impl Worker {
             faults: self.faults.clone(),
             engine: Engine::new(app, Identity { member, incarnation, build }, self.faults.clone()),
             claims: Claims::new(member.node, incarnation, self.faults.clone()),
+            incarnation,
+            forgotten: BTreeSet::new(),
             will_push: false,
             links: BTreeSet::new(),
             stalled: None,
@@ -66,7 +70,12 @@ impl Worker {
     }
 
     pub fn stop(&mut self) {
-        self.was_stopped |= self.running.take().is_some();
+        self.ended.extend(self.running.take().map(|it| (it.incarnation, it.forgotten)));
+    }
+
+    /// Whether this claim's process was ended before it knew that its report was committed.
+    pub fn has_died_with(&self, token: &Token) -> bool {
+        self.ended.get(&token.incarnation).is_some_and(|forgotten| !forgotten.contains(token))
     }
 
     pub fn drain(&mut self) {
@@ -163,6 +172,7 @@ impl Running {
 
     fn forget(&mut self, tokens: &[Token]) {
         self.claims.forget(tokens);
+        self.forgotten.extend(tokens);
     }
 
     fn perform(&mut self, world: &mut World, outside: &mut Outside, permit: Permit) {

@@ -1,0 +1,217 @@
+//! A shard loses commits, and an operator recovers it.
+//!
+//! The record goes on through the recovery. A transfer's debit or credit is taken out of it only if
+//! the disks show that it may have been on none but the lost ones, and the cluster no longer has it.
+//! A transfer that keeps one half must be listed as a lost send.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+use tracing::info;
+use twinrun_check::{Answer as Noted, Call, Operation};
+use twinrun_client::Question;
+use twinrun_client::calls::{Destination, Patience};
+use twinrun_proto::admin::{AdminAsk, Intervention, LaneAsk, SendAction, ShardAsk};
+use twinrun_proto::view::{REPLICAS, View};
+use twinrun_proto::{Name, Sealed, ShardId};
+
+use crate::audit::unfinished;
+use crate::plan::pick;
+use crate::workload::{self, Kind, PATIENT};
+use crate::{Cluster, Failure, Host, Image};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// What a recovery may lose.
+struct Exposure {
+    /// The shards whose logs reached further on the lost disks than on any other.
+    shards: BTreeSet<ShardId>,
+    /// As it was when the disks were lost.
+    view: Arc<View>,
+    /// Calls sent before this had ended while every keeper ran.
+    since: u64,
+    /// When the disks were lost.
+    until: u64,
+}
+
+impl Exposure {
+    fn may_lose(&self, call: &Call, account: &str) -> bool {
+        let owner = self.view.shard_of(&Cluster::account(account));
+        // A split's child takes commits before the view says so.
+        let child = self.view.split().filter(|it| it.parent == owner).map(|it| it.child);
+        (self.since..=self.until).contains(&call.sent)
+            && child.into_iter().chain([owner]).any(|shard| self.shards.contains(&shard))
+    }
+}
+
+/// How many transfers between two families of shards have only one half. Shards may split before
+/// the loss is listed.
+type Halves = BTreeMap<[ShardId; 2], u64>;
+
+impl Cluster {
+    pub fn lose_commits(&mut self) -> Result<(), Failure> {
+        // Some work of every kind, none of which may be lost.
+        self.fund();
+        self.load(20, Duration::ZERO, SECOND / 10);
+        self.audit()?;
+
+        let kinds = std::mem::replace(&mut self.plan.kinds, vec![Kind::Transfer]);
+        let exposure = self.lose_two_disks();
+        self.load(20, Duration::ZERO, 3 * SECOND);
+        self.run_for(SECOND);
+        let deadline = self.world.now + 120 * SECOND;
+        while !self.run_until(SECOND, |it| it.keepers().into_iter().all(|host| it.is_ready(host))) {
+            if self.world.now > deadline {
+                return Err(unfinished(&exposure.shards, "a forced recovery does not end"));
+            }
+            self.force_recovery();
+        }
+        self.plan.kinds = kinds;
+        self.await_calls();
+        // For the sends that were on their way.
+        self.run_for(5 * SECOND);
+        let halves = self.strike_out_losses(&exposure)?;
+        self.discard_lost_sends(&exposure, halves)
+    }
+
+    /// Two keepers lose their disks while the third is behind.
+    fn lose_two_disks(&mut self) -> Exposure {
+        let view = self.newest_view();
+        let shard = ShardId(self.world.dice.random_range(0..view.slots.count()));
+        let mut holders = view.placement[&shard].replicas.map(|it| self.world.network.hosts[&it]);
+        holders.rotate_left(self.world.dice.random_range(0..REPLICAS));
+        let [behind, lost @ ..] = holders;
+
+        let since = self.world.now.0;
+        self.load(10, Duration::ZERO, SECOND / 50);
+        let head_start = (SECOND / 50).mul_f32(self.world.dice.random());
+        self.run_for(head_start);
+        self.cut_power(behind);
+        self.load(40, Duration::ZERO, SECOND / 5);
+        let lag = SECOND.mul_f32(pick(&mut self.world.dice, &[0.1, 0.3, 1.0]));
+        self.run_for(lag);
+        self.leave_consumers(shard);
+
+        info!("fault: a shard loses commits");
+        let view = self.newest_view();
+        let shards = view.shards().chain([ShardId::DIRECTORY]);
+        let shards = shards.filter(|it| self.is_exposed(*it, lost)).collect();
+        let exposure = Exposure { shards, view, since, until: self.world.now.0 };
+        lost.into_iter().for_each(|keeper| self.swap_disk(keeper, Image::default()));
+        holders.into_iter().for_each(|keeper| self.restart(keeper));
+        exposure
+    }
+
+    /// A commit is on two disks, so it is lost only if both of those are.
+    fn is_exposed(&self, shard: ShardId, lost: [Host; 2]) -> bool {
+        let mut others = self.keepers().into_iter().filter(|it| !lost.contains(it));
+        let holds = |keeper| self.image(keeper).end(shard).1.is_some();
+        let last = |keeper| self.image(keeper).last_entry(shard);
+        let shared = last(lost[0]).min(last(lost[1]));
+        lost.into_iter().all(holds) && !others.any(|it| shared.is_some() && last(it) >= shared)
+    }
+
+    fn force_recovery(&mut self) {
+        let view = self.newest_view();
+        let asks = view.placement.iter().flat_map(|(shard, placement)| {
+            let ask = || Box::new(AdminAsk::Lane(LaneAsk::ForceRecovery(*shard)));
+            placement.replicas.map(|keeper| Question::Admin(Destination::Keeper(keeper), ask()))
+        });
+        self.ask(Patience::insisting(SECOND), asks.collect::<Vec<_>>());
+    }
+
+    /// The audit finds any other loss, as the record still has it.
+    fn strike_out_losses(&mut self, exposure: &Exposure) -> Result<Halves, Failure> {
+        let mut halves = Halves::new();
+        for nth in 0..self.record.history.calls.len() {
+            let call = self.record.history.calls[nth].clone();
+            let Operation::Transfer { to, .. } = &call.operation else { continue };
+            let accounts = [&call.account, to];
+            let [may_lose_debit, may_lose_credit] = accounts.map(|it| exposure.may_lose(&call, it));
+            let families = accounts.map(|account| self.root_of(self.shard_of(account)));
+            if !may_lose_debit && !may_lose_credit {
+                continue;
+            }
+            let (outcome, credits) = (self.recall(&call)?, self.credits(to, &call.key)?);
+            let history = &mut self.record.history;
+            match (&mut history.calls[nth].answer, &outcome) {
+                // Its credit may have been lost, and delivered again.
+                (Noted::Committed { commit, delivered }, Noted::Committed { commit: kept, .. })
+                    if commit == kept =>
+                {
+                    *delivered &= !may_lose_credit;
+                }
+                (answer, _) if may_lose_debit && answer.is_final() && *answer != outcome => {
+                    info!("a recovery has lost an outcome");
+                    *answer = Noted::Unknown;
+                }
+                _ => {}
+            }
+            let debits = usize::from(matches!(outcome, Noted::Committed { .. }));
+            if may_lose_debit && credits > debits {
+                info!("a recovery has lost a debit, and kept its credit");
+                history.lost_debits.push(call);
+            } else if may_lose_credit && credits < debits {
+                info!("a recovery has lost a credit, and kept its debit");
+                history.lost_credits.push((call.account, call.key));
+            } else {
+                continue;
+            }
+            *halves.entry(families).or_default() += 1;
+        }
+        Ok(halves)
+    }
+
+    fn root_of(&self, shard: ShardId) -> ShardId {
+        let (view, mut roots) = (self.newest_view(), (0..self.plan.shape.shards).map(ShardId));
+        roots.find(|root| view.slots.family(*root).any(|it| it == shard)).unwrap_or(shard)
+    }
+
+    fn recall(&mut self, call: &Call) -> Result<Noted, Failure> {
+        self.submit(Duration::ZERO, workload::recall(call, PATIENT));
+        self.await_calls();
+        match &self.record.history.calls.last().expect("it has ended").answer {
+            Noted::Unknown | Noted::NotRun => Err(unfinished(call, "a recall is not answered")),
+            answer => Ok(answer.clone()),
+        }
+    }
+
+    /// How often this account has been credited by the transfer with this key.
+    fn credits(&mut self, account: &str, key: &Name) -> Result<usize, Failure> {
+        let commits = self.history_of(Self::account(account))?;
+        let causes = commits.iter().filter(|it| it.handler == "credit").flat_map(|it| &it.cause);
+        Ok(causes.filter(|cause| cause.lines().any(|part| part == key)).count())
+    }
+
+    /// The audit lets no range of lost sends pass, so one that is listed later fails it.
+    fn discard_lost_sends(
+        &mut self,
+        exposure: &Exposure,
+        mut halves: Halves,
+    ) -> Result<(), Failure> {
+        let listed = self.parked_sends().ok_or_else(|| unfinished((), "a list is not answered"))?;
+        for range in listed.into_iter().filter(|it| it.send.is_none()) {
+            let (id, (by, note)) = (range.id, Default::default());
+            let (from, to) = (id.stream.from, id.stream.to);
+            let loser = if range.reason.contains("which then lost") { from } else { to };
+            if !exposure.shards.contains(&loser) {
+                return Err(Failure::new("Losses", format!("{loser} lost nothing, yet {range:?}")));
+            }
+            let size = range.reason.split("up to ").nth(1).and_then(|it| it.split(' ').next());
+            let size = size.and_then(|it| it.parse().ok()).expect("a range gives its size");
+            let families = [from, to].map(|shard| self.root_of(shard));
+            halves.entry(families).and_modify(|left| *left = left.saturating_sub(size));
+            let order = Sealed::new(Intervention { id, action: SendAction::Discard, by, note });
+            self.ask_shard(PATIENT, to, ShardAsk::Intervene(order));
+        }
+        match halves.into_iter().find(|(_, left)| *left > 0) {
+            Some(([from, to], left)) => {
+                let detail = format!("{left} lost sends from {from} to {to} are not listed");
+                Err(Failure::new("Losses", detail))
+            }
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! What an operator does in the audit, for the stops that the manual lists as limits. Each step needs
+//! the very fault that explains the stop. Any other stop must end by itself.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use twinrun_proto::ShardId;
+use twinrun_proto::admin::{ReplicaRole, ShardStatus};
+use twinrun_proto::view::Change;
+
+use crate::{Cluster, Host, Image};
+
+/// What a scheduler logs when it puts work off for that reason.
+pub(crate) const NO_FRESH_CREW: &str = "a retry has no fresh crew";
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Terms of one shard that a keeper had seen, and whose elections a fault has taken from its disk.
+pub(crate) struct Forgotten {
+    keeper: Host,
+    shard: ShardId,
+    terms: RangeInclusive<u64>,
+}
+
+impl Cluster {
+    /// Call this once a keeper's disk has taken the place of `taken`.
+    pub(crate) fn note_forgotten(&mut self, keeper: Host, taken: &Image) {
+        let disk = self.image(keeper);
+        for shard in taken.shards() {
+            let terms = disk.election_term(shard) + 1..=taken.term(shard);
+            self.record.forgotten.push(Forgotten { keeper, shard, terms });
+        }
+    }
+
+    /// Call this while a retry waits for a fresh crew. One machine that was corrupt is released, if
+    /// quarantines have left fewer than two crews.
+    pub(crate) fn follow_runbook_for_quarantines(&mut self) {
+        let view = self.newest_view();
+        let is_short =
+            view.machines_in_service(|_| true).len() < 2 * usize::from(view.shape.copies);
+        let mut corrupt = self.workers.iter().filter(|it| it.was_corrupt).map(|it| &it.node);
+        if let Some(node) = corrupt.find(|node| is_short && view.is_quarantined(node.machine_id()))
+        {
+            tracing::info!("an operator releases a repaired machine");
+            self.order(Change::Release { machine: node.machine.clone() });
+        }
+    }
+
+    /// The next step for a shard that cannot tell an old disk from a rehearsal's. The status must have
+    /// named, for ten seconds, the keeper that really has the wrong disk.
+    pub(crate) fn follow_runbook_for_forks(&mut self) {
+        let Some(keeper) = self.record.on_wrong_disk else { return };
+        let (advice, mut stopped) = (format!("or {}'s is old", self.name(keeper)), Vec::new());
+        for _ in 0..10 {
+            stopped = self.lane_statuses().into_iter().flat_map(|lane| lane.shards).collect();
+            stopped.retain(|it| {
+                matches!(&it.role, ReplicaRole::Recovering(why) if why.contains(&advice))
+                    && self.has_lost_witness(it.shard, keeper)
+            });
+            if stopped.is_empty() {
+                return;
+            }
+            self.run_for(SECOND);
+        }
+        let disk = self.image(keeper);
+        if !std::mem::replace(&mut self.record.has_emptied_disk, true) {
+            tracing::info!("an operator empties an old disk");
+            self.swap_disk(keeper, self.rejoined_disk());
+            return self.restart(keeper);
+        }
+        for ShardStatus { shard, .. } in stopped {
+            if disk.end(shard).1.is_none() && self.may_be_sound_and_empty(keeper, shard) {
+                tracing::info!("an operator recovers a shard that has no witness");
+                self.keepers().into_iter().for_each(|keeper| self.force_replica(keeper, shard));
+            }
+        }
+    }
+
+    /// Whether some keeper's process found an election on its disk that no other disk has, and a
+    /// fault has made `witness` forget that very election.
+    fn has_lost_witness(&self, shard: ShardId, witness: Host) -> bool {
+        self.keepers.iter().filter(|holder| holder.host != witness).any(|holder| {
+            let found = holder.drive.lock().elections_found.get(&shard).copied().unwrap_or(0);
+            let mut others = self.keepers.iter().filter(|it| it.host != holder.host);
+            let is_it = |it: &Forgotten| {
+                (it.keeper, it.shard) == (witness, shard) && it.terms.contains(&found)
+            };
+            others.all(|it| it.drive.lock().image.election_term(shard) < found)
+                && self.record.forgotten.iter().any(is_it)
+        })
+    }
+
+    /// Whether the shard has never had three voters, or is moving to this keeper or from it.
+    fn may_be_sound_and_empty(&self, keeper: Host, shard: ShardId) -> bool {
+        self.newest_view().placement.get(&shard).is_some_and(|placement| {
+            let mut movers = placement.joining.iter().chain(&placement.leaving);
+            !placement.has_started || movers.any(|node| self.world.network.hosts[node] == keeper)
+        })
+    }
+}
