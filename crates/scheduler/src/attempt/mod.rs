@@ -22,7 +22,7 @@ use twinrun_proto::{Incarnation, Moment, NodeId};
 
 use super::pool::{Cost, Pool};
 use super::{PreludeEnd, Stop};
-use crate::timing::{AVOID_DAMAGER, LONGEST_QUIET, OVERDUE_GRACE, ROLL_CALL};
+use crate::timing::{AVOID_DAMAGER, DOWN_AFTER, LONGEST_QUIET, OVERDUE_GRACE, ROLL_CALL};
 
 /// Why work comes back with no result.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -138,7 +138,14 @@ impl Assignment {
     }
 
     fn has_stopped(&self, pool: &mut Pool) -> bool {
-        self.is_silent(pool, pool.patience.for_lookups())
+        self.is_given_up(pool, pool.patience.for_lookups())
+    }
+
+    /// Old work is waited for longer than `patience`. It meets so many pings that one of them is
+    /// bound to be late, and it would start again each time.
+    fn is_given_up(&self, pool: &mut Pool, patience: Duration) -> bool {
+        let earned = ((pool.now() - self.since) / 8).min(DOWN_AFTER);
+        self.is_silent(pool, patience.max(earned))
     }
 }
 

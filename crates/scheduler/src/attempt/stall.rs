@@ -83,7 +83,7 @@ impl CrewAttempt {
         let patience = pool.patience.for_crews(self.age.doublings);
         let mut copies = self.copies.iter().zip(standings);
         let is_silent = copies.all(|(copy, standing)| {
-            standing.presence != Presence::Present || copy.is_silent(pool, patience)
+            standing.presence != Presence::Present || copy.is_given_up(pool, patience)
         });
         if is_silent && standings.iter().any(|standing| standing.presence == Presence::Present) {
             tracing::debug!("a silent crew is given up");

@@ -86,6 +86,22 @@ fn waiting_on_a_service_is_not_a_stall() {
 }
 
 #[test]
+fn a_slow_handler_outlasts_workers_that_hiccup() {
+    for handler in ["ask_first", "ask_in_turn"] {
+        let mut rig = Rig::new(3, 6);
+        rig.hosts.iter_mut().for_each(|host| host.lookup_time = ms(4000));
+        rig.invoke("a", handler, "1");
+        for _ in 0..4 {
+            rig.run_for(ms(1900));
+            let until = rig.moment + ms(200);
+            rig.hosts.iter_mut().for_each(|host| host.paused_until = until);
+        }
+        rig.assert_all_committed();
+        assert_eq!(rig.total(|invocation| invocation.setbacks), 0, "{handler}");
+    }
+}
+
+#[test]
 fn followers_are_given_the_time_that_their_lead_computed_after_a_lookup() {
     for (lookup, computing) in [(1, 1500), (5500, 100)] {
         let mut rig = Rig::new(3, 6);
