@@ -16,6 +16,9 @@ use twinrun_proto::{MachineId, Name, NodeId, Seal};
 /// Microseconds on the recorder's one monotonic clock.
 pub type Micros = u64;
 
+/// The ledger's 30 s, less the 5 s by which a leader's clock may be off.
+const PAYOUT_TIMEOUT: Micros = 25_000_000;
+
 /// Accounts are named by their key, such as `alice`. No list needs to be in any order.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct History {
@@ -166,6 +169,23 @@ pub struct ParkedCredit {
 struct Fields {
     balance: i64,
     outcome: Option<PayoutOutcome>,
+}
+
+impl History {
+    /// When any call first had this one's ID.
+    pub fn began(&self, account: &str, key: &str) -> Option<Micros> {
+        let calls = self.calls.iter().filter(|it| it.key == key && it.account == account);
+        calls.map(|it| it.sent).min()
+    }
+
+    /// The ledger's handlers fail in one case only: an inline payout could not be sent for its whole
+    /// timeout, and a caller whose cancellation came too late waits for an outcome.
+    pub fn may_have_failed(&self, call: &Call) -> bool {
+        let began = self.began(&call.account, &call.key).unwrap_or(call.sent);
+        matches!(call.operation, Operation::PayoutNow { .. })
+            && call.answered - began >= PAYOUT_TIMEOUT
+            && !self.bank.iter().any(|it| it.reference == call.key && it.account == call.account)
+    }
 }
 
 impl State {

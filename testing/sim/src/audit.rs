@@ -71,6 +71,7 @@ impl Cluster {
         self.check_effects()?;
         self.check_rejections()?;
         self.check_views()?;
+        self.persist(deadline, |it| it.check_orders())?;
         self.check_blame()
     }
 
@@ -86,6 +87,7 @@ impl Cluster {
                 return result;
             }
             self.follow_runbook_for_forks();
+            self.follow_runbook_for_stranded_handlers();
             self.run_for(pause);
             if marks::count_of(NO_FRESH_CREW) > stranded {
                 self.follow_runbook_for_quarantines();
@@ -196,8 +198,8 @@ impl Cluster {
     fn check_blame(&self) -> Result<(), Failure> {
         let is_guilty =
             |machine| self.workers.iter().any(|w| w.was_corrupt && w.node.machine_id() == machine);
-        if let Some(struck) =
-            self.views().flat_map(|view| &view.machines).find(|(id, _)| !is_guilty(**id))
+        let mut standings = self.views().flat_map(|view| &view.machines);
+        if let Some(struck) = standings.find(|(id, it)| !it.strikes.is_empty() && !is_guilty(**id))
         {
             return Err(Failure::new("Blame", format!("a sound machine was struck: {struck:?}")));
         }

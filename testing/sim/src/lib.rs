@@ -16,6 +16,7 @@
 
 mod audit;
 mod bank_faults;
+mod brakes;
 mod clocks;
 mod cluster;
 mod disk;

@@ -13,9 +13,9 @@ use tracing::info;
 use twinrun_check::{Answer as Noted, Call, Operation};
 use twinrun_client::Question;
 use twinrun_client::calls::{Destination, Patience};
-use twinrun_proto::admin::{AdminAsk, Intervention, LaneAsk, SendAction, ShardAsk};
+use twinrun_proto::admin::{AdminAsk, LaneAsk, SendAction};
 use twinrun_proto::view::{REPLICAS, View};
-use twinrun_proto::{Name, Sealed, ShardId};
+use twinrun_proto::{Name, ShardId};
 
 use crate::audit::unfinished;
 use crate::plan::pick;
@@ -164,11 +164,6 @@ impl Cluster {
         Ok(halves)
     }
 
-    fn root_of(&self, shard: ShardId) -> ShardId {
-        let (view, mut roots) = (self.newest_view(), (0..self.plan.shape.shards).map(ShardId));
-        roots.find(|root| view.slots.family(*root).any(|it| it == shard)).unwrap_or(shard)
-    }
-
     fn recall(&mut self, call: &Call) -> Result<Noted, Failure> {
         self.submit(Duration::ZERO, workload::recall(call, PATIENT));
         self.await_calls();
@@ -180,7 +175,11 @@ impl Cluster {
 
     /// How often this account has been credited by the transfer with this key.
     fn credits(&mut self, account: &str, key: &Name) -> Result<usize, Failure> {
-        let commits = self.history_of(Self::account(account))?;
+        // During a split's handover, the view may name a shard that no longer has the account.
+        let commits = self.history_of(Self::account(account)).or_else(|_| {
+            self.run_for(SECOND);
+            self.history_of(Self::account(account))
+        })?;
         let causes = commits.iter().filter(|it| it.handler == "credit").flat_map(|it| &it.cause);
         Ok(causes.filter(|cause| cause.lines().any(|part| part == key)).count())
     }
@@ -193,8 +192,7 @@ impl Cluster {
     ) -> Result<(), Failure> {
         let listed = self.parked_sends().ok_or_else(|| unfinished((), "a list is not answered"))?;
         for range in listed.into_iter().filter(|it| it.send.is_none()) {
-            let (id, (by, note)) = (range.id, Default::default());
-            let (from, to) = (id.stream.from, id.stream.to);
+            let (from, to) = (range.id.stream.from, range.id.stream.to);
             let loser = if range.reason.contains("which then lost") { from } else { to };
             if !exposure.shards.contains(&loser) {
                 return Err(Failure::new("Losses", format!("{loser} lost nothing, yet {range:?}")));
@@ -203,8 +201,7 @@ impl Cluster {
             let size = size.and_then(|it| it.parse().ok()).expect("a range gives its size");
             let families = [from, to].map(|shard| self.root_of(shard));
             halves.entry(families).and_modify(|left| *left = left.saturating_sub(size));
-            let order = Sealed::new(Intervention { id, action: SendAction::Discard, by, note });
-            self.ask_shard(PATIENT, to, ShardAsk::Intervene(order));
+            self.intervene(range.id, SendAction::Discard);
         }
         match halves.into_iter().find(|(_, left)| *left > 0) {
             Some(([from, to], left)) => {

@@ -188,6 +188,16 @@ impl Nemesis<'_> {
                 let name = self.cluster.pause_some_handler();
                 self.later(move |cluster| cluster.set_handler_paused(name, false));
             }
+            Trouble::RacingCommands => self.race_commands(keeper),
+            Trouble::WalledIn => {
+                tracing::info!(?keeper, "fault: nobody can dial a keeper");
+                self.cluster.wall_in(keeper);
+                // Its peers act on that only after two seconds.
+                let span = SECOND * self.pick(&[0, 3, 5]);
+                self.cluster.load(10, Duration::ZERO, span);
+                self.pass(span);
+                self.heal_later();
+            }
             Trouble::ImpatientOperator => self.cluster.retry_parked_sends(),
             Trouble::LargeWork => self.cluster.fill_sacks(8, 4, 100_000),
             Trouble::BrokenLinks => {
@@ -289,6 +299,29 @@ impl Nemesis<'_> {
             Trouble::BankLimits => self.cluster.change_bank_limits(),
             Trouble::HastyOperator => self.settle_in_haste(),
         }
+    }
+
+    /// The last command holds the work back, and calls follow as soon as it is confirmed.
+    fn race_commands(&mut self, keeper: Host) {
+        tracing::info!("fault: commands race");
+        let brakes = self.cluster.brakes();
+        let brake = self.pick(&brakes);
+        let step = self.cluster.plan.latency + self.cluster.plan.sync;
+        for is_on in [true, false, true, false, true].into_iter().skip(self.pick(&[0, 1, 3])) {
+            self.cluster.set_brake(&brake, is_on);
+            let gap = step.mul_f32(self.cluster.world.dice.random()) * self.pick(&[0, 2, 6, 20]);
+            self.pass(gap);
+        }
+        if self.cluster.world.happens(0.5) {
+            let trouble =
+                self.pick(&[Trouble::KeeperCrash, Trouble::KeeperPause, Trouble::Isolation]);
+            self.strike(trouble, keeper);
+        }
+        self.pass_until(SECOND, |it| it.is_confirmed(brake.name()));
+        let span = self.span();
+        self.cluster.load(12, Duration::ZERO, span);
+        self.pass(span);
+        self.later(move |it| it.set_brake(&brake, false));
     }
 
     fn jump_clocks(&mut self) {
@@ -576,7 +609,11 @@ impl Nemesis<'_> {
         let patience = Patience::yielding(Duration::from_millis(50));
         let state = self.pick(&[EffectState::Unknown, EffectState::Unknown, EffectState::Orphaned]);
         for effect in self.cluster.effects_within(patience, state).unwrap_or_default() {
-            let presumes = state == EffectState::Unknown && self.cluster.world.happens(0.5);
+            let [presumes, rival_presumes] =
+                [(); 2].map(|()| state == EffectState::Unknown && self.cluster.world.happens(0.5));
+            if self.cluster.world.happens(0.5) {
+                self.cluster.settle_late(&effect, rival_presumes);
+            }
             self.cluster.settle(patience, &effect, presumes);
         }
     }

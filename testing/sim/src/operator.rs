@@ -1,22 +1,33 @@
 //! An operator who lists what is in doubt, asks the bank, and settles it.
 
 use bytes::Bytes;
+use rand::Rng;
 use tracing::info;
 use twinrun_check::PayoutOutcome;
 use twinrun_client::calls::{Destination, Patience};
 use twinrun_client::{Answer, Question};
 use twinrun_ledger::BankPayout;
-use twinrun_proto::ShardId;
 use twinrun_proto::admin::{
-    AdminAnswer, AdminAsk, EffectInfo, EffectState, Page, ParkedSend, ShardAsk,
+    AdminAnswer, AdminAsk, EffectInfo, EffectState, Intervention, Page, ParkedSend, SendAction,
+    ShardAsk,
 };
 use twinrun_proto::effect::{EffectKey, Settlement};
+use twinrun_proto::stream::SendId;
+use twinrun_proto::{Sealed, ShardId};
 
 use crate::Cluster;
+use crate::hosts::{Job, Purpose};
+use crate::orders::LATEST_COPY;
+use crate::plan::pick;
 use crate::workload::PATIENT;
 
 /// Small, so that lists take several pages.
 const PAGE: u32 = 5;
+
+pub(crate) fn reference_of(effect: &EffectInfo) -> String {
+    let memo = serde_json::from_slice::<BankPayout>(&effect.memo);
+    memo.expect("every effect here is a payout").reference
+}
 
 /// Each question gives `None` if the cluster did not answer in time.
 impl Cluster {
@@ -52,8 +63,47 @@ impl Cluster {
     /// An operator who `presumes` takes it as performed whatever the log says.
     /// Says whether the cluster accepted the settlement.
     pub fn settle(&mut self, patience: Patience, effect: &EffectInfo, presumes: bool) -> bool {
-        let memo = serde_json::from_slice::<BankPayout>(&effect.memo);
-        let reference = memo.expect("every effect here is a payout").reference;
+        let (key, (ask, performed)) = (effect.key, self.settlement(effect, presumes));
+        let answer = self.ask_family(patience, key.shard, ask);
+        let is_accepted = matches!(answer, Some(AdminAnswer::Done | AdminAnswer::Effect(_)));
+        if is_accepted && !performed {
+            self.record.fenced.push((key, self.outside.sent.len()));
+        }
+        info!(%key, ?answer, "operator: settles with performed {performed}, accepted {is_accepted}");
+        is_accepted
+    }
+
+    /// Another operator decides now too, and that command arrives at once or seconds later.
+    pub(crate) fn settle_late(&mut self, effect: &EffectInfo, presumes: bool) {
+        let (ask, _) = self.settlement(effect, presumes);
+        let shard = self.newest_view().shard_of(&effect.entity);
+        let latest = pick(&mut self.world.dice, &[self.plan.latency, LATEST_COPY]);
+        let (delay, ask) = (latest.mul_f32(self.world.dice.random()), AdminAsk::Shard(shard, ask));
+        let question = Question::Admin(Destination::Leader(shard), Box::new(ask));
+        self.submit(delay, Job { question, patience: PATIENT, purpose: Purpose::Unheeded });
+    }
+
+    /// Settles an orphan by the bank's log, and calls its repair off.
+    pub(crate) fn close(&mut self, effect: &EffectInfo) {
+        self.settle(PATIENT, effect, false);
+        let presumes = effect.settlement.as_ref().is_some_and(|it| it.performed);
+        let (mut ask, _) = self.settlement(effect, presumes);
+        if let ShardAsk::Settle { key, settlement, seal, closes, .. } = &mut ask {
+            settlement.note = "corrected by hand".into();
+            (*seal, *closes) = (settlement.closing_seal_for(*key), true);
+        }
+        self.ask_family(PATIENT, effect.key.shard, ask);
+    }
+
+    pub(crate) fn intervene(&mut self, id: SendId, action: SendAction) -> Option<AdminAnswer> {
+        let (by, note) = Default::default();
+        let order = Sealed::new(Intervention { id, action, by, note });
+        self.ask_family(PATIENT, self.root_of(id.stream.to), ShardAsk::Intervene(order))
+    }
+
+    /// The command, and whether it says that the effect was performed.
+    fn settlement(&mut self, effect: &EffectInfo, presumes: bool) -> (ShardAsk, bool) {
+        let reference = reference_of(effect);
         let performed = presumes
             || self.outside.payouts.iter().any(|payout| {
                 payout.reference == reference && payout.outcome == PayoutOutcome::Paid
@@ -68,13 +118,7 @@ impl Cluster {
             closes: false,
             dry_run: false,
         };
-        let answer = self.ask_family(patience, key.shard, ask);
-        let is_accepted = matches!(answer, Some(AdminAnswer::Done | AdminAnswer::Effect(_)));
-        if is_accepted && !performed {
-            self.record.fenced.push((key, self.outside.sent.len()));
-        }
-        info!(%key, ?answer, "operator: settles with performed {performed}, accepted {is_accepted}");
-        is_accepted
+        (ask, performed)
     }
 
     fn list<T>(

@@ -12,13 +12,13 @@ use twinrun_client::{Answer, Error, Question};
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, ShardAsk};
 use twinrun_proto::order::{Order, Policies};
 use twinrun_proto::view::{Change, ServicePolicy};
-use twinrun_proto::{Name, Sealed, ShardId};
+use twinrun_proto::{MachineId, Name, Sealed, ShardId};
 
-use crate::Cluster;
 use crate::hosts::{Job, Purpose};
+use crate::{Cluster, Failure};
 
 const PATIENCE: Patience = Patience::insisting(Duration::from_secs(600));
-const LATEST_COPY: Duration = Duration::from_secs(8);
+pub(crate) const LATEST_COPY: Duration = Duration::from_secs(8);
 
 #[derive(Default)]
 pub(crate) struct Orders {
@@ -33,6 +33,8 @@ struct Command {
     /// The shards that have been asked to log it, and those that have.
     asked: u16,
     logged: BTreeSet<ShardId>,
+    /// How many idempotency keys had been given out when it was confirmed.
+    confirmed_at: Option<usize>,
 }
 
 /// A call that a command has made.
@@ -55,6 +57,7 @@ fn matter(change: &Change) -> Option<Name> {
         Change::SetService(name, _)
         | Change::PauseHandler { name, .. }
         | Change::Quarantine { machine: name, .. }
+        | Change::Release { machine: name }
         | Change::Drain { keeper: name, .. } => Some(name.clone()),
         Change::ActivateBuild(_) | Change::TryBuild(_) | Change::RollBack(_) => {
             Some("builds".into())
@@ -72,8 +75,31 @@ impl Cluster {
 
     /// Whether every shard has logged the last command on this matter.
     pub fn is_confirmed(&self, name: &str) -> bool {
-        let command = &self.orders.latest[name];
-        command.asked > 0 && command.logged.len() == usize::from(command.asked)
+        self.orders.latest.get(name).is_some_and(|command| command.confirmed_at.is_some())
+    }
+
+    /// Each command that is confirmed and has had no successor is in force, whatever came late.
+    pub(crate) fn check_orders(&self) -> Result<(), Failure> {
+        let view = self.newest_view();
+        for command in self.orders.latest.values().filter(|it| it.confirmed_at.is_some()) {
+            self.check_held(command)?;
+            let is_in_force = match &command.change {
+                Change::SetService(name, policy) => view.policy(name) == *policy,
+                Change::PauseHandler { name, is_paused } => {
+                    view.paused_handlers.contains(name) == *is_paused
+                }
+                Change::Quarantine { machine, .. } => view.is_quarantined(MachineId::of(machine)),
+                _ => true,
+            };
+            if !is_in_force {
+                return Err(Failure::new("Orders", format!("{:?} is undone", command.change)));
+            }
+        }
+        Ok(())
+    }
+
+    fn check_held(&self, Command { change, confirmed_at, .. }: &Command) -> Result<(), Failure> {
+        confirmed_at.map_or(Ok(()), |keys| self.check_brake(change, keys))
     }
 
     /// A restored cluster has no drains and no commands under way, and has paused the bank.
@@ -127,6 +153,9 @@ impl Cluster {
                 Some(command),
             ) => {
                 command.logged.insert(shard);
+                if command.logged.len() == usize::from(command.asked.max(*shards)) {
+                    command.confirmed_at.get_or_insert(self.record.keys);
+                }
                 self.log_in_shards(number, &change, &policies, *shards);
             }
             (Stage::Ordering, Some(AdminAnswer::Refused(why)), Some(_))
@@ -153,7 +182,12 @@ impl Cluster {
         let number = self.orders.issued;
         if let Some(name) = matter(change) {
             let (change, asked, logged) = (change.clone(), 0, BTreeSet::new());
-            self.orders.latest.insert(name, Command { number, change, asked, logged });
+            let command = Command { number, change, asked, logged, confirmed_at: None };
+            if let Some(Err(failure)) =
+                self.orders.latest.insert(name, command).map(|it| self.check_held(&it))
+            {
+                self.record.failure.get_or_insert(failure);
+            }
         }
         number
     }

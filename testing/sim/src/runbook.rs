@@ -5,7 +5,8 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use twinrun_proto::ShardId;
-use twinrun_proto::admin::{ReplicaRole, ShardStatus};
+use twinrun_proto::admin::{AdminAnswer, ParkedSend, ReplicaRole, SendAction, ShardStatus};
+use twinrun_proto::request::Purpose;
 use twinrun_proto::view::Change;
 
 use crate::{Cluster, Host, Image};
@@ -42,6 +43,32 @@ impl Cluster {
         {
             tracing::info!("an operator releases a repaired machine");
             self.order(Change::Release { machine: node.machine.clone() });
+        }
+    }
+
+    /// Discards each outcome handler and repair that corrupt workers have made diverge after an inline
+    /// effect of its own, as it can never run again.
+    pub(crate) fn follow_runbook_for_stranded_handlers(&mut self) {
+        if !self.may_be_stranded("diverged") {
+            return;
+        }
+        for ParkedSend { id, send, reason, .. } in self.parked_sends().unwrap_or_default() {
+            let send = send.filter(|it| ["followed", "amended"].contains(&&*it.handler));
+            let purpose = send.filter(|_| self.may_be_stranded(&reason)).map(|it| it.purpose);
+            let Some(Purpose::Outcome(key) | Purpose::Repair(key)) = purpose else { continue };
+            let (Some(AdminAnswer::Refused(_)), Some(AdminAnswer::Effect(effect))) =
+                (self.intervene(id, SendAction::Retry), self.effect(key))
+            else {
+                continue;
+            };
+            tracing::info!("an operator discards a stranded handler");
+            if purpose == Some(Purpose::Repair(key)) {
+                self.close(&effect);
+            } else {
+                self.outside.doubted.insert(key);
+                self.note_rerun(&effect);
+            }
+            self.intervene(id, SendAction::Discard);
         }
     }
 

@@ -81,6 +81,11 @@ impl Cluster {
         view.split().map_or(Ok(()), |split| Err(unfinished(split, "a split does not end")))
     }
 
+    pub(crate) fn root_of(&self, shard: ShardId) -> ShardId {
+        let (view, mut roots) = (self.newest_view(), (0..self.plan.shape.shards).map(ShardId));
+        roots.find(|root| view.slots.family(*root).any(|it| it == shard)).unwrap_or(shard)
+    }
+
     /// The shard to ask next about an effect of this root, as a client's `Admin` would.
     pub(crate) fn next_in_family(&self, root: ShardId, asked: ShardId) -> Option<ShardId> {
         self.newest_view().slots.family(root).filter(|shard| *shard > asked).min()

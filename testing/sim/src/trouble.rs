@@ -39,9 +39,13 @@ troubles! {
     /// Between two random sets of hosts, one way or both.
     Partition,
     BrokenLinks,
+    /// Nobody can dial a keeper, and the links that it dials work.
+    WalledIn,
     /// Two keepers cannot reach each other, and each reaches all others.
     SeveredPair,
     PausedHandler,
+    /// Commands that hold work back and let it go follow each other faster than they can land.
+    RacingCommands,
     /// An operator has every listed send retried at once.
     ImpatientOperator,
     /// A burst of calls with large bodies and states.

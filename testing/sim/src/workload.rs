@@ -62,6 +62,10 @@ impl Kind {
         Self::Errand(Task::Wire),
         Self::Errand(Task::Relay),
         Self::Errand(Task::Deal),
+        Self::Errand(Task::Chain),
+        Self::Errand(Task::Regret),
+        Self::Errand(Task::Dawdle),
+        Self::Errand(Task::Delegate),
         Self::Errand(Task::Whim),
         Self::Errand(Task::Panic),
     ];

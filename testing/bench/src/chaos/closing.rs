@@ -6,10 +6,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use tokio::time::sleep;
-use twinrun_check::{BankRequest, History, ListedEffect, PayoutOutcome, Settled, State};
-use twinrun_client::admin::{Admin, Decision, EffectReport, Listing, PAGE_ITEMS, SettlementReport};
-use twinrun_client::proto::Name;
+use twinrun_check::{
+    Answer, BankRequest, History, ListedEffect, Micros, PayoutOutcome, Settled, State,
+};
+use twinrun_client::admin::{
+    Admin, Decision, EffectReport, Listing, PAGE_ITEMS, SettlementReport, rfc3339,
+};
 use twinrun_client::proto::admin::EffectState;
+use twinrun_client::proto::{Name, Timestamp};
 use twinrun_mocks::bank::{Action, Entry, Payout};
 
 use super::TIME_TO_FINISH;
@@ -22,11 +26,36 @@ const POLL: Duration = Duration::from_millis(500);
 /// Time for the last stalled payout's answer to reach its leader, by the slowest way.
 const LATE_ANSWER: Duration = Duration::from_secs(3);
 
+/// A keeper that wakes from a pause may give a claim to a worker that died meanwhile.
+const CLAIM_AFTER_DEATH: Duration = Duration::from_secs(5);
+
+pub struct Kills {
+    /// When the record's clock read 0.
+    pub start: Timestamp,
+    pub kills: Vec<(String, Timestamp)>,
+}
+
+impl Kills {
+    /// Whether the worker that was to send a payout was killed between its call and its settlement.
+    fn may_have_taken_sender(&self, effect: &EffectReport, called: Option<Micros>) -> bool {
+        let Some((called, settlement)) = called.zip(effect.settlement.as_ref()) else {
+            return false;
+        };
+        // Whole seconds sort as their text does.
+        let second = |time: &str| time[.."2026-01-01T00:00:00".len()].to_owned();
+        self.kills.iter().any(|(node, at)| {
+            effect.claimed_by.as_ref() == Some(node)
+                && *at + CLAIM_AFTER_DEATH >= self.start + Duration::from_micros(called)
+                && second(&rfc3339(*at)) <= second(&settlement.at)
+        })
+    }
+}
+
 pub async fn complete(
     history: &mut History,
     lanes: &Lanes,
     banks: &Banks,
-    killed: &BTreeSet<String>,
+    kills: &Kills,
     findings: &Findings,
 ) -> anyhow::Result<()> {
     let admin = lanes.0[0].client.admin();
@@ -66,7 +95,8 @@ pub async fn complete(
             let (account, key) = payout_id(&effect)?;
             let is_troubled = troubled.contains(&key);
             if let Some(SettlementReport { performed, .. }) = effect.settlement {
-                if !is_troubled && !effect.claimed_by.as_ref().is_some_and(|it| killed.contains(it))
+                if !is_troubled
+                    && !kills.may_have_taken_sender(&effect, history.began(&account, &key))
                 {
                     findings
                         .note(format!("its sender lived, yet a payout was unknown: {effect:?}"));
@@ -88,6 +118,11 @@ pub async fn complete(
                 }
                 history.effects.push(ListedEffect { account, key, state });
             }
+        }
+    }
+    for call in history.calls.iter().filter(|call| call.answer == Answer::Failed) {
+        if !history.may_have_failed(call) {
+            findings.note(format!("a sound request has failed: {call:?}"));
         }
     }
     history.closing = read_accounts(history, lanes).await?;

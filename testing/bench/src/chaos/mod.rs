@@ -53,6 +53,7 @@ pub async fn run(site: &Site, options: Options) -> anyhow::Result<Report> {
     let (access, findings) = (site.access(), Arc::new(Findings::default()));
     let lanes = Lanes::start(site, options.rate.div_ceil(RATE_PER_THREAD) as usize).await?;
     let banks = Banks::from_now(&access.ca, site.banks()?).await?;
+    let wall_start = twinrun_client::admin::wall_clock();
     let (start, mut callers, mut offering) = (Instant::now(), Vec::new(), Vec::new());
     for (number, lane) in lanes.0.iter().enumerate() {
         let exchange = Exchange::new(lane.client.clone(), Http::new(site)?, findings.clone());
@@ -86,7 +87,8 @@ pub async fn run(site: &Site, options: Options) -> anyhow::Result<Report> {
     for caller in &callers {
         caller.finish_into(&mut history, &findings).await;
     }
-    closing::complete(&mut history, &lanes, &banks, &nemesis.killed_nodes(), &findings).await?;
+    let kills = closing::Kills { start: wall_start, kills: nemesis.kills() };
+    closing::complete(&mut history, &lanes, &banks, &kills, &findings).await?;
     nemesis.look_around().await?;
     eprintln!("checking {} calls", history.calls.len());
     Ok(Report::new(&options, &history, harm, &findings))

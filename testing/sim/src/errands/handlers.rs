@@ -61,7 +61,7 @@ pub fn app(worker: Host) -> App {
     let whim = move |cx: Context<Desk>, slip: Slip| async move {
         stamp(&cx, "Whim", &slip).await.map(|()| answer)
     };
-    super::floods::register(super::order::register(twinrun_ledger::app()))
+    super::floods::register(super::order::register(super::slow::register(twinrun_ledger::app())))
         .public("Timer", timer)
         .public("Offer", offer)
         .public("Knock", knock)
@@ -72,6 +72,10 @@ pub fn app(worker: Host) -> App {
         .public("Wire", wire)
         .public("Relay", relay)
         .public("Webhook", webhook)
+        .public("Chain", chain)
+        .public("Regret", regret)
+        .outcome("followed", followed)
+        .repair("amended", amended)
         .outcome("told", told)
         .repair("orphaned", orphaned)
         .internal("ring", ring)
@@ -149,14 +153,42 @@ async fn panic(cx: Context<Desk>, slip: Slip) -> Result<()> {
     std::panic::resume_unwind(Box::new("as asked"))
 }
 
-/// Three inline effects, of which two are awaited together, and one on commit.
-async fn wire(cx: Context<Desk>, slip: Slip) -> Result<()> {
-    let order = |nth: usize| BankPayout {
+fn payout(reference: usize) -> BankPayout {
+    BankPayout {
         account: Desk::TYPE.into(),
-        reference: (4 * slip.id + nth).to_string(),
+        reference: reference.to_string(),
         amount: Amount::try_from(1).expect("it is positive"),
         destination: "iban".into(),
-    };
+    }
+}
+
+async fn chain(cx: Context<Desk>, slip: Slip) -> Result<()> {
+    cx.effect(payout(4 * slip.id), followed);
+    stamp(&cx, "Chain", &slip).await
+}
+
+async fn regret(cx: Context<Desk>, slip: Slip) -> Result<()> {
+    stamp(&cx, "Regret", &slip).await?;
+    cx.effect_now(payout(4 * slip.id), followed, amended).await;
+    Err(Error::decline("a change of mind"))
+}
+
+/// Makes the next payout, once it is known what became of this one.
+async fn followed(cx: Context<Desk>, outcome: Outcome<BankPayout>) -> Result<()> {
+    if outcome.finding != Finding::Unknown {
+        let reference: usize = outcome.effect.reference.parse().expect("it is a number");
+        told(cx.clone(), cx.effect_now(payout(reference + 1), told, orphaned).await).await?;
+    }
+    told(cx, outcome).await
+}
+
+async fn amended(cx: Context<Desk>, outcome: Outcome<BankPayout>) -> Result<()> {
+    followed(cx, outcome).await
+}
+
+/// Three inline effects, of which two are awaited together, and one on commit.
+async fn wire(cx: Context<Desk>, slip: Slip) -> Result<()> {
+    let order = |nth: usize| payout(4 * slip.id + nth);
     stamp(&cx, "Wire", &slip).await?;
     let first = cx.effect_now(order(0), told, orphaned).await;
     cx.effect(order(1), told);

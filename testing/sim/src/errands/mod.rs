@@ -7,6 +7,7 @@
 mod floods;
 mod handlers;
 mod order;
+mod slow;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,17 +16,19 @@ pub(crate) use handlers::Desk;
 use handlers::Slip;
 pub(crate) use handlers::app;
 use rand::Rng;
+pub(crate) use slow::take_labour;
 use twinrun_check::{BankRequest, PayoutOutcome};
 use twinrun_client::calls::Patience;
 use twinrun_client::{Answer, Invocation, Question};
 use twinrun_handler::State;
-use twinrun_proto::admin::ParkedSend;
+use twinrun_proto::admin::{EffectInfo, ParkedSend};
 use twinrun_proto::limits::CLOCK_SKEW;
 use twinrun_proto::proof::End;
 use twinrun_proto::{Entity, Moment, Name, Timestamp};
 
 use crate::audit::unfinished;
 use crate::hosts::{Job, Purpose};
+use crate::operator::reference_of;
 use crate::plan::pick;
 use crate::workload::PATIENT;
 use crate::world::EPOCH;
@@ -47,6 +50,13 @@ pub(crate) enum Task {
     Relay,
     /// Makes numbered sends, which must run in order.
     Deal,
+    /// An effect whose outcome handler makes an inline effect.
+    Chain,
+    /// Declines after an inline effect, whose repair makes another.
+    Regret,
+    Dawdle,
+    /// Has another desk do `Dawdle`.
+    Delegate,
     Whim,
     Panic,
 }
@@ -59,6 +69,8 @@ pub(crate) struct Errand {
     pub end: Option<End>,
     /// Its send is listed, and can never be run again because it has had effects.
     is_stranded: bool,
+    /// How often an operator has had its outcome handler run afresh, which repeats its second effect.
+    reruns: usize,
 }
 
 fn desk(key: &str) -> Entity {
@@ -88,8 +100,11 @@ impl Errand {
             Task::Knock => Some((&**to, "entered")),
             Task::Relay if self.is_stranded => None,
             Task::Relay => Some((&**to, "Wire")),
-            Task::Open | Task::Survey | Task::Wire | Task::Deal => None,
-            Task::Whim | Task::Panic => Some((self.desk, "must never commit")),
+            Task::Delegate => Some((&**to, "Dawdle")),
+            Task::Open | Task::Survey | Task::Wire | Task::Deal | Task::Chain | Task::Dawdle => {
+                None
+            }
+            Task::Whim | Task::Panic | Task::Regret => Some((self.desk, "must never commit")),
         };
         let own = (self.desk, &*format!("{:?}", self.task));
         sequel
@@ -151,8 +166,17 @@ impl Cluster {
         let dice = &mut self.world.dice;
         let ms = if dice.random_ratio(1, 100) { 12_000 } else { pick(dice, &[1, 50, 900]) };
         let (id, to) = (self.record.errands.len(), pick(dice, &DESKS).into());
-        let slip = Slip { id, to, delay: Duration::from_millis(ms), due: Timestamp(0) };
-        self.record.errands.push_mut(Errand { task, desk, slip, end: None, is_stranded: false })
+        let delay =
+            if task.is_slow() { self.time_for_slow_errand() } else { Duration::from_millis(ms) };
+        let slip = Slip { id, to, delay, due: Timestamp(0) };
+        self.record.errands.push_mut(Errand {
+            task,
+            desk,
+            slip,
+            end: None,
+            is_stranded: false,
+            reruns: 0,
+        })
     }
 
     pub(crate) fn open_doors(&mut self) {
@@ -184,12 +208,15 @@ impl Cluster {
     pub(crate) fn excuse_parked(&mut self, ParkedSend { send, reason, .. }: &ParkedSend) -> bool {
         let Some(send) = send else { return false };
         let slip = send.input().and_then(|input| serde_json::from_slice::<Slip>(input).ok());
-        // The list names no crews, but crews in a row share no machine.
-        let has_ended =
-            reason == "diverged" && self.workers.iter().filter(|it| it.was_corrupt).count() > 1;
+        let has_ended = self.may_be_stranded(reason);
         let Some(Slip { id, .. }) = slip.filter(|_| send.handler == "Wire") else { return false };
         self.record.errands[id].is_stranded = has_ended;
         has_ended
+    }
+
+    pub(crate) fn note_rerun(&mut self, effect: &EffectInfo) {
+        let number: usize = reference_of(effect).parse().expect("it is a number");
+        self.record.errands[number / 4].reruns += 1;
     }
 
     /// An errand commits, unless it is made not to, or corrupt workers ran it.
@@ -198,6 +225,7 @@ impl Cluster {
             (None | Some(End::Committed { .. }), _) => false,
             (Some(End::Diverged { crews }), task) => task != Task::Whim && !self.may_diverge(crews),
             (Some(End::Failed { message }), Task::Panic) => !message.contains("as asked"),
+            (Some(End::Declined { .. }), Task::Regret) => false,
             (Some(End::Declined { .. }), Task::Wire) => !errand.slip.id.is_multiple_of(5),
             _ => true,
         };
@@ -214,13 +242,22 @@ impl Cluster {
                 told.iter().filter(|(r, _)| r == reference).map(|(_, p)| *p).collect();
             let is_paid = sent.iter().any(|payout| payout.outcome == PayoutOutcome::Paid);
             let is_settled = self.record.settling.values().any(|settled| settled == reference);
-            if sent.len() > 1 || told.len() > 1 || !is_settled && told != [is_paid] {
+            let number: usize = reference.parse().expect("it is a number");
+            let runs = 1 + if number % 4 == 1 { self.record.errands[number / 4].reruns } else { 0 };
+            let is_true = is_settled || runs > 1 || told == [is_paid];
+            if sent.len() > runs || told.len() > runs || !is_true {
                 let detail =
                     format!("effect {reference} was sent as {sent:?} and told as {told:?}");
                 return Err(Failure::new("Errands", detail));
             }
         }
-        Ok(())
+        let is_told =
+            |id: usize, nth: usize| told.iter().any(|(it, _)| *it == (4 * id + nth).to_string());
+        let lacks_sequel = |Errand { task, slip: Slip { id, .. }, .. }: &&Errand| {
+            matches!(task, Task::Chain | Task::Regret) && is_told(*id, 0) && !is_told(*id, 1)
+        };
+        let failure = |it| Failure::new("Errands", format!("no second effect is told of {it:?}"));
+        self.record.errands.iter().find(lacks_sequel).map_or(Ok(()), |it| Err(failure(it)))
     }
 
     pub(crate) fn check_errands(&mut self) -> Result<(), Failure> {

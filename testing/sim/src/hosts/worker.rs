@@ -212,7 +212,7 @@ impl Running {
                 }
                 Some(Output::Thread { task, work, .. }) => {
                     work();
-                    let takes = world.about(THREAD_WORK);
+                    let takes = world.about(THREAD_WORK) + crate::errands::take_labour();
                     world.remind(takes, port, Chore::TaskEnded(task, Observed::Done));
                 }
                 Some(Output::Cancel(_)) => {}

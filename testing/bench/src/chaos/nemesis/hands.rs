@@ -10,7 +10,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, bail};
 use parking_lot::Mutex;
 use rand::Rng;
-use twinrun_client::admin::{Admin, rfc3339};
+use twinrun_client::admin::{Admin, rfc3339, wall_clock};
 use twinrun_client::calls::Destination;
 use twinrun_client::proto::admin::{AdminAnswer, AdminAsk, NodeAsk};
 use twinrun_client::proto::fault::{Fault, FiredFault};
@@ -30,7 +30,8 @@ pub struct Hands<'a> {
     manifest: Manifest,
     /// Nodes that an episode has picked.
     taken: Mutex<BTreeSet<String>>,
-    pub killed: Mutex<BTreeSet<String>>,
+    /// Each kill of a node, and when it was.
+    pub killed: Mutex<Vec<(String, Timestamp)>>,
     diary: File,
 }
 
@@ -106,7 +107,7 @@ impl<'a> Hands<'a> {
 
     /// All get the signal before any is waited for, so that none outlives another by much.
     pub fn kill(&self, nodes: &[&str]) -> anyhow::Result<()> {
-        self.killed.lock().extend(nodes.iter().map(|node| node.to_string()));
+        self.killed.lock().extend(nodes.iter().map(|node| (node.to_string(), wall_clock())));
         nodes.iter().try_for_each(|node| self.signal(node, Signal::KILL))?;
         nodes.iter().try_for_each(|node| self.site.processes()?.kill(node))
     }

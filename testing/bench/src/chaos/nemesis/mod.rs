@@ -214,7 +214,7 @@ impl<'a> Nemesis<'a> {
     }
 
     /// A kill is the only thing that the nemesis does to the cluster that may leave a payout in doubt.
-    pub fn killed_nodes(&self) -> BTreeSet<String> {
+    pub fn kills(&self) -> Vec<(String, twinrun_client::proto::Timestamp)> {
         self.hands.killed.lock().clone()
     }
 
