@@ -140,7 +140,11 @@ impl CrewAttempt {
     pub(super) fn enlist(&mut self, cx: &mut Context, member: Member) {
         let steps = self.steps.len();
         cx.executions += steps as u64;
-        self.copies.push(Assignment::new(&mut cx.pool, member, steps, self.cost));
+        let (copy, is_cleared) = (
+            Assignment::new(&mut cx.pool, member, steps, self.cost),
+            self.demand.was_casualty && !self.probe,
+        );
+        self.copies.push(Assignment { is_cleared, ..copy });
         self.reported.push(0);
         if self.copies.len() > 1 && self.dispatch.ping.is_some() {
             Arc::make_mut(&mut self.dispatch).ping = None;

@@ -44,6 +44,8 @@ pub struct Assignment {
     steps: usize,
     /// It is alive and will not do the work: its clock is off, or a message was lost.
     excused: bool,
+    /// The work has survived a probe. Were it given up as soon as before, it could go round for ever.
+    is_cleared: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -95,7 +97,7 @@ impl Assignment {
             worker.booked.add(now, cost.on(worker));
             (process, epoch) = (worker.process.unwrap_or(process), worker.epoch);
         });
-        Self { member, process, epoch, since: pool.now(), steps, excused: false }
+        Self { member, process, epoch, since: pool.now(), steps, excused: false, is_cleared: false }
     }
 
     fn node(&self) -> NodeId {
@@ -144,7 +146,10 @@ impl Assignment {
     /// Old work is waited for longer than `patience`. It meets so many pings that one of them is
     /// bound to be late, and it would start again each time.
     fn is_given_up(&self, pool: &mut Pool, patience: Duration) -> bool {
-        let earned = ((pool.now() - self.since) / 8).min(DOWN_AFTER);
+        let earned = match self.is_cleared {
+            true => DOWN_AFTER,
+            false => ((pool.now() - self.since) / 8).min(DOWN_AFTER),
+        };
         self.is_silent(pool, patience.max(earned))
     }
 }

@@ -26,6 +26,8 @@ pub struct Demand {
     pub away_from_keeper: bool,
     /// Its handlers cost more than their messages do.
     pub is_costly: bool,
+    /// It has been given up for its workers' silence before. A crew gets it only after a probe.
+    pub was_casualty: bool,
     /// For a probe: only workers that have been heard from since then, and are trying no other.
     pub probe_since: Option<Moment>,
 }
@@ -71,7 +73,7 @@ impl Pool {
         let (earlier, last) = past.diverged.split_at(past.diverged.len().saturating_sub(1));
         let (last_crew, mut shunned): (Vec<_>, Vec<_>) = (machines(last), machines(earlier));
         shunned.extend(past.recorder);
-        Demand { build, last_crew, shunned, ..Demand::default() }
+        Demand { build, last_crew, shunned, was_casualty: past.casualties > 0, ..Demand::default() }
     }
 
     /// Draws `count` workers of one build, on distinct machines.

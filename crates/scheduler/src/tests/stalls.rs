@@ -102,6 +102,18 @@ fn a_slow_handler_outlasts_workers_that_hiccup() {
 }
 
 #[test]
+fn a_slow_handler_ends_although_every_pong_is_late() {
+    for latency in [15, 100] {
+        let mut rig = Rig::new(3, 6);
+        rig.latency = ms(latency);
+        rig.hosts.iter_mut().for_each(|host| host.lookup_time = ms(3000));
+        rig.invoke("a", "ask_in_turn", "1");
+        rig.assert_all_committed();
+        assert!(rig.longest_wait() < ms(15_000), "{:?}", rig.longest_wait());
+    }
+}
+
+#[test]
 fn followers_are_given_the_time_that_their_lead_computed_after_a_lookup() {
     for (lookup, computing) in [(1, 1500), (5500, 100)] {
         let mut rig = Rig::new(3, 6);
