@@ -47,6 +47,12 @@ impl Cluster {
         }
     }
 
+    /// An operator names a machine, or one of its workers.
+    pub(crate) fn machine_named(&self, name: &str) -> MachineId {
+        let worker = self.workers.iter().find(|worker| worker.node.name == name);
+        worker.map_or(MachineId::of(name), |worker| worker.node.machine_id())
+    }
+
     /// So many idempotency keys had been given out when the change was confirmed.
     pub(crate) fn check_brake(&self, change: &Change, keys: usize) -> Result<(), Failure> {
         let is_later = |key: &str| {
@@ -58,7 +64,7 @@ impl Cluster {
                 name.strip_prefix("account/") == Some(call.operation.handler())
             }
             (Change::Quarantine { machine, .. }, Answer::Committed { commit, .. }) => {
-                commit.copies.iter().any(|it| history.machines[it] == MachineId::of(machine))
+                commit.copies.iter().any(|it| history.machines[it] == self.machine_named(machine))
             }
             (Change::SetService(name, policy), _) if name == "bank" && policy.paused => {
                 self.payouts().iter().any(|payout| payout.reference == call.key)

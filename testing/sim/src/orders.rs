@@ -12,7 +12,7 @@ use twinrun_client::{Answer, Error, Question};
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, ShardAsk};
 use twinrun_proto::order::{Order, Policies};
 use twinrun_proto::view::{Change, ServicePolicy};
-use twinrun_proto::{MachineId, Name, Sealed, ShardId};
+use twinrun_proto::{Name, Sealed, ShardId};
 
 use crate::hosts::{Job, Purpose};
 use crate::{Cluster, Failure};
@@ -88,7 +88,9 @@ impl Cluster {
                 Change::PauseHandler { name, is_paused } => {
                     view.paused_handlers.contains(name) == *is_paused
                 }
-                Change::Quarantine { machine, .. } => view.is_quarantined(MachineId::of(machine)),
+                Change::Quarantine { machine, .. } => {
+                    view.is_quarantined(self.machine_named(machine))
+                }
                 _ => true,
             };
             if !is_in_force {

@@ -102,11 +102,14 @@ impl Cluster {
         }
     }
 
-    /// Whether some keeper's process found an election on its disk that no other disk has, and a
-    /// fault has made `witness` forget that very election.
+    /// Whether one keeper has an election that no other disk has, and a fault has made `witness`
+    /// forget that very election. An empty disk explains a stop only if the holder has restarted since.
     fn has_lost_witness(&self, shard: ShardId, witness: Host) -> bool {
         self.keepers.iter().filter(|holder| holder.host != witness).any(|holder| {
-            let found = holder.drive.lock().elections_found.get(&shard).copied().unwrap_or(0);
+            let found = match self.image(witness).end(shard).1 {
+                Some(_) => self.image(holder.host).election_term(shard),
+                None => holder.drive.lock().elections_found.get(&shard).copied().unwrap_or(0),
+            };
             let mut others = self.keepers.iter().filter(|it| it.host != holder.host);
             let is_it = |it: &Forgotten| {
                 (it.keeper, it.shard) == (witness, shard) && it.terms.contains(&found)
