@@ -9,7 +9,6 @@ use twinrun_proto::admin::{AdminAnswer, EffectState};
 use twinrun_proto::{Moment, Name};
 
 use crate::errands::is_wire;
-use crate::runbook::NO_FRESH_CREW;
 use crate::workload::{self, PATIENT};
 use crate::{Cluster, marks};
 
@@ -49,6 +48,7 @@ type Step = fn(&mut Cluster) -> Result<(), Failure>;
 impl Cluster {
     pub fn audit(&mut self) -> Result<(), Failure> {
         self.calm_down();
+        self.look_for_stranded_retries();
         let deadline = self.world.now + TIME_TO_FINISH;
         self.await_calls();
         self.open_doors();
@@ -80,7 +80,6 @@ impl Cluster {
         let mut pause = Duration::from_millis(20);
         loop {
             self.correct_builds();
-            let stranded = marks::count_of(NO_FRESH_CREW);
             let result = step(self);
             self.record.failure.clone().map_or(Ok(()), Err)?;
             if result.is_ok() || self.world.now > deadline {
@@ -88,10 +87,8 @@ impl Cluster {
             }
             self.follow_runbook_for_forks();
             self.follow_runbook_for_stranded_handlers();
+            self.follow_runbook_for_quarantines();
             self.run_for(pause);
-            if marks::count_of(NO_FRESH_CREW) > stranded {
-                self.follow_runbook_for_quarantines();
-            }
             pause = (pause * 3 / 2).min(Duration::from_secs(5));
         }
     }
@@ -109,6 +106,7 @@ impl Cluster {
                 self.submit(Duration::ZERO, workload::repeat(call, PATIENT));
             }
             self.await_calls();
+            self.follow_runbook_for_quarantines();
             open = self.open_invocations();
         }
         open.pop().map_or(Ok(()), |call| Err(unfinished(call, "an invocation does not end")))

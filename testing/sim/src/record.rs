@@ -33,7 +33,9 @@ pub(crate) struct Record {
     /// The keeper that was last given an old, empty or torn disk.
     pub on_wrong_disk: Option<crate::Host>,
     pub forgotten: Vec<crate::runbook::Forgotten>,
-    /// An operator has since given it an empty one.
+    /// How often a retry had found no fresh crew when the operator last looked.
+    pub stranded_retries: u64,
+    /// An operator has given the keeper on the wrong disk an empty one.
     pub has_emptied_disk: bool,
     /// Of the feed, as they stood before a shard lost commits.
     pub consumers: Vec<crate::past_commits::Consumer>,

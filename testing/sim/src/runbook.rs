@@ -9,10 +9,8 @@ use twinrun_proto::admin::{AdminAnswer, ParkedSend, ReplicaRole, SendAction, Sha
 use twinrun_proto::request::Purpose;
 use twinrun_proto::view::Change;
 
-use crate::{Cluster, Host, Image};
+use crate::{Cluster, Host, Image, marks};
 
-/// What a scheduler logs when it puts work off for that reason.
-pub(crate) const NO_FRESH_CREW: &str = "a retry has no fresh crew";
 const SECOND: Duration = Duration::from_secs(1);
 
 /// Terms of one shard that a keeper had seen, and whose elections a fault has taken from its disk.
@@ -32,9 +30,18 @@ impl Cluster {
         }
     }
 
-    /// Call this while a retry waits for a fresh crew. One machine that was corrupt is released, if
-    /// quarantines have left fewer than two crews.
+    /// Whether a retry has found no fresh crew since this was last asked.
+    pub(crate) fn look_for_stranded_retries(&mut self) -> bool {
+        let count = marks::count_of("a retry has no fresh crew");
+        std::mem::replace(&mut self.record.stranded_retries, count) < count
+    }
+
+    /// Releases one machine that was corrupt, if a retry waits because quarantines have left fewer
+    /// than two crews.
     pub(crate) fn follow_runbook_for_quarantines(&mut self) {
+        if !self.look_for_stranded_retries() {
+            return;
+        }
         let view = self.newest_view();
         let is_short =
             view.machines_in_service(|_| true).len() < 2 * usize::from(view.shape.copies);

@@ -195,6 +195,7 @@ impl Cluster {
             }
             jobs.into_iter().for_each(|job| self.submit(Duration::ZERO, job));
             self.await_calls();
+            self.follow_runbook_for_quarantines();
         }
         let open = self.record.errands.iter().find(|errand| errand.end.is_none());
         open.map_or(Ok(()), |errand| Err(unfinished(errand, "an errand does not end")))
