@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use parking_lot::Mutex;
-use twinrun_sim::{Failure, Load, Plan, Scale, Tally, Timing, Trial};
+use twinrun_sim::{Failure, Load, Plan, Scale, Tally, Timing, Trial, Trouble};
 
 /// Simulates Twinrun clusters under faults, and checks every promise.
 #[derive(Parser)]
@@ -28,6 +28,9 @@ struct Arguments {
     /// Garble messages, and check only that nothing crashes.
     #[arg(long)]
     fuzz: bool,
+    /// Strike only with these, in place of each seed's own choice.
+    #[arg(long, value_delimiter = ',', value_parser = trouble, conflicts_with = "fuzz")]
+    troubles: Vec<Trouble>,
     /// Print how often each logged path was reached.
     #[arg(long)]
     marks: bool,
@@ -117,6 +120,11 @@ fn main() -> ExitCode {
     ExitCode::from(u8::from(failures > 0))
 }
 
+fn trouble(name: &str) -> Result<Trouble, String> {
+    let found = Trouble::ALL.iter().find(|trouble| format!("{trouble:?}") == name);
+    found.copied().ok_or_else(|| format!("it must be one of {:?}", Trouble::ALL))
+}
+
 fn write_corpus(folder: &Path) -> std::io::Result<()> {
     for (target, _, inputs) in twinrun_sim::fuzz::targets() {
         std::fs::create_dir_all(folder.join(target))?;
@@ -129,6 +137,10 @@ fn write_corpus(folder: &Path) -> std::io::Result<()> {
 
 fn simulate(arguments: &Arguments, seed: u64) -> (Option<Tally>, Result<(), Failure>) {
     let mut plan = if arguments.fuzz { Plan::fuzzing(seed) } else { Plan::random(seed) };
+    if !arguments.troubles.is_empty() {
+        plan.troubles.clone_from(&arguments.troubles);
+        plan.shares_machine = plan.troubles.contains(&Trouble::MachineClock);
+    }
     (plan.shows_events, plan.shows_messages) = (arguments.verbose > 0, arguments.verbose > 1);
     if plan.shows_events {
         println!("{plan:?}");
