@@ -1,6 +1,6 @@
 # One keeper's memory can damage an HTTP call, or the order of sends
 
-**Found by** reading: release 0.3's manual lists it. It is fixed only in part.
+**Found by** reading: release 0.3's manual lists it.
 
 ## An invocation before its seal: fixed
 
@@ -31,10 +31,23 @@ The answer keeps the bundles that proved it, with those of its receipts. The kee
 
 **Tests.** `no_flipped_bit_changes_a_final_answer_unnoticed` in `crates/client/src/calls/vouched.rs`, `a_question_that_is_damaged_after_its_topic_was_taken_is_not_sent` in `crates/client/tests/calls.rs`, and those in `crates/http/src/relay.rs`.
 
-## The order of sends: open
+## The order of sends: fixed
 
-Replicas could void a turn if an earlier send between the same two entities is queued and not parked. They have no way to find one: the queue's rows are keyed by stream and position, and a scan of the stream for each turn would
-be as long as its backlog. An index by sender and receiver needs rows for the sends that an upgrade, a split or a restore brings. The rule itself also needs the log to say that a parked send has gone to the back of the queue,
-which only the leader knows now. A check that is wrong in any of these cases voids a sound turn each time, and stops that entity for good. It was not built.
+Only the leader's queue, in its memory, kept the sends between two entities in order. Replicas had no way to find an earlier one, as the queue's rows are keyed by stream and position.
 
-`replicas_void_a_send_that_passes_an_earlier_one_between_the_same_entities` in `crates/shard/src/tests/sends.rs` shows it, and is expected to fail.
+Each send that stays queued beyond its entry now gets a row that names the send before it between the same two entities, and each such pair a row that names its last. Within one entry a map in memory does the same.
+A turn is void while the send before it is queued and not parked. The rows move with their entity in a split, and end with their sends.
+
+A check that voids a sound turn would do so under every leader, and stop the shard. So it lets a send run wherever it lacks a row, and wherever the order of the rows' keys, which a new leader follows, differs from the order of arrival.
+
+| Option | Why not |
+| --- | --- |
+| Scan the stream for each turn | It takes as long as the backlog. |
+| An index in each replica's memory | It would be rebuilt from the whole backlog after every rollback. |
+| One row for each pair, with all its sends | Each send would rewrite the pair's backlog. |
+
+**Cost.** Each send costs one more lookup. One that stays queued costs a row, and up to two more writes when it arrives and when it ends. That was not timed. Protocol 6 and data directory 5 gain a kind of row.
+
+**What it does not cover.** Sends that an earlier release queued, and those that a new shard takes before its handover. A send whose predecessor was discarded or parked out of its turn, while an older one still waits.
+
+**Test.** `replicas_void_a_send_that_passes_an_earlier_one_between_the_same_entities` in `crates/shard/src/tests/sends.rs`.

@@ -179,6 +179,7 @@ impl<'e> Parts<'_, 'e> {
     /// Verdicts depend on this order.
     fn finish(mut self) -> Result<u64, Damaged> {
         self.outbox.flush(self.cx);
+        self.inbox.finish_lines(self.cx)?;
         self.inbox.finish_entry(self.cx);
         self.logs.history.flush(self.cx);
         self.split.finish_entry(self.cx, self.outbox)?;

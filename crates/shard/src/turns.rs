@@ -53,6 +53,9 @@ impl<'e> Turns<'_, 'e> {
     ) -> Result<(), Halt> {
         let admitted = &self.admit(&turn.subject, turn.retried)?;
         ensure(!admitted.is_blocked(), "the entity is held by another invocation")?;
+        if let Some(send) = &admitted.send {
+            self.inbox.check_order(self.cx, send)?;
+        }
         let state = &mut State::default();
         self.cx.tables.fill_state(admitted.subject.entity, state)?;
         let input = admitted.input(state, self.cx.entry.version);

@@ -86,6 +86,7 @@ book! {
     }
     moves {
         b'Q' QueuedKey => Queued: send.to,
+        b'N' InLineKey<'_> => InLine: to,
         b'W' OutstandingKey => Outstanding: send.from,
         b'c' UncancelledKey<'_> => Uncancelled: entity,
         b'e' EffectKey => EffectRow: entity,

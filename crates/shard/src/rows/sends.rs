@@ -132,6 +132,20 @@ pub struct Queued {
     pub parked: Option<Parked>,
 }
 
+/// Links the queued sends from one entity to another, so that replicas can check their order.
+#[derive(Serialize)]
+pub enum InLineKey<'a> {
+    Last { to: &'a str, from: &'a str },
+    Before(SendId),
+}
+
+/// It may name a send that has since ended or been parked.
+#[derive(Serialize, Deserialize)]
+pub struct InLine {
+    pub send: SendId,
+    pub to: Entity,
+}
+
 /// Why a send has given up its place to later ones.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Parked {

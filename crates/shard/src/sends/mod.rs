@@ -12,6 +12,7 @@ mod firing_order;
 mod inbox;
 mod intake;
 mod interventions;
+mod order;
 mod outbox;
 mod progress;
 mod queue;

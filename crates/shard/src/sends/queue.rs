@@ -3,6 +3,8 @@
 //! Most end in the entry that takes them. So they are read where they lie in that entry, and only
 //! those that are left at its end become rows.
 
+use std::collections::BTreeMap;
+
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 use twinrun_proto::Timestamp;
@@ -10,20 +12,27 @@ use twinrun_proto::disk::Damaged;
 use twinrun_proto::proof::End;
 use twinrun_proto::stream::{SendId, StreamId};
 
+use super::order::has_order;
 use crate::context::Context;
 use crate::in_place::{QueuedRef, SendRef, malformed, put_queued};
-use crate::rows::{Parked, QueuedKey};
+use crate::rows::{InLineKey, Parked, QueuedKey};
 use crate::tables::Slot;
 
 pub struct Queue<'e> {
     /// Taken by this entry: by stream, and then in order.
     fresh: ArenaVec<'e, (StreamId, ArenaVec<'e, Fresh<'e>>)>,
+    /// The last of those that each entity has from each other.
+    last_fresh: BTreeMap<(&'e str, &'e str), SendId>,
+    /// The sends whose rows this entry has removed or parked.
+    pub(super) removed_rows: ArenaVec<'e, (SendId, InLineKey<'e>)>,
 }
 
 struct Fresh<'e> {
     position: u64,
     /// `None` once it has left.
     send: Option<&'e SendRef<'e>>,
+    /// The send between the same two entities that this entry took before it.
+    before: Option<SendId>,
 }
 
 /// A send that is in the queue.
@@ -44,6 +53,10 @@ impl Received<'_> {
         self.send.bounce.is_some() && matches!(end, End::Declined { .. } | End::Failed { .. })
     }
 
+    pub(super) fn is_row(&self) -> bool {
+        self.slot.is_some()
+    }
+
     fn row(&self) -> Option<&QueuedRef<'_>> {
         self.slot.as_ref()?.row.as_ref()
     }
@@ -51,17 +64,29 @@ impl Received<'_> {
 
 impl<'e> Queue<'e> {
     pub fn new(arena: &'e Bump) -> Self {
-        Self { fresh: ArenaVec::with_capacity_in(16, arena) }
+        Self {
+            fresh: ArenaVec::with_capacity_in(16, arena),
+            last_fresh: BTreeMap::new(),
+            removed_rows: ArenaVec::new_in(arena),
+        }
     }
 
     #[inline]
-    pub fn push(&mut self, SendId { stream, position }: SendId, send: SendRef<'e>) {
+    pub fn push(&mut self, id: SendId, send: SendRef<'e>) {
+        let SendId { stream, position } = id;
+        let before = has_order(id, &send)
+            .then(|| self.last_fresh.insert((send.to, send.from), id))
+            .flatten();
         let arena = self.fresh.bump();
         let at = self.fresh.iter().rposition(|(id, _)| *id == stream).unwrap_or_else(|| {
             self.fresh.push((stream, ArenaVec::with_capacity_in(4, arena)));
             self.fresh.len() - 1
         });
-        self.fresh[at].1.push(Fresh { position, send: Some(arena.alloc(send)) });
+        self.fresh[at].1.push(Fresh { position, send: Some(arena.alloc(send)), before });
+    }
+
+    pub(super) fn fresh_before(&mut self, id: SendId) -> Option<SendId> {
+        self.find_fresh(id)?.before
     }
 
     #[inline]
@@ -75,7 +100,12 @@ impl<'e> Queue<'e> {
     #[inline]
     pub fn remove(&mut self, cx: &mut Context, received: &Received) {
         match &received.slot {
-            Some(slot) => cx.tables.delete(slot),
+            Some(slot) => {
+                cx.tables.delete(slot);
+                let (arena, Received { id, send, .. }) = (self.fresh.bump(), received);
+                let (to, from) = (arena.alloc_str(send.to), arena.alloc_str(send.from));
+                self.removed_rows.push((*id, InLineKey::Last { to, from }));
+            }
             None => _ = self.find_fresh(received.id).map(|fresh| fresh.send = None),
         }
     }
@@ -90,11 +120,14 @@ impl<'e> Queue<'e> {
     }
 
     pub fn finish_entry(&mut self, cx: &mut Context) {
-        for (stream, sends) in &self.fresh {
-            for Fresh { position, send } in sends {
-                send.inspect(|send| insert(cx, stream.at(*position), send, cx.entry.at, None));
-            }
-        }
+        self.still_fresh().for_each(|(id, send)| insert(cx, id, send, cx.entry.at, None));
+    }
+
+    /// The sends that this entry has taken, and has neither ended nor parked.
+    pub(super) fn still_fresh(&self) -> impl Iterator<Item = (SendId, &'e SendRef<'e>)> {
+        self.fresh.iter().flat_map(|(stream, sends)| {
+            sends.iter().filter_map(|fresh| Some((stream.at(fresh.position), fresh.send?)))
+        })
     }
 
     #[inline]

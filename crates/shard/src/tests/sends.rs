@@ -1,6 +1,5 @@
 //! A send from one entity to another of the same shard, which plays both sides.
 
-use twinrun_proto::NodeId;
 use twinrun_proto::client::Sends;
 use twinrun_proto::commits::Cause;
 use twinrun_proto::fault::Faults;
@@ -9,10 +8,11 @@ use twinrun_proto::proof::{Place, Proof, Proven, Statement};
 use twinrun_proto::request::Subject;
 use twinrun_proto::stream::{Batch, Content, Epoch, Predecessor, StreamId};
 use twinrun_proto::version::Version;
+use twinrun_proto::{NodeId, Seal};
 
 use crate::entry::Item;
-use crate::rig::{Rig, SHAPE, SHARD, account, request};
-use crate::rows::{BatchKey, LossesKey, OutstandingKey, Side};
+use crate::rig::{Rig, SHAPE, SHARD, account, commit, request, turn, witnesses};
+use crate::rows::{BatchKey, InLineKey, LossesKey, OutstandingKey, Side};
 use crate::sends::{Receiving, Sending};
 use crate::{Answer, AnyStatement, ShardState};
 
@@ -70,14 +70,50 @@ fn batches_are_taken_in_order_and_each_send_runs_once() {
     assert_eq!(rig.record(&account("bob")).unwrap().version, 1);
 }
 
-/// A known issue: the README lists it.
 #[test]
-#[should_panic(expected = "the later send committed first")]
 fn replicas_void_a_send_that_passes_an_earlier_one_between_the_same_entities() {
-    let mut rig = Rig::new();
-    let [(first, _), (second, later)] = ["one", "two"].map(|key| pay(&mut rig, key));
-    let items = vec![accept(prove(first)), accept(prove(second)), credit(&mut rig, &later)];
-    assert_eq!(rig.apply(items).voided, 1, "the later send committed first");
+    // A letter takes a send, its capital runs it, `p` parks the first, and `|` ends an entry.
+    for (script, voided) in [
+        ("abB", 1),
+        ("a|bB", 1),
+        ("ab|B", 1),
+        ("a|b|c|AC", 1),
+        ("a|bc|A|C", 1),
+        ("abcABC", 0),
+        ("a|b|A|cBC", 0),
+        ("ab|A|B|c|C", 0),
+        ("abpBA", 0),
+        ("ab|p|B|A", 0),
+        ("ab|p|AB", 0),
+    ] {
+        let mut rig = Rig::new();
+        rig.version = Version::THIRD;
+        rig.apply(vec![Item::Sending(Sending::Epoch(Epoch(1)))]);
+        let paid = ["a", "b", "c"].map(|key| pay(&mut rig, key));
+        let of = |step: char| &paid[step.to_ascii_lowercase() as usize - 'a' as usize];
+        let (mut version, mut input, mut found) = (0, Seal::default(), 0);
+        for entry in script.split('|') {
+            let items = entry.chars().map(|step| match step {
+                'p' => {
+                    let (send, reason) = (of('a').1.send_id().unwrap(), String::new());
+                    Item::Receiving(Receiving::Park { send, reason })
+                }
+                'a'..='c' => accept(prove(of(step).0.clone())),
+                _ => {
+                    version += 1;
+                    let commit = commit(&account("bob"), version, rig.now);
+                    let input = std::mem::replace(&mut input, commit.record.seal);
+                    let turns = vec![turn(&of(step).1, input, Ending::Commit(commit))];
+                    Item::Turns { witnesses: witnesses(), turns }
+                }
+            });
+            let items = items.collect();
+            found += rig.apply(items).voided;
+        }
+        assert_eq!(found, voided, "{script}");
+        let links = rig.state.tables.all::<InLineKey>().unwrap().count();
+        assert_eq!(links > 0, voided > 0, "{script}: a line ends with its last send");
+    }
 }
 
 #[test]
