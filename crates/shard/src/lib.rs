@@ -28,6 +28,7 @@ pub mod sends;
 pub mod split;
 mod sum;
 mod tables;
+mod tally;
 #[cfg(test)]
 mod tests;
 mod turns;
@@ -47,6 +48,7 @@ use output::Output;
 pub use output::{Answer, AnyStatement, AttemptResult, Note};
 pub use sum::Sum;
 pub use tables::{Portion, Tables, WARM_KEYS, decode_state};
+pub use tally::Tally;
 use twinrun_proto::disk::{Damaged, LogId, Store};
 use twinrun_proto::effect::Salt;
 use twinrun_proto::fault::Faults;
@@ -69,6 +71,7 @@ pub struct Applied {
     pub notes: Vec<Note>,
     /// How many items failed their checks. No healthy leader logs one that does.
     pub voided: u64,
+    tally: Tally,
 }
 
 impl Applied {
@@ -86,6 +89,8 @@ pub struct ShardState {
     /// The entries after the head, in order.
     pub pending: VecDeque<Applied>,
     cached: Cached,
+    /// The last term in which this replica has led, and what has been stored of it and not yet taken.
+    led: Option<(u64, Tally)>,
 }
 
 impl ShardState {
@@ -99,7 +104,7 @@ impl ShardState {
         let tables =
             Tables::new(store, head.sum, split::Layout::unsplit(shard, shape.shards), faults);
         let (salt, pending, cached) = Default::default();
-        Self { shard, shape, salt, tables, head, pending, cached }
+        Self { shard, shape, salt, tables, head, pending, cached, led: None }
     }
 
     /// For a cluster whose effect keys have a salt.
@@ -149,6 +154,16 @@ impl ShardState {
         }
     }
 
+    /// Has the endings in this term's entries counted once they are stored, even if that is under a later
+    /// leader. A term has one leader, so no ending is counted on two keepers.
+    pub fn note_leading(&mut self, term: u64) {
+        self.led.get_or_insert_default().0 = term;
+    }
+
+    pub fn take_tally(&mut self) -> Tally {
+        self.led.as_mut().map(|(_, tally)| std::mem::take(tally)).unwrap_or_default()
+    }
+
     /// Undoes the entries after `index`, but none that is agreed.
     pub fn roll_back(&mut self, index: u64) {
         if index < self.applied() {
@@ -178,9 +193,21 @@ impl ShardState {
         let mut cx = Context::new(entry, &mut self.tables, output)?;
         let voided = apply::apply(&mut cx, &mut self.cached, arena, items)?;
 
+        let tally = cx.output.tally;
         let (sum, (seals, statements, notes)) = (cx.tables.sum, cx.output.into_parts());
         let (chain, is_released) = (before.then(seal).then(Seal::of(&(&seals, voided))), false);
-        Ok(Applied { index, term, chain, sum, is_released, seals, statements, notes, voided })
+        Ok(Applied {
+            index,
+            term,
+            chain,
+            sum,
+            is_released,
+            seals,
+            statements,
+            notes,
+            voided,
+            tally,
+        })
     }
 
     /// Applies an entry of release 0.1. Nobody acts on what it gives rise to: its term is over.
@@ -199,8 +226,19 @@ impl ShardState {
         let founding = (self.shape.copies, self.shape.shards);
         let results = released::replay((self.shard, index), founding, entry, &mut self.tables)?;
         let (chain, sum) = (self.digest().then(seal).then(results), self.tables.sum);
-        let (is_released, (seals, statements, notes, voided)) = (true, Default::default());
-        Ok(Applied { index, term, chain, sum, is_released, seals, statements, notes, voided })
+        let (is_released, (seals, statements, notes, voided, tally)) = (true, Default::default());
+        Ok(Applied {
+            index,
+            term,
+            chain,
+            sum,
+            is_released,
+            seals,
+            statements,
+            notes,
+            voided,
+            tally,
+        })
     }
 
     fn store_through(
@@ -222,6 +260,12 @@ impl ShardState {
         // The head's basis tells the format of the rows, so the two must match.
         if ours.is_released != matches!(basis, Basis::Released(_)) {
             return Ok(None);
+        }
+        if let Some((term, tally)) = &mut self.led {
+            self.pending
+                .range(..count)
+                .filter(|it| it.term == *term)
+                .for_each(|it| *tally += it.tally);
         }
         let agreed = self.pending.drain(..count).next_back().expect("at least one is pending");
         self.tables.store_through(index, agreed.sum);

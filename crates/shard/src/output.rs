@@ -11,6 +11,7 @@ use twinrun_proto::stream::{Batch, Receipt, Report, SendId};
 use twinrun_proto::view::View;
 use twinrun_proto::{Entity, InvocationId, Name, NodeId, Seal, ShardId, Timestamp};
 
+use crate::Tally;
 use crate::rows::OutstandingKey;
 
 /// Gathers what one entry gives rise to. A follower keeps only the seals.
@@ -19,6 +20,7 @@ pub(crate) struct Output {
     seals: Vec<Seal>,
     statements: Vec<AnyStatement>,
     notes: Vec<Note>,
+    pub tally: Tally,
 }
 
 impl Output {
@@ -26,7 +28,13 @@ impl Output {
     pub fn new(is_leader: bool, expected: usize) -> Self {
         let kept = if is_leader { expected } else { 0 };
         let (statements, notes) = (Vec::with_capacity(kept), Vec::with_capacity(kept));
-        Self { is_leader, seals: Vec::with_capacity(expected), statements, notes }
+        Self {
+            is_leader,
+            seals: Vec::with_capacity(expected),
+            statements,
+            notes,
+            tally: Tally::default(),
+        }
     }
 
     pub fn declare(&mut self, statement: AnyStatement) {

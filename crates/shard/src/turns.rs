@@ -92,6 +92,7 @@ impl<'e> Turns<'_, 'e> {
 
     /// Ends an invocation that wrote nothing.
     pub fn reject(&mut self, admitted: &Admitted, end: End) -> Result<(), Damaged> {
+        self.cx.output.tally.count(&end);
         let orphans = self.effects().orphan_inline_effects(admitted)?;
         if let (Some(Purpose::Repair(key)), End::Declined { .. }) =
             (admitted.subject.purpose(), &end)
@@ -126,6 +127,7 @@ impl<'e> Turns<'_, 'e> {
 
         let sends = &self.post_sends(&mut logs.timers, admitted, cause, commit)?;
         self.effects().committed(admitted, commit.effects_and_findings.take())?;
+        self.cx.output.tally.committed += 1;
         // A send that commits leaves no conclusion.
         if admitted.send.is_some() {
             return Ok(self.end_send(admitted)?);

@@ -273,6 +273,11 @@ impl Cluster {
         self.lane_statuses().iter().map(|status| status.counters.executions).sum()
     }
 
+    /// As the keepers' metrics have it.
+    pub fn counted_commits(&mut self) -> u64 {
+        self.lane_statuses().iter().map(|status| status.counters.committed).sum()
+    }
+
     /// What `twinrun status` is told by the keepers that answer.
     pub(crate) fn lane_statuses(&mut self) -> Vec<LaneStatus> {
         let links = self.keepers.iter().map(|keeper| self.world.process(keeper.host).id);

@@ -384,10 +384,16 @@ impl Replica {
                         out,
                     )?;
                     self.leader = Some(Box::new(leader));
+                    self.state.note_leading(proof.place.term);
                 }
                 None => {}
             }
         }
+        let (tally, counters) = (self.state.take_tally(), &mut out.counters);
+        counters.committed += tally.committed;
+        counters.declined += tally.declined;
+        counters.failed += tally.failed;
+        counters.rejected += tally.rejected;
         Ok(())
     }
 

@@ -2,6 +2,7 @@
 
 mod cancels;
 mod clocks;
+mod counters;
 mod effects;
 mod elections;
 mod failed_syncs;

@@ -230,10 +230,8 @@ impl<G: Guessed> Endings<'_, G> {
         self.scheduler.note_agreed(&invocation.request);
         let mut suspended = None;
         match agreed.uncommitted.as_deref() {
-            None => self.out.counters.committed += 1,
-            Some(Ending::Decline { .. }) => self.out.counters.declined += 1,
+            None | Some(Ending::Decline { .. }) => {}
             Some(Ending::Fail { message }) => {
-                self.out.counters.failed += 1;
                 self.out.meter.record_error(self.env.now.wall, &invocation.request, message);
             }
             Some(Ending::Rule(_)) => {}
@@ -278,7 +276,6 @@ impl<G: Guessed> Endings<'_, G> {
     }
 
     fn expire(&mut self, slot: Slot, by: &Witnesses, agreed: &Agreed, time: WitnessedTime) {
-        self.out.counters.failed += 1;
         let turn = Box::new(Turn {
             candidate: self.queues.open[slot].candidate(),
             outcome: agreed.outcome.clone(),
@@ -336,7 +333,6 @@ impl<G: Guessed> Endings<'_, G> {
         let has_retry = invocation.past().diverged.len() <= limits::RETRIES;
         self.out.counters.divergences += 1;
         self.out.counters.retries += u64::from(has_retry);
-        self.out.counters.rejected += u64::from(!has_retry);
         self.proposal.push(Item::Diverged { candidate, crew, evidence });
         has_retry
     }
@@ -364,7 +360,6 @@ impl<G: Guessed> Endings<'_, G> {
     }
 
     fn fail(&mut self, slot: Slot, incidents: Vec<Incident>) {
-        self.out.counters.failed += 1;
         let candidate = self.queues.open[slot].candidate();
         self.proposal.push(Item::Fatal { candidate, incidents });
     }
