@@ -186,3 +186,28 @@ fn every_shape_of_serde_is_written_as_serde_json_writes_it() {
     check([serde_json::value::RawValue::from_string(r#"{"b": 1.50, "a": []}"#.into()).unwrap()]);
     assert!(encode(&HashMap::from([((1, 2), 3)])).is_err());
 }
+
+#[test]
+fn columns_that_are_made_from_one_hash_map_or_set_stay_side_by_side() {
+    type Fixed = std::hash::BuildHasherDefault<std::hash::DefaultHasher>;
+    struct Column<F>(F);
+    impl<F: Fn() -> I, I: IntoIterator<Item: Serialize>> Serialize for Column<F> {
+        fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+            to.collect_seq(self.0())
+        }
+    }
+    let owed: HashMap<u32, u32, Fixed> = (0..20).map(|payee| (payee, 100 - payee)).collect();
+    let payees: std::collections::HashSet<u32, Fixed> = (0..20).collect();
+    for text in [
+        encode(&(Column(|| owed.keys()), Column(|| owed.values()))),
+        encode(&(
+            Column(|| owed.iter().map(|it| *it.0 % 20)),
+            Column(|| owed.iter().map(|it| *it.1 % 200)),
+        )),
+        encode(&(&payees, Column(|| payees.iter().map(|payee| owed[payee])))),
+    ] {
+        let (payees, amounts): (Vec<u32>, Vec<u32>) =
+            serde_json::from_slice(&text.unwrap()).unwrap();
+        assert!(payees.iter().zip(&amounts).all(|(payee, amount)| owed[payee] == *amount));
+    }
+}

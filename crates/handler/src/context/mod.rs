@@ -116,7 +116,12 @@ impl<S: State> Context<S> {
     }
 
     fn encode_state<'a>(&self, state: &S, out: &'a mut Vec<u8>) -> &'a [u8] {
-        let encoded = self.invocation.encode("the state", state, STATE_BYTES, out);
+        let encoded = self.invocation.encode(
+            "the state",
+            &twinrun_proto::json::ReadBack(state),
+            STATE_BYTES,
+            out,
+        );
         self.invocation.require_lossless("the state", lossless::check_stored(state, encoded));
         encoded
     }

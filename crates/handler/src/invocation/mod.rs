@@ -239,7 +239,7 @@ impl Invocation {
         value: &T,
     ) -> Bytes {
         self.with_scratch(|scratch| {
-            let encoded = self.encode(what, value, BODY_BYTES, scratch);
+            let encoded = self.encode(what, &json::ReadBack(value), BODY_BYTES, scratch);
             self.require_lossless(what, lossless::check_stored(value, encoded));
             Bytes::copy_from_slice(encoded)
         })

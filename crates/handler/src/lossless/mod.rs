@@ -23,7 +23,7 @@ mod watch;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use twinrun_proto::json;
+use twinrun_proto::json::{self, ReadBack};
 
 use self::fingerprint::Fingerprint;
 use self::model::summarize;
@@ -130,7 +130,7 @@ fn rewrite_checking<T: Serialize + DeserializeOwned>(
     value: &T,
     stored: &[u8],
 ) -> Result<Option<Vec<u8>>, Loss> {
-    let encoded = json::with_encoded_noting_buffers(value, |text, has_buffered_list| {
+    let encoded = json::with_encoded_noting_buffers(&ReadBack(value), |text, has_buffered_list| {
         ((text != stored).then(|| text.to_vec()), has_buffered_list)
     });
     let (rewritten, has_buffered_list) = encoded.map_err(|why| Loss(why.to_string()))?;
@@ -140,7 +140,7 @@ fn rewrite_checking<T: Serialize + DeserializeOwned>(
     let Some(rewritten) = rewritten else { return Ok(None) };
     dropped::check(stored, &rewritten, &|altered| {
         let value = numbered::decode::<T>(altered).map_err(|why| why.to_string())?;
-        json::with_encoded(&value, |text| String::from_utf8_lossy(text).into())
+        json::with_encoded(&ReadBack(&value), |text| String::from_utf8_lossy(text).into())
             .map_err(|why| why.to_string())
     })?;
     Ok(Some(rewritten))

@@ -5,7 +5,7 @@
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use twinrun_proto::json;
+use twinrun_proto::json::{self, ReadBack};
 
 use super::Loss;
 
@@ -15,8 +15,8 @@ const DECODINGS: usize = 48;
 /// `value` was decoded from `text`, and has a list that came out of a buffer.
 #[cold]
 pub(super) fn check<T: Serialize + DeserializeOwned>(value: &T, text: &[u8]) -> Result<(), Loss> {
-    let rewrite = |text: &[u8]| json::encode(&json::decode::<T>(text).ok()?).ok();
-    let has_no_set = json::encode_with_buffered_repeats(value)
+    let rewrite = |text: &[u8]| json::encode(&ReadBack(&json::decode::<T>(text).ok()?)).ok();
+    let has_no_set = json::encode_with_buffered_repeats(&ReadBack(value))
         .is_ok_and(|repeats| rewrite(&repeats).is_some_and(|it| it == repeats));
     if has_no_set {
         return Ok(());

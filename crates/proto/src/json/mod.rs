@@ -15,7 +15,7 @@ use serde::de::IgnoredAny;
 
 pub use self::decode::{decode, decode_with};
 use self::rewrite::Order;
-use self::write::{BufferedLists, Writer};
+use self::write::{Lists, READ_BACK, Sorting, Writer};
 use crate::limits::{NESTING, STATE_BYTES};
 
 #[derive(Debug, thiserror::Error)]
@@ -29,6 +29,17 @@ impl BadJson {
 
     fn too_deep() -> Self {
         Self(format!("arrays and objects nest deeper than the limit of {NESTING}"))
+    }
+}
+
+/// Marks a whole value whose text will be decoded again, and compared with it. The lists that it makes
+/// from the iterators of hash sets and hash maps are then sorted too.
+pub struct ReadBack<'a, T>(pub &'a T);
+
+impl<T: Serialize> Serialize for ReadBack<'_, T> {
+    #[inline]
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_newtype_struct(READ_BACK, self.0)
     }
 }
 
@@ -55,8 +66,8 @@ pub fn with_encoded_noting_buffers<T: Serialize + ?Sized, R>(
 ) -> Result<R, BadJson> {
     thread_local!(static SCRATCH: Cell<Vec<u8>> = const { Cell::new(Vec::new()) });
     let mut text = SCRATCH.take();
-    let mut buffered = BufferedLists::default();
-    let lent = write(value, &mut text, 0, &mut buffered).map(|()| read(&text, buffered.has_order));
+    let mut lists = Lists::default();
+    let lent = write(value, &mut text, 0, &mut lists).map(|()| read(&text, lists.has_buffered));
     if text.capacity() <= 2 * STATE_BYTES {
         text.clear();
         SCRATCH.set(text);
@@ -67,14 +78,13 @@ pub fn with_encoded_noting_buffers<T: Serialize + ?Sized, R>(
 /// Like [`encode`], but appends the text to `out`. After an error, `out` may hold a part of it.
 #[inline]
 pub fn encode_into<T: Serialize + ?Sized>(value: &T, out: &mut Vec<u8>) -> Result<(), BadJson> {
-    write(value, out, 0, &mut BufferedLists::default())
+    write(value, out, 0, &mut Lists::default())
 }
 
 /// Repeats an element in each list that came out of serde's buffer. No set reads that back whole.
 pub fn encode_with_buffered_repeats<T: Serialize + ?Sized>(value: &T) -> Result<Vec<u8>, BadJson> {
-    let (mut text, mut buffered) =
-        (Vec::new(), BufferedLists { has_order: false, is_repeating: true });
-    write(value, &mut text, 0, &mut buffered).map(|()| text)
+    let (mut text, mut lists) = (Vec::new(), Lists { repeats_buffered: true, ..Lists::default() });
+    write(value, &mut text, 0, &mut lists).map(|()| text)
 }
 
 /// `depth` arrays and objects lie round the value.
@@ -83,12 +93,18 @@ fn write<T: Serialize + ?Sized>(
     value: &T,
     out: &mut Vec<u8>,
     depth: usize,
-    buffered: &mut BufferedLists,
+    lists: &mut Lists,
 ) -> Result<(), BadJson> {
     let start = out.len();
-    let mut writer = Writer::new(out, depth, *buffered);
+    let mut writer = Writer::new(out, depth, *lists);
     value.serialize(&mut writer).map_err(BadJson::new)?;
-    *buffered = writer.buffered;
+    *lists = writer.lists;
+    // A list in the order of its hashes may belong with the set that it was made from.
+    if lists.has_sorted && lists.has_unsorted {
+        (lists.sorting, lists.has_sorted) = (Sorting::Nothing, false);
+        out.truncate(start);
+        return write(value, out, depth, lists);
+    }
     if writer.needs_rewrite {
         let sorted = rewrite::rewrite(&out[start..], Order::Sorted)?;
         out.truncate(start);

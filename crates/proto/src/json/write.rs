@@ -16,16 +16,35 @@ use crate::limits::NESTING;
 /// Starts the names of the structs that stand for raw text, such as a `RawValue`.
 const RAW: &str = "$serde_json::private::";
 
+/// The name under which a [`ReadBack`](super::ReadBack) passes its value.
+pub(super) const READ_BACK: &str = "$twinrun::ReadBack";
+
 type Name = &'static str;
 
-/// Lists that serde has copied into a buffer, as it does in a variant of a flattened enum. A hash set
-/// arrives as one of these, and so cannot be sorted.
+/// How the lists of one value are written, and which kinds it has had.
 #[derive(Clone, Copy, Default)]
-pub(super) struct BufferedLists {
-    /// Whether one has had two elements or more.
-    pub has_order: bool,
-    /// Whether to write the first element of each twice.
-    pub is_repeating: bool,
+pub(super) struct Lists {
+    pub sorting: Sorting,
+    pub has_sorted: bool,
+    /// Whether one was left in the order of a hash set or a hash map.
+    pub has_unsorted: bool,
+    /// Whether one of two elements or more came out of serde's buffer, as in a variant of a flattened
+    /// enum. A hash set arrives as such a list, and so cannot be sorted.
+    pub has_buffered: bool,
+    /// Whether to write the first element of each buffered list twice.
+    pub repeats_buffered: bool,
+}
+
+/// Which lists are sorted, of those that have the order of their hashes.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Sorting {
+    Nothing,
+    /// Whole sets and maps, whose order means nothing.
+    #[default]
+    Collections,
+    /// Their iterators too. Two of those may be columns that belong together, such as a map's keys
+    /// and its values, so this is safe only for a value that is read back and compared.
+    Iterators,
 }
 
 pub(super) struct Writer<'a> {
@@ -33,13 +52,13 @@ pub(super) struct Writer<'a> {
     depth: usize,
     /// A key was not above the one before it, or the value brought text of its own.
     pub needs_rewrite: bool,
-    pub buffered: BufferedLists,
+    pub lists: Lists,
 }
 
 impl<'a> Writer<'a> {
     #[inline]
-    pub fn new(out: &'a mut Vec<u8>, depth: usize, buffered: BufferedLists) -> Self {
-        Self { out, depth, needs_rewrite: false, buffered }
+    pub fn new(out: &'a mut Vec<u8>, depth: usize, lists: Lists) -> Self {
+        Self { out, depth, needs_rewrite: false, lists }
     }
 
     /// A hash set's own order differs between processes, and may change each time it is read.
@@ -48,8 +67,7 @@ impl<'a> Writer<'a> {
         let mut elements = Vec::new();
         for item in items {
             let mut text = Vec::new();
-            super::write(&item, &mut text, self.depth, &mut self.buffered)
-                .map_err(Error::custom)?;
+            super::write(&item, &mut text, self.depth, &mut self.lists).map_err(Error::custom)?;
             elements.push(text);
         }
         elements.sort_by(|a, b| a.iter().map(rank).cmp(b.iter().map(rank)));
@@ -61,8 +79,8 @@ impl<'a> Writer<'a> {
     fn buffered_list(&mut self, items: impl IntoIterator<Item: Serialize>) -> Result<()> {
         let mut array = self.serialize_seq(None)?;
         for (nth, item) in items.into_iter().enumerate() {
-            array.writer.buffered.has_order |= nth > 0;
-            if nth == 0 && array.writer.buffered.is_repeating {
+            array.writer.lists.has_buffered |= nth > 0;
+            if nth == 0 && array.writer.lists.repeats_buffered {
                 ser::SerializeSeq::serialize_element(&mut array, &item)?;
             }
             ser::SerializeSeq::serialize_element(&mut array, &item)?;
@@ -125,9 +143,10 @@ fn rank(byte: &u8) -> (u8, bool) {
     if *byte == b'}' { (b',', true) } else { (*byte, false) }
 }
 
-/// Whether this type is a hash set or a hash map, or yields one item for each of theirs.
+/// The least sorting that covers this type, if it is a hash set or a hash map, or yields one item for
+/// each of theirs.
 #[inline]
-fn has_hash_order(type_name: &str) -> bool {
+fn sorting_for(type_name: &str) -> Option<Sorting> {
     const ONE_FOR_ONE: [&str; 3] = ["::Map", "::Copied", "::Cloned"];
     const HASHED: [&str; 4] =
         ["std::collections::hash::", "hashbrown::set::", "hashbrown::map::", "ahash::hash_"];
@@ -136,7 +155,10 @@ fn has_hash_order(type_name: &str) -> bool {
     };
     let mut outermost_first = type_name.split('<').map(|it| it.trim_start_matches('&'));
     let source = outermost_first.find(|it| !is_adapter(it)).unwrap_or_default();
-    HASHED.iter().any(|module| source.starts_with(module))
+    let outermost = type_name.split('<').next().unwrap_or_default();
+    let is_whole = outermost.ends_with("HashSet") || outermost.ends_with("HashMap");
+    let sorting = if is_whole { Sorting::Collections } else { Sorting::Iterators };
+    HASHED.iter().any(|module| source.starts_with(module)).then_some(sorting)
 }
 
 /// Whether it needs no escape. With no early exit, many bytes are checked at a time.
@@ -221,7 +243,10 @@ impl<'w, 'a> Serializer for &'w mut Writer<'a> {
     }
 
     #[inline]
-    fn serialize_newtype_struct<T: Serialize + ?Sized>(self, _: Name, value: &T) -> Result<()> {
+    fn serialize_newtype_struct<T: Serialize + ?Sized>(self, name: Name, value: &T) -> Result<()> {
+        if name == READ_BACK {
+            self.lists.sorting = Sorting::Iterators;
+        }
         value.serialize(self)
     }
 
@@ -241,8 +266,12 @@ impl<'w, 'a> Serializer for &'w mut Writer<'a> {
     /// Serde has no type for sets. It passes the whole collection here, so its name tells.
     #[inline]
     fn collect_seq<I: IntoIterator<Item: Serialize>>(self, items: I) -> Result<()> {
-        if has_hash_order(type_name::<I>()) {
-            return self.hash_set(items);
+        if let Some(needed) = sorting_for(type_name::<I>()) {
+            if needed <= self.lists.sorting {
+                self.lists.has_sorted = true;
+                return self.hash_set(items);
+            }
+            self.lists.has_unsorted = true;
         } else if type_name::<I::Item>().starts_with("&serde::") {
             return self.buffered_list(items);
         }
