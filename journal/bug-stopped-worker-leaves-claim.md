@@ -11,4 +11,5 @@ The same holds before a restart.
 
 **Cost.** Four questions to each shard at each stop or restart of a worker. While a shard is unavailable, or the worker is cut off, that takes 90 s.
 
-**Tests.** `a_stopping_worker_hands_back_a_claim_that_was_logged_and_never_reached_it` forces the case on a real worker. `workers_that_stop_while_shards_stall_leave_no_payout_in_doubt` pauses two keepers under load.
+**Tests.** `a_stopping_worker_hands_back_a_claim_that_was_logged_and_never_reached_it` forces the case on a real worker. `a_worker_that_stops_before_its_claim_is_proven_leaves_no_payout_in_doubt` forces it on a whole cluster.
+Pausing two keepers under load did not show the bug in three runs, probably as a worker with a report to pass on stays anyway.

@@ -200,7 +200,8 @@ fn a_lookup_that_failed_before_another_legs_inline_effect_is_asked_again() {
         failures.extend(fails_with_a_fallback.then_some(100));
         kit.service("echo", move |Json(n): Json<u64>| {
             let failure = failures.iter().position(|it| *it == n).map(|at| failures.remove(at));
-            failure.map_or(Reply::Now(Json(n)), |_| Reply::Never)
+            // A failure comes first, and so is on the tape before any effect.
+            failure.map_or(Reply::After(SECOND, Json(json!(n))), |_| Reply::Now(Json(json!("no"))))
         });
         assert_eq!(go(&mut kit), Ok(json!(6)));
         assert_eq!((kit.calls_to("bell"), counted(&kit, "repaired")), (3, 0));

@@ -81,27 +81,42 @@ async fn stopping_workers_leaves_no_payout_in_doubt() {
     .await;
 }
 
-/// The claims that the third keeper has proposed commit only when the others go on.
+/// Slow disks keep the claim in the log for long enough to pause the keepers before it is proven.
 #[tokio::test]
-async fn workers_that_stop_while_shards_stall_leave_no_payout_in_doubt() {
-    let lab = Lab::start(9, &[]).await;
-    let signal_keepers =
-        |signal| ["keeper-0", "keeper-1"].map(|it| lab.cluster.signal(it, signal).unwrap());
-    pay_through(&lab, async {
-        for workers in [0..2, 2..4, 4..6] {
-            signal_keepers(Signal::STOP);
-            for worker in workers {
-                lab.cluster.signal(&format!("worker-{worker}"), Signal::TERM).unwrap();
-            }
-            tokio::time::sleep(Duration::from_millis(1500)).await;
-            signal_keepers(Signal::CONT);
-            let paid = paid_by_the_bank(&lab).len();
-            while paid_by_the_bank(&lab).len() < paid + 4 * PAYERS {
-                tokio::time::sleep(Duration::from_millis(20)).await;
+async fn a_worker_that_stops_before_its_claim_is_proven_leaves_no_payout_in_doubt() {
+    let mut lab = Lab::start(6, &[]).await;
+    let (client, admin) = (lab.client.clone(), lab.client.admin());
+    let invoke = async |handler, body: Value| {
+        let invocation = Invocation::new("account/a".parse().unwrap(), handler, handler, &body);
+        committed::<Value>(client.invoke(invocation.unwrap()).await.unwrap()).result
+    };
+    invoke("deposit", json!({"amount": 1})).await;
+    let slow = json!({"node": "keepers", "kind": "slow_disk", "ms": 300});
+    admin.inject(&serde_json::from_value(slow).unwrap()).await.unwrap();
+
+    let paying = invoke("payout_now", json!({"amount": 1, "destination": "x"}));
+    let (payout, ()) = tokio::join!(paying, async {
+        let is_claimed =
+            async || admin.cluster().await.unwrap().effects.values().any(|it| it.in_flight > 0);
+        while !is_claimed().await && paid_by_the_bank(&lab).is_empty() {}
+        let signal = |role: &str, count, signal| {
+            (0..count).for_each(|nth| lab.cluster.signal(&format!("{role}-{nth}"), signal).unwrap())
+        };
+        signal("keeper", 3, Signal::STOP);
+        signal("worker", 6, Signal::TERM);
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        signal("keeper", 3, Signal::CONT);
+        drop(admin.clear_faults().await);
+        let mut running = 6;
+        while running > 0 {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+            for (worker, _) in lab.cluster.reap() {
+                lab.cluster.restart(&worker).unwrap();
+                running -= 1;
             }
         }
-    })
-    .await;
+    });
+    assert_eq!((&payout["outcome"], paid_by_the_bank(&lab).len()), (&json!("paid"), 1));
 }
 
 #[tokio::test]

@@ -32,6 +32,10 @@ pub(super) fn register(app: App) -> App {
         .public("rearm", rearm)
         .public("swell", swell)
         .public("echo", echo)
+        .public("bill_all", bill_all)
+        .internal("bill", bill)
+        .public("fill_soon", fill_soon)
+        .public("require_sand", require_sand)
         .public("doze", doze)
         .public("scatter", scatter)
         .internal("ponder", ponder)
@@ -72,6 +76,32 @@ async fn echo(cx: Context<Sack>, number: u32) -> Result<()> {
     cx.send(&now.to_string(), echo, now);
     cx.send(&later.to_string(), echo, later).after(Duration::from_secs(1));
     Ok(())
+}
+
+async fn bill_all(cx: Context<Sack>, sacks: usize) -> Result<()> {
+    for sack in 0..sacks {
+        cx.send(&sack.to_string(), bill, ()).after(Duration::from_millis(1));
+    }
+    Ok(())
+}
+
+/// Its two sends make no more.
+async fn bill(cx: Context<Sack>, (): ()) -> Result<()> {
+    let _turn = cx.state().await;
+    cx.sleep(Duration::from_millis(20)).await;
+    cx.send("merchant", pour, String::new());
+    cx.send("fee", pour, String::new());
+    Ok(())
+}
+
+async fn fill_soon(cx: Context<Sack>, sack: usize) -> Result<()> {
+    cx.send(&format!("s{sack}"), fill, 1).after(Duration::from_millis(100));
+    Ok(())
+}
+
+async fn require_sand(cx: Context<Sack>, (): ()) -> Result<()> {
+    let is_empty = cx.state().await.sand.is_empty();
+    if is_empty { Err(twinrun_handler::Error::retry("it is empty")) } else { Ok(()) }
 }
 
 async fn doze(cx: Context<Sack>, seconds: u64) -> Result<()> {
