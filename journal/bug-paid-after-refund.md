@@ -33,7 +33,8 @@ again every unheard effect that had been closed. A restore now lists only those 
 
 Take two runs in which the request's connection has ended and the operator has closed the effect. In one the bank drops the request, and in the other it pays a day later. The cluster gets the same
 inputs in both, so it lists the effect in both or in neither. Listing it in both means that no refund can ever be closed. Only the service can tell them apart, and a webhook that calls `cx.settle`
-does list the conflict, since a settled row is kept.
+does list the conflict, since a settled row is kept. Asking the service again would not help: it says "not paid" in both runs until it pays, and no time is known after which it will not.
+Test, expected to fail: `a_payment_that_comes_after_its_refund_was_closed_is_listed`.
 
 ## Cost
 

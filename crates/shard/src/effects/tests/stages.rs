@@ -273,6 +273,16 @@ fn a_settlement_cannot_be_reversed_while_its_outcome_handler_has_yet_to_run() {
     assert_eq!(case.cell(&[Closed(true)]), "y");
 }
 
+/// A known issue: the README lists it. Nobody listens any more, so the payment is no event here.
+#[test]
+#[should_panic(expected = "paid and refunded")]
+fn a_payment_that_comes_after_its_refund_was_closed_is_listed() {
+    let closed = [Claimed(0), broke(0), GaveUp, Operator(false), Heard(Some(false)), Closed(false)];
+    let mut case = Case::play(false, &closed);
+    // The service still holds the request, and performs it during this day.
+    assert_eq!(case.cell(&[Waited(86_400), TimedOut]), "c", "it is paid and refunded");
+}
+
 #[test]
 fn a_restore_does_not_list_an_effect_again_that_was_closed() {
     let closed = [Claimed(0), lost(), GaveUp, Waited(60), Operator(false), Closed(false)];
