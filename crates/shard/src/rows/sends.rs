@@ -157,7 +157,7 @@ pub struct Parked {
 pub enum Retry {
     /// After pauses that grow.
     Automatic,
-    /// It stops the workers that run it, so only an operator has it tried again.
+    /// It stops the workers that run it, or may have run already, so only an operator has it tried again.
     OnRequest,
     /// It may have had effects, which another run could repeat.
     Never,

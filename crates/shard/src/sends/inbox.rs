@@ -21,6 +21,7 @@ use crate::rows::{
     Inbound, InboundKey, Loss, Losses, LossesKey, Parked, PastStreamKey, ReleasedKey, Retry, Side,
     StrikesKey,
 };
+use crate::split;
 use crate::tables::Slot;
 
 /// How many ranges of committed positions a stream's row keeps. A sender that misses the receipts
@@ -175,10 +176,10 @@ impl<'e> Inbox<'e> {
                 // The release may have suspended it on an inline effect, and it can now resume.
                 cx.output.note(Note::Wake(Entity::decoded(send.to)));
             }
-            // Its sender has lost commits, and with them the news of a split.
+            // Its sender or this shard has lost commits, and with them a part of a split.
             let layout = cx.layout();
             if layout.owned.is_some() && !layout.owns_name(send.to) {
-                outbox.post(cx, &PendingSend { is_direct: false, ..send.to_pending() })?;
+                split::forward(cx, outbox, id, send.to_pending())?;
                 continue;
             }
             self.queue.push(id, send);

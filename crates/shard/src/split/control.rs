@@ -7,7 +7,7 @@ use twinrun_proto::slots::SlotMap;
 use twinrun_proto::{ShardId, codec};
 
 use crate::context::Context;
-use crate::rows::{Attempt, Layout};
+use crate::rows::{Attempt, Layout, Queued};
 use crate::sends::Outbox;
 
 /// What shards tell each other, in order with their sends.
@@ -27,6 +27,8 @@ pub enum Control {
     Claimed(Attempt),
     /// To the child: the split is cancelled.
     Disown,
+    /// To an entity's owner: a send that came to a shard which the entity has left.
+    Forward(Box<Queued>),
 }
 
 impl Control {

@@ -33,6 +33,7 @@
 
 mod child;
 mod control;
+mod forwarding;
 mod parent;
 #[cfg(test)]
 mod tests;
@@ -41,6 +42,7 @@ use twinrun_proto::disk::Damaged;
 use twinrun_proto::{ShardId, codec};
 
 use self::control::Control;
+pub(crate) use self::forwarding::forward;
 pub(crate) use self::parent::Parent;
 use crate::context::{Context, Halt};
 pub use crate::entry::split::{Listed, Step};
@@ -69,6 +71,7 @@ pub(crate) fn receive(
         Control::Claim(attempt) => child::note_claim(cx, from, attempt),
         Control::Claimed(attempt) => parent::note_claimed(cx, attempt),
         Control::Disown => child::note_disowned(cx, from),
+        Control::Forward(queued) => forwarding::take(cx, outbox, queued),
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use twinrun_proto::disk::{Row, Table};
+use twinrun_proto::disk::{Row, TERMS_PER_RECOVERY, Table};
 use twinrun_proto::outcome::{Ending, Outgoing};
 use twinrun_proto::proof::{Place, Proof, Proven, Statement};
 use twinrun_proto::slots::{Cancellation, SlotMap, Split};
@@ -17,7 +17,7 @@ use super::*;
 use crate::AnyStatement;
 use crate::entry::Item;
 use crate::rig::{Rig, account, request};
-use crate::rows::{QueuedKey, TimerKey};
+use crate::rows::{QueuedKey, Retry, TimerKey};
 use crate::sends::{Receiving, Sending};
 
 const SHAPE: Shape = Shape { copies: 3, shards: 2 };
@@ -308,4 +308,79 @@ fn the_answer_to_an_earlier_claim_does_not_start_the_copy() {
     assert!(!shards.list(|_| false), "the child would delete these rows");
     shards.clear_child();
     assert!(shards.list(|_| false));
+}
+
+/// The split has ended, and the other shard sends to a moved entity as if it had not heard of that.
+fn with_a_misrouted_send() -> (Shards, TrackedSend) {
+    let (mut shards, from, to) = (Shards::new(), entity_of(OTHER), entity_of(CHILD));
+    shards.rigs.iter_mut().for_each(|rig| rig.version = Version::THIRD);
+    shards.begin();
+    assert!(shards.list(|_| false));
+    shards.finish();
+    *shards.rig(OTHER) = Rig::of(OTHER, SHAPE);
+    shards.rig(OTHER).version = Version::THIRD;
+    shards.apply(OTHER, Item::Sending(Sending::Epoch(Epoch(8))));
+    assert!(shards.commit(OTHER, &from, "key", vec![send(&to, 1, None)]));
+    let id = StreamId { from: OTHER, to: PARENT, epoch: Epoch(8) }.at(0);
+    (shards, TrackedSend { id, from, to })
+}
+
+impl Shards {
+    fn reports_on(&mut self, shard: ShardId, send: TrackedSend) -> bool {
+        let applied = self.rig(shard).apply(vec![Item::Receiving(Receiving::Report(send.into()))]);
+        applied.statements.iter().any(|it| matches!(it, AnyStatement::Report(_)))
+    }
+
+    fn parked_in_child(&mut self) -> Vec<Option<Retry>> {
+        let queued = self.rig(CHILD).state.tables.all::<QueuedKey>().unwrap();
+        queued.map(|it| it.parked.map(|parked| parked.retry)).collect()
+    }
+}
+
+#[test]
+fn a_forwarded_send_is_not_reported_as_committed_while_it_waits_in_the_child() {
+    let (mut shards, send) = with_a_misrouted_send();
+    shards.deliver_but(None);
+    assert_eq!(shards.parked_in_child(), [None]);
+    assert!(!shards.reports_on(CHILD, send));
+}
+
+/// A known issue: the README lists it.
+#[test]
+#[should_panic(expected = "it has not arrived")]
+fn a_forwarded_send_is_not_reported_as_committed_while_it_is_on_its_way() {
+    let (mut shards, send) = with_a_misrouted_send();
+    shards.deliver_but(Some((PARENT, CHILD)));
+    assert!(!shards.reports_on(CHILD, send), "it has not arrived");
+}
+
+#[test]
+fn a_parent_that_lost_its_split_does_not_have_the_child_run_a_send_again() {
+    for has_run in [false, true] {
+        let (mut shards, from, to) = (Shards::new(), entity_of(OTHER), entity_of(CHILD));
+        shards.rigs.iter_mut().for_each(|rig| rig.version = Version::THIRD);
+        assert!(shards.commit(OTHER, &from, "key", vec![send(&to, 1, None)]));
+        let batch = shards.on_their_way[&(OTHER, PARENT)][0].clone();
+        shards.begin();
+        assert!(shards.list(|_| false));
+        shards.finish();
+        if has_run {
+            let queued = shards.rig(CHILD).state.tables.all::<QueuedKey>().unwrap().next().unwrap();
+            let (request, child) = (queued.send.into_request(queued.id), shards.rig(CHILD));
+            let commit = Ending::Commit(child.commit(&to));
+            let turn = child.turn(&request.subject, commit);
+            assert!(shards.apply(CHILD, turn));
+        }
+
+        // The parent is recovered from a log that ends before the batch, which is offered again.
+        let routes = shards.rig(CHILD).state.tables.layout().unwrap().routes.clone();
+        *shards.rig(PARENT) = Rig::of(PARENT, SHAPE);
+        (shards.rig(PARENT).version, shards.rig(PARENT).term) =
+            (Version::THIRD, TERMS_PER_RECOVERY);
+        shards.apply(PARENT, Item::Sending(Sending::Epoch(Epoch(8))));
+        assert!(shards.step(Step::Routes(Sealed::new(routes))));
+        assert!(shards.apply(PARENT, Item::Receiving(Receiving::Accept(batch))));
+        shards.deliver_but(None);
+        assert_eq!(shards.parked_in_child(), [has_run.then_some(Retry::OnRequest)]);
+    }
 }
