@@ -8,7 +8,8 @@
 
 **Fix.** `backup` gives up a cut with a handover that its view lacks, and takes another. For backups that exist, a restored parent orders the split again, as it does [after a recovery](bug-recovery-forgets-a-split.md).
 
-**Still open.** An existing backup that names another split than its parent's, as one that was cancelled before, is not healed.
+That did not heal a backup which names another split, as one that was cancelled before. So `restore` now takes the split from the parent's rows, where they show a handover that the manifest lacks.
+That choice has a unit test. No such backup was restored on real processes.
 
 **Cost.** In a restored cluster, a leader reads one more row for each new view.
 

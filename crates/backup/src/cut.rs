@@ -57,9 +57,18 @@ impl Cut {
         slots: &SlotMap,
         split: Option<Split>,
     ) -> Result<(), Inconsistent> {
+        self.unknown_handover(slots, split).map_or(Ok(()), |it| Err(Inconsistent::Split(it.parent)))
+    }
+
+    fn unknown_handover(&self, slots: &SlotMap, split: Option<Split>) -> Option<Split> {
         let mut handovers = self.0.iter().filter_map(|survey| survey.handover);
-        let unknown = handovers.find(|it| Some(*it) != split && it.child >= slots.next_shard());
-        unknown.map_or(Ok(()), |it| Err(Inconsistent::Split(it.parent)))
+        handovers.find(|it| Some(*it) != split && it.child >= slots.next_shard())
+    }
+
+    /// The split that a restored cluster goes on with. A backup of an earlier release can name one
+    /// that had been cancelled, and a parent never goes back on its handover.
+    pub fn split_under_way(&self, slots: &SlotMap, named: Option<Split>) -> Option<Split> {
+        self.unknown_handover(slots, named).or(named)
     }
 
     pub fn surveys(&self) -> &[Survey] {
@@ -165,6 +174,7 @@ mod tests {
         assert_eq!(cut.check_handovers(&slots, Some(split)), Ok(()));
         for known in [None, Some(Split { offset: 8, ..split })] {
             assert_eq!(cut.check_handovers(&slots, known), Err(Inconsistent::Split(FROM)));
+            assert_eq!(cut.split_under_way(&slots, known), Some(split));
         }
     }
 

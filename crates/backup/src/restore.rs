@@ -77,7 +77,8 @@ impl Backup {
 
     /// The founding view, with every service paused, and the handlers that were.
     fn first_view(&self, config: &Config) -> View {
-        let mut view = config.view_with(self.manifest.slots.clone(), self.manifest.split);
+        let split = self.cut.split_under_way(&self.manifest.slots, self.manifest.split);
+        let mut view = config.view_with(self.manifest.slots.clone(), split);
         view.beginning = Beginning::of_backup(Seal::of(&self.manifest), self.manifest.salt);
         view.place_spare(self.manifest.shards());
         view.paused_handlers = self.manifest.paused_handlers.clone();
