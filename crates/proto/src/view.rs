@@ -70,6 +70,8 @@ pub struct Added {
     pub revisions: Revisions,
     /// The build that was last rolled back, unless another has been chosen since.
     pub withdrawn_build: Option<BuildId>,
+    /// Every registered build that was rolled back, and that no operator has named since.
+    pub rolled_back_builds: BTreeSet<BuildId>,
     /// The last shard of the backup that this history began with. Later ones began empty.
     pub last_restored_shard: Option<ShardId>,
 }

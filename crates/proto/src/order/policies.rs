@@ -24,6 +24,7 @@ pub struct Policies {
     pub paused_handlers: BTreeSet<Name>,
     pub builds: Builds,
     pub withdrawn_build: Option<BuildId>,
+    pub rolled_back_builds: BTreeSet<BuildId>,
     pub machines: BTreeMap<MachineId, Trust>,
 }
 
@@ -38,6 +39,7 @@ impl Policies {
             paused_handlers: view.paused_handlers.clone(),
             builds: view.builds.clone(),
             withdrawn_build: view.added.withdrawn_build,
+            rolled_back_builds: view.added.rolled_back_builds.clone(),
             machines: view.machines.iter().map(|(id, it)| (*id, it.trust.clone())).collect(),
         }
     }
@@ -51,6 +53,7 @@ impl Policies {
         let mut registered = std::mem::replace(&mut view.builds, self.builds.clone()).registered;
         view.builds.registered.append(&mut registered);
         view.added.withdrawn_build = self.withdrawn_build;
+        view.added.rolled_back_builds = self.rolled_back_builds.clone();
         for (machine, trust) in &self.machines {
             view.machines.entry(*machine).or_default().trust = trust.clone();
         }
@@ -137,7 +140,8 @@ impl Policies {
                 self.machines.insert(*id, from.machines.get(id).cloned().unwrap_or_default());
             }
             Subject::Builds => {
-                (self.builds, self.withdrawn_build) = (from.builds.clone(), from.withdrawn_build)
+                (self.builds, self.withdrawn_build) = (from.builds.clone(), from.withdrawn_build);
+                self.rolled_back_builds = from.rolled_back_builds.clone();
             }
             Subject::Node(_) | Subject::Alarm | Subject::Splits => {}
         }

@@ -43,7 +43,7 @@ fn succeed_active(view: &mut View, build: BuildId, enough: usize) {
 
 /// Only an operator's choice brings such a build back, as its workers may still be many.
 fn is_withdrawn(view: &View, build: BuildId) -> bool {
-    view.added.withdrawn_build == Some(build)
+    view.added.rolled_back_builds.contains(&build)
 }
 
 /// Counts quarantined machines too, so that a fault cannot bring about a takeover.
@@ -58,9 +58,14 @@ pub fn activate(view: &mut View, build: BuildId) -> Result<(), String> {
         view.builds.previous = view.builds.active.replace(build);
     }
     view.builds.trial = None;
-    view.added.withdrawn_build = None;
-    view.builds.pinned = true;
+    note_choice(view, build);
     Ok(())
+}
+
+fn note_choice(view: &mut View, build: BuildId) {
+    view.added.withdrawn_build = None;
+    view.added.rolled_back_builds.remove(&build);
+    view.builds.pinned = true;
 }
 
 pub fn start_trial(view: &mut View, trial: Trial) -> Result<(), String> {
@@ -72,8 +77,7 @@ pub fn start_trial(view: &mut View, trial: Trial) -> Result<(), String> {
     }
     check_staffed(view, trial.build)?;
     view.builds.trial = Some(trial);
-    view.added.withdrawn_build = None;
-    view.builds.pinned = true;
+    note_choice(view, trial.build);
     Ok(())
 }
 
@@ -87,11 +91,14 @@ pub fn roll_back(view: &mut View, build: BuildId) -> Result<(), String> {
             "no build was active before this one, or it was rolled back: use `build activate`";
         activate(view, view.builds.previous.ok_or(none)?)?;
     }
-    if view.protocol >= Version::THIRD && (was_on_trial || was_active) {
+    if view.protocol >= Version::THIRD {
         // Whoever deploys by restarts will deploy the corrected build in that way too.
         view.builds.pinned = was_pinned;
         view.builds.previous.take_if(|previous| *previous == build);
-        view.added.withdrawn_build = Some(build);
+        view.added.rolled_back_builds.insert(build);
+        if was_on_trial || was_active {
+            view.added.withdrawn_build = Some(build);
+        }
     }
     Ok(())
 }
@@ -126,5 +133,6 @@ fn forget_retired(view: &mut View) {
     retired.sort_unstable();
     for (_, build) in retired.iter().rev().skip(RETIRED_BUILDS) {
         registered.remove(build);
+        view.added.rolled_back_builds.remove(build);
     }
 }

@@ -527,3 +527,60 @@ fn neither_a_restart_nor_a_removal_brings_a_withdrawn_build_back() {
     (1..4).for_each(|nth| directory.command(Change::Remove(format!("w{nth}").into())));
     assert_eq!(directory.view.builds.active, Some(BuildId(3)));
 }
+
+/// Tries every sequence of five steps. The workers of all builds stay, unless a step removes them.
+#[test]
+fn only_naming_it_brings_back_a_build_that_was_rolled_back() {
+    fn explore(view: &View, rolled_back: &[BuildId], steps: &mut Vec<Change>) {
+        let running = [view.builds.active, view.builds.trial.map(|it| it.build)];
+        assert!(rolled_back.iter().all(|it| !running.contains(&Some(*it))), "{steps:?}");
+        let builds = (1..=3).filter(|_| steps.len() < 5).map(BuildId);
+        let on = |build: BuildId| {
+            let workers = view.nodes.values().filter(move |it| it.build == Some(build));
+            let removals = workers.map(|it| Change::Remove(it.name.clone()));
+            let active = view
+                .nodes
+                .values()
+                .filter(|it| it.build.is_some() && it.build == view.builds.active);
+            let restarts = active.map(|it| Change::Join(Node { build: Some(build), ..it.clone() }));
+            [
+                vec![Change::ActivateBuild(build)],
+                vec![Change::TryBuild(Trial { build, percent: 5 })],
+                vec![Change::RollBack(build)],
+                removals.collect(),
+                restarts.take(1).collect(),
+            ]
+        };
+        for step in Vec::from_iter(builds.flat_map(on).filter(|it| !it.is_empty())) {
+            let (mut next, mut rolled_back) = (view.clone(), rolled_back.to_vec());
+            if step.iter().any(|it| apply(&mut next, it, Timestamp(0)).is_err()) || next == *view {
+                continue;
+            }
+            match step[0] {
+                Change::RollBack(build) => rolled_back.push(build),
+                Change::ActivateBuild(build) | Change::TryBuild(Trial { build, .. }) => {
+                    rolled_back.retain(|it| *it != build)
+                }
+                _ => {}
+            }
+            steps.push(step[0].clone());
+            explore(&next, &rolled_back, steps);
+            steps.pop();
+        }
+    }
+    let mut directory = Directory::new(12);
+    directory.join(0..12, 2);
+    directory.join(12..19, 1);
+    directory.join(19..26, 3);
+    explore(&directory.view, &[], &mut Vec::new());
+}
+
+#[test]
+fn a_build_that_is_rolled_back_after_it_was_replaced_is_not_returned_to() {
+    let (sound, bad) = (BuildId(1), BuildId(2));
+    let mut directory = Directory::new(6);
+    directory.join(6..12, 2);
+    [bad, sound].into_iter().for_each(|build| directory.command(Change::ActivateBuild(build)));
+    directory.command(Change::RollBack(bad));
+    directory.refuse(Change::RollBack(sound), "build activate");
+}
