@@ -12,3 +12,8 @@
 **Cost.** One message to each other shard, at each election of a shard that has ever been recovered.
 
 **Test.** `a_shard_that_lost_its_first_sends_to_another_lists_them_and_can_be_backed_up` in `crates/twinrun/tests/backup/lost_commits.rs`.
+
+## The fix listed sends that never existed
+
+A model that reviewed it found that the directory's leader probed too. A probe takes a position in its stream, so after a second recovery the shards listed the lost probes as sends from the directory.
+The directory makes no sends, and now probes nobody. Test: `a_directory_that_loses_commits_has_lost_no_sends` in `testing/sim/tests/cases/views.rs`.

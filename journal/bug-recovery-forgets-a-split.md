@@ -11,7 +11,8 @@
 
 **Rejected.** Letting any shard's routes order it. A parent that has lost the handover too serves all its slots, and its new commits would be hidden when the child turned up.
 
-**Still open.** The child is placed on its first keepers, as only the lost view knew of a later move. And a split that is ordered before the parent is back keeps the child's number, and never ends.
+**Still open.** The child is placed on its first keepers, as only the lost view knew of a later move. A split that is ordered before the parent is back gets the child's number too. The child, once it has adopted its slots, now has the directory drop that order.
+That does not help while the forgotten handover is unfinished, or if the new order has placed the child on other keepers.
 
 **Cost.** After a recovery of the directory, a leader reads one more row for each new view.
 

@@ -339,6 +339,8 @@ pub enum Change {
     Nothing,
     /// From a shard's leader: its shard has logged policies that the view with this seal lacks.
     Reinstate(Box<Sealed<(Seal, Policies)>>),
+    /// From the leader of this split's child, which has other slots from a split that the view has lost.
+    DropSplit(Split),
 }
 
 impl ServicePolicy {

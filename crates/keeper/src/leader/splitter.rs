@@ -156,6 +156,8 @@ impl Splitter {
         self.step_at = if is_parent { it.now + SPLIT_STEP } else { Moment::NEVER };
         if tables.layout()?.routes.count() < it.view.slots.count() {
             proposal.push(Item::Split(Step::Routes(Sealed::new(it.view.slots.clone()))));
+            // Its child's number has gone to another split.
+            self.give_up_attempt();
             self.step_at = it.now + SPLIT_STEP;
             return Ok(());
         }
@@ -169,6 +171,9 @@ impl Splitter {
             (Some(split), _) if self.has_adopted(it.view, split) => {
                 self.report(it.now, Change::FinishSplit(split.child), out);
                 return Ok(());
+            }
+            (Some(split), _) if split.child == self.shard && it.view.added.recoveries > 0 => {
+                self.report(it.now, Change::DropSplit(split), out);
             }
             (Some(split), _) if split.parent != self.shard => {}
             (Some(split), SplitOrder::Proceed(sealed))

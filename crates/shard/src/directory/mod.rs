@@ -70,6 +70,7 @@ pub fn apply(view: &mut View, change: &Change, at: Timestamp) -> Result<(), Stri
         Change::Split { shard, offset } => splits::begin(view, *shard, *offset),
         Change::FinishSplit(child) => splits::finish(view, *child),
         Change::CancelSplit(split) => splits::cancel(view, *split),
+        Change::DropSplit(split) => splits::drop_impossible(view, *split),
         Change::EndCancellation { cancellation, was_too_late } => {
             splits::end_cancellation(view, cancellation, *was_too_late)
         }

@@ -146,6 +146,7 @@ fn subjects(view: &View, change: &Change) -> Option<Vec<Subject>> {
         | Strike(_)
         | Remand(_)
         | FinishSplit(_)
+        | DropSplit(_)
         | Move { .. }
         | Settle(_)
         | Prefer { .. }

@@ -48,6 +48,15 @@ pub fn cancel(view: &mut View, split: Split) -> Result<(), String> {
     Ok(())
 }
 
+/// A shard that has slots takes no others, so this split cannot have got past its claim. Without it,
+/// the child's own parent can order again the split that a forced recovery has lost.
+pub fn drop_impossible(view: &mut View, split: Split) -> Result<(), String> {
+    if view.added.recoveries > 0 && view.split() == Some(split) {
+        view.splitting = SplitOrder::None;
+    }
+    Ok(())
+}
+
 /// The child stays. Were it deleted, a keeper that missed this view would take its old replica for
 /// one of the next child, which has the same number.
 pub fn end_cancellation(

@@ -2,6 +2,7 @@
 
 use twinrun_check::Operation;
 use twinrun_proto::slots::Slot;
+use twinrun_proto::view::View;
 use twinrun_proto::{NodeId, ShardId};
 use twinrun_sim::{Cluster, Failure, Host, Image, Plan};
 
@@ -178,7 +179,41 @@ fn a_forgotten_child_finishes_no_split_but_its_own() {
     assert!(cluster.run_until(10 * SECOND, |it| it.views().all(|view| view.split().is_some())));
     holders.into_iter().for_each(|keeper| cluster.restart(keeper));
     cluster.run_for(10 * SECOND);
-    assert!(cluster.views().all(|view| view.slots.count() == 1));
+    let first_moved = Slot::of(&Cluster::account("ann"), 1).offset;
+    let has_own_slots = |view: &View| {
+        view.slots.range_of(ShardId(1)).is_some_and(|range| range.first == first_moved)
+    };
+    assert!(cluster.views().all(|view| has_own_slots(view) && view.split().is_none()));
+    assert_eq!(deposit(&mut cluster, 1), Some(102));
+}
+
+#[test]
+fn a_directory_that_loses_commits_has_lost_no_sends() {
+    let mut cluster = with_keepers(6);
+    let [.., behind, lost, also_lost]: [Host; 6] = cluster.keepers().try_into().unwrap();
+    for recoveries in 1..=3 {
+        cluster.run_for(SECOND);
+        cluster.cut_power(behind);
+        // Whoever leads next begins a term that the keeper which is behind never hears of.
+        for keeper in [lost, also_lost] {
+            cluster.pause(keeper);
+            cluster.run_for(3 * SECOND);
+            cluster.resume(keeper);
+        }
+        cluster.run_for(4 * SECOND);
+        [lost, also_lost].into_iter().for_each(|keeper| cluster.cut_power(keeper));
+        cluster.restart(behind);
+        [lost, also_lost]
+            .into_iter()
+            .for_each(|it| replace_disk(&mut cluster, it, Image::default()));
+        cluster.run_for(4 * SECOND);
+        for keeper in [behind, lost, also_lost] {
+            cluster.force_replica(keeper, ShardId::DIRECTORY);
+        }
+        cluster.run_for(4 * SECOND);
+        assert!(cluster.views().all(|view| view.added.recoveries >= recoveries));
+    }
+    assert_eq!(count(&cluster, "sends are lost"), 0);
 }
 
 #[test]

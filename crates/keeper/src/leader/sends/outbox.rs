@@ -82,9 +82,11 @@ impl Outbox {
     }
 
     /// A shard that has lost commits may have lost whole streams with them. Their receivers list
-    /// what is missing when they get a probe.
+    /// what is missing when they get a probe. The directory makes no sends, and its own probes, once
+    /// lost, would be listed as if they had been some.
     pub fn probe_forgotten_streams(&mut self, view: &View, proposal: &mut Proposal) {
         if proposal.may_have_lost_commits()
+            && proposal.shard != ShardId::DIRECTORY
             && self.probed.replace(view.version) != Some(view.version)
         {
             let is_unknown =
