@@ -116,13 +116,13 @@ pub(crate) async fn run(
             let (cursor, limit) = page(&request)?;
             return Ok(listed("timers", admin.timers(cursor, limit).await?));
         }
-        Command::PausedHandlers => json!({"paused": admin.view().await?.paused_handlers}),
+        Command::PausedHandlers => json!({"paused": admin.directory_view().await?.paused_handlers}),
         Command::PauseHandler(name, is_paused) => {
             admin.pause_handler(&name, is_paused).await?;
-            json!({"paused": admin.view().await?.paused_handlers})
+            json!({"paused": admin.directory_view().await?.paused_handlers})
         }
         Command::Revision => json!({"revision": admin.current_policies().await?.revision}),
-        Command::Services => json!({"services": policies(&*admin.view().await?)}),
+        Command::Services => json!({"services": policies(&*admin.directory_view().await?)}),
         Command::SetService(name) => {
             let ServiceBody { paused, deduplicates_for_s, max_per_s, max_in_flight } =
                 request.json()?;

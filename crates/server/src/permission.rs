@@ -62,6 +62,7 @@ fn scope_needed(ask: &Ask) -> Scope {
                 Scope::Feed
             }
             AdminAsk::Lane(LaneAsk::Status)
+            | AdminAsk::Directory(Change::Nothing)
             | AdminAsk::Node(_, NodeAsk::Catalog | NodeAsk::HttpAnswers)
             | AdminAsk::Shard(
                 _,
@@ -129,6 +130,7 @@ mod tests {
             (admin(AdminAsk::Directory(pause)), "ak"),
             (claims_of("w"), "awk"),
             (claims_of("other"), "ak"),
+            (admin(AdminAsk::Directory(Change::Nothing)), "friak"),
             (join(Role::Worker, "w"), "w"),
             (join(Role::Keeper, "k"), "k"),
             (join(Role::Keeper, "w"), ""),

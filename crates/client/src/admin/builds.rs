@@ -45,7 +45,7 @@ pub enum Deployment {
 
 impl Admin {
     pub async fn builds(&self) -> Result<BuildList, Error> {
-        let view = self.view().await?;
+        let view = self.directory_view().await?;
         let builds = &view.builds;
         let on_trial = builds.trial.map_or(0, |trial| trial.percent);
         let report = |(since, id): (Timestamp, BuildId)| {

@@ -36,17 +36,22 @@ pub struct StrikeReport {
     pub handler: Name,
 }
 
-impl Admin {
-    pub async fn machines(&self) -> Result<MachineList, Error> {
-        let view = self.view().await?;
+impl MachineList {
+    pub fn of(view: &View) -> Self {
         let mut workers = BTreeMap::<&Name, Vec<Name>>::new();
         for (_, node) in view.with_role(Role::Worker) {
             workers.entry(&node.machine).or_default().push(node.name.clone());
         }
-        let reports = workers.into_iter().map(|(name, workers)| report(&view, name, workers));
+        let reports = workers.into_iter().map(|(name, workers)| report(view, name, workers));
         let mut machines: Vec<_> = reports.collect();
         machines.sort_by_key(|machine| natural(&machine.name));
-        Ok(MachineList { machines, alarm: view.alarm.as_ref().map(|alarm| alarm.message.clone()) })
+        Self { machines, alarm: view.alarm.as_ref().map(|alarm| alarm.message.clone()) }
+    }
+}
+
+impl Admin {
+    pub async fn machines(&self) -> Result<MachineList, Error> {
+        Ok(MachineList::of(&*self.directory_view().await?))
     }
 
     /// `name` is that of a machine, or of a worker on it.

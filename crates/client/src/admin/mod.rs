@@ -72,10 +72,13 @@ impl Admin {
         Ok(self.client.view())
     }
 
-    /// The directory's own view, which has every change that was acknowledged.
+    /// A view that has every change that was acknowledged. Any keeper gives its view, however old
+    /// and whether or not it still leads, so the revision to wait for comes through the directory's log.
     pub async fn directory_view(&self) -> Result<Arc<View>, Error> {
+        let revision = self.current_policies().await?.revision;
         self.client.ask(Question::View(Destination::Leader(ShardId::DIRECTORY))).await?;
-        Ok(self.client.view())
+        let is_recent = |view: &View| view.added.revisions.latest >= revision;
+        self.view_that(is_recent, "no keeper has given the directory's latest view").await
     }
 
     /// Edits what the cluster knows of an outside service, and returns the result.

@@ -24,7 +24,7 @@ impl Admin {
 
     /// How many shards a keeper still holds. It lets go of each once its successor votes.
     pub async fn shards_left_on(&self, keeper: &str) -> Result<usize, Error> {
-        let view = self.view().await?;
+        let view = self.directory_view().await?;
         let places = view.placement.values();
         Ok(places.filter(|it| it.is_held_by(NodeId::of(keeper))).count())
     }
@@ -57,7 +57,8 @@ impl Admin {
 
     /// What would stop working if this node stopped now. Empty means that it is safe.
     pub async fn risks_of_stopping(&self, name: &str) -> Result<Vec<String>, Error> {
-        // The view is read last, and from the directory, so that it shows a move that has just begun.
+        // The first view lists every node to ask, and the last shows a move that has just begun.
+        self.directory_view().await?;
         let (cluster, view) = (self.cluster().await?, self.directory_view().await?);
         let Some(node) = cluster.nodes.iter().find(|node| node.name == name) else {
             return Err(no_node_named(name));

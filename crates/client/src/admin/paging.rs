@@ -14,6 +14,7 @@ use twinrun_proto::admin::{AdminAnswer, Page, ShardAsk};
 use twinrun_proto::{Sealed, ShardId, codec};
 
 use super::Admin;
+use super::shards::SPLITTING;
 use crate::Error;
 use crate::client::unexpected;
 
@@ -84,7 +85,7 @@ impl Admin {
     ) -> Result<Listing<T>, Error> {
         check_limit(limit)?;
         let (start, mut items) = (Instant::now(), Vec::new());
-        self.view_that(|view| view.slots.count() >= cursor.shards).await?;
+        self.view_that(|view| view.slots.count() >= cursor.shards, SPLITTING).await?;
         // An item that a split moves meanwhile goes to a later shard, and may be listed twice.
         while cursor.shard < self.client.view().slots.count() {
             let room = limit.saturating_sub(items.len() as u32);

@@ -12,10 +12,12 @@ use twinrun_proto::view::{Change, View};
 use twinrun_proto::{Incarnation, NodeId, ShardId};
 
 use super::Admin;
-use crate::Error;
+use crate::calls::Destination;
 use crate::client::unexpected;
+use crate::{Error, Question};
 
 const SPLIT_POLL: Duration = Duration::from_millis(50);
+pub(super) const SPLITTING: &str = "a shard is splitting";
 
 #[derive(Clone, Debug, Serialize)]
 pub struct SlotsReport {
@@ -107,14 +109,18 @@ impl Admin {
         owned: Option<SlotRange>,
     ) -> Result<Arc<View>, Error> {
         let Some(owned) = owned else { return Ok(self.client.view()) };
-        self.view_that(|view| view.slots.range_of(shard).is_some_and(|it| it.last <= owned.last))
-            .await
+        self.view_that(
+            |view| view.slots.range_of(shard).is_some_and(|it| it.last <= owned.last),
+            SPLITTING,
+        )
+        .await
     }
 
-    /// Waits for news of a split, which keepers send to their clients as they learn of it.
+    /// Waits for a later view, which keepers send to their clients as they learn of it.
     pub(super) async fn view_that(
         &self,
         is_recent: impl Fn(&View) -> bool,
+        otherwise: &str,
     ) -> Result<Arc<View>, Error> {
         let deadline = Instant::now() + self.client.patience().wait;
         loop {
@@ -122,8 +128,10 @@ impl Admin {
             if is_recent(&view) {
                 return Ok(view);
             } else if Instant::now() >= deadline {
-                return Err(Error::Unavailable("a shard is splitting".into()));
-            } else if !self.hasty.admin().directory_view().await.is_ok_and(|it| is_recent(&it)) {
+                return Err(Error::Unavailable(otherwise.into()));
+            }
+            _ = self.hasty.ask(Question::View(Destination::Leader(ShardId::DIRECTORY))).await;
+            if !is_recent(&self.client.view()) {
                 tokio::time::sleep(SPLIT_POLL).await;
             }
         }

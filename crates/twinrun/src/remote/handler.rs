@@ -33,7 +33,7 @@ pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<(
         Action::Pause { name } => admin.pause_handler(&name, true).await?,
         Action::Resume { name } => admin.pause_handler(&name, false).await?,
     }
-    let paused = &admin.view().await?.paused_handlers;
+    let paused = &admin.directory_view().await?.paused_handlers;
     output.show(&serde_json::json!({"paused": paused}), || {
         table(["PAUSED"], paused.iter().map(|name| [name.to_string()]), "no handler is paused")
     })

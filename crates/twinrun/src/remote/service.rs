@@ -62,7 +62,7 @@ pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<(
     if let Some((name, edit)) = edit {
         admin.set_service(&name, edit).await?;
     }
-    let services = policies(&*admin.view().await?);
+    let services = policies(&*admin.directory_view().await?);
     let row = |(name, policy): (&Name, &PolicyReport)| {
         let state = if policy.paused { "paused" } else { "running" };
         let window = policy.deduplicates_for_s.map_or("no".into(), |it| format!("for {it} s"));

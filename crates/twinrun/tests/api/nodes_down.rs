@@ -70,6 +70,28 @@ fn a_keeper_that_is_cut_off_answers_nothing_stale_and_can_be_healed_through_itse
 }
 
 #[test]
+fn a_keeper_that_is_cut_off_lists_no_policy_that_has_changed() {
+    let mut rig = Rig::faulty(2, 4);
+    rig.fund("alice", 10);
+    let cut = rig.keepers.pop().unwrap();
+    rig.post("/v1/faults", json!({"node": cut, "kind": "cut"})).ok();
+    for (path, body) in [
+        ("services/bank", json!({"paused": true})),
+        ("handlers/account/deposit/pause", json!({})),
+        ("machines/worker-1/quarantine", json!({"note": "hot"})),
+    ] {
+        let order = || rig.post(&format!("/v1/{path}"), body.clone());
+        eventually("the change is confirmed", || (order().status == 200).then_some(()));
+    }
+
+    // The operator reaches only the keeper that has missed the changes.
+    rig.keepers.iter().for_each(|keeper| rig.cluster.kill(keeper).unwrap());
+    for list in ["service", "handler", "machine", "build"] {
+        crate::cli::run(&rig, 75, &format!("{list} list --wait 1"));
+    }
+}
+
+#[test]
 fn with_no_quorum_the_outcome_is_unknown_and_a_repeat_finds_it() {
     let mut rig = Rig::start(|_| {});
     rig.fund("alice", 10);

@@ -30,7 +30,8 @@ impl Nemesis<'_> {
             }
             self.hands.start(&node)?;
         }
-        let Ok(list) = self.hands.admin.machines().await else { return Ok(()) };
+        let Ok(view) = self.hands.admin.view().await else { return Ok(()) };
+        let list = twinrun_client::admin::MachineList::of(&view);
         for machine in list.machines.iter().filter(|machine| machine.trust == "quarantined") {
             if self.hands.admin.release(&machine.name).await.is_ok() {
                 self.hands.note(format_args!("{}: released", machine.name));
