@@ -85,17 +85,27 @@ impl Connection {
         stream.set_zero_linger()?;
         SockRef::from(&stream).set_tcp_user_timeout(Some(TRANSMIT_TIME))?;
         SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
-        match &endpoint.tls {
-            None => Self::over(stream).await,
-            Some(tls) => Self::over(tls.connect(stream).await?).await,
+        Self::over(stream, endpoint.tls.as_ref()).await
+    }
+
+    /// The fence goes below TLS, which keeps what the socket has not taken and writes it at a later flush.
+    async fn over(
+        stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+        tls: Option<&Tls>,
+    ) -> io::Result<Self> {
+        let fence = Fence::default();
+        let stream = Fenced { stream, fence: fence.clone() };
+        match tls {
+            None => Self::start(stream, fence).await,
+            Some(tls) => Self::start(tls.connect(stream).await?, fence).await,
         }
     }
 
-    async fn over(
+    async fn start(
         stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+        fence: Fence,
     ) -> io::Result<Self> {
-        let (mut http, fence) = (http1::Builder::new(), Fence::default());
-        let stream = Fenced { stream, fence: fence.clone() };
+        let mut http = http1::Builder::new();
         // Copying a small request beside its head is cheaper than a vectored write.
         let handshake = http.max_buf_size(HEAD_BYTES).writev(false).handshake(TokioIo::new(stream));
         let (sender, socket) = handshake.await.map_err(io::Error::other)?;
@@ -228,7 +238,7 @@ async fn a_certificate_alert_proves_nothing_once_the_server_has_answered() {
         });
         let (reader, writer) = tokio::io::split(client);
         let mut connection =
-            Connection::over(tokio::io::join(Revoked(reader), writer)).await.unwrap();
+            Connection::over(tokio::io::join(Revoked(reader), writer), None).await.unwrap();
         let call =
             Call::effect("0".repeat(36).parse().unwrap(), (Instant::now() + KEEPALIVE).into());
         for _ in 0..answers {
@@ -262,11 +272,46 @@ async fn a_cut_or_oversize_answer_keeps_its_status_and_its_pause() {
             assert!(server.read(&mut [0; 4096]).await.unwrap() > 0);
             server.write_all(answer.as_bytes()).await.unwrap();
         });
-        let mut connection = Connection::over(client).await.unwrap();
+        let mut connection = Connection::over(client, None).await.unwrap();
         let failure =
             connection.exchange(Outgoing::default(), &Call::lookup()).await.err().unwrap();
         let Fate::Unanswered { why, setback } = failure.into_fate() else { panic!("it was sent") };
         assert_eq!(setback, expected, "{why}");
         assert!(why.contains(&head[..3]), "{why}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+#[allow(deprecated, reason = "ring is the provider that the service uses")]
+async fn what_tls_has_buffered_does_not_leave_once_the_claim_has_expired() {
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+    use tokio::io::AsyncReadExt;
+
+    const BODY_BYTES: usize = 20_000;
+
+    let identity = rcgen::generate_simple_self_signed(["bank".to_owned()]).unwrap();
+    let chain = vec![identity.cert.der().clone()];
+    let tls = Tls::new("bank".try_into().unwrap(), chain.clone()).unwrap();
+    let config = rustls::ServerConfig::builder().with_no_client_auth();
+    let config = config.with_single_cert(chain, identity.signing_key.into()).unwrap();
+    let (client, server) = tokio::io::duplex(4096);
+    let accepting = tokio_rustls::TlsAcceptor::from(Arc::new(config)).accept(server);
+    let (connection, server) = tokio::join!(Connection::over(client, Some(&tls)), accepting);
+    let (mut connection, mut server) = (connection.unwrap(), server.unwrap());
+
+    let has_expired = Arc::new(AtomicBool::new(false));
+    let expiry = has_expired.clone();
+    let claim = Some(crate::service::ClaimCheck(Arc::new(move || expiry.load(Relaxed))));
+    let call = Call { claim, ..Call::lookup() };
+    let request = Outgoing::new(vec![b'x'; BODY_BYTES].into());
+    // The clock is paused, so each wait ends once nothing else can happen.
+    let mut sending = pin!(connection.exchange(request, &call));
+    assert!(timeout(KEEPALIVE, &mut sending).await.is_err());
+    has_expired.store(true, Relaxed);
+    let mut received = Vec::new();
+    _ = timeout(KEEPALIVE, async { tokio::join!(sending, server.read_to_end(&mut received)) })
+        .await;
+    assert!(received.len() < BODY_BYTES, "the service has the whole request");
 }

@@ -12,8 +12,7 @@ use rustls::client::ResolvesClientCert;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::sign::CertifiedKey;
 use rustls::{AlertDescription, ClientConfig, ProtocolVersion, RootCertStore, SignatureScheme};
-use tokio::io::{AsyncRead, ReadBuf};
-use tokio::net::TcpStream;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
@@ -83,7 +82,10 @@ impl Tls {
     /// Under TLS 1.3 a client's handshake ends before the server has looked at its certificate. A
     /// request that was written then, to a server that hangs up, would have an unknown outcome. So
     /// this waits for a session ticket, which servers send once they have accepted the client.
-    pub async fn connect(&self, stream: TcpStream) -> io::Result<TlsStream<TcpStream>> {
+    pub async fn connect<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        stream: S,
+    ) -> io::Result<TlsStream<S>> {
         let (connector, began) = (TlsConnector::from(self.config.clone()), Instant::now());
         let mut stream = connector.connect(self.name.clone(), stream).await?;
         let is_early = stream.get_ref().1.protocol_version() == Some(ProtocolVersion::TLSv1_3);
