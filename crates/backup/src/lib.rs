@@ -2,7 +2,7 @@
 //!
 //! | Module | Job |
 //! | --- | --- |
-//! | `take` | Asks a running cluster for a cut, and copies it. |
+//! | `take`, `window` | Asks a running cluster for a cut, and copies it as fast as the link allows. |
 //! | `manifest`, `shard_file` | The folder's format. |
 //! | `survey` | Checks one shard's rows against their proof. |
 //! | `cut` | Checks that the shards fit together: no send is lost, and none is made up. |
@@ -18,6 +18,7 @@ mod restore;
 mod shard_file;
 mod survey;
 mod take;
+mod window;
 
 use std::path::{Path, PathBuf};
 

@@ -27,6 +27,7 @@ use crate::cut::Cut;
 use crate::manifest::Manifest;
 use crate::shard_file::Writer;
 use crate::survey::Survey;
+use crate::window::Window;
 
 const ATTEMPTS: u32 = 8;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
@@ -91,9 +92,10 @@ async fn attempt(source: &Source, dir: &Path) -> anyhow::Result<Backup> {
     let parts = try_join_all(shards().zip(terms).map(find)).await?;
 
     let pace = Pace { bytes_per_second: source.bytes_per_second, next: Mutex::new(Instant::now()) };
+    let window = Window::default();
     let copy = async |part: &Part| {
         let keeper = view.name_of(part.keeper);
-        let copied = part.copy(dir, &view.slots, split, &pace).await;
+        let copied = part.copy(dir, &view.slots, split, (&pace, &window)).await;
         copied.with_context(|| format!("cannot copy shard {} from {keeper}", part.shard))
     };
     let cut = Cut::check(try_join_all(parts.iter().map(copy)).await?)?;
@@ -190,15 +192,17 @@ impl<'a> Part<'a> {
         dir: &Path,
         slots: &SlotMap,
         split: Option<Split>,
-        pace: &Pace,
+        (pace, window): (&Pace, &Window),
     ) -> anyhow::Result<Survey> {
         let mut writer = Writer::create(dir, self.shard, &self.head)?;
         let mut survey = Survey::new(self.shard, slots, split, self.head);
         for chunk in 1.. {
+            let place = self.keep_open_during(window.enter()).await?;
             let ask = AdminAsk::Backup(self.cut, self.shard, BackupAsk::Rows { chunk });
             let AdminAnswer::Rows(rows) = self.ask(self.keeper, ask).await? else {
                 bail!("an unexpected answer")
             };
+            place.leave(rows.as_ref().map_or(0, |it| it.len()));
             let Some(encoded) = rows else { break };
             let turn = pace.turn_after(encoded.len());
             let save = move || {
@@ -209,21 +213,28 @@ impl<'a> Part<'a> {
             };
             let had_none;
             (writer, survey, had_none) = tokio::task::spawn_blocking(save).await??;
-            self.keep_open_until(if had_none { turn + BREATHER } else { turn }).await?;
+            self.keep_open_during(sleep_until(if had_none { turn + BREATHER } else { turn }))
+                .await?;
         }
         tokio::task::spawn_blocking(|| writer.finish()).await??;
         survey.finish()
     }
 
     /// With many shards and a low rate, a turn can be further off than a keeper keeps an unused cut.
-    async fn keep_open_until(&self, turn: Instant) -> Result<(), Error> {
-        while Instant::now() + KEEP_OPEN_EVERY < turn {
-            sleep(KEEP_OPEN_EVERY).await;
-            let ask = AdminAsk::Backup(self.cut, self.shard, BackupAsk::KeepOpen);
-            self.ask(self.keeper, ask).await?;
+    async fn keep_open_during<T>(&self, wait: impl Future<Output = T>) -> Result<T, Error> {
+        let keep_open = async {
+            loop {
+                sleep(KEEP_OPEN_EVERY).await;
+                let ask = AdminAsk::Backup(self.cut, self.shard, BackupAsk::KeepOpen);
+                if let Err(error) = self.ask(self.keeper, ask).await {
+                    return error;
+                }
+            }
+        };
+        tokio::select! {
+            turn = wait => Ok(turn),
+            error = keep_open => Err(error),
         }
-        sleep_until(turn).await;
-        Ok(())
     }
 
     async fn ask(&self, keeper: NodeId, ask: AdminAsk) -> Result<AdminAnswer, Error> {
