@@ -28,3 +28,8 @@ The view keeps a revision for every policy that has ever been set, about 30 byte
 
 `a_confirmed_pause_outlives_a_recovery_of_the_directory` in the simulator. `lost_policies_are_reinstated_without_undoing_later_changes` and
 `an_order_from_before_a_recovery_cannot_undo_a_pause_that_it_lost` in the directory. The simulator's operator no longer repeats its orders after a loss of commits.
+
+## A reinstated rollback undid a later deployment
+
+A model that reviewed the fix saw that a build which takes over by restarts raises no revision. So a lost rollback, once put back, made a build active that had no workers left. The directory now looks
+for a successor after it reinstates, as it does after a removal. Test: `a_reinstated_rollback_does_not_undo_a_later_deployment`.

@@ -20,9 +20,9 @@ pub fn register(view: &mut View, build: BuildId, before: Option<BuildId>, at: Ti
     forget_retired(view);
 }
 
-/// An operator has removed a worker. If the active build can no longer field a crew, the build with
+/// If the active build can no longer field a crew, as after the removal of a worker, the build with
 /// the most machines takes over.
-pub fn note_removal(view: &mut View) {
+pub fn replace_if_deserted(view: &mut View) {
     let builds = view.builds.registered.keys().copied().filter(|it| !is_withdrawn(view, *it));
     if let Some(largest) = builds.max_by_key(|build| joined_machines(view, *build)) {
         succeed_active(view, largest, view.shape.copies.into());

@@ -57,7 +57,7 @@ pub fn remove(view: &mut View, name: &str, at: Timestamp) -> Result<(), String> 
     view.draining.remove(&id);
     if view.nodes.remove(&id).is_some_and(|node| node.role == Role::Worker) {
         view.removed.insert(id, at);
-        builds::note_removal(view);
+        builds::replace_if_deserted(view);
     }
     Ok(())
 }

@@ -8,7 +8,7 @@ use twinrun_proto::version::Version;
 use twinrun_proto::view::{Change, OTHER_SERVICES, View};
 use twinrun_proto::{Name, Seal, Sealed};
 
-use super::{apply, quarantine};
+use super::{apply, builds, quarantine};
 
 /// How many subjects have a revision of their own, apart from policies. An order on such a subject
 /// is refused if it has been on its way for this many changes to others.
@@ -87,6 +87,8 @@ pub fn reinstate(view: &mut View, sealed: &Sealed<(Seal, Policies)>) -> Result<(
         return Err("the directory has lost no policy that this leader can know of".into());
     }
     Policies::of(view).merged_with(&logged).apply_to(view);
+    // Restarts may since have deployed another build, and those raise no revision.
+    builds::replace_if_deserted(view);
     Ok(())
 }
 

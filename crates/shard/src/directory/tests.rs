@@ -417,6 +417,18 @@ impl Directory {
 }
 
 #[test]
+fn a_reinstated_rollback_does_not_undo_a_later_deployment() {
+    let mut directory = Directory::new(12);
+    directory.join(0..12, 2);
+    directory.join(0..6, 1);
+    let logged = directory.lose([Change::RollBack(BuildId(2))]);
+    directory.join(0..12, 3);
+    directory.log(&directory.reinstatement(&logged)).unwrap();
+    assert_eq!(directory.view.builds.active, Some(BuildId(3)));
+    assert!(!logged.are_news_to(&directory.view));
+}
+
+#[test]
 fn lost_policies_are_reinstated_without_undoing_later_changes() {
     let limit = ServiceEdit { max_per_s: Some(Some(5)), ..ServiceEdit::default() };
     let limit = || Change::EditService("bank".into(), limit);
