@@ -106,6 +106,11 @@ fn a_resumption_that_was_given_up_behind_a_proxy_undoes_no_pause() {
     abandon_an_order(false, false);
 }
 
+#[test]
+fn a_pause_that_was_given_up_at_a_frozen_keeper_undoes_no_resumption() {
+    abandon_an_order(true, true);
+}
+
 /// A known issue: the README lists it.
 #[test]
 #[should_panic(expected = "the later order was undone")]
