@@ -4,6 +4,9 @@ A model that tested the command line found it. Under the header `key,amount,perf
 
 Surplus cells were refused only if they held something, and the one that a stray comma pushes out is the note, which is often empty. Any row that is longer than the header is now refused.
 
-A file whose rows are padded beyond its header must be mended. A row that both has a stray comma and leaves its last cell out still cannot be told from a sound one.
+A later tester showed the mirror image: under `key,reference,performed,fee`, a row that had lost its empty reference was refunded, as its fee was 0. A short row is now refused too, unless the header has only the
+key, the decision and a final note.
+
+A file whose rows are padded beyond its header, or cut short of it, must be mended. A row that both has a stray comma and leaves its last cell out still cannot be told from a sound one.
 
 Test: `a_doubtful_row_is_named_and_never_guessed` in `crates/twinrun/src/remote/settlements.rs`.

@@ -129,6 +129,11 @@ impl Columns {
             record.len() <= self.width,
             "it has more cells than the header: put a cell that holds the separator in double quotes"
         );
+        // A lost cell shifts it too. Only a note that alone follows the two may be left out.
+        ensure!(
+            record.len() == self.width || (self.width, self.note) == (3, Some(2)),
+            "it has fewer cells than the header: keep the empty ones"
+        );
         let cell = |at| record.get(at).unwrap_or_default();
         Row::new(cell(self.key), cell(self.performed), self.note.map_or("", cell))
     }
@@ -208,6 +213,8 @@ mod tests {
             let error = format!("{:#}", parse(&format!("key,performed,note\n{rows}")).unwrap_err());
             assert!(error.contains(cause), "{error}");
         }
+        let short = parse(&format!("key,reference,performed,fee\n{A},true,0")).unwrap_err();
+        assert!(format!("{short:#}").contains("line 2: it has fewer cells"), "{short:#}");
         assert!(parse(&format!("{A},true\nkey,performed\n{B},true")).is_err());
     }
 }
