@@ -384,3 +384,17 @@ fn a_parent_that_lost_its_split_does_not_have_the_child_run_a_send_again() {
         assert_eq!(shards.parked_in_child(), [has_run.then_some(Retry::OnRequest)]);
     }
 }
+
+/// A known issue: the README lists it. The parent still has the rows, and does not send them again.
+#[test]
+#[should_panic(expected = "nobody serves")]
+fn a_child_that_loses_commits_during_the_handover_still_gets_its_slots() {
+    let (mut shards, moves) = (Shards::new(), entity_of(CHILD));
+    assert!(shards.commit(PARENT, &moves, "key", vec![]));
+    shards.begin();
+    assert!(shards.list(|_| false));
+    shards.deliver_but(None);
+    *shards.rig(CHILD) = Rig::of(CHILD, SHAPE);
+    shards.finish();
+    assert!(shards.owns(CHILD, &moves) || shards.owns(PARENT, &moves), "nobody serves the slots");
+}
