@@ -57,7 +57,7 @@ use self::admission::Admission;
 pub use self::admission::EntityAsk;
 use self::brake::Brake;
 use self::effects::Effects;
-pub use self::effects::Message as EffectMessage;
+pub use self::effects::{Backlog, Message as EffectMessage};
 use self::endings::{Endings, Waits, turn_away};
 use self::feed_watchers::FeedWatchers;
 use self::invocation::Class;
@@ -110,6 +110,10 @@ fn publication(env: &Env, term: u64) -> Item {
 }
 
 impl Leader {
+    pub fn into_backlog(self) -> Backlog {
+        self.effects.claims.into_backlog()
+    }
+
     pub fn take_office(
         env: &Env,
         (shard, term, epoch): (ShardId, u64, Epoch),

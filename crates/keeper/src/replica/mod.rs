@@ -42,7 +42,7 @@ pub use self::messages::ReplicaMessage;
 use self::timing::{CURED_AFTER, REBUILD, STUCK_AFTER};
 use self::upkeep::Upkeep;
 use crate::env::Env;
-use crate::leader::{Leader, Proofs};
+use crate::leader::{Backlog, Leader, Proofs};
 use crate::out::Out;
 use crate::peer::Peer;
 
@@ -55,6 +55,8 @@ pub struct Replica {
     state: ShardState,
     /// From when an entry of its term is proven until it hands over.
     leader: Option<Box<Leader>>,
+    /// Of its past terms as the leader, until they are freed.
+    backlogs: Vec<Backlog>,
     upkeep: Upkeep,
     /// The store is wrong or missing, and is neither applied to nor served.
     is_damaged: bool,
@@ -97,6 +99,7 @@ impl Replica {
             .descending_from(lineage),
             state: new_state(env, shard, opened.store, head),
             leader: None,
+            backlogs: Vec::new(),
             upkeep: Upkeep::new(env, local, head.index()),
             stopped_at: None,
             import: None,
@@ -184,6 +187,7 @@ impl Replica {
         out: &mut Out,
         scheduler: &mut Scheduler,
     ) {
+        self.backlogs.retain_mut(Backlog::free_portion);
         self.time_disk(env, local);
         self.replicate(env, local, out, |it, host, read| {
             if it.is_due_to_campaign(host) {
@@ -203,6 +207,7 @@ impl Replica {
 
     pub fn next_wake(&self, env: &Env, local: &Local) -> Moment {
         let own = match &self.import {
+            _ if !self.backlogs.is_empty() => env.now.moment,
             Some(import) => import.next_wake(),
             None if self.is_damaged || self.has_entries_to_apply() => env.now.moment,
             None => {
@@ -413,7 +418,8 @@ impl Replica {
     }
 
     fn act(&mut self, env: &Env, local: &mut Local, out: &mut Out) {
-        if self.leader.take_if(|_| !self.replicator.may_propose()).is_some() {
+        if let Some(leader) = self.leader.take_if(|_| !self.replicator.may_propose()) {
+            self.backlogs.push(leader.into_backlog());
             out.resign(self.shard);
         }
         let shard = self.shard;

@@ -5,7 +5,7 @@
 //! needs no special path either: it finds open claims in the rows and asks their workers, as any
 //! leader does when a report is slow to come.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, btree_map, btree_set};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -95,7 +95,26 @@ impl Watch {
     }
 }
 
+/// What a leader that has resigned knew of its effects. Freeing a large one at once would hold up the lane.
+pub struct Backlog {
+    watches: btree_map::IntoIter<EffectKey, Box<Watch>>,
+    schedule: btree_set::IntoIter<(Moment, EffectKey)>,
+}
+
+impl Backlog {
+    /// Returns whether any is left.
+    pub fn free_portion(&mut self) -> bool {
+        self.watches.by_ref().take(CHECKED_AT_A_TIME).for_each(drop);
+        self.schedule.by_ref().take(CHECKED_AT_A_TIME).for_each(drop);
+        self.watches.len() + self.schedule.len() > 0
+    }
+}
+
 impl Claims {
+    pub fn into_backlog(self) -> Backlog {
+        Backlog { watches: self.watches.into_iter(), schedule: self.schedule.into_iter() }
+    }
+
     /// It claims nothing until it has been given every row.
     pub fn new(shard: ShardId, term: u64) -> Self {
         let (watches, schedule, queues, tokens, forgettable) = Default::default();

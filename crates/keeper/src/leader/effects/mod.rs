@@ -23,6 +23,7 @@ use twinrun_shard::entry::{EffectStep, Item};
 use twinrun_shard::split::{Phase, SplittingKey};
 use twinrun_shard::{Portion, Tables};
 
+pub use self::claims::Backlog;
 use self::claims::{Action, Claims, Workers};
 use self::coordinator::Coordinator;
 pub use self::coordinator::Message;

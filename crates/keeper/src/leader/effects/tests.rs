@@ -82,6 +82,19 @@ fn a_leader_claims_nothing_until_it_has_read_every_row_and_then_looks_at_a_few_a
 }
 
 #[test]
+fn a_leader_that_resigns_frees_its_backlog_a_few_at_a_time() {
+    let key = |ordinal| EffectKey::new(SHARD, InvocationId([0; 16]), ordinal);
+    let mut claims = Claims::new(SHARD, 2);
+    claims.load(
+        at(0),
+        (0..10_000).map(|nth| EffectRow { key: key(nth), ..row(Stage::Open) }),
+        true,
+    );
+    let mut backlog = claims.into_backlog();
+    assert_eq!([(); 3].map(|()| backlog.free_portion()), [true, true, false]);
+}
+
+#[test]
 fn a_leader_logs_what_each_row_needs_and_says_why_it_waits() {
     use WaitReason::{Backoff, Limit, NoWorker, Paused};
 
