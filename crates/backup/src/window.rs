@@ -55,12 +55,14 @@ impl Place<'_> {
         let took = since.elapsed();
         state.quickest = state.quickest.min(took);
         let is_full = window.places.available_permits() == 0;
+        // The window can double before a wait shows, so it stops growing at half of that.
+        let is_prompt = took < state.quickest + QUEUEING / 2;
         if took > state.quickest + QUEUEING {
             if state.size > 1 {
                 state.size -= 1;
                 permit.forget();
             }
-        } else if bytes >= TELLING_BYTES && is_full && state.size < MOST_PLACES {
+        } else if is_prompt && bytes >= TELLING_BYTES && is_full && state.size < MOST_PLACES {
             state.size += 1;
             window.places.add_permits(1);
         }
