@@ -31,6 +31,8 @@ pub struct Place<'a> {
     window: &'a Window,
     permit: SemaphorePermit<'a>,
     since: Instant,
+    /// The window's size then.
+    size: usize,
 }
 
 impl Default for Window {
@@ -43,14 +45,15 @@ impl Default for Window {
 impl Window {
     pub async fn enter(&self) -> Place<'_> {
         let permit = self.places.acquire().await.expect("it is never closed");
-        Place { window: self, permit, since: Instant::now() }
+        let size = self.state.lock().expect("nothing panics under this lock").size;
+        Place { window: self, permit, since: Instant::now(), size }
     }
 }
 
 impl Place<'_> {
     /// The answer has come, with so many bytes.
     pub fn leave(self, bytes: usize) {
-        let Self { window, permit, since } = self;
+        let Self { window, permit, since, size } = self;
         let mut state = window.state.lock().expect("nothing panics under this lock");
         let took = since.elapsed();
         state.quickest = state.quickest.min(took);
@@ -58,7 +61,8 @@ impl Place<'_> {
         // The window can double before a wait shows, so it stops growing at half of that.
         let is_prompt = took < state.quickest + QUEUEING / 2;
         if took > state.quickest + QUEUEING {
-            if state.size > 1 {
+            // All the chunks that queued together halve it once.
+            if state.size > size.div_ceil(2) {
                 state.size -= 1;
                 permit.forget();
             }
