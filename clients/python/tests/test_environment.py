@@ -1,10 +1,12 @@
 """Settings that are wrong or unusual, and processes that fork."""
 
+import contextlib
 import socket
 import ssl
 import subprocess
 import sys
 from pathlib import Path
+from typing import Any
 from uuid import uuid4
 
 import httpx
@@ -128,6 +130,29 @@ def test_a_byte_order_mark_is_no_part_of_a_token_or_an_authority(
     ca.write_text(TOKEN)
     with pytest.raises(ValueError, match="no certificate"):
         Client(https_urls, TOKEN, ca=ca)
+
+
+@pytest.mark.parametrize("has_own_authority", [True, False])
+def test_a_forked_process_shares_no_tls_context_with_its_parent(
+    https_urls: list[str], tmp_path: Path, monkeypatch: pytest.MonkeyPatch, has_own_authority: bool
+) -> None:
+    used: list[set[ssl.SSLContext]] = []
+    wrap = ssl.SSLContext.wrap_bio
+
+    def note(context: ssl.SSLContext, *arguments: Any, **options: Any) -> ssl.SSLObject:
+        used[-1].add(context)
+        return wrap(context, *arguments, **options)
+
+    monkeypatch.setattr(ssl.SSLContext, "wrap_bio", note)
+    client = Client(https_urls, TOKEN, ca=tmp_path / "ca.pem" if has_own_authority else None)
+    for forks in range(2):
+        used.append(set())
+        monkeypatch.setattr("twinrun._process._forks", forks)
+        with contextlib.suppress(Misconfigured):
+            client.get("account/a")
+    client.close()
+    assert all(used)
+    assert not used[0] & used[1]
 
 
 def test_a_certificate_that_is_not_trusted_is_named(https_urls: list[str], account: str) -> None:

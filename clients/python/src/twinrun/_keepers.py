@@ -3,15 +3,14 @@
 import asyncio
 import random
 import re
-import ssl
 from collections.abc import Sequence
 from dataclasses import dataclass
 from os import PathLike
-from pathlib import Path
 
 from yarl import URL
 
 from ._pool import Pool
+from ._trust import Trust
 
 # Some editors begin a file with it.
 BYTE_ORDER_MARK = "\ufeff"
@@ -39,7 +38,8 @@ class Keepers:
         random.shuffle(self.all)
         self.current = self.all[0]
         self._token = _checked_token(token)
-        self._trust = None if ca is None else _trust(Path(ca))
+        uses_tls = any(url.startswith("https:") for url in distinct)
+        self._trust = Trust(ca) if uses_tls or ca is not None else None
         self._pool: Pool | None = None
 
     def after(self, keeper: Keeper) -> Keeper:
@@ -53,7 +53,7 @@ class Keepers:
     def pool(self, loop: asyncio.AbstractEventLoop) -> Pool:
         """A forked process has a new event loop, and so it never uses its parent's sockets."""
         if self._pool is None or self._pool.loop is not loop:
-            self._pool = Pool(loop, self._token, self._trust)
+            self._pool = Pool(loop, self._token, self._trust.context() if self._trust else None)
         return self._pool
 
     async def close(self) -> None:
@@ -75,11 +75,3 @@ def _checked_token(token: str) -> str:
     if not re.fullmatch("[!-~]+", token):
         raise ValueError("the token is empty, or has characters that no token has")
     return token
-
-
-def _trust(ca: Path) -> ssl.SSLContext:
-    # `ssl` takes only ASCII. Anything else in a PEM file is a comment or a byte order mark.
-    pem = ca.read_text("ascii", errors="ignore")
-    if "-----BEGIN CERTIFICATE-----" not in pem:
-        raise ValueError(f"{ca} holds no certificate in PEM form, as ASCII or UTF-8 text")
-    return ssl.create_default_context(cadata=pem)
