@@ -589,3 +589,24 @@ fn a_question_that_is_damaged_after_its_topic_was_taken_is_not_sent() {
         assert_eq!(rig.calls.poll_finished().is_none(), is_sent);
     }
 }
+
+#[test]
+fn a_call_that_reaches_none_of_its_keepers_asks_another_where_they_are() {
+    let mut rig = Rig::new();
+    let mut view = View::clone(rig.calls.view());
+    view.version += 1;
+    view.nodes.insert(link(3), Node::named("keeper-3", Role::Keeper));
+    let (seal, subscription) = (view.seal(), Call { number: 0, ask: Ask::Subscribe });
+    rig.reply(0, &subscription, Reply::View(view.into(), seal));
+    rig.calls.handle_link_up(rig.now, link(3));
+    (0..3).for_each(|keeper| rig.calls.handle_link_lost(rig.now, link(keeper)));
+    rig.calls.submit(rig.now, deposit(5).into(), Patience::default(), ());
+    rig.sent();
+    // The first answers may be older than the new addresses.
+    for _ in 0..3 {
+        rig.wait(SECOND);
+        let is_it =
+            |(to, call): &(NodeId, Call)| *to == link(3) && matches!(call.ask, Ask::Subscribe);
+        assert!(rig.sent().iter().any(is_it));
+    }
+}

@@ -469,7 +469,10 @@ impl<T> Calls<T> {
                 open.sent_on = None;
                 let unreachable = "no keeper that could answer is reachable";
                 open.obstacle = self.refusal.clone().map_or(unreachable.into(), Into::into);
-                Moment::NEVER
+                // Its keepers may have new addresses, of which no keeper tells a client unasked.
+                let others = self.routes.links().filter(|link| self.routes.is_up(*link));
+                others.collect::<Vec<_>>().into_iter().for_each(|link| self.subscribe(now, link));
+                now + SILENCE
             }
         };
         self.set_wake(number, wake);
