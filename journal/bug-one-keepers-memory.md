@@ -27,9 +27,18 @@ The answer keeps the bundles that proved it, with those of its receipts. The kee
 
 **Cost.** Each HTTP answer about an entity is written and hashed twice, its statement is decoded five or six times where it was once, and its bundle of up to 8 KiB is hashed again. That was not timed.
 
-**What it does not cover.** A core that makes the same mistake in both writings. The text of a 404's `detail`. Pages of history and of the feed, between their seal's check and their digest.
+**What it does not cover.** A core that makes the same mistake in both writings. The text of a 404's `detail`.
 
 **Tests.** `no_flipped_bit_changes_a_final_answer_unnoticed` in `crates/client/src/calls/vouched.rs`, `a_question_that_is_damaged_after_its_topic_was_taken_is_not_sent` in `crates/client/tests/calls.rs`, and those in `crates/http/src/relay.rs`.
+
+## Pages of history and of the feed: fixed for their commits
+
+A page keeps the shards' sealed answers. It is written twice too, and each of its commits is then compared with the sealed one. A feed's page must have them all, and a history's a run with no gap. That costs three more encodings of the page.
+
+Its selection, its cursor and `more` stay open. The keeper works them out over several questions and by its own clock, and nothing sealed holds them. Checking them would mean running that whole reading again on a record of the answers and of
+the clock, which was not built. A damaged position in a feed's cursor already fails its marks at the next request.
+
+`damage_to_the_commits_of_a_page_shows` in `crates/client/src/admin/commits.rs` tests the fix. `damage_to_the_cursor_of_a_page_shows` is expected to fail.
 
 ## The order of sends: fixed
 

@@ -11,6 +11,7 @@ use twinrun_proto::{Entity, Timestamp};
 
 use crate::hang_up::HangUp;
 use crate::operator::DEFAULT_PAGE;
+use crate::relay::write_twice;
 use crate::request::Request;
 use crate::response::{self, Response};
 use crate::{Code, Problem};
@@ -20,8 +21,8 @@ use crate::{Code, Problem};
 const FEED_PATIENCE: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(10);
 
 #[derive(Serialize)]
-struct Page {
-    commits: Vec<CommitReport>,
+struct Page<'a> {
+    commits: &'a [CommitReport],
     next: Option<String>,
     more: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -45,7 +46,7 @@ pub(crate) async fn history(
     let (start, limit) = ((request.query("cursor")?, selection), limit(&request)?);
     let admin = client.with_patience(Patience::insisting(request.wait())).admin();
     let page = admin.history(entity, start, limit).await.map_err(Problem::of_cursor)?;
-    Ok(show(page.next.as_ref().map(ToString::to_string), page))
+    show(&request, &page, |next| next.as_ref().map(ToString::to_string))
 }
 
 pub(crate) async fn changes(
@@ -66,12 +67,22 @@ pub(crate) async fn changes(
     let admin = client.with_patience(Patience::insisting(patience)).admin();
     let page = admin.changes_until(cursor, limit(&request)?, give_up).await;
     let page = page.map_err(Problem::of_cursor)?;
-    Ok(show(Some(page.next.to_string()), page))
+    show(&request, &page, |next| Some(next.to_string()))
 }
 
-fn show<C>(next: Option<String>, page: CommitPage<C>) -> Response {
-    let CommitPage { commits, more, missing_through, .. } = page;
-    response::json(StatusCode::OK, &Page { commits, next, more, missing_through })
+fn show<C>(
+    request: &Request,
+    page: &CommitPage<C>,
+    show_next: impl Fn(&C) -> Option<String>,
+) -> Result<Response, Problem> {
+    let write = || {
+        let CommitPage { ref commits, ref next, more, missing_through, .. } = *page;
+        Ok(response::json(
+            StatusCode::OK,
+            &Page { commits, next: show_next(next), more, missing_through },
+        ))
+    };
+    write_twice(request, write, || page.is_intact())
 }
 
 fn time(request: &Request, name: &str) -> Result<Option<Timestamp>, Problem> {

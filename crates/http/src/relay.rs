@@ -91,7 +91,7 @@ fn confirm(question: &Question, request: &Request) -> Result<Topic, Problem> {
 
 /// The headers hold the digests of the body and the status. Damage before those are taken makes the
 /// two writings differ, or fails `is_source_intact`. The caller sees any later damage.
-fn write_twice(
+pub(crate) fn write_twice(
     request: &Request,
     write: impl Fn() -> Result<Response, Problem>,
     is_source_intact: impl FnOnce() -> bool,

@@ -8,10 +8,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twinrun_proto::admin::{AdminAnswer, ShardAsk};
 use twinrun_proto::commits::{HistoryAsk, HistoryPart, PastAsk, PastCommit};
-use twinrun_proto::{Entity, HistoryId, ShardId, Timestamp, codec};
+use twinrun_proto::{Entity, HistoryId, Sealed, ShardId, Timestamp, codec};
 
 use super::Admin;
-use super::commits::{CommitPage, has_room, lost_commits, opened};
+use super::commits::{CommitPage, Sources, has_room, lost_commits, opened};
 use super::paging::{check_limit, parse_cursor, show_cursor};
 use crate::Error;
 use crate::client::unexpected;
@@ -70,6 +70,7 @@ struct Reading<'a> {
     selection: Selection,
     limit: u32,
     commits: Vec<PastCommit>,
+    parts: Vec<Sealed<HistoryPart>>,
     missing_through: Option<u64>,
     newest: Option<Anchor>,
 }
@@ -89,10 +90,18 @@ impl Admin {
             selection = cursor.selection;
         }
         let order = *selection.order.get_or_insert(Order::NewestFirst);
-        let (commits, missing_through) = Default::default();
+        let (commits, parts, missing_through) = Default::default();
         let newest = cursor.as_ref().and_then(|cursor| cursor.newest);
-        let mut reading =
-            Reading { admin: self, entity, selection, limit, commits, missing_through, newest };
+        let mut reading = Reading {
+            admin: self,
+            entity,
+            selection,
+            limit,
+            commits,
+            parts,
+            missing_through,
+            newest,
+        };
         if let Some(of_cursor) = cursor.as_ref().and_then(|cursor| cursor.history) {
             self.check_timeline(of_cursor, reading.ask_shard(u64::MAX, None, 1)).await?;
         }
@@ -111,7 +120,12 @@ impl Admin {
             version,
             newest: reading.newest,
         };
-        let page = CommitPage::new(reading.commits, next.map(cursor), next.is_some())?;
+        let page = CommitPage::new(
+            reading.commits,
+            Sources::History(reading.parts),
+            next.map(cursor),
+            next.is_some(),
+        )?;
         Ok(CommitPage { missing_through: reading.missing_through.filter(|it| *it > 0), ..page })
     }
 }
@@ -191,14 +205,15 @@ impl Reading<'_> {
 
     /// The anchor is checked second, so that it also shows a loss between the two questions.
     async fn ask(
-        &self,
+        &mut self,
         through: u64,
         before: Option<Timestamp>,
         limit: u32,
     ) -> Result<HistoryPart, Error> {
-        let part = self.ask_shard(through, before, limit).await?;
+        let (part, sealed) = self.ask_shard(through, before, limit).await?;
+        self.parts.push(sealed);
         if let Some(newest) = self.newest {
-            let found = self.ask_shard(newest.version, None, 1).await?.commits;
+            let found = self.ask_shard(newest.version, None, 1).await?.0.commits;
             if found.first().map(Anchor::of) != Some(newest) {
                 return Err(lost_commits());
             }
@@ -211,13 +226,15 @@ impl Reading<'_> {
         through: u64,
         before: Option<Timestamp>,
         limit: u32,
-    ) -> Result<HistoryPart, Error> {
+    ) -> Result<(HistoryPart, Sealed<HistoryPart>), Error> {
         let ask = HistoryAsk { entity: self.entity.clone(), through, before, limit };
         let mut tries = 0;
         loop {
             let shard = self.admin.client.view().shard_of(self.entity);
             match self.admin.ask_shard(shard, ShardAsk::Past(PastAsk::History(ask.clone()))).await {
-                Ok(AdminAnswer::History(sealed)) => return opened(sealed, |it| it.asked == ask),
+                Ok(AdminAnswer::History(sealed)) => {
+                    return Ok((opened(sealed.clone(), |it| it.asked == ask)?, sealed));
+                }
                 Ok(other) => return Err(unexpected(&other)),
                 Err(Error::Conflict(why)) if tries == MOVE_TRIES => {
                     return Err(Error::Unavailable(why));

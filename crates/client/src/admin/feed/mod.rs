@@ -16,12 +16,12 @@ use twinrun_proto::commits::{
     FeedAsk, FeedFilter, FeedPart, FeedPosition, FeedTip, PastAsk, PastCommit,
 };
 use twinrun_proto::slots::{Slot, SlotMap, SlotRange};
-use twinrun_proto::{Seal, ShardId, Timestamp};
+use twinrun_proto::{Seal, Sealed, ShardId, Timestamp};
 
 pub use self::cursor::FeedCursor;
 pub(crate) use self::watches::Watches;
 use super::Admin;
-use super::commits::{CommitPage, has_room, lost_commits, opened};
+use super::commits::{CommitPage, Sources, has_room, lost_commits, opened};
 use super::paging::{PAGE_TIME, check_limit};
 use crate::Error;
 use crate::client::unexpected;
@@ -29,12 +29,16 @@ use crate::client::unexpected;
 /// Between two readings of a shard whose commits the filter leaves out.
 const PAUSE: Duration = Duration::from_millis(50);
 
+/// A shard with its answer, both opened and as it came.
+type Answered = (ShardId, FeedPart, Sealed<FeedPart>);
+
 /// One page, while it is gathered.
 struct Reading<'a> {
     admin: &'a Admin,
     cursor: FeedCursor,
     limit: u32,
     commits: Vec<PastCommit>,
+    parts: Vec<Sealed<FeedPart>>,
     /// Of the cursor's positions. Empty until the shards have first answered.
     marks: BTreeMap<ShardId, Seal>,
     /// The shards that have been read to their end.
@@ -73,15 +77,17 @@ impl Admin {
             reading.await_commits(give_up).await?;
         }
         let more = !reading.is_at_end();
-        let Reading { mut commits, cursor, .. } = reading;
+        let Reading { mut commits, parts, cursor, .. } = reading;
         // The sort is stable, and an entity's time never goes back.
         commits.sort_by_key(|commit| commit.at);
-        CommitPage::new(commits, cursor, more)
+        CommitPage::new(commits, Sources::Feed(parts), cursor, more)
     }
 
-    async fn ask_feed(&self, shard: ShardId, ask: FeedAsk) -> Result<(ShardId, FeedPart), Error> {
+    async fn ask_feed(&self, shard: ShardId, ask: FeedAsk) -> Result<Answered, Error> {
         match self.ask_shard(shard, ShardAsk::Past(PastAsk::Feed(ask.clone()))).await? {
-            AdminAnswer::Feed(sealed) => Ok((shard, opened(sealed, |part| part.asked == ask)?)),
+            AdminAnswer::Feed(sealed) => {
+                Ok((shard, opened(sealed.clone(), |part| part.asked == ask)?, sealed))
+            }
             other => Err(unexpected(&other)),
         }
     }
@@ -96,8 +102,8 @@ impl<'a> Reading<'a> {
         for root in (0..view.slots.roots()).map(ShardId) {
             cursor.positions.entry(root).or_default();
         }
-        let (commits, marks, tips) = Default::default();
-        Ok(Self { admin, cursor, limit, commits, marks, tips })
+        let (commits, parts, marks, tips) = Default::default();
+        Ok(Self { admin, cursor, limit, commits, parts, marks, tips })
     }
 
     fn is_at_end(&self) -> bool {
@@ -169,13 +175,18 @@ impl<'a> Reading<'a> {
         if self.cursor.marks.is_none() {
             self.check_unmarked().await?;
         }
-        for (shard, FeedPart { from_mark, commits, next, next_mark, is_at_end, owned, .. }) in parts
+        for (
+            shard,
+            FeedPart { from_mark, commits, next, next_mark, is_at_end, owned, .. },
+            sealed,
+        ) in parts
         {
             // Each answer may be large. Those that do not fit are asked for again, for a later page.
             if !commits.is_empty() && !has_room(&self.commits, self.limit) {
                 self.marks.insert(shard, from_mark);
                 continue;
             }
+            self.parts.extend((!commits.is_empty()).then_some(sealed));
             self.commits.extend(commits);
             self.cursor.positions.insert(shard, next);
             self.marks.insert(shard, next_mark);
@@ -188,11 +199,11 @@ impl<'a> Reading<'a> {
         Ok(())
     }
 
-    fn check_marks(&self, parts: &[(ShardId, FeedPart)]) -> Result<(), Error> {
-        let found = sum(parts.iter().map(|(_, part)| part.from_mark));
+    fn check_marks(&self, parts: &[Answered]) -> Result<(), Error> {
+        let found = sum(parts.iter().map(|(_, part, _)| part.from_mark));
         let expected = match self.marks.is_empty() {
             true => self.cursor.marks.unwrap_or(found),
-            false => sum(parts.iter().filter_map(|(shard, _)| self.marks.get(shard).copied())),
+            false => sum(parts.iter().filter_map(|(shard, ..)| self.marks.get(shard).copied())),
         };
         (found == expected).then_some(()).ok_or_else(lost_commits)
     }
