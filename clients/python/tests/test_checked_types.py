@@ -318,3 +318,34 @@ def test_a_set_that_a_serializer_both_builds_and_lists_is_the_same_in_every_proc
         subprocess.check_output(command, env=os.environ | {"PYTHONHASHSEED": seed}) for seed in "12"
     )
     assert first == second
+
+
+class Scaled(Price, frozen=True):
+    note: str = ""
+
+    @pydantic.field_serializer("amount")
+    def in_cents(self, amount: int, info: Any) -> int:
+        return amount * int(info.context["scale"])
+
+    def model_dump(self, **options: Any) -> dict[str, Any]:
+        return super().model_dump(context={"scale": 100}, exclude={"note"}, **options)
+
+
+class Hexed(pydantic.BaseModel, ser_json_bytes="hex"):
+    account: bytes
+    tags: list[str]
+
+    @pydantic.field_serializer("account")
+    def padded(self, account: bytes) -> bytes:
+        return account.rjust(3, b"\0")
+
+    @pydantic.field_serializer("tags")
+    def distinct(self, tags: list[str]) -> set[str]:
+        return set(tags)
+
+
+def test_the_checks_refuse_no_model_that_its_own_dump_can_write() -> None:
+    assert json.loads(invoke("till/a", "pay", Scaled(amount=3), "k").body) == {"Amount": 300}
+    letters = list(string.ascii_lowercase)
+    for sent in sent_by_both(Hexed, Hexed(account=b"\xff\xfe", tags=letters)):
+        assert sent == {"account": "00fffe", "tags": letters}

@@ -44,8 +44,26 @@ def mirror_of(schema: Any) -> Mirror | None:
         return None
     from pydantic_core import SchemaSerializer
 
-    serializer = compiled(SchemaSerializer, reversing)
-    return lambda value: serializer.to_python(value, mode="json", by_alias=True, warnings=False)
+    serializer = compiled(SchemaSerializer, reversing, _config(schema))
+
+    def mirror(value: object) -> object:
+        try:
+            return serializer.to_python(value, mode="json", by_alias=True, warnings=False)
+        except ValueError:
+            # A serializer may need a context, which only the model's own `model_dump` gives it.
+            return None
+
+    return mirror
+
+
+def _config(schema: Node) -> object:
+    """That of the model at the top, which may lie under validators or among the definitions."""
+    known = {it["ref"]: it for it in schema.get("definitions", [])}
+    while "config" not in schema and (
+        inner := schema.get("schema") or known.pop(schema.get("schema_ref"), None)
+    ):
+        schema = inner
+    return schema.get("config")
 
 
 def _reversing(node: Node) -> Node:

@@ -46,8 +46,11 @@ def check_no_field_is_dropped(value: Any, dumped: object) -> None:
 
 def _check_not_dumped_as_a_base(value: Any, declared: set[str], dumped: set[str]) -> None:
     """Fields may also be left out on purpose, by the value's own class or by a serializer."""
-    serializer = vars(type(value)).get("__pydantic_serializer__")
-    own = serializer.to_python(value, mode="json", by_alias=False) if serializer else declared
+    own: object = declared
+    if hasattr(value, "model_dump"):
+        own = value.model_dump(mode="json", by_alias=False)
+    elif serializer := vars(type(value)).get("__pydantic_serializer__"):
+        own = serializer.to_python(value, mode="json", by_alias=False)
     missing = set(own) - dumped if isinstance(own, dict | set) else set()
     for base in type(value).__mro__[1:]:
         inherited = _declared(base)

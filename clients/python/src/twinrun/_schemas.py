@@ -20,10 +20,10 @@ def rewritten(schema: Any, change: Callable[[Node], Node]) -> Any:
     return change(copy) if is_node else copy
 
 
-def compiled(make: Any, schema: Any) -> Any:
+def compiled(make: Any, schema: Any, config: object = None) -> Any:
     """A validator or a serializer that does not reuse those of the models in the schema."""
     try:
-        return make(schema, _use_prebuilt=False)
+        return make(schema, config, _use_prebuilt=False)
     except TypeError:
         # Older versions have no such option.
-        return make(schema)
+        return make(schema, config)
