@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 use twinrun_proto::admin::{AdminAnswer, ShardAsk};
 use twinrun_proto::commits::{HistoryAsk, HistoryPart, PastAsk, PastCommit};
 use twinrun_proto::{Entity, HistoryId, Sealed, ShardId, Timestamp, codec};
 
 use super::Admin;
 use super::commits::{CommitPage, Sources, has_room, lost_commits, opened};
-use super::paging::{check_limit, parse_cursor, show_cursor};
+use super::paging::{PAGE_TIME, check_limit, parse_cursor, show_cursor};
 use crate::Error;
 use crate::client::unexpected;
 
@@ -69,6 +70,7 @@ struct Reading<'a> {
     entity: &'a Entity,
     selection: Selection,
     limit: u32,
+    began: Instant,
     commits: Vec<PastCommit>,
     parts: Vec<Sealed<HistoryPart>>,
     missing_through: Option<u64>,
@@ -97,6 +99,7 @@ impl Admin {
             entity,
             selection,
             limit,
+            began: Instant::now(),
             commits,
             parts,
             missing_through,
@@ -158,7 +161,7 @@ impl Reading<'_> {
             None => self.first_version().await?,
         };
         let (after, mut window) = (self.selection.after.unwrap_or_default(), WINDOW);
-        while has_room(&self.commits, self.limit) {
+        while self.goes_on() {
             window = window.min(self.room());
             let through = version.saturating_add(u64::from(window) - 1);
             let part = self.ask(through, self.selection.before, window).await?;
@@ -180,7 +183,7 @@ impl Reading<'_> {
             if is_last {
                 return Ok(None);
             }
-            version = through + 1;
+            (version, window) = (through + 1, (2 * window).min(WINDOW));
         }
         Ok(Some(version))
     }
@@ -192,6 +195,12 @@ impl Reading<'_> {
         }
         self.missing_through = part.missing_through;
         Ok(part.missing_through.unwrap_or(0) + 1)
+    }
+
+    /// Large commits take many questions, and the caller's time may be short.
+    fn goes_on(&self) -> bool {
+        let is_late = !self.commits.is_empty() && self.began.elapsed() > PAGE_TIME;
+        has_room(&self.commits, self.limit) && !is_late
     }
 
     fn room(&self) -> u32 {

@@ -1,10 +1,12 @@
-//! Large events in the change feed.
+//! Large events in the change feed, and in an entity's history.
 
 use std::time::Duration;
 
-use twinrun_client::admin::FeedCursor;
+use futures_util::future::join_all;
+use twinrun_client::admin::{FeedCursor, Order, Selection};
+use twinrun_proto::view::Role;
 
-use crate::lab::{Lab, committed};
+use crate::lab::{Lab, committed, specimen};
 
 #[tokio::test]
 async fn a_page_of_the_feed_does_not_grow_with_the_number_of_shards() {
@@ -25,4 +27,33 @@ async fn a_page_of_the_feed_does_not_grow_with_the_number_of_shards() {
         (cursor, has_more) = (page.next, page.more);
     }
     assert_eq!(unread, [""; 0]);
+}
+
+#[tokio::test]
+async fn one_large_commit_does_not_make_a_history_ask_for_each_later_one() {
+    const SMALL: usize = 900;
+    let (lab, entity) = (Lab::start(6, &[]).await, specimen("ann"));
+    let proclaim =
+        async |nth, bytes| committed::<()>(lab.invoke("ann", "proclaim", nth, bytes).await);
+    proclaim(0, 1).await;
+    proclaim(1, 140_000).await;
+    join_all((2..2 + SMALL).map(|nth| proclaim(nth, 1))).await;
+
+    // Each question about the past is an entry in the shard's log.
+    let (admin, view) = (lab.client.admin(), lab.client.view());
+    let entries = async || {
+        let keepers = view.with_role(Role::Keeper).map(|(keeper, _)| admin.lanes_of(keeper));
+        let replicas = join_all(keepers).await.into_iter().flatten().flat_map(|lane| lane.shards);
+        replicas.filter(|it| it.shard == view.shard_of(&entity)).map(|it| it.agreed).max().unwrap()
+    };
+    let (before, mut versions, mut cursor) = (entries().await, Vec::new(), None);
+    let oldest_first = Selection { order: Some(Order::OldestFirst), ..Selection::default() };
+    while versions.is_empty() || cursor.is_some() {
+        let page = admin.history(&entity, (cursor, oldest_first), 1000).await.unwrap();
+        versions.extend(page.commits.iter().map(|it| it.version as usize));
+        cursor = page.next;
+    }
+    assert_eq!(versions, Vec::from_iter(1..=2 + SMALL));
+    let asked = entries().await.saturating_sub(before);
+    assert!(asked < SMALL as u64 / 2, "{asked} questions");
 }
