@@ -19,6 +19,8 @@ pub struct EntryInfo {
     pub shard: ShardId,
     pub shape: Shape,
     pub salt: Salt,
+    /// Whether the cluster began from a backup, so that another has used its effects' keys.
+    pub is_restored: bool,
     pub term: u64,
     pub index: u64,
     pub version: Version,

@@ -52,6 +52,7 @@ pub use tally::Tally;
 use twinrun_proto::disk::{Damaged, LogId, Store};
 use twinrun_proto::effect::Salt;
 use twinrun_proto::fault::Faults;
+use twinrun_proto::history::Beginning;
 use twinrun_proto::proof::Agreement;
 use twinrun_proto::view::Shape;
 use twinrun_proto::{Seal, ShardId};
@@ -84,6 +85,7 @@ pub struct ShardState {
     shard: ShardId,
     shape: Shape,
     salt: Salt,
+    is_restored: bool,
     pub tables: Tables,
     head: Head,
     /// The entries after the head, in order.
@@ -103,14 +105,15 @@ impl ShardState {
     ) -> Self {
         let tables =
             Tables::new(store, head.sum, split::Layout::unsplit(shard, shape.shards), faults);
-        let (salt, pending, cached) = Default::default();
-        Self { shard, shape, salt, tables, head, pending, cached, led: None }
+        let (salt, is_restored, pending, cached) = Default::default();
+        Self { shard, shape, salt, is_restored, tables, head, pending, cached, led: None }
     }
 
-    /// For a cluster whose effect keys have a salt.
+    /// How the cluster began decides its effects' keys, and whether another cluster has used them.
     #[must_use]
-    pub fn salted(self, salt: Salt) -> Self {
-        Self { salt, ..self }
+    pub fn begun_from(self, beginning: Beginning) -> Self {
+        let salt = beginning.salt().unwrap_or_default();
+        Self { salt, is_restored: beginning.is_backup(), ..self }
     }
 
     /// Describes the store as it is now.
@@ -182,13 +185,13 @@ impl ShardState {
         arena: &'e Bump,
         is_leader: bool,
     ) -> Result<Applied, Damaged> {
-        let Self { shard, shape, salt, .. } = *self;
+        let Self { shard, shape, salt, is_restored, .. } = *self;
         let before = self.digest();
         self.tables.begin_entry(index);
         if !self.is_converted() {
             migration::convert_in_place(shard, &mut self.tables)?;
         }
-        let entry = EntryInfo { shard, shape, salt, term, index, version, at };
+        let entry = EntryInfo { shard, shape, salt, is_restored, term, index, version, at };
         let output = Output::new(is_leader, items.iter().map(ItemRef::likely_statements).sum());
         let mut cx = Context::new(entry, &mut self.tables, output)?;
         let voided = apply::apply(&mut cx, &mut self.cached, arena, items)?;

@@ -131,7 +131,7 @@ impl Cluster {
         let unanswered = || unfinished((), "a list is not answered");
         let unknown = self.effects(EffectState::Unknown).ok_or_else(unanswered)?;
         for effect in &unknown {
-            if !self.may_be_unknown(effect.key) {
+            if !self.may_be_unknown(effect.key) && !self.outside.inherited.has_stopped(effect) {
                 let detail = format!("its sender lived and the bank answered, yet {effect:?}");
                 return Err(Failure::new("Doubt", detail));
             }

@@ -25,6 +25,7 @@ mod excuses;
 pub mod fuzz;
 mod garble;
 mod hosts;
+mod inherited;
 mod liveness;
 mod lost_commits;
 mod marks;

@@ -15,6 +15,7 @@ use twinrun_proto::view::ServicePolicy;
 
 use crate::errands::Desk;
 use crate::hosts::Chore;
+use crate::inherited::Inherited;
 use crate::world::{Event, Host, Mail, Port, World};
 
 /// How the services behave. Each fraction is a share of the requests.
@@ -93,6 +94,7 @@ pub(crate) struct Outside {
     pub mangled: u64,
     /// The effects that the bank, a restore, or a sender that damages requests has put in doubt.
     pub doubted: BTreeSet<EffectKey>,
+    pub inherited: Inherited,
 }
 
 #[derive(Deserialize)]
@@ -118,6 +120,7 @@ impl Outside {
             sent,
             mangled,
             doubted,
+            inherited: Inherited::default(),
         }
     }
 

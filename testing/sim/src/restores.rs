@@ -141,6 +141,7 @@ impl Cluster {
         };
         view.place_spare(old.shards());
         self.outside.doubted.extend(cut.surveys().iter().flat_map(|it| &it.held().effects));
+        parts.iter().for_each(|(_, rows)| self.outside.inherited.note(rows));
         let view = Arc::new(view);
         let taken = EPOCH + Duration::from_micros(self.world.now.0);
         for &keeper in &keepers {

@@ -603,7 +603,7 @@ fn new_state(
     head: Head,
 ) -> ShardState {
     ShardState::new(shard, env.view.shape, store, head, env.config.faults.clone())
-        .salted(env.view.salt())
+        .begun_from(env.view.beginning)
 }
 
 fn stored_head(head: &Head, membership: &Membership, lineage: &Lineage) -> Bytes {

@@ -46,14 +46,19 @@ impl Effects<'_, '_> {
 
         let key = self.issue(admitted, effect, Stage::Inline)?;
         let entity = &admitted.entity();
-        Ok(self.change_hold(entity, |hold| {
+        self.change_hold(entity, |hold| {
             let mut effects = hold.suspended.take().map(|s| s.effects).unwrap_or_default();
             effects.push((ordinal, key));
             let (awaits, next_ordinal) =
                 (Some(Awaited { key, call, asked }), u32::from(ordinal) + 1);
             let suspended = Suspended { request, build, tape, awaits, effects, next_ordinal };
             hold.suspended = Some(Box::new(suspended));
-        })?)
+        })?;
+        if self.follows_inherited_unknown(admitted, ordinal)? {
+            // It is never sent, so no later step would resume the invocation.
+            self.change_effect(key, |_, _| Ok(Row::Keep))?;
+        }
+        Ok(())
     }
 
     /// The copies found that the answer at the end of the tape decides nothing. It comes off the

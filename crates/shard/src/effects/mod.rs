@@ -16,6 +16,7 @@
 
 mod checks;
 mod holds;
+mod inherited;
 mod settlement;
 #[cfg(test)]
 mod tests;
@@ -64,8 +65,9 @@ impl Effects<'_, '_> {
         let root = by.subject.entity.slot(self.cx.entry.shape.shards).root;
         let key = EffectKey::new(root, by.subject.id.id, effect.ordinal).salted(self.cx.entry.salt);
         let issuer = (by.entity(), by.subject.idempotency_key().map(Name::from));
+        let mut row = EffectRow::new(key, issuer, effect, stage, self.cx.entry.at);
+        self.stop_if_key_is_in_doubt(by, &mut row)?;
         let mut slot = self.cx.tables.open(&key)?;
-        let row = EffectRow::new(key, issuer, effect, stage, self.cx.entry.at);
         slot.row.get_or_insert(EffectRow {
             cause: by.cause(self.cx.entry.version).map(|it| it.text(by.subject.entity.name)),
             ..row

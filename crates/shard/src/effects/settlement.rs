@@ -16,7 +16,7 @@ use super::checks::{
 };
 use super::{EffectRow, Effects, Row, Stage, finish_judging, start_judging};
 use crate::output::{AttemptResult, Note, SendNote};
-use crate::rows::{BY_HANDLER, Progress};
+use crate::rows::{BY_HANDLER, Kind, Progress};
 
 fn damaged() -> AdminAnswer {
     AdminAnswer::Refused("the settlement was damaged on its way; try again".into())
@@ -42,6 +42,7 @@ impl Effects<'_, '_> {
             if matches!(row.state(), EffectState::Pending) {
                 row.detail = "it was open in the backup that this cluster was restored from".into();
             }
+            this.mark_as_inherited(row);
             (row.maybe_performed, row.is_stopped) = (true, true);
             Ok(Row::Keep)
         })
@@ -51,7 +52,7 @@ impl Effects<'_, '_> {
     /// up may have performed it. An invocation that waits for it is told that the outcome is unknown.
     pub fn withhold(&mut self, key: EffectKey) -> Result<AdminAnswer, Damaged> {
         let mut answer = AdminAnswer::NotFound("no effect with this key is open".into());
-        self.change_effect(key, |_, row| {
+        self.change_effect(key, |this, row| {
             answer = match row.state() {
                 EffectState::Pending if row.is_busy() => AdminAnswer::Refused(
                     "this effect may have been sent, and its answer is awaited".into(),
@@ -60,6 +61,7 @@ impl Effects<'_, '_> {
                     if !row.is_stopped {
                         row.detail = "an operator withheld it".into();
                     }
+                    this.mark_as_inherited(row);
                     (row.maybe_performed, row.is_stopped) = (true, true);
                     AdminAnswer::Done
                 }
@@ -204,6 +206,8 @@ impl Effects<'_, '_> {
                 }
                 Stage::Unheard(earlier) => row.stage = Stage::Settled(earlier),
                 Stage::Settled(_) | Stage::Conflict(_) => {}
+                // The service's report names only the key, and may be about a different request.
+                _ if matches!(row.kind, Kind::KeyInDoubt { .. }) => {}
                 // Of two handlers that disagree, the one that causes no refund is believed.
                 _ if row.deferred.as_ref().is_some_and(|earlier| earlier.performed) => {}
                 _ => (row.deferred, row.is_stopped) = (Some(settlement), true),

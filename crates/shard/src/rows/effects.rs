@@ -16,6 +16,8 @@ use twinrun_proto::{Entity, Name, NodeId, Timestamp};
 const LATE_ANSWER: Duration = Duration::from_secs(30);
 /// Stands for the operator's name in a settlement that a handler made.
 pub const BY_HANDLER: &str = "(a handler of its entity)";
+const KEY_IN_DOUBT: &str = "the cluster that was backed up may have sent this request or a different \
+    one under this key, so settle it as performed only if the service has performed this very request";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EffectRow {
@@ -25,7 +27,7 @@ pub struct EffectRow {
     /// The key of the client's invocation that led to it, also by way of sends.
     pub cause: Option<Name>,
     pub effect: Effect,
-    pub inline: bool,
+    pub kind: Kind,
     /// By the leader's clock alone.
     pub issued: Timestamp,
     /// The time of its latest step, which two machines bore out. All its deadlines count from this.
@@ -62,6 +64,21 @@ pub struct EffectRow {
     pub repair: Option<u64>,
     /// Why it is in its present state, for operators.
     pub detail: String,
+}
+
+/// How an effect came about. The first two are encoded as the flag that earlier releases stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Kind {
+    /// With its handler's writes.
+    Committed,
+    Inline,
+    /// An inline effect whose outcome the cluster that was backed up may have told to its invocation.
+    Inherited,
+    /// Its invocation made it on being told that an inherited effect is unknown. In that cluster the
+    /// invocation may have taken another branch, and sent a different request under this key.
+    KeyInDoubt {
+        is_inline: bool,
+    },
 }
 
 /// Who is to learn the outcome of an effect.
@@ -147,7 +164,7 @@ impl EffectRow {
             cause: idempotency_key.clone(),
             idempotency_key,
             effect,
-            inline: stage == Stage::Inline,
+            kind: if stage == Stage::Inline { Kind::Inline } else { Kind::Committed },
             issued,
             witnessed: Timestamp::default(),
             stage,
@@ -240,7 +257,7 @@ impl EffectRow {
 
     pub fn describe(self) -> EffectInfo {
         let state = self.state();
-        let Self { key, entity, idempotency_key, effect, inline, issued, detail, .. } = self;
+        let Self { key, entity, idempotency_key, effect, kind, issued, detail, .. } = self;
         let settlement = self.stage.settlement().cloned();
         let detail = match self.stage {
             Stage::Unheard(_) => {
@@ -248,6 +265,11 @@ impl EffectRow {
             }
             _ => detail,
         };
+        let detail = match kind {
+            Kind::KeyInDoubt { .. } => format!("{detail}; {KEY_IN_DOUBT}"),
+            _ => detail,
+        };
+        let inline = !matches!(kind, Kind::Committed | Kind::KeyInDoubt { is_inline: false });
         let Effect { service, memo, request, .. } = effect;
         let claimed_by = self.last_sender;
         EffectInfo {

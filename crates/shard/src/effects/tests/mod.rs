@@ -1,5 +1,6 @@
 //! Each case is a list of things that happen to one effect, and what must then be true of it.
 
+mod inherited;
 mod stages;
 
 use std::time::Duration;
@@ -73,6 +74,7 @@ struct Case {
     rig: Rig,
     key: EffectKey,
     is_inline: bool,
+    is_restored: bool,
     index: u64,
     /// The claims that replicas have vouched for, and so the requests that may have been sent.
     claims: usize,
@@ -89,8 +91,9 @@ impl Case {
     fn play_at(version: Version, is_inline: bool, events: &[Event]) -> Self {
         let request = request(&account("ann"), "k");
         let key = EffectKey::new(SHARD, request.subject.id(), 0);
-        let (index, claims, refusals, notices) = Default::default();
-        let mut case = Self { rig: Rig::new(), key, is_inline, index, claims, refusals, notices };
+        let (is_restored, index, claims, refusals, notices) = Default::default();
+        let mut case =
+            Self { rig: Rig::new(), key, is_inline, is_restored, index, claims, refusals, notices };
         case.rig.version = version;
         let arena = &Bump::new();
         let admitted = case.admit(request.subject.clone(), arena);
@@ -180,7 +183,10 @@ impl Case {
             }
             Repaired | RepairDeclined | RepairSuspended => return self.repair(event),
             Withheld => return self.ask(|it| it.withhold_at(key, Some(time))),
-            Restored => return self.with(|it| it.restored(key)).unwrap(),
+            Restored => {
+                self.is_restored = true;
+                return self.with(|it| it.restored(key)).unwrap();
+            }
             Rejected => return drop(self.with(|it| it.orphan_inline_effects(&issuer)).unwrap()),
         };
         assert!(self.with(|it| it.take_steps(time, vec![step], |_, _| Ok(()))).is_ok());
@@ -213,6 +219,7 @@ impl Case {
             shard: SHARD,
             shape: SHAPE,
             salt: *salt,
+            is_restored: self.is_restored,
             index: self.index,
             version: self.rig.version,
             at,

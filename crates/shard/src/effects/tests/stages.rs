@@ -288,17 +288,3 @@ fn a_restore_does_not_list_an_effect_again_that_was_closed() {
     let closed = [Claimed(0), lost(), GaveUp, Waited(60), Operator(false), Closed(false)];
     assert_eq!(Case::play(false, &closed).cell(&[Restored]), "n");
 }
-
-/// A known issue: the README lists it.
-#[test]
-#[should_panic(expected = "they share a key")]
-fn an_invocation_that_a_restore_sends_down_another_branch_gives_its_next_effect_another_key() {
-    let branches = [(answered(0), "fee"), (Restored, "recall")];
-    let [fee, recall] = branches.map(|(event, text)| {
-        let (mut case, arena) = (Case::play(true, &[Claimed(0), event]), &Bump::new());
-        let by = case.admit(request(&account("ann"), "k").subject, arena);
-        let effect = Effect { ordinal: 1, request: text.into(), ..payout() };
-        case.with(|it| it.issue(&by, effect, Stage::Open)).unwrap()
-    });
-    assert_ne!(fee, recall, "they share a key");
-}

@@ -1,0 +1,54 @@
+//! Keeps an invocation that a restore sends down another branch from reusing an effect's key.
+//!
+//! A key names an invocation's nth effect, so that a repeat has the key that the service has seen.
+//! But the cluster that was backed up may have told an invocation the outcome of an inline effect,
+//! where this one can only say that it is unknown. The invocation's later effects may then differ
+//! from those that had their keys, or be the same. The old key would lose a different effect, and a
+//! new key would perform the same one twice. So they are never sent, and are left to an operator.
+
+use twinrun_proto::disk::Damaged;
+
+use super::{EffectRow, Effects, Stage};
+use crate::admitted::Admitted;
+use crate::rows::Kind;
+
+impl Effects<'_, '_> {
+    /// A restore or an operator is taking over this effect, which its invocation may still await.
+    pub(super) fn mark_as_inherited(&self, row: &mut EffectRow) {
+        let is_awaited = row.stage == Stage::Inline && row.kind == Kind::Inline;
+        if is_awaited && self.cx.entry.is_restored && !self.replays_earlier_release() {
+            row.kind = Kind::Inherited;
+        }
+    }
+
+    pub(super) fn stop_if_key_is_in_doubt(
+        &mut self,
+        by: &Admitted,
+        row: &mut EffectRow,
+    ) -> Result<(), Damaged> {
+        if self.follows_inherited_unknown(by, row.effect.ordinal)? {
+            row.kind = Kind::KeyInDoubt { is_inline: row.stage == Stage::Inline };
+            (row.maybe_performed, row.is_stopped) = (true, true);
+            row.detail =
+                "it follows an inline effect that a restore left unknown, and is not sent".into();
+        }
+        Ok(())
+    }
+
+    /// An effect with a lower ordinal was made before the handler could hear of the inherited one.
+    pub(super) fn follows_inherited_unknown(
+        &mut self,
+        by: &Admitted,
+        ordinal: u16,
+    ) -> Result<bool, Damaged> {
+        let inline_effects = by.suspended().into_iter().flat_map(|it| &it.effects);
+        for (_, key) in inline_effects.filter(|(earlier, _)| *earlier < ordinal) {
+            let row = self.cx.tables.get(key)?;
+            if row.is_some_and(|it| it.kind == Kind::Inherited && it.stage == Stage::InlineUnknown)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
