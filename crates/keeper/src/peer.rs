@@ -73,4 +73,6 @@ pub enum Peer {
     PassedEffects(ShardId, EffectMessage),
     /// For every scheduler: requests that have cost workers under these builds.
     Withheld(Sealed<(Seal, Vec<Withholding>)>),
+    /// The lineages that the directory has had while the sender's run of the cluster has lasted.
+    Lineages(Sealed<Vec<Seal>>),
 }

@@ -123,7 +123,9 @@ impl PeerMessage {
             Peer::Pong => None,
             Peer::Effects(shard, _) | Peer::PassedEffects(shard, _) => Some(*shard),
             Peer::AskDischarge(shard) | Peer::Discharge(shard, _) => Some(*shard),
-            Peer::AvoidSender(_) | Peer::Withheld(_) | Peer::Dialled { .. } => None,
+            Peer::Lineages(_) | Peer::AvoidSender(_) | Peer::Withheld(_) | Peer::Dialled { .. } => {
+                None
+            }
             Peer::Change { .. } | Peer::Census(_) | Peer::ViewSummary(_) | Peer::AskView(_) => {
                 Some(ShardId::DIRECTORY)
             }

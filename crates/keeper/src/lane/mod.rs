@@ -56,7 +56,7 @@ pub struct Lane {
     out: Out,
     replicas: BTreeMap<ShardId, Replica>,
     views: Views,
-    shown: runs::Shown,
+    runs: runs::Runs,
     view_questions: ViewQuestions,
     changes: Changes,
     holdings: Holdings,
@@ -86,7 +86,7 @@ impl Lane {
             scheduler: Scheduler::new(&scheduling, view.clone(), now),
             out: Out::new(&config, view.clone()),
             views: Views::default(),
-            shown: runs::Shown::default(),
+            runs: runs::Runs::default(),
             view_questions: ViewQuestions::default(),
             changes: Changes::default(),
             holdings: Holdings::default(),
@@ -266,10 +266,10 @@ impl Lane {
                 }
                 None => self.send_view_summary(from),
             },
-            Peer::Stream(envelope) if envelope.run != self.out.run() => self.doubt_run_of(from),
+            Peer::Stream(envelope) if !self.is_own_run(envelope.run) => self.doubt_run_of(from),
             Peer::Stream(envelope) => self.handle_stream(from, envelope),
             Peer::Relayed { origin, target, envelope } if target == self.env.config.node => {
-                if envelope.run != self.out.run() {
+                if !self.is_own_run(envelope.run) {
                     return self.doubt_run_of(origin);
                 }
                 self.out.detours.note_relayed(self.env.now.moment, origin, from);
@@ -314,6 +314,7 @@ impl Lane {
             Peer::ViewSummary(sealed) => {
                 sealed.open().into_iter().for_each(|theirs| self.compare_views(from, theirs))
             }
+            Peer::Lineages(sealed) => sealed.open().into_iter().for_each(|it| self.runs.hear(it)),
             Peer::View { view, about } => {
                 if let Some(about) = about.open() {
                     self.hear_view(from, view, about);

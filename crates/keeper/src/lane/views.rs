@@ -144,6 +144,7 @@ impl Lane {
         if !self.may_use(&view, seal) {
             return false;
         }
+        self.runs.note_adopted(trust);
         let Self { env, scheduler, out, views, .. } = self;
         if seal != env.view_seal {
             if view.version <= env.view.version {
@@ -202,7 +203,7 @@ impl Lane {
     }
 
     pub(super) fn poll_views(&mut self) {
-        let Self { env, local, out, views, replicas, .. } = self;
+        let Self { env, local, out, views, replicas, runs, .. } = self;
         let now = env.now.moment;
         if views.has_unspread && now >= views.spread_at {
             out.broadcast(&env.view_message());
@@ -229,6 +230,9 @@ impl Lane {
         let peers =
             keepers.filter(|node| *node != env.config.node).choose_multiple(&mut local.rng, count);
         peers.iter().for_each(|peer| out.send(*peer, Peer::ViewSummary(env.view_summary())));
+        if let Some(lineages) = runs.message() {
+            peers.iter().for_each(|peer| out.send(*peer, lineages.clone()));
+        }
         if needs_proof {
             let question = *views.question.get_or_insert_with(|| local.rng.random());
             let ask = Peer::AskView(Sealed::new(question));

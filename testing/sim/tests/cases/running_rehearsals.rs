@@ -34,6 +34,14 @@ fn pay_ann(cluster: &mut Cluster, payer: &str) {
     assert!(matches!(cluster.answer(&key), Some(Answer::Committed { delivered: true, .. })));
 }
 
+fn assert_sends_pass(cluster: &mut Cluster) {
+    for payer in (0..20).map(|nth| format!("other{nth}")) {
+        cluster.invoke(&payer, Operation::Deposit { amount: 7 });
+        cluster.await_calls();
+        pay_ann(cluster, &payer);
+    }
+}
+
 #[test]
 fn a_rehearsals_sends_credit_nobody_in_production() -> Result<(), Failure> {
     let (mut copies, payer) = with_payer(3);
@@ -74,10 +82,24 @@ fn sends_go_on_after_the_directorys_keepers_have_all_restarted() -> Result<(), F
     directors.iter().for_each(|keeper| cluster.kill(*keeper));
     directors.iter().for_each(|keeper| cluster.restart(*keeper));
     cluster.run_for(5 * SECOND);
-    for payer in (0..20).map(|nth| format!("other{nth}")) {
-        cluster.invoke(&payer, Operation::Deposit { amount: 7 });
-        cluster.await_calls();
-        pay_ann(&mut cluster, &payer);
-    }
+    assert_sends_pass(&mut cluster);
     cluster.audit()
+}
+
+/// The restart is a unanimous election, and the keeper behind the broken link hears of it from one peer.
+#[test]
+fn sends_go_round_a_broken_link_after_a_restart() -> Result<(), Failure> {
+    (0..3).try_for_each(|nth| {
+        let (mut cluster, _) = with_payer(3);
+        let mut keepers: [_; 3] = cluster.keepers().try_into().unwrap();
+        keepers.rotate_left(nth);
+        let [restarted, one, other] = keepers;
+        cluster.sever([one, other]);
+        cluster.run_for(5 * SECOND);
+        cluster.kill(restarted);
+        cluster.restart(restarted);
+        cluster.run_for(10 * SECOND);
+        assert_sends_pass(&mut cluster);
+        cluster.audit()
+    })
 }

@@ -81,9 +81,10 @@ impl Nemesis<'_> {
         Ok(keeper)
     }
 
-    /// Only the keepers' track kills keepers, so this needs no place on the stage.
+    /// It takes the stage like any kill. An episode that has the stage to itself may keep a keeper cut
+    /// off until a change is confirmed, and a restart just then stops the directory until that cut ends.
     async fn back_up(&self, dice: &mut Dice) -> anyhow::Result<String> {
-        let keeper = self.hands.pick(Role::Keeper, dice);
+        let (_stage, keeper) = (self.stage.read().await, self.hands.pick(Role::Keeper, dice));
         let dir = self.hands.data_dir(&keeper)?;
         self.count_process_fault("kill a keeper".into());
         self.hands.kill(&[&keeper])?;
