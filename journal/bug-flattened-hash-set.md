@@ -15,3 +15,6 @@ Sorting the set is not possible: the derived code makes the buffer, and no seria
 A result has no `Deserialize` to try, so there the copies diverge, and nothing is written.
 
 **Test.** `a_hash_set_that_cannot_be_sorted_is_refused_every_time` in `crates/handler/tests/lossless.rs`.
+
+**Open.** Such a set is refused although it is sound. So is one that a `Serialize` collects into a `Vec`, whenever it reads back in another order: that list cannot be told from one whose order matters.
+`a_hash_set_in_a_flattened_enum_can_be_stored` and `a_hash_set_that_is_collected_into_a_list_can_be_stored` are expected to fail.

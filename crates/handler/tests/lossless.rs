@@ -995,3 +995,29 @@ fn a_hash_set_that_cannot_be_sorted_is_refused_every_time() {
     accepted(flat::<BTreeSet<u8>>());
     accepted(flat::<Vec<u8>>());
 }
+
+/// A known issue: the README lists it.
+#[test]
+#[should_panic(expected = "where it cannot be sorted")]
+fn a_hash_set_in_a_flattened_enum_can_be_stored() {
+    data! {
+        enum Holders { #[default] Nobody, Joint { owners: HashSet<u8> } }
+        struct Flat { #[serde(flatten)] holders: Holders }
+    }
+    accepted(Flat { holders: Holders::Joint { owners: [1, 2].into() } });
+}
+
+/// A known issue: the README lists it.
+#[test]
+#[should_panic(expected = "would change its order")]
+fn a_hash_set_that_is_collected_into_a_list_can_be_stored() {
+    fn as_list<S: serde::Serializer>(ids: &FixedHashSet, to: S) -> Result<S::Ok, S::Error> {
+        Vec::from_iter(ids).serialize(to)
+    }
+    data!(
+        struct Ids(#[serde(serialize_with = "as_list")] FixedHashSet);
+    );
+    let mut thinned: FixedHashSet = (0..1000).collect();
+    thinned.retain(|id| *id < 20);
+    accepted(Ids(thinned));
+}
