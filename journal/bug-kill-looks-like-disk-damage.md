@@ -6,6 +6,6 @@
 
 **Cause.** A segment's file gets its name before its header is written.
 
-**Fix.** The newest segment is deleted in silence if it is still all zeros, or still has the sound header of the earlier segment whose file it reuses. Any other header is reported as before. A disk that loses all of its newest segment now raises no alert, like one that loses the end of it.
+**Fix.** The newest segment is deleted with a warning, and no alert, if it is still all zeros, or still has the sound header of the earlier segment whose file it reuses. Any other header is reported as before. A disk that loses all of its newest segment now raises no alert, like one that loses the end of it.
 
 **Test.** `crates/storage/tests/damage_alert.rs`.

@@ -14,6 +14,9 @@ A vote in a forced election is an operator's word for that candidate's log.
 no leader. The two worlds have the same disks and messages, so no rule can heal one and refuse the other. We first kept the healing, as an old disk is the likelier event. That put
 availability before safety, and the replica now refuses.
 
+**The second fix left one too.** A model replaced a disk before the rehearsal, and balances of 100 then read 2,100. A replica remembered that a peer had been empty long after that peer had healed, and
+so took the fault to lie elsewhere. A peer that shows the same lineage and a whole log is now sound again (`a_rehearsals_leader_that_meets_a_keeper_which_once_saw_a_disk_replaced`).
+
 **Still open.** A production keeper that hears two of the rehearsal's keepers follows them. To it, it is a clone that was paused while its twin voted. Two faulty keepers in one shard are beyond
 the fault model, and no rule can tell them from two sound ones.
 

@@ -149,6 +149,7 @@ impl Forks {
         if tip == self.ours.tip() {
             (peer.lineage, peer.conflict_at) = (None, None);
             self.witnesses.note_same_lineage();
+            self.witnesses.note_emptied(from, is_cut_short);
             return Ruling { is_admitted: !is_answer, ..Ruling::default() };
         }
         let Some(theirs) = lineage else {

@@ -623,6 +623,20 @@ fn a_rehearsals_leader_that_meets_a_restarted_keeper_of_a_stopped_shard() {
     assert!(!group.has_adopted_rehearsal(NodeId(0)), "a rehearsal is adopted");
 }
 
+/// A keeper that has healed is no longer the one that is faulty.
+#[test]
+fn a_rehearsals_leader_that_meets_a_keeper_which_once_saw_a_disk_replaced() {
+    let mut group = Group::founded(3, true);
+    for disk in [Disk::default(), group.processes[2].disk.clone()] {
+        group.start_like(2, 2, disk);
+        assert!(!group.elect(1, &[2]));
+    }
+    group.processes[0] = group.rehearse(0, &[1, 2]).unwrap();
+    group.doubts_hearsay = true;
+    (0..10).for_each(|_| _ = group.replicate(0, 1));
+    assert!(!group.has_adopted_rehearsal(NodeId(0)), "a rehearsal is adopted");
+}
+
 /// A known issue: the README lists it.
 #[test]
 #[should_panic(expected = "a rehearsal is adopted")]

@@ -44,6 +44,10 @@ pub fn recover(dir: &Path) -> io::Result<Recovered> {
             Ok((segment, _)) if number < floor => retired.push(Arc::new(segment)),
             Err(_) if number < floor => volume::delete(&numbered_file(dir, number, EXTENSION)),
             Err(_) if Some(number) == newest && segment::is_unstarted(dir, number) => {
+                tracing::warn!(
+                    ?dir,
+                    "log segment {number:x} is empty, as after a kill when it began"
+                );
                 volume::delete(&numbered_file(dir, number, EXTENSION));
             }
             Ok(next) if chain.last().is_none_or(|(_, last)| continues(last, &next.1)) => {
