@@ -8,6 +8,9 @@
 //! Timers are sends too. But a periodic timer that sets itself again and also makes a send does not
 //! multiply, so the sends that are due soon and those that are due later are judged apart.
 //!
+//! Sends to other handlers most often end there, as a billing run's payments do. They may also come
+//! back round, so they count too, but only once the backlog is several times as large.
+//!
 //! One shard may pass on so many of those sends that its own backlog stays small. So a shard that is
 //! flooded tells the shards that send to it, and they slow their sends too if those multiply.
 
@@ -19,6 +22,9 @@ use super::timing::BRAKE_WINDOW;
 
 /// For how many windows a receiver's word holds. It repeats it in each.
 const WARNING_WINDOWS: u32 = 4;
+
+/// How many times the threshold a backlog must be for sends to other handlers to count.
+const BENEFIT_OF_DOUBT: usize = 8;
 
 pub struct Brake {
     /// How many background sends may be at the workers: at most, and now.
@@ -54,9 +60,10 @@ impl Brake {
         self.ended += 1;
     }
 
-    pub fn note_made(&mut self, Offspring { soon, later, bytes }: Offspring) {
+    pub fn note_made(&mut self, Offspring { soon, later, passed_on, bytes }: Offspring) {
         self.made.soon += soon;
         self.made.later += later;
+        self.made.passed_on += passed_on;
         self.made.bytes += bytes;
     }
 
@@ -69,13 +76,16 @@ impl Brake {
         if now < self.window_ends {
             return false;
         }
-        let (Offspring { soon, later, bytes }, backlog) =
+        let (Offspring { soon, later, passed_on, bytes }, backlog) =
             (std::mem::take(&mut self.made), backlog());
         // A backlog of large sends fills the memory sooner.
         let weight = (bytes / (soon + later).max(1) / LARGE_BYTES).max(1);
-        let (is_large, multiplies) =
-            (backlog * weight > self.threshold, soon.max(later) > self.ended);
-        let is_wary = is_large || now < self.warned_until;
+        let (is_large, is_warned) = (backlog * weight > self.threshold, now < self.warned_until);
+        let excused =
+            if backlog * weight > BENEFIT_OF_DOUBT * self.threshold { 0 } else { passed_on };
+        let multiplies_unwarned = later.max(soon - excused) > self.ended;
+        let multiplies = multiplies_unwarned || (is_warned && soon > self.ended);
+        let is_wary = is_large || is_warned;
         if is_wary && multiplies {
             if self.limit == self.ceiling {
                 tracing::warn!(
@@ -88,7 +98,8 @@ impl Brake {
             self.limit = self.ceiling.min(2 * self.limit);
         }
         (self.window_ends, self.ended) = (now + BRAKE_WINDOW, 0);
-        is_large && multiplies
+        // Shards that warn each other must not keep that up with nothing but each other's word.
+        is_large && multiplies_unwarned
     }
 }
 
@@ -136,8 +147,19 @@ fn timers_count_as_sends_and_large_sends_count_for_more() {
     ] {
         let mut brake = Brake::new(64, 1000);
         brake.note_ended();
-        brake.note_made(Offspring { soon, later, bytes });
+        brake.note_made(Offspring { soon, later, bytes, passed_on: 0 });
         brake.poll(Moment::default(), || backlog);
         assert_eq!(brake.limit(), limit, "{backlog} waiting, {soon} and {later} made");
+    }
+}
+
+#[test]
+fn sends_to_other_handlers_count_only_in_a_far_larger_backlog() {
+    for (backlog, limit) in [(5000, 64), (9000, 16)] {
+        let mut brake = Brake::new(64, 1000);
+        brake.note_ended();
+        brake.note_made(Offspring { soon: 2, later: 1, passed_on: 2, bytes: 100 });
+        let warns = brake.poll(Moment::default(), || backlog);
+        assert_eq!((brake.limit(), warns), (limit, limit < 64), "{backlog} waiting");
     }
 }

@@ -33,6 +33,7 @@ pub struct CommitRef<'a> {
 pub struct OutgoingRef<'a> {
     pub encoded: &'a [u8],
     pub to: &'a str,
+    pub handler: &'a str,
     /// The encodings of its receiver, handler and body.
     call: &'a [u8],
     pub delay: Option<Duration>,
@@ -66,10 +67,10 @@ impl<'a> OutgoingRef<'a> {
     #[inline(always)]
     fn read(rest: &mut Cursor<'a>) -> Option<Self> {
         let start = *rest;
-        let (to, _handler, _body) = (rest.text()?, rest.text()?, rest.bytes()?);
+        let (to, handler, _body) = (rest.text()?, rest.text()?, rest.bytes()?);
         let (call, delay) = (rest.since(start), rest.or_default::<_, 1>()?);
         let bounce = rest.optional_text()?;
-        Some(Self { encoded: rest.since(start), to, call, delay, bounce })
+        Some(Self { encoded: rest.since(start), to, handler, call, delay, bounce })
     }
 
     /// Appends the [`PendingSend`](twinrun_proto::stream::PendingSend) that this becomes.

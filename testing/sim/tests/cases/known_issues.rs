@@ -56,7 +56,7 @@ fn sends_that_double_stop_growing() {
 /// Four at a time, the batch's waits add up to 5 s.
 #[test]
 #[should_panic(expected = "the timer waits")]
-fn a_batch_of_timers_with_two_sends_each_holds_up_no_other_timer() {
+fn a_huge_batch_of_timers_with_two_sends_each_holds_up_no_other_timer() {
     let mut cluster = funded(|plan| plan.tuning.open_invocations = 64);
     cluster.start_on_sack(0, "fill_soon", &0);
     cluster.run_for(SECOND);

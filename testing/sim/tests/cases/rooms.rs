@@ -123,6 +123,17 @@ fn sends_that_wait_in_their_turns_run_a_few_at_a_time_and_all_in_the_end() {
 }
 
 #[test]
+fn a_batch_of_timers_that_each_pay_two_others_is_not_slowed() {
+    let mut cluster = funded(|plan| plan.tuning.open_invocations = 64);
+    cluster.start_on_sack(0, "bill_all", &300);
+    cluster.run_for(SECOND / 2);
+    cluster.start_on_sack(0, "fill_soon", &1);
+    cluster.run_for(3 * SECOND);
+    assert!(cluster.is_served_on_sack(1, "require_sand", &(), SECOND), "the timer waits");
+    assert_eq!(count(&cluster, SLOWED), 0);
+}
+
+#[test]
 fn timers_that_double_are_slowed() {
     let mut cluster = funded(|plan| plan.tuning.open_invocations = 256);
     cluster.spark_timers();
