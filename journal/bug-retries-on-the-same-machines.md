@@ -14,3 +14,6 @@ A retry also waits for a fresh worker that is slow.
 Tests: `a_retry_is_withheld_rather_than_run_on_its_last_crew_or_in_quarantine` in `crates/scheduler/src/tests/agreement.rs`. Four other tests required a retry to go on
 at once in a pool of six with a worker down or stalling, which only reuse allows. They keep their limits, and now have six sound workers besides. Once its faults have stopped, the simulator's
 operator now releases quarantined machines if fewer than two crews are in service.
+
+**A test that this outdated.** One episode of `twinrun chaos` left five machines and required a call that had diverged to commit on them. At 3 copies that is the very retry which is now withheld, so every
+long run failed. Such a call must now commit once the other workers are back, and all the other calls must still commit before.

@@ -32,7 +32,8 @@ impl Nemesis<'_> {
         self.hands.heal(&keeper).await.map(drop)
     }
 
-    /// Leaves five machines, one short of two crews, and has one of them flip a bit.
+    /// Leaves five machines, and has one of them flip a bit. At 3 copies that is one short of two
+    /// crews, so a call that diverges has no other machines to retry on until the cut ends.
     pub(super) async fn corrupt_short_pool(&self, dice: &mut Dice) -> anyhow::Result<()> {
         let (_turn, _stage) = (self.corrupting.lock().await, self.stage.write().await);
         self.count_other("a flipped bit with five workers left".into());
@@ -43,12 +44,19 @@ impl Nemesis<'_> {
         let off = || Fault::always(FaultKind::Cut);
         try_join_all(cut.iter().map(|worker| self.hands.inject(worker, off()))).await?;
         let entities = specimens(dice)?;
-        for entity in entities.iter().cloned().map(Some).take(SPECIMENS / 6) {
+        let (flipped, sound) = entities.split_at(SPECIMENS / 6);
+        for entity in flipped.iter().cloned().map(Some) {
             let flip = Fault { entity, count: Some(1), ..Fault::always(FaultKind::FlipWrite) };
             self.hands.inject(faulty, flip).await?;
         }
-        self.call_each(&entities, "note", "short").await;
-        try_join_all(cut.iter().chain([faulty]).map(|it| self.hands.heal(it))).await.map(drop)
+        let has_two_crews = left.len() >= 2 * usize::from(self.caller.client().view().shape.copies);
+        let (must_end, may_wait) =
+            if has_two_crews { (&entities[..], &[][..]) } else { (sound, flipped) };
+        let end_cut = async {
+            self.call_each(must_end, "note", "short").await;
+            try_join_all(cut.iter().chain([faulty]).map(|it| self.hands.heal(it))).await
+        };
+        tokio::join!(self.call_each(may_wait, "note", "short"), end_cut).1.map(drop)
     }
 
     /// The clock of a machine with a keeper and workers jumps, past timers that have a week to run.
