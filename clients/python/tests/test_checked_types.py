@@ -349,3 +349,46 @@ def test_the_checks_refuse_no_model_that_its_own_dump_can_write() -> None:
     letters = list(string.ascii_lowercase)
     for sent in sent_by_both(Hexed, Hexed(account=b"\xff\xfe", tags=letters)):
         assert sent == {"account": "00fffe", "tags": letters}
+
+
+class Payroll(pydantic.BaseModel):
+    payees: set[str]
+    listed: set[str]
+
+    @pydantic.field_serializer("listed")
+    def as_it_is(self, names: set[str]) -> set[str]:
+        return names
+
+    @pydantic.computed_field
+    def again(self) -> set[str]:
+        return self.payees
+
+    @pydantic.computed_field
+    def lengths(self) -> list[int]:
+        return [len(it) for it in self.payees]
+
+
+def test_a_set_is_sent_in_the_order_in_which_serializers_found_it() -> None:
+    # Their `repr` and their JSON sort in different orders.
+    names = {"Ann", "Bo", "O'Neil", "\u00c9mile"}
+    for sent in sent_by_both(Payroll, Payroll(payees=names, listed=names)):
+        for column in ("payees", "listed", "again"):
+            assert [len(it) for it in sent[column]] == sent["lengths"]
+
+
+class Run(pydantic.BaseModel):
+    names: list[str]
+
+    @pydantic.computed_field
+    def payees(self) -> set[str]:
+        return set(self.names)
+
+    @pydantic.computed_field
+    def codes(self) -> list[int]:
+        return [ord(it) for it in set(self.names)]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the client never sees that set")
+def test_two_columns_of_a_set_that_the_model_builds_stay_paired() -> None:
+    for sent in sent_by_both(Run, Run(names=list(string.ascii_lowercase))):
+        assert list(map(ord, sent["payees"])) == sent["codes"]

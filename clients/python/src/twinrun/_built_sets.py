@@ -10,7 +10,7 @@ from collections.abc import Callable
 from functools import lru_cache
 from typing import Any
 
-from ._ordered_sets import with_reversed_sets
+from ._ordered_sets import with_built_sets_reversed
 from ._schemas import Node, compiled, rewritten
 
 Mirror = Callable[[object], object]
@@ -70,7 +70,7 @@ def _reversing(node: Node) -> Node:
     # A validator has these types too, and its function is a dict.
     function = node.get("function")
     if node["type"] in ("function-plain", "function-wrap") and callable(function):
-        return node | {"function": lambda *arguments: with_reversed_sets(function(*arguments))}
+        return node | {"function": lambda *given: with_built_sets_reversed(function(*given))}
     if node["type"] == "any" and "serialization" not in node:
         return node | {"serialization": {"type": "function-plain", "function": _mirrored_models}}
     return node

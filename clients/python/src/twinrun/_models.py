@@ -33,11 +33,11 @@ def json_form(value: object, dump: Callable[..., object], mirror_built: Mirror |
     _check_nothing_is_lost(list(leaves(plain)), list(_dumped_leaves(original)))
     if mirror_built is not None:
         plain = with_built_sets_sorted(plain, mirror_built(value))
-    mirror = None
+    mirror = stored = None
     if (twin := with_reversed_sets(value)) is not value:
-        # `round_trip` leaves out computed fields, whose sets the twin has not reversed.
-        mirror = dump(twin, mode="json", by_alias=True, round_trip=True)
-    return _with_sorted_sets(plain, original, mirror)
+        mirror = dump(twin, mode="json", by_alias=True)
+        stored = dump(twin, mode="json", by_alias=True, round_trip=True)
+    return _with_sorted_sets(plain, original, mirror, stored)
 
 
 def _check_nothing_is_lost(plain: list[object], original: list[object]) -> None:
@@ -59,30 +59,39 @@ def _dumped_leaves(dumped: object) -> Iterator[object]:
         yield from _dumped_leaves([*leaf]) if isinstance(leaf, Iterator) else [leaf]
 
 
-def _with_sorted_sets(plain: object, original: object, mirror: object) -> object:
-    """`mirror` is what `plain` becomes when each set gives its members in the opposite order."""
+def _with_sorted_sets(plain: object, original: object, mirror: object, stored: object) -> object:
+    """`mirror` is what `plain` becomes when each set gives its members in the opposite order.
+
+    `stored` is the same without computed fields, which may build sets that were not reversed.
+    """
     # A model's own serializer may give the two forms different shapes.
     match plain, opened(original):
         case list(items), set() | frozenset() as members:
             # The two forms list a set's members in different orders, so they cannot be paired.
             if any(map(_holds_set, members)):
                 raise TypeError("a set within a set has no fixed order; use a sorted tuple")
-            # A serializer has chosen this order, and the handler may depend on it.
-            if items == mirror:
+            # A serializer has chosen this order, or may have made another column in it.
+            if items == stored or items[::-1] == mirror:
                 return items
             return sorted_by_text(items)
         case list(items), list() | tuple() | deque() as originals if len(items) == len(originals):
-            mirrors = chain(mirror if isinstance(mirror, list) else [], repeat(None))
-            return list(map(_with_sorted_sets, items, originals, mirrors))
+            return list(map(_with_sorted_sets, items, originals, _each(mirror), _each(stored)))
         case dict(fields), dict(named):
             if len(fields) == len(named):
                 named = dict(zip(fields, named.values(), strict=True)) | named
-            mirrored = mirror if isinstance(mirror, dict) else {}
             return {
-                name: _with_sorted_sets(it, named.get(name), mirrored.get(name))
+                name: _with_sorted_sets(it, *(_field(of, name) for of in (named, mirror, stored)))
                 for name, it in fields.items()
             }
     return plain
+
+
+def _each(items: object) -> Iterator[object]:
+    return chain(items if isinstance(items, list) else [], repeat(None))
+
+
+def _field(fields: object, name: object) -> object:
+    return fields.get(name) if isinstance(fields, dict) else None
 
 
 def _holds_set(member: object) -> bool:

@@ -37,6 +37,11 @@ def with_reversed_sets(value: Any) -> Any:
     return _arranged(value, lambda members: [*members][::-1])
 
 
+def with_built_sets_reversed(value: Any) -> Any:
+    """Leaves alone the sets whose order is fixed already."""
+    return _arranged(value, lambda it: [*it] if isinstance(it, _Ordered) else [*it][::-1])
+
+
 def _content(member: object) -> list[str]:
     """A secret's own `repr` is its mask."""
     return [
