@@ -25,6 +25,8 @@ struct Shared {
     memory_limit: usize,
     watched: Mutex<Vec<Watched>>,
     culprit: Mutex<Option<(Suspect, Harm)>>,
+    /// A thread has crashed or hung, and keeps whatever locks it held.
+    has_lost_a_thread: AtomicBool,
     /// Set once all of the user's code is halted: the memory at which that has clearly not helped.
     ceiling: OnceLock<usize>,
     asleep: AtomicBool,
@@ -75,8 +77,16 @@ pub enum Alarm {
 
 impl Watchdog {
     pub fn new(memory_limit: usize) -> Self {
-        let (watched, culprit, ceiling, asleep, bell) = Default::default();
-        Self(Arc::new(Shared { memory_limit, watched, culprit, ceiling, asleep, bell }))
+        let (watched, culprit, has_lost_a_thread, ceiling, asleep, bell) = Default::default();
+        Self(Arc::new(Shared {
+            memory_limit,
+            watched,
+            culprit,
+            has_lost_a_thread,
+            ceiling,
+            asleep,
+            bell,
+        }))
     }
 
     /// Watches until the pulse is dropped.
@@ -140,10 +150,9 @@ impl Watchdog {
 
     fn name_culprit(&self, alarm: Alarm) {
         let culprit = if alarm == Alarm::Hung {
-            self.pulses().iter().filter(|pulse| pulse.is_hung()).find_map(|pulse| {
-                let harm = if pulse.crashed.load(SeqCst) { Harm::Crashed } else { Harm::Hung };
-                Some((pulse.request()?, harm))
-            })
+            // Any later hang may be a sound handler's wait for a lock that the first thread keeps.
+            let is_first = !self.0.has_lost_a_thread.swap(true, SeqCst);
+            is_first.then(|| self.stopped_request()).flatten()
         } else {
             // Handlers that wait hold memory too, so being at work when the limit is passed proves nothing.
             let (watched, most) = (self.0.watched.lock(), self.0.memory_limit / 2);
@@ -152,6 +161,16 @@ impl Watchdog {
         };
         let mut latest = self.0.culprit.lock();
         *latest = culprit.or(*latest);
+    }
+
+    /// A crash comes before a hang, which it may have caused.
+    fn stopped_request(&self) -> Option<(Suspect, Harm)> {
+        let stopped = self.pulses().into_iter().filter(|pulse| pulse.is_hung());
+        let blamed = stopped.filter_map(|pulse| {
+            let harm = if pulse.crashed.load(SeqCst) { Harm::Crashed } else { Harm::Hung };
+            Some((pulse.request()?, harm))
+        });
+        blamed.min_by_key(|(_, harm)| *harm != Harm::Crashed)
     }
 
     fn inspect(&self, used_if_runnable: fn(i32) -> Option<Duration>) -> Option<Alarm> {
@@ -339,6 +358,29 @@ mod tests {
                 watchdog.name_culprit(Alarm::OverMemory);
             });
             assert_eq!(watchdog.culprit(), culprit);
+        }
+    }
+
+    #[test]
+    fn a_request_that_may_wait_for_a_crashed_ones_lock_is_not_blamed() {
+        for hangs_at_the_same_tick in [false, true] {
+            let watchdog = Watchdog::new(usize::MAX / 2);
+            let [sound, bad] = [1, 2].map(|request| {
+                let pulse = watchdog.watch(TICK);
+                pulse.work_for(Seal(request).into());
+                pulse
+            });
+            let tick = || watchdog.inspect(|_| None).inspect(|it| watchdog.name_culprit(*it));
+            sound.during(|| {
+                if hangs_at_the_same_tick {
+                    assert_eq!(tick(), None);
+                }
+                bad.crashed.store(true, SeqCst);
+                while !sound.is_hung() {
+                    assert_eq!(tick(), Some(Alarm::Hung));
+                }
+            });
+            assert_eq!(watchdog.culprit(), Some((Seal(2).into(), Harm::Crashed)));
         }
     }
 
