@@ -279,7 +279,7 @@ impl Cluster {
     }
 
     /// What `twinrun status` is told by the keepers that answer.
-    pub(crate) fn lane_statuses(&mut self) -> Vec<LaneStatus> {
+    pub fn lane_statuses(&mut self) -> Vec<LaneStatus> {
         let links = self.keepers.iter().map(|keeper| self.world.process(keeper.host).id);
         let status = || Box::new(AdminAsk::Lane(LaneAsk::Status));
         let asks: Vec<_> =

@@ -131,7 +131,9 @@ impl Replica {
     fn waits_for(&self, now: Moment, view: &View) -> Option<String> {
         let source = self.import.as_ref().and_then(|import| import.source());
         Some(match (self.replicator.standing(now), source) {
-            _ if self.leader.is_some() => return None,
+            _ if self.leader.is_some() && self.replicator.is_voter() => return None,
+            // A new disk can win an election while the membership still lists the one that it replaces.
+            _ if self.leader.is_some() => "it leads, and has yet to become a voter".into(),
             _ if self.needs_newer_build() => {
                 "its log is of a newer version: run a newer build".into()
             }

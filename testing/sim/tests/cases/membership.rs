@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use twinrun_proto::ShardId;
+use twinrun_proto::admin::ReplicaRole;
 use twinrun_proto::fault::{Fault, FaultKind};
 use twinrun_sim::{Cluster, Failure, Host, Image, Plan};
 
 use crate::rehearsals::{UNWITNESSED, replace_disk};
-use crate::{SECOND, balance, count, deposit, script};
+use crate::{SECOND, balance, count, deposit, leader, script, slow_disk};
 
 /// Stops a keeper, and gives it the disk that it is to start on. The image is an old one of its own.
 type Stop = fn(&mut Cluster, Host, Image);
@@ -286,4 +287,40 @@ fn a_fenced_disk_with_no_log_does_not_pass_for_its_own_successor() -> Result<(),
         cluster.run_for(7 * SECOND);
         assert_eq!(balance(cluster), Some(100));
     })
+}
+
+/// A keeper that dies as a shard is handed to it can return empty, and win the election that follows.
+/// It then leads while the membership still lists its lost disk.
+#[test]
+fn an_emptied_keeper_that_leads_does_not_look_well_before_it_votes() {
+    let mut has_led_early = false;
+    for (nth, away_ms) in (0..2).flat_map(|nth| (0..100).step_by(10).map(move |ms| (nth, ms))) {
+        let mut cluster = start(3);
+        assert_eq!(deposit(&mut cluster, 1), Some(1));
+        cluster.run_for(SECOND);
+        let (leader, mut others) = (leader(&cluster), cluster.keepers());
+        let keeper = others.iter().copied().filter(|it| *it != leader).nth(nth).unwrap();
+        others.retain(|it| *it != keeper);
+        others.into_iter().for_each(|other| cluster.inject(other, slow_disk(120)));
+        cluster.pause(keeper);
+        cluster.drain(leader);
+        cluster.run_for(Duration::from_millis(away_ms));
+        cluster.swap_disk(keeper, Image::default());
+        cluster.restart(keeper);
+        let all = cluster.views().next().unwrap().placement.len() * 3;
+        let looks_well = (0..2000).any(|_| {
+            cluster.run_for(Duration::from_millis(10));
+            let replicas = cluster.lane_statuses().into_iter().flat_map(|lane| lane.shards);
+            let sound = replicas.filter(|it| match &it.role {
+                ReplicaRole::Recovering(why) => {
+                    has_led_early |= why.contains("it leads");
+                    false
+                }
+                _ => it.leader.is_some(),
+            });
+            sound.count() == all
+        });
+        assert!(looks_well && cluster.is_ready(keeper), "{nth}, {away_ms} ms, {looks_well}");
+    }
+    assert!(has_led_early);
 }
