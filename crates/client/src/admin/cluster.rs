@@ -187,7 +187,7 @@ impl Cluster {
             recovering: recovering(view, statuses),
             warnings: Vec::new(),
         };
-        cluster.warnings = cluster.warnings();
+        cluster.warnings = cluster.warnings(view);
         for keeper in without_workers(statuses).map(|keeper| view.name_of(keeper)) {
             let up = |node: &&mut NodeReport| *node.name == *keeper && node.state == Health::Up;
             cluster.nodes.iter_mut().filter(up).for_each(|node| node.state = Health::Slow);
@@ -201,20 +201,28 @@ impl Cluster {
         cluster
     }
 
-    fn warnings(&self) -> Vec<String> {
+    fn warnings(&self, view: &View) -> Vec<String> {
         let mut warnings = Vec::new();
         let leaderless = self.shards.iter().filter(|shard| shard.leader.is_none()).count();
         if leaderless > 0 {
             warnings.push(format!("{leaderless} of {} shards have no leader", self.shards.len()));
         }
-        let usable = |node: &&NodeReport| node.role == Role::Worker && node.state <= Health::Slow;
-        let machines: BTreeSet<_> =
-            self.nodes.iter().filter(usable).map(|node| &node.machine).collect();
-        let (have, need) = (machines.len(), 2 * usize::from(self.copies));
+        let is_usable =
+            |node: &&NodeReport| node.role == Role::Worker && node.state <= Health::Slow;
+        let active = view.builds.active.map(|build| build.to_string());
+        let usable = self.nodes.iter().filter(is_usable);
+        let (serving, idle): (Vec<_>, Vec<_>) =
+            usable.partition(|node| active.is_none() || node.build == active);
+        let have = serving.iter().map(|node| &node.machine).collect::<BTreeSet<_>>().len();
+        let need = 2 * usize::from(self.copies);
         if have < need {
-            warnings.push(format!(
+            let mut warning = format!(
                 "{have} worker machines are usable, and a retry on a second crew needs {need}"
-            ));
+            );
+            if !idle.is_empty() {
+                warning += "; others run a build that is not active (see `twinrun build activate`)";
+            }
+            warnings.push(warning);
         }
         warnings
     }
@@ -357,6 +365,7 @@ fn recovering(view: &View, statuses: &Statuses) -> Vec<Recovering> {
 
 #[cfg(test)]
 mod tests {
+    use twinrun_proto::BuildId;
     use twinrun_proto::view::Shape;
 
     use super::*;
@@ -381,6 +390,27 @@ mod tests {
             let lanes = [LaneStatus { shards, is_disk_full, ..LaneStatus::default() }];
             assert_eq!(keeper_health(&view, keeper, &lanes), expected, "{lanes:?}");
         }
+    }
+
+    #[test]
+    fn workers_of_a_build_that_is_not_active_are_not_counted_as_usable() {
+        let keepers = ["k0", "k1", "k2"].map(|name| Node::named(name, Role::Keeper));
+        let mut view = View::founding(Shape { copies: 2, shards: 1 }, keepers.into());
+        let [old, new] = [1, 2].map(BuildId);
+        let mut opinions = Opinions::new();
+        for name in ["w0", "w1", "w2", "w3"] {
+            let worker = Node { build: Some(new), ..Node::named(name, Role::Worker) };
+            opinions.insert(worker.id(), vec![Health::Up]);
+            view.nodes.insert(worker.id(), worker);
+        }
+        let mut warning_with = |active| {
+            view.builds.active = Some(active);
+            let warnings = Cluster::new(&view, &Statuses::new(), opinions.clone()).warnings;
+            warnings.into_iter().find(|warning| warning.contains("worker machines"))
+        };
+        assert_eq!(warning_with(new), None);
+        let warning = warning_with(old).expect("nothing can run");
+        assert!(warning.starts_with("0 ") && warning.contains("build activate"), "{warning}");
     }
 
     #[test]
