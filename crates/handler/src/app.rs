@@ -178,7 +178,7 @@ impl App {
     }
 
     /// What a worker of this build tells callers about its public handlers.
-    pub fn catalog(&self, build: BuildId) -> Catalog {
+    pub fn catalog(&self, build: BuildId, services: Vec<Name>) -> Catalog {
         // Two types with one name are numbered in the order in which they are met, and every
         // worker of a build must give the same document.
         let mut public = BTreeMap::new();
@@ -193,11 +193,16 @@ impl App {
             schemas: describe.map(|describe| describe(&mut schemas)),
         });
         let entity_types = self.0.types.keys().map(|kind| Name::from(*kind)).collect();
+        let handler_names = self.0.types.iter().flat_map(|(kind, entity_type)| {
+            entity_type.handlers.keys().map(move |name| format!("{kind}/{name}").as_str().into())
+        });
         Catalog {
             build,
             entity_types,
             handlers: handlers.collect(),
             components: schemas.into_components(),
+            handler_names: handler_names.collect(),
+            services,
         }
     }
 

@@ -101,6 +101,8 @@ pub enum LaneAsk {
     Divergences,
     /// One report with its replay, or `NotFound`.
     Divergence(DivergenceId),
+    /// Pings every keeper, and gives those that have lately answered an earlier ping.
+    Ping,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -157,6 +159,8 @@ pub enum AdminAnswer {
     },
     Slots(Option<SlotRange>),
     Claims(crate::Sealed<Vec<(crate::effect::Token, EffectKey)>>),
+    /// The keepers that have answered a [`LaneAsk::Ping`].
+    Reached(Vec<NodeId>),
 }
 
 /// A page may be short, or even empty, and still have a next.

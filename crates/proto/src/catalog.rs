@@ -17,6 +17,10 @@ pub struct Catalog {
     pub handlers: Vec<Signature>,
     /// The schemas of named types, by their names under `#/components/schemas/`.
     pub components: BTreeMap<String, String>,
+    /// Each as `type/handler`, whether it is public or not.
+    pub handler_names: Vec<Name>,
+    /// Workers of one build may differ in these.
+    pub services: Vec<Name>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -61,7 +61,7 @@ fn scope_needed(ask: &Ask) -> Scope {
             AdminAsk::Shard(_, ShardAsk::Past(PastAsk::Feed(_)) | ShardAsk::WatchFeed(_)) => {
                 Scope::Feed
             }
-            AdminAsk::Lane(LaneAsk::Status)
+            AdminAsk::Lane(LaneAsk::Status | LaneAsk::Ping)
             | AdminAsk::Directory(Change::Nothing)
             | AdminAsk::Node(_, NodeAsk::Catalog | NodeAsk::HttpAnswers)
             | AdminAsk::Shard(

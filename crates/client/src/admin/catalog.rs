@@ -1,11 +1,13 @@
 //! The active build's handlers. Only its workers know them.
 
 use futures_util::future::select_ok;
-use twinrun_proto::BuildId;
+use futures_util::{StreamExt, stream};
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, NodeAsk};
 use twinrun_proto::catalog::Catalog;
 use twinrun_proto::view::Role;
+use twinrun_proto::{BuildId, Name, NodeId};
 
+use super::faults::RELAY_TIME;
 use super::{Admin, ask};
 use crate::calls::Destination;
 use crate::{Error, Patience};
@@ -23,14 +25,9 @@ impl Admin {
     pub(super) async fn catalog_of(&self, build: BuildId) -> Result<Catalog, Error> {
         let (relay, view) = (self.prompt_keeper().await?, self.client.view());
         let workers = view.with_role(Role::Worker).filter(|(_, node)| node.build == Some(build));
-        let client = self.client.with_patience(Patience::yielding(super::faults::RELAY_TIME));
         let catalog_of = async |worker| {
-            let question = AdminAsk::Node(worker, NodeAsk::Catalog);
-            match ask(&client, Destination::Keeper(relay), question).await {
-                // A worker may have restarted with another build since it joined.
-                Ok(AdminAnswer::Catalog(catalog)) if catalog.build == build => Ok(catalog),
-                _ => Err(()),
-            }
+            // A worker may have restarted with another build since it joined.
+            self.ask_worker(relay, worker).await.filter(|it| it.build == build).ok_or(())
         };
         for some in workers.map(|(id, _)| id).collect::<Vec<_>>().chunks(AT_ONCE) {
             if let Ok((catalog, _)) =
@@ -40,5 +37,45 @@ impl Admin {
             }
         }
         Err(Error::Unavailable(format!("no worker of the build {build} answers")))
+    }
+
+    /// Fails if workers answer and none of them lists the name. It follows the pause, which must work
+    /// while no worker answers, and for a build that is yet to be deployed.
+    pub(super) async fn check_paused_name(
+        &self,
+        (what, name): (&str, &str),
+        names: fn(&Catalog) -> &[Name],
+    ) -> Result<(), Error> {
+        let mut is_known = None;
+        let search = async {
+            let Ok(relay) = self.prompt_keeper().await else { return };
+            let workers: Vec<_> =
+                self.client.view().with_role(Role::Worker).map(|(id, _)| id).collect();
+            let asks = workers.into_iter().map(|worker| self.ask_worker(relay, worker));
+            let mut answers = stream::iter(asks.collect::<Vec<_>>()).buffer_unordered(AT_ONCE);
+            while is_known != Some(true)
+                && let Some(answer) = answers.next().await
+            {
+                let lists = |catalog| names(&catalog).iter().any(|it| **it == *name);
+                is_known = answer.map(lists).or(is_known);
+            }
+        };
+        _ = tokio::time::timeout(RELAY_TIME, search).await;
+        if is_known != Some(false) {
+            return Ok(());
+        }
+        Err(Error::NotFound(format!(
+            "no worker that answered has a {what} named {name:?}. The pause is kept, but it holds \
+             nothing back until one does. If the name is misspelt, resume it and pause the right one"
+        )))
+    }
+
+    async fn ask_worker(&self, relay: NodeId, worker: NodeId) -> Option<Catalog> {
+        let client = self.client.with_patience(Patience::yielding(RELAY_TIME));
+        let question = AdminAsk::Node(worker, NodeAsk::Catalog);
+        match ask(&client, Destination::Keeper(relay), question).await {
+            Ok(AdminAnswer::Catalog(catalog)) => Some(catalog),
+            _ => None,
+        }
     }
 }

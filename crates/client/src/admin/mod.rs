@@ -11,6 +11,7 @@ mod entity_types;
 mod faults;
 mod feed;
 mod history;
+mod links;
 mod machines;
 mod nodes;
 mod orders;
@@ -81,7 +82,8 @@ impl Admin {
         self.view_that(is_recent, "no keeper has given the directory's latest view").await
     }
 
-    /// Edits what the cluster knows of an outside service, and returns the result.
+    /// Edits what the cluster knows of an outside service, and returns the result. A pause of a name
+    /// that the workers lack is kept, and gives `NotFound`.
     pub async fn set_service(&self, name: &str, edit: ServiceEdit) -> Result<ServicePolicy, Error> {
         check_policy_name(name)?;
         let limits = [edit.max_per_s.flatten(), edit.max_in_flight.flatten()];
@@ -91,7 +93,11 @@ impl Admin {
         if name == OTHER_SERVICES && limits != [None; 2] {
             return Err(Error::bad_request("a limit is set for one service, by its name"));
         }
+        let pauses_one = edit.paused == Some(true) && name != OTHER_SERVICES;
         let policies = self.order(Change::EditService(name.into(), edit)).await?;
+        if pauses_one {
+            self.check_paused_name(("service", name), |catalog| &catalog.services).await?;
+        }
         Ok(policies.services.get(name).copied().unwrap_or_default())
     }
 

@@ -97,7 +97,16 @@ impl Admin {
             place.is_moving() && place.is_held_by(id)
         });
         let moving = moving.map(|(shard, _)| format!("shard {shard} is moving"));
-        Ok(unwell.map(risk).chain(moving).collect())
+        let risks: Vec<_> = unwell.map(risk).chain(moving).collect();
+        if !risks.is_empty() {
+            return Ok(risks);
+        }
+        let broken = |link: [NodeId; 2]| {
+            let [one, other] = link.map(|keeper| view.name_of(keeper));
+            format!("it shares shards with {one} and {other}, which cannot reach each other")
+        };
+        let links = self.broken_links_beside(&view, NodeId::of(name)).await;
+        Ok(links.into_iter().map(broken).collect())
     }
 }
 

@@ -110,10 +110,14 @@ impl Admin {
         self.ask_family(receiver.root, order).await?.map(drop).ok_or_else(missing)
     }
 
-    /// `name` is `type/handler`.
+    /// `name` is `type/handler`. A pause of a name that the workers lack is kept, and gives `NotFound`.
     pub async fn pause_handler(&self, name: &str, is_paused: bool) -> Result<(), Error> {
         check_handler_name(name)?;
-        self.change(Change::PauseHandler { name: name.into(), is_paused }).await
+        self.change(Change::PauseHandler { name: name.into(), is_paused }).await?;
+        if is_paused {
+            self.check_paused_name(("handler", name), |catalog| &catalog.handler_names).await?;
+        }
+        Ok(())
     }
 }
 

@@ -108,6 +108,7 @@ impl Lane {
     pub(super) fn answer_for_lane(&mut self, ask: &LaneAsk) -> AdminAnswer {
         match ask {
             LaneAsk::Status => AdminAnswer::Status(self.status()),
+            LaneAsk::Ping => AdminAnswer::Reached(self.ping_keepers()),
             _ => self.scheduler.answer(ask).expect("all others are its own"),
         }
     }

@@ -6,6 +6,7 @@ mod clients;
 mod cuts;
 mod forks;
 mod holdings;
+mod pings;
 mod proving;
 mod runs;
 mod survey;
@@ -63,6 +64,8 @@ pub struct Lane {
     balancing: Balancing,
     cuts: Cuts,
     fork_watch: ForkWatch,
+    /// When each keeper last answered a ping.
+    pongs: BTreeMap<NodeId, Moment>,
     checks_replies_until: Moment,
     ended: Vec<Ended>,
     next_wake: Moment,
@@ -95,6 +98,7 @@ impl Lane {
             balancing: Balancing::default(),
             cuts: Cuts::default(),
             fork_watch: ForkWatch::default(),
+            pongs: BTreeMap::new(),
             checks_replies_until: now.moment,
             ended: Vec::new(),
             next_wake: now.moment,
@@ -283,7 +287,7 @@ impl Lane {
                 }
             }
             Peer::Ping => self.out.send(from, Peer::Pong),
-            Peer::Pong => self.out.detours.forget(from),
+            Peer::Pong => self.note_pong(from),
             Peer::Leader(sealed) => {
                 if let Some(leadership) = sealed.open() {
                     self.out.hear_of_leader(from, leadership);

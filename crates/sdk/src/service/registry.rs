@@ -37,6 +37,10 @@ impl Services {
         self.0.insert(name, Arc::new(service));
     }
 
+    pub fn names(&self) -> Vec<Name> {
+        self.0.keys().cloned().collect()
+    }
+
     pub fn contains(&self, name: &str) -> bool {
         self.0.contains_key(name)
     }

@@ -60,7 +60,7 @@ pub fn run(app: App, services: Services, args: WorkerArgs) -> anyhow::Result<()>
         let member = Member { node: node.id(), machine: description.machine_id() };
         let identity = Identity { member, incarnation: node.incarnation(), build: program.build };
 
-        node.catalog().get_or_init(|| app.catalog(program.build));
+        node.catalog().get_or_init(|| app.catalog(program.build, services.names()));
         let listener = node.listen().await?;
         let effects = Effects::start(&node, services.clone())?;
         let watchdog = Watchdog::new((args.memory_limit_mib as usize) << 20);

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use crate::rig::{PROGRAM, Rig, eventually};
 
 /// Gives the exit status, with standard output and then standard error.
-fn command(rig: &Rig, line: &str) -> (ExitStatus, String) {
+pub fn command(rig: &Rig, line: &str) -> (ExitStatus, String) {
     let mut command = Command::new(PROGRAM);
     command.args(line.split(' ')).current_dir(rig.dir()).env_remove("TWINRUN_TOKEN");
     let output = command.env("TWINRUN_CLUSTER", ".").env("USER", "ops").output().unwrap();

@@ -9,6 +9,7 @@ mod faults;
 mod history;
 mod keys;
 mod ledger;
+mod mistakes;
 mod nodes_down;
 mod openapi;
 mod operator;

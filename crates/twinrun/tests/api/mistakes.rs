@@ -1,0 +1,51 @@
+//! Commands that must not tell an operator that all is well.
+
+use serde_json::json;
+
+use crate::cli::{command, run};
+use crate::rig::{Rig, eventually};
+
+#[test]
+fn a_pause_of_a_name_that_no_worker_has_is_kept_and_is_no_success() {
+    let mut rig = Rig::start(|_| {});
+    rig.fund("alice", 1);
+    for (path, body) in [
+        ("services/Bank", json!({"paused": true})),
+        ("handlers/account/withdrawal/pause", json!({})),
+        ("handlers/acount/withdraw/pause", json!({})),
+    ] {
+        let pause = || Some(rig.post(&format!("/v1/{path}"), body.clone()));
+        let answer = eventually("a worker answers", || pause().filter(|it| it.status != 200));
+        answer.problem(404, "not_found", "holds nothing back");
+    }
+    assert!(run(&rig, 0, "handler list").contains("account/withdrawal"));
+    run(&rig, 0, "handler resume account/withdrawal");
+    // Only sends can invoke `credit`.
+    for known in ["service pause bank", "service pause *", "handler pause account/credit"] {
+        run(&rig, 0, known);
+    }
+
+    let nodes = rig.get("/v1/cluster").ok()["nodes"].take();
+    for worker in nodes.as_array().unwrap().iter().filter(|it| it["role"] == "worker") {
+        rig.cluster.kill(worker["name"].as_str().unwrap()).unwrap();
+    }
+    run(&rig, 0, "handler pause account/withdraw");
+    run(&rig, 0, "service pause unheard_of");
+}
+
+#[test]
+fn a_keeper_is_not_safe_to_stop_while_the_other_two_cannot_reach_each_other() {
+    let rig = Rig::start(|options| (options.allow_faults, options.shards) = (true, Some(1)));
+    let leader = eventually("one keeper leads the shard and the directory", || {
+        let shards = rig.get("/v1/cluster").ok()["shards"].take();
+        let leader = shards[0]["leader"].as_str()?.to_owned();
+        (shards[1]["leader"] == leader).then_some(leader)
+    });
+    let others: Vec<_> = rig.keepers.iter().filter(|it| **it != leader).collect();
+    rig.post("/v1/faults", json!({"node": others[0], "kind": "cut", "peers": [others[1]]})).ok();
+    let ask = format!("node safe-to-stop {leader}");
+    run(&rig, 1, &ask);
+
+    rig.request("DELETE", "/v1/faults").send("").ok();
+    eventually("it is safe again", || command(&rig, &ask).0.success().then_some(()));
+}
