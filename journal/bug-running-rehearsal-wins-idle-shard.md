@@ -20,7 +20,8 @@ so took the fault to lie elsewhere. A peer that shows the same lineage and a who
 **Still open.** A production keeper that hears two of the rehearsal's keepers follows them. To it, it is a clone that was paused while its twin voted. Two faulty keepers in one shard are beyond
 the fault model, and no rule can tell them from two sound ones.
 
-**Cost.** A replica that missed a unanimous election follows one round trip later, and an empty disk beside the only other voter heals a second later. An old disk beside the only other holder of
+**Cost.** A replica that missed a unanimous election follows one round trip later, and not at all while it hears only one peer, as a model showed with a broken link
+(`a_keeper_that_missed_an_election_rejoins_a_leader_that_it_reaches`, expected to fail). Its leader could pass on the third keeper's word, but so could a rehearsal's. An empty disk beside the only other voter heals a second later. An old disk beside the only other holder of
 the last election no longer heals: with one keeper dead, a restart of a second on a disk from before their last election stops their shards. `twinrun status` names it, and an empty disk or `recover` ends the stop.
 Release 0.3 healed that by itself, and four of its tests required so: `one_of_two_voters_heals_from_a_disk_that_predates_their_election`, and the old-disk parts of
 `with_one_keeper_dead_for_good_each_other_can_restart_on_any_disk` and of the two `…_dead_for_good_each_other_restarts_and_nothing_is_lost`. They now require the stop, its name, and that nothing is lost once the disk is emptied.

@@ -26,6 +26,7 @@ The host had other tenants, and the machine's cores waited for it 99 to 534 s in
 | When | Release 0.3 | Now |
 | --- | --- | --- |
 | An old disk starts beside the only other holder of the last election | It healed, and so could a [rehearsal win](bug-running-rehearsal-wins-idle-shard.md) | The shard stops until the disk is set aside |
+| A keeper that missed an election hears only one peer | It followed | It stays a standby |
 | The directory's keepers restart together | Sends went on | They [wait](bug-running-rehearsal-credits-production.md) until both ends have heard from the directory |
 | A keeper starts on an empty disk, and the directory has no leader | It took its peer's view at once | It opens the directory after 10 s, and `recover` is refused until then |
 | A migrated or restored shard lacks one of its keepers | It started without that one | It waits |

@@ -6,7 +6,7 @@ use twinrun_sim::{Cluster, Plan};
 
 use crate::rehearsals::{REHEARSALS, go_on, rehearsed, replace_disk, with_two_voters_since};
 use crate::rooms::SLOWED;
-use crate::{SECOND, balance, count, deposit, slow_disk};
+use crate::{SECOND, balance, count, deposit, leader, slow_disk};
 
 /// Nothing splits, and ann holds 1,000.
 pub fn funded(adjust: impl FnOnce(&mut Plan)) -> Cluster {
@@ -111,4 +111,22 @@ fn two_keepers_may_restart_in_quick_succession_beside_a_rehearsals_disk() {
         cluster.run_for(15 * SECOND);
         assert_eq!(balance(&mut cluster), Some(110), "the shard has stopped after {gap_ms} ms");
     }
+}
+
+#[test]
+#[should_panic(expected = "it has not rejoined")]
+fn a_keeper_that_missed_an_election_rejoins_a_leader_that_it_reaches() {
+    let mut cluster = funded(|_| {});
+    let [far, near, late]: [_; 3] = cluster.keepers().try_into().unwrap();
+    cluster.pause(late);
+    cluster.run_for(4 * SECOND);
+    cluster.kill(near);
+    cluster.restart(near);
+    assert_eq!(deposit(&mut cluster, 1), Some(1001));
+    let silent = if leader(&cluster) == near { far } else { near };
+    cluster.sever([silent, late]);
+    cluster.resume(late);
+    cluster.run_for(15 * SECOND);
+    cluster.kill(silent);
+    assert_eq!(balance(&mut cluster), Some(1001), "it has not rejoined");
 }
