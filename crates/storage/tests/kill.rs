@@ -132,7 +132,15 @@ impl<'a> Mounted<'a> {
 }
 
 impl Drop for Mounted<'_> {
+    /// Files that the test has closed can stay open a little longer: in a store's background thread, or
+    /// in a child that the other test has forked and that has yet to run its program.
     fn drop(&mut self) {
+        for _ in 0..600 {
+            if Command::new("umount").arg(self.0).output().unwrap().status.success() {
+                return;
+            }
+            thread::sleep(Duration::from_millis(100));
+        }
         run(Command::new("umount").arg(self.0));
     }
 }
