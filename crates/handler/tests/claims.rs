@@ -218,3 +218,15 @@ fn no_answer_is_dropped_before_it_is_committed_and_a_full_worker_takes_no_claims
     let forgotten = claims.claim(NOW.moment, "leader", proven(token(0)));
     assert!(matches!(fate(forgotten), Fate::Unanswered { .. }));
 }
+
+/// A known issue: the README lists it.
+#[test]
+#[should_panic(expected = "expected a permit")]
+fn a_claim_whose_token_is_damaged_leaves_later_tokens_alone() {
+    let (mut claims, _) = table();
+    let (mut damaged, later) = (proven(token(0)), Token { term: 6, ..token(0) });
+    damaged.statement.token = later;
+    assert_eq!(fate(claims.claim(NOW.moment, "", damaged)), Fate::Unsent(Unsent::Corrupted));
+    claims.forget(&[later]);
+    permit(claims.claim(NOW.moment, "", proven(later)));
+}

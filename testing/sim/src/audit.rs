@@ -8,6 +8,7 @@ use twinrun_check::{Answer as Noted, Call, ListedEffect, PayoutOutcome, Settled}
 use twinrun_proto::admin::{AdminAnswer, EffectState};
 use twinrun_proto::{Moment, Name};
 
+use crate::brakes::Brake;
 use crate::errands::is_wire;
 use crate::workload::{self, PATIENT};
 use crate::{Cluster, marks};
@@ -197,8 +198,14 @@ impl Cluster {
         let is_guilty =
             |machine| self.workers.iter().any(|w| w.was_corrupt && w.node.machine_id() == machine);
         let mut standings = self.views().flat_map(|view| &view.machines);
-        if let Some(struck) = standings.find(|(id, it)| !it.strikes.is_empty() && !is_guilty(**id))
-        {
+        // Only an operator gives a sound machine a standing, and that has no strikes.
+        let is_braked = |machine| {
+            self.brakes().iter().any(|brake| {
+            matches!(brake, Brake::Machine(name) if self.machine_named(name) == machine)
+        })
+        };
+        let is_excused = |id, strikes: &[_]| is_guilty(id) || strikes.is_empty() && is_braked(id);
+        if let Some(struck) = standings.find(|(id, it)| !is_excused(**id, &it.strikes)) {
             return Err(Failure::new("Blame", format!("a sound machine was struck: {struck:?}")));
         }
         let marks = marks::counted();

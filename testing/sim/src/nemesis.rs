@@ -620,10 +620,7 @@ impl Nemesis<'_> {
 
     /// The suspect changes only once the last one has recovered all that it lost.
     fn next_suspect(&mut self, keeper: Host) -> Host {
-        // A keeper is ready without a split's child that is still being founded.
-        let view = self.cluster.newest_view();
-        let is_founding = view.shards().any(|shard| view.is_unstarted_child(shard));
-        if !self.suspect_is_fixed && !is_founding && self.cluster.is_ready(self.suspect) {
+        if !self.suspect_is_fixed && self.cluster.is_ready(self.suspect) {
             self.suspect = keeper;
         }
         self.suspect

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{scope, sleep};
 use std::time::Duration;
 
+use serde_json::Value;
 use twinrun_local::{Cluster, Options, Signal};
 
 use crate::support::{Http, TWINRUN, Traffic, eventually, small_cluster, twinrun};
@@ -88,7 +89,13 @@ fn each_survivor_restarts(keepers: usize, dir: &Path) {
             cluster.restart(keeper).unwrap();
             if way == "on an old disk" {
                 let was_named = empty_if_named_as_old(&mut cluster, keeper, named_before);
-                assert!(was_named || keepers > 3, "it followed one peer's word");
+                let shards = entrance.get("/v1/cluster").1["shards"].take();
+                let has_both = |shard: &Value| {
+                    let replicas = shard["replicas"].as_array().unwrap();
+                    ["keeper-0", keeper].iter().all(|name| replicas.iter().any(|it| it == name))
+                };
+                let has_one_peer = shards.as_array().unwrap().iter().any(has_both);
+                assert!(was_named || !has_one_peer, "it followed one peer's word");
             }
             cluster.wait_until_ready().unwrap();
             round += 1;
