@@ -228,5 +228,5 @@ fn a_claim_whose_token_is_damaged_leaves_later_tokens_alone() {
     damaged.statement.token = later;
     assert_eq!(fate(claims.claim(NOW.moment, "", damaged)), Fate::Unsent(Unsent::Corrupted));
     claims.forget(&[later]);
-    permit(claims.claim(NOW.moment, "", proven(later)));
+    drop(permit(claims.claim(NOW.moment, "", proven(later))));
 }
