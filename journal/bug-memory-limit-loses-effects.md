@@ -5,7 +5,7 @@ It was a known issue. A worker that passed its limit by a quarter restarted at o
 **Cause.** A thread cannot be killed, and the restart was the only way to stop it growing.
 
 **Fix.** The watchdog halts the user's code instead. A signal puts each thread that is in it to sleep for good, as a crash does, and no thread enters it again. The worker ends its keepers' links, so that they count its runs as lost, and then drains as usual.
-It still restarts at once if it grows by another quarter, as a thread that `main` started could make it.
+It still restarts at once if it grows by another quarter, as a thread that `main` started could make it. At first [the signal never arrived](bug-memory-halt-never-halts.md).
 
 A model's lead about the rule for naming a request was right too. The allocator's count ran over a whole run, so a step could be named, and fail for good, for memory that earlier steps had kept. The count now starts again at each step and event.
 

@@ -34,14 +34,15 @@ pub(super) fn install() -> io::Result<()> {
 }
 
 /// Leaves signals such as SIGTERM to other threads. Their handlers write to a socket, which on this
-/// thread would lose the signal and be blamed on an invocation.
+/// thread would lose the signal and be blamed on an invocation. SIGURG stays open, as a worker
+/// that is far over its memory limit halts the thread with it.
 pub(super) fn block_other_signals() -> io::Result<()> {
-    use libc::{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP};
+    use libc::{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP, SIGURG};
     // SAFETY: the set is initialized by `sigfillset` before it is read.
     let error = unsafe {
         let mut blocked = mem::zeroed();
         libc::sigfillset(&mut blocked);
-        for own in [SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP] {
+        for own in [SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP, SIGURG] {
             libc::sigdelset(&mut blocked, own);
         }
         libc::pthread_sigmask(libc::SIG_SETMASK, &blocked, ptr::null_mut())

@@ -33,6 +33,9 @@ const DRAIN: Duration = Duration::from_secs(90);
 const HANDOVER: Duration = SLOWEST_INQUIRY.saturating_mul(3);
 /// How long keepers are given to learn that it drains, and so to stop claiming effects for it.
 const LINGER: Duration = Duration::from_secs(1);
+/// How long a restart waits for shards to list undelivered claims. It outlasts an election. A shard
+/// that stays down must not keep its workers from the shards that serve.
+const RESTART_PATIENCE: Duration = Duration::from_secs(5);
 
 struct Process {
     listener: Listener,
@@ -184,7 +187,8 @@ impl Process {
             let is_idle = self.runner.is_idle() || last_sending.elapsed() > HANDOVER;
             let may_go = claims.open() + claims.unforgotten() == 0 && is_idle;
             let is_overdue = began.elapsed() > DRAIN && !has_answers;
-            if (may_go && !may_have_claims) || is_overdue {
+            let is_needed_back = next == Next::Restart && began.elapsed() > RESTART_PATIENCE;
+            if (may_go && (!may_have_claims || is_needed_back)) || is_overdue {
                 return Ok(next);
             }
         }

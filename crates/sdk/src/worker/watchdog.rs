@@ -4,7 +4,9 @@
 //! Time is counted in the watchdog's own ticks, so a process that was paused blames no handler.
 //! A thread that wants a core is charged only what it got, so neither does one that is overloaded.
 
-use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
+use std::sync::atomic::{
+    AtomicBool, AtomicI32, AtomicU64, AtomicUsize, Ordering::Relaxed, Ordering::SeqCst,
+};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -27,8 +29,8 @@ struct Shared {
     culprit: Mutex<Option<(Suspect, Harm)>>,
     /// A thread has crashed or hung, and keeps whatever locks it held.
     has_lost_a_thread: AtomicBool,
-    /// Set once all of the user's code is halted: the memory at which that has clearly not helped.
-    ceiling: OnceLock<usize>,
+    /// Zero until the user's code is halted. Then the memory at which that has clearly not helped.
+    ceiling: AtomicUsize,
     asleep: AtomicBool,
     bell: Notify,
 }
@@ -174,10 +176,9 @@ impl Watchdog {
     }
 
     fn inspect(&self, used_if_runnable: fn(i32) -> Option<Duration>) -> Option<Alarm> {
-        let used = memory_stats::memory_stats().map_or(0, |used| used.physical_mem);
-        if let Some(ceiling) = self.0.ceiling.get() {
-            self.halt_running_code();
-            return (used > *ceiling).then_some(Alarm::OutOfMemory);
+        let used = memory_used();
+        if let ceiling @ 1.. = self.0.ceiling.load(SeqCst) {
+            return (used > ceiling).then_some(Alarm::OutOfMemory);
         }
         let mut hung = false;
         self.0.watched.lock().retain_mut(|watched| {
@@ -197,18 +198,19 @@ impl Watchdog {
 
     /// Keeps the process from growing, so that it has the time to finish its effects.
     fn halt(&self) {
-        let used = memory_stats::memory_stats().map_or(0, |used| used.physical_mem);
-        self.0.ceiling.get_or_init(|| used + self.0.memory_limit / 4);
+        self.0.ceiling.store(usize::MAX, SeqCst);
         // A thread may be halted while it holds a lock.
         last_resort::arm(Suspect::default(), Harm::Hung);
-        self.halt_running_code();
-    }
-
-    fn halt_running_code(&self) {
         let pulses = self.pulses();
         let running = pulses.iter().filter(|pulse| pulse.is_running());
         running.for_each(|pulse| crashes::halt(pulse.thread.load(Relaxed)));
+        // Measured last, as handlers go on growing for as long as this thread waits for a core.
+        self.0.ceiling.store(memory_used() + self.0.memory_limit / 4, SeqCst);
     }
+}
+
+fn memory_used() -> usize {
+    memory_stats::memory_stats().map_or(0, |used| used.physical_mem)
 }
 
 impl Watched {
@@ -248,15 +250,19 @@ impl Watched {
 
 impl Pulse {
     pub fn during<T>(&self, users_code: impl FnOnce() -> T) -> T {
-        if self.is_halted() {
-            crashes::sleep_for_ever();
-        }
         self.thread.store(thread_time::current_thread(), Relaxed);
         self.beats.fetch_add(1, SeqCst);
         if self.watchdog.0.asleep.load(SeqCst) {
             self.watchdog.0.bell.notify_one();
         }
-        let result = crashes::flagging(self, || self.allocated.count(users_code));
+        let unless_halted = || {
+            // Checked this late so that a halt is either seen here or signalled to this thread.
+            if self.is_halted() {
+                crashes::sleep_for_ever();
+            }
+            users_code()
+        };
+        let result = crashes::flagging(self, || self.allocated.count(unless_halted));
         self.beats.fetch_add(1, SeqCst);
         result
     }
@@ -303,7 +309,7 @@ impl Pulse {
 
     /// A signal handler may call it.
     pub fn is_halted(&self) -> bool {
-        self.watchdog.0.ceiling.get().is_some()
+        self.watchdog.0.ceiling.load(SeqCst) > 0
     }
 
     pub fn is_hung(&self) -> bool {

@@ -6,7 +6,7 @@ use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::time::Duration;
 
-use rig::{Rig, WORKER, eventually, pay};
+use rig::{Link, Rig, WORKER, eventually, pay};
 use tokio::io::AsyncWriteExt;
 use twinrun_local::Signal;
 use twinrun_proto::admin::AdminAnswer;
@@ -221,6 +221,8 @@ async fn a_worker_far_over_its_memory_limit_still_finishes_its_effects() {
     let payout = rig.payout().await;
     rig.dispatch(&link, "eat_memory");
     link.closed().await;
+    // A handler that still ran would have the worker restart at the watchdog's next ticks.
+    tokio::time::sleep(Duration::from_secs(2)).await;
 
     let mut halted = rig.link().await;
     assert_eq!(halted.inquire(&claim).await, Fate::InFlight);
@@ -236,12 +238,18 @@ async fn a_worker_far_over_its_memory_limit_still_finishes_its_effects() {
 async fn a_handler_is_not_named_for_memory_that_earlier_steps_of_its_run_took() {
     let rig = Rig::start(&["--memory-limit-mib", "400", "--hang-limit-ms", "600000"]).await;
     let mut link = rig.link().await;
-    let steps = ["keep_memory", "keep_memory", "keep_memory", "keep_memory_and_hang"];
-    rig.dispatch_runs(&link, [&steps[..]].into_iter());
-    assert!(matches!(
-        link.next().await,
-        FromWorker::Pong(Pong { draining: true, incident: None, .. })
-    ));
+    let mut steps = &["keep_memory", "keep_memory", "keep_memory", "keep_memory_and_hang"][..];
+    let pong = loop {
+        rig.dispatch_runs(&link, [steps].into_iter());
+        // A worker that is kept waiting cuts its run short or refuses it, and a keeper sends the rest again.
+        match link.next().await {
+            FromWorker::Reports { runs, .. } => steps = &steps[runs.heads[0].steps as usize..],
+            FromWorker::Skewed(_) => {}
+            FromWorker::Pong(pong) => break pong,
+            other => panic!("{other:?}"),
+        }
+    };
+    assert!(matches!(pong, Pong { draining: true, incident: None, .. }), "{pong:?}");
 }
 
 #[tokio::test]
@@ -255,12 +263,61 @@ async fn a_request_is_named_only_for_the_state_that_it_ran_on() {
     assert!(holds_on(Seal::default()) && !holds_on(Seal(7)));
 }
 
+fn undelivered_claim(link: &Link) -> (Token, EffectKey) {
+    let (Pong { member, incarnation, .. }, shard) = (link.hello, ShardId(0));
+    let token = Token { worker: member.node, incarnation, shard, term: 1, number: 0 };
+    (token, EffectKey::new(shard, InvocationId([1; 16]), 0))
+}
+
+async fn assert_is_known_as_unsent(rig: &Rig, (token, key): (Token, EffectKey)) {
+    let mut link = rig.link().await;
+    link.sender.send(&ToWorker::Inquire { token, key });
+    let fate = link.fate().await;
+    assert!(matches!(fate, Fate::Unsent(_)), "the unsent claim is {fate:?}");
+}
+
+#[tokio::test]
+async fn a_crashed_worker_restarts_while_a_shard_is_down() {
+    let (rig, _unanswered) = Rig::start_unanswered(&[]).await;
+    let link = rig.link().await;
+    let before = link.hello.incarnation;
+    rig.dispatch(&link, "abort");
+    link.closed().await;
+    assert_ne!(rig.link().await.hello.incarnation, before);
+}
+
+#[tokio::test]
+#[should_panic = "the unsent claim is SenderLost"]
+async fn known_issue_an_undelivered_claim_stays_unsent_if_its_shard_stays_down() {
+    let (rig, _unanswered) = Rig::start_unanswered(&[]).await;
+    let link = rig.link().await;
+    let claim = undelivered_claim(&link);
+    rig.dispatch(&link, "abort");
+    link.closed().await;
+    assert_is_known_as_unsent(&rig, claim).await;
+}
+
+#[tokio::test]
+#[should_panic = "the unsent claim is SenderLost"]
+async fn known_issue_an_undelivered_claim_stays_unsent_if_the_keepers_stop_first() {
+    let (mut rig, unanswered) = Rig::start_unanswered(&[]).await;
+    let link = rig.link().await;
+    let claim = undelivered_claim(&link);
+    rig.stop_listening().await;
+    drop(unanswered);
+    rig.cluster.signal(WORKER, Signal::TERM).unwrap();
+    link.closed().await;
+    rig.cluster.kill(WORKER).unwrap();
+    rig.listen_again();
+    rig.cluster.restart(WORKER).unwrap();
+    assert_is_known_as_unsent(&rig, claim).await;
+}
+
 #[tokio::test]
 async fn a_stopping_worker_hands_back_a_claim_that_was_logged_and_never_reached_it() {
     let mut rig = Rig::start(&[]).await;
-    let (Pong { member, incarnation, .. }, shard) = (rig.link().await.hello, ShardId(0));
-    let token = Token { worker: member.node, incarnation, shard, term: 1, number: 0 };
-    rig.undelivered.lock().unwrap().push((token, EffectKey::new(shard, InvocationId([1; 16]), 0)));
+    let (token, key) = undelivered_claim(&rig.link().await);
+    rig.undelivered.lock().unwrap().push((token, key));
 
     rig.cluster.signal(WORKER, Signal::TERM).unwrap();
     let report = eventually(rig.brought_report()).await;

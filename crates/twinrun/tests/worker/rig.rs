@@ -7,6 +7,7 @@ use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
+use tokio::task::JoinSet;
 use twinrun_local::{Cluster, Options};
 use twinrun_net::provision::Folder;
 use twinrun_net::{Connection, Node, NodeArgs, Purpose, Receiver, Sender};
@@ -29,6 +30,7 @@ const SHARD: ShardId = ShardId(0);
 pub struct Rig {
     pub cluster: Cluster,
     keeper: Node,
+    listening: JoinSet<()>,
     /// Claims that are in a log, and that no leader has sent.
     pub undelivered: Undelivered,
     brought: mpsc::UnboundedReceiver<ClaimReport>,
@@ -138,9 +140,18 @@ impl Rig {
         let args = NodeArgs { credentials, config: Some(config), listen, ..NodeArgs::default() };
         let (keeper, (hand_over, joins)) =
             (Node::start(args, Role::Keeper).unwrap(), mpsc::unbounded_channel());
-        tokio::spawn(tell_standing(keeper.clone(), hand_over));
+        let listening = JoinSet::from_iter([tell_standing(keeper.clone(), hand_over)]);
         let (undelivered, (_, brought)) = (Arc::default(), mpsc::unbounded_channel());
-        (Self { cluster, keeper, undelivered, brought, bank, _dir: dir }, joins)
+        (Self { cluster, keeper, listening, undelivered, brought, bank, _dir: dir }, joins)
+    }
+
+    /// The worker then finds that every keeper has stopped.
+    pub async fn stop_listening(&mut self) {
+        self.listening.shutdown().await;
+    }
+
+    pub fn listen_again(&mut self) {
+        self.listening.spawn(tell_standing(self.keeper.clone(), mpsc::unbounded_channel().0));
     }
 
     pub async fn link(&self) -> Link {
