@@ -208,6 +208,50 @@ fn a_lookup_that_failed_before_another_legs_inline_effect_is_asked_again() {
     }
 }
 
+/// The first lookup of each number fails, after that many milliseconds.
+fn assert_outlasts_a_blip(handler: impl Handler<Tally, ()>) {
+    let (mut kit, mut asked) = (kit_of(handler), BTreeSet::new());
+    kit.service("echo", move |Json(ms): Json<u64>| {
+        let answer = if asked.insert(ms) { json!("no") } else { json!(ms) };
+        Reply::After(Duration::from_millis(ms), Json(answer))
+    });
+    let answer = go(&mut kit);
+    assert!(answer.is_ok(), "one blip was final: {answer:?}");
+    assert_eq!((kit.calls_to("bell"), counted(&kit, "repaired")), (1, 0));
+}
+
+/// One leg needs its lookup. The other does without any of its own, and rings.
+async fn look_up_beside_a_ring(cx: Cx, required: u64, optional: &[u64]) -> Result<u64> {
+    let ring = async {
+        let found = join_all(optional.iter().map(|ms| cx.lookup(Echo(*ms)))).await;
+        cx.effect_now(Ring(found.into_iter().flatten().sum()), heard, repaired).await;
+    };
+    Ok(futures_util::future::join(cx.lookup(Echo(required)), ring).await.0?)
+}
+
+#[test]
+fn a_failed_lookup_is_asked_again_beside_one_whose_failure_shaped_an_effect() {
+    assert_outlasts_a_blip(async |cx: Cx, ()| look_up_beside_a_ring(cx, 2, &[1]).await);
+    assert_outlasts_a_blip(async |cx: Cx, ()| look_up_beside_a_ring(cx, 3, &[1, 2]).await);
+    assert_outlasts_a_blip(async |cx: Cx, ()| look_up_beside_a_ring(cx, 1, &[2]).await);
+}
+
+#[test]
+#[should_panic = "one blip was final"]
+fn known_issue_a_failed_lookup_is_asked_again_beside_two_whose_failures_shaped_an_effect() {
+    assert_outlasts_a_blip(async |cx: Cx, ()| look_up_beside_a_ring(cx, 1, &[2, 3]).await);
+}
+
+#[test]
+#[should_panic = "one blip was final"]
+fn known_issue_a_handler_that_gives_up_for_the_failure_that_shaped_its_effect_recovers() {
+    assert_outlasts_a_blip(async |cx: Cx, ()| {
+        let found = cx.lookup(Echo(1)).await;
+        cx.effect_now(Ring(found.is_ok().into()), heard, repaired).await;
+        Ok(found?)
+    });
+}
+
 #[test]
 fn a_send_that_has_had_an_inline_effect_stays_parked() {
     async fn ring_and_decline(cx: Cx, (): ()) -> Result<()> {
