@@ -40,6 +40,8 @@ pub(super) fn register(app: App) -> App {
         .public("scatter", scatter)
         .internal("ponder", ponder)
         .public("lull", lull)
+        .internal("stamp", stamp)
+        .public("overrun", overrun)
 }
 
 async fn spark(cx: Context<Sack>, (): ()) -> Result<()> {
@@ -121,6 +123,20 @@ async fn lull(cx: Context<Sack>, sacks: usize) -> Result<()> {
     for sack in 0..sacks {
         cx.send(&sack.to_string(), doze, 20).after(Duration::from_millis(1));
     }
+    Ok(())
+}
+
+/// Leaves another state at each attempt.
+async fn stamp(cx: Context<Sack>, (): ()) -> Result<()> {
+    let mut sack = cx.state().await;
+    sack.sand = cx.now().0.to_string();
+    Ok(())
+}
+
+/// Has sack 0 wait in its turn for longer than it may.
+async fn overrun(cx: Context<Sack>, stamps: usize) -> Result<()> {
+    (0..stamps).for_each(|_| _ = cx.send("s0", stamp, ()));
+    cx.send("s0", doze, 100);
     Ok(())
 }
 

@@ -130,3 +130,15 @@ fn a_keeper_that_missed_an_election_rejoins_a_leader_that_it_reaches() {
     cluster.kill(silent);
     assert_eq!(balance(&mut cluster), Some(1001), "it has not rejoined");
 }
+
+#[test]
+#[should_panic(expected = "it still holds its entity behind 1 other send")]
+fn a_send_that_overruns_its_minute_frees_its_entity_whatever_ran_before_it() {
+    for earlier in [0, 1] {
+        let mut cluster = funded(|_| {});
+        cluster.start_on_sack(1, "overrun", &earlier);
+        cluster.run_for(90 * SECOND);
+        let is_free = cluster.is_served_on_sack(0, "fill", &3, SECOND);
+        assert!(is_free, "it still holds its entity behind {earlier} other send");
+    }
+}
