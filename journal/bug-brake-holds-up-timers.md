@@ -8,6 +8,9 @@ Another model showed that it need not end. After one pause of the workers, 72,00
 
 **Fix.** Undelayed sends to another handler count as made only once the backlog is eight times the threshold, or a receiver is flooded. A handler that calls itself is slowed as before.
 
+At first timers of under a second were excused too. Overdue timers are counted by how many have fired, so a model had two handlers set ten for each other, and 2.4 million waited before the brake acted
+(`timers_that_two_handlers_set_for_each_other_are_slowed_as_soon`).
+
 Braking only while the backlog grows was rejected. A batch's payments to its own shard do make it grow, for as long as it is braked.
 
 **Cost.** Two handlers that multiply by calling each other now reach 262,144 waiting sends in a shard before they are slowed.

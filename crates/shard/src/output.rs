@@ -150,7 +150,7 @@ pub struct Offspring {
     /// How many are due within a second, and how many later.
     pub soon: usize,
     pub later: usize,
-    /// How many of the first kind are for another handler than the one that made them.
+    /// How many have no delay, and are for another handler than the one that made them.
     pub passed_on: usize,
     pub bytes: usize,
 }

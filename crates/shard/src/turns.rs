@@ -158,7 +158,7 @@ impl<'e> Turns<'_, 'e> {
             let is_soon = send.delay.is_none_or(|delay| delay.as_secs() == 0);
             made.soon += usize::from(is_soon);
             made.later += usize::from(!is_soon);
-            made.passed_on += usize::from(is_soon && send.handler != commit.handler);
+            made.passed_on += usize::from(send.delay.is_none() && send.handler != commit.handler);
             made.bytes += send.encoded.len();
             if let Some(delay) = send.delay {
                 timers.set(self.cx, by.entity(), cause, send, (commit.record.at, delay))?;

@@ -30,6 +30,8 @@ pub(super) fn register(app: App) -> App {
         .public("fill", fill)
         .public("pour", pour)
         .public("rearm", rearm)
+        .public("ping", ping)
+        .internal("pong", pong)
         .public("swell", swell)
         .public("echo", echo)
         .public("bill_all", bill_all)
@@ -62,6 +64,17 @@ async fn rearm(cx: Context<Sack>, number: u32) -> Result<()> {
     for next in [2 * number % 1009, (2 * number + 1) % 1009] {
         cx.send(&next.to_string(), rearm, next).after(Duration::from_millis(1));
     }
+    Ok(())
+}
+
+/// Each of these two sets ten timers for the other.
+async fn ping(cx: Context<Sack>, (): ()) -> Result<()> {
+    (0..10).for_each(|it| _ = cx.send(&it.to_string(), pong, ()).after(Duration::from_millis(1)));
+    Ok(())
+}
+
+async fn pong(cx: Context<Sack>, (): ()) -> Result<()> {
+    (0..10).for_each(|it| _ = cx.send(&it.to_string(), ping, ()).after(Duration::from_millis(1)));
     Ok(())
 }
 

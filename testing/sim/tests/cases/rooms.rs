@@ -145,6 +145,15 @@ fn timers_that_double_are_slowed() {
 }
 
 #[test]
+fn timers_that_two_handlers_set_for_each_other_are_slowed_as_soon() {
+    let mut cluster = funded(|plan| plan.tuning.open_invocations = 256);
+    cluster.start_on_sack(0, "ping", &());
+    assert!(cluster.run_until(5 * SECOND, |it| count(it, SLOWED) > 0));
+    let executions = cluster.executions();
+    assert!(executions < 2000, "{executions} copies ran first");
+}
+
+#[test]
 fn sends_that_double_are_slowed_though_they_gather_at_their_sender() {
     let mut cluster = funded(|plan| plan.tuning.open_invocations = 4096);
     cluster.start_on_sack(0, "swell", &".".repeat(32 << 10));
