@@ -22,10 +22,13 @@ function plain(part: unknown): unknown {
     throw new RangeError(`the number ${part} may not be exact; give an integer over 2^53 as a bigint`);
   }
   if (typeof part !== 'object' || part === null) return part;
-  // Its `toJSON` gives null, which a handler would take for no date at all.
-  if (isInvalidDate(part)) throw new RangeError('an invalid date has no JSON form');
   // `lossless-json` would call it after this check, where `JSON.stringify` calls it before.
-  if ('toJSON' in part && typeof part.toJSON === 'function') return plain((part.toJSON as () => unknown).call(part));
+  if ('toJSON' in part && typeof part.toJSON === 'function') {
+    const json = (part.toJSON as () => unknown).call(part);
+    // A handler would take that null for no date at all.
+    if (json === null && isInvalidDate(part)) throw new RangeError('an invalid date has no JSON form');
+    return plain(json);
+  }
   if (Array.isArray(part)) return part;
   if (part instanceof Map) return fields(part);
   if (part instanceof Set) return [...(part as Set<unknown>)];
@@ -37,7 +40,12 @@ function plain(part: unknown): unknown {
 
 /** The dates of libraries such as Luxon and Day.js are not `Date`s, and their value is NaN too. */
 function isInvalidDate(part: object): boolean {
-  return 'toJSON' in part && typeof part.valueOf === 'function' && Number.isNaN(part.valueOf());
+  try {
+    return Number.isNaN(part.valueOf());
+  } catch {
+    // Temporal's types and strict decimals refuse to be numbers.
+    return false;
+  }
 }
 
 function fields(map: Map<unknown, unknown>): object {

@@ -47,6 +47,13 @@ test('an invalid Date is not sent as null', async (t) => {
   assert.deepEqual(await sent([new Date(0), { toJSON: () => null }]), { due: ['1970-01-01T00:00:00.000Z', null] });
 });
 
+test('a value whose valueOf throws is sent as its toJSON gives it', async (t) => {
+  const echo: Fault = async (request) => answerWith(`{"result": ${await request.text()}}`)(request);
+  const echoing = new Client(await faulty(t, Array<Fault>(99).fill(echo)), token);
+  const body = ['12.50', null].map((json) => ({ toJSON: () => json, valueOf: () => assert.fail('no number') }));
+  assert.deepEqual((await echoing.invoke(newAccount(), 'deposit', body, { key })).result, ['12.50', null]);
+});
+
 test('a field that is named __proto__ is sent and read like any other', async (t) => {
   const echo: Fault = async (request) => answerWith(`{"result": ${await request.text()}}`)(request);
   const echoing = new Client(await faulty(t, Array<Fault>(99).fill(echo)), token);
