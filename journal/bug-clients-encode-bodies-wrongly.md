@@ -1,5 +1,7 @@
 # `toJSON` skipped TypeScript's checks, and a set made a repeat another request
 
+The sorting of sets that is told here was [taken back](bug-python-set-columns-part.md), with most of its tests.
+
 **Found by** a model that tested release 0.3.
 
 **How it showed.** An amount of 9007199254740993 from a `toJSON` committed as 9007199254740992, and a `Map` or `Set` from one was sent as `{}`. A Python program that repeated a committed call with a `set[str]` after a restart got `KeyReused`.

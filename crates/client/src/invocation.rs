@@ -21,7 +21,7 @@ impl Invocation {
         key: &str,
         input: &(impl Serialize + ?Sized),
     ) -> Result<Self, Error> {
-        Self::from_canonical_json(entity, handler, key, json::encode(input)?)
+        Self::from_canonical_json(entity, handler, key, json::encode_unsorted(input)?)
     }
 
     /// Texts that differ only in white space or in the order of their keys are the same request.

@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap, HashSet};
 use std::fmt::Debug;
 use std::hash::{BuildHasherDefault, DefaultHasher};
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use serde::de::DeserializeOwned;
@@ -1020,4 +1021,70 @@ fn a_hash_set_that_is_collected_into_a_list_can_be_stored() {
     let mut thinned: FixedHashSet = (0..1000).collect();
     thinned.retain(|id| *id < 20);
     accepted(Ids(thinned));
+}
+
+static DECODED: AtomicUsize = AtomicUsize::new(0);
+
+/// Counts how often it is decoded.
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+struct Counted(u8);
+
+impl<'de> Deserialize<'de> for Counted {
+    fn deserialize<D: serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        DECODED.fetch_add(1, Ordering::Relaxed);
+        u8::deserialize(from).map(Self)
+    }
+}
+
+/// How often the one `Counted` in this text is decoded, when a variant of a flattened enum holds it.
+fn decodings_in_a_flattened_enum<T: Data>(text: &str) -> usize {
+    data! {
+        enum Plan<T> { #[default] Free, Paid { notes: T } }
+        struct Flat<T> { #[serde(flatten)] plan: Plan<T> }
+    }
+    static COUNTING: Mutex<()> = Mutex::new(());
+    let _alone = COUNTING.lock();
+    DECODED.store(0, Ordering::Relaxed);
+    read::<Flat<T>>(&format!(r#"{{"Paid":{{"notes":{text}}}}}"#)).unwrap();
+    let count = DECODED.load(Ordering::Relaxed);
+    assert_ne!(count, 0);
+    count
+}
+
+#[test]
+fn the_search_for_hash_sets_does_not_double_with_each_nested_list() {
+    data!(
+        struct Tree(Option<Counted>, Vec<Tree>);
+    );
+    for beside in ["", "[null,[]],"] {
+        let decodings = |depth| {
+            let nest = |inner, _| format!("[null,[{beside}{inner}]]");
+            decodings_in_a_flattened_enum::<Tree>(&(0..depth).fold("[1,[]]".to_owned(), nest))
+        };
+        let (shallow, deep) = (decodings(6), decodings(10));
+        assert!(deep <= 2 * shallow, "{shallow} decodings became {deep}");
+    }
+}
+
+/// A known issue: the README lists it.
+#[test]
+#[should_panic(expected = "times as often")]
+fn a_sorted_set_in_a_flattened_enum_is_checked_as_cheaply_as_a_list() {
+    let with_list = decodings_in_a_flattened_enum::<(Counted, Vec<u8>)>("[1,[1,2]]");
+    let with_set = decodings_in_a_flattened_enum::<(Counted, BTreeSet<u8>)>("[1,[1,2]]");
+    assert!(with_set <= 2 * with_list, "decoded {} times as often", with_set / with_list);
+}
+
+#[test]
+fn a_set_with_a_fixed_hasher_stays_paired_with_a_list_in_a_result() {
+    let columns = async |_: Context<Holder<u8>>, ()| {
+        let ids: FixedHashSet = (0..20).collect();
+        Ok((Vec::from_iter(ids.clone()), ids))
+    };
+    let sent =
+        kit(App::new().public("columns", columns)).invoke("holder/a", "columns", ()).unwrap();
+    assert_eq!(sent[0], sent[1]);
+    let pairs: HashSet<_> = (0..20).map(|it| ('a', char::from(b'a' + it))).collect();
+    let encoded = twinrun_proto::json::encode(&pairs).unwrap();
+    assert_eq!(encoded, serde_json::to_vec(&BTreeSet::from_iter(pairs)).unwrap());
 }

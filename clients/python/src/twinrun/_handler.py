@@ -5,7 +5,6 @@ from dataclasses import replace
 from functools import cached_property, partial
 from typing import Any, Generic, TypeVar
 
-from ._built_sets import Mirror, mirror_of
 from ._dropped_fields import validator_of
 from ._errors import UnexpectedResult
 from ._models import json_form
@@ -27,14 +26,12 @@ class Handler(Generic[Input, Result]):
         self._input, self._result = TypeAdapter(input), TypeAdapter(result)
 
     @cached_property
-    def _checks(self) -> tuple[Callable[[object], object], Mirror | None]:
+    def _validate(self) -> Callable[[object], object]:
         """Made at the first call, as pydantic may put off building a schema until it is read."""
-        schema = dict(self._input.core_schema)
-        return validator_of(schema), mirror_of(schema)
+        return validator_of(dict(self._input.core_schema))
 
     def encode(self, body: Input) -> object:
-        validate, mirror = self._checks
-        return json_form(validate(body), partial(self._input.dump_python, warnings="error"), mirror)
+        return json_form(self._validate(body), partial(self._input.dump_python, warnings="error"))
 
     def decode(self, committed: Committed[Any]) -> Committed[Result]:
         try:

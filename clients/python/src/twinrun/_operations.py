@@ -9,7 +9,6 @@ from typing import Any, Generic, Literal, TypeVar
 from urllib.parse import quote, urlencode
 from uuid import UUID
 
-from ._built_sets import mirror_of_model
 from ._errors import (
     Bounced,
     Cancelled,
@@ -43,8 +42,7 @@ _BAD_NAME = re.compile(r"\A\.{0,2}\Z|[\x00-\x1f\x7f-\x9f\ud800-\udfff]")
 def _plain(model: object) -> object:
     """The JSON form of a model from pydantic or from openapi-python-client."""
     if hasattr(model, "model_dump"):
-        mirror = mirror_of_model(type(model))  # type: ignore[arg-type]
-        return json_form(model, lambda it, **options: it.model_dump(**options), mirror)
+        return json_form(model, lambda it, **options: it.model_dump(**options))
     if hasattr(model, "to_dict"):
         return model.to_dict()
     raise TypeError(f"a {type(model).__name__} has no JSON form")

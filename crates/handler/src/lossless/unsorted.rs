@@ -12,11 +12,14 @@ use super::Loss;
 /// A set of two has a given order at most 5 times in 8. So one passes about once in 10^10.
 const DECODINGS: usize = 48;
 
+/// How many times its own length the repeats may add to a text. With more, the trial is left out.
+const GROWTH: usize = 3;
+
 /// `value` was decoded from `text`, and has a list that came out of a buffer.
 #[cold]
 pub(super) fn check<T: Serialize + DeserializeOwned>(value: &T, text: &[u8]) -> Result<(), Loss> {
     let rewrite = |text: &[u8]| json::encode(&ReadBack(&json::decode::<T>(text).ok()?)).ok();
-    let has_no_set = json::encode_with_buffered_repeats(&ReadBack(value))
+    let has_no_set = json::encode_with_buffered_repeats(&ReadBack(value), GROWTH * text.len())
         .is_ok_and(|repeats| rewrite(&repeats).is_some_and(|it| it == repeats));
     if has_no_set {
         return Ok(());

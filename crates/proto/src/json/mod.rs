@@ -50,6 +50,14 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Result<Bytes, BadJson> {
     with_encoded(value, Bytes::copy_from_slice)
 }
 
+/// Like [`encode`], but sorts no hash set. A caller may have filled a list by looping over one, and
+/// the two must stay paired.
+pub fn encode_unsorted<T: Serialize + ?Sized>(value: &T) -> Result<Bytes, BadJson> {
+    let (mut text, mut lists) =
+        (Vec::new(), Lists { sorting: Sorting::Nothing, ..Lists::default() });
+    write(value, &mut text, 0, &mut lists).map(|()| text.into())
+}
+
 /// Like [`encode`], but only lends the text, which saves an allocation.
 pub fn with_encoded<T: Serialize + ?Sized, R>(
     value: &T,
@@ -82,8 +90,13 @@ pub fn encode_into<T: Serialize + ?Sized>(value: &T, out: &mut Vec<u8>) -> Resul
 }
 
 /// Repeats an element in each list that came out of serde's buffer. No set reads that back whole.
-pub fn encode_with_buffered_repeats<T: Serialize + ?Sized>(value: &T) -> Result<Vec<u8>, BadJson> {
-    let (mut text, mut lists) = (Vec::new(), Lists { repeats_buffered: true, ..Lists::default() });
+/// Fails if that adds more than `room` bytes.
+pub fn encode_with_buffered_repeats<T: Serialize + ?Sized>(
+    value: &T,
+    room: usize,
+) -> Result<Vec<u8>, BadJson> {
+    let (mut text, mut lists) =
+        (Vec::new(), Lists { room_for_repeats: Some(room), ..Lists::default() });
     write(value, &mut text, 0, &mut lists).map(|()| text)
 }
 

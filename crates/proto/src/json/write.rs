@@ -31,18 +31,19 @@ pub(super) struct Lists {
     /// Whether one of two elements or more came out of serde's buffer, as in a variant of a flattened
     /// enum. A hash set arrives as such a list, and so cannot be sorted.
     pub has_buffered: bool,
-    /// Whether to write the first element of each buffered list twice.
-    pub repeats_buffered: bool,
+    /// If given, the second element of each buffered list is written twice. Nested lists would double
+    /// at each level, so writing fails once the repeats have taken this many bytes.
+    pub room_for_repeats: Option<usize>,
 }
 
 /// Which lists are sorted, of those that have the order of their hashes.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Sorting {
     Nothing,
-    /// Whole sets and maps, whose order means nothing.
+    /// Whole sets and maps with random keys. Copies would disagree on a list that was paired with one.
     #[default]
     Collections,
-    /// Their iterators too. Two of those may be columns that belong together, such as a map's keys
+    /// Their iterators too, and those with a fixed hasher. Two of those may be columns that belong together, such as a map's keys
     /// and its values, so this is safe only for a value that is read back and compared.
     Iterators,
 }
@@ -80,10 +81,14 @@ impl<'a> Writer<'a> {
         let mut array = self.serialize_seq(None)?;
         for (nth, item) in items.into_iter().enumerate() {
             array.writer.lists.has_buffered |= nth > 0;
-            if nth == 0 && array.writer.lists.repeats_buffered {
-                ser::SerializeSeq::serialize_element(&mut array, &item)?;
-            }
+            let start = array.writer.out.len();
             ser::SerializeSeq::serialize_element(&mut array, &item)?;
+            let Writer { out, lists, .. } = &mut *array.writer;
+            if let (1, Some(room)) = (nth, &mut lists.room_for_repeats) {
+                let left = room.checked_sub(out.len() - start);
+                *room = left.ok_or_else(|| Error::custom("there is no room for the repeats"))?;
+                out.extend_from_within(start..);
+            }
         }
         ser::SerializeSeq::end(array)
     }
@@ -156,9 +161,25 @@ fn sorting_for(type_name: &str) -> Option<Sorting> {
     let mut outermost_first = type_name.split('<').map(|it| it.trim_start_matches('&'));
     let source = outermost_first.find(|it| !is_adapter(it)).unwrap_or_default();
     let outermost = type_name.split('<').next().unwrap_or_default();
-    let is_whole = outermost.ends_with("HashSet") || outermost.ends_with("HashMap");
-    let sorting = if is_whole { Sorting::Collections } else { Sorting::Iterators };
-    HASHED.iter().any(|module| source.starts_with(module)).then_some(sorting)
+    HASHED.iter().any(|module| source.starts_with(module)).then(|| {
+        let is_random = |kind, before_hasher| {
+            outermost.ends_with(kind)
+                && type_argument(type_name, before_hasher)
+                    .is_none_or(|it| it.ends_with("::RandomState"))
+        };
+        let is_whole_and_random = is_random("HashSet", 1) || is_random("HashMap", 2);
+        if is_whole_and_random { Sorting::Collections } else { Sorting::Iterators }
+    })
+}
+
+/// A type's name leaves out the arguments that have their default.
+fn type_argument(type_name: &str, nth: usize) -> Option<&str> {
+    let mut depth = 0;
+    let ends_argument = |it| {
+        depth += i32::from(matches!(it, '<' | '(')) - i32::from(matches!(it, '>' | ')'));
+        it == ',' && depth == 0
+    };
+    type_name.split_once('<')?.1.strip_suffix('>')?.split(ends_argument).nth(nth)
 }
 
 /// Whether it needs no escape. With no early exit, many bytes are checked at a time.
