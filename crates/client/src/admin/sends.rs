@@ -104,8 +104,13 @@ impl Admin {
             return Err(Error::bad_request(format!("`note` and `by` may each have {most} bytes")));
         }
         let missing = || Error::NotFound(format!("no shard has the send {id} in its queue"));
-        let receiver =
-            self.directory_view().await?.slots.range_of(id.stream.to).ok_or_else(missing)?;
+        // A shard's root never changes, so only a shard that this view lacks needs the directory.
+        let receiver = match self.view().await?.slots.range_of(id.stream.to) {
+            Some(known) => known,
+            None => {
+                self.directory_view().await?.slots.range_of(id.stream.to).ok_or_else(missing)?
+            }
+        };
         let order = ShardAsk::Intervene(Sealed::new(Intervention { id, action, by, note }));
         self.ask_family(receiver.root, order).await?.map(drop).ok_or_else(missing)
     }

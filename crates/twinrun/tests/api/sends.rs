@@ -103,3 +103,31 @@ impl Rig {
             .unwrap_or(0)
     }
 }
+
+#[test]
+fn an_order_about_a_send_reaches_its_shard_while_the_directory_is_down() {
+    let mut rig = Rig::start(|options| (options.keepers, options.shards) = (6, Some(6)));
+    let mut holders = std::collections::BTreeMap::new();
+    for shard in json(&rig, 0, "shard list")["shards"].as_array().unwrap() {
+        holders.insert(shard["shard"].to_string(), shard["keepers"].as_array().unwrap().clone());
+    }
+    let directory = eventually("the directory has three replicas", || {
+        let shards = rig.get("/v1/cluster").ok()["shards"].take();
+        let directory =
+            shards.as_array()?.iter().find(|it| !holders.contains_key(&it["shard"].to_string()))?;
+        directory["replicas"].as_array().cloned().filter(|it| it.len() == 3)
+    });
+    let apart = holders.iter().find_map(|(shard, keepers)| {
+        let others: Vec<_> = directory.iter().filter(|it| !keepers.contains(it)).collect();
+        (others.len() >= 2).then_some((shard, others))
+    });
+    let (shard, others) = apart.unwrap();
+    let bounce = format!("sends bounce {shard}-{shard}-0-1");
+    let answer = crate::cli::command(&rig, &bounce);
+    assert!(answer.1.contains("in its queue"), "{answer:?}");
+
+    others[..2].iter().for_each(|it| rig.cluster.kill(it.as_str().unwrap()).unwrap());
+    eventually("the shard answers", || {
+        (crate::cli::command(&rig, &bounce) == answer).then_some(())
+    });
+}
