@@ -12,3 +12,5 @@ The cost is that a second bad request in the same process is blamed only after t
 for the lock, as it is charged only its processor time. That was not reproduced.
 
 Test: `a_request_that_may_wait_for_a_crashed_ones_lock_is_not_blamed` in `crates/sdk/src/worker/watchdog.rs`.
+
+A model has since shown the open case on real processes, with a deadlock under a shared mutex, in 4 of 4 runs on three workers. The waiter's step began first, so it is named first. No fix was tried.

@@ -14,3 +14,6 @@ Failing the call at once, as the tester proposed, was rejected. It would free th
 **Cost.** Such a handler is played up to twice more for each failed lookup, at each resumption.
 
 **Test.** `a_lookup_that_failed_before_another_legs_inline_effect_is_asked_again` in `crates/handler/tests/context.rs`.
+
+**Open: the further tries recurse.** A model gave one call 2,000 failed lookups beside an inline payout. `Player::play` calls itself for each tape, so three workers overflowed their stacks, and the call failed after the bank had paid.
+A loop should cure that. We wrote one, but our two tests of a few hundred failures either did not recurse, or did not end in 20 s with the loop or without it, so it was not kept. Why they did not end is not known.
