@@ -75,16 +75,18 @@ impl Nemesis<'_> {
         if let Some(keeper) = earlier {
             return Ok(keeper);
         }
+        let stage = self.stage.read().await;
         let keeper = self.back_up(dice).await?;
+        drop(stage);
         self.await_keepers().await?;
         dice.wait(200..2000).await;
         Ok(keeper)
     }
 
-    /// It takes the stage like any kill. An episode that has the stage to itself may keep a keeper cut
-    /// off until a change is confirmed, and a restart just then stops the directory until that cut ends.
+    /// The caller must be on the stage. An episode that has it to itself may keep a keeper cut off
+    /// until a change is confirmed, and a restart just then stops the directory until that cut ends.
     async fn back_up(&self, dice: &mut Dice) -> anyhow::Result<String> {
-        let (_stage, keeper) = (self.stage.read().await, self.hands.pick(Role::Keeper, dice));
+        let keeper = self.hands.pick(Role::Keeper, dice);
         let dir = self.hands.data_dir(&keeper)?;
         self.count_process_fault("kill a keeper".into());
         self.hands.kill(&[&keeper])?;
