@@ -321,7 +321,9 @@ fn a_poll_that_waits_logs_nothing_and_ends_with_its_connection() {
 fn the_feed_has_every_commit_once_and_in_order_across_splits_and_a_failover() {
     const ACCOUNTS: u64 = 24;
     let mut rig = Rig::start(|options| options.shards = Some(1));
-    let leader = rig.get("/v1/placement/account/a0").ok()["leader"].as_str().unwrap().to_owned();
+    let leader = eventually("no hand-over is under way", || {
+        rig.get("/v1/placement/account/a0").ok()["leader"].as_str().map(str::to_owned)
+    });
     rig.keepers.retain(|keeper| *keeper != leader);
     let name = |n: u64| format!("a{}", n % ACCOUNTS);
     (0..ACCOUNTS).for_each(|n| rig.fund(&name(n), 1_000_000));

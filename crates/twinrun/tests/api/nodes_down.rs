@@ -54,7 +54,9 @@ fn a_paused_leader_and_a_dead_worker_block_nothing() {
 fn a_keeper_that_is_cut_off_answers_nothing_stale_and_can_be_healed_through_itself() {
     let mut rig = Rig::faulty(2, 4);
     rig.fund("alice", 10);
-    let cut = rig.get("/v1/placement/account/alice").ok()["leader"].as_str().unwrap().to_owned();
+    let cut = eventually("no hand-over is under way", || {
+        rig.get("/v1/placement/account/alice").ok()["leader"].as_str().map(str::to_owned)
+    });
     rig.post("/v1/faults", json!({"node": cut, "kind": "cut"})).ok();
     rig.keepers.retain(|keeper| *keeper != cut);
     rig.invoke("account/alice/deposit", "k", json!({"amount": 1})).ok();
