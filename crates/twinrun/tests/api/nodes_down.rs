@@ -112,7 +112,9 @@ fn with_no_quorum_the_outcome_is_unknown_and_a_repeat_finds_it() {
 fn a_leader_that_damages_its_replies_is_found_out_by_whoever_relays_them() {
     let rig = Rig::faulty(2, 4);
     rig.fund("alice", 10);
-    let leader = rig.get("/v1/placement/account/alice").ok()["leader"].clone();
+    let leader = eventually("no hand-over is under way", || {
+        rig.get("/v1/placement/account/alice").ok()["leader"].as_str().map(str::to_owned)
+    });
     rig.inject(json!({"node": leader, "kind": "flip_reply"}));
     for n in 1..=9 {
         let deposit = rig.invoke("account/alice/deposit", &n.to_string(), json!({"amount": 1}));
