@@ -72,19 +72,20 @@ def test_a_result_of_another_type_still_says_that_it_committed(
     assert unexpected.value.committed.result == {"balance": 1}
 
 
-class Order(pydantic.BaseModel):
-    steps: list[str]
-    tags: dict[int, list[frozenset[str]]]
+class Order(pydantic.BaseModel, extra="allow"):
+    tags: dict[int, list[frozenset[str]]] = {}
+    either: list[int] | set[int] = []
+    anything: Any = None
+    seen: set[str] = pydantic.Field(set(), exclude=True)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a set is sent in its own order")
-def test_a_set_is_sent_in_the_same_order_by_every_process() -> None:
-    letters = list(string.ascii_lowercase)
-    order = Order(steps=letters[::-1], tags={1: [frozenset(letters)]})
-    handlers: list[str | Handler[Order, Order]] = ["order", Handler("order", Order, Order)]
-    for handler in handlers:
-        sent = json.loads(invoke("till/a", handler, order, "k").body)
-        assert sent == {"steps": letters[::-1], "tags": {"1": [letters]}}
+def test_a_set_that_would_be_sent_in_the_order_of_its_hashes_is_refused() -> None:
+    two = frozenset("ab")
+    for fields in ({"tags": {1: [two]}}, {"either": {0, 8}}, {"anything": [two]}, {"extra": two}):
+        assert_refused(Order, Order.model_validate(fields), "no fixed order")
+    order = Order(tags={1: [frozenset(), frozenset("a")]}, either=[8, 0], seen=set(two))
+    expected = {"tags": {"1": [[], ["a"]]}, "either": [8, 0], "anything": None}
+    assert [*sent_by_both(Order, order)] == [expected] * 2
 
 
 class Plan(pydantic.BaseModel, frozen=True):
@@ -106,15 +107,16 @@ class Plan(pydantic.BaseModel, frozen=True):
 
 
 def test_a_set_keeps_the_order_that_its_own_serializer_gives_it() -> None:
-    plan = Plan(instalments={5, 20, 100}, limits=[frozenset({50, 200, 1000})], days={7, 8})
+    plan = Plan(instalments={5, 20, 100}, limits=[frozenset({50, 200, 1000})], days={7})
     handlers: list[str | Handler[Plan, Plan]] = ["plan", Handler("plan", Plan, Plan)]
     for handler in handlers:
         assert json.loads(invoke("till/a", handler, plan, "k").body) == {
             "instalments": [5, 20, 100],
             "limits": [[50, 1000]],
-            "days": [*plan.days],
-            "reminders": [*plan.days],
+            "days": [7],
+            "reminders": [7],
         }
+    assert_refused(Plan, Plan(instalments={5, 20}, limits=[], days={7, 8}), "no fixed order")
 
 
 class Leg(pydantic.BaseModel, frozen=True):
@@ -127,11 +129,12 @@ class Split(pydantic.BaseModel):
 
 
 def test_a_set_of_models_is_checked_too() -> None:
-    split = Split(note="", legs={Leg(to=name) for name in string.ascii_lowercase})
+    assert_refused(Split, Split(note="", legs={Leg(to="a"), Leg(to="b")}), "no fixed order")
+    split = Split(note="", legs={Leg(to="a")})
     handlers: list[str | Handler[Split, Split]] = ["split", Handler("split", Split, Split)]
     for handler in handlers:
         sent = json.loads(invoke("till/a", handler, split, "k").body)
-        assert sent == {"Legs": [{"to": it.to} for it in split.legs]}
+        assert sent == {"Legs": [{"to": "a"}]}
         with pytest.raises(TypeError, match="mask"):
             invoke("till/a", handler, Split(note="", legs={Leg(to=pydantic.SecretStr("a"))}), "k")
 
@@ -270,40 +273,15 @@ class Hexed(pydantic.BaseModel, ser_json_bytes="hex"):
         return account.rjust(3, b"\0")
 
     @pydantic.field_serializer("tags")
-    def distinct(self, tags: list[str]) -> set[str]:
-        return set(tags)
+    def distinct(self, tags: list[str]) -> list[str]:
+        return sorted(set(tags))
 
 
 def test_the_checks_refuse_no_model_that_its_own_dump_can_write() -> None:
     assert json.loads(invoke("till/a", "pay", Scaled(amount=3), "k").body) == {"Amount": 300}
     letters = list(string.ascii_lowercase)
     for sent in sent_by_both(Hexed, Hexed(account=b"\xff\xfe", tags=letters)):
-        assert sent == {"account": "00fffe", "tags": [*set(letters)]}
-
-
-class Payroll(pydantic.BaseModel):
-    payees: set[str]
-    listed: set[str]
-
-    @pydantic.field_serializer("listed")
-    def as_it_is(self, names: set[str]) -> set[str]:
-        return names
-
-    @pydantic.computed_field
-    def again(self) -> set[str]:
-        return self.payees
-
-    @pydantic.computed_field
-    def lengths(self) -> list[int]:
-        return [len(it) for it in self.payees]
-
-
-def test_a_set_is_sent_in_the_order_in_which_serializers_found_it() -> None:
-    # Their `repr` and their JSON sort in different orders.
-    names = {"Ann", "Bo", "O'Neil", "\u00c9mile"}
-    for sent in sent_by_both(Payroll, Payroll(payees=names, listed=names)):
-        for column in ("payees", "listed", "again"):
-            assert [len(it) for it in sent[column]] == sent["lengths"]
+        assert sent == {"account": "00fffe", "tags": letters}
 
 
 class Run(pydantic.BaseModel):
@@ -318,9 +296,8 @@ class Run(pydantic.BaseModel):
         return [ord(it) for it in set(self.names)]
 
 
-def test_two_columns_of_a_set_that_the_model_builds_stay_paired() -> None:
-    for sent in sent_by_both(Run, Run(names=list(string.ascii_lowercase))):
-        assert list(map(ord, sent["payees"])) == sent["codes"]
+def test_a_set_that_the_model_builds_is_refused_too() -> None:
+    assert_refused(Run, Run(names=["a", "b"]), "no fixed order")
 
 
 class Share(pydantic.BaseModel):
@@ -333,12 +310,12 @@ class Share(pydantic.BaseModel):
 
 class Shares(pydantic.BaseModel):
     shares: list[Share]
-    payees: set[str]
+    payees: list[str]
 
 
 def test_an_excluded_field_may_link_back_to_a_parent() -> None:
     letters = list(string.ascii_lowercase)
-    whole = Shares(shares=[Share(), Share()], payees=set(letters))
+    whole = Shares(shares=[Share(), Share()], payees=letters)
     for share in whole.shares:
         share.parent = whole
     for sent in sent_by_both(Shares, whole):
@@ -381,11 +358,20 @@ class Revalidated(pydantic.BaseModel, revalidate_instances="always"):
         return 2 * self.amount
 
 
-@pytest.mark.xfail(raises=ValueError, strict=True, reason="it looks like a subclass's field")
+class ForeignRevalidated(Revalidated):
+    currency: str
+
+
 def test_a_model_that_is_revalidated_may_have_a_cached_property() -> None:
     body = Revalidated(amount=1)
     assert body.doubled == 2
-    invoke("till/a", Handler("pay", Revalidated, int), body, "k")
+    pair = Handler("pay", tuple[Revalidated, Revalidated], int)
+    assert json.loads(invoke("till/a", pair, (body, body), "k").body) == [{"amount": 1}] * 2
+    assert "doubled" in vars(body)
+    one: Handler[Any, int] = Handler("pay", Revalidated, int)
+    for wider in (ForeignRevalidated(amount=1, currency="JPY"), {"amount": 1, "doubled": 3}):
+        with pytest.raises(ValueError, match="Extra inputs"):
+            invoke("till/a", one, wider, "k")
 
 
 class Filled(pydantic.BaseModel):
@@ -410,12 +396,13 @@ class Cached(pydantic.BaseModel):
         return list(self.by_payee.values())
 
 
-def test_a_column_that_was_made_from_a_set_before_the_call_stays_paired() -> None:
+def test_a_set_is_not_parted_from_a_column_that_was_made_from_it() -> None:
     cached = Cached(payees=set(string.ascii_lowercase))
     assert cached.by_payee
     for body in (Filled(payees=set(string.ascii_lowercase)), cached):
-        for sent in sent_by_both(type(body), body):
-            assert list(map(ord, sent["payees"])) == sent["codes"]
+        assert_refused(type(body), body, "no fixed order")
+    with pytest.raises(TypeError, match="no fixed order"):
+        invoke("till/a", "pay", {"run": cached, "codes": [*cached.by_payee.values()]}, "k")
 
 
 class Ranked(pydantic.BaseModel):
@@ -429,10 +416,3 @@ class Ranked(pydantic.BaseModel):
 def test_a_serializer_s_ranking_of_a_set_is_kept_when_members_tie() -> None:
     for sent in sent_by_both(Ranked, Ranked(sources={"wallet", "card-aa", "card-bb"})):
         assert sent["sources"][0] == "wallet"
-
-
-def test_a_column_outside_the_model_stays_paired_with_its_set() -> None:
-    run = Cached(payees=set(string.ascii_lowercase))
-    body = {"run": run, "codes": [ord(it) for it in run.payees]}
-    sent = json.loads(invoke("till/a", "pay", body, "k").body)
-    assert list(map(ord, sent["run"]["payees"])) == sent["codes"]

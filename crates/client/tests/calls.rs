@@ -348,25 +348,33 @@ fn a_refusal_is_believed_only_once_every_send_is_known_to_have_started_nothing()
     }
 }
 
-/// A known issue: the README lists it.
 #[test]
-#[should_panic(expected = "left == right")]
-fn equal_hash_sets_make_the_same_request() {
-    let seal = |input: &_| Invocation::new(alice(), "tag", "key", input).unwrap().request().seal();
-    let tags = || -> std::collections::HashSet<String> { ('a'..='z').map(String::from).collect() };
-    let sorted: Vec<_> = ('a'..='z').map(String::from).collect();
-    let expected =
-        Invocation::new(alice(), "tag", "key", &[Some(sorted)]).unwrap().request().seal();
-    assert_eq!([seal(&[Some(tags())]), seal(&[Some(tags())])], [expected; 2]);
-}
+fn an_input_in_the_order_of_its_hashes_is_refused() {
+    use std::collections::{BTreeSet, HashMap, HashSet};
+    use std::hash::{BuildHasherDefault, DefaultHasher};
 
-#[test]
-fn a_list_that_was_filled_from_a_hash_set_stays_paired_with_it() {
-    let payees: std::collections::HashSet<char> = ('a'..='z').collect();
-    let amounts: Vec<_> = payees.iter().map(|it| u32::from(*it)).collect();
-    let sent = Invocation::new(alice(), "pay", "key", &(&payees, &amounts)).unwrap();
-    let paired = Invocation::new(alice(), "pay", "key", &(Vec::from_iter(&payees), &amounts));
-    assert_eq!(sent.request().seal(), paired.unwrap().request().seal());
+    fn request(input: impl serde::Serialize) -> Result<Invocation, Error> {
+        Invocation::new(alice(), "tag", "key", &input)
+    }
+    struct Values(HashMap<u8, u8>);
+    impl serde::Serialize for Values {
+        fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+            serializer.collect_seq(self.0.values())
+        }
+    }
+    let (tags, map) = (HashSet::from([1, 2]), HashMap::from([(1, 1), (2, 2)]));
+    for refused in [
+        request([Some(&tags)]),
+        request((&tags, Vec::from_iter(&tags))),
+        request(HashSet::<_, BuildHasherDefault<DefaultHasher>>::from_iter([1, 2])),
+        request(Values(map.clone())),
+    ] {
+        let error = refused.unwrap_err();
+        assert!(matches!(error, Error::Refused { .. }) && error.to_string().contains("BTreeSet"));
+    }
+    let sent = (HashSet::<u8>::new(), HashSet::from([1]), BTreeSet::from([2, 1]), map);
+    let text = br#"[[], [1], [1, 2], {"1": 1, "2": 2}]"#;
+    assert_eq!(request(sent).unwrap(), Invocation::from_json(alice(), "tag", "key", text).unwrap());
 }
 
 #[test]

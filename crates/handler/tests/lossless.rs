@@ -1088,3 +1088,23 @@ fn a_set_with_a_fixed_hasher_stays_paired_with_a_list_in_a_result() {
     let encoded = twinrun_proto::json::encode(&pairs).unwrap();
     assert_eq!(encoded, serde_json::to_vec(&BTreeSet::from_iter(pairs)).unwrap());
 }
+
+#[test]
+fn a_result_may_have_both_a_set_with_a_fixed_hasher_and_one_with_random_keys() {
+    let both = async |_: Context<Holder<u8>>, ()| {
+        let ids: FixedHashSet = (0..20).collect();
+        Ok((Vec::from_iter(ids.clone()), ids, HashSet::<u8>::from_iter(0..20)))
+    };
+    let sent = kit(App::new().public("both", both)).invoke("holder/a", "both", ()).unwrap();
+    assert_eq!(sent[0], sent[1]);
+}
+
+/// A known issue: the README lists it. Small sets often have one order on every copy.
+#[test]
+#[should_panic(expected = "left == right")]
+fn a_set_with_random_keys_stays_paired_with_a_list_in_a_result() {
+    let mut sets = std::iter::repeat_with(|| HashSet::from([1, 2]));
+    let ids = sets.find(|it| it.iter().eq(&[2, 1])).unwrap();
+    let encoded = twinrun_proto::json::encode(&(&ids, Vec::from_iter(&ids))).unwrap();
+    assert_eq!(encoded, "[[2,1],[2,1]]");
+}

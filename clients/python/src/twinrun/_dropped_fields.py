@@ -1,7 +1,9 @@
 """Refuses a field that pydantic would drop in silence, because the declared type lacks it."""
 
+import copy
 import dataclasses
 from collections.abc import Callable
+from functools import cached_property
 from typing import Any
 
 from ._parts import COLLECTIONS
@@ -24,7 +26,25 @@ def _forbidding_extras(node: Node) -> Node:
         return node
     if node["type"] == "typed-dict":
         return node | {"extra_behavior": "forbid"}
-    return node | {"config": config | {"extra_fields_behavior": "forbid"}}
+    node = node | {"config": config | {"extra_fields_behavior": "forbid"}}
+    revalidates = node.get("revalidate_instances") or config.get("revalidate_instances", "never")
+    if node["type"] != "model" or revalidates == "never":
+        return node
+    from pydantic_core.core_schema import no_info_before_validator_function
+
+    ref = node.pop("ref", None)
+    return dict(no_info_before_validator_function(_without_cached_properties, node, ref=ref))
+
+
+def _without_cached_properties(value: object) -> object:
+    """They lie among a model's fields, where validating it again would take them for extra ones."""
+    if not hasattr(type(value), "model_fields"):
+        return value
+    bare = copy.copy(value)
+    for name in vars(value):
+        if isinstance(getattr(type(value), name, None), cached_property):
+            del vars(bare)[name]
+    return bare
 
 
 def check_no_field_is_dropped(value: Any, dumped: object) -> None:

@@ -31,7 +31,8 @@ class Handler(Generic[Input, Result]):
         return validator_of(dict(self._input.core_schema))
 
     def encode(self, body: Input) -> object:
-        return json_form(self._validate(body), partial(self._input.dump_python, warnings="error"))
+        dump = partial(self._input.dump_python, warnings="error")
+        return json_form(self._validate(body), dump, self._input.core_schema)
 
     def decode(self, committed: Committed[Any]) -> Committed[Result]:
         try:

@@ -1,7 +1,7 @@
 """Gives a model of pydantic a JSON form that loses nothing.
 
 Pydantic masks secrets, and writes some infinities as null. Its JSON shows neither, and its Python
-form does. A set is never sorted, as the caller may have filled a list by looping over it.
+form does.
 """
 
 import math
@@ -9,13 +9,14 @@ from collections.abc import Callable, Iterator
 
 from ._dropped_fields import check_no_field_is_dropped
 from ._parts import leaves
+from ._sets import check_no_set_is_sent, has_set
 
 _MASK = "**********"
 _READ_ONCE = "an Iterable or an iterator can be read only once; use a list"
 
 
-def json_form(value: object, dump: Callable[..., object]) -> object:
-    """`dump` takes a value of this type, and the arguments of `model_dump`."""
+def json_form(value: object, dump: Callable[..., object], schema: object) -> object:
+    """`dump` takes a value of this core schema, and the arguments of `model_dump`."""
     # The checks would find it empty, and so would a repeat of the call, which might then commit.
     if _has_iterator(leaves(value)):
         raise TypeError(_READ_ONCE)
@@ -26,11 +27,14 @@ def json_form(value: object, dump: Callable[..., object]) -> object:
         raise TypeError(_READ_ONCE)
     check_no_field_is_dropped(value, dump(value, mode="json", by_alias=False))
     try:
-        original = dump(value, mode="python", by_alias=True)
+        original = [*_dumped_leaves(dump(value, mode="python", by_alias=True))]
+        may_send_set = has_set(original)
     except TypeError:
         # A set of models has no Python form, as they become dicts, which no set can hold.
-        original = value
-    _check_nothing_is_lost(list(leaves(plain)), list(_dumped_leaves(original)))
+        original, may_send_set = [*leaves(value)], True
+    _check_nothing_is_lost(list(leaves(plain)), original)
+    if may_send_set:
+        check_no_set_is_sent(value, schema)
     return plain
 
 

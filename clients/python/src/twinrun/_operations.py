@@ -42,7 +42,8 @@ _BAD_NAME = re.compile(r"\A\.{0,2}\Z|[\x00-\x1f\x7f-\x9f\ud800-\udfff]")
 def _plain(model: object) -> object:
     """The JSON form of a model from pydantic or from openapi-python-client."""
     if hasattr(model, "model_dump"):
-        return json_form(model, lambda it, **options: it.model_dump(**options))
+        schema = getattr(model, "__pydantic_core_schema__", None)
+        return json_form(model, lambda it, **options: it.model_dump(**options), schema)
     if hasattr(model, "to_dict"):
         return model.to_dict()
     raise TypeError(f"a {type(model).__name__} has no JSON form")

@@ -5,11 +5,12 @@ from collections import deque
 from collections.abc import Iterator
 from typing import Any
 
-COLLECTIONS = (list, tuple, deque, set, frozenset)
+SETS = (set, frozenset)
+COLLECTIONS = (list, tuple, deque, *SETS)
 
 
 def leaves(value: object, *, with_excluded: bool = False) -> Iterator[object]:
-    """An iterator is a leaf, as looking inside would use it up."""
+    """An iterator is a leaf, as looking inside would use it up. A set precedes its members."""
     entered: dict[int, object] = {}
 
     def walk(whole: object) -> Iterator[object]:
@@ -21,6 +22,8 @@ def leaves(value: object, *, with_excluded: bool = False) -> Iterator[object]:
         if not isinstance(parts, COLLECTIONS):
             yield parts
             return
+        if isinstance(parts, SETS):
+            yield parts
         entered[id(whole)] = whole
         for part in parts:
             yield from walk(part)

@@ -50,11 +50,11 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Result<Bytes, BadJson> {
     with_encoded(value, Bytes::copy_from_slice)
 }
 
-/// Like [`encode`], but sorts no hash set. A caller may have filled a list by looping over one, and
-/// the two must stay paired.
-pub fn encode_unsorted<T: Serialize + ?Sized>(value: &T) -> Result<Bytes, BadJson> {
-    let (mut text, mut lists) =
-        (Vec::new(), Lists { sorting: Sorting::Nothing, ..Lists::default() });
+/// Like [`encode`], but refuses a list in the order of its hashes, where that would sort it. A caller
+/// may have filled another list by looping over the same set, and sorting would part the two.
+pub fn encode_refusing_hash_order<T: Serialize + ?Sized>(value: &T) -> Result<Bytes, BadJson> {
+    let mut lists = Lists { sorting: Sorting::Nothing, refuses_unsorted: true, ..Lists::default() };
+    let mut text = Vec::new();
     write(value, &mut text, 0, &mut lists).map(|()| text.into())
 }
 

@@ -19,6 +19,9 @@ const RAW: &str = "$serde_json::private::";
 /// The name under which a [`ReadBack`](super::ReadBack) passes its value.
 pub(super) const READ_BACK: &str = "$twinrun::ReadBack";
 
+const NO_FIXED_ORDER: &str = "a hash set, or a list that is made from a hash map, has no fixed order, \
+    so a repeat of this call would be another request; use a BTreeSet, a BTreeMap or a sorted Vec";
+
 type Name = &'static str;
 
 /// How the lists of one value are written, and which kinds it has had.
@@ -26,8 +29,10 @@ type Name = &'static str;
 pub(super) struct Lists {
     pub sorting: Sorting,
     pub has_sorted: bool,
-    /// Whether one was left in the order of a hash set or a hash map.
+    /// Whether one was left in the order of an iterator over a hash set or a hash map.
     pub has_unsorted: bool,
+    /// Whether writing fails at a list that would be left in the order of its hashes.
+    pub refuses_unsorted: bool,
     /// Whether one of two elements or more came out of serde's buffer, as in a variant of a flattened
     /// enum. A hash set arrives as such a list, and so cannot be sorted.
     pub has_buffered: bool,
@@ -43,7 +48,9 @@ pub(super) enum Sorting {
     /// Whole sets and maps with random keys. Copies would disagree on a list that was paired with one.
     #[default]
     Collections,
-    /// Their iterators too, and those with a fixed hasher. Two of those may be columns that belong together, such as a map's keys
+    /// Those with a fixed hasher too, which may be paired with a list, but not with one that has random keys.
+    FixedCollections,
+    /// Their iterators too. Two of those may be columns that belong together, such as a map's keys
     /// and its values, so this is safe only for a value that is read back and compared.
     Iterators,
 }
@@ -162,13 +169,14 @@ fn sorting_for(type_name: &str) -> Option<Sorting> {
     let source = outermost_first.find(|it| !is_adapter(it)).unwrap_or_default();
     let outermost = type_name.split('<').next().unwrap_or_default();
     HASHED.iter().any(|module| source.starts_with(module)).then(|| {
-        let is_random = |kind, before_hasher| {
-            outermost.ends_with(kind)
-                && type_argument(type_name, before_hasher)
-                    .is_none_or(|it| it.ends_with("::RandomState"))
+        let mut kinds = [("HashSet", 1), ("HashMap", 2)].into_iter();
+        let Some((_, before_hasher)) = kinds.find(|(kind, _)| outermost.ends_with(kind)) else {
+            return Sorting::Iterators;
         };
-        let is_whole_and_random = is_random("HashSet", 1) || is_random("HashMap", 2);
-        if is_whole_and_random { Sorting::Collections } else { Sorting::Iterators }
+        match type_argument(type_name, before_hasher) {
+            Some(hasher) if !hasher.ends_with("::RandomState") => Sorting::FixedCollections,
+            _ => Sorting::Collections,
+        }
     })
 }
 
@@ -287,19 +295,21 @@ impl<'w, 'a> Serializer for &'w mut Writer<'a> {
     /// Serde has no type for sets. It passes the whole collection here, so its name tells.
     #[inline]
     fn collect_seq<I: IntoIterator<Item: Serialize>>(self, items: I) -> Result<()> {
+        let mut items = items.into_iter();
         if let Some(needed) = sorting_for(type_name::<I>()) {
             if needed <= self.lists.sorting {
                 self.lists.has_sorted = true;
                 return self.hash_set(items);
             }
-            self.lists.has_unsorted = true;
+            if self.lists.refuses_unsorted && items.size_hint().1.is_none_or(|most| most > 1) {
+                return Err(Error::custom(NO_FIXED_ORDER));
+            }
+            self.lists.has_unsorted |= needed == Sorting::Iterators;
         } else if type_name::<I::Item>().starts_with("&serde::") {
             return self.buffered_list(items);
         }
         let mut array = self.serialize_seq(None)?;
-        items
-            .into_iter()
-            .try_for_each(|item| ser::SerializeSeq::serialize_element(&mut array, &item))?;
+        items.try_for_each(|item| ser::SerializeSeq::serialize_element(&mut array, &item))?;
         ser::SerializeSeq::end(array)
     }
 
