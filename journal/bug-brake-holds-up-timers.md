@@ -19,5 +19,3 @@ Braking only while the backlog grows was rejected. A batch's payments to its own
 That takes a send's generation, which its stored form lacks.
 
 **Tests.** `a_batch_of_timers_that_each_pay_two_others_is_not_slowed`. `a_huge_batch_of_timers_with_two_sends_each_holds_up_no_other_timer` is expected to fail.
-
-**Also open.** Handlers are compared by name alone. A model sent from `till/charge` to `firm/charge`, and at most 14,500 of 100,000 were paid in 32 s. Comparing the entity's type too should cure it.

@@ -10,6 +10,6 @@ Its fields are unchanged, so old log entries apply as they did. A request that a
 The other final verdicts were read for the same mistake. A divergence, a refusal and an expiry all carry attestations over the input, which replicas check against their own state.
 One more wrong name was found by reading: the destructors of a cancelled run ran under the name of the handler that was played last. That is mended, and has no test.
 
-**Cost.** A deadly request that first runs behind another costs up to two crews' worth of restarts, where it cost one. Its entity waits for three more probes: 15 s for a hang, and 3 minutes for a handler that waits too long.
+**Cost.** A deadly request that first runs behind another costs up to two crews' worth of restarts, where it cost one. Its entity waits for three more probes: 15 s for a hang. A handler that waits too long [no longer needs them](bug-overdue-send-holds-entity.md).
 
 **Tests.** `a_request_that_hung_a_crew_on_another_state_is_run_again` (scheduler), `a_request_fails_only_for_what_it_did_on_the_present_state` (shard), and `a_request_is_named_only_for_the_state_that_it_ran_on` (a real worker).

@@ -434,6 +434,16 @@ fn a_request_is_not_blamed_for_a_pause_of_its_worker() {
     assert!(matches!(worker.messages[..], [_, FromWorker::Overdue { attempt: ATTEMPT, .. }]));
 }
 
+#[test]
+fn the_steps_before_an_overdue_one_are_reported_when_it_is_named() {
+    let mut worker = Worker::running(LEAD, None, vec![step("add", 1), step("nap", 100)]);
+    worker.run_until(limits::ATTEMPT_TIME - SECOND);
+    assert!(worker.reports.is_empty());
+    worker.run_until(limits::ATTEMPT_TIME);
+    assert!(matches!(worker.messages[..], [_, FromWorker::Overdue { attempt: ATTEMPT, .. }]));
+    assert_eq!(worker.gists(), ["1"]);
+}
+
 /// A lead whose clock moves on by `each` whenever it is read.
 fn slow_lead(each: Duration, steps: Vec<Step>) -> Worker {
     let (mut worker, readings) = (Worker::new(LEAD), Cell::new(0));

@@ -102,11 +102,17 @@ impl Entity {
     }
 
     pub fn kind(&self) -> &str {
-        self.parts().0
+        Self::kind_of(self.as_str())
+    }
+
+    /// The type in an entity's name.
+    #[inline]
+    pub fn kind_of(name: &str) -> &str {
+        Self::parts(name).0
     }
 
     pub fn key(&self) -> &str {
-        self.parts().1
+        Self::parts(self.as_str()).1
     }
 
     pub fn as_str(&self) -> &str {
@@ -119,9 +125,8 @@ impl Entity {
     }
 
     #[inline]
-    fn parts(&self) -> (&str, &str) {
+    fn parts(name: &str) -> (&str, &str) {
         // A type's name is short, and `split_once` takes longer to set up than this does to run.
-        let name = self.as_str();
         let slash = name.bytes().position(|byte| byte == b'/');
         slash.map_or((name, ""), |slash| (&name[..slash], &name[slash + 1..]))
     }

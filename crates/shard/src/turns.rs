@@ -14,7 +14,7 @@ use twinrun_proto::proof::{Concluded, Conclusion, End};
 use twinrun_proto::request::Purpose;
 use twinrun_proto::version::Version;
 use twinrun_proto::view::Shape;
-use twinrun_proto::{Seal, ShardId, codec};
+use twinrun_proto::{Entity, Seal, ShardId, codec};
 
 use crate::admitted::Admitted;
 use crate::context::{Context, Halt, ensure};
@@ -158,7 +158,9 @@ impl<'e> Turns<'_, 'e> {
             let is_soon = send.delay.is_none_or(|delay| delay.as_secs() == 0);
             made.soon += usize::from(is_soon);
             made.later += usize::from(!is_soon);
-            made.passed_on += usize::from(send.delay.is_none() && send.handler != commit.handler);
+            let is_to_itself =
+                send.handler == commit.handler && Entity::kind_of(send.to) == Entity::kind_of(from);
+            made.passed_on += usize::from(send.delay.is_none() && !is_to_itself);
             made.bytes += send.encoded.len();
             if let Some(delay) = send.delay {
                 timers.set(self.cx, by.entity(), cause, send, (commit.record.at, delay))?;

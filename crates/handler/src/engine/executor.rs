@@ -152,9 +152,10 @@ impl Executor {
                     let next = copy.deadline.min(now.moment + DEADLINE_TICK);
                     return self.waits.reopen(task, run, wait, next);
                 }
-                // The run goes on, as the keeper is the one that decides.
+                // A run's first step goes on, as the keeper is the one that decides.
                 self.waits.reopen(task, run, Wait::Expiry, now.moment + ATTEMPT_TIME);
                 self.report_overdue(now, run);
+                self.report_earlier_steps(run);
             }
             Wait::Expiry => self.drop_run(run),
             Wait::Thread { .. } => unreachable!("work on a thread has no timer"),
@@ -180,6 +181,15 @@ impl Executor {
         {
             let incident = Incident::new(suspect, Harm::OutOfTime, self.identity.member.machine);
             self.send(run, FromWorker::Overdue { attempt: run.attempt, incident });
+        }
+    }
+
+    /// An overdue step is named only for the state that the steps before it left. Were they run again,
+    /// they could leave another, and the step would hold its entity for as long again.
+    fn report_earlier_steps(&mut self, run: RunId) {
+        if let Some(ran) = self.waiting.get_mut(&run).and_then(|(copy, _)| copy.cut_short()) {
+            self.updates.push(Update::Ran(run, ran));
+            self.drop_run(run);
         }
     }
 

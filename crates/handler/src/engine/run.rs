@@ -152,6 +152,11 @@ impl RunCopy {
         }
     }
 
+    /// Ends the run before the step that waits. `None` if that is its first.
+    pub fn cut_short(&mut self) -> Option<Ran> {
+        (!self.ran.attestations.is_empty()).then(|| self.conclude(false, 0))
+    }
+
     /// Adds the step that has just ended.
     #[inline]
     fn report(&mut self, attestation: Seal) {

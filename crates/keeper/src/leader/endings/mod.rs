@@ -204,8 +204,10 @@ impl<G: Guessed> Endings<'_, G> {
                 self.put_off(*slot, why.into());
                 untried = rest;
             }
-            (stop @ (Stop::Abandoned | Stop::Casualty), _) => {
-                self.count_abandoned(untried, stop == Stop::Casualty);
+            (stop @ (Stop::Abandoned | Stop::Casualty | Stop::Together), _) => {
+                if stop != Stop::Together {
+                    self.count_abandoned(untried, stop == Stop::Casualty);
+                }
                 // The machines that condemn a request must all have run it on one state.
                 let is_named =
                     |it: &&Slot| self.scheduler.is_named(self.queues.open[**it].request.seal());
