@@ -15,7 +15,7 @@ Keepers dial each other as callers do, and tell the result over their shared lin
 **A fault in that fix.** Keepers chose at random whom to dial. A model cut one keeper's new connections to a second, and the third then sometimes missed the second for 2 s. That one failed `/healthz` twice
 in 100 s, and handed over. Keepers now dial their peers in turn (`each_peer_is_dialled_once_before_any_is_dialled_again`).
 
-**Still open.** A disk that hangs shows only at a write (`an_idle_keeper_whose_disk_has_hung_is_not_ready`). A lane whose shards are idle keeps its votes until then, although the keeper fails its checks as soon as any lane writes.
+**Left over.** A disk that hung showed only at a write, which is [its own bug](bug-idle-keeper-hides-hung-disk.md).
 
 **Cost.** Each keeper makes two TLS handshakes a second, and accepts as many. A disk that stalls for 3 s costs a demotion and a failed `/healthz`.
 

@@ -104,6 +104,7 @@ pub trait Disk: Send {
     fn remove(&mut self, shard: ShardId, tombstone: Tombstone);
 
     /// Queues writes, which become durable in order, and returns their ticket: 1, 2, 3, ...
+    /// A ticket for no writes waits for the disk too.
     fn write(&mut self, writes: Vec<(ShardId, LogWrite)>) -> u64;
 
     /// The highest ticket that is durable. The lane is woken when this advances.

@@ -136,7 +136,9 @@ impl Lane {
         self.set_time(now);
         (self.env.synced, self.env.is_disk_full) =
             (self.local.disk.synced(), self.local.disk.is_full());
-        self.env.is_disk_stuck = self.replicas.values().any(|it| it.finds_disk_stuck(&self.env));
+        self.local.disk_probe.poll(&self.env, &mut *self.local.disk);
+        self.env.is_disk_stuck = self.local.disk_probe.finds_disk_stuck(&self.env)
+            || self.replicas.values().any(|it| it.finds_disk_stuck(&self.env));
         self.act_on_news();
 
         let mut ended = std::mem::take(&mut self.ended);
@@ -167,7 +169,12 @@ impl Lane {
         self.out.drain_into(outputs);
         self.check_replies(outputs);
         let replicas = self.replicas.values().map(|it| it.next_wake(&self.env, &self.local));
-        let own = [self.views.next_wake(), self.changes.next_wake(), self.holdings.next_wake()];
+        let own = [
+            self.views.next_wake(),
+            self.changes.next_wake(),
+            self.holdings.next_wake(),
+            self.local.disk_probe.next_wake(),
+        ];
         let own = own.into_iter().fold(self.balancing.next_census, Moment::min);
         self.next_wake = replicas.fold(self.scheduler.next_wake().min(own), Moment::min);
     }

@@ -4,11 +4,13 @@ use rand_chacha::ChaCha12Rng;
 use twinrun_proto::disk::Disk;
 
 use super::dials::Dials;
+use super::disk_probe::DiskProbe;
 use super::fitness::Fitness;
 use crate::env::Env;
 
 pub struct Local {
     pub disk: Box<dyn Disk>,
+    pub disk_probe: DiskProbe,
     pub rng: ChaCha12Rng,
     pub fitness: Fitness,
     pub dials: Dials,
@@ -16,7 +18,8 @@ pub struct Local {
 
 impl Local {
     pub fn new(disk: Box<dyn Disk>, rng: ChaCha12Rng) -> Self {
-        Self { disk, rng, fitness: Fitness::default(), dials: Dials::default() }
+        let (disk_probe, fitness, dials) = Default::default();
+        Self { disk, disk_probe, rng, fitness, dials }
     }
 
     /// Whether the keeper is no more use than a dead one, although it still answers its peers.

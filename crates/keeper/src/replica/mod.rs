@@ -6,6 +6,7 @@
 
 mod dials;
 mod discharge;
+mod disk_probe;
 mod export;
 mod fitness;
 mod import;

@@ -16,6 +16,8 @@ pub const CURED_AFTER: Duration = ms(10_000);
 
 /// A disk is stuck if a write to the log has waited this long. A busy one can take a second or two.
 pub const STUCK_AFTER: Duration = ms(3000);
+/// A lane that has synced nothing else in this time tries its disk.
+pub const PROBE_DISK_EVERY: Duration = ms(1000);
 /// A copy has stalled if it has taken no chunk for this long. Saving a large one takes many seconds.
 pub const STALLED_AFTER: Duration = ms(60_000);
 

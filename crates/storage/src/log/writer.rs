@@ -159,6 +159,10 @@ impl Writer {
                 break;
             }
         }
+        // A ticket shows that the disk works, even if it is for no writes.
+        if self.batch.buffer.is_empty() && !self.batch.tickets.is_empty() {
+            self.add(Record::Floor { segment: floor }, &[]);
+        }
         let started = Instant::now();
         if !self.batch.buffer.is_empty() {
             self.save(&segment)?;

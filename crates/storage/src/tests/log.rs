@@ -145,6 +145,23 @@ fn a_ticket_waits_for_its_sync_and_then_wakes_the_lane() {
 }
 
 #[test]
+fn a_ticket_for_no_writes_waits_for_a_sync_too_and_changes_no_log() {
+    let dir = tempfile::tempdir().unwrap();
+    let (at_sync, syncs) = channel();
+    let before_sync = move |_: &fs::File, _| at_sync.send(()).map_err(std::io::Error::other);
+    let options = Options { before_sync: Some(Arc::new(before_sync)), ..Options::default() };
+    let mut disk = Storage::open(dir.path(), options).unwrap().lane(|| {});
+    write(&mut disk, SHARD, LogWrite::Append(vec![entry(1, 1, 10)]));
+    let (log, _) = (ModelLog::read(&mut disk, SHARD), syncs.try_iter().count());
+
+    let ticket = disk.write(Vec::new());
+    eventually(|| disk.synced() == ticket);
+    assert_eq!(syncs.try_iter().count(), 1);
+    drop(disk);
+    assert_eq!(ModelLog::read(&mut *lane(dir.path()), SHARD), log);
+}
+
+#[test]
 fn a_quiet_shard_does_not_hold_on_to_old_segments() {
     let dir = tempfile::tempdir().unwrap();
     let mut disk = lane(dir.path());

@@ -24,6 +24,13 @@ impl State for Sack {
     const TYPE: &'static str = "sack";
 }
 
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+struct Bin {}
+
+impl State for Bin {
+    const TYPE: &'static str = "bin";
+}
+
 pub(super) fn register(app: App) -> App {
     app.public("spark", spark)
         .internal("double", double)
@@ -36,6 +43,9 @@ pub(super) fn register(app: App) -> App {
         .public("echo", echo)
         .public("bill_all", bill_all)
         .internal("bill", bill)
+        .public("charge_all", charge_all)
+        .internal("charge", charge)
+        .internal("charge", charge_bin)
         .public("fill_soon", fill_soon)
         .public("require_sand", require_sand)
         .public("doze", doze)
@@ -106,6 +116,25 @@ async fn bill(cx: Context<Sack>, (): ()) -> Result<()> {
     cx.sleep(Duration::from_millis(20)).await;
     cx.send("merchant", pour, String::new());
     cx.send("fee", pour, String::new());
+    Ok(())
+}
+
+async fn charge_all(cx: Context<Sack>, sacks: usize) -> Result<()> {
+    for sack in 0..sacks {
+        cx.send(&sack.to_string(), charge, ()).after(Duration::from_millis(1));
+    }
+    Ok(())
+}
+
+/// Like [`bill`], but its sends go to a handler that has the same name.
+async fn charge(cx: Context<Sack>, (): ()) -> Result<()> {
+    let _turn = cx.state().await;
+    cx.sleep(Duration::from_millis(20)).await;
+    ["merchant", "fee"].into_iter().for_each(|bin| _ = cx.send(bin, charge_bin, ()));
+    Ok(())
+}
+
+async fn charge_bin(_: Context<Bin>, (): ()) -> Result<()> {
     Ok(())
 }
 

@@ -6,7 +6,7 @@ use twinrun_sim::{Cluster, Plan};
 
 use crate::rehearsals::{REHEARSALS, go_on, rehearsed, replace_disk, with_two_voters_since};
 use crate::rooms::SLOWED;
-use crate::{SECOND, balance, count, deposit, leader, slow_disk};
+use crate::{SECOND, balance, count, deposit, leader};
 
 /// Nothing splits, and ann holds 1,000.
 pub fn funded(adjust: impl FnOnce(&mut Plan)) -> Cluster {
@@ -77,16 +77,6 @@ fn sends_that_come_back_both_at_once_and_later_are_slowed() {
 }
 
 #[test]
-#[should_panic(expected = "it passes for ready")]
-fn an_idle_keeper_whose_disk_has_hung_is_not_ready() {
-    let mut cluster = funded(|_| {});
-    let hung = cluster.keepers()[2];
-    cluster.inject(hung, slow_disk(600_000));
-    cluster.run_for(20 * SECOND);
-    assert!(!cluster.is_ready(hung), "it passes for ready");
-}
-
-#[test]
 #[should_panic(expected = "the shard has stopped")]
 fn one_of_two_voters_heals_from_a_disk_that_predates_their_election() {
     let (mut cluster, (voter, disk), _) = with_two_voters_since(0);
@@ -132,13 +122,9 @@ fn a_keeper_that_missed_an_election_rejoins_a_leader_that_it_reaches() {
 }
 
 #[test]
-#[should_panic(expected = "it still holds its entity behind 1 other send")]
-fn a_send_that_overruns_its_minute_frees_its_entity_whatever_ran_before_it() {
-    for earlier in [0, 1] {
-        let mut cluster = funded(|_| {});
-        cluster.start_on_sack(1, "overrun", &earlier);
-        cluster.run_for(90 * SECOND);
-        let is_free = cluster.is_served_on_sack(0, "fill", &3, SECOND);
-        assert!(is_free, "it still holds its entity behind {earlier} other send");
-    }
+#[should_panic(expected = "nothing can be read")]
+fn a_shard_whose_disks_are_full_serves_reads() {
+    let mut cluster = funded(|_| {});
+    cluster.keepers().into_iter().for_each(|keeper| cluster.set_disk_full(keeper, true));
+    assert_eq!(balance(&mut cluster), Some(1000), "nothing can be read");
 }

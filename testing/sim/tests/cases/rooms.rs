@@ -173,3 +173,32 @@ fn a_burst_of_large_new_states_holds_up_no_other_account() {
     }
     assert!(longest < SECOND / 2, "ann waits for {longest:?}");
 }
+
+#[test]
+fn a_send_that_overruns_its_minute_frees_its_entity_whatever_ran_before_it() {
+    for earlier in [0, 1] {
+        let mut cluster = funded(|_| {});
+        cluster.start_on_sack(1, "overrun", &earlier);
+        cluster.run_for(90 * SECOND);
+        let is_free = cluster.is_served_on_sack(0, "fill", &3, SECOND);
+        assert!(is_free, "it still holds its entity behind {earlier} other send");
+    }
+}
+
+#[test]
+fn a_send_that_overruns_its_minute_behind_another_goes_before_the_calls_that_came_meanwhile() {
+    let mut cluster = funded(|_| {});
+    cluster.start_on_sack(1, "overrun", &1);
+    cluster.run_for(55 * SECOND);
+    cluster.start_on_sack(0, "fill", &3);
+    cluster.run_for(15 * SECOND);
+    assert!(cluster.is_served_on_sack(0, "fill", &4, SECOND), "it holds its entity again");
+}
+
+#[test]
+fn a_batch_is_not_slowed_for_paying_another_types_handler_of_the_same_name() {
+    let mut cluster = funded(|plan| plan.tuning.open_invocations = 64);
+    cluster.start_on_sack(0, "charge_all", &300);
+    cluster.run_for(3 * SECOND);
+    assert_eq!(count(&cluster, SLOWED), 0);
+}

@@ -21,6 +21,26 @@ fn a_keeper_whose_disk_has_hung_is_not_ready() {
 }
 
 #[test]
+fn an_idle_keeper_whose_disk_has_hung_is_not_ready() {
+    let mut cluster = funded(|_| {});
+    let hung = cluster.keepers()[2];
+    cluster.inject(hung, slow_disk(600_000));
+    cluster.run_for(20 * SECOND);
+    assert!(!cluster.is_ready(hung), "it passes for ready");
+}
+
+#[test]
+fn an_idle_keeper_is_ready_again_once_its_disk_goes_on() {
+    let mut cluster = funded(|_| {});
+    let hung = cluster.keepers()[2];
+    cluster.inject(hung, slow_disk(10_000));
+    assert!(cluster.run_until(6 * SECOND, |it| !it.is_ready(hung)), "it passes for ready");
+    cluster.clear_faults(hung);
+    assert!(cluster.run_until(20 * SECOND, |it| it.is_ready(hung)));
+    cluster.audit().unwrap();
+}
+
+#[test]
 fn a_keeper_may_restart_beside_one_whose_disk_has_hung() {
     let mut cluster = funded(|_| {});
     let keepers = cluster.keepers();
