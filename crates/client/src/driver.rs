@@ -3,22 +3,23 @@
 //! A caller's own thread encodes its request into the link's queue, and a link's task finishes
 //! the calls whose replies it reads, so no call passes through a queue or a third task.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::task::AbortHandle;
 use tokio::time::Instant;
 use twinrun_net::{Dialer, QUEUE_BYTES, Sender};
-use twinrun_proto::client::Call;
+use twinrun_proto::client::{Ask, Call, ToClient};
 use twinrun_proto::view::View;
-use twinrun_proto::{Moment, NodeId, ShardId};
+use twinrun_proto::{Moment, NodeId, Seal, ShardId};
 
 use crate::admin::{EntityTypes, Watches};
 use crate::calls::{Calls, Topic};
+use crate::same_run::SameRun;
 use crate::{Answer, Error, Patience, Question, link};
 
 /// Calls past this backlog are not queued, and go out with their next resend. Otherwise a burst
@@ -26,6 +27,8 @@ use crate::{Answer, Error, Patience, Question, link};
 const BACKLOG_BYTES: usize = QUEUE_BYTES / 2;
 
 pub(crate) type Callback = Box<dyn FnOnce(Result<Answer, Error>) + Send>;
+/// Those that the directory has had in a keeper's run of the cluster.
+pub(crate) type Lineages = watch::Receiver<BTreeSet<Seal>>;
 
 /// Ends the driver's tasks when it is dropped.
 pub(crate) struct Running(pub Arc<Driver>, AbortHandle);
@@ -47,9 +50,27 @@ pub(crate) struct Driver {
 struct State {
     calls: Calls<Callback>,
     senders: BTreeMap<NodeId, Sender<Call>>,
+    /// Only a keeper's own client has this. `calls` is then told of a link once that has been judged.
+    same_run: Option<SameRun>,
     /// When the timer next fires.
     armed: Moment,
     view_version: u64,
+}
+
+impl State {
+    fn judge_links(&mut self, now: Moment, news: impl FnOnce(&mut SameRun)) {
+        let Some(run) = &mut self.same_run else { return };
+        news(run);
+        for (link, is_admitted) in run.judge() {
+            if is_admitted {
+                self.calls.handle_link_up(now, link);
+            } else {
+                let keeper = self.calls.view().name_of(link);
+                let why = format!("{keeper} seems to be of another run of the cluster");
+                self.calls.handle_link_refused(now, link, why);
+            }
+        }
+    }
 }
 
 impl Running {
@@ -58,6 +79,7 @@ impl Running {
         dialer: Dialer,
         seed: Option<(NodeId, String)>,
         only: Option<ShardId>,
+        lineages: Option<Lineages>,
     ) -> Self {
         let driver = Arc::new(Driver {
             dialer: dialer.bound_to(view.history),
@@ -72,12 +94,13 @@ impl Running {
                 view_version: view.version,
                 calls: Calls::new(view, rand::random()),
                 senders: BTreeMap::new(),
+                same_run: lineages.as_ref().map(|it| SameRun::new(it.borrow().clone())),
                 armed: Moment::NEVER,
             }),
         });
         let tasks = driver.clone();
         let task = Handle::current().spawn(async move {
-            tokio::join!(tasks.keep_time(), tasks.keep_links());
+            tokio::join!(tasks.keep_time(), tasks.keep_links(), tasks.follow_own_run(lineages));
         });
         Self(driver, task.abort_handle())
     }
@@ -110,10 +133,15 @@ impl Driver {
 
     /// Gives the core an input, and does all that it then asks for.
     pub fn step(&self, input: impl FnOnce(&mut Calls<Callback>, Moment)) {
+        self.step_state(|state, now| input(&mut state.calls, now));
+    }
+
+    fn step_state(&self, input: impl FnOnce(&mut State, Moment)) {
         let now = self.now();
         let finished: Vec<_> = {
-            let State { calls, senders, armed, view_version } = &mut *self.state.lock();
-            input(calls, now);
+            let state = &mut *self.state.lock();
+            input(state, now);
+            let State { calls, senders, armed, view_version, .. } = state;
             calls.drain_sends(|link, call| {
                 if let Some(sender) = senders.get(&link).filter(|it| it.queued() < BACKLOG_BYTES) {
                     sender.send(call);
@@ -136,17 +164,45 @@ impl Driver {
     }
 
     pub fn link_up(&self, link: NodeId, sender: Sender<Call>) {
-        self.state.lock().senders.insert(link, sender);
-        self.step(|calls, now| calls.handle_link_up(now, link));
+        self.step_state(|state, now| {
+            match state.same_run {
+                Some(_) => _ = sender.send(&Call { number: 0, ask: Ask::WatchRun }),
+                None => state.calls.handle_link_up(now, link),
+            }
+            state.senders.insert(link, sender);
+        });
+    }
+
+    pub fn receive(&self, link: NodeId, message: ToClient) {
+        self.step_state(|state, now| match (message, &state.same_run) {
+            (ToClient::Run(lineages), _) => match lineages.open() {
+                Some(lineages) => state.judge_links(now, |run| run.hear(link, lineages)),
+                // It is not repeated, but the next link asks again.
+                None => state.senders.get(&link).into_iter().for_each(Sender::close),
+            },
+            (_, Some(run)) if !run.admits(link) => {}
+            (message, _) => state.calls.handle_message(now, link, message),
+        });
     }
 
     /// `refusal` is set if the keeper is there, and will not have this client.
     pub fn link_lost(&self, link: NodeId, refusal: Option<String>) {
-        self.state.lock().senders.remove(&link);
-        self.step(|calls, now| match refusal {
-            Some(why) => calls.handle_link_refused(now, link, why),
-            None => calls.handle_link_lost(now, link),
+        self.step_state(|state, now| {
+            state.senders.remove(&link);
+            match refusal {
+                Some(why) => state.calls.handle_link_refused(now, link, why),
+                None => state.calls.handle_link_lost(now, link),
+            }
+            state.judge_links(now, |run| run.forget(link));
         });
+    }
+
+    async fn follow_own_run(&self, lineages: Option<Lineages>) {
+        let Some(mut lineages) = lineages else { return };
+        while lineages.changed().await.is_ok() {
+            let own = lineages.borrow_and_update().clone();
+            self.step_state(|state, now| state.judge_links(now, |run| run.set_own(own)));
+        }
     }
 
     async fn keep_time(&self) {

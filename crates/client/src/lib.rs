@@ -30,6 +30,7 @@ mod found;
 mod invocation;
 mod keys;
 mod link;
+mod same_run;
 pub mod survey;
 mod traceparent;
 

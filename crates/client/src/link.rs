@@ -50,6 +50,6 @@ async fn receive(
 ) -> Result<Infallible, LinkError> {
     loop {
         let message = receiver.recv().await?;
-        driver.step(|calls, now| calls.handle_message(now, link, message));
+        driver.receive(link, message);
     }
 }

@@ -40,6 +40,8 @@ pub enum Peer {
     Change {
         number: u64,
         change: Box<Change>,
+        /// That of the sender's view. A keeper may have to join before any directory has proven one.
+        lineage: Option<Seal>,
     },
     Changed {
         number: u64,

@@ -71,7 +71,7 @@ impl Router {
             Ask::Read { entity, .. } | Ask::Recall { entity, .. } => Some(view.shard_of(entity)),
             Ask::Cancel(cancellation) => Some(view.shard_of(&cancellation.entity)),
             Ask::Distrust(shard) | Ask::Doubt(shard) => Some(*shard),
-            Ask::Subscribe | Ask::Introduce(_) => None,
+            Ask::Subscribe | Ask::Introduce(_) | Ask::WatchRun => None,
             Ask::Admin(ask, _) => match &**ask {
                 AdminAsk::Shard(shard, _)
                 | AdminAsk::Backup(_, shard, _)

@@ -63,7 +63,7 @@ pub struct Traffic {
 }
 
 /// Given the sender, the receiver and a message between keepers as JSON, which it may change.
-pub(crate) type Tampering = Box<dyn FnMut(Host, Host, &mut serde_json::Value)>;
+pub(crate) type Tampering = Box<dyn FnMut(Host, Host, &mut PeerMessage)>;
 
 #[derive(Default)]
 pub(crate) struct Network {
@@ -210,10 +210,8 @@ impl World {
         }
         if let (Some(tamper), Message::Peer(message)) =
             (&mut self.network.tampering, &mut packet.message)
-            && let Ok(mut json) = serde_json::to_value(&*message)
         {
-            tamper(from.host, to.port.host, &mut json);
-            *message = serde_json::from_value(json).expect("a script leaves a message well formed");
+            tamper(from.host, to.port.host, message);
         }
         if self.happens(garbling) {
             packet.message = garble(packet.message, &mut self.dice);

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tracing::info;
 use twinrun_client::calls::{Destination, Patience};
 use twinrun_client::{Answer, Question};
+use twinrun_keeper::PeerMessage;
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, LaneAsk, LaneStatus, ShardAsk};
 use twinrun_proto::client::{Ask, Call};
 use twinrun_proto::fault::{Fault, FaultKind, Faults};
@@ -141,7 +142,16 @@ impl Cluster {
     }
 
     /// Lets a script change messages between keepers, as JSON. It is told the sender and receiver.
-    pub fn tamper(&mut self, change: impl FnMut(Host, Host, &mut serde_json::Value) + 'static) {
+    pub fn tamper(&mut self, mut change: impl FnMut(Host, Host, &mut serde_json::Value) + 'static) {
+        self.intercept(move |from, to, message| {
+            let Ok(mut json) = serde_json::to_value(&*message) else { return };
+            change(from, to, &mut json);
+            *message = serde_json::from_value(json).expect("a script leaves a message well formed");
+        });
+    }
+
+    /// The same for every message, as one that holds a view has no JSON.
+    pub fn intercept(&mut self, change: impl FnMut(Host, Host, &mut PeerMessage) + 'static) {
         self.world.network.tampering = Some(Box::new(change));
     }
 

@@ -8,7 +8,6 @@ use twinrun_proto::{Moment, ShardId};
 
 use super::Lane;
 use crate::out::Asker;
-use crate::peer::Peer;
 
 const OFFER_EVERY: Duration = Duration::from_millis(150);
 /// Changes beyond this many are dropped while the directory is down. Each is evidence of a fault
@@ -54,8 +53,7 @@ impl Lane {
         for (&number, (change, offers, at)) in
             changes.pending.iter_mut().filter(|(_, (.., at))| *at <= now)
         {
-            let change = Box::new(change.clone());
-            out.send_to_leader(ShardId::DIRECTORY, *offers, Peer::Change { number, change });
+            out.offer_change(number, change.clone(), *offers);
             (*offers, *at) = (offers.wrapping_add(1), now + OFFER_EVERY);
         }
     }

@@ -111,7 +111,10 @@ impl Lane {
         self.set_time(now);
         match input {
             Input::Client(client, call) => self.handle_call(client, call),
-            Input::ClientGone(client) => self.out.forget_client(client),
+            Input::ClientGone(client) => {
+                self.out.forget_client(client);
+                self.runs.forget_watcher(client);
+            }
             Input::Keeper(from, PeerMessage(message)) => self.handle_peer(from, message),
             Input::Worker(worker, message) => self.handle_worker(worker, message),
             Input::LinkLost(node) => self.handle_link_lost(node, false),
@@ -157,6 +160,7 @@ impl Lane {
         self.act_on_news();
         self.poll_forks();
         self.poll_views();
+        self.tell_run();
         self.poll_changes();
         self.poll_holdings();
         self.tell_withheld();
@@ -300,7 +304,10 @@ impl Lane {
                     self.out.hear_of_leader(from, leadership);
                 }
             }
-            Peer::Change { number, change } => {
+            Peer::Change { lineage: Some(run), .. } if !self.is_own_run(run) => {
+                self.doubt_run_of(from)
+            }
+            Peer::Change { number, change, .. } => {
                 self.change_view(Asker::Keeper(from, number), *change)
             }
             Peer::Changed { number } => self.changes.note_changed(number),

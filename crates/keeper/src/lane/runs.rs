@@ -1,23 +1,28 @@
 //! Keeps a lane on its own run of the cluster while a rehearsal's keeper can reach it.
 //!
 //! A [run](ViewTrust::run) is named by the directory's lineage, and that also changes when the real
-//! directory elects after a restart. Only one keeper is faulty, so a lane that has a proven view goes
-//! over to another lineage only once a second keeper has shown it.
+//! directory elects after a restart. Only one keeper is faulty, so a lane takes up a lineage only once
+//! a second keeper has shown it. One that has none yet makes do with one keeper that nobody contradicts.
 //!
 //! A keeper may miss that change for long, behind a broken link or while the directory is down. So
 //! lanes remember the lineages that they have been through, and tell each other. That is never saved,
 //! and so no copy of a disk has it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
-use twinrun_proto::{NodeId, Seal, Sealed, ShardId};
+use twinrun_proto::client::ToClient;
+use twinrun_proto::{Moment, NodeId, Seal, Sealed, ShardId};
 
 use super::Lane;
 use crate::peer::Peer;
 use crate::view_trust::ViewTrust;
+use crate::{ClientId, Output};
 
 /// A keeper that has missed more elections than this waits to hear from the directory.
 const LINEAGES_KEPT: usize = 64;
+/// Long enough to ask every peer several times. The others may be down, or behind broken links.
+const AWAIT_SECOND_WITNESS: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Runs {
@@ -25,6 +30,10 @@ pub struct Runs {
     shown: BTreeMap<NodeId, ViewTrust>,
     /// The lineages that the directory has had in this run.
     lineages: VecDeque<Seal>,
+    /// When a keeper first showed a lineage.
+    first_shown: Option<Moment>,
+    watchers: BTreeSet<ClientId>,
+    has_untold: bool,
 }
 
 impl Runs {
@@ -36,8 +45,7 @@ impl Runs {
 
     /// For a peer, unless the view's summary says it all.
     pub fn message(&self) -> Option<Peer> {
-        let lineages = || Sealed::new(self.lineages.iter().copied().collect());
-        (self.lineages.len() > 1).then(|| Peer::Lineages(lineages()))
+        (self.lineages.len() > 1).then(|| Peer::Lineages(self.sealed()))
     }
 
     /// One lineage in common shows that the peer is of this run.
@@ -47,24 +55,59 @@ impl Runs {
         }
     }
 
+    pub fn forget_watcher(&mut self, client: ClientId) {
+        self.watchers.remove(&client);
+    }
+
+    fn show_to(&self, client: ClientId) -> Output {
+        Output::Client(client, ToClient::Run(self.sealed()))
+    }
+
+    fn sealed(&self) -> Sealed<Vec<Seal>> {
+        Sealed::new(self.lineages.iter().copied().collect())
+    }
+
     fn remember(&mut self, lineage: Seal) {
         if !self.lineages.contains(&lineage) {
             self.lineages.push_front(lineage);
             self.lineages.truncate(LINEAGES_KEPT);
+            self.has_untold = true;
         }
     }
 
     fn has_second_witness(&self, first: NodeId, trust: ViewTrust) -> bool {
         self.shown.iter().any(|(keeper, shown)| *keeper != first && *shown == trust)
     }
+
+    fn has_stood_unopposed(&self, now: Moment, trust: ViewTrust) -> bool {
+        self.first_shown.is_some_and(|at| now - at >= AWAIT_SECOND_WITNESS)
+            && self.shown.values().all(|shown| !shown.is_proven() || *shown == trust)
+    }
 }
 
 impl Lane {
+    /// The lineages of this lane's run, the last that it has learnt of first.
+    pub fn lineages(&self) -> impl Iterator<Item = Seal> {
+        self.runs.lineages.iter().copied()
+    }
+
+    pub(super) fn watch_run(&mut self, client: ClientId) {
+        self.runs.watchers.insert(client);
+        self.out.push(self.runs.show_to(client));
+    }
+
+    pub(super) fn tell_run(&mut self) {
+        let Self { runs, out, .. } = self;
+        if std::mem::take(&mut runs.has_untold) {
+            runs.watchers.iter().for_each(|client| out.push(runs.show_to(*client)));
+        }
+    }
+
     pub(super) fn is_own_run(&self, run: Seal) -> bool {
         run == self.out.run() || self.runs.lineages.contains(&run)
     }
 
-    /// A stream's message has been dropped, as it may be a rehearsal's. If its sender is a sound
+    /// A stream's message or a change has been dropped, as it may be a rehearsal's. If its sender is a sound
     /// keeper, one of the two is behind, and the message is repeated once they agree.
     pub(super) fn doubt_run_of(&mut self, keeper: NodeId) {
         if self.doubt_view() && self.env.view.nodes.contains_key(&keeper) {
@@ -76,6 +119,9 @@ impl Lane {
     /// lineage is the later.
     pub(super) fn compare_runs(&mut self, keeper: NodeId, theirs: ViewTrust) {
         self.runs.shown.insert(keeper, theirs);
+        if theirs.is_proven() {
+            self.runs.first_shown.get_or_insert(self.env.now.moment);
+        }
         if self.is_other_lineage(theirs) {
             self.doubt_view();
         }
@@ -86,12 +132,15 @@ impl Lane {
         own.is_proven() && theirs.is_proven() && own != theirs
     }
 
-    /// Whether an answer with this proof is the real directory's.
+    /// Whether a view with this proof is the real directory's.
     pub(super) fn is_of_this_run(&self, from: NodeId, trust: ViewTrust) -> bool {
-        !self.is_other_lineage(trust)
+        let own = self.env.view_trust;
+        !trust.is_proven()
+            || trust == own
             || from == self.env.config.node
             || self.has_logged(trust)
             || self.runs.has_second_witness(from, trust)
+            || !own.is_proven() && self.runs.has_stood_unopposed(self.env.now.moment, trust)
     }
 
     /// Whether this lane's replica of the directory has that lineage, and so is a witness itself.

@@ -103,16 +103,18 @@ impl Lane {
         let ViewSummary { seal, trust, .. } = theirs;
         self.compare_runs(from, trust);
         let (own, own_trust) = (&self.env.view, self.env.view_trust);
-        if self.views.question.is_some_and(|it| answers.contains(&it)) {
+        let is_of_this_run = self.is_of_this_run(from, trust);
+        // An answer that cannot be believed yet may still corroborate the view.
+        if is_of_this_run && self.views.question.is_some_and(|it| answers.contains(&it)) {
             let is_witness = self.is_other_lineage(trust) && self.has_logged(trust);
-            if self.is_of_this_run(from, trust) && self.adopt_view(view, seal, trust) {
+            if self.adopt_view(view, seal, trust) {
                 self.forget_rumour();
                 self.views.doubts_lineage = false;
                 self.views.has_unspread |= is_witness;
             }
         } else if seal == self.env.view_seal {
             let is_witness = trust.is_trusted() || own.share_a_shard(from, self.env.config.node);
-            if trust.is_proven() && !own_trust.is_proven() {
+            if trust.is_proven() && !own_trust.is_proven() && is_of_this_run {
                 self.adopt_view(view, seal, trust);
             } else if is_witness && !own_trust.is_trusted() {
                 self.adopt_view(view, seal, ViewTrust::Corroborated);
@@ -123,12 +125,17 @@ impl Lane {
                 ViewTrust::Proven { .. } => {
                     trust == own_trust || trust.is_proven() && from == self.env.config.node
                 }
-                _ => trust.is_trusted(),
+                _ => trust.is_trusted() && is_of_this_run,
             };
             match is_believed {
                 true => _ = self.adopt_view(view, seal, trust),
                 false => self.hear_rumour(view, seal, trust),
             }
+        }
+        // The other lanes have no replica of the directory to go by, and leave the asking to this one.
+        let is_first_proof = !own_trust.is_proven() && self.env.view_trust.is_proven();
+        if is_first_proof && self.out.speaks_for(ShardId::DIRECTORY) {
+            self.out.send(self.env.config.node, self.env.view_message());
         }
     }
 

@@ -236,7 +236,12 @@ impl Out {
 
     /// Offers the directory a change whose only answer is the next view.
     pub fn suggest(&mut self, change: Change, silences: u32) {
-        let message = Peer::Change { number: u64::MAX, change: Box::new(change) };
+        self.offer_change(u64::MAX, change, silences);
+    }
+
+    pub fn offer_change(&mut self, number: u64, change: Change, silences: u32) {
+        let (change, lineage) = (Box::new(change), self.view_trust.lineage());
+        let message = Peer::Change { number, change, lineage };
         self.send_to_leader(ShardId::DIRECTORY, silences, message);
     }
 

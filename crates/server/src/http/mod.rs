@@ -124,7 +124,7 @@ async fn deal(
 fn make_api(keeper: &Keeper) -> Api {
     let Keeper { node, lanes, .. } = keeper;
     let mut views = lanes.watch_shown_view();
-    let client = Client::from_view(views.borrow().clone(), node.dialer());
+    let client = Client::of_keeper(views.borrow().clone(), node.dialer(), lanes.watch_lineages());
     let follower = client.clone();
     tokio::spawn(async move {
         loop {

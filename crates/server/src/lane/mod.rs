@@ -3,6 +3,7 @@
 mod driver;
 mod inbox;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -11,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use twinrun_keeper::{Input, Router, ViewRank};
 use twinrun_net::{Connection, Node};
+use twinrun_proto::Seal;
 use twinrun_proto::history::Standing;
 use twinrun_proto::view::{Change, View};
 use twinrun_storage::Storage;
@@ -47,6 +49,8 @@ struct Shared {
     view_rank: Mutex<ViewRank>,
     /// The same as clients may see it. One that kept the version of a wrong view would take no other.
     shown_view: watch::Sender<Arc<View>>,
+    /// Those of any lane's run of the cluster.
+    lineages: watch::Sender<BTreeSet<Seal>>,
     is_draining: AtomicBool,
 }
 
@@ -86,6 +90,7 @@ impl Lanes {
             view: newest,
             view_rank: Mutex::default(),
             shown_view: watch::Sender::new(view.unranked().into()),
+            lineages: watch::Sender::default(),
             is_draining: AtomicBool::new(false),
         });
         let inboxes = shared.inboxes.clone();
@@ -127,6 +132,10 @@ impl Lanes {
     /// It has version 0 for as long as only this keeper's disk speaks for it.
     pub fn watch_shown_view(&self) -> watch::Receiver<Arc<View>> {
         self.0.shown_view.subscribe()
+    }
+
+    pub fn watch_lineages(&self) -> watch::Receiver<BTreeSet<Seal>> {
+        self.0.lineages.subscribe()
     }
 
     pub fn trust_their_view(&self) -> bool {

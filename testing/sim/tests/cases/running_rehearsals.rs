@@ -3,9 +3,11 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use serde_json::Value;
+use serde_json::{Value, json};
 use twinrun_check::{Answer, Operation};
+use twinrun_keeper::PeerMessage;
 use twinrun_proto::ShardId;
+use twinrun_proto::view::Change;
 use twinrun_sim::{Cluster, Failure, Plan};
 
 use crate::rehearsals::cut_all;
@@ -42,33 +44,84 @@ fn assert_sends_pass(cluster: &mut Cluster) {
     }
 }
 
-#[test]
-fn a_rehearsals_sends_credit_nobody_in_production() -> Result<(), Failure> {
+fn is_a(kind: &str, message: &PeerMessage) -> bool {
+    format!("{message:?}").starts_with(&format!("PeerMessage({kind}"))
+}
+
+/// The messages of one kind that a rehearsal's keepers send each other while it does some work.
+fn overhear(kind: &'static str, work: impl FnOnce(&mut Cluster, &str)) -> Vec<PeerMessage> {
     let (mut copies, payer) = with_payer(3);
     cut_all(&mut copies);
     copies.calm_down();
     copies.run_for(5 * SECOND);
-    let overheard = Rc::new(RefCell::new(Vec::<Value>::new()));
+    let overheard = Rc::new(RefCell::new(Vec::new()));
     let record = overheard.clone();
-    copies.tamper(move |_, _, message| {
-        if message.get("Stream").is_some() {
+    copies.intercept(move |_, _, message| {
+        if is_a(kind, message) {
             record.borrow_mut().push(message.clone());
         }
     });
-    pay_ann(&mut copies, &payer);
+    work(&mut copies, &payer);
+    overheard.take()
+}
 
+#[test]
+fn a_rehearsals_sends_credit_nobody_in_production() -> Result<(), Failure> {
     // They take the place of messages that compare views, which are repeated anyway.
     let (mut cluster, _) = with_payer(3);
-    let (leader, mut strays) = (crate::leader(&cluster), overheard.take().into_iter());
+    let (leader, mut strays) = (crate::leader(&cluster), overhear("Stream", pay_ann).into_iter());
     assert!(strays.len() > 0);
-    cluster.tamper(move |_, to, message| {
-        if to == leader && message.get("ViewSummary").is_some() {
+    cluster.intercept(move |_, to, message| {
+        if to == leader && is_a("ViewSummary(", message) {
             strays.next().into_iter().for_each(|stray| *message = stray);
         }
     });
     cluster.run_for(30 * SECOND);
     assert_eq!(balance(&mut cluster), Some(100));
     cluster.audit()
+}
+
+#[test]
+fn a_keeper_that_has_just_started_does_not_take_a_rehearsals_view() -> Result<(), Failure> {
+    let mut views = overhear("View {", |copies, _| {
+        copies.set_bank_paused(true);
+        copies.run_for(SECOND);
+    });
+    let (stray, (mut cluster, _)) = (views.pop().unwrap(), with_payer(3));
+    let [started, misrouted, sound] = cluster.keepers().try_into().unwrap();
+    let has_strayed = |cluster: &Cluster| cluster.views().any(|it| it.policy("bank").paused);
+    cluster.kill(started);
+    cluster.run_for(3 * SECOND);
+    cluster.intercept(move |from, to, message| {
+        if (from, to) == (misrouted, started) && is_a("View {", message) {
+            *message = stray.clone();
+        }
+    });
+    cluster.block(&[sound], &[started]);
+    cluster.restart(started);
+    assert!(!cluster.run_until(SECOND / 2, has_strayed));
+    cluster.heal();
+    assert!(!cluster.run_until(10 * SECOND, has_strayed));
+    assert_sends_pass(&mut cluster);
+    cluster.tamper(|_, _, _| {});
+    cluster.audit()
+}
+
+#[test]
+fn a_rehearsals_keeper_does_not_change_productions_view() {
+    let rehearsals = json!(overhear("Stream", pay_ann)[0])["Stream"]["run"].clone();
+    for (lineage, is_taken) in [(rehearsals, false), (Value::Null, true)] {
+        let (mut cluster, _) = with_payer(3);
+        let change = Change::Split { shard: ShardId(0), offset: 100 };
+        let stray = json!({"Change": {"number": 0, "change": change, "lineage": lineage}});
+        cluster.tamper(move |_, _, message| {
+            if message.get("ViewSummary").is_some() {
+                *message = stray.clone();
+            }
+        });
+        let splits = |cluster: &Cluster| cluster.views().any(|it| it.split().is_some());
+        assert_eq!(cluster.run_until(10 * SECOND, splits), is_taken);
+    }
 }
 
 /// The other keepers' views stay current, but their proofs are of the directory's earlier lineage.
