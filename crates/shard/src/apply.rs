@@ -84,7 +84,12 @@ impl<'e> Parts<'_, 'e> {
             ItemRef::Accept(proven) => {
                 self.inbox.accept(self.cx, self.outbox, proven)?;
                 if let ContentRef::Control(message) = proven.batch.content {
-                    split::receive(self.cx, self.outbox, proven.batch.stream.from, message)?;
+                    split::receive(
+                        self.cx,
+                        (&mut self.inbox, self.outbox),
+                        proven.batch.stream.from,
+                        message,
+                    )?;
                 }
                 Ok(())
             }
@@ -134,7 +139,7 @@ impl<'e> Parts<'_, 'e> {
 
             Item::Sending(item) => outbox.apply(cx, item)?,
             Item::Receiving(Receiving::Reacknowledge(stream)) => inbox.reacknowledge(cx, stream)?,
-            Item::Receiving(Receiving::Report(send)) => inbox.report_again(cx, *send)?,
+            Item::Receiving(Receiving::Report(send)) => inbox.report_again(cx, outbox, *send)?,
             Item::Receiving(Receiving::Park { send, reason }) => inbox.put_off(cx, send, reason)?,
             Item::Fire { timers, time } => sends::fire(cx, outbox, &timers, time)?,
             Item::Intervene(order) => answer(cx, |cx| match order.open() {

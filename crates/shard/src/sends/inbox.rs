@@ -294,8 +294,13 @@ impl<'e> Inbox<'e> {
     }
 
     /// A sender asks only about a send that was taken. So one that is neither queued nor on record
-    /// as refused or lost has committed.
-    pub fn report_again(&mut self, cx: &mut Context, send: TrackedSend) -> Result<(), Damaged> {
+    /// as refused or lost has committed, unless the shard that took it is still passing it on.
+    pub fn report_again(
+        &mut self,
+        cx: &mut Context,
+        outbox: &mut Outbox,
+        send: TrackedSend,
+    ) -> Result<(), Damaged> {
         let SendId { stream, position } = send.id;
         if cx.layout().routes.shard_of(&send.to) != cx.entry.shard
             || self.queue.find(cx, send.id)?.is_some()
@@ -307,6 +312,9 @@ impl<'e> Inbox<'e> {
             return Ok(());
         }
         let mut refusal = refusal_of(cx, send.id)?;
+        if stream.to != cx.entry.shard && refusal.is_none() && cx.entry.version >= Version::THIRD {
+            return split::trace(cx, outbox, send);
+        }
         if stream.to == cx.entry.shard && refusal.is_none() {
             let Losses(losses) = cx.tables.get(&LossesKey(stream.from))?.unwrap_or_default();
             let has_it = |it: &&Loss| it.side == Side::Receiver && it.positions.contains(&position);
@@ -316,6 +324,15 @@ impl<'e> Inbox<'e> {
             }
         }
         self.reports.push(Report { send, refusal });
+        Ok(())
+    }
+
+    /// For a send that is known not to be on its way here.
+    pub fn report_traced(&mut self, cx: &mut Context, send: TrackedSend) -> Result<(), Damaged> {
+        if self.queue.find(cx, send.id)?.is_none() {
+            let refusal = refusal_of(cx, send.id)?;
+            self.reports.push(Report { send, refusal });
+        }
         Ok(())
     }
 

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twinrun_proto::disk::{Damaged, Table};
 use twinrun_proto::slots::SlotMap;
+use twinrun_proto::stream::TrackedSend;
 use twinrun_proto::{ShardId, codec};
 
 use crate::context::Context;
@@ -29,6 +30,8 @@ pub enum Control {
     Disown,
     /// To an entity's owner: a send that came to a shard which the entity has left.
     Forward(Box<Queued>),
+    /// To the shard that took a send, and from there to the entity's owner, behind any `Forward` of it.
+    Trace(Box<TrackedSend>),
 }
 
 impl Control {

@@ -3,20 +3,26 @@
 //! If only the sender has lost commits, it has forgotten the split, and the send is new. If this shard
 //! has, it may have taken the send before, and the entity's new owner may have run it. The send keeps
 //! its ID, so that the owner knows one that it still has, and can tell the sender how it ends.
+//!
+//! The owner cannot tell such a send that has yet to arrive from one that it has inherited and committed.
+//! So before it reports on either, it sends a *trace* along the way that the send would take.
 
+use twinrun_proto::ShardId;
 use twinrun_proto::disk::{Damaged, TERMS_PER_RECOVERY};
 use twinrun_proto::request::Purpose;
-use twinrun_proto::stream::{PendingSend, SendId};
+use twinrun_proto::stream::{PendingSend, SendId, TrackedSend};
 use twinrun_proto::version::Version;
 
 use super::control::Control;
 use crate::context::Context;
 use crate::output::SendNote;
 use crate::rows::{Parked, Queued, QueuedKey, Retry};
-use crate::sends::Outbox;
+use crate::sends::{Inbox, Outbox};
 
 const MAY_HAVE_RUN: &str = "it may have run already, as the shard that held its entity before a split \
     has lost commits: look at the entity's history, and then retry or discard it";
+/// The sender asks again and again, which must not fill the stream to a shard that is down.
+const UNTAKEN_BEFORE_TRACE: u64 = 1 << 14;
 
 pub fn forward(
     cx: &mut Context,
@@ -54,6 +60,43 @@ pub(super) fn take(
         });
     }
     Ok(())
+}
+
+/// For a send that another shard has taken, and of which this one has no row.
+pub fn trace(cx: &mut Context, outbox: &mut Outbox, send: TrackedSend) -> Result<(), Damaged> {
+    let taker = send.id.stream.to;
+    send_trace(cx, outbox, Box::new(send), taker)
+}
+
+pub(super) fn follow_trace(
+    cx: &mut Context,
+    inbox: &mut Inbox,
+    outbox: &mut Outbox,
+    send: Box<TrackedSend>,
+) -> Result<(), Damaged> {
+    let layout = cx.layout();
+    let owner = layout.routes.shard_of(&send.to);
+    // A taker that holds the entity has forgotten the split, and knows nothing of how the send ended.
+    if layout.owns(&send.to) && send.id.stream.to != cx.entry.shard {
+        inbox.report_traced(cx, *send)
+    } else if layout.owned.is_some() && owner != cx.entry.shard {
+        send_trace(cx, outbox, send, owner)
+    } else {
+        Ok(())
+    }
+}
+
+fn send_trace(
+    cx: &mut Context,
+    outbox: &mut Outbox,
+    send: Box<TrackedSend>,
+    to: ShardId,
+) -> Result<(), Damaged> {
+    let untaken = outbox.unacknowledged(cx, to)?;
+    match untaken.end - untaken.start < UNTAKEN_BEFORE_TRACE {
+        true => Control::Trace(send).send(cx, outbox, to),
+        false => Ok(()),
+    }
 }
 
 fn pass_on(cx: &mut Context, outbox: &mut Outbox, queued: Box<Queued>) -> Result<(), Damaged> {

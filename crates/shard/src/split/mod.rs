@@ -42,7 +42,7 @@ use twinrun_proto::disk::Damaged;
 use twinrun_proto::{ShardId, codec};
 
 use self::control::Control;
-pub(crate) use self::forwarding::forward;
+pub(crate) use self::forwarding::{forward, trace};
 pub(crate) use self::parent::Parent;
 use crate::context::{Context, Halt};
 pub use crate::entry::split::{Listed, Step};
@@ -51,12 +51,12 @@ pub use crate::rows::{
     Attempt, CancellationKey, Home, IdRow, Inheritance, InheritanceKey, Layout, LayoutKey, Phase,
     Splitting, SplittingKey,
 };
-use crate::sends::Outbox;
+use crate::sends::{Inbox, Outbox};
 
 /// Acts on a message in a batch that this entry has taken.
 pub(crate) fn receive(
     cx: &mut Context,
-    outbox: &mut Outbox,
+    (inbox, outbox): (&mut Inbox, &mut Outbox),
     from: ShardId,
     message: &[u8],
 ) -> Result<(), Damaged> {
@@ -72,6 +72,7 @@ pub(crate) fn receive(
         Control::Claimed(attempt) => parent::note_claimed(cx, attempt),
         Control::Disown => child::note_disowned(cx, from),
         Control::Forward(queued) => forwarding::take(cx, outbox, queued),
+        Control::Trace(send) => forwarding::follow_trace(cx, inbox, outbox, send),
     }
 }
 

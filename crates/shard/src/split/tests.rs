@@ -30,6 +30,8 @@ struct Shards {
     rigs: [Rig; 3],
     /// By sender and receiver.
     on_their_way: BTreeMap<(ShardId, ShardId), VecDeque<Proven<Batch>>>,
+    /// How many the shards have stated.
+    reports: usize,
 }
 
 /// An entity that this shard has after the split.
@@ -52,7 +54,7 @@ fn send(to: &Entity, number: u8, delay: Option<Duration>) -> Outgoing {
 impl Shards {
     fn new() -> Self {
         let rigs = [PARENT, OTHER, CHILD].map(|shard| Rig::of(shard, SHAPE));
-        let mut shards = Self { rigs, on_their_way: BTreeMap::new() };
+        let mut shards = Self { rigs, on_their_way: BTreeMap::new(), reports: 0 };
         for shard in [PARENT, OTHER, CHILD] {
             shards.apply(shard, Item::Sending(Sending::Epoch(Epoch(7))));
         }
@@ -74,6 +76,7 @@ impl Shards {
                     stream.push_back(proven(shard, batch));
                 }
                 AnyStatement::Receipt(receipt) => receipts.push(proven(shard, receipt)),
+                AnyStatement::Report(_) => self.reports += 1,
                 _ => {}
             }
         }
@@ -326,9 +329,24 @@ fn with_a_misrouted_send() -> (Shards, TrackedSend) {
 }
 
 impl Shards {
-    fn reports_on(&mut self, shard: ShardId, send: TrackedSend) -> bool {
-        let applied = self.rig(shard).apply(vec![Item::Receiving(Receiving::Report(send.into()))]);
-        applied.statements.iter().any(|it| matches!(it, AnyStatement::Report(_)))
+    fn reports_on(
+        &mut self,
+        shard: ShardId,
+        send: TrackedSend,
+        held: Option<(ShardId, ShardId)>,
+    ) -> bool {
+        let before = self.reports;
+        assert!(self.apply(shard, Item::Receiving(Receiving::Report(send.into()))));
+        self.deliver_but(held);
+        self.reports > before
+    }
+
+    fn commit_first_send_in_child(&mut self) {
+        let queued = self.rig(CHILD).state.tables.all::<QueuedKey>().unwrap().next().unwrap();
+        let (to, child) = (queued.send.to.clone(), self.rig(CHILD));
+        let commit = Ending::Commit(child.commit(&to));
+        let turn = child.turn(&queued.send.into_request(queued.id).subject, commit);
+        assert!(self.apply(CHILD, turn));
     }
 
     fn parked_in_child(&mut self) -> Vec<Option<Retry>> {
@@ -342,16 +360,24 @@ fn a_forwarded_send_is_not_reported_as_committed_while_it_waits_in_the_child() {
     let (mut shards, send) = with_a_misrouted_send();
     shards.deliver_but(None);
     assert_eq!(shards.parked_in_child(), [None]);
-    assert!(!shards.reports_on(CHILD, send));
+    assert!(!shards.reports_on(CHILD, send, None));
 }
 
-/// A known issue: the README lists it.
 #[test]
-#[should_panic(expected = "it has not arrived")]
 fn a_forwarded_send_is_not_reported_as_committed_while_it_is_on_its_way() {
     let (mut shards, send) = with_a_misrouted_send();
     shards.deliver_but(Some((PARENT, CHILD)));
-    assert!(!shards.reports_on(CHILD, send), "it has not arrived");
+    assert!(!shards.reports_on(CHILD, send, Some((PARENT, CHILD))), "it has not arrived");
+    shards.deliver_but(None);
+    assert_eq!((shards.parked_in_child(), shards.reports), (vec![None], 0));
+}
+
+#[test]
+fn a_forwarded_send_is_reported_again_once_it_has_committed() {
+    let (mut shards, send) = with_a_misrouted_send();
+    shards.deliver_but(None);
+    shards.commit_first_send_in_child();
+    assert!(shards.reports_on(CHILD, send, None));
 }
 
 #[test]
@@ -365,11 +391,7 @@ fn a_parent_that_lost_its_split_does_not_have_the_child_run_a_send_again() {
         assert!(shards.list(|_| false));
         shards.finish();
         if has_run {
-            let queued = shards.rig(CHILD).state.tables.all::<QueuedKey>().unwrap().next().unwrap();
-            let (request, child) = (queued.send.into_request(queued.id), shards.rig(CHILD));
-            let commit = Ending::Commit(child.commit(&to));
-            let turn = child.turn(&request.subject, commit);
-            assert!(shards.apply(CHILD, turn));
+            shards.commit_first_send_in_child();
         }
 
         // The parent is recovered from a log that ends before the batch, which is offered again.
