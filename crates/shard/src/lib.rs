@@ -45,7 +45,7 @@ pub use head::Head;
 use in_place::{Decoded, EntryRef, ItemRef};
 pub use keys::paddings_of;
 use output::Output;
-pub use output::{Answer, AnyStatement, AttemptResult, Note};
+pub use output::{Answer, AnyStatement, AttemptResult, Lost, Note};
 pub use sum::Sum;
 pub use tables::{Portion, Tables, WARM_KEYS, decode_state};
 pub use tally::Tally;

@@ -108,6 +108,8 @@ pub enum Note {
     Effect(EffectKey),
     /// For the process's log: once, when it is committed, and not again at each replay.
     Notable(EffectKey, &'static str),
+    /// For the process's log too. A deposed leader's last entries can find a loss where there is none.
+    Lost(Lost),
     /// The final report on this claim is committed, so its worker may forget it.
     Reported(Token),
     /// How one attempt at an effect went.
@@ -121,6 +123,13 @@ pub enum Note {
         id: InvocationId,
         reason: String,
     },
+}
+
+#[derive(Debug)]
+pub enum Lost {
+    /// With which they are.
+    Sends(String),
+    RowsOfSplit,
 }
 
 /// What a leader learns of sends from a proven entry.

@@ -51,7 +51,7 @@ use twinrun_proto::{Moment, NodeId, Seal, ShardId, codec};
 use twinrun_scheduler::{Ended, Scheduler};
 use twinrun_shard::entry::{EntryWriter, Item};
 use twinrun_shard::sends::SendNote;
-use twinrun_shard::{Answer, AnyStatement, Applied, AttemptResult, Note, Tables};
+use twinrun_shard::{Answer, AnyStatement, Applied, AttemptResult, Lost, Note, Tables};
 
 use self::admission::Admission;
 pub use self::admission::EntityAsk;
@@ -485,6 +485,11 @@ impl Leader {
             Note::Wake(entity) => self.queues.wake(entity),
             Note::Effect(key) => self.effects.review(env, key, tables)?,
             Note::Notable(effect, what) => tracing::warn!(%effect, "{what}"),
+            Note::Lost(Lost::Sends(loss)) => tracing::error!(loss, "sends are lost"),
+            Note::Lost(Lost::RowsOfSplit) => {
+                let shard = self.proposal.shard;
+                tracing::error!(%shard, "rows of a split are lost; restore a backup")
+            }
             Note::Reported(token) => self.effects.claims.note_reported(token),
             Note::Attempted { service, sender, result } => {
                 out.counters.effects_taken += u64::from(result == AttemptResult::Succeeded);

@@ -16,7 +16,7 @@ use super::progress::refusal;
 use super::queue::{Queue, Received};
 use crate::context::{Context, Halt, ensure};
 use crate::in_place::{BatchRef, ContentRef, ProvenBatchRef, SubjectRef};
-use crate::output::{AnyStatement, Note, SendNote};
+use crate::output::{AnyStatement, Lost, Note, SendNote};
 use crate::rows::{
     Inbound, InboundKey, Loss, Losses, LossesKey, Parked, PastStreamKey, ReleasedKey, Retry, Side,
     StrikesKey,
@@ -389,7 +389,7 @@ fn list_loss(
 ) -> Result<(), Damaged> {
     let found_at = found_in.stream.at(found_in.first);
     let loss = Loss { found_at, positions, side, is_listed: true, since: cx.entry.at };
-    tracing::error!(loss = loss.describe(), "sends are lost");
+    cx.output.note(Note::Lost(Lost::Sends(loss.describe())));
     let mut slot = cx.tables.open(&LossesKey(found_at.stream.from))?;
     slot.row.get_or_insert_default().0.push(loss);
     cx.tables.save(&slot);

@@ -8,6 +8,7 @@ use twinrun_proto::slots::SlotMap;
 use super::control::Control;
 use crate::context::{Context, Halt, ensure};
 use crate::entry::split::{Listed, Step};
+use crate::output::{Lost, Note};
 use crate::rows::{
     Attempt, BookKey, Home, Inheritance, InheritanceKey, Layout, LossesKey, Queued, QueuedKey,
     decode,
@@ -80,7 +81,7 @@ pub(super) fn adopt(cx: &mut Context, parent: ShardId, routes: SlotMap) -> Resul
     }
     if !inherits_from(cx, parent)? || cx.tables.get(&LossesKey(parent))?.is_some() {
         // It would answer that entities do not exist, and the parent would delete their rows.
-        tracing::error!(shard = %cx.entry.shard, "rows of a split are lost; restore a backup");
+        cx.output.note(Note::Lost(Lost::RowsOfSplit));
         return Ok(());
     }
     cx.tables.remove(&InheritanceKey)?;

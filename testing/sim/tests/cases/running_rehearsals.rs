@@ -14,7 +14,7 @@ use crate::rehearsals::cut_all;
 use crate::{SECOND, balance, deposit};
 
 /// Ann holds 100, and so does a payer in another shard. One seed gives the same disks each time.
-fn with_payer(keepers: usize) -> (Cluster, String) {
+pub fn with_payer(keepers: usize) -> (Cluster, String) {
     let mut plan = Plan::calm(0);
     (plan.keepers, plan.shape.shards) = (keepers, 6);
     let mut cluster = Cluster::start(plan);
@@ -30,7 +30,7 @@ fn with_payer(keepers: usize) -> (Cluster, String) {
     (cluster, payer)
 }
 
-fn pay_ann(cluster: &mut Cluster, payer: &str) {
+pub fn pay_ann(cluster: &mut Cluster, payer: &str) {
     let key = cluster.invoke(payer, Operation::Transfer { to: "ann".into(), amount: 7 });
     cluster.await_calls();
     assert!(matches!(cluster.answer(&key), Some(Answer::Committed { delivered: true, .. })));

@@ -1,5 +1,7 @@
 //! Views that are wrong although they have the highest version, and what may depend on a view.
 
+use std::collections::VecDeque;
+
 use twinrun_check::Operation;
 use twinrun_proto::slots::Slot;
 use twinrun_proto::view::View;
@@ -7,6 +9,7 @@ use twinrun_proto::{NodeId, ShardId};
 use twinrun_sim::{Cluster, Failure, Host, Image, Plan};
 
 use crate::rehearsals::{REHEARSALS, cut_all, go_on, rehearsed, replace_disk};
+use crate::running_rehearsals::{pay_ann, with_payer};
 use crate::{SECOND, balance, count, deposit, leader};
 
 const DELETED: &str = "a replica has moved to another keeper";
@@ -214,6 +217,39 @@ fn a_directory_that_loses_commits_has_lost_no_sends() {
         assert!(cluster.views().all(|view| view.added.recoveries >= recoveries));
     }
     assert_eq!(count(&cluster, "sends are lost"), 0);
+}
+
+/// It wakes to a batch whose forerunners its successor has taken, and has yet to hear of that successor.
+#[test]
+fn a_deposed_leader_has_lost_no_sends() -> Result<(), Failure> {
+    let (mut cluster, payer) = with_payer(6);
+    let deposed = leader(&cluster);
+    cluster.tamper(move |_, to, message| {
+        if to == deposed {
+            *message = "Pong".into();
+        }
+    });
+    cluster.pause(deposed);
+    for _ in 0..2 {
+        cluster.run_for(SECOND);
+        pay_ann(&mut cluster, &payer);
+    }
+    cluster.run_for(SECOND);
+    let mut overheard = VecDeque::new();
+    cluster.tamper(move |_, to, message| {
+        if to == deposed {
+            *message = overheard.pop_front().unwrap_or_else(|| "Pong".into());
+        } else if message.get("Stream").is_some() {
+            overheard.push_back(message.clone());
+        }
+    });
+    pay_ann(&mut cluster, &payer);
+    cluster.run_for(SECOND);
+    cluster.resume(deposed);
+    cluster.run_for(SECOND);
+    cluster.tamper(|_, _, _| {});
+    assert_eq!(count(&cluster, "sends are lost"), 0);
+    cluster.audit()
 }
 
 #[test]
