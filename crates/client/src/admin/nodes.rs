@@ -91,13 +91,8 @@ impl Admin {
             format!("it shares shards with {}, which {how}", peer.name)
         };
         let unwell = others.filter(shares_shard).filter(|peer| peer.state != Health::Up);
-        // Every keeper can look well between one holder's leaving and the next one's arrival.
-        let moving = view.placement.iter().filter(|(_, place)| {
-            let id = NodeId::of(name);
-            place.is_moving() && place.is_held_by(id)
-        });
-        let moving = moving.map(|(shard, _)| format!("shard {shard} is moving"));
-        let risks: Vec<_> = unwell.map(risk).chain(moving).collect();
+        let unsettled = unsettled_shards(&view, NodeId::of(name), node.state);
+        let risks: Vec<_> = unwell.map(risk).chain(unsettled).collect();
         if !risks.is_empty() {
             return Ok(risks);
         }
@@ -110,6 +105,39 @@ impl Admin {
     }
 }
 
+/// Every keeper can look well between one holder's leaving and the next one's arrival, and while a
+/// split's child is founded. That may be waiting for a keeper that is unwell, which may therefore stop.
+fn unsettled_shards(view: &View, keeper: NodeId, health: Health) -> impl Iterator<Item = String> {
+    let held = view.placement.iter().filter(move |(_, place)| place.is_held_by(keeper));
+    held.filter_map(move |(shard, place)| match place.is_moving() {
+        true => Some(format!("shard {shard} is moving")),
+        false => (view.is_unstarted_child(*shard) && health == Health::Up)
+            .then(|| format!("shard {shard} is being founded")),
+    })
+}
+
 fn no_node_named(name: &str) -> Error {
     Error::NotFound(format!("there is no node named {name:?}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use twinrun_proto::ShardId;
+    use twinrun_proto::view::{Node, Shape};
+
+    use super::*;
+
+    #[test]
+    fn a_healthy_keeper_must_stay_while_a_splits_child_is_founded() {
+        let keepers = ["k0", "k1", "k2"].map(|name| Node::named(name, Role::Keeper));
+        let keeper = keepers[0].id();
+        let mut view = View::founding(Shape { copies: 3, shards: 1 }, keepers.into());
+        view.placement.insert(ShardId(1), view.placement[&ShardId(0)].clone());
+        for (has_started, health, risks) in
+            [(false, Health::Up, 1), (false, Health::Slow, 0), (true, Health::Up, 0)]
+        {
+            view.placement.get_mut(&ShardId(1)).unwrap().has_started = has_started;
+            assert_eq!(unsettled_shards(&view, keeper, health).count(), risks, "{health:?}");
+        }
+    }
 }

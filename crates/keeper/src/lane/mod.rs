@@ -69,6 +69,7 @@ pub struct Lane {
     checks_replies_until: Moment,
     ended: Vec<Ended>,
     next_wake: Moment,
+    has_been_ready: bool,
 }
 
 impl Lane {
@@ -102,6 +103,7 @@ impl Lane {
             checks_replies_until: now.moment,
             ended: Vec::new(),
             next_wake: now.moment,
+            has_been_ready: false,
         };
         lane.follow_placements();
         lane
@@ -163,6 +165,7 @@ impl Lane {
         self.tell_run();
         self.poll_changes();
         self.poll_holdings();
+        self.has_been_ready = self.has_been_ready || self.is_ready();
         self.tell_withheld();
         for keeper in self.out.detours.poll(now.moment) {
             self.out.send(keeper, Peer::Ping);
@@ -213,11 +216,12 @@ impl Lane {
 
     /// Whether it can do its work: it knows what it should hold, is in order, has room on its disk, and votes in
     /// each of its shards that is not moving, all of which serve. A split's child counts only once it
-    /// has started.
+    /// has started, or if this keeper may have come back without its vote in the child's founding.
     pub fn is_ready(&self) -> bool {
         let Self { env, holdings, replicas, .. } = self;
         let is_ready = |(shard, replica): (&ShardId, &Replica)| {
-            env.view.is_unstarted_child(*shard)
+            let may_have_lost_it = replica.is_new_on_disk() && !self.has_been_ready;
+            env.view.is_unstarted_child(*shard) && !may_have_lost_it
                 || !env.view.gives(*shard, env.config.node)
                 || replica.is_ready(env.now.moment, env.config.node)
         };

@@ -61,6 +61,8 @@ pub struct Replica {
     upkeep: Upkeep,
     /// The store is wrong or missing, and is neither applied to nor served.
     is_damaged: bool,
+    /// The disk had nothing of the shard when this replica was opened.
+    is_new_on_disk: bool,
     /// An entry of a newer version. It is sound, so the replica keeps all that it has.
     stopped_at: Option<LogId>,
     import: Option<Import>,
@@ -75,6 +77,7 @@ pub struct Replica {
 impl Replica {
     pub fn open(env: &Env, local: &mut Local, shard: ShardId, placement: Placement) -> Self {
         let opened = local.disk.open(shard);
+        let is_new_on_disk = opened.ballot == Default::default();
         let stored = opened.head.map_or(Ok(Default::default()), |it| read_stored_head(shard, &it));
         let (is_damaged, (head, membership, lineage)) =
             (stored.is_err(), stored.unwrap_or_default());
@@ -102,6 +105,7 @@ impl Replica {
             leader: None,
             backlogs: Vec::new(),
             upkeep: Upkeep::new(env, local, head.index()),
+            is_new_on_disk,
             stopped_at: None,
             import: None,
             rebuilds: Default::default(),

@@ -36,6 +36,10 @@ impl Replica {
         self.replicator.note_newcomer();
     }
 
+    pub fn is_new_on_disk(&self) -> bool {
+        self.is_new_on_disk
+    }
+
     pub fn is_ready(&self, now: Moment, keeper: NodeId) -> bool {
         self.is_in_transit(now, keeper)
             || self.is_voting(now) && self.replicator.has_served_lately(now)

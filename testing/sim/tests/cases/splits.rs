@@ -1,11 +1,14 @@
 //! Splits that meet a dead keeper, a cancellation, a restore or a shard that has lost commits.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use twinrun_check::Operation;
 use twinrun_proto::{NodeId, ShardId};
 use twinrun_sim::{Cluster, Failure, Image, Plan, Trouble};
 
+use crate::rehearsals::replace_disk;
 use crate::{SECOND, SEEDS, count};
 
 fn busy(seed: u64, keepers: usize) -> Cluster {
@@ -166,6 +169,59 @@ fn the_survivors_stay_ready_whenever_a_keeper_fails_around_the_start_of_a_split(
         assert_eq!(cluster.shard_count(), 3, "seed {seed}");
         Ok(())
     })
+}
+
+#[test]
+fn a_keeper_on_a_new_disk_is_not_ready_without_a_child_that_it_has_founded() -> Result<(), Failure>
+{
+    let mut stayed_unstarted = false;
+    for (parent, nth) in [0, 1].into_iter().flat_map(|it| [(it, 0), (it, 1), (it, 2)]) {
+        stayed_unstarted |= replace_two_disks_as_a_split_starts(ShardId(parent), nth)?;
+    }
+    assert!(stayed_unstarted);
+    Ok(())
+}
+
+/// The second goes as soon as the first keeper is ready. The directory is kept from hearing that the
+/// child has started, unless one keeper leads both. Returns whether it was.
+fn replace_two_disks_as_a_split_starts(parent: ShardId, nth: usize) -> Result<bool, Failure> {
+    let mut cluster = busy(0, 3);
+    let [first, second] = [nth, nth + 1].map(|it| cluster.keepers()[it % 3]);
+    let is_child_cut_off = Rc::new(Cell::new(false));
+    let is_cut = is_child_cut_off.clone();
+    cluster.tamper(move |from, to, message| {
+        let is_childs = message.pointer("/Replica/0") == Some(&2.into());
+        let is_lost = is_childs && is_cut.get() && [from, to].contains(&first);
+        if is_lost || message.pointer("/Change/change/Settle").is_some() {
+            *message = "Pong".into();
+        }
+    });
+    cluster.split(parent, 1 << 15);
+    cluster.run_for(3 * SECOND);
+    is_child_cut_off.set(true);
+    replace_disk(&mut cluster, first, Image::default());
+    assert!(!cluster.run_until(5 * SECOND, |it| it.is_ready(first)), "it passes for ready");
+    let is_unstarted = cluster.views().all(|view| view.is_unstarted_child(ShardId(2)));
+    is_child_cut_off.set(false);
+    assert!(cluster.run_until(5 * SECOND, |it| it.is_ready(first)));
+    replace_disk(&mut cluster, second, Image::default());
+    cluster.tamper(|_, _, _| {});
+    cluster.audit()?;
+    assert_eq!(cluster.shard_count(), 3);
+    Ok(is_unstarted)
+}
+
+#[test]
+fn a_keeper_that_restarts_is_ready_while_a_split_waits_for_a_dead_one() {
+    let mut cluster = busy(0, 3);
+    let [dead, restarted, _] = cluster.keepers().try_into().unwrap();
+    cluster.kill(dead);
+    cluster.run_for(3 * SECOND);
+    cluster.split(ShardId(0), 1 << 15);
+    cluster.run_for(3 * SECOND);
+    cluster.kill(restarted);
+    cluster.restart(restarted);
+    assert!(cluster.run_until(5 * SECOND, |it| it.is_ready(restarted)) && cluster.is_splitting());
 }
 
 #[test]
