@@ -12,9 +12,12 @@ Counting when a leader proves an entry was rejected: the next leader proves its 
 
 **Test.** `a_commit_is_counted_once_although_its_leader_is_deposed` in `testing/sim/tests/cases/counters.rs`.
 
-## Open: a leader that never sees its last entries stored
+## A leader that never saw its last entries stored
 
-If it comes back through a snapshot, or its replica is removed first, nobody counts the endings that it had in flight. A snapshot does not say where a term ended. An exact count would have to be a replicated row, which
-would make it a shard's total over all time, and not a counter of one keeper's process. The count is now never too high.
+A model showed in the simulator that nobody counted the endings which a deposed leader had in flight, if it came back through a snapshot or its replica was removed first. Neither said where its term had ended.
 
-`a_commit_is_counted_although_its_leader_comes_back_through_a_snapshot` shows it, and is expected to fail.
+Each replica now remembers the last entry that it stored of each of 64 terms, and sends that list with a snapshot and with a discharge. The deposed leader counts its pending entries that the list covers.
+The list is not saved, so a source that has restarted may lack the term. The count is then too low, as it is after any restart. A replicated row would be exact, but would
+make the metric a shard's total over all time, and not a counter of one keeper's process.
+
+It costs up to 1 KB for each chunk of a snapshot. The tests are `a_commit_is_counted_although_its_leader_comes_back_through_a_snapshot` and `a_commit_is_counted_although_its_leaders_replica_is_removed`.

@@ -48,7 +48,7 @@ use output::Output;
 pub use output::{Answer, AnyStatement, AttemptResult, Lost, Note};
 pub use sum::Sum;
 pub use tables::{Portion, Tables, WARM_KEYS, decode_state};
-pub use tally::Tally;
+pub use tally::{Tally, TermEnds};
 use twinrun_proto::disk::{Damaged, LogId, Store};
 use twinrun_proto::effect::Salt;
 use twinrun_proto::fault::Faults;
@@ -91,8 +91,7 @@ pub struct ShardState {
     /// The entries after the head, in order.
     pub pending: VecDeque<Applied>,
     cached: Cached,
-    /// The last term in which this replica has led, and what has been stored of it and not yet taken.
-    led: Option<(u64, Tally)>,
+    counting: tally::Counting,
 }
 
 impl ShardState {
@@ -105,8 +104,8 @@ impl ShardState {
     ) -> Self {
         let tables =
             Tables::new(store, head.sum, split::Layout::unsplit(shard, shape.shards), faults);
-        let (salt, is_restored, pending, cached) = Default::default();
-        Self { shard, shape, salt, is_restored, tables, head, pending, cached, led: None }
+        let (salt, is_restored, pending, cached, counting) = Default::default();
+        Self { shard, shape, salt, is_restored, tables, head, pending, cached, counting }
     }
 
     /// How the cluster began decides its effects' keys, and whether another cluster has used them.
@@ -160,11 +159,26 @@ impl ShardState {
     /// Has the endings in this term's entries counted once they are stored, even if that is under a later
     /// leader. A term has one leader, so no ending is counted on two keepers.
     pub fn note_leading(&mut self, term: u64) {
-        self.led.get_or_insert_default().0 = term;
+        self.counting.note_leading(term);
     }
 
     pub fn take_tally(&mut self) -> Tally {
-        self.led.as_mut().map(|(_, tally)| std::mem::take(tally)).unwrap_or_default()
+        std::mem::take(&mut self.counting.untaken)
+    }
+
+    pub fn term_ends(&self) -> &TermEnds {
+        &self.counting.term_ends
+    }
+
+    /// Before this state is given up: counts those of its pending entries that a peer has stored.
+    pub fn count_as_stored_by(&mut self, peer: TermEnds) {
+        self.counting.note_stored_elsewhere(self.pending.iter(), peer);
+    }
+
+    /// Gives way to a peer's snapshot, and goes on counting.
+    pub fn replace(&mut self, snapshot: Self, peer: TermEnds) {
+        self.count_as_stored_by(peer);
+        *self = Self { counting: std::mem::take(&mut self.counting), ..snapshot };
     }
 
     /// Undoes the entries after `index`, but none that is agreed.
@@ -264,12 +278,7 @@ impl ShardState {
         if ours.is_released != matches!(basis, Basis::Released(_)) {
             return Ok(None);
         }
-        if let Some((term, tally)) = &mut self.led {
-            self.pending
-                .range(..count)
-                .filter(|it| it.term == *term)
-                .for_each(|it| *tally += it.tally);
-        }
+        self.pending.range(..count).for_each(|entry| self.counting.note_stored(entry));
         let agreed = self.pending.drain(..count).next_back().expect("at least one is pending");
         self.tables.store_through(index, agreed.sum);
         self.head = Head { chain: agreed.chain, sum: agreed.sum, basis };

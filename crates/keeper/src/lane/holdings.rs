@@ -115,7 +115,7 @@ impl Lane {
             && held.get().is_discharged_by(discharge, self.env.config.node)
         {
             tracing::info!(%shard, "a replica has moved to another keeper");
-            held.remove().delete(&mut self.local, &mut self.out);
+            held.remove().delete(discharge, &mut self.local, &mut self.out);
         }
     }
 

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use twinrun_proto::disk::LogId;
 use twinrun_proto::{NodeId, ShardId};
 use twinrun_replication::Lineage;
+use twinrun_shard::TermEnds;
 
 use super::Replica;
 
@@ -14,6 +15,7 @@ pub struct Discharge {
     /// The last entry that the shard's voters have proven, and where their log comes from.
     proven: LogId,
     lineage: Lineage,
+    pub(super) term_ends: TermEnds,
 }
 
 impl Replica {
@@ -32,8 +34,8 @@ impl Replica {
         let membership = self.replicator.settled_membership().filter(|_| self.leader.is_some())?;
         let is_needed = self.replicator.placement().is_held_by(keeper)
             || membership.electors().any(|elector| elector.node == keeper);
-        let (proven, lineage) = self.proven();
-        (!is_needed).then_some(Discharge { shard: self.shard, keeper, proven, lineage })
+        let ((proven, lineage), term_ends) = (self.proven(), self.state.term_ends().clone());
+        (!is_needed).then_some(Discharge { shard: self.shard, keeper, proven, lineage, term_ends })
     }
 
     /// Whether that leader's log continues this one, and so holds every commit that is here.

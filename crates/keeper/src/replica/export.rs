@@ -32,8 +32,9 @@ impl Export {
         now: Moment,
     ) -> Self {
         let (head, lineage) = (*state.head(), Sealed::new(lineage));
-        let rows = Some(Vec::new());
-        let last = Chunk { session, scan: 0, number: 0, head, membership, lineage, rows };
+        let (term_ends, rows) = (Sealed::new(state.term_ends().clone()), Some(Vec::new()));
+        let last =
+            Chunk { session, scan: 0, number: 0, head, membership, lineage, term_ends, rows };
         Self { scan: Some(state.tables.store.scan()), last, used_at: now }
     }
 

@@ -10,7 +10,7 @@ use rand::Rng;
 use twinrun_proto::disk::{LogId, Row, Store};
 use twinrun_proto::{HistoryId, Moment, NodeId, ShardId};
 use twinrun_replication::{Lineage, Log, Membership, Replicator};
-use twinrun_shard::{Head, Sum, WARM_KEYS};
+use twinrun_shard::{Head, Sum, TermEnds, WARM_KEYS};
 
 use super::Local;
 use super::messages::{Chunk, Pull, ReplicaMessage};
@@ -58,6 +58,7 @@ pub struct Snapshot {
     pub head: Head,
     pub membership: Membership,
     pub lineage: Lineage,
+    pub term_ends: TermEnds,
     pub store: Box<dyn Store>,
 }
 
@@ -130,13 +131,14 @@ impl Import {
         let is_sound = chunk.head.index() >= self.min_index
             && is_proven(self.shard, env.view.history, &chunk)
             && continues(replicator.log(), chunk.head.last_entry());
-        let Chunk { scan, number, head, membership, lineage, rows, .. } = chunk;
+        let Chunk { scan, number, head, membership, lineage, term_ends, rows, .. } = chunk;
         if session.snapshot.is_none()
             && is_sound
             && let Some(lineage) = lineage.open().filter(|it| replicator.may_install(it))
         {
-            let snapshot =
-                Snapshot { head, membership, lineage, store: local.disk.stage(self.shard) };
+            let (term_ends, store) =
+                (term_ends.open().unwrap_or_default(), local.disk.stage(self.shard));
+            let snapshot = Snapshot { head, membership, lineage, term_ends, store };
             session.snapshot = Some((snapshot, Progress::Filling(Sum::default())));
             session.scan = scan;
         }
@@ -194,7 +196,7 @@ impl Import {
         if let Some((snapshot, progress)) = &mut session.snapshot {
             // This must not wait for the old store: if that is damaged, it may be saving for ever.
             if *progress == Progress::Checked {
-                let Snapshot { head, membership, lineage, store } = snapshot;
+                let Snapshot { head, membership, lineage, store, .. } = snapshot;
                 store.checkpoint(super::stored_head(head, membership, lineage));
                 *progress = Progress::Saving;
             }

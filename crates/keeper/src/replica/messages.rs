@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use twinrun_proto::Sealed;
 use twinrun_proto::disk::Row;
 use twinrun_replication::{Lineage, Membership, Packet};
-use twinrun_shard::Head;
+use twinrun_shard::{Head, TermEnds};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ReplicaMessage {
@@ -37,6 +37,7 @@ pub struct Chunk {
     /// The one in force at the head, whose proof names it.
     pub membership: Membership,
     pub lineage: Sealed<Lineage>,
+    pub term_ends: Sealed<TermEnds>,
     /// `None` after the last rows.
     pub rows: Option<Vec<Row>>,
 }

@@ -119,7 +119,9 @@ impl Replica {
     }
 
     /// Leaves only a tombstone on the disk.
-    pub fn delete(self, local: &mut Local, out: &mut Out) {
+    pub fn delete(mut self, discharge: &Discharge, local: &mut Local, out: &mut Out) {
+        self.state.count_as_stored_by(discharge.term_ends.clone());
+        self.count_endings(out);
         let (shard, tombstone) = (self.shard, self.replicator.log().tombstone());
         if self.leader.is_some() {
             out.resign(shard);
@@ -399,12 +401,16 @@ impl Replica {
                 None => {}
             }
         }
+        self.count_endings(out);
+        Ok(())
+    }
+
+    fn count_endings(&mut self, out: &mut Out) {
         let (tally, counters) = (self.state.take_tally(), &mut out.counters);
         counters.committed += tally.committed;
         counters.declined += tally.declined;
         counters.failed += tally.failed;
         counters.rejected += tally.rejected;
-        Ok(())
     }
 
     /// Gives the replicator an input, and carries out what it then asks for. Whatever can end a term
@@ -494,13 +500,13 @@ impl Replica {
         // The leader has more to do than the others, and is asked last.
         let mut sources = self.replicator.peers();
         sources.sort_by_key(|source| Some(*source) == self.replicator.leader());
-        let Some(Snapshot { head, membership, lineage, store }) =
+        let Some(Snapshot { head, membership, lineage, term_ends, store }) =
             import.poll(env, local, out, &sources)
         else {
             return;
         };
         tracing::info!(shard = %self.shard, index = head.index(), "a snapshot is installed");
-        self.state = new_state(env, self.shard, store, head);
+        self.state.replace(new_state(env, self.shard, store, head), term_ends);
         (self.import, self.rebuilds.1) = (None, now);
         self.upkeep = Upkeep::new(env, local, head.index());
         self.feeds.clear();
@@ -509,6 +515,7 @@ impl Replica {
             let snapshot = Checkpoint { id: head.last_entry(), membership };
             self.replicate(env, local, out, |it, host, _| it.install(host, snapshot, lineage));
         }
+        self.count_endings(out);
     }
 
     fn export(&mut self, session: u64, now: Moment) -> Option<Export> {

@@ -37,12 +37,21 @@ fn a_commit_is_counted_once_although_its_leader_is_deposed() {
     }
 }
 
-/// A known issue: the README lists it.
 #[test]
-#[should_panic(expected = "a commit is not counted")]
 fn a_commit_is_counted_although_its_leader_comes_back_through_a_snapshot() {
-    let cluster =
-        funded(|plan| (plan.tuning.checkpoint_bytes, plan.tuning.retained_log_bytes) = (1, 0));
-    let [commits, counted] = depose_with_a_commit_open(cluster, true);
-    assert!(counted >= commits, "a commit is not counted");
+    for is_replicated in [false, true] {
+        let cluster =
+            funded(|plan| (plan.tuning.checkpoint_bytes, plan.tuning.retained_log_bytes) = (1, 0));
+        let [commits, counted] = depose_with_a_commit_open(cluster, is_replicated);
+        assert_eq!(counted, commits, "replicated: {is_replicated}");
+    }
+}
+
+#[test]
+fn a_commit_is_counted_although_its_leaders_replica_is_removed() {
+    for is_replicated in [false, true] {
+        let cluster = funded(|plan| (plan.keepers, plan.tuning.keeper_dead_after) = (4, SECOND));
+        let [commits, counted] = depose_with_a_commit_open(cluster, is_replicated);
+        assert_eq!(counted, commits, "replicated: {is_replicated}");
+    }
 }
