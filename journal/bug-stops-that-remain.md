@@ -24,6 +24,7 @@ Followers refuse a leader whose votes do not bear it out. If that keeper's own c
 Ignoring its candidacies for a while would be safe, as dropping a packet always is. It would not be a cure: a unanimous election needs that keeper's vote, and one that misjudges logs can
 refuse every candidate. Doing without its vote is unsafe, as nobody else can tell a wrong refusal from that of the only keeper with a commit. We did not build the partial remedy, as no injected fault
 makes that check wrong, and so nothing would test it. Stopping the keeper, or starting it on another machine, ends the stop.
+`a_shard_does_without_a_keeper_that_always_misjudges_logs` shows the stop by a keeper that gives no vote, and is expected to fail.
 
 ## A leader that loses its disk just after a move's demotion
 

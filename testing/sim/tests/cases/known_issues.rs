@@ -41,6 +41,28 @@ fn a_keeper_may_restart_just_after_another_has_died() {
     assert_eq!(balance(&mut cluster), Some(1000), "the shard has stopped");
 }
 
+/// It takes every other log for older than its own, and is refused itself. Nobody can tell it from the
+/// only keeper that has a commit, and an election after two restarts needs its vote.
+#[test]
+#[should_panic(expected = "the shard has stopped")]
+fn a_shard_does_without_a_keeper_that_always_misjudges_logs() {
+    let mut cluster = funded(|_| {});
+    let [faulty, one, other] = cluster.keepers().try_into().unwrap();
+    cluster.block(&[one, other], &[faulty]);
+    cluster.block(&[faulty], &[one, other]);
+    cluster.run_for(SECOND / 2);
+    assert_eq!(deposit(&mut cluster, 1), Some(1001));
+    [one, other].into_iter().for_each(|keeper| cluster.kill(keeper));
+    cluster.heal();
+    cluster.tamper(move |from, _, message| {
+        let vote = message.pointer_mut("/Replica/1/Log/message/body/Vote/vote");
+        vote.filter(|_| from == faulty).into_iter().for_each(|vote| _ = vote.take());
+    });
+    [one, other].into_iter().for_each(|keeper| cluster.restart(keeper));
+    cluster.run_for(30 * SECOND);
+    assert!(cluster.is_ready(one), "the shard has stopped");
+}
+
 #[test]
 #[should_panic(expected = "the backlog still grows")]
 fn sends_that_double_stop_growing() {
