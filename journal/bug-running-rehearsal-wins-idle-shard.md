@@ -17,8 +17,13 @@ availability before safety, and the replica now refuses.
 **The second fix left one too.** A model replaced a disk before the rehearsal, and balances of 100 then read 2,100. A replica remembered that a peer had been empty long after that peer had healed, and
 so took the fault to lie elsewhere. A peer that shows the same lineage and a whole log is now sound again (`a_rehearsals_leader_that_meets_a_keeper_which_once_saw_a_disk_replaced`).
 
+**And so did the third.** A model emptied the disk during a restart of all three keepers, and 15 of 48 balances then read 2,100. Two followers say nothing to each other, so one never saw the other heal.
+A peer now counts as the faulty one only if it has shown that since the replica began to ask. An empty keeper of a shard with no leader keeps asking for the membership, so it still does
+(`a_rehearsals_leader_that_meets_a_keeper_which_last_saw_a_peer_with_an_empty_disk`).
+
 **Still open.** A production keeper that hears two of the rehearsal's keepers follows them. To it, it is a clone that was paused while its twin voted. Two faulty keepers in one shard are beyond
-the fault model, and no rule can tell them from two sound ones.
+the fault model, and no rule can tell them from two sound ones. One keeper is enough if `recover` is run in the rehearsal, as a forced candidacy does not say whose order it is. It is also enough for a
+newcomer to a shard that has no leader, whose empty log counts as the one fault. Both were found by reading, and we have not tried to close them.
 
 **Cost.** A replica that missed a unanimous election follows one round trip later, and not at all while it hears only one peer, as a model showed with a broken link
 (`a_keeper_that_missed_an_election_rejoins_a_leader_that_it_reaches`, expected to fail). Its leader could pass on the third keeper's word, but so could a rehearsal's. An empty disk beside the only other voter heals a second later. An old disk beside the only other holder of

@@ -4,7 +4,7 @@
 //! nothing conflicts with it, it looks like a real leader or candidate to a replica that is behind.
 //! So a replica does not take one peer's word for an election in which it had no part.
 
-use twinrun_proto::NodeId;
+use twinrun_proto::{Moment, NodeId};
 
 use super::Forks;
 use crate::consensus::Consensus;
@@ -15,12 +15,12 @@ impl Forks {
     /// Whether a message that [`Forks::judge`] has admitted may take this replica beyond an election
     /// that it lacks. If not, the other peers should be asked for their lineages.
     ///
-    /// `is_stranded` if they have been asked for long, and none has shown a leader of this log.
+    /// `stranded_since` is when they were first asked, if that is long ago and none has shown a leader of this log.
     pub fn believes(
         &mut self,
         consensus: &Consensus,
         (from, message): (NodeId, &Message),
-        is_stranded: bool,
+        stranded_since: Option<Moment>,
     ) -> bool {
         let Some(theirs) = self.peers.get(&from).and_then(|peer| peer.lineage.as_deref()) else {
             return true;
@@ -50,13 +50,16 @@ impl Forks {
         // Only one keeper is faulty. If that is this one or a third, the sender is not a rehearsal's.
         // An old disk gives no such sign, as it looks like a sound one beside a rehearsal.
         let log = consensus.log();
-        let is_fault_elsewhere =
-            self.ours.is_empty() || log.is_cut_short() || self.witnesses.knows_of_emptied(from);
+        let is_fault_elsewhere = |since| {
+            self.ours.is_empty()
+                || log.is_cut_short()
+                || self.witnesses.has_seen_emptied(since, from)
+        };
         let is_ordered = matches!(message.body, Body::RequestVote(it) if it.is_forced);
         let is_believed = is_ordered
             || had_part()
             || lineages.any(|it| it.has(election))
-            || is_stranded && is_fault_elsewhere;
+            || stranded_since.is_some_and(is_fault_elsewhere);
         if is_believed {
             self.believed = Some(election.clone());
         }

@@ -149,7 +149,7 @@ impl Forks {
         if tip == self.ours.tip() {
             (peer.lineage, peer.conflict_at) = (None, None);
             self.witnesses.note_same_lineage();
-            self.witnesses.note_emptied(from, is_cut_short);
+            self.witnesses.note_emptied(now, from, is_cut_short);
             return Ruling { is_admitted: !is_answer, ..Ruling::default() };
         }
         let Some(theirs) = lineage else {
@@ -160,7 +160,7 @@ impl Forks {
         if let Some((sender, members)) = message.body.sender().zip(consensus.log().membership()) {
             // A disk that is listed has not been replaced. It may never have been sent an entry.
             let is_listed = members.electors().any(|it| it.disk == sender.disk);
-            self.witnesses.note_emptied(from, has_lost_log && !is_listed || is_cut_short);
+            self.witnesses.note_emptied(now, from, has_lost_log && !is_listed || is_cut_short);
         }
         let mut collides = false;
         if let Body::Append { after, .. } = message.body {
@@ -190,8 +190,8 @@ impl Forks {
     }
 
     /// Whether to count the vote of a peer that stands in for an empty disk.
-    pub fn takes_abstention(&mut self, consensus: &Consensus, from: NodeId) -> bool {
-        self.witnesses.note_emptied(from, true);
+    pub fn takes_abstention(&mut self, now: Moment, consensus: &Consensus, from: NodeId) -> bool {
+        self.witnesses.note_emptied(now, from, true);
         // With one other elector, the winner could never promote two voters.
         let electors = consensus.log().membership().map_or(0, |it| it.electors().count());
         electors > QUORUM

@@ -97,8 +97,8 @@ impl Replicator {
         };
         let inquiry = self.inquiry.filter(is_open);
         let since = inquiry.map_or(now, |it| it.since);
-        let is_stranded = now - since > WITNESS_PATIENCE;
-        if self.forks.believes(&self.consensus, (from, message), is_stranded) {
+        let stranded_since = (now - since > WITNESS_PATIENCE).then_some(since);
+        if self.forks.believes(&self.consensus, (from, message), stranded_since) {
             return true;
         }
         self.inquiry = Some(Inquiry { since, asked_at: now });

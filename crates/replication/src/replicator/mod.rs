@@ -243,7 +243,7 @@ impl Replicator {
             return tracing::warn!(%shard, "a replica's message fails its seal");
         };
         let is_of_this_log = match rider {
-            Rider::Abstention => self.forks.takes_abstention(&self.consensus, from),
+            Rider::Abstention => self.forks.takes_abstention(now, &self.consensus, from),
             _ => self.compare_lineages(now, (from, descent), &mut message),
         };
         if !is_of_this_log || self.abstains || !self.admits(now, from, &message) {

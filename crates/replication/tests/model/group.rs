@@ -142,6 +142,8 @@ pub struct Group {
     /// Whether a process wants a second peer to show an election. Against a rehearsal's disk alone, the
     /// other checks must be enough.
     pub doubts_hearsay: bool,
+    /// When the replicas began to ask their peers. Every packet is heard at moment 0.
+    pub asks_since: Moment,
 }
 
 impl Group {
@@ -158,6 +160,7 @@ impl Group {
             has_contradiction,
             checks_lineages,
             doubts_hearsay: false,
+            asks_since: Moment(0),
         };
         for (node, count) in (0..).zip(inherited) {
             let place = |index| Place { shard: ShardId(0), term: 1, index };
@@ -404,8 +407,9 @@ impl Group {
             receiver.consensus.send(sender, Body::Lineage);
         }
         // The wait for a witness is taken to have run out.
-        let is_doubted =
-            |it: &mut Forks| !it.believes(&receiver.consensus, (sender, &message), true);
+        let is_doubted = |it: &mut Forks| {
+            !it.believes(&receiver.consensus, (sender, &message), Some(self.asks_since))
+        };
         ruling.is_admitted
             && !(self.doubts_hearsay && receiver.forks.as_mut().is_some_and(is_doubted))
             && receiver.consensus.handle(sender, message)

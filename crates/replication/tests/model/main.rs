@@ -12,7 +12,7 @@ use rand::SeedableRng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use stateright::{Checker, HasDiscoveries, Model, Property};
-use twinrun_proto::NodeId;
+use twinrun_proto::{Moment, NodeId};
 use twinrun_replication::consensus::Change;
 use twinrun_replication::membership::Role;
 
@@ -633,6 +633,20 @@ fn a_rehearsals_leader_that_meets_a_keeper_which_once_saw_a_disk_replaced() {
     }
     group.processes[0] = group.rehearse(0, &[1, 2]).unwrap();
     group.doubts_hearsay = true;
+    (0..10).for_each(|_| _ = group.replicate(0, 1));
+    assert!(!group.has_adopted_rehearsal(NodeId(0)), "a rehearsal is adopted");
+}
+
+/// Two followers say nothing to each other, so this one never hears that the other has healed.
+#[test]
+fn a_rehearsals_leader_that_meets_a_keeper_which_last_saw_a_peer_with_an_empty_disk() {
+    let mut group = Group::founded(3, true);
+    let healed = group.processes[2].disk.clone();
+    group.start_like(2, 2, Disk::default());
+    assert!(!group.elect(1, &[2]));
+    group.start_like(2, 2, healed);
+    group.processes[0] = group.rehearse(0, &[1, 2]).unwrap();
+    (group.doubts_hearsay, group.asks_since) = (true, Moment(1));
     (0..10).for_each(|_| _ = group.replicate(0, 1));
     assert!(!group.has_adopted_rehearsal(NodeId(0)), "a rehearsal is adopted");
 }
