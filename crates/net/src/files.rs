@@ -6,18 +6,31 @@ use std::path::Path;
 
 use anyhow::Context;
 
-/// Drops the byte order mark with which some editors begin a file.
+/// Drops the byte order mark with which some editors begin a file, and reads UTF-16 if that names it.
 pub fn read(path: &Path) -> anyhow::Result<String> {
-    without_mark(path, std::fs::read_to_string(path))
+    read_with(path, |bytes| Ok(String::from_utf8(bytes)?))
 }
 
 /// As [`read`], but replaces bytes that are not UTF-8, so that one in a comment hides no other line.
 pub(crate) fn read_lossy(path: &Path) -> anyhow::Result<String> {
-    without_mark(path, std::fs::read(path).map(|bytes| String::from_utf8_lossy(&bytes).into()))
+    read_with(path, |bytes| Ok(String::from_utf8_lossy(&bytes).into()))
 }
 
-fn without_mark(path: &Path, text: std::io::Result<String>) -> anyhow::Result<String> {
-    let text = text.with_context(|| format!("cannot read {}", path.display()))?;
+fn read_with(
+    path: &Path,
+    from_utf8: fn(Vec<u8>) -> anyhow::Result<String>,
+) -> anyhow::Result<String> {
+    let read = || {
+        let bytes = std::fs::read(path)?;
+        let unit = match bytes[..] {
+            [0xff, 0xfe, ..] => u16::from_le_bytes,
+            [0xfe, 0xff, ..] => u16::from_be_bytes,
+            _ => return from_utf8(bytes),
+        };
+        let units: Vec<_> = bytes.as_chunks().0.iter().copied().map(unit).collect();
+        Ok(String::from_utf16_lossy(&units))
+    };
+    let text = read().with_context(|| format!("cannot read {}", path.display()))?;
     Ok(text.trim_start_matches('\u{feff}').into())
 }
 

@@ -408,6 +408,28 @@ async fn a_comment_in_another_encoding_keeps_no_deleted_token_alive() {
 }
 
 #[tokio::test]
+async fn a_file_that_is_saved_as_utf_16_withdraws_only_the_token_that_it_lacks() {
+    for bytes_of in [u16::to_le_bytes, u16::to_be_bytes] {
+        let (mut cluster, leaked) = (Cluster::new(), Token::generate());
+        let sound = cluster.config.render();
+        let entry = format!("\n[[tokens]]\nscope = \"admin\"\nsha256 = \"{}\"\n", leaked.digest());
+        cluster.config = Config::parse(&(sound.clone() + &entry)).unwrap();
+        cluster.save();
+        let (node, _) = cluster.start(Role::Keeper, "keeper").await;
+        let wide: Vec<_> = format!("\u{feff}{sound}").encode_utf16().flat_map(bytes_of).collect();
+        let path = cluster.dir.path().join("twinrun.toml");
+        files::replace(&path, wide).unwrap();
+        let deadline = std::time::Instant::now() + Duration::from_secs(30);
+        while node.scope_of(leaked.expose()).is_some() {
+            assert!(std::time::Instant::now() < deadline);
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        assert_eq!(node.scope_of(cluster.token.expose()), Some(Scope::Invoke));
+        assert_eq!(files::read(&path).unwrap(), sound);
+    }
+}
+
+#[tokio::test]
 async fn a_file_that_is_empty_while_it_is_saved_withdraws_nothing_unless_it_stays_so() {
     let cluster = Cluster::new();
     let (node, _) = cluster.start(Role::Keeper, "keeper").await;
