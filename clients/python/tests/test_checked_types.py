@@ -3,6 +3,7 @@
 import io
 import json
 import os
+import runpy
 import string
 import subprocess
 import sys
@@ -20,6 +21,12 @@ from typing_extensions import TypedDict
 
 from twinrun import Client, Handler, UnexpectedResult
 from twinrun._operations import invoke
+
+# The manual's command.
+GENERATE = [
+    *("-m", "datamodel_code_generator", "--input", "api.json", "--output", "ledger.py"),
+    *("--use-annotated", "--set-default-enum-member", "--use-missing-sentinel"),
+]
 
 # Under `--strict`, mypy fails on an `ignore` that is not needed.
 TYPED_PROGRAM = """
@@ -55,13 +62,27 @@ def test_generated_models_pass_mypy_and_make_a_payment(tmp_path: Path, account: 
     api = direct.get(f"{URLS[-1]}/v1/openapi.json", headers={"authorization": f"Bearer {TOKEN}"})
     (tmp_path / "api.json").write_bytes(api.content)
     (tmp_path / "pay.py").write_text(TYPED_PROGRAM)
-    generate = "--input api.json --use-annotated --set-default-enum-member --output ledger.py"
     for command in (
-        ["-m", "datamodel_code_generator", *generate.split()],
+        GENERATE,
         ["-m", "mypy", "--strict", f"--cache-dir={os.devnull}", "pay.py"],
         ["pay.py", URLS[-1], TOKEN, account],
     ):
         subprocess.run([sys.executable, *command], cwd=tmp_path, check=True)
+
+
+def test_a_generated_model_sends_null_only_where_it_was_given(tmp_path: Path) -> None:
+    tags, limit = {"type": "array", "items": {"type": "string"}}, {"type": ["integer", "null"]}
+    update = {"type": "object", "properties": {"tags": tags, "limit": limit}}
+    api = {"openapi": "3.1.0", "paths": {}, "components": {"schemas": {"Update": update}}}
+    (tmp_path / "api.json").write_text(json.dumps(api))
+    subprocess.run([sys.executable, *GENERATE], cwd=tmp_path, check=True)
+    generated = runpy.run_path(str(tmp_path / "ledger.py"))
+    kind = generated["Update"]
+    kind.model_rebuild(_types_namespace=generated)
+    for fields in ({}, {"limit": None}, {"tags": ["a"], "limit": 5}):
+        # A caller may save its request, and repeat it after a restart.
+        for body in (kind(**fields), kind.model_validate_json(kind(**fields).model_dump_json())):
+            assert [*sent_by_both(kind, body)] == [fields] * 2
 
 
 def test_a_result_of_another_type_still_says_that_it_committed(

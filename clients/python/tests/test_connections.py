@@ -1,6 +1,7 @@
 """Calls that wait must not open so many connections that the handshakes make more calls wait."""
 
 import asyncio
+import math
 import socket
 import ssl
 import time
@@ -14,6 +15,7 @@ from cluster import TOKEN
 from proxy import Proxies, direct
 
 from twinrun import AsyncClient, Client, Unavailable
+from twinrun._connections import CONNECTIONS_PER_KEEPER, Connections, Ticket
 
 
 def test_a_burst_opens_few_connections_to_a_keeper_that_ends_no_handshake(
@@ -54,3 +56,24 @@ def test_a_hedge_that_loses_keeps_its_connection(
         for _ in range(12):
             assert client.get(account) is None
     assert len(proxies.connections) <= 8
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="repeats may hold every connection")
+def test_calls_that_wait_for_a_slow_handler_leave_a_connection_for_another() -> None:
+    async def is_admitted() -> bool:
+        connections, sent = Connections(asyncio.get_running_loop()), []
+
+        def attempt(call: object) -> Ticket:
+            ticket = Ticket(connections, math.inf, lambda: sent.append(call))
+            connections.enqueue(ticket)
+            connections.end_handshake(ticket)
+            return ticket
+
+        for call in range(CONNECTIONS_PER_KEEPER):
+            # The keeper answers that it is still running, and it is sent again.
+            connections.release(attempt(call), is_reusable=True)
+            attempt(call)
+        attempt("deposit")
+        return "deposit" in sent
+
+    assert asyncio.run(is_admitted())
