@@ -646,7 +646,7 @@ components:
         code:
           type: string
           enum: [bounced, cancelled, declined, diverged, handler_failed, key_reused, bad_request, unauthorized, forbidden,
-                 not_found, unknown_type, unknown_handler, method_not_allowed, conflict, too_large,
+                 not_found, unknown_type, unknown_handler, unknown_name, method_not_allowed, conflict, too_large,
                  overloaded, unavailable, cursor_expired]
         reason: {type: string, description: With declined}
         attempts: {type: integer, description: With diverged and bounced}

@@ -118,7 +118,7 @@ pub(crate) async fn run(
         }
         Command::PausedHandlers => json!({"paused": admin.directory_view().await?.paused_handlers}),
         Command::PauseHandler(name, is_paused) => {
-            admin.pause_handler(&name, is_paused).await?;
+            admin.pause_handler(&name, is_paused).await.map_err(Problem::of_policy)?;
             json!({"paused": admin.directory_view().await?.paused_handlers})
         }
         Command::Revision => json!({"revision": admin.current_policies().await?.revision}),
@@ -127,7 +127,8 @@ pub(crate) async fn run(
             let ServiceBody { paused, deduplicates_for_s, max_per_s, max_in_flight } =
                 request.json()?;
             let edit = ServiceEdit { paused, deduplicates_for_s, max_per_s, max_in_flight };
-            json!(PolicyReport::from(admin.set_service(&name, edit).await?))
+            let policy = admin.set_service(&name, edit).await.map_err(Problem::of_policy)?;
+            json!(PolicyReport::from(policy))
         }
         Command::Divergences => {
             let (limit, blamed) = (page(&request)?.1, request.query::<String>("blamed")?);

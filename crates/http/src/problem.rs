@@ -29,6 +29,7 @@ pub enum Code {
     NotFound,
     UnknownType,
     UnknownHandler,
+    UnknownName,
     MethodNotAllowed,
     Conflict,
     CursorExpired,
@@ -45,7 +46,7 @@ impl Code {
             Self::Forbidden => StatusCode::FORBIDDEN,
             Self::NotFound | Self::UnknownType | Self::UnknownHandler => StatusCode::NOT_FOUND,
             Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
-            Self::Declined | Self::Conflict => StatusCode::CONFLICT,
+            Self::Declined | Self::Conflict | Self::UnknownName => StatusCode::CONFLICT,
             Self::Cancelled | Self::CursorExpired => StatusCode::GONE,
             Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Self::KeyReused => StatusCode::UNPROCESSABLE_ENTITY,
@@ -162,6 +163,16 @@ impl std::fmt::Display for Problem {
 }
 
 impl std::error::Error for Problem {}
+
+impl Problem {
+    /// For an error of a change to a service or a handler. A 404 would say that it was not made.
+    pub fn of_policy(error: Error) -> Self {
+        match error {
+            Error::NotFound(why) => Self::new(Code::UnknownName, why),
+            other => other.into(),
+        }
+    }
+}
 
 impl From<Error> for Problem {
     fn from(error: Error) -> Self {

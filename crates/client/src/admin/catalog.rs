@@ -1,7 +1,10 @@
 //! The active build's handlers. Only its workers know them.
 
+use std::time::Duration;
+
+use futures_util::StreamExt;
 use futures_util::future::select_ok;
-use futures_util::{StreamExt, stream};
+use futures_util::stream::FuturesUnordered;
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, NodeAsk};
 use twinrun_proto::catalog::Catalog;
 use twinrun_proto::view::Role;
@@ -14,6 +17,8 @@ use crate::{Error, Patience};
 
 /// Workers that are asked at once, so that one which is down costs no time.
 const AT_ONCE: usize = 3;
+/// A search for a name asks twice as many more workers after each such time, as most may be silent.
+const WIDENING: Duration = Duration::from_millis(50);
 
 impl Admin {
     /// The public handlers of the active build, or `None` if no build is active yet.
@@ -39,9 +44,9 @@ impl Admin {
         Err(Error::Unavailable(format!("no worker of the build {build} answers")))
     }
 
-    /// Fails if workers answer and none of them lists the name. It follows the pause, which must work
+    /// Fails if workers answer and none of them lists the name. It follows the change, which must work
     /// while no worker answers, and for a build that is yet to be deployed.
-    pub(super) async fn check_paused_name(
+    pub(super) async fn check_changed_name(
         &self,
         (what, name): (&str, &str),
         names: fn(&Catalog) -> &[Name],
@@ -51,8 +56,12 @@ impl Admin {
             let Ok(relay) = self.prompt_keeper().await else { return };
             let workers: Vec<_> =
                 self.client.view().with_role(Role::Worker).map(|(id, _)| id).collect();
-            let asks = workers.into_iter().map(|worker| self.ask_worker(relay, worker));
-            let mut answers = stream::iter(asks.collect::<Vec<_>>()).buffer_unordered(AT_ONCE);
+            let ask = async |nth: usize, worker| {
+                tokio::time::sleep(WIDENING * (nth / AT_ONCE + 1).ilog2()).await;
+                self.ask_worker(relay, worker).await
+            };
+            let mut answers: FuturesUnordered<_> =
+                workers.into_iter().enumerate().map(|(nth, worker)| ask(nth, worker)).collect();
             while is_known != Some(true)
                 && let Some(answer) = answers.next().await
             {
@@ -65,8 +74,8 @@ impl Admin {
             return Ok(());
         }
         Err(Error::NotFound(format!(
-            "no worker that answered has a {what} named {name:?}. The pause is kept, but it holds \
-             nothing back until one does. If the name is misspelt, resume it and pause the right one"
+            "no worker that answered has a {what} named {name:?}. The change is kept, but it has \
+             no effect until one does. If the name is misspelt, undo it and give the right one"
         )))
     }
 

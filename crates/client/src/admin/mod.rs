@@ -82,7 +82,7 @@ impl Admin {
         self.view_that(is_recent, "no keeper has given the directory's latest view").await
     }
 
-    /// Edits what the cluster knows of an outside service, and returns the result. A pause of a name
+    /// Edits what the cluster knows of an outside service, and returns the result. An edit of a name
     /// that the workers lack is kept, and gives `NotFound`.
     pub async fn set_service(&self, name: &str, edit: ServiceEdit) -> Result<ServicePolicy, Error> {
         check_policy_name(name)?;
@@ -93,10 +93,11 @@ impl Admin {
         if name == OTHER_SERVICES && limits != [None; 2] {
             return Err(Error::bad_request("a limit is set for one service, by its name"));
         }
-        let pauses_one = edit.paused == Some(true) && name != OTHER_SERVICES;
+        let before = self.client.view().services.get(name).copied().unwrap_or_default();
+        let is_checked = name != OTHER_SERVICES && services::may_be_misspelt(&edit, before);
         let policies = self.order(Change::EditService(name.into(), edit)).await?;
-        if pauses_one {
-            self.check_paused_name(("service", name), |catalog| &catalog.services).await?;
+        if is_checked {
+            self.check_changed_name(("service", name), |catalog| &catalog.services).await?;
         }
         Ok(policies.services.get(name).copied().unwrap_or_default())
     }

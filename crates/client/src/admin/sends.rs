@@ -120,7 +120,7 @@ impl Admin {
         check_handler_name(name)?;
         self.change(Change::PauseHandler { name: name.into(), is_paused }).await?;
         if is_paused {
-            self.check_paused_name(("handler", name), |catalog| &catalog.handler_names).await?;
+            self.check_changed_name(("handler", name), |catalog| &catalog.handler_names).await?;
         }
         Ok(())
     }

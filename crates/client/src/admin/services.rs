@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 use twinrun_proto::Name;
 use twinrun_proto::admin::{LaneStatus, ServiceQueue, WaitReason};
+use twinrun_proto::order::ServiceEdit;
 use twinrun_proto::view::{ServicePolicy, View};
 
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -35,6 +36,17 @@ impl From<ServicePolicy> for PolicyReport {
 
 pub fn policies(view: &View) -> BTreeMap<Name, PolicyReport> {
     view.services.iter().map(|(name, policy)| (name.clone(), (*policy).into())).collect()
+}
+
+/// False for a resumption, and for lifting what was set, as those undo an edit of a misspelt name.
+pub(super) fn may_be_misspelt(edit: &ServiceEdit, before: ServicePolicy) -> bool {
+    fn is_no_undoing<T>(new: Option<Option<T>>, old: Option<T>) -> bool {
+        new.is_some_and(|new| new.is_some() || old.is_none())
+    }
+    edit.paused == Some(true)
+        || is_no_undoing(edit.deduplicates_for_s, before.deduplicates_for_s)
+        || is_no_undoing(edit.max_per_s, before.max_per_s)
+        || is_no_undoing(edit.max_in_flight, before.max_in_flight)
 }
 
 pub fn sum_queues<'a>(lanes: impl Iterator<Item = &'a LaneStatus>) -> BTreeMap<Name, QueueReport> {

@@ -42,7 +42,7 @@ pub fn report(error: anyhow::Error, output: Output) -> i32 {
         Code::Cancelled => CANCELLED,
         Code::Declined => DECLINED,
         Code::Diverged | Code::HandlerFailed => REJECTED,
-        Code::NotFound | Code::CursorExpired => NOT_FOUND,
+        Code::NotFound | Code::CursorExpired | Code::UnknownName => NOT_FOUND,
         Code::Unauthorized | Code::Forbidden => DENIED,
         Code::Overloaded | Code::Unavailable => TRY_AGAIN,
         Code::Conflict => FAILED,

@@ -1,6 +1,7 @@
 //! `twinrun handler`
 
 use twinrun_client::Client;
+use twinrun_http::Problem;
 
 use super::output::{Output, table};
 
@@ -30,7 +31,9 @@ pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<(
     let admin = client.admin();
     match args.action.unwrap_or(Action::List) {
         Action::List => {}
-        Action::Pause { name } => admin.pause_handler(&name, true).await?,
+        Action::Pause { name } => {
+            admin.pause_handler(&name, true).await.map_err(Problem::of_policy)?
+        }
         Action::Resume { name } => admin.pause_handler(&name, false).await?,
     }
     let paused = &admin.directory_view().await?.paused_handlers;

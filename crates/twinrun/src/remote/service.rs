@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use twinrun_client::Client;
 use twinrun_client::admin::{PolicyReport, QueueReport, ServiceEdit, policies, word};
+use twinrun_http::Problem;
 use twinrun_proto::Name;
 
 use super::output::{Output, or_blank, table};
@@ -60,7 +61,7 @@ pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<(
         }
     };
     if let Some((name, edit)) = edit {
-        admin.set_service(&name, edit).await?;
+        admin.set_service(&name, edit).await.map_err(Problem::of_policy)?;
     }
     let services = policies(&*admin.directory_view().await?);
     let row = |(name, policy): (&Name, &PolicyReport)| {

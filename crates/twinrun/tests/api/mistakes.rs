@@ -1,6 +1,8 @@
 //! Commands that must not tell an operator that all is well.
 
 use serde_json::json;
+use twinrun_local::Signal;
+use twinrun_proto::NodeId;
 
 use crate::cli::{command, run};
 use crate::rig::{Rig, eventually};
@@ -16,7 +18,7 @@ fn a_pause_of_a_name_that_no_worker_has_is_kept_and_is_no_success() {
     ] {
         let pause = || Some(rig.post(&format!("/v1/{path}"), body.clone()));
         let answer = eventually("a worker answers", || pause().filter(|it| it.status != 200));
-        answer.problem(404, "not_found", "holds nothing back");
+        answer.problem(409, "unknown_name", "is kept");
     }
     assert!(run(&rig, 0, "handler list").contains("account/withdrawal"));
     run(&rig, 0, "handler resume account/withdrawal");
@@ -31,6 +33,42 @@ fn a_pause_of_a_name_that_no_worker_has_is_kept_and_is_no_success() {
     }
     run(&rig, 0, "handler pause account/withdraw");
     run(&rig, 0, "service pause unheard_of");
+}
+
+/// A worker that is late is passed over, and the name with it.
+fn await_unknown_name(rig: &Rig, order: &str) {
+    let is_unknown = || command(rig, order).0.code() == Some(4);
+    eventually(order, || is_unknown().then_some(()));
+}
+
+#[test]
+fn a_limit_or_a_declaration_for_a_name_that_no_worker_has_is_no_success() {
+    let rig = Rig::start(|_| {});
+    for (order, undoing) in [
+        ("limit Bank --per-second 5", "limit Bank --per-second 0"),
+        ("limit BANK --in-flight 5", "limit BANK --in-flight 0"),
+        ("deduplicates bnak --for 60", "deduplicates bnak --for 0"),
+    ] {
+        for misspelt in [undoing, order] {
+            await_unknown_name(&rig, &format!("service {misspelt}"));
+        }
+        run(&rig, 0, &format!("service {undoing}"));
+    }
+    for known in ["limit bank --in-flight 5", "deduplicates bank --for 0", "resume Bank"] {
+        run(&rig, 0, &format!("service {known}"));
+    }
+}
+
+#[test]
+fn a_name_is_checked_while_only_the_last_worker_answers() {
+    let rig = Rig::start(|_| {});
+    let names = rig.cluster.processes().map(|(name, _)| name);
+    let mut workers: Vec<_> = names.filter(|it| it.starts_with("worker")).collect();
+    workers.sort_by_key(|name| NodeId::of(name));
+    for silent in &workers[..workers.len() - 1] {
+        rig.cluster.signal(silent, Signal::STOP).unwrap();
+    }
+    await_unknown_name(&rig, "service pause Bank");
 }
 
 #[test]
