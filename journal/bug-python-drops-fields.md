@@ -17,3 +17,12 @@ Sending the subclass's fields was rejected: pydantic leaves them out so that sec
 **Cost.** One more dump and three more walks of each model, not timed. A program that relied on the dropping must convert its value, and one with an `Iterable` field must make it a list.
 
 **Tests.** `test_a_field_that_a_subclass_adds_is_not_dropped`, `test_a_key_that_the_input_s_type_lacks_is_not_dropped` and `test_an_iterable_is_sent_neither_masked_nor_used_up` in `clients/python/tests/test_checked_types.py`.
+
+## With pydantic 2.11 or 2.12
+
+A model that tested this on real processes saw a nested dict's extra key dropped still. Those versions reuse the validator of each complete model, whatever the schema's copy says, and have no option against it.
+The models are now marked as incomplete while the copy is compiled, under a lock. Excluding the two versions was rejected, as many programs install pydantic themselves.
+
+A model's dict with the keys `1` and `"1"` was sent with one of them, and is now refused.
+
+`test_a_nested_key_is_not_dropped_by_a_pydantic_that_always_reuses_validators` and `test_keys_that_are_the_same_in_json_are_not_merged` show these.

@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Any
 
 import pydantic
+import pydantic_core
 import pytest
 from cluster import TOKEN, URLS
 from proxy import direct
@@ -253,6 +254,21 @@ def test_a_key_that_the_input_s_type_lacks_is_not_dropped() -> None:
             invoke("till/a", Handler("pay", kind, int), body, "k")
     sent = invoke("till/a", Handler("pay", Open, int), {"price": {"amount": 5}, "note": 1}, "k")
     assert json.loads(sent.body) == {"price": {"Amount": 5}, "note": 1}
+
+
+def test_a_nested_key_is_not_dropped_by_a_pydantic_that_always_reuses_validators(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    make = pydantic_core.SchemaValidator
+    monkeypatch.setattr(pydantic_core, "SchemaValidator", lambda it, config: make(it, config))
+    handler: Handler[Any, int] = Handler("pay", Basket, int)
+    with pytest.raises(ValueError, match="currency"):
+        invoke("till/a", handler, {"prices": {"a": [{"amount": 5, "currency": "JPY"}]}}, "k")
+    assert Price.__pydantic_complete__
+
+
+def test_keys_that_are_the_same_in_json_are_not_merged() -> None:
+    assert_refused(Basket, Basket(anything={1: 5, "1": 7}), "two keys")
 
 
 class Payees(pydantic.BaseModel):

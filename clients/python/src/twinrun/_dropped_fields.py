@@ -52,6 +52,8 @@ def check_no_field_is_dropped(value: Any, dumped: object) -> None:
     if getattr(value, "__pydantic_root_model__", False):
         return check_no_field_is_dropped(value.root, dumped)
     if isinstance(value, dict) and isinstance(dumped, dict):
+        if len(dumped) < len(value) and len({*map(str, value)}) < len(value):
+            raise ValueError("two keys of a dict are the same in JSON, so one would be dropped")
         value, dumped = [*value.values()], [*dumped.values()]
     if isinstance(value, COLLECTIONS) and isinstance(dumped, list) and len(value) == len(dumped):
         for item, dumped_item in zip(value, dumped, strict=True):

@@ -1,9 +1,18 @@
 """Makes changed copies of pydantic's core schemas."""
 
+import os
+import threading
 from collections.abc import Callable
 from typing import Any
 
 Node = dict[str, Any]
+
+_COMPLETE = "__pydantic_complete__"
+_hiding = threading.RLock()
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(
+        before=_hiding.acquire, after_in_parent=_hiding.release, after_in_child=_hiding.release
+    )
 
 
 def rewritten(schema: Any, change: Callable[[Node], Node]) -> Any:
@@ -25,5 +34,24 @@ def compiled(make: Any, schema: Any, config: object = None) -> Any:
     try:
         return make(schema, config, _use_prebuilt=False)
     except TypeError:
-        # Older versions have no such option.
-        return make(schema, config)
+        return _compiled_with_models_hidden(make, schema, config)
+
+
+def _compiled_with_models_hidden(make: Any, schema: Any, config: object) -> Any:
+    """Pydantic 2.11 and 2.12 lack that option, and reuse those of each complete class."""
+    classes: list[Any] = []
+
+    def note(node: Node) -> Node:
+        classes.append(node.get("cls"))
+        return node
+
+    rewritten(schema, note)
+    with _hiding:
+        complete = [it for it in classes if isinstance(it, type) and vars(it).get(_COMPLETE)]
+        try:
+            for it in complete:
+                setattr(it, _COMPLETE, False)
+            return make(schema, config)
+        finally:
+            for it in complete:
+                setattr(it, _COMPLETE, True)
