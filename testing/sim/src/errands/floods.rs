@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use twinrun_client::calls::Patience;
 use twinrun_client::{Error, Invocation, Question};
 use twinrun_handler::{App, Context, Result, State};
-use twinrun_proto::admin::{AdminAsk, Intervention, SendAction, ShardAsk};
+use twinrun_proto::admin::{AdminAnswer, AdminAsk, Intervention, SendAction, ShardAsk};
 use twinrun_proto::view::Change;
 use twinrun_proto::{Entity, Sealed};
 
@@ -253,6 +253,13 @@ impl Cluster {
         let name = pick(&mut self.world.dice, &names);
         self.set_handler_paused(name, true);
         name
+    }
+
+    /// Orders every listed send to be discarded, and counts the orders that are obeyed.
+    pub fn discard_parked_sends(&mut self) -> usize {
+        let sends = self.parked_sends().unwrap_or_default();
+        let answers = sends.into_iter().map(|send| self.intervene(send.id, SendAction::Discard));
+        answers.filter(|answer| matches!(answer, Some(AdminAnswer::Done))).count()
     }
 
     /// Has every listed send tried again at once, whatever it is doing.

@@ -202,3 +202,27 @@ fn a_batch_is_not_slowed_for_paying_another_types_handler_of_the_same_name() {
     cluster.run_for(3 * SECOND);
     assert_eq!(count(&cluster, SLOWED), 0);
 }
+
+#[test]
+fn a_paused_send_whose_prelude_was_lost_can_be_discarded() {
+    let mut cluster = funded(|_| {});
+    cluster.start_on_sack(0, "scatter", &2);
+    cluster.run_for(SECOND);
+    cluster.set_handler_paused("sack/ponder", true);
+    cluster.run_for(SECOND / 2);
+    for worker in cluster.workers() {
+        cluster.kill(worker);
+        cluster.restart(worker);
+    }
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.discard_parked_sends(), 2);
+
+    cluster.set_handler_paused("sack/ponder", false);
+    let before = cluster.executions();
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.executions(), before, "a discarded send runs");
+    cluster.start_on_sack(0, "scatter", &2);
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.executions() - before, 3 * 3, "later sends do not run");
+    cluster.audit().unwrap();
+}

@@ -37,14 +37,14 @@ impl Queues {
     }
 
     /// An operator may end this send, so it must run only if its row is still there. It stays open
-    /// if it is in a run or a prelude.
+    /// if it is in a run, or in a prelude that has started.
     pub fn read_from_row(&mut self, id: SendId, to: &Entity) {
         let Some(queue) = self.entities.find(to.into()) else { return };
         let mut was_open = false;
         for (_, send) in self.entities[queue].waiting_sends().flatten() {
             let (WaitingSend::Fresh(slot) | WaitingSend::Open(slot)) = *send else { continue };
             let Invocation { request, is_away, .. } = &self.open[slot];
-            if request.send_id() == Some(id) && !is_away {
+            if request.send_id() == Some(id) && (!is_away || self.preludes.is_waiting(slot)) {
                 match std::mem::replace(send, WaitingSend::Stored(id)) {
                     WaitingSend::Fresh(_) => self.open.discard(slot),
                     _ => was_open = true,

@@ -61,6 +61,11 @@ impl Preludes {
         line.flatten().map_or(0, |line| line.running)
     }
 
+    /// Whether an invocation's prelude is yet to be given to the scheduler.
+    pub(super) fn is_waiting(&self, slot: Slot) -> bool {
+        self.lines.values().any(|line| line.waiting.contains(&slot))
+    }
+
     pub(super) fn start(
         &mut self,
         slot: Slot,
