@@ -102,7 +102,13 @@ function leaderlessShards(cluster) {
 }
 
 /** @param {Cluster} cluster @returns {Finding[]} */
-function missingWorkers({ nodes, copies }) {
+function missingWorkers({ nodes, copies, warnings }) {
+  // Only this warning tells which workers are of the active build.
+  const [, active] = warnings.join('\n').match(/^(\d+) worker machines are usable.*not active/m) ?? [];
+  if (Number(active) < copies) {
+    const text = `Each handler needs ${copies} worker machines, and ${active} run the active build. Start more with that build, or run \`twinrun build activate\` for the one that the others run.`;
+    return [{ level: 'stopped', title: STOPPED, text }];
+  }
   const usable = nodes.filter((it) => it.role === 'worker' && ['up', 'slow'].includes(it.state));
   const machines = new Set(usable.map((it) => it.machine)).size;
   const text = `Each handler needs ${copies} worker machines, and the cluster has ${machines} that it can use. Start the workers that are down.`;

@@ -1,7 +1,8 @@
 //! `/metrics`. Each keeper reports its own share, so that sums over keepers count nothing twice.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use futures_util::future::join_all;
 use hyper::http::request::Parts;
@@ -19,6 +20,9 @@ use twinrun_proto::{Name, NodeId, ShardId};
 
 use crate::response::{self, Response};
 use crate::{Code, Host, Problem};
+
+/// Half of the time for which Prometheus waits by default.
+const BACKLOG_PATIENCE: Duration = Duration::from_secs(5);
 
 /// This process's answers to invocations, by status,
 static INVOCATION_ANSWERS: [AtomicU64; 600] = [const { AtomicU64::new(0) }; 600];
@@ -63,7 +67,8 @@ pub(crate) async fn scrape(client: &Client, host: &Host) -> Result<Response, Pro
     let led = replicas
         .iter()
         .filter(|it| it.role == ReplicaRole::Leader && it.shard != ShardId::DIRECTORY);
-    let backlogs = join_all(led.map(|replica| admin.backlog(replica.shard))).await;
+    let backlogs =
+        join_all(led.map(|replica| admin.backlog(replica.shard, BACKLOG_PATIENCE))).await;
 
     let mut page = Page::default();
     page.gauge("ready", "Whether /healthz answers 200", [(None, (host.is_ready)().into())]);
@@ -72,7 +77,7 @@ pub(crate) async fn scrape(client: &Client, host: &Host) -> Result<Response, Pro
     page.vitals((host.vitals)());
     page.counters(&lanes);
     page.replicas(&replicas);
-    page.workers(&lanes);
+    page.workers(&lanes, &view);
     page.backlog(&backlogs);
     page.queues(&lanes);
     page.directory(&view);
@@ -135,11 +140,12 @@ impl Page {
         self.gauge("open_invocations", "Invocations that are queued or running", [(None, open)]);
     }
 
-    fn workers(&mut self, lanes: &[LaneStatus]) {
+    fn workers(&mut self, lanes: &[LaneStatus], view: &View) {
         let mut worst = BTreeMap::<NodeId, Health>::new();
         for &(worker, health) in lanes.iter().flat_map(|lane| &lane.workers) {
             worst.entry(worker).and_modify(|seen| *seen = health.max(*seen)).or_insert(health);
         }
+        discount_inactive_builds(&mut worst, view);
         let all = [Health::Up, Health::Slow, Health::Recovering, Health::Quarantined, Health::Down];
         let states = all.map(|state| {
             (state_label(state), worst.values().filter(|health| **health == state).count() as u64)
@@ -153,12 +159,13 @@ impl Page {
             return;
         }
         let all = || backlogs.iter().flatten();
-        let effects = Backlog::STATES.into_iter().enumerate().map(|(at, state)| {
-            (state_label(state), all().map(|backlog| backlog.effects[at]).sum())
+        let effects = Backlog::STATES.into_iter().enumerate().filter_map(|(at, state)| {
+            Some((state_label(state), total(all().map(|backlog| backlog.effects[at]))?))
         });
         self.gauge("effects", "Open effects in the shards that this keeper leads", effects);
-        let parked = all().map(|backlog| backlog.parked_sends).sum();
-        self.gauge("parked_sends", "Parked sends in the shards that it leads", [(None, parked)]);
+        let parked = all().map(|backlog| backlog.parked_sends);
+        let parked = total(parked).map(|count| (None, count));
+        self.gauge("parked_sends", "Parked sends in the shards that it leads", parked);
     }
 
     fn queues(&mut self, lanes: &[LaneStatus]) {
@@ -233,6 +240,29 @@ impl Page {
     }
 }
 
+/// Sound workers of a build that is neither active nor on trial get no work, and are left out. While
+/// the active build has no crew, all those of other builds count as unusable, so that an alert fires.
+fn discount_inactive_builds(workers: &mut BTreeMap<NodeId, Health>, view: &View) {
+    let Some(active) = view.builds.active else { return };
+    let sound = workers.iter().filter(|(_, health)| **health <= Health::Slow);
+    let (serving, others): (Vec<_>, Vec<_>) =
+        sound.filter_map(|(id, _)| view.nodes.get(id)).partition(|it| it.build == Some(active));
+    let machines: BTreeSet<_> = serving.iter().map(|worker| &worker.machine).collect();
+    for worker in others {
+        if machines.len() < view.shape.copies.into() {
+            workers.insert(worker.id(), Health::Recovering);
+        } else if view.builds.trial.is_none_or(|trial| worker.build != Some(trial.build)) {
+            workers.remove(&worker.id());
+        }
+    }
+}
+
+/// `None` for a zero that a count which was given up could make untrue.
+fn total(counts: impl Iterator<Item = Option<u64>> + Clone) -> Option<u64> {
+    let found = counts.clone().flatten().sum();
+    if found > 0 { Some(found) } else { counts.sum() }
+}
+
 fn set_gauge(metric: &mut Metric, value: f64) {
     let mut gauge = Gauge::default();
     gauge.set_value(value);
@@ -281,4 +311,52 @@ fn label((name, text): (&str, String)) -> LabelPair {
     pair.set_name(name.into());
     pair.set_value(text);
     pair
+}
+
+#[cfg(test)]
+mod tests {
+    use twinrun_proto::BuildId;
+    use twinrun_proto::view::{Node, Role, Shape, Trial};
+
+    use super::*;
+
+    fn text(page: &Page) -> String {
+        prometheus::TextEncoder.encode_to_string(&page.0).unwrap()
+    }
+
+    #[test]
+    fn workers_count_as_up_only_if_their_build_gets_work() {
+        let keepers = ["k0", "k1", "k2"].map(|name| Node::named(name, Role::Keeper));
+        let mut view = View::founding(Shape { copies: 2, shards: 1 }, keepers.into());
+        let mut lane = LaneStatus::default();
+        for (name, build) in [("w0", 1), ("w1", 1), ("w2", 2)] {
+            let worker = Node { build: Some(BuildId(build)), ..Node::named(name, Role::Worker) };
+            lane.workers.push((worker.id(), Health::Up));
+            view.nodes.insert(worker.id(), worker);
+        }
+        for (active, trial, up, recovering) in
+            [(3, None, 0, 3), (2, None, 1, 2), (1, None, 2, 0), (1, Some(2), 3, 0)]
+        {
+            view.builds.active = Some(BuildId(active));
+            view.builds.trial = trial.map(|it| Trial { build: BuildId(it), percent: 5 });
+            let mut page = Page::default();
+            page.workers(std::slice::from_ref(&lane), &view);
+            let text = text(&page);
+            assert!(text.contains(&format!("\"up\"}} {up}\n")), "{text}");
+            assert!(text.contains(&format!("\"recovering\"}} {recovering}\n")), "{text}");
+        }
+    }
+
+    #[test]
+    fn a_count_that_was_given_up_hides_no_other_and_is_not_a_zero() {
+        let backlog = |effects: [_; 4]| Backlog { effects: effects.into(), parked_sends: Some(0) };
+        let shards = [[Some(1000), None, None, Some(0)], [Some(1), Some(2), Some(0), Some(0)]];
+        let mut page = Page::default();
+        page.backlog::<()>(&shards.map(backlog).map(Ok));
+        let text = text(&page);
+        assert!(!text.contains("orphaned"), "{text}");
+        for sample in ["\"pending\"} 1001\n", "\"unknown\"} 2\n", "\"conflict\"} 0\n"] {
+            assert!(text.contains(sample), "{text}");
+        }
+    }
 }

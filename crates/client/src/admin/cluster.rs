@@ -411,6 +411,8 @@ mod tests {
         assert_eq!(warning_with(new), None);
         let warning = warning_with(old).expect("nothing can run");
         assert!(warning.starts_with("0 ") && warning.contains("build activate"), "{warning}");
+        // The dashboard looks for these words.
+        assert!(warning.contains("0 worker machines are usable") && warning.contains("not active"));
     }
 
     #[test]

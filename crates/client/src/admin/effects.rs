@@ -1,6 +1,9 @@
 //! Effects in doubt, and parked sends.
 
+use std::time::{Duration, Instant};
+
 use bytes::Bytes;
+use futures_util::future::{try_join, try_join_all};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use twinrun_proto::admin::{AdminAnswer, EffectInfo, EffectState, Page, ShardAsk};
@@ -59,12 +62,13 @@ pub struct Decision {
     pub dry_run: bool,
 }
 
-/// What is unfinished in one shard. Each count stops near [`PAGE_ITEMS`].
-#[derive(Clone, Copy, Debug, Default)]
+/// What is unfinished in one shard. Each count stops near [`PAGE_ITEMS`], or when the time is up. It is
+/// `None` if it had then found nothing.
+#[derive(Clone, Debug)]
 pub struct Backlog {
     /// In the order of [`Backlog::STATES`].
-    pub effects: [u64; 4],
-    pub parked_sends: u64,
+    pub effects: Vec<Option<u64>>,
+    pub parked_sends: Option<u64>,
 }
 
 impl Backlog {
@@ -73,27 +77,22 @@ impl Backlog {
 }
 
 impl Admin {
-    pub async fn backlog(&self, shard: ShardId) -> Result<Backlog, Error> {
-        let (mut backlog, limit) = (Backlog::default(), PAGE_ITEMS);
-        for (count, state) in backlog.effects.iter_mut().zip(Backlog::STATES) {
-            *count = self.count(shard, |after| ShardAsk::Effects { state, after, limit }).await?;
-        }
-        backlog.parked_sends =
-            self.count(shard, |after| ShardAsk::ParkedSends { after, limit }).await?;
-        Ok(backlog)
-    }
-
-    async fn count(&self, shard: ShardId, ask: impl Fn(Bytes) -> ShardAsk) -> Result<u64, Error> {
-        let (hasty, mut count, mut next) = (self.hasty.admin(), 0, Some(Bytes::new()));
-        while let Some(after) = next.filter(|_| count < PAGE_ITEMS.into()) {
-            let page = match hasty.ask_shard(shard, ask(after)).await? {
-                AdminAnswer::Effects(page) => map(page, drop),
-                AdminAnswer::ParkedSends(page) => map(page, drop),
-                other => return Err(unexpected(&other)),
-            };
-            (count, next) = (count + page.items.len() as u64, page.next);
-        }
-        Ok(count)
+    /// Finding no effect in a state takes a look at every effect, so this gives up after `patience`.
+    pub async fn backlog(&self, shard: ShardId, patience: Duration) -> Result<Backlog, Error> {
+        let (hasty, until, limit) = (&self.hasty.admin(), Instant::now() + patience, PAGE_ITEMS);
+        let page = |ask| async move {
+            match hasty.ask_shard(shard, ask).await? {
+                AdminAnswer::Effects(page) => Ok(map(page, drop)),
+                AdminAnswer::ParkedSends(page) => Ok(map(page, drop)),
+                other => Err(unexpected(&other)),
+            }
+        };
+        let effects = Backlog::STATES.map(|state| {
+            count(until, move |after| page(ShardAsk::Effects { state, after, limit }))
+        });
+        let sends = count(until, |after| page(ShardAsk::ParkedSends { after, limit }));
+        let (effects, parked_sends) = try_join(try_join_all(effects), sends).await?;
+        Ok(Backlog { effects, parked_sends })
     }
 
     pub async fn effects(
@@ -171,6 +170,22 @@ impl EffectReport {
     }
 }
 
+async fn count<Asked: Future<Output = Result<Page<()>, Error>>>(
+    until: Instant,
+    page_after: impl Fn(Bytes) -> Asked,
+) -> Result<Option<u64>, Error> {
+    let (mut count, mut after) = (0, Bytes::new());
+    loop {
+        let Page { items, next, .. } = page_after(after).await?;
+        count += items.len() as u64;
+        match next.filter(|_| count < PAGE_ITEMS.into()) {
+            None => return Ok(Some(count)),
+            Some(_) if Instant::now() >= until => return Ok((count > 0).then_some(count)),
+            Some(next) => after = next,
+        }
+    }
+}
+
 /// Users' JSON stays text, so that no number is rounded. An item must be listed even if its JSON
 /// cannot be read.
 pub(super) fn shown(json: &[u8]) -> Box<RawValue> {
@@ -182,5 +197,22 @@ pub(super) fn map<A, B>(page: Page<A>, convert: impl FnMut(A) -> B) -> Page<B> {
         items: page.items.into_iter().map(convert).collect(),
         next: page.next,
         owned: page.owned,
+    }
+}
+
+#[tokio::test]
+async fn a_count_ends_when_its_time_is_up_and_then_claims_no_zero() {
+    let hour = Duration::from_secs(3600);
+    for (patience, on_each_page, expected) in [
+        (hour, 0, Some(0)),
+        (hour, 1, Some(10)),
+        (Duration::ZERO, 1, Some(1)),
+        (Duration::ZERO, 0, None),
+    ] {
+        let one_of_ten = |after: Bytes| async move {
+            let next = (after.len() < 9).then(|| vec![0; after.len() + 1].into());
+            Ok(Page { items: vec![(); on_each_page], next, owned: None })
+        };
+        assert_eq!(count(Instant::now() + patience, one_of_ten).await.unwrap(), expected);
     }
 }

@@ -9,6 +9,8 @@ import { after, before, test } from 'node:test';
 
 import { chromium } from 'playwright-core';
 
+import { diagnose } from '../health.js';
+import { Traffic } from '../traffic.js';
 import { LocalCluster, until } from './cluster.js';
 
 const MARKUP = '<img src=x onerror=alert(1)>';
@@ -355,4 +357,16 @@ scenario("the page works over TLS with the keeper's own certificate", async () =
   await shows('#found', 'committed as version 1');
   for (const worker of [0, 1, 2, 4, 5, 6]) cluster.kill(`worker-${worker}`);
   await headline(/Payments are not going through.*needs 2 worker machines/);
+});
+
+test('workers that all run a build which is not active stop payments', () => {
+  const nodes = ['a', 'b'].map((name) => ({ name, machine: name, role: 'worker', state: 'up' }));
+  /** @param {number} active */
+  const firstLine = (active) => {
+    const warnings = [`${active} worker machines are usable, and a retry on a second crew needs 4; others run a build that is not active`];
+    const status = /** @type {unknown} */ ({ copies: 2, nodes, warnings, shards: [], recovering: [], effects: {} });
+    return diagnose(/** @type {Cluster} */ (status), new Traffic(), {})[0];
+  };
+  assert.match(firstLine(0).text, /0 run the active build/);
+  assert.deepEqual([firstLine(0).level, firstLine(2).level], ['stopped', 'idle']);
 });
