@@ -237,9 +237,97 @@ fn a_failed_lookup_is_asked_again_beside_one_whose_failure_shaped_an_effect() {
 }
 
 #[test]
-#[should_panic = "one blip was final"]
-fn known_issue_a_failed_lookup_is_asked_again_beside_two_whose_failures_shaped_an_effect() {
+fn a_failed_lookup_is_asked_again_beside_two_whose_failures_shaped_an_effect() {
     assert_outlasts_a_blip(async |cx: Cx, ()| look_up_beside_a_ring(cx, 1, &[2, 3]).await);
+    assert_outlasts_a_blip(async |cx: Cx, ()| look_up_beside_a_ring(cx, 2, &[1, 3]).await);
+}
+
+#[test]
+fn failed_lookups_are_asked_again_in_any_order_with_those_that_shaped_an_effect() {
+    for required in 1..32 {
+        assert_outlasts_a_blip(move |cx: Cx, ()| async move {
+            let (required, optional): (Vec<_>, Vec<_>) =
+                (1..=5).partition(|ms| required >> (ms - 1) & 1 == 1);
+            let required = join_all(required.iter().map(|ms| cx.lookup(Echo(*ms))));
+            let optional = [&optional[..], &[6]].concat();
+            let rung = look_up_beside_a_ring(cx.clone(), 0, &optional);
+            let (found, rung) = futures_util::future::join(required, rung).await;
+            Ok(found.into_iter().sum::<Result<u64, _>>()? + rung?)
+        });
+    }
+}
+
+#[test]
+fn a_failed_lookup_is_asked_again_beside_thousands_that_failed_one_after_another() {
+    static PLAYS: AtomicU64 = AtomicU64::new(0);
+    let mut kit = kit_of(async |cx: Cx, ()| {
+        PLAYS.fetch_add(1, Ordering::Relaxed);
+        let ring = async {
+            for _ in 0..5000 {
+                _ = cx.lookup(Echo(0)).await;
+            }
+            cx.sleep(SECOND).await;
+            cx.effect_now(Ring(1), heard, repaired).await;
+        };
+        Ok(futures_util::future::join(cx.lookup(Echo(1)), ring).await.0?)
+    });
+    let mut has_failed = false;
+    kit.service("echo", move |Json(n): Json<u64>| {
+        assert!(PLAYS.load(Ordering::Relaxed) < 30, "it is played once for each failure");
+        let succeeds = n == 1 && std::mem::replace(&mut has_failed, true);
+        let delay = Duration::from_micros(if n == 1 { 5001 } else { 1 });
+        Reply::After(delay, Json(if succeeds { json!(n) } else { json!("no") }))
+    });
+    assert_eq!(go(&mut kit), Ok(json!(1)));
+    assert_eq!((kit.calls_to("bell"), counted(&kit, "repaired")), (1, 0));
+}
+
+#[test]
+fn a_failed_lookup_is_asked_again_beside_hundreds_that_failed_together() {
+    assert_outlasts_a_blip(async |cx: Cx, ()| {
+        look_up_beside_a_ring(cx, 1, &Vec::from_iter(2..300)).await
+    });
+}
+
+#[test]
+fn a_lookup_that_failed_at_the_end_of_a_prelude_is_asked_again() {
+    assert_outlasts_a_blip(async |cx: Cx, ()| {
+        let ring = async {
+            drop(cx.state().await);
+            cx.effect_now(Ring(1), heard, repaired).await;
+        };
+        Ok(futures_util::future::join(cx.lookup(Echo(1)), ring).await.0?)
+    });
+}
+
+/// Asks to be retried because of what one leg found before the other rang.
+fn assert_outlasts_a_first_answer(first: Reply<Json<u64>>) {
+    let mut kit = kit_of(async |cx: Cx, ()| {
+        let ring = async {
+            cx.sleep(2 * SECOND).await;
+            cx.effect_now(Ring(1), heard, repaired).await;
+        };
+        let check = cx.timeout(SECOND, cx.lookup(Echo(0)));
+        match futures_util::future::join(check, ring).await.0?? {
+            0 => Err(Error::retry("not yet")),
+            n => Ok(n),
+        }
+    });
+    let mut first = Some(first);
+    kit.service("echo", move |_: Json<u64>| first.take().unwrap_or(Reply::Now(Json(1))));
+    assert_eq!(go(&mut kit), Ok(json!(1)), "the first answer was final");
+}
+
+#[test]
+#[should_panic = "the first answer was final"]
+fn known_issue_a_handler_that_gives_up_for_a_good_answer_before_its_effect_recovers() {
+    assert_outlasts_a_first_answer(Reply::Now(Json(0)));
+}
+
+#[test]
+#[should_panic = "the first answer was final"]
+fn known_issue_a_handler_that_gives_up_for_a_timeout_before_its_effect_recovers() {
+    assert_outlasts_a_first_answer(Reply::After(MINUTE, Json(1)));
 }
 
 #[test]

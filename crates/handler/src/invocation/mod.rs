@@ -273,6 +273,7 @@ impl Invocation {
     fn grant_turn(&self) {
         self.advance_clock(self.step.tape.turn);
         self.advance_clock(self.record.as_ref().map(|record| record.at).unwrap_or_default());
+        self.reads.borrow_mut().waking = None;
         self.turn.grant();
     }
 }

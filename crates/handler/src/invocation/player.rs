@@ -216,6 +216,24 @@ impl Player {
 
     /// Plays as far as it can. Once this has given a result, it must not be called again.
     pub fn play(&mut self, outside: &mut impl Outside) -> Option<Played> {
+        let mut ended = self.play_once(outside)?;
+        while let Some((rules, tape)) = self.other_way(&ended) {
+            self.stop(outside);
+            let calls = Calls::new(self.role == Role::Replay);
+            self.invocation = Rc::new(self.invocation.again(rules, tape, calls));
+            (self.taken, self.taken_bytes) = (0, 0);
+            self.finished.clear();
+            ended = self.play_once(outside)?;
+        }
+        self.encode_outcome(&ended);
+        let transcript = self.invocation.calls.take_transcript();
+        self.stop(outside);
+        let is_suspended = ended.is_err_and(|ending| matches!(*ending, Ending::Suspend { .. }));
+        Some(Played { is_suspended, added: take(&mut self.added), transcript })
+    }
+
+    #[inline]
+    fn play_once(&mut self, outside: &mut impl Outside) -> Option<Ended> {
         self.tick();
         // A forbidden call that is already noted came from another handler's destructors.
         Forbidden::take();
@@ -225,20 +243,7 @@ impl Player {
             self.invocation.halted.set(Some(Box::new(fail(call))));
         }
         let ended = caught.unwrap_or_else(|payload| Some(Err(panicked(&*payload).into())));
-        let ended = self.invocation.halted.take().map(Err).or(ended)?;
-        if let Some((rules, tape)) = self.other_way(&ended) {
-            self.stop(outside);
-            let calls = Calls::new(self.role == Role::Replay);
-            self.invocation = Rc::new(self.invocation.again(rules, tape, calls));
-            (self.taken, self.taken_bytes) = (0, 0);
-            self.finished.clear();
-            return self.play(outside);
-        }
-        self.encode_outcome(&ended);
-        let transcript = self.invocation.calls.take_transcript();
-        self.stop(outside);
-        let is_suspended = ended.is_err_and(|ending| matches!(*ending, Ending::Suspend { .. }));
-        Some(Played { is_suspended, added: take(&mut self.added), transcript })
+        self.invocation.halted.take().map(Err).or(ended)
     }
 
     /// How else to play a resumed handler that has ended so, if it deserves that.
@@ -250,7 +255,7 @@ impl Player {
             return None;
         };
         if let Some(second_try) = &mut self.second_try {
-            return second_try.narrow(self.taken).then(|| (*rules, second_try.tape()));
+            return second_try.go_on(self.taken).then(|| (*rules, second_try.tape()));
         }
         match **ended.as_ref().err()? {
             // Other rules may have recorded the tape that it has left.
@@ -462,6 +467,9 @@ impl Player {
         // A replay has all its events at hand, and its stretches of computing must not add up to a hang.
         self.tick();
         self.taken += 1;
+        if self.second_try.as_ref().is_some_and(|it| it.ends_trial(self.taken)) {
+            return Progress::Ended(Ending::Retry { message: "a trial has ended".into() });
+        }
         self.taken_bytes += event.size();
         invocation.answer(event);
         // Once an effect has happened, its answer must be able to reach the handler.

@@ -1,6 +1,6 @@
 //! The calls that wait for an event on the tape.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::future::poll_fn;
 use std::task::{Poll, Waker};
 use std::time::Duration;
@@ -128,6 +128,8 @@ pub(super) struct OpenRead {
     pub question: Question,
     /// Set once this copy performs it.
     pub task: Option<TaskId>,
+    /// The call whose answer led the handler to make this one.
+    prompted_by: Option<u32>,
     waker: Option<Waker>,
 }
 
@@ -142,8 +144,11 @@ pub(super) struct Reads {
     /// The tasks of calls that the handler no longer waits for.
     pub abandoned: Vec<TaskId>,
     answers: Vec<(u32, Observed)>,
-    /// The lookups that gave the handler an error.
-    pub failed: Vec<u32>,
+    /// The lookups that gave the handler an error, but for those that prompted a call which has had
+    /// an event. The handler could not follow its tape without these.
+    pub failed: BTreeSet<u32>,
+    /// The call whose answer alone has woken the tasks that now run.
+    pub waking: Option<u32>,
     /// False for most handlers, and then all of these are empty.
     pub is_used: bool,
 }
@@ -159,6 +164,7 @@ impl Reads {
             abandoned,
             answers,
             failed,
+            waking,
             is_used,
         } = self;
         if !std::mem::take(is_used) {
@@ -172,6 +178,7 @@ impl Reads {
         abandoned.clear();
         answers.clear();
         failed.clear();
+        *waking = None;
     }
 
     /// The earliest inline effect that has no answer.
@@ -194,6 +201,13 @@ impl Reads {
             if let Question::Sleep { due, timeout: Some(length), .. } = &mut read.question {
                 *due = now + *length;
             }
+        }
+    }
+
+    fn note_event(&mut self, call: u32) {
+        self.waking = Some(call);
+        if let Some(needed) = self.open[&call].prompted_by {
+            self.failed.remove(&needed);
         }
     }
 
@@ -230,7 +244,7 @@ impl Invocation {
         interpret: impl FnOnce(Observed) -> Result<T, E>,
     ) -> Result<T, E> {
         let (call, observed) = self.numbered_read(question).await;
-        interpret(observed).inspect_err(|_| self.reads.borrow_mut().failed.push(call))
+        interpret(observed).inspect_err(|_| _ = self.reads.borrow_mut().failed.insert(call))
     }
 
     async fn numbered_read(&self, question: Question) -> (u32, Observed) {
@@ -244,7 +258,10 @@ impl Invocation {
                 Question::Thread { .. } => reads.unstarted_threads.push(call),
                 Question::Effect { .. } => reads.effects.push_back(call),
             }
-            reads.open.insert(call, OpenRead { asked, question, task: None, waker: None });
+            let prompted_by = reads.waking;
+            reads
+                .open
+                .insert(call, OpenRead { asked, question, task: None, prompted_by, waker: None });
         }
         let _withdraw = Withdraw(self, call);
         (call, poll_fn(|task| self.reads.borrow_mut().poll(call, task.waker())).await)
@@ -253,6 +270,7 @@ impl Invocation {
     /// Gives an event to the open call that it answers, and wakes that call's task.
     pub(super) fn answer(&self, event: &Event) {
         let Event { call, at, ref observed, .. } = *event;
+        self.reads.borrow_mut().note_event(call);
         if *observed == LEFT_OPEN && self.reads.borrow().open[&call].question.kind() == Call::Lookup
         {
             return self.advance_clock(at);
