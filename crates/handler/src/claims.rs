@@ -47,6 +47,9 @@ pub struct Claims<L> {
     draining: bool,
     /// By shard and term.
     destroyed: BTreeMap<(ShardId, u64), Positions>,
+    /// Those of them that gave rise to no permit. A damaged message can use up a token that has yet
+    /// to be issued, and its real claim may come long after the record is gone.
+    handed_back: BTreeMap<(ShardId, u64), Positions>,
     open: BTreeMap<Token, Open<L>>,
     open_by_service: BTreeMap<Name, usize>,
     ended: Ended,
@@ -100,13 +103,14 @@ struct Record {
 
 impl<L: Clone> Claims<L> {
     pub fn new(worker: NodeId, incarnation: Incarnation, faults: Faults) -> Self {
-        let (destroyed, open, open_by_service, ended) = Default::default();
+        let (destroyed, handed_back, open, open_by_service, ended) = Default::default();
         Self {
             worker,
             incarnation,
             faults,
             draining: false,
             destroyed,
+            handed_back,
             open,
             open_by_service,
             ended,
@@ -219,6 +223,7 @@ impl<L: Clone> Claims<L> {
     }
 
     fn hand_back(&mut self, token: Token, key: EffectKey, why: Unsent) -> ClaimReport {
+        self.handed_back.entry((token.shard, token.term)).or_default().insert(token.number);
         let report = ClaimReport::new(token, key, Fate::Unsent(why));
         self.ended.insert(Record::new(report.clone(), None));
         report
@@ -233,6 +238,7 @@ impl<L: Clone> Claims<L> {
             open.link = link;
             return open.record.report.clone();
         }
+        let handed_back = self.handed_back.get(&(token.shard, token.term));
         match self.ended.get(&token) {
             Some(record) if record.report.key == key => record.tell(&self.faults),
             // A damaged message used up this token under another key, and nothing at all was sent.
@@ -240,6 +246,9 @@ impl<L: Clone> Claims<L> {
                 if report.is_intact() && matches!(report.fate, Fate::Unsent(_)) =>
             {
                 ClaimReport::new(token, key, report.fate.clone())
+            }
+            None if handed_back.is_some_and(|it| it.contains(token.number)) => {
+                ClaimReport::new(token, key, Fate::Unsent(Unsent::HandedBack))
             }
             _ => {
                 let why = "the worker no longer has a record of the claim".into();

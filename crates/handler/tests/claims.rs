@@ -219,14 +219,17 @@ fn no_answer_is_dropped_before_it_is_committed_and_a_full_worker_takes_no_claims
     assert!(matches!(fate(forgotten), Fate::Unanswered { .. }));
 }
 
-/// A known issue: the README lists it.
 #[test]
-#[should_panic(expected = "expected a permit")]
-fn a_claim_whose_token_is_damaged_leaves_later_tokens_alone() {
+fn a_token_that_a_damaged_message_used_up_is_known_as_unsent_for_good() {
     let (mut claims, _) = table();
-    let (mut damaged, later) = (proven(token(0)), Token { term: 6, ..token(0) });
-    damaged.statement.token = later;
+    let (of_claim, of_inquiry) = (Token { term: 6, ..token(0) }, token(4));
+    let mut damaged = proven(token(0));
+    damaged.statement.token = of_claim;
     assert_eq!(fate(claims.claim(NOW.moment, "", damaged)), Fate::Unsent(Unsent::Corrupted));
-    claims.forget(&[later]);
-    drop(permit(claims.claim(NOW.moment, "", proven(later))));
+    claims.inquire("", of_inquiry, key(0));
+    claims.forget(&[of_claim, of_inquiry]);
+    for later in [of_claim, of_inquiry] {
+        let fate = fate(claims.claim(NOW.moment, "", proven(later)));
+        assert_eq!(fate, Fate::Unsent(Unsent::HandedBack));
+    }
 }
