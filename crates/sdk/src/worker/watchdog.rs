@@ -5,7 +5,7 @@
 //! A thread that wants a core is charged only what it got, so neither does one that is overloaded.
 
 use std::sync::atomic::{
-    AtomicBool, AtomicI32, AtomicU64, AtomicUsize, Ordering::Relaxed, Ordering::SeqCst,
+    AtomicBool, AtomicI32, AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed, Ordering::SeqCst,
 };
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
@@ -19,6 +19,8 @@ use super::{crashes, last_resort, thread_time};
 use crate::allocator::Allocated;
 
 const TICK: Duration = Duration::from_millis(100);
+/// A shorter wait for a lock is no excuse for running long.
+const LONG_WAIT_TICKS: u32 = 10;
 
 #[derive(Clone)]
 pub struct Watchdog(Arc<Shared>);
@@ -27,7 +29,7 @@ struct Shared {
     memory_limit: usize,
     watched: Mutex<Vec<Watched>>,
     culprit: Mutex<Option<(Suspect, Harm)>>,
-    /// A thread has crashed or hung, and keeps whatever locks it held.
+    /// A request has been named for a thread that has crashed or hung, and keeps whatever locks it held.
     has_lost_a_thread: AtomicBool,
     /// Zero until the user's code is halted. Then the memory at which that has clearly not helped.
     ceiling: AtomicUsize,
@@ -35,6 +37,7 @@ struct Shared {
     bell: Notify,
 }
 
+#[derive(Default)]
 struct Watched {
     pulse: Weak<Pulse>,
     patience: Duration,
@@ -44,6 +47,12 @@ struct Watched {
     used: Option<Duration>,
     /// What its thread had touched at the first tick that saw the latest sign of life.
     touched_before: Option<usize>,
+    /// How many ticks have seen its code running since the latest sign of life.
+    running_ticks: u32,
+    /// Its thread's [wait](thread_time::lock_wait) at the last tick, and how many ticks have seen it.
+    lock_wait: Option<(u64, u32)>,
+    /// The last tick was the one that found it hung.
+    has_just_stopped: bool,
 }
 
 /// The signs of life of one thread that runs the user's code.
@@ -59,6 +68,8 @@ pub struct Pulse {
     crashed: AtomicBool,
     /// The watchdog has found that it will not go on.
     hung: AtomicBool,
+    /// For how many ticks it has waited for a lock that another request may hold.
+    held_up_ticks: AtomicU32,
     /// Counts nothing unless the program uses the SDK's allocator.
     allocated: Allocated,
     watchdog: Watchdog,
@@ -93,7 +104,8 @@ impl Watchdog {
 
     /// Watches until the pulse is dropped.
     pub fn watch(&self, patience: Duration) -> Arc<Pulse> {
-        let (beats, thread, progress, request, crashed, hung, allocated) = Default::default();
+        let (beats, thread, progress, request, crashed, hung, held_up_ticks, allocated) =
+            Default::default();
         let pulse = Arc::new(Pulse {
             beats,
             thread,
@@ -101,18 +113,11 @@ impl Watchdog {
             request,
             crashed,
             hung,
+            held_up_ticks,
             allocated,
             watchdog: self.clone(),
         });
-        let (beats_seen, still_for, used, touched_before) = Default::default();
-        let watched = Watched {
-            pulse: Arc::downgrade(&pulse),
-            patience,
-            beats_seen,
-            still_for,
-            used,
-            touched_before,
-        };
+        let watched = Watched { pulse: Arc::downgrade(&pulse), patience, ..Watched::default() };
         self.0.watched.lock().push(watched);
         pulse
     }
@@ -133,7 +138,9 @@ impl Watchdog {
                 if alarm == Alarm::FarOverMemory {
                     self.halt();
                 }
-                if let Some((request, harm)) = self.culprit().filter(|_| alarm == Alarm::Hung) {
+                if alarm == Alarm::Hung {
+                    let (request, harm) =
+                        self.culprit().unwrap_or((Suspect::default(), Harm::Hung));
                     last_resort::arm(request, harm);
                 }
                 return alarm;
@@ -153,8 +160,7 @@ impl Watchdog {
     fn name_culprit(&self, alarm: Alarm) {
         let culprit = if alarm == Alarm::Hung {
             // Any later hang may be a sound handler's wait for a lock that the first thread keeps.
-            let is_first = !self.0.has_lost_a_thread.swap(true, SeqCst);
-            is_first.then(|| self.stopped_request()).flatten()
+            self.stopped_request().filter(|_| !self.0.has_lost_a_thread.swap(true, SeqCst))
         } else {
             // Handlers that wait hold memory too, so being at work when the limit is passed proves nothing.
             let (watched, most) = (self.0.watched.lock(), self.0.memory_limit / 2);
@@ -165,12 +171,15 @@ impl Watchdog {
         *latest = culprit.or(*latest);
     }
 
-    /// A crash comes before a hang, which it may have caused.
+    /// A crash comes before a hang, which it may have caused. A deadlock looks the same as a wait for
+    /// the deadlocked thread, so neither is named, and the keepers' probes tell them apart.
     fn stopped_request(&self) -> Option<(Suspect, Harm)> {
-        let stopped = self.pulses().into_iter().filter(|pulse| pulse.is_hung());
-        let blamed = stopped.filter_map(|pulse| {
+        let watched = self.0.watched.lock();
+        let blamed = watched.iter().filter(|it| it.has_just_stopped).filter_map(|it| {
+            let pulse = it.pulse.upgrade()?;
             let harm = if pulse.crashed.load(SeqCst) { Harm::Crashed } else { Harm::Hung };
-            Some((pulse.request()?, harm))
+            let is_excused = harm == Harm::Hung && pulse.held_up_ticks.load(SeqCst) > 0;
+            pulse.request().filter(|_| !is_excused).map(|request| (request, harm))
         });
         blamed.min_by_key(|(_, harm)| *harm != Harm::Crashed)
     }
@@ -180,14 +189,12 @@ impl Watchdog {
         if let ceiling @ 1.. = self.0.ceiling.load(SeqCst) {
             return (used > ceiling).then_some(Alarm::OutOfMemory);
         }
-        let mut hung = false;
-        self.0.watched.lock().retain_mut(|watched| {
-            watched
-                .pulse
-                .upgrade()
-                .inspect(|pulse| hung |= watched.tick(pulse, used_if_runnable))
-                .is_some()
+        let watched = &mut *self.0.watched.lock();
+        watched.retain_mut(|it| {
+            it.pulse.upgrade().map(|pulse| it.tick(&pulse, used_if_runnable)).is_some()
         });
+        watched.iter().for_each(|it| it.note_if_held_up(watched));
+        let hung = watched.iter().any(|it| it.has_just_stopped);
         let limit = self.0.memory_limit;
         match used {
             _ if used > limit + limit / 4 => Some(Alarm::FarOverMemory),
@@ -229,13 +236,33 @@ impl Watched {
         request.filter(|_| taken > bytes && beats % 2 == 1 && pulse.read() == beats)
     }
 
-    /// Whether this tick is the one that finds it hung.
-    fn tick(&mut self, pulse: &Pulse, used_if_runnable: fn(i32) -> Option<Duration>) -> bool {
+    /// Only code that was already running when this wait began can hold the lock.
+    fn note_if_held_up(&self, all: &[Self]) {
+        let Some(pulse) = self.pulse.upgrade() else { return };
+        let request_of = |pulse: &Pulse| pulse.request().map(|it| it.request);
+        let held_up = self.lock_wait.map(|(_, ticks)| ticks).filter(|waited| {
+            // One tick is allowed for, as the threads are looked at one after another.
+            let earlier = all.iter().filter(|it| it.running_ticks >= (waited - 1).max(1));
+            let mut others = earlier.filter_map(|it| it.pulse.upgrade());
+            others.any(|other| request_of(&other) != request_of(&pulse))
+        });
+        pulse.held_up_ticks.store(held_up.unwrap_or(0), SeqCst);
+    }
+
+    fn tick(&mut self, pulse: &Pulse, used_if_runnable: fn(i32) -> Option<Duration>) {
         let beats = pulse.read();
         let still = beats == self.beats_seen && !beats.is_multiple_of(2);
         self.beats_seen = beats;
         if !still {
             self.touched_before = pulse.is_running().then(|| pulse.touched()).flatten();
+            (self.running_ticks, self.lock_wait) = (0, None);
+        }
+        if !beats.is_multiple_of(2) {
+            self.running_ticks += 1;
+            self.lock_wait = thread_time::lock_wait(pulse.thread.load(Relaxed)).map(|wait| {
+                let same = self.lock_wait.filter(|(earlier, _)| *earlier == wait);
+                (wait, same.map_or(1, |(_, ticks)| ticks + 1))
+            });
         }
         let used = still.then(|| used_if_runnable(pulse.thread.load(Relaxed))).flatten();
         let charge = match (std::mem::replace(&mut self.used, used), used) {
@@ -243,8 +270,8 @@ impl Watched {
             (before, Some(now)) => now.saturating_sub(before.unwrap_or(now)),
         };
         self.still_for = if still { self.still_for + charge } else { Duration::ZERO };
-        (self.still_for >= self.patience || pulse.crashed.load(SeqCst))
-            && !pulse.hung.swap(true, SeqCst)
+        self.has_just_stopped = (self.still_for >= self.patience || pulse.crashed.load(SeqCst))
+            && !pulse.hung.swap(true, SeqCst);
     }
 }
 
@@ -284,13 +311,15 @@ impl Pulse {
         let _ = self.request.set(request);
     }
 
-    /// For work on a thread: whether it has yet to begin, while another request's is under way.
+    /// For work on a thread: whether it has yet to begin, while another request's is under way. Or it
+    /// has long waited for a lock that another request may hold.
     pub fn is_crowded_out(&self) -> bool {
         let is_anothers = |other: &Arc<Pulse>| {
             other.is_running()
                 && other.request.get().is_some_and(|it| Some(it) != self.request.get())
         };
         self.read() == 0 && self.watchdog.pulses().iter().any(is_anothers)
+            || self.held_up_ticks.load(SeqCst) >= LONG_WAIT_TICKS
     }
 
     fn touched(&self) -> Option<usize> {
@@ -388,6 +417,67 @@ mod tests {
             });
             assert_eq!(watchdog.culprit(), Some((Seal(2).into(), Harm::Crashed)));
         }
+    }
+
+    /// Lets a few ticks see this thread's wait for a lock, once that has begun.
+    #[cfg(target_os = "linux")]
+    fn watch_it_wait(watchdog: &Watchdog, pulse: &Pulse) {
+        let wait = || thread_time::lock_wait(pulse.thread.load(Relaxed));
+        loop {
+            let before = wait().filter(|_| pulse.is_running());
+            std::thread::sleep(TICK);
+            if before.is_some() && before == wait() {
+                return tick(watchdog, 4);
+            }
+        }
+    }
+
+    fn tick(watchdog: &Watchdog, count: usize) {
+        let alarms = (0..count).filter_map(|_| watchdog.inspect(|_| None));
+        alarms.for_each(|alarm| watchdog.name_culprit(alarm));
+    }
+
+    /// Request 1 begins and waits for a lock, and request 2 begins before or after that wait does.
+    /// Gives the request that is named, and whether request 1 has an excuse for running long.
+    #[cfg(target_os = "linux")]
+    fn blame_for_a_wait(other_begins_first: bool, other_spins: bool) -> (Option<u64>, bool) {
+        let (watchdog, lock) = (Watchdog::new(usize::MAX / 2), std::sync::Mutex::new(()));
+        let [waiter, other] = [(1, 20), (2, 40)].map(|(request, ticks)| {
+            let pulse = watchdog.watch(ticks * TICK);
+            pulse.work_for(Seal(request).into());
+            pulse
+        });
+        std::thread::scope(|scope| {
+            let (_held, wait) = (lock.lock(), || waiter.during(|| drop(lock.lock())));
+            let begin_waiting = || {
+                scope.spawn(wait);
+                watch_it_wait(&watchdog, &waiter);
+            };
+            if !other_begins_first {
+                begin_waiting();
+            }
+            other.during(|| {
+                if other_begins_first {
+                    begin_waiting();
+                }
+                tick(&watchdog, if other_spins { 50 } else { 25 });
+                (watchdog.culprit().map(|(it, _)| it.request.0), waiter.is_crowded_out())
+            })
+        })
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn a_request_that_may_wait_for_anothers_lock_is_not_blamed() {
+        assert_eq!(blame_for_a_wait(true, false), (None, true));
+        assert_eq!(blame_for_a_wait(true, true), (Some(2), true));
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn a_request_that_waited_before_any_other_began_is_blamed() {
+        assert_eq!(blame_for_a_wait(false, false), (Some(1), false));
+        assert_eq!(blame_for_a_wait(false, true), (Some(1), false));
     }
 
     #[test]
