@@ -6,7 +6,7 @@
 //! If the thread holds a lock that this takes, the [last resort](last_resort) steps in.
 //! A crash anywhere else ends the process as usual.
 //!
-//! The watchdog can also [`halt`] a thread in the user's code, which then sleeps in the same way.
+//! The watchdog can also [halt](super::halt) a thread in the user's code, which then sleeps in the same way.
 
 #![allow(unsafe_code, reason = "signal handlers cannot be installed without it")]
 
@@ -14,7 +14,7 @@ use std::cell::Cell;
 use std::ptr::{self, NonNull};
 use std::time::Duration;
 
-use libc::{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGTRAP, SIGURG, c_int};
+use libc::{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGTRAP, c_int};
 
 use super::last_resort;
 use super::watchdog::Pulse;
@@ -35,9 +35,6 @@ pub fn install() {
         for signal in [SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGTRAP] {
             libc::sigaction(signal, &action, ptr::null_mut());
         }
-        action.sa_sigaction = handle_halt as *const () as usize;
-        action.sa_flags |= libc::SA_RESTART;
-        libc::sigaction(SIGURG, &action, ptr::null_mut());
         libc::atexit(stop_if_in_users_code);
     }
 }
@@ -73,30 +70,13 @@ extern "C" fn stop_if_in_users_code() {
     }
 }
 
-/// Stops one of this process's threads for good, if its pulse is halted and it is in the user's code.
-pub fn halt(thread: i32) {
-    // SAFETY: the call takes only numbers.
-    #[cfg(target_os = "linux")]
-    unsafe {
-        libc::syscall(libc::SYS_tgkill, libc::getpid(), thread, SIGURG);
-    }
-    #[cfg(not(target_os = "linux"))]
-    let _ = thread;
-}
-
 pub fn sleep_for_ever() -> ! {
     loop {
         std::thread::sleep(Duration::from_secs(3600));
     }
 }
 
-extern "C" fn handle_halt(_: c_int) {
-    if with_watched(Pulse::is_halted) == Some(true) {
-        sleep_for_ever();
-    }
-}
-
-fn with_watched<T>(look: impl FnOnce(&Pulse) -> T) -> Option<T> {
+pub fn with_watched<T>(look: impl FnOnce(&Pulse) -> T) -> Option<T> {
     // SAFETY: `flagging` borrows the pulse for as long as the pointer is set.
     WATCHED.get().map(|pulse| look(unsafe { pulse.as_ref() }))
 }

@@ -12,6 +12,11 @@ mod cost;
 mod crashes;
 mod effects;
 mod front;
+#[cfg(target_os = "linux")]
+mod halt;
+#[cfg(not(target_os = "linux"))]
+#[path = "no_halt.rs"]
+mod halt;
 mod join;
 mod last_resort;
 mod pool;

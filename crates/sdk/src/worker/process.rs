@@ -21,7 +21,7 @@ use super::runner::Runner;
 use super::serving::Setting;
 use super::threads::runtime;
 use super::watchdog::{Alarm, Watchdog};
-use super::{crashes, last_resort};
+use super::{crashes, halt, last_resort};
 use crate::service::Services;
 
 /// A worker that no keeper has dialled joins again this often, in case the directory was restored.
@@ -55,6 +55,7 @@ pub fn run(app: App, services: Services, args: WorkerArgs) -> anyhow::Result<()>
     twinrun_net::allow_many_sockets()?;
     crate::Allocator::keep_freed_memory();
     crashes::install();
+    halt::install();
     let program = Program::current()?;
     runtime()?.block_on(async {
         let mut stop = pin!(shutdown_signal());

@@ -15,6 +15,7 @@ use tokio::sync::Notify;
 use twinrun_handler::engine::Progress;
 use twinrun_proto::incident::{Harm, Suspect};
 
+use super::halt::Halting;
 use super::{crashes, last_resort, thread_time};
 use crate::allocator::Allocated;
 
@@ -33,6 +34,8 @@ struct Shared {
     has_lost_a_thread: AtomicBool,
     /// Zero until the user's code is halted. Then the memory at which that has clearly not helped.
     ceiling: AtomicUsize,
+    /// The threads that have been told to halt, and still run.
+    halting: Mutex<Vec<(Arc<Pulse>, Halting)>>,
     asleep: AtomicBool,
     bell: Notify,
 }
@@ -66,6 +69,8 @@ pub struct Pulse {
     request: OnceLock<Suspect>,
     /// Set by the thread itself, which then stops for good.
     crashed: AtomicBool,
+    /// The same, for a thread that is halted.
+    parked: AtomicBool,
     /// The watchdog has found that it will not go on.
     hung: AtomicBool,
     /// For how many ticks it has waited for a lock that another request may hold.
@@ -90,13 +95,15 @@ pub enum Alarm {
 
 impl Watchdog {
     pub fn new(memory_limit: usize) -> Self {
-        let (watched, culprit, has_lost_a_thread, ceiling, asleep, bell) = Default::default();
+        let (watched, culprit, has_lost_a_thread, ceiling, halting, asleep, bell) =
+            Default::default();
         Self(Arc::new(Shared {
             memory_limit,
             watched,
             culprit,
             has_lost_a_thread,
             ceiling,
+            halting,
             asleep,
             bell,
         }))
@@ -104,7 +111,7 @@ impl Watchdog {
 
     /// Watches until the pulse is dropped.
     pub fn watch(&self, patience: Duration) -> Arc<Pulse> {
-        let (beats, thread, progress, request, crashed, hung, held_up_ticks, allocated) =
+        let (beats, thread, progress, request, crashed, parked, hung, held_up_ticks, allocated) =
             Default::default();
         let pulse = Arc::new(Pulse {
             beats,
@@ -112,6 +119,7 @@ impl Watchdog {
             progress,
             request,
             crashed,
+            parked,
             hung,
             held_up_ticks,
             allocated,
@@ -187,6 +195,7 @@ impl Watchdog {
     fn inspect(&self, used_if_runnable: fn(i32) -> Option<Duration>) -> Option<Alarm> {
         let used = memory_used();
         if let ceiling @ 1.. = self.0.ceiling.load(SeqCst) {
+            self.finish_halting();
             return (used > ceiling).then_some(Alarm::OutOfMemory);
         }
         let watched = &mut *self.0.watched.lock();
@@ -208,11 +217,21 @@ impl Watchdog {
         self.0.ceiling.store(usize::MAX, SeqCst);
         // A thread may be halted while it holds a lock.
         last_resort::arm(Suspect::default(), Harm::Hung);
-        let pulses = self.pulses();
-        let running = pulses.iter().filter(|pulse| pulse.is_running());
-        running.for_each(|pulse| crashes::halt(pulse.thread.load(Relaxed)));
-        // Measured last, as handlers go on growing for as long as this thread waits for a core.
-        self.0.ceiling.store(memory_used() + self.0.memory_limit / 4, SeqCst);
+        let running = self.pulses().into_iter().filter(|pulse| pulse.may_grow());
+        // A thread that cannot be signalled goes on, and the ceiling then ends the process.
+        let start = |pulse: Arc<Pulse>| {
+            Halting::start(pulse.thread.load(Relaxed)).ok().map(|halting| (pulse, halting))
+        };
+        self.0.halting.lock().extend(running.filter_map(start));
+    }
+
+    /// Sets the ceiling only once every thread has stopped, as they grow until then.
+    fn finish_halting(&self) {
+        let mut halting = self.0.halting.lock();
+        halting.retain(|(pulse, _)| pulse.may_grow());
+        if halting.is_empty() && self.0.ceiling.load(SeqCst) == usize::MAX {
+            self.0.ceiling.store(memory_used() + self.0.memory_limit / 4, SeqCst);
+        }
     }
 }
 
@@ -336,6 +355,15 @@ impl Pulse {
         last_resort::arm(self.request().unwrap_or_default(), Harm::Crashed);
     }
 
+    /// Its own thread calls this in a signal handler, and then sleeps for ever.
+    pub fn flag_parked(&self) {
+        self.parked.store(true, SeqCst);
+    }
+
+    fn may_grow(&self) -> bool {
+        self.is_running() && !self.parked.load(SeqCst) && !self.crashed.load(SeqCst)
+    }
+
     /// A signal handler may call it.
     pub fn is_halted(&self) -> bool {
         self.watchdog.0.ceiling.load(SeqCst) > 0
@@ -393,6 +421,37 @@ mod tests {
                 watchdog.name_culprit(Alarm::OverMemory);
             });
             assert_eq!(watchdog.culprit(), culprit);
+        }
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn a_halted_thread_keeps_no_lock_of_the_allocator() {
+        use std::hint::black_box;
+        use std::sync::mpsc;
+
+        // A block of this size bypasses the thread's cache, so freeing it takes its arena's lock.
+        let block = || black_box(Vec::<u8>::with_capacity(4000));
+        super::super::halt::install();
+        for _ in 0..20 {
+            let watchdog = Watchdog::new(usize::MAX / 2);
+            let (pulse, (give, given)) = (watchdog.watch(Duration::MAX), mpsc::channel());
+            let allocate_for_ever = move || {
+                give.send(block()).unwrap();
+                loop {
+                    drop(block());
+                }
+            };
+            std::thread::spawn(move || pulse.during(allocate_for_ever));
+            let (its_block, (free, freed)) = (given.recv().unwrap(), mpsc::channel());
+            std::thread::sleep(TICK / 10);
+            watchdog.halt();
+            while watchdog.0.ceiling.load(SeqCst) == usize::MAX {
+                std::thread::sleep(TICK / 10);
+                watchdog.inspect(|_| None);
+            }
+            std::thread::spawn(move || free.send(drop(its_block)));
+            freed.recv_timeout(Duration::from_secs(60)).expect("the lock is kept");
         }
     }
 
