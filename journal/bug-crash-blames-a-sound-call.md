@@ -8,9 +8,8 @@ named it in place of the crashed request. Three such reports fail a request.
 
 A process now names only the first request that stops a thread. If a crash and a hang are found at the same tick, it names the crash.
 
-The cost is that a second bad request in the same process is blamed only after the restart. A handler that spins for ever under a lock can still be found later than one that waits
-for the lock, as it is charged only its processor time. That was not reproduced.
+The cost is that a second bad request in the same process is blamed only after the restart.
 
 Test: `a_request_that_may_wait_for_a_crashed_ones_lock_is_not_blamed` in `crates/sdk/src/worker/watchdog.rs`.
 
-A model has since shown the open case on real processes, with a deadlock under a shared mutex, in 4 of 4 runs on three workers. The waiter's step began first, so it is named first. No fix was tried.
+[A deadlock](bug-deadlock-blames-a-sound-call.md) did the same.

@@ -9,11 +9,12 @@ If the handler then misses any other event, it needed a failure to make the call
 
 Failing the call at once, as the tester proposed, was rejected. It would free the entity, but one failed lookup would still be final.
 
-**What is left.** A handler whose effects depend on a failure, and which then gives up because of that same failure, still waits 300 s. So does one that needs two failures, of which one comes after the one that stops it, and one that turns a good answer into `Error::retry` itself.
+**What is left.** A handler whose effects depend on a failure, and which then gives up because of that same failure, still waits 300 s. So does one that turns a good answer from before the effect into `Error::retry`, or gives up for a `cx.timeout` that ran out before it. Each has an expected failure in `crates/handler/tests/context.rs`.
+The first cannot be fixed: without the failure the handler would make another effect than the one that was performed. Good answers could be left open as failures are, but that was not done. It would break
+the promise that an earlier call gives what it gave before, at every retry and not only where an answer was the cause. A timeout's event has no form that leaves it open.
 
 **Cost.** Such a handler is played up to twice more for each failed lookup, at each resumption.
 
 **Test.** `a_lookup_that_failed_before_another_legs_inline_effect_is_asked_again` in `crates/handler/tests/context.rs`.
 
-**Open: the further tries recurse.** A model gave one call 2,000 failed lookups beside an inline payout. `Player::play` calls itself for each tape, so three workers overflowed their stacks, and the call failed after the bank had paid.
-A loop should cure that. We wrote one, but our two tests of a few hundred failures either did not recurse, or did not end in 20 s with the loop or without it, so it was not kept. Why they did not end is not known.
+The further plays [once overflowed the stack](bug-many-failed-lookups.md).

@@ -8,8 +8,8 @@ A model that tested [the first fix](bug-failed-leg-holds-entity.md) found it. On
 
 The tester also proposed putting back the latest failure before the missed event. That would break the opposite order. Searching further sets would cost a number of plays that grows at least with the square of the failures, and an outage can fail hundreds.
 
-**What is left.** A handler that needs two failures, of which one comes after the one that stops it.
+That left out a handler that needs two failures, of which one comes after the one that stops it. [Halving](bug-many-failed-lookups.md) has since replaced this order, and covers it.
 
 **Cost.** Up to two plays for each failed lookup at each resumption, where it was one.
 
-**Tests.** `a_failed_lookup_is_asked_again_beside_one_whose_failure_shaped_an_effect` in `crates/handler/tests/context.rs`, and two expected failures beside it.
+**Tests.** `a_failed_lookup_is_asked_again_beside_one_whose_failure_shaped_an_effect` in `crates/handler/tests/context.rs`.
