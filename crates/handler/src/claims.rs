@@ -6,10 +6,11 @@
 //! committed it. A worker that holds too many such records takes no new claims.
 //!
 //! Whoever gets a [`Permit`] redeems it, and writes the request only before its [`Expiry`]. They
-//! call [`Claims::overdue`] when its timeout passes, listen on for up to [`LISTEN_TIME`], and call
-//! [`Claims::finish`] once nothing more can be sent or heard.
+//! call [`Claims::overdue`] when its timeout passes, listen on for up to [`LISTEN_TIME`] or until
+//! [`Claims::poll_forgotten`] is ready, and call [`Claims::finish`] once nothing more can be sent or heard.
 
 use std::collections::BTreeMap;
+use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use twinrun_proto::effect::{
@@ -90,6 +91,9 @@ struct Open<L> {
     link: L,
     service: Name,
     record: Record,
+    /// Another attempt has ended its effect, so no answer can matter.
+    is_forgotten: bool,
+    listener: Option<Waker>,
 }
 
 struct Record {
@@ -133,7 +137,8 @@ impl<L: Clone> Claims<L> {
         *open += 1;
         let report = ClaimReport::new(token, key, Fate::InFlight);
         let record = Record::new(report, Some(claim.statement.entity.clone()));
-        self.open.insert(token, Open { link, service, record });
+        self.open
+            .insert(token, Open { link, service, record, is_forgotten: false, listener: None });
         Claimed::Send(Permit { claim, received: now })
     }
 
@@ -152,7 +157,20 @@ impl<L: Clone> Claims<L> {
         for token in tokens {
             self.destroy(*token);
             self.ended.remove(token);
+            if let Some(open) = self.open.get_mut(token) {
+                open.is_forgotten = true;
+                open.listener.take().into_iter().for_each(Waker::wake);
+            }
         }
+    }
+
+    /// Ready once nobody needs the answer to this open claim.
+    pub fn poll_forgotten(&mut self, token: Token, listener: &Waker) -> Poll<()> {
+        let Some(open) = self.open.get_mut(&token).filter(|it| !it.is_forgotten) else {
+            return Poll::Ready(());
+        };
+        open.listener = Some(listener.clone());
+        Poll::Pending
     }
 
     /// The effect's timeout has passed, and its sender still listens.
@@ -166,7 +184,7 @@ impl<L: Clone> Claims<L> {
     /// Nothing more of this effect can be sent. The caller seals the report where the answer
     /// arrives, so that no queue or lock lies between the socket and the seal.
     pub fn finish(&mut self, report: ClaimReport) -> Option<(L, ClaimReport)> {
-        let Open { link, service, record } = self.open.remove(&report.token)?;
+        let Open { link, service, record, .. } = self.open.remove(&report.token)?;
         self.open_by_service.entry(service).and_modify(|open| *open -= 1);
         let is_late = record.is_late || report.fate == Fate::Unsent(Unsent::Expired);
         let record = Record { report, is_late, ..record };

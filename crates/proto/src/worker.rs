@@ -49,7 +49,8 @@ pub enum ToWorker {
         token: Token,
         key: EffectKey,
     },
-    /// The final reports on these claims are committed. The tokens stay destroyed.
+    /// The final reports on these claims are committed, or another attempt has ended their effect. The
+    /// tokens stay destroyed.
     Forget(Sealed<Vec<Token>>),
     /// Answered with [`FromWorker::Holding`], after any reports that are ready. It tells a long
     /// wait from a lost message.

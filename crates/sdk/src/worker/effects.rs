@@ -1,5 +1,6 @@
 //! Sends claimed effects. [`Claims`] decides what may be sent, and this does it.
 
+use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -159,7 +160,13 @@ impl EffectSender {
             if result.is_ok() {
                 break;
             }
-            result = timeout(LISTEN_STEP, &mut calling).await;
+            let forgotten =
+                poll_fn(|task| self.claims.lock().poll_forgotten(claim.token, task.waker()));
+            tokio::select! {
+                biased;
+                heard = timeout(LISTEN_STEP, &mut calling) => result = heard,
+                () = forgotten => break,
+            }
         }
         let silence = |_| Err(Failure::Unknown("the service never answered".into()));
         result.unwrap_or_else(silence).map_or_else(Failure::into_fate, Fate::Answered)

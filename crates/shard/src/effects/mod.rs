@@ -383,7 +383,12 @@ impl Effects<'_, '_> {
             self.note_attempt(row, sender, result);
         }
         match row.deferred.take().filter(|settlement| settlement.performed != performed) {
-            None => Row::Close,
+            None => {
+                // An earlier attempt may have stalled. Its worker must hang up, or its request would
+                // stay open at the service and count towards no limit.
+                row.claims.iter().for_each(|it| self.cx.output.note(Note::Reported(it.token)));
+                Row::Close
+            }
             Some(settlement) => {
                 let why = "the entity acted on the service's answer, and a handler says otherwise";
                 self.list_conflict(row, settlement, why);

@@ -7,7 +7,7 @@ use std::os::unix::net::UnixStream;
 use std::time::Duration;
 
 use rig::{Link, Rig, WORKER, eventually, pay};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use twinrun_local::Signal;
 use twinrun_proto::admin::AdminAnswer;
 use twinrun_proto::client::{Ask, Call, Reply, ToClient};
@@ -47,6 +47,18 @@ async fn a_late_answer_follows_an_unknown() {
     assert_eq!(link.fate().await, Fate::Overdue);
     pay(payout).await;
     assert!(is_paid(link.fate().await));
+}
+
+#[tokio::test]
+async fn a_worker_hangs_up_on_a_stalled_attempt_whose_answer_nobody_needs() {
+    let rig = Rig::start(&[]).await;
+    let mut link = rig.link().await;
+    let claim = link.claim(0, "bank", Duration::from_secs(2));
+    let mut payout = rig.payout().await;
+    assert_eq!(link.fate().await, Fate::Overdue);
+    link.acknowledge(&claim);
+    assert_eq!(eventually(payout.read(&mut [0])).await.unwrap(), 0);
+    assert!(matches!(link.fate().await, Fate::Unanswered { .. }));
 }
 
 #[tokio::test]

@@ -94,20 +94,6 @@ fn a_leader_that_resigns_frees_its_backlog_a_few_at_a_time() {
     assert_eq!([(); 3].map(|()| backlog.free_portion()), [true, true, false]);
 }
 
-/// A known issue: the README lists it.
-#[test]
-#[should_panic(expected = "its worker still listens")]
-fn a_stalled_attempt_is_in_flight_after_a_resend_has_ended_its_effect() {
-    let view = View::founding(Shape { copies: 2, shards: 1 }, vec![Node::named("k", Role::Keeper)]);
-    let token =
-        Token { worker: NodeId(9), incarnation: Incarnation(1), shard: SHARD, term: 1, number: 0 };
-    let stalled = OpenClaim { token, granted: Timestamp(0), progress: Progress::Overdue };
-    let row = EffectRow { claims: vec![stalled], ..row(Stage::Open) };
-    let mut claims = claims_of(row.clone());
-    claims.review(at(0), row.key, None);
-    assert_eq!(claims.status(at(0).moment, &view)[0].in_flight, 1, "its worker still listens");
-}
-
 #[test]
 fn a_leader_logs_what_each_row_needs_and_says_why_it_waits() {
     use WaitReason::{Backoff, Limit, NoWorker, Paused};

@@ -81,6 +81,8 @@ struct Case {
     refusals: usize,
     /// How many calls of outcome handlers and repair handlers have been posted.
     notices: usize,
+    /// The claims that workers have been told to forget.
+    forgotten: Vec<u64>,
 }
 
 impl Case {
@@ -91,9 +93,18 @@ impl Case {
     fn play_at(version: Version, is_inline: bool, events: &[Event]) -> Self {
         let request = request(&account("ann"), "k");
         let key = EffectKey::new(SHARD, request.subject.id(), 0);
-        let (is_restored, index, claims, refusals, notices) = Default::default();
-        let mut case =
-            Self { rig: Rig::new(), key, is_inline, is_restored, index, claims, refusals, notices };
+        let (is_restored, index, claims, refusals, notices, forgotten) = Default::default();
+        let mut case = Self {
+            rig: Rig::new(),
+            key,
+            is_inline,
+            is_restored,
+            index,
+            claims,
+            refusals,
+            notices,
+            forgotten,
+        };
         case.rig.version = version;
         let arena = &Bump::new();
         let admitted = case.admit(request.subject.clone(), arena);
@@ -227,7 +238,12 @@ impl Case {
         let mut cx = Context::new(entry, tables, Output::new(true, 0)).unwrap();
         let result = act(&mut Effects { cx: &mut cx, outbox });
         outbox.flush(&mut cx);
-        let (_, statements, _) = cx.output.into_parts();
+        let (_, statements, notes) = cx.output.into_parts();
+        for note in notes {
+            if let Note::Reported(token) = note {
+                self.forgotten.push(token.number);
+            }
+        }
         for statement in &statements {
             if let AnyStatement::Batch(batch) = statement {
                 self.notices += batch.sends().count();
@@ -332,6 +348,21 @@ fn a_second_claim_needs_proof_against_the_first_or_a_declaration() {
     ];
     for ((events, claims), is_inline) in cases.iter().flat_map(|it| [(it, false), (it, true)]) {
         assert_eq!(Case::play(is_inline, events).claims, *claims, "{events:?}");
+    }
+}
+
+#[test]
+fn a_stalled_attempt_is_forgotten_only_once_a_resend_has_ended_its_effect() {
+    let resent = [Claimed(0), overdue(0), Resent(1), answered(1)];
+    let cases: [(&[Event], &[u64]); 4] = [
+        (&[], &[1]),
+        (&[Heard(Some(true))], &[1, 0]),
+        (&[Heard(None)], &[1]),
+        (&[Ruled(Ruling::Refused)], &[1]),
+    ];
+    for ((events, forgotten), is_inline) in cases.iter().flat_map(|it| [(it, false), (it, true)]) {
+        let case = Case::play(is_inline, &[&resent, *events].concat());
+        assert_eq!(case.forgotten, *forgotten, "{events:?}");
     }
 }
 

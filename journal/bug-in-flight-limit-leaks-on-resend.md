@@ -1,0 +1,17 @@
+# Stalled attempts passed the limit on requests in flight
+
+**Found by** a model on real processes.
+
+**How it showed.** A bank that deduplicates held each first attempt and answered the second. With `--in-flight 4`, nine unanswered requests were open there after 105 s.
+
+**Cause.** The second answer closed the effect's row. The first claim then stopped counting, and its worker listened on for an hour.
+
+**Fix.** When a handler's commit closes a row with open claims, the leader tells their workers to forget those. A worker then hangs up on one that is past its timeout. No answer is lost, as a closed effect takes none.
+The message is the one that acknowledges reports, which earlier workers ignore for an open claim.
+
+Counting the claim for as long as its worker listens was rejected. A few stalls would stop all payouts for an hour, although every resend was answered.
+
+**What is left.** The message is sent once. If a link or the leader is lost just then, that request stays open and uncounted. The next claim may also reach the bank a moment before the hang-up.
+
+**Tests.** `a_stalled_attempt_is_forgotten_only_once_a_resend_has_ended_its_effect` in `crates/shard/src/effects/tests/mod.rs`, and `a_worker_hangs_up_on_a_stalled_attempt_whose_answer_nobody_needs` in `crates/twinrun/tests/worker/main.rs`.
+They replace an expected failure which required the rejected cure.
