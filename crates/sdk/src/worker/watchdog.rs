@@ -450,7 +450,10 @@ mod tests {
                 std::thread::sleep(TICK / 10);
                 watchdog.inspect(|_| None);
             }
-            std::thread::spawn(move || free.send(drop(its_block)));
+            std::thread::spawn(move || {
+                drop(its_block);
+                free.send(())
+            });
             freed.recv_timeout(Duration::from_secs(60)).expect("the lock is kept");
         }
     }
