@@ -24,6 +24,12 @@ pub struct Suspect {
 impl Suspect {
     const NO_STATE: u64 = u64::MAX;
 
+    /// The same request on a state that no entity has, for a worker that cannot tell whether it was
+    /// the cause or a victim. Keepers then probe it and hold it back, and never fail it for that.
+    pub fn unproven(self) -> Self {
+        Self { state: Some(Seal(Self::NO_STATE - 1)), ..self }
+    }
+
     /// For keeping it in atomics.
     pub fn to_words(self) -> [u64; 2] {
         [self.request.0, self.state.map_or(Self::NO_STATE, |state| state.0)]

@@ -168,7 +168,11 @@ impl Watchdog {
     fn name_culprit(&self, alarm: Alarm) {
         let culprit = if alarm == Alarm::Hung {
             // Any later hang may be a sound handler's wait for a lock that the first thread keeps.
-            self.stopped_request().filter(|_| !self.0.has_lost_a_thread.swap(true, SeqCst))
+            match self.stopped_request() {
+                _ if self.0.has_lost_a_thread.load(SeqCst) => None,
+                None => self.longest_held_up().map(|request| (request.unproven(), Harm::Hung)),
+                stopped => stopped.inspect(|_| self.0.has_lost_a_thread.store(true, SeqCst)),
+            }
         } else {
             // Handlers that wait hold memory too, so being at work when the limit is passed proves nothing.
             let (watched, most) = (self.0.watched.lock(), self.0.memory_limit / 2);
@@ -180,7 +184,7 @@ impl Watchdog {
     }
 
     /// A crash comes before a hang, which it may have caused. A deadlock looks the same as a wait for
-    /// the deadlocked thread, so neither is named, and the keepers' probes tell them apart.
+    /// the deadlocked thread, so neither counts.
     fn stopped_request(&self) -> Option<(Suspect, Harm)> {
         let watched = self.0.watched.lock();
         let blamed = watched.iter().filter(|it| it.has_just_stopped).filter_map(|it| {
@@ -190,6 +194,13 @@ impl Watchdog {
             pulse.request().filter(|_| !is_excused).map(|request| (request, harm))
         });
         blamed.min_by_key(|(_, harm)| *harm != Harm::Crashed)
+    }
+
+    /// The likeliest cause of a deadlock. Unless the keepers hold one request back, they retry it
+    /// together with its victims for ever.
+    fn longest_held_up(&self) -> Option<Suspect> {
+        let waits = self.pulses().into_iter().map(|it| (it.held_up_ticks.load(SeqCst), it));
+        waits.filter(|(ticks, _)| *ticks > 0).max_by_key(|(ticks, _)| *ticks)?.1.request()
     }
 
     fn inspect(&self, used_if_runnable: fn(i32) -> Option<Duration>) -> Option<Alarm> {
@@ -502,7 +513,7 @@ mod tests {
     /// Request 1 begins and waits for a lock, and request 2 begins before or after that wait does.
     /// Gives the request that is named, and whether request 1 has an excuse for running long.
     #[cfg(target_os = "linux")]
-    fn blame_for_a_wait(other_begins_first: bool, other_spins: bool) -> (Option<u64>, bool) {
+    fn blame_for_a_wait(other_begins_first: bool, other_spins: bool) -> (Suspect, bool) {
         let (watchdog, lock) = (Watchdog::new(usize::MAX / 2), std::sync::Mutex::new(()));
         let [waiter, other] = [(1, 20), (2, 40)].map(|(request, ticks)| {
             let pulse = watchdog.watch(ticks * TICK);
@@ -523,7 +534,7 @@ mod tests {
                     begin_waiting();
                 }
                 tick(&watchdog, if other_spins { 50 } else { 25 });
-                (watchdog.culprit().map(|(it, _)| it.request.0), waiter.is_crowded_out())
+                (watchdog.culprit().unwrap().0, waiter.is_crowded_out())
             })
         })
     }
@@ -531,15 +542,15 @@ mod tests {
     #[cfg(target_os = "linux")]
     #[test]
     fn a_request_that_may_wait_for_anothers_lock_is_not_blamed() {
-        assert_eq!(blame_for_a_wait(true, false), (None, true));
-        assert_eq!(blame_for_a_wait(true, true), (Some(2), true));
+        assert_eq!(blame_for_a_wait(true, false), (Suspect::from(Seal(1)).unproven(), true));
+        assert_eq!(blame_for_a_wait(true, true), (Seal(2).into(), true));
     }
 
     #[cfg(target_os = "linux")]
     #[test]
     fn a_request_that_waited_before_any_other_began_is_blamed() {
-        assert_eq!(blame_for_a_wait(false, false), (Some(1), false));
-        assert_eq!(blame_for_a_wait(false, true), (Some(1), false));
+        assert_eq!(blame_for_a_wait(false, false), (Seal(1).into(), false));
+        assert_eq!(blame_for_a_wait(false, true), (Seal(1).into(), false));
     }
 
     #[test]
