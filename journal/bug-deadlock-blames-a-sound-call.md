@@ -6,13 +6,14 @@
 
 **Cause.** The watchdog named the first step to pass the hang limit, and the waiter's had begun first.
 
-**Fix.** The watchdog asks the kernel whether a thread waits for a lock, and since which tick. It does not name such a thread if another request's step was running when that wait began, and still is.
-The worker restarts all the same, and the keepers probe each request. A handler that spins under the lock is named when its own time is up, if the worker has not yet restarted.
+**Fix.** The watchdog asks the kernel whether a thread waits for a lock, and since which tick. It does not blame such a thread if another request's step was running when that wait began, and still is.
+It names the request that has waited longest, on a state that no entity has. The keepers then probe that one and hold it back, and fail it only once a crew has seen it hang alone. A handler that spins under the lock is named when its own time is up, if the worker has not yet restarted.
 Work on `cx.thread` that has waited so for a second is no longer blamed for running out of time either.
 
-Naming whichever blocked first was rejected: a holder may work under its lock while others queue, and only then deadlock.
+Naming nobody was tried first. On three workers both requests were then retried at the same moment, on the same worker, with no pause: a worker restarted every 7 s, and neither had ended after 60 s.
+Blaming whichever blocked first was rejected: a holder may work under its lock while others queue, and only then deadlock.
 
-**Cost.** A request that deadlocks on a lock which others take within about 200 ms is never named while that load lasts. It is held back for growing pauses, and each try restarts a worker.
+**Cost.** On three workers the sound call commits after 29 s, and the faulty one has not yet failed after 60 s. A request that deadlocks on a lock which others take within about 200 ms is never failed while that load lasts. It is held back for growing pauses, and each try restarts a worker.
 
 **What is left.** The kernel cannot see a wait that spins or polls, nor who holds a lock across an `await`. Such a waiter can still be named.
 

@@ -221,6 +221,8 @@ async fn a_handler_s_text_cannot_become_protocol() {
     for request in [
         HttpRequest::get("/a HTTP/1.1\r\nx: y"),
         HttpRequest::get("no-slash"),
+        HttpRequest::post("/pay/acme#2"),
+        HttpRequest::get("/pay?to=acme#2"),
         HttpRequest::new("GET /other", "/"),
         payout().header("note", "a\r\nx: y"),
         payout().header("content-length", "0"),

@@ -22,6 +22,11 @@ pub fn outgoing(
     service_headers: &HeaderMap,
 ) -> anyhow::Result<Outgoing> {
     anyhow::ensure!(request.path.starts_with('/'), "the path must start with '/'");
+    // hyper would drop the rest as a fragment, and so ask for something else.
+    anyhow::ensure!(
+        !request.path.contains('#'),
+        "the path may hold no '#': use `segment` or `query`"
+    );
     let method = Method::from_bytes(request.method.as_bytes())?;
     anyhow::ensure!(method != Method::CONNECT, "CONNECT is not supported");
     // Some servers refuse a request of these methods that states no length.
