@@ -59,7 +59,7 @@ use twinrun_proto::outcome::AttemptId;
 use twinrun_proto::time::WitnessedTime;
 use twinrun_proto::view::{Change, View};
 use twinrun_proto::worker::{FromWorker, Predecessor, Stamp, ToWorker};
-use twinrun_proto::{BuildId, Incarnation, Moment, NodeId, Now, Seal, ShardId, Timestamp};
+use twinrun_proto::{BuildId, Entity, Incarnation, Moment, NodeId, Now, Seal, ShardId, Timestamp};
 
 const NO_FRESH_CREW: &str = "its copies diverged, and too few workers are up for a fresh crew";
 
@@ -430,9 +430,10 @@ impl Scheduler {
     /// A healthy worker process to send an effect, other than `avoid` if there is another.
     pub fn pick_sender(
         &mut self,
+        entity: &Entity,
         avoid: Option<NodeId>,
     ) -> Result<(NodeId, Incarnation), Shortage> {
-        self.cx.pool.draw_sender(avoid)
+        self.cx.pool.draw_sender(entity, avoid)
     }
 
     /// A worker damaged an effect or its answer. It should send no effects for a while.

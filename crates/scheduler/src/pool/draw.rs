@@ -200,13 +200,16 @@ impl Pool {
     /// A claim cannot be taken back, so it goes only to a worker that has just been heard from.
     pub fn draw_sender(
         &mut self,
+        entity: &Entity,
         avoid: Option<NodeId>,
     ) -> Result<(NodeId, Incarnation), Shortage> {
         let now = self.now();
         // Pinging early keeps the workers that run no handlers eligible while effects flow.
         self.ping_each(|it| now - it.heard > SENDER_HEARD / 2 && it.unanswered_since().is_none());
         let builds = &self.view.builds;
-        let is_chosen = |build| build == builds.active || build == builds.trial.map(|t| t.build);
+        // A trial's own code and settings send the effect, so it must not reach past its share.
+        let trial = builds.trial.filter(|trial| trial.covers(entity));
+        let is_chosen = |build| build == builds.active || build == trial.map(|it| it.build);
         let fits = |worker: &Worker| {
             is_chosen(worker.build)
                 && worker.probe.is_none()

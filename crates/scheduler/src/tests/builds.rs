@@ -9,8 +9,8 @@ use twinrun_proto::view::{Change, Node, Trial};
 use twinrun_proto::{BuildId, Seal};
 
 use super::leader::step;
-use super::ms;
 use super::rig::Rig;
+use super::{ms, payer};
 use crate::{Input, JobStep, Past, Recording};
 
 const OLD: BuildId = BuildId(1);
@@ -52,7 +52,7 @@ fn a_build_that_nobody_chose_never_stands_in_for_the_active_one() {
     (0..6).for_each(|worker| rig.kill(worker));
     rig.load(&["add", "ask_first"], ms(10));
     rig.run_for(ms(60_000));
-    assert_eq!((rig.leader.open, rig.scheduler.pick_sender(None).ok()), (20, None));
+    assert_eq!((rig.leader.open, rig.scheduler.pick_sender(&payer(0), None).ok()), (20, None));
     rig.change(Change::ActivateBuild(NEW));
     rig.assert_all_committed();
 }
@@ -69,6 +69,22 @@ fn restarting_the_workers_one_by_one_deploys_a_build() {
         rig.assert_all_committed();
     }
     assert_eq!(share_of_new(&mut rig), 100);
+}
+
+#[test]
+fn a_trial_sends_the_effects_of_its_own_entities_only() {
+    let (mut rig, trial) = (two_builds(), Trial { build: NEW, percent: 20 });
+    rig.change(Change::TryBuild(trial));
+    let mut sent_by_trial = 0;
+    for entity in (0..500).map(payer) {
+        rig.run_for(ms(1));
+        let Ok((sender, _)) = rig.scheduler.pick_sender(&entity, None) else { continue };
+        if (6..12).any(|worker| rig.id(worker) == sender) {
+            assert!(trial.covers(&entity), "{entity} is not on trial");
+            sent_by_trial += 1;
+        }
+    }
+    assert!(sent_by_trial > 0);
 }
 
 #[test]

@@ -18,3 +18,7 @@ use std::time::Duration;
 const fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
 }
+
+fn payer(nth: usize) -> twinrun_proto::Entity {
+    format!("account/{nth}").parse().unwrap()
+}

@@ -13,7 +13,7 @@ use twinrun_proto::admin::{ServiceQueue, WaitReason};
 use twinrun_proto::effect::{ClaimReport, EffectKey, Fate, SLOWEST_INQUIRY, Token};
 use twinrun_proto::view::View;
 use twinrun_proto::worker::ToWorker;
-use twinrun_proto::{Incarnation, Moment, Name, NodeId, Now, Sealed, ShardId, Timestamp};
+use twinrun_proto::{Entity, Incarnation, Moment, Name, NodeId, Now, Sealed, ShardId, Timestamp};
 use twinrun_scheduler::Shortage;
 use twinrun_shard::AttemptResult;
 use twinrun_shard::entry::{Deduplication, EffectStep};
@@ -32,7 +32,11 @@ const CHECKED_AT_A_TIME: usize = 4096;
 /// What the scheduler knows of the workers.
 pub trait Workers {
     /// A healthy worker process that has just been heard from, other than `avoid` if there is another.
-    fn pick_sender(&mut self, avoid: Option<NodeId>) -> Result<(NodeId, Incarnation), Shortage>;
+    fn pick_sender(
+        &mut self,
+        entity: &Entity,
+        avoid: Option<NodeId>,
+    ) -> Result<(NodeId, Incarnation), Shortage>;
     /// Whether this process seems to have ended.
     fn is_gone(&mut self, worker: NodeId, incarnation: Incarnation) -> bool;
     /// Whether this worker has stopped answering.
@@ -290,16 +294,17 @@ impl Claims {
                 watch.is_queued = false;
                 continue;
             }
-            let (worker, incarnation) = match workers.pick_sender(watch.row.last_sender) {
-                Ok(sender) => sender,
-                Err(shortage) => {
-                    queue.ready.push_front(key);
-                    return match shortage {
-                        Shortage::Passing => queue.await_sender(now.moment, allowed),
-                        Shortage::Lasting => queue.note_no_worker(now.moment),
-                    };
-                }
-            };
+            let (worker, incarnation) =
+                match workers.pick_sender(&watch.row.entity, watch.row.last_sender) {
+                    Ok(sender) => sender,
+                    Err(shortage) => {
+                        queue.ready.push_front(key);
+                        return match shortage {
+                            Shortage::Passing => queue.await_sender(now.moment, allowed),
+                            Shortage::Lasting => queue.note_no_worker(now.moment),
+                        };
+                    }
+                };
             let next = self.tokens.entry((worker, incarnation)).or_default();
             let token =
                 Token { worker, incarnation, shard: self.shard, term: self.term, number: *next };

@@ -17,7 +17,7 @@ use twinrun_proto::client::Reply;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::{ClaimReport, EffectKey, Fate, Unsent};
 use twinrun_proto::view::View;
-use twinrun_proto::{Incarnation, Moment, NodeId, Now, Sealed, ShardId};
+use twinrun_proto::{Entity, Incarnation, Moment, NodeId, Now, Sealed, ShardId};
 use twinrun_scheduler::{Scheduler, Shortage};
 use twinrun_shard::entry::{EffectStep, Item};
 use twinrun_shard::split::{Phase, SplittingKey};
@@ -39,8 +39,12 @@ const STEPS_PER_ITEM: usize = 1024;
 const LOADED_AT_A_TIME: usize = 4096;
 
 impl Workers for Scheduler {
-    fn pick_sender(&mut self, avoid: Option<NodeId>) -> Result<(NodeId, Incarnation), Shortage> {
-        Scheduler::pick_sender(self, avoid)
+    fn pick_sender(
+        &mut self,
+        entity: &Entity,
+        avoid: Option<NodeId>,
+    ) -> Result<(NodeId, Incarnation), Shortage> {
+        Scheduler::pick_sender(self, entity, avoid)
     }
 
     fn is_gone(&mut self, worker: NodeId, incarnation: Incarnation) -> bool {

@@ -8,7 +8,7 @@ use rand_chacha::ChaCha8Rng;
 use twinrun_proto::admin::WaitReason;
 use twinrun_proto::effect::{Effect, EffectKey, Fate, Settlement, Token};
 use twinrun_proto::view::{Node, Role, ServicePolicy, Shape, View};
-use twinrun_proto::{Incarnation, InvocationId, Moment, NodeId, Now, ShardId, Timestamp};
+use twinrun_proto::{Entity, Incarnation, InvocationId, Moment, NodeId, Now, ShardId, Timestamp};
 use twinrun_scheduler::Shortage;
 use twinrun_shard::AttemptResult;
 use twinrun_shard::entry::EffectStep;
@@ -32,7 +32,11 @@ struct OneWorker {
 }
 
 impl Workers for OneWorker {
-    fn pick_sender(&mut self, _: Option<NodeId>) -> Result<(NodeId, Incarnation), Shortage> {
+    fn pick_sender(
+        &mut self,
+        _: &Entity,
+        _: Option<NodeId>,
+    ) -> Result<(NodeId, Incarnation), Shortage> {
         (!self.is_gone).then_some((NodeId(9), Incarnation(1))).ok_or(Shortage::Lasting)
     }
 
