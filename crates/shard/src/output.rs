@@ -110,7 +110,7 @@ pub enum Note {
     Notable(EffectKey, &'static str),
     /// For the process's log too. A deposed leader's last entries can find a loss where there is none.
     Lost(Lost),
-    /// The final report on this claim is committed, so its worker may forget it.
+    /// The final report on this claim is committed, or its effect has ended, so its worker may forget it.
     Reported(Token),
     /// How one attempt at an effect went.
     Attempted {

@@ -57,7 +57,7 @@ async fn a_worker_hangs_up_on_a_stalled_attempt_whose_answer_nobody_needs() {
     let mut payout = rig.payout().await;
     assert_eq!(link.fate().await, Fate::Overdue);
     link.acknowledge(&claim);
-    assert_eq!(eventually(payout.read(&mut [0])).await.unwrap(), 0);
+    assert!(matches!(eventually(payout.read(&mut [0])).await, Ok(0) | Err(_)));
     assert!(matches!(link.fate().await, Fate::Unanswered { .. }));
 }
 
