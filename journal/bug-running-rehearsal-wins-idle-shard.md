@@ -21,9 +21,13 @@ so took the fault to lie elsewhere. A peer that shows the same lineage and a who
 A peer now counts as the faulty one only if it has shown that since the replica began to ask. An empty keeper of a shard with no leader keeps asking for the membership, so it still does
 (`a_rehearsals_leader_that_meets_a_keeper_which_last_saw_a_peer_with_an_empty_disk`).
 
+**A rehearsal's `recover`.** A model found by reading, and showed in the simulator, that one forced candidacy of a rehearsal's gave a serving shard its term. A replica that has a leader now ignores it, as it
+does any pre-vote (`a_rehearsals_forced_election_deposes_no_leader_in_production`).
+
 **Still open.** A production keeper that hears two of the rehearsal's keepers follows them. To it, it is a clone that was paused while its twin voted. Two faulty keepers in one shard are beyond
-the fault model, and no rule can tell them from two sound ones. One keeper is enough if `recover` is run in the rehearsal, as a forced candidacy does not say whose order it is. It is also enough for a
-newcomer to a shard that has no leader, whose empty log counts as the one fault. Both were found by reading, and we have not tried to close them.
+the fault model, and no rule can tell them from two sound ones. In a shard that has no leader, one keeper is enough in two cases, both found by reading.
+One is `recover` in the rehearsal: a forced candidacy does not say whose order it is, and a real order does not reach a voter that is only cut off, so a replica cannot insist on an order of its own.
+The other is a newcomer that the rehearsal has chosen too, whose empty log counts as the one fault. Without that excuse, one broken link would keep it from replacing a dead keeper. We tried to close neither.
 
 **Cost.** A replica that missed a unanimous election follows one round trip later, and not at all while it hears only one peer, as a model showed with a broken link
 (`a_keeper_that_missed_an_election_rejoins_a_leader_that_it_reaches`, expected to fail). Its leader could pass on the third keeper's word, but so could a rehearsal's. An empty disk beside the only other voter heals a second later. An old disk beside the only other holder of

@@ -92,6 +92,11 @@ impl Replicator {
 
     /// See [`Forks::believes`].
     fn believes(&mut self, now: Moment, from: NodeId, message: &Message) -> bool {
+        // A forced candidate needs no witness, and may have won its pre-vote in a rehearsal. This replica
+        // would have refused that pre-vote, so no real candidate counts on it.
+        if matches!(message.body, Body::RequestVote(it) if it.is_forced) && self.has_leader(now) {
+            return false;
+        }
         let is_open = |it: &Inquiry| {
             now - it.asked_at < INQUIRY_LAPSES && self.led_at.is_none_or(|at| at < it.since)
         };

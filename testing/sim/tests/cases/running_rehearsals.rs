@@ -1,16 +1,18 @@
 //! A rehearsal is still running, and some of its messages reach production.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
 use std::rc::Rc;
 
 use serde_json::{Value, json};
 use twinrun_check::{Answer, Operation};
 use twinrun_keeper::PeerMessage;
 use twinrun_proto::ShardId;
+use twinrun_proto::disk::TERMS_PER_RECOVERY;
 use twinrun_proto::view::Change;
-use twinrun_sim::{Cluster, Failure, Plan};
+use twinrun_sim::{Cluster, Failure, Image, Plan};
 
-use crate::rehearsals::cut_all;
+use crate::rehearsals::{cut_all, replace_disk};
 use crate::{SECOND, balance, deposit};
 
 /// Ann holds 100, and so does a payer in another shard. One seed gives the same disks each time.
@@ -122,6 +124,37 @@ fn a_rehearsals_keeper_does_not_change_productions_view() {
         let splits = |cluster: &Cluster| cluster.views().any(|it| it.split().is_some());
         assert_eq!(cluster.run_until(10 * SECOND, splits), is_taken);
     }
+}
+
+#[test]
+fn a_rehearsals_forced_election_deposes_no_leader_in_production() -> Result<(), Failure> {
+    let votes = overhear("Replica(", |copies, _| {
+        let [survivor, lost @ ..]: [_; 3] = copies.keepers().try_into().unwrap();
+        lost.iter().for_each(|keeper| copies.cut_power(*keeper));
+        lost.into_iter().for_each(|keeper| replace_disk(copies, keeper, Image::default()));
+        copies.run_for(3 * SECOND);
+        (0..6).for_each(|shard| copies.force_replica(survivor, ShardId(shard)));
+        copies.run_for(3 * SECOND);
+    });
+    let is_forced = |it: &PeerMessage| {
+        json!(it).pointer("/Replica/1/Log/message/body/RequestVote/is_forced") == Some(&true.into())
+    };
+    let mut strays: VecDeque<_> = votes.into_iter().filter(is_forced).collect();
+    assert!(!strays.is_empty());
+
+    let (mut cluster, _) = with_payer(3);
+    let (sender, highest_term) = (cluster.keepers()[0], Rc::new(Cell::new(0)));
+    let record = highest_term.clone();
+    cluster.tamper(move |from, _, message| {
+        let term = message.pointer("/Replica/1/Log/message/term").and_then(Value::as_u64);
+        record.set(record.get().max(term.unwrap_or(0)));
+        if from == sender && message.get("ViewSummary").is_some() {
+            strays.pop_front().into_iter().for_each(|stray| *message = json!(stray));
+        }
+    });
+    cluster.run_for(30 * SECOND);
+    assert!(highest_term.get() < TERMS_PER_RECOVERY, "production has taken the rehearsal's term");
+    cluster.audit()
 }
 
 /// The other keepers' views stay current, but their proofs are of the directory's earlier lineage.
