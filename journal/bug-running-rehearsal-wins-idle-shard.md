@@ -37,3 +37,8 @@ Release 0.3 healed that by itself, and four of its tests required so: `one_of_tw
 
 **Tests.** `a_rehearsals_leader_that_still_runs`, `a_rehearsals_candidate_that_still_runs_with_two_voters` and `a_rehearsals_leader_that_meets_a_restarted_keeper_of_a_stopped_shard` in the model checker,
 which has no timers and so takes the wait to have run out. `two_keepers_of_a_rehearsal_that_still_run` shows the open case, and is expected to fail.
+
+## The doubt cost two quiet heartbeats
+
+`a_snapshot_takes_far_fewer_round_trips_than_it_has_chunks` failed once other changes had shifted the simulator's dice. Over 16 seeds an empty keeper took 84 to 115 round trips to heal, and the test allows 100.
+A replica that lacks an election spends one heartbeat on showing its lineage and one on asking a second peer, and an idle leader sends one every 200 ms. A leader that is shown another lineage with no conflict now beats as a busy one does.

@@ -78,10 +78,14 @@ impl Replicator {
         if is_lineage && descent.lineage.is_some() {
             self.inquiry = None;
         }
+        let is_answer = message.body == Body::Lineage && descent.lineage.is_some();
         let ruling = self.forks.judge(now, &self.consensus, (from, descent), message);
         if ruling.is_conflict {
             // A term that was logged without an election looks like a fork too.
             self.doubt_elections(self.log().last().index);
+        } else if is_answer && !is_lineage {
+            // A peer that lacks an election takes two more heartbeats to follow.
+            self.note_busy(now);
         }
         if ruling.needs_answer || shows_leader {
             let answer = Message { term: self.term, body: Body::Lineage, entries: Vec::new() };
