@@ -89,8 +89,8 @@ impl Client {
         Self::discover(access.dialer()?, &access.seeds).await
     }
 
-    /// For a short-lived caller with one entity. It opens 3 links and not one to every keeper, so a
-    /// call about any other entity may end as unavailable.
+    /// For a short-lived caller with one entity. It opens up to 6 links and not one to every keeper,
+    /// so a call about any other entity may end as unavailable.
     pub async fn connect_for(access: &Access, entity: &Entity) -> Result<Self, ConnectError> {
         let dialer = access.dialer()?;
         let (view, seed) = find_view(&dialer, &access.seeds, Duration::ZERO).await?;

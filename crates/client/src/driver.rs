@@ -39,7 +39,7 @@ pub(crate) struct Driver {
     pub entity_types: EntityTypes,
     /// The keeper that gave the first view, and the address at which it did.
     pub seed: Option<(NodeId, String)>,
-    /// If set, links are kept only to the replicas of this shard.
+    /// If set, links are kept only to the replicas of this shard and of the directory.
     only: Option<ShardId>,
     epoch: Instant,
     timer_moved: Notify,
@@ -231,9 +231,14 @@ impl Driver {
             let wanted: Vec<NodeId> = self.inspect(|calls| {
                 let view = calls.view();
                 let serves = |link: &NodeId, shard| view.replicas(shard).any(|it| it == *link);
+                // Only the directory's view can show that an entity's type does not exist.
                 calls
                     .links()
-                    .filter(|link| self.only.is_none_or(|shard| serves(link, shard)))
+                    .filter(|link| {
+                        self.only.is_none_or(|shard| {
+                            serves(link, shard) || serves(link, ShardId::DIRECTORY)
+                        })
+                    })
                     .collect()
             });
             for (link, task) in kept.extract_if(.., |link, _| wanted.binary_search(link).is_err()) {

@@ -72,6 +72,23 @@ fn a_name_is_checked_while_only_the_last_worker_answers() {
 }
 
 #[test]
+fn a_command_knows_a_misspelt_type_whose_shard_is_not_on_the_directorys_keepers() {
+    let rig = Rig::start(|options| options.keepers = 6);
+    rig.fund("alice", 1);
+    let apart = eventually("a shard has no replica on the directory's leader", || {
+        let shards = rig.get("/v1/cluster").ok()["shards"].take();
+        let directory = shards.as_array()?.last()?["leader"].as_str()?.to_owned();
+        let is_apart = |entity: &String| {
+            !run(&rig, 0, &format!("get {entity} --placement --json")).contains(&directory)
+        };
+        (0..32).map(|nth| format!("acount/{nth}")).find(is_apart)
+    });
+    for line in [format!("get {apart} --key k"), format!("cancel {apart} k")] {
+        eventually(&line, || (command(&rig, &line).0.code() == Some(2)).then_some(()));
+    }
+}
+
+#[test]
 fn a_keeper_is_not_safe_to_stop_while_the_other_two_cannot_reach_each_other() {
     let rig = Rig::start(|options| (options.allow_faults, options.shards) = (true, Some(1)));
     let leader = eventually("one keeper leads the shard and the directory", || {
