@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use hyper::StatusCode;
 use serde::{Deserialize, Serialize};
-use twinrun_client::admin::{CommitPage, CommitReport, FeedCursor, Selection, parse_rfc3339};
+use twinrun_client::admin::{
+    CommitPage, CommitReport, FeedCursor, HistoryCursor, Selection, parse_rfc3339,
+};
 use twinrun_client::{Client, Error, Patience};
 use twinrun_proto::{Entity, Timestamp};
 
@@ -14,6 +16,7 @@ use crate::operator::DEFAULT_PAGE;
 use crate::relay::write_twice;
 use crate::request::Request;
 use crate::response::{self, Response};
+use crate::route::Route;
 use crate::{Code, Problem};
 
 /// How long the feed waits for a shard's answer. A reader who wants no wait for news must still be
@@ -41,12 +44,22 @@ pub(crate) async fn history(
     entity: &Entity,
     request: Request<'_>,
 ) -> Result<Response, Problem> {
-    let (after, before) = (time(&request, "after")?, time(&request, "before")?);
-    let selection = Selection { after, before, order: request.query("order")? };
-    let (start, limit) = ((request.query("cursor")?, selection), limit(&request)?);
+    let (start, limit) = (history_start(&request)?, limit(&request)?);
     let admin = client.with_patience(Patience::insisting(request.wait())).admin();
     let page = admin.history(entity, start, limit).await.map_err(Problem::of_cursor)?;
-    show(&request, &page, |next| next.as_ref().map(ToString::to_string))
+    let is_answer = || match (request.route(), history_start(&request)) {
+        (Ok(Route::History(entity)), Ok(start)) => {
+            page.is_answer_to(client.view().history, &entity, start, limit)
+        }
+        _ => false,
+    };
+    show(&request, &page, |next| next.as_ref().map(ToString::to_string), is_answer)
+}
+
+fn history_start(request: &Request) -> Result<(Option<HistoryCursor>, Selection), Problem> {
+    let (after, before) = (time(request, "after")?, time(request, "before")?);
+    let selection = Selection { after, before, order: request.query("order")? };
+    Ok((request.query("cursor")?, selection))
 }
 
 pub(crate) async fn changes(
@@ -55,25 +68,33 @@ pub(crate) async fn changes(
     request: Request<'_>,
     hung_up: impl Future<Output = HangUp>,
 ) -> Result<Response, Problem> {
-    let cursor = match is_posted {
-        true => request.json::<PostedCursor>()?.cursor.as_deref().map(str::parse).transpose()?,
-        false => request.query("cursor")?,
-    };
-    let (since, kind) = (request.query::<String>("since")?, request.query::<String>("type")?);
-    let cursor = FeedCursor::chosen(cursor, since.as_deref(), kind.as_deref())?;
+    let cursor = feed_start(&request, is_posted)?;
     let wait = request.preferred_wait().unwrap_or_default();
     let give_up = async { _ = tokio::time::timeout(wait, hung_up).await };
     let patience = request.wait().clamp(*FEED_PATIENCE.start(), *FEED_PATIENCE.end());
     let admin = client.with_patience(Patience::insisting(patience)).admin();
     let page = admin.changes_until(cursor, limit(&request)?, give_up).await;
     let page = page.map_err(Problem::of_cursor)?;
-    show(&request, &page, |next| Some(next.to_string()))
+    let is_answer =
+        || feed_start(&request, is_posted).is_ok_and(|it| page.next.keeps_filter_of(&it));
+    show(&request, &page, |next| Some(next.to_string()), is_answer)
 }
 
+fn feed_start(request: &Request, is_posted: bool) -> Result<FeedCursor, Problem> {
+    let cursor = match is_posted {
+        true => request.json::<PostedCursor>()?.cursor.as_deref().map(str::parse).transpose()?,
+        false => request.query("cursor")?,
+    };
+    let (since, kind) = (request.query::<String>("since")?, request.query::<String>("type")?);
+    Ok(FeedCursor::chosen(cursor, since.as_deref(), kind.as_deref())?)
+}
+
+/// `is_answer` reads the request again. Damage to the request's own bytes then fails its digests.
 fn show<C>(
     request: &Request,
     page: &CommitPage<C>,
     show_next: impl Fn(&C) -> Option<String>,
+    is_answer: impl FnOnce() -> bool,
 ) -> Result<Response, Problem> {
     let write = || {
         let CommitPage { ref commits, ref next, more, missing_through, .. } = *page;
@@ -82,7 +103,9 @@ fn show<C>(
             &Page { commits, next: show_next(next), more, missing_through },
         ))
     };
-    write_twice(request, write, || page.is_intact())
+    write_twice(request, write, || {
+        page.is_intact() && is_answer() && request.check_digests().is_ok()
+    })
 }
 
 fn time(request: &Request, name: &str) -> Result<Option<Timestamp>, Problem> {

@@ -130,19 +130,22 @@ pub(super) fn opened<T: Serialize>(
     answer: Sealed<T>,
     fits: impl FnOnce(&T) -> bool,
 ) -> Result<T, Error> {
-    let answer = answer.open().filter(fits);
-    answer.ok_or_else(|| Error::Unavailable("an answer was damaged on its way".into()))
+    answer.open().filter(fits).ok_or_else(damaged)
+}
+
+pub(super) fn damaged() -> Error {
+    Error::Unavailable("an answer was damaged on its way".into())
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use twinrun_proto::Timestamp;
     use twinrun_proto::commits::HistoryAsk;
 
     use super::*;
 
-    /// Versions 4 to 2 of an entity, and the version with which the next page starts.
-    fn page() -> CommitPage<u64> {
+    /// Versions 4 to 2 of an entity.
+    pub fn part() -> Sealed<HistoryPart> {
         let commit = |version| PastCommit {
             entity: "account/ann".into(),
             version,
@@ -152,9 +155,13 @@ mod tests {
             events: "[70]".into(),
         };
         let (entity, commits) = ("account/ann".parse().unwrap(), Vec::from([4, 3, 2].map(commit)));
-        let asked = HistoryAsk { entity, through: 4, before: None, limit: 3 };
-        let part = HistoryPart { asked, commits: commits.clone(), missing_through: None };
-        CommitPage::new(commits, Sources::History(vec![Sealed::new(part)]), 1, true).unwrap()
+        let asked = HistoryAsk { entity, through: u64::MAX, before: None, limit: 3 };
+        Sealed::new(HistoryPart { asked, commits, missing_through: None })
+    }
+
+    fn page() -> CommitPage<()> {
+        let commits = part().open().unwrap().commits;
+        CommitPage::new(commits, Sources::History(vec![part()]), (), true).unwrap()
     }
 
     #[test]
@@ -176,8 +183,9 @@ mod tests {
 
     /// A known issue: the README lists it.
     #[test]
-    #[should_panic(expected = "the next page skips a commit")]
-    fn damage_to_the_cursor_of_a_page_shows() {
-        assert!(!CommitPage { next: 0, ..page() }.is_intact(), "the next page skips a commit");
+    #[should_panic(expected = "the reader stops early")]
+    fn damage_to_whether_the_feed_has_more_shows() {
+        let page = CommitPage::new(Vec::new(), Sources::Feed(Vec::new()), (), true).unwrap();
+        assert!(!CommitPage { more: false, ..page }.is_intact(), "the reader stops early");
     }
 }

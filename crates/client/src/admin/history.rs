@@ -5,6 +5,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::FutureExt;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use twinrun_proto::admin::{AdminAnswer, ShardAsk};
@@ -12,7 +13,7 @@ use twinrun_proto::commits::{HistoryAsk, HistoryPart, PastAsk, PastCommit};
 use twinrun_proto::{Entity, HistoryId, Sealed, ShardId, Timestamp, codec};
 
 use super::Admin;
-use super::commits::{CommitPage, Sources, has_room, lost_commits, opened};
+use super::commits::{CommitPage, Sources, damaged, has_room, lost_commits, opened};
 use super::paging::{PAGE_TIME, check_limit, parse_cursor, show_cursor};
 use crate::Error;
 use crate::client::unexpected;
@@ -39,7 +40,7 @@ pub struct Selection {
 }
 
 /// Where an entity's history goes on.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HistoryCursor {
     entity: Entity,
     history: Option<HistoryId>,
@@ -64,13 +65,26 @@ impl Anchor {
     }
 }
 
+type Page = CommitPage<Option<HistoryCursor>>;
+
+/// Where a reading gets its answers.
+#[derive(Clone, Copy)]
+enum Source<'a> {
+    Shard {
+        admin: &'a Admin,
+        began: Instant,
+    },
+    /// All that an earlier reading was given, in order.
+    Record(&'a [Sealed<HistoryPart>]),
+}
+
 /// One page, while it is gathered.
 struct Reading<'a> {
-    admin: &'a Admin,
+    source: Source<'a>,
     entity: &'a Entity,
     selection: Selection,
+    from: Option<u64>,
     limit: u32,
-    began: Instant,
     commits: Vec<PastCommit>,
     parts: Vec<Sealed<HistoryPart>>,
     missing_through: Option<u64>,
@@ -85,55 +99,95 @@ impl Admin {
         (cursor, selection): (Option<HistoryCursor>, impl Into<Selection>),
         limit: u32,
     ) -> Result<CommitPage<Option<HistoryCursor>>, Error> {
+        let (history, of_cursor) =
+            (self.client.view().history, cursor.as_ref().and_then(|it| it.history));
+        let source = Source::Shard { admin: self, began: Instant::now() };
+        let reading = Reading::new(source, entity, (cursor, selection.into()), limit)?;
+        if let Some(of_cursor) = of_cursor {
+            let newest =
+                HistoryAsk { entity: entity.clone(), through: u64::MAX, before: None, limit: 1 };
+            self.check_timeline(of_cursor, self.ask_history(&newest)).await?;
+        }
+        let page = reading.into_page(history).await?;
+        if page.commits.is_empty() && page.next.is_none() {
+            self.check_type(entity).await?;
+        }
+        Ok(page)
+    }
+
+    async fn ask_history(&self, ask: &HistoryAsk) -> Result<Sealed<HistoryPart>, Error> {
+        let mut tries = 0;
+        loop {
+            let shard = self.client.view().shard_of(&ask.entity);
+            match self.ask_shard(shard, ShardAsk::Past(PastAsk::History(ask.clone()))).await {
+                Ok(AdminAnswer::History(sealed)) => return Ok(sealed),
+                Ok(other) => return Err(unexpected(&other)),
+                Err(Error::Conflict(why)) if tries == MOVE_TRIES => {
+                    return Err(Error::Unavailable(why));
+                }
+                Err(Error::Conflict(_)) => tries += 1,
+                Err(error) => return Err(error),
+            }
+            tokio::time::sleep(PAUSE).await;
+            self.view().await?;
+        }
+    }
+}
+
+impl Page {
+    /// Whether reading the shard's sealed answers again, for this request, selects the same commits and
+    /// goes on at the same place. [`is_intact`](Self::is_intact) checks what those commits hold.
+    pub fn is_answer_to(
+        &self,
+        history: HistoryId,
+        entity: &Entity,
+        start: (Option<HistoryCursor>, Selection),
+        limit: u32,
+    ) -> bool {
+        let Sources::History(parts) = &self.sources else { return false };
+        let Ok(reading) = Reading::new(Source::Record(parts), entity, start, limit) else {
+            return false;
+        };
+        let Some(Ok(again)) = reading.into_page(history).now_or_never() else { return false };
+        let outline = |page: &Self| {
+            let versions: Vec<_> = page.commits.iter().map(|it| it.version).collect();
+            (versions, page.next.clone(), page.more, page.missing_through)
+        };
+        outline(self) == outline(&again)
+    }
+}
+
+impl<'a> Reading<'a> {
+    fn new(
+        source: Source<'a>,
+        entity: &'a Entity,
+        (cursor, mut selection): (Option<HistoryCursor>, Selection),
+        limit: u32,
+    ) -> Result<Self, Error> {
         check_limit(limit)?;
-        let (history, mut selection) = (self.client.view().history, selection.into());
         if let Some(cursor) = &cursor {
             cursor.check(entity, selection)?;
             selection = cursor.selection;
         }
-        let order = *selection.order.get_or_insert(Order::NewestFirst);
+        selection.order.get_or_insert(Order::NewestFirst);
+        let (from, newest) = cursor.map_or((None, None), |it| (Some(it.version), it.newest));
         let (commits, parts, missing_through) = Default::default();
-        let newest = cursor.as_ref().and_then(|cursor| cursor.newest);
-        let mut reading = Reading {
-            admin: self,
-            entity,
-            selection,
-            limit,
-            began: Instant::now(),
-            commits,
-            parts,
-            missing_through,
-            newest,
-        };
-        if let Some(of_cursor) = cursor.as_ref().and_then(|cursor| cursor.history) {
-            self.check_timeline(of_cursor, reading.ask_shard(u64::MAX, None, 1)).await?;
-        }
-        let from = cursor.map(|cursor| cursor.version);
-        let next = match order {
-            Order::NewestFirst => reading.backwards(from.unwrap_or(u64::MAX)).await?,
-            Order::OldestFirst => reading.forwards(from).await?,
-        };
-        if reading.commits.is_empty() && next.is_none() {
-            self.check_type(entity).await?;
-        }
-        let cursor = |version| HistoryCursor {
-            entity: entity.clone(),
-            history: Some(history),
-            selection,
-            version,
-            newest: reading.newest,
-        };
-        let page = CommitPage::new(
-            reading.commits,
-            Sources::History(reading.parts),
-            next.map(cursor),
-            next.is_some(),
-        )?;
-        Ok(CommitPage { missing_through: reading.missing_through.filter(|it| *it > 0), ..page })
+        Ok(Self { source, entity, selection, from, limit, commits, parts, missing_through, newest })
     }
-}
 
-impl Reading<'_> {
+    async fn into_page(mut self, history: HistoryId) -> Result<Page, Error> {
+        let next = match self.selection.order {
+            Some(Order::OldestFirst) => self.forwards(self.from).await?,
+            _ => self.backwards(self.from.unwrap_or(u64::MAX)).await?,
+        };
+        let Self { entity, selection, commits, parts, missing_through, newest, .. } = self;
+        let (entity, history) = (entity.clone(), Some(history));
+        let cursor =
+            next.map(|version| HistoryCursor { entity, history, selection, version, newest });
+        let page = CommitPage::new(commits, Sources::History(parts), cursor, next.is_some())?;
+        Ok(CommitPage { missing_through: missing_through.filter(|it| *it > 0), ..page })
+    }
+
     /// Gives the version with which the next page starts.
     async fn backwards(&mut self, mut version: u64) -> Result<Option<u64>, Error> {
         let after = self.selection.after.unwrap_or_default();
@@ -199,8 +253,11 @@ impl Reading<'_> {
 
     /// Large commits take many questions, and the caller's time may be short.
     fn goes_on(&self) -> bool {
-        let is_late = !self.commits.is_empty() && self.began.elapsed() > PAGE_TIME;
-        has_room(&self.commits, self.limit) && !is_late
+        let is_late = match self.source {
+            Source::Shard { began, .. } => began.elapsed() > PAGE_TIME,
+            Source::Record(parts) => self.parts.len() == parts.len(),
+        };
+        has_room(&self.commits, self.limit) && (self.commits.is_empty() || !is_late)
     }
 
     fn room(&self) -> u32 {
@@ -219,10 +276,9 @@ impl Reading<'_> {
         before: Option<Timestamp>,
         limit: u32,
     ) -> Result<HistoryPart, Error> {
-        let (part, sealed) = self.ask_shard(through, before, limit).await?;
-        self.parts.push(sealed);
+        let part = self.ask_source(through, before, limit).await?;
         if let Some(newest) = self.newest {
-            let found = self.ask_shard(newest.version, None, 1).await?.0.commits;
+            let found = self.ask_source(newest.version, None, 1).await?.commits;
             if found.first().map(Anchor::of) != Some(newest) {
                 return Err(lost_commits());
             }
@@ -230,30 +286,19 @@ impl Reading<'_> {
         Ok(part)
     }
 
-    async fn ask_shard(
-        &self,
+    async fn ask_source(
+        &mut self,
         through: u64,
         before: Option<Timestamp>,
         limit: u32,
-    ) -> Result<(HistoryPart, Sealed<HistoryPart>), Error> {
+    ) -> Result<HistoryPart, Error> {
         let ask = HistoryAsk { entity: self.entity.clone(), through, before, limit };
-        let mut tries = 0;
-        loop {
-            let shard = self.admin.client.view().shard_of(self.entity);
-            match self.admin.ask_shard(shard, ShardAsk::Past(PastAsk::History(ask.clone()))).await {
-                Ok(AdminAnswer::History(sealed)) => {
-                    return Ok((opened(sealed.clone(), |it| it.asked == ask)?, sealed));
-                }
-                Ok(other) => return Err(unexpected(&other)),
-                Err(Error::Conflict(why)) if tries == MOVE_TRIES => {
-                    return Err(Error::Unavailable(why));
-                }
-                Err(Error::Conflict(_)) => tries += 1,
-                Err(error) => return Err(error),
-            }
-            tokio::time::sleep(PAUSE).await;
-            self.admin.view().await?;
-        }
+        let sealed = match self.source {
+            Source::Shard { admin, .. } => admin.ask_history(&ask).await?,
+            Source::Record(parts) => parts.get(self.parts.len()).cloned().ok_or_else(damaged)?,
+        };
+        self.parts.push(sealed.clone());
+        opened(sealed, |it| it.asked == ask)
     }
 }
 
@@ -321,6 +366,48 @@ impl FromStr for HistoryCursor {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    const TIMELINE: HistoryId = HistoryId(9);
+
+    /// Versions 4 to 2 of an entity, newest first.
+    fn page(entity: &Entity) -> Page {
+        let parts = [crate::admin::commits::tests::part()];
+        let reading = Reading::new(Source::Record(&parts), entity, Default::default(), 3).unwrap();
+        reading.into_page(TIMELINE).now_or_never().unwrap().unwrap()
+    }
+
+    #[test]
+    fn damage_to_the_selection_or_the_cursor_of_a_page_shows() {
+        let (ann, aon) = ("account/ann".parse().unwrap(), "account/aon".parse().unwrap());
+        let is_answer = |page: &Page, entity, selection| {
+            page.is_answer_to(TIMELINE, entity, (None, selection), 3)
+        };
+        let all = Selection::default();
+        assert!(is_answer(&page(&ann), &ann, all));
+        let damages: [fn(&mut Page); 7] = [
+            |it| it.next.as_mut().unwrap().version = 0,
+            |it| it.next.as_mut().unwrap().selection.after = Some(Timestamp(2)),
+            |it| it.next = None,
+            |it| it.more = false,
+            |it| it.missing_through = Some(1),
+            |it| _ = it.commits.remove(0),
+            |it| _ = it.commits.pop(),
+        ];
+        for (nth, damage) in damages.into_iter().enumerate() {
+            let mut page = page(&ann);
+            damage(&mut page);
+            assert!(!is_answer(&page, &ann, all), "damage {nth}");
+        }
+        // The request was damaged before the page was read.
+        for (entity, selection) in [
+            (&aon, all),
+            (&ann, Selection { after: Some(Timestamp(3)), ..all }),
+            (&ann, Selection { before: Some(Timestamp(4)), ..all }),
+            (&ann, Selection { order: Some(Order::OldestFirst), ..all }),
+        ] {
+            assert!(!is_answer(&page(&ann), entity, selection), "{entity} {selection:?}");
+        }
+    }
 
     #[test]
     fn a_cursor_without_an_anchor_keeps_its_place() {

@@ -21,7 +21,7 @@ use twinrun_proto::{Seal, Sealed, ShardId, Timestamp};
 pub use self::cursor::FeedCursor;
 pub(crate) use self::watches::Watches;
 use super::Admin;
-use super::commits::{CommitPage, Sources, has_room, lost_commits, opened};
+use super::commits::{CommitPage, Sources, damaged, has_room, lost_commits, opened};
 use super::paging::{PAGE_TIME, check_limit};
 use crate::Error;
 use crate::client::unexpected;
@@ -171,6 +171,9 @@ impl<'a> Reading<'a> {
             self.admin.ask_feed(shard, FeedAsk { from, filter: filter.clone(), limit })
         });
         let parts = try_join_all(asks).await?;
+        if parts.iter().any(|(_, part, _)| part.asked.filter != self.cursor.filter) {
+            return Err(damaged());
+        }
         self.check_marks(&parts)?;
         if self.cursor.marks.is_none() {
             self.check_unmarked().await?;
