@@ -1,5 +1,6 @@
 //! Which cluster a command is for. No option takes a token, because others can read command lines.
 
+use std::ffi::OsString;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -9,15 +10,15 @@ use twinrun_net::{Token, files};
 #[derive(clap::Args)]
 #[command(next_help_heading = "Cluster")]
 pub struct Target {
-    /// A cluster.json, or the folder that holds it
-    #[arg(long, global = true, env = "TWINRUN_CLUSTER", value_name = "PATH")]
+    /// A cluster.json, or the folder that holds it. $TWINRUN_SEEDS and $TWINRUN_CA are then ignored
+    /// [env: TWINRUN_CLUSTER]
+    #[arg(long, global = true, value_name = "PATH")]
     cluster: Option<PathBuf>,
-    /// A keeper's host:port, in place of the cluster file's. Repeatable
-    #[arg(long = "seed", global = true, env = "TWINRUN_SEEDS", value_delimiter = ',')]
-    #[arg(value_name = "ADDRESS")]
+    /// A keeper's host:port, in place of the cluster file's. Repeatable [env: TWINRUN_SEEDS]
+    #[arg(long = "seed", global = true, value_delimiter = ',', value_name = "ADDRESS")]
     seeds: Vec<String>,
-    /// The certificate of the cluster's authority, in place of the cluster file's
-    #[arg(long, global = true, env = "TWINRUN_CA", value_name = "FILE")]
+    /// The certificate of the cluster's authority, in place of the cluster file's [env: TWINRUN_CA]
+    #[arg(long, global = true, value_name = "FILE")]
     ca: Option<PathBuf>,
     /// A file that holds the token, in place of $TWINRUN_TOKEN or the cluster file's
     #[arg(long, global = true, env = "TWINRUN_TOKEN_FILE", value_name = "FILE")]
@@ -43,17 +44,24 @@ impl Target {
     }
 
     pub fn access(&self) -> Result<Access, ConnectError> {
+        // A shell's variables may be another cluster's than the one that the command names.
+        let variable = |name| std::env::var_os(name).filter(|_| self.cluster.is_none());
+        let cluster = self.cluster.clone().or(variable("TWINRUN_CLUSTER").map(PathBuf::from));
+        let ca = self.ca.clone().or(variable("TWINRUN_CA").map(PathBuf::from));
+        let listed = |all: OsString| all.to_string_lossy().split(',').map(String::from).collect();
+        let seeds = Some(self.seeds.clone()).filter(|seeds| !seeds.is_empty());
+        let seeds = seeds.or(variable("TWINRUN_SEEDS").map(listed));
+
         let in_folder = |path: &PathBuf| path.is_dir().then(|| path.join("cluster.json"));
-        let file = self.cluster.as_ref().map(|path| in_folder(path).unwrap_or(path.clone()));
+        let file = cluster.as_ref().map(|path| in_folder(path).unwrap_or(path.clone()));
         let file = file.map(Access::read).transpose()?;
         let file = file.as_ref();
 
-        let seeds = Some(self.seeds.clone()).filter(|seeds| !seeds.is_empty());
         let token = read(&self.token_file)?.or_else(|| std::env::var("TWINRUN_TOKEN").ok());
         let token = token.as_deref().map(Token::from);
         Ok(Access {
             seeds: needed(seeds.or(file.map(|it| it.seeds.clone())), "--seed")?,
-            ca: needed(read(&self.ca)?.or(file.map(|it| it.ca.clone())), "--ca")?,
+            ca: needed(read(&ca)?.or(file.map(|it| it.ca.clone())), "--ca")?,
             token: needed(token.or(file.map(|it| it.token.clone())), "--token-file")?,
         })
     }

@@ -172,3 +172,24 @@ fn recover_states_its_risk_and_acts_only_when_that_is_accepted() {
     run(&rig, 0, "recover --accept-data-loss");
     assert_eq!(json(&rig, 0, "get account/alice --wait 60")["state"]["balance"], 5);
 }
+
+#[test]
+fn variables_do_not_lead_a_command_away_from_the_cluster_that_its_option_names() {
+    let [named, other] = [(); 2].map(|()| Rig::start(|options| options.copies = Some(2)));
+    let file: Value =
+        serde_json::from_slice(&std::fs::read(other.dir().join("cluster.json")).unwrap()).unwrap();
+    let seeds: Vec<String> = serde_json::from_value(file["seeds"].clone()).unwrap();
+    let deposit = |token: String, arguments: &[&str]| {
+        let mut command = Command::new(PROGRAM);
+        command.args(["invoke", "account/a", "deposit", r#"{"amount":1}"#]).args(arguments);
+        command.current_dir(named.dir()).env("TWINRUN_CLUSTER", ".").env("TWINRUN_TOKEN", token);
+        command
+            .env("TWINRUN_SEEDS", seeds.join(","))
+            .env("TWINRUN_CA", other.dir().join("config/ca.pem"));
+        command.output().unwrap().status.success()
+    };
+    assert!(!deposit(other.token(), &["--cluster", "."]), "it went to the other cluster");
+    assert!(deposit(named.token(), &["--cluster", "."]));
+    assert!(deposit(other.token(), &[]));
+    assert_eq!([named.balance("a"), other.balance("a")], [1, 1]);
+}
