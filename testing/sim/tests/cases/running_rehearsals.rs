@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
+use std::time::Duration;
 
 use serde_json::{Value, json};
 use twinrun_check::{Answer, Operation};
@@ -85,6 +86,18 @@ fn a_rehearsals_sends_credit_nobody_in_production() -> Result<(), Failure> {
 
 #[test]
 fn a_keeper_that_has_just_started_does_not_take_a_rehearsals_view() -> Result<(), Failure> {
+    start_beside_a_rehearsal(SECOND / 2)
+}
+
+/// A known issue: the README lists it.
+#[test]
+#[should_panic(expected = "it has the rehearsal's view")]
+fn nor_does_one_that_hears_only_the_rehearsal() {
+    _ = start_beside_a_rehearsal(5 * SECOND);
+}
+
+/// One peer's views are the rehearsal's, and the other peer is silent at first.
+fn start_beside_a_rehearsal(silence: Duration) -> Result<(), Failure> {
     let mut views = overhear("View {", |copies, _| {
         copies.set_bank_paused(true);
         copies.run_for(SECOND);
@@ -101,7 +114,7 @@ fn a_keeper_that_has_just_started_does_not_take_a_rehearsals_view() -> Result<()
     });
     cluster.block(&[sound], &[started]);
     cluster.restart(started);
-    assert!(!cluster.run_until(SECOND / 2, has_strayed));
+    assert!(!cluster.run_until(silence, has_strayed), "it has the rehearsal's view");
     cluster.heal();
     assert!(!cluster.run_until(10 * SECOND, has_strayed));
     assert_sends_pass(&mut cluster);
