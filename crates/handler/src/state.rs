@@ -7,6 +7,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use twinrun_proto::json;
+use twinrun_proto::limits::STATE_BYTES;
 
 use crate::error::{Error, Result, panic_text};
 use crate::invocation::Invocation;
@@ -71,6 +73,24 @@ pub(crate) fn decode<S: State>(schema: u32, stored: &[u8]) -> Result<S> {
         let cause = error.message();
         Error::retry(format_args!("cannot read {} state of schema {schema}: {cause}", S::TYPE))
     })
+}
+
+/// Fails if this build could not store the state again even as it reads it, which is no handler's fault.
+#[cold]
+pub(crate) fn check_storable<S: State>(schema: u32, stored: &[u8]) -> Result<()> {
+    let state: S = decode(schema, stored)?;
+    let why = match json::encode(&json::ReadBack(&state)) {
+        Err(why) => why.to_string(),
+        Ok(text) if text.len() > STATE_BYTES => format!("it would have {} bytes", text.len()),
+        Ok(text) => match lossless::check_stored(&state, &text) {
+            Err(loss) => loss.to_string(),
+            Ok(()) => return Ok(()),
+        },
+    };
+    Err(Error::retry(format_args!(
+        "this build cannot store the {} state that it read: {why}",
+        S::TYPE
+    )))
 }
 
 fn read<S: State>(stored: &[u8]) -> Result<S> {

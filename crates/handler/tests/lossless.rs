@@ -152,7 +152,7 @@ fn a_value_that_would_read_back_as_another_is_refused() {
     }
     refused(Some(Unread { fee: 5 }), "held.fee");
     refused(Misnamed { charge: 5 }, "held.fee");
-    refused(vec![Unwritten { total: 1, fee: 5 }], "`held[0].fee` is read but never written");
+    refused(vec![Unwritten { total: 1, fee: 5 }], "`held[..].fee` is read but never written");
     refused(Hold::Open { id: 1, fee: 5 }, "`held.fee` is read but never written");
     refused(
         Limit { limit: 0 },
@@ -198,7 +198,7 @@ fn a_variant_that_would_read_back_as_its_twin_is_refused() {
     refused(Partly::Debit(50), &at(""));
     refused(Misnamed::Debit, &at(""));
 
-    refused(vec![Single::Credit("50".into()), single.clone()], &at("[1]"));
+    refused(vec![Single::Credit("50".into()), single.clone()], &at("[..]"));
     refused(Some((1, single.clone())), &at("[1]"));
     refused(HashMap::from([(7, single.clone())]), &at(".7"));
     refused(BTreeMap::from([(single.clone(), 7)]), "`held` reads back as another value");
@@ -689,6 +689,160 @@ fn a_conversion_does_not_turn_one_variant_into_another() {
     unreadable::<Buffered>(r#"{"counts":{"Frozen":1},"kind":"Many"}"#, "Frozen` is stored");
     unreadable::<Side>(r#"{"amount":5,"kind":"Debit"}"#, "`held.kind` is stored");
     assert_eq!(read::<Vec<Status>>(r#"["Open","Closed"]"#).unwrap(), r#"["Open","Closed"]"#);
+}
+
+#[test]
+fn a_variant_with_content_is_neither_merged_nor_swallowed_nor_moved() {
+    data! {
+        enum Stored { #[default] None, Credit { amount: u8 }, Debit { amount: u8 } }
+        #[serde(from = "Stored")]
+        enum Side { #[default] None, Credit { amount: u8 } }
+        #[serde(tag = "kind")]
+        enum Buffered { #[default] None, One { side: Side } }
+        enum Status { #[default] Open, #[serde(alias = "held")] Held(Option<u8>), #[serde(other)] Unknown }
+        #[derive(Eq, PartialOrd, Ord)]
+        enum Means { #[default] None, #[serde(alias = "b")] B(u8), #[serde(alias = "c")] C { x: u8 } }
+        #[serde(deny_unknown_fields)]
+        struct Strict { #[serde(default, alias = "balance")] funds: u64 }
+        #[serde(untagged)]
+        enum Either { #[default] None, Means(Means), Strict(Strict), Loose(Aliased) }
+    }
+    impl From<Stored> for Side {
+        fn from(stored: Stored) -> Self {
+            match stored {
+                Stored::Credit { amount } | Stored::Debit { amount } => Self::Credit { amount },
+                Stored::None => Self::None,
+            }
+        }
+    }
+    unreadable::<Side>(r#"{"Debit":{"amount":4}}"#, "`held.Debit` is stored");
+    unreadable::<Buffered>(r#"{"kind":"One","side":{"Debit":{"amount":4}}}"#, "Debit` is stored");
+    unreadable::<Status>(r#"{"Frozen":null}"#, "`held.Frozen` is stored");
+    unreadable::<BTreeSet<Means>>(r#"[{"c":{"x":1}},{"b":1}]"#, "`held[0].c` is stored");
+
+    let (aliases, names) = (r#"[{"b":1},{"c":{"x":1}}]"#, r#"[{"B":1},{"C":{"x":1}}]"#);
+    assert_eq!(read::<BTreeSet<Means>>(aliases).unwrap(), names);
+    assert_eq!(read::<Vec<Either>>(aliases).unwrap(), names);
+    assert_eq!(read::<Status>(r#"{"held":null}"#).unwrap(), r#"{"Held":null}"#);
+    assert_eq!(read::<Status>(r#"{"Open":null}"#).unwrap(), r#""Open""#);
+    for funds in [0, 5] {
+        let (old, new) = (format!(r#"{{"balance":{funds}}}"#), format!(r#"{{"funds":{funds}}}"#));
+        assert_eq!(read::<Strict>(&old).unwrap(), new);
+        assert_eq!(read::<Either>(&old).unwrap(), new);
+    }
+}
+
+#[test]
+fn a_value_that_a_conversion_moves_keeps_its_sign_its_order_and_its_repeats() {
+    data! {
+        struct Old { balance: i64, queue: Vec<u8> }
+        struct New { cents: u64, payees: BTreeSet<u64> }
+        #[serde(untagged)]
+        enum Any { #[default] None, New(New), Old(Old) }
+        #[serde(from = "Any")]
+        struct Tab { cents: u64, payees: BTreeSet<u64> }
+        struct Pair { a: u8, b: BTreeSet<u8> }
+        struct Listed { a: u8, b: Vec<u8> }
+    }
+    impl From<Any> for Tab {
+        fn from(any: Any) -> Self {
+            match any {
+                Any::New(New { cents, payees }) => Self { cents, payees },
+                Any::Old(Old { balance, queue }) => Self {
+                    cents: balance.unsigned_abs(),
+                    payees: queue.into_iter().map(u64::from).collect(),
+                },
+                Any::None => Self::default(),
+            }
+        }
+    }
+    unreadable::<Tab>(r#"{"balance":-250,"queue":[1]}"#, "`held.balance` is stored");
+    unreadable::<Tab>(r#"{"balance":250,"queue":[10,9]}"#, "would change its order");
+    unreadable::<Pair>("[1,[1,1]]", "`held[1]` is stored");
+    let moved = read::<Tab>(r#"{"balance":250,"queue":[9,10]}"#).unwrap();
+    assert_eq!(moved, r#"{"cents":250,"payees":[9,10]}"#);
+    assert_eq!(read::<Listed>("[1,[2,1,1]]").unwrap(), r#"{"a":1,"b":[2,1,1]}"#);
+}
+
+#[test]
+#[should_panic = "Ok("]
+fn known_issue_a_conversion_does_not_merge_variants_whose_contents_differ() {
+    data! {
+        enum Stored { #[default] None, Credit { amount: u8 }, Debit { debit: u8 } }
+        #[serde(from = "Stored")]
+        enum Side { #[default] None, Credit { amount: u8 } }
+    }
+    impl From<Stored> for Side {
+        fn from(stored: Stored) -> Self {
+            match stored {
+                Stored::Credit { amount } | Stored::Debit { debit: amount } => {
+                    Self::Credit { amount }
+                }
+                Stored::None => Self::None,
+            }
+        }
+    }
+    unreadable::<Side>(r#"{"Debit":{"debit":4}}"#, "is stored");
+}
+
+#[test]
+fn every_copy_names_the_same_loss_in_a_hash_set() {
+    data!(
+        #[derive(Eq, Hash)]
+        struct Rule {
+            id: u64,
+            cap: Option<Option<u64>>,
+        }
+    );
+    for lossy in [1, 19] {
+        let put = move |cx: Context<Holder<HashSet<Option<Rule>>>>, ()| async move {
+            let rule = |id| Some(Rule { id, cap: Some((id >= lossy).then_some(5)) });
+            cx.state().await.held.extend((0..20).map(rule));
+            Ok(())
+        };
+        let answer = kit(App::new().public("put", put)).invoke("holder/a", "put", ());
+        let cause = "`held[..].cap` is Some(..), and reads back as None";
+        assert!(
+            matches!(&answer, Err(Rejection::Failed(why)) if why.contains(cause)),
+            "{answer:?}"
+        );
+    }
+}
+
+#[test]
+fn a_build_that_cannot_store_what_it_has_read_waits_for_another() {
+    data! {
+        struct Line { #[serde(default)] reversed_by_the_operator_with_this_number: Option<u64> }
+        struct Stats { mean: f64 }
+    }
+    impl State for Stats {
+        const TYPE: &'static str = "stats";
+        const SCHEMA: u32 = 2;
+
+        fn migrate(_: u32, stored: Value) -> Result<Self> {
+            Ok(Self { mean: 1.0 / stored.as_f64().unwrap() })
+        }
+    }
+    type Book = Holder<Vec<Line>>;
+    let keep = async |cx: Context<Book>, lines: usize| {
+        cx.state().await.held.resize(lines, Line::default());
+        Ok(())
+    };
+    let divide = async |cx: Context<Stats>, by: f64| {
+        cx.state().await.mean /= by;
+        Ok(())
+    };
+    let mut kit = kit(App::new().public("keep", keep).public("divide", divide));
+    kit.store::<Book>("a", 1, json!({"held": vec![json!({}); 30_000]}));
+    kit.store::<Stats>("none", 1, 0);
+    kit.store::<Stats>("one", 1, 1);
+    for answer in [kit.invoke("holder/a", "keep", 30_000), kit.invoke("stats/none", "divide", 1)] {
+        assert!(matches!(answer, Err(Rejection::Unavailable(_))), "{answer:?}");
+    }
+    kit.invoke("holder/a", "keep", 1).unwrap();
+    for answer in [kit.invoke("holder/a", "keep", 30_000), kit.invoke("stats/one", "divide", 0)] {
+        assert!(matches!(answer, Err(Rejection::Failed(_))), "{answer:?}");
+    }
 }
 
 #[test]

@@ -7,6 +7,7 @@ mod tasks;
 
 use std::cell::{RefCell, RefMut};
 use std::future::poll_fn;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::rc::Rc;
 use std::task::Poll;
 use std::time::Duration;
@@ -126,6 +127,19 @@ impl<S: State> Context<S> {
         encoded
     }
 
+    /// A failure that the build's own reading of the state has caused must not use up the ID.
+    #[inline]
+    fn encode_changed_state(&self, state: &S, out: &mut Vec<u8>) {
+        let encoding = AssertUnwindSafe(|| _ = self.encode_state(state, out));
+        let Err(unwinding) = catch_unwind(encoding) else { return };
+        if let Some(record) = &self.invocation.record
+            && let Err(unfit) = state::check_storable::<S>(record.schema, &record.value)
+        {
+            self.invocation.halt_instead(unfit.into_ending(false));
+        }
+        resume_unwind(unwinding)
+    }
+
     pub(crate) fn conclude(self, result: Result<impl Serialize>) -> Ended {
         let invocation = &*self.invocation;
         // A task that is still running may hold the state.
@@ -149,12 +163,12 @@ impl<S: State> Context<S> {
     fn commit(&self, json: &mut Vec<u8>) {
         let (invocation, result_bytes) = (&*self.invocation, json.len());
         match (&*self.state.borrow(), &invocation.record) {
-            (Some(state), _) => self.encode_state(state, json),
-            (None, None) => self.encode_state(&S::default(), json),
+            (Some(state), _) => self.encode_changed_state(state, json),
+            (None, None) => _ = self.encode_state(&S::default(), json),
             (None, Some(untouched)) => {
                 return invocation.commit(untouched.schema, &untouched.value, json);
             }
-        };
+        }
         let (result, state) = json.split_at(result_bytes);
         invocation.commit(S::SCHEMA, state, result);
     }

@@ -190,6 +190,13 @@ impl Invocation {
         resume_unwind(Box::new(()))
     }
 
+    /// The same, in place of a halt that has just been caught.
+    #[cold]
+    pub fn halt_instead(&self, ending: Ending) -> ! {
+        self.halted.take();
+        self.halt(ending)
+    }
+
     /// Fails the invocation on an error, which is a bug in its handler.
     pub fn require<T>(&self, result: Result<T, impl Display>) -> T {
         result.unwrap_or_else(|cause| self.halt(fail(cause)))

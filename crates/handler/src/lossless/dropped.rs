@@ -13,10 +13,14 @@ use serde_json::value::RawValue;
 
 use super::Loss;
 use super::influence::{is_kept, quote};
+use super::numbered;
 use super::parts::{Kind, Member, Parts, is_number, is_same_number};
 use super::place::{Container, Place, Rewrite, Trial, Trials};
 
 const DROPPED: &str = "is stored, and this build would drop it";
+const REORDERED: &str = "is stored, and this build would change its order";
+/// No struct has this field, and no enum this variant.
+const STRANGE_KEY: &str = " AaZz? ";
 
 /// `rewritten` is what `rewrite` makes of `stored`.
 #[cold]
@@ -36,9 +40,7 @@ fn compare(place: &Place) -> Result<(), Loss> {
         (_, None) if old.parts.members.is_empty() => require_influence(place),
         (Kind::Object, new) => compare_objects(&old, new.as_ref()),
         (Kind::Array, Some(new)) => compare_arrays(&old, &new),
-        (Kind::Array, None) => {
-            (0..old.parts.members.len()).try_for_each(|index| compare(&old.member(index, None)))
-        }
+        (Kind::Array, None) => check_moved_array(&old),
     }
 }
 
@@ -72,6 +74,9 @@ fn compare_objects(old: &Container, new: Option<&Parts>) -> Result<(), Loss> {
                 parts.members.insert(index, twin);
             })
         };
+        if old.parts.members.len() == 1 && is_variant(&repeat_as, key)? {
+            check_variant(old)?;
+        }
         let (renamed, is_interchangeable) = take_renamed(old, index, &mut added)?;
         // Refusing both names shows nothing by itself, as the new one may clash with a third.
         let under_both_names = renamed.filter(|_| is_interchangeable).map(|it| repeat_as(&it.key));
@@ -88,6 +93,33 @@ fn compare_objects(old: &Container, new: Option<&Parts>) -> Result<(), Loss> {
     Ok(())
 }
 
+/// An enum refuses any second key, which would pass for a struct that refuses an alias beside its name.
+fn is_variant(
+    repeat_as: &dyn Fn(&String) -> Result<Trial, Loss>,
+    key: &String,
+) -> Result<bool, Loss> {
+    Ok(matches!(repeat_as(key)?, Trial::Refused(why) if !why.starts_with("duplicate field"))
+        && matches!(repeat_as(&STRANGE_KEY.into())?, Trial::Refused(_)))
+}
+
+/// A variant whose name is gone must be neither a fallback, nor one of two that are read alike, nor
+/// have given its place to another value.
+fn check_variant(old: &Container) -> Result<(), Loss> {
+    let is_lost = try_key(old, 0, &quote(STRANGE_KEY.into()))? == Trial::Same
+        || numbered::count_same(&|other| try_key(old, 0, other))? > 1
+        || matches!(
+            old.place.new.map(|new| old.place.try_value(new)).transpose()?,
+            Some(Trial::Different(_))
+        );
+    if is_lost { Err(old.member(0, None).loss(DROPPED)) } else { Ok(()) }
+}
+
+/// `other` is JSON text.
+fn try_key(old: &Container, index: usize, other: &str) -> Result<Trial, Loss> {
+    let other = serde_json::from_str(other)?;
+    old.try_edit(|parts| parts.members[index].key = other)
+}
+
 /// A key that is gone, and is no struct's field, must have become a key of its own. The exception is
 /// a map that is no longer written as an object.
 fn check_key(
@@ -96,13 +128,9 @@ fn check_key(
     renamed: Option<&Member>,
     is_object: bool,
 ) -> Result<(), Loss> {
-    let try_key = |other: &str| {
-        let other = serde_json::from_str(other)?;
-        old.try_edit(|parts| parts.members[index].key = other)
-    };
     let key_of = |member: &Member| quote(member.key.clone());
     let (key, new) = (key_of(&old.parts.members[index]), renamed.map(key_of));
-    let loss = match is_kept(&key, new.as_deref(), &try_key)? {
+    let loss = match is_kept(&key, new.as_deref(), &|other| try_key(old, index, other))? {
         false => DROPPED,
         true if renamed.is_none() && is_object => {
             "is stored, and this build would merge it with another key"
@@ -132,6 +160,29 @@ fn take_renamed<'a>(
     Ok((alike.first().map(|at| added.remove(*at)), false))
 }
 
+/// A list that is not found again may have been moved into a set. That loses nothing only if the list
+/// was in a set's order, and had no repeats.
+fn check_moved_array(old: &Container) -> Result<(), Loss> {
+    let members = &old.parts.members;
+    (0..members.len()).try_for_each(|index| compare(&old.member(index, None)))?;
+    if old.place.is_rewritten_verbatim()? {
+        return Ok(());
+    }
+    let mut seen = BTreeSet::new();
+    if let Some(repeat) = members.iter().position(|it| !seen.insert(&it.text))
+        && old.try_edit(|parts| drop(parts.members.remove(repeat)))? == Trial::Same
+    {
+        return Err(old.place.loss("is stored, and this build would drop its repeats"));
+    }
+    let rank = |at: usize| (members[at].text.parse::<f64>().ok(), &members[at].text);
+    if let Some(at) = (1..members.len()).find(|at| rank(*at) < rank(at - 1))
+        && old.try_edit(|parts| parts.members.swap(at - 1, at))? == Trial::Same
+    {
+        return Err(old.place.loss(REORDERED));
+    }
+    Ok(())
+}
+
 /// The order of a list is data, so each element must keep its position.
 fn compare_arrays(old: &Container, new: &Parts) -> Result<(), Loss> {
     let (before, after) = (old.parts.members.len(), new.members.len());
@@ -141,7 +192,7 @@ fn compare_arrays(old: &Container, new: &Parts) -> Result<(), Loss> {
     let mut changed = (0..before).filter(|at| old.parts.members[*at].text != new.members[*at].text);
     let arrived: BTreeSet<_> = changed.clone().map(|at| &new.members[at].text).collect();
     if changed.clone().any(|at| arrived.contains(&old.parts.members[at].text)) {
-        return Err(old.place.loss("is stored, and this build would change its order"));
+        return Err(old.place.loss(REORDERED));
     }
     changed.try_for_each(|at| compare(&old.member(at, Some(&new.members[at].text))))
 }

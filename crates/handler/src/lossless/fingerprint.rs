@@ -5,7 +5,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::model::{Node, Place, Summary};
 
 /// Equal values have equal fingerprints, whatever the order of their maps and sets.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Fingerprint(u64);
 
 impl Summary for Fingerprint {

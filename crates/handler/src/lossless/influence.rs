@@ -10,6 +10,7 @@ use serde_json::Value;
 
 use super::Loss;
 use super::numbered;
+use super::parts::is_same_number;
 use super::place::Trial;
 
 /// Tries some JSON text in place of the stored one.
@@ -29,7 +30,10 @@ pub(super) fn is_kept(old: &str, new: Option<&str>, trial: Try) -> Result<bool, 
         _ if old.starts_with('"') => {
             is_text_kept(&serde_json::from_str::<String>(old)?, new, trial)
         }
-        _ => all_matter(neighbours(old), trial, false),
+        _ => {
+            let unsigned = old.strip_prefix('-').filter(|it| !is_same_number(it, old));
+            all_matter(neighbours(old).chain(unsigned.map(String::from)), trial, false)
+        }
     }
 }
 

@@ -151,6 +151,11 @@ impl<'a> Place<'a> {
         })
     }
 
+    /// Whether the stored text stands unchanged anywhere in what would be stored.
+    pub fn is_rewritten_verbatim(&self) -> Result<bool, Loss> {
+        Ok(self.excerpt()?.rewritten.contains(self.old))
+    }
+
     fn path(&self) -> String {
         let path = |(outer, index): (&Container, _)| outer.place.path() + &outer.parts.step(index);
         self.within.map(path).unwrap_or_default()

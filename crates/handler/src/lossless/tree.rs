@@ -1,5 +1,7 @@
 //! A summary that keeps every part, so that a message can name a field.
 
+use std::collections::BTreeSet;
+
 use super::Loss;
 use super::fingerprint::Fingerprint;
 use super::model::{Node, Place, Summary};
@@ -59,11 +61,11 @@ impl Summary for Tree {
     }
 
     fn add(&mut self, place: Place<Self>, part: Self) {
-        let index = || format!("[{}]", self.parts.len());
         let (step, place) = match place {
             Place::Inside => (String::new(), Place::Inside),
-            Place::Element => (index(), Place::Element),
-            Place::Position => (index(), Place::Position),
+            // A hash set's order differs between copies, and nothing here tells it from a list.
+            Place::Element => ("[..]".into(), Place::Element),
+            Place::Position => (format!("[{}]", self.parts.len()), Place::Position),
             Place::Field(name) => (format!(".{name}"), Place::Field(name)),
             Place::Key(key) => (format!(".{}", self.note_key(&key)), Place::Key(key.fingerprint)),
         };
@@ -92,8 +94,41 @@ impl Tree {
     }
 
     /// Every copy must name the same field, whatever the order of its `HashMap`s.
-    fn sorted_parts(&self) -> std::collections::BTreeMap<&str, &Self> {
-        self.parts.iter().map(|(step, part)| (&**step, part)).collect()
+    fn sorted_parts(&self) -> Vec<(&str, &Self)> {
+        let mut parts: Vec<_> = self.parts.iter().map(|(step, part)| (&**step, part)).collect();
+        parts.sort_by_key(|(step, part)| (*step, part.fingerprint));
+        parts
+    }
+
+    /// Its sorted parts, but for those that the other has too.
+    fn parts_beyond(&self, other: &Self) -> Vec<(&str, &Self)> {
+        let others = other.sorted_parts().into_iter().map(|(step, it)| (step, it.fingerprint));
+        let (mut others, mut parts) = (others.peekable(), self.sorted_parts());
+        parts.retain(|(step, part)| {
+            let ours = (*step, part.fingerprint);
+            while others.next_if(|it| *it < ours).is_some() {}
+            others.next_if(|it| *it == ours).is_none()
+        });
+        parts
+    }
+
+    /// Which of these it has most likely become. All elements of a sequence have the same step.
+    fn likest<'a>(&self, candidates: &[&'a Self]) -> Option<&'a Self> {
+        if let [only] = candidates {
+            return Some(only);
+        }
+        let own = self.contents();
+        candidates.iter().copied().max_by_key(|it| it.contents().intersection(&own).count())
+    }
+
+    /// Its parts at every depth.
+    fn contents(&self) -> BTreeSet<(&str, Fingerprint)> {
+        let (mut contents, mut unvisited) = (BTreeSet::new(), Vec::from_iter(&self.parts));
+        while let Some((step, part)) = unvisited.pop() {
+            contents.insert((&**step, part.fingerprint));
+            unvisited.extend(&part.parts);
+        }
+        contents
     }
 
     /// The first place at which this value differs from what it read back as.
@@ -104,18 +139,16 @@ impl Tree {
                 format_args!("is {}, and reads back as {}", self.label, read.label),
             );
         }
-        let (ours, mut theirs) = (self.sorted_parts(), read.sorted_parts());
-        for (step, part) in ours {
+        let theirs = read.parts_beyond(self);
+        if let Some((step, part)) = self.parts_beyond(read).first() {
             let path = format!("{path}{step}");
-            match theirs.remove(step) {
-                None => return Loss::at(&path, "is missing when it is read back"),
-                Some(read) if read.fingerprint != part.fingerprint => {
-                    return part.difference(read, &path);
-                }
-                Some(_) => {}
-            }
+            let in_its_place = theirs.iter().filter(|it| it.0 == *step).map(|it| it.1);
+            return match part.likest(&Vec::from_iter(in_its_place)) {
+                None => Loss::at(&path, "is missing when it is read back"),
+                Some(read) => part.difference(read, &path),
+            };
         }
-        match theirs.pop_first() {
+        match theirs.first() {
             Some((step, _)) => {
                 Loss::at(&format!("{path}{step}"), "appears only when it is read back")
             }

@@ -554,6 +554,22 @@ mod tests {
     }
 
     #[test]
+    #[should_panic = "the waiter is blamed"]
+    fn known_issue_a_request_that_spins_for_anothers_lock_is_not_blamed() {
+        let watchdog = Watchdog::new(usize::MAX / 2);
+        let [waiter, holder] = [1, 2].map(|request| {
+            let pulse = watchdog.watch(20 * TICK);
+            pulse.work_for(Seal(request).into());
+            pulse
+        });
+        waiter.during(|| {
+            tick(&watchdog, 3);
+            holder.during(|| tick(&watchdog, 25));
+        });
+        assert_ne!(watchdog.culprit().unwrap().0, Seal(1).into(), "the waiter is blamed");
+    }
+
+    #[test]
     fn work_is_crowded_out_only_by_that_of_another_request() {
         let watchdog = Watchdog::new(usize::MAX / 2);
         let [queued, own, other] = [1, 1, 2].map(|request| {
