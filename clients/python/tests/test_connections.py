@@ -1,6 +1,7 @@
 """Calls that wait must not open so many connections that the handshakes make more calls wait."""
 
 import asyncio
+import contextlib
 import math
 import socket
 import ssl
@@ -77,3 +78,28 @@ def test_calls_that_wait_for_a_slow_handler_leave_a_connection_for_another() -> 
         return "deposit" in sent
 
     assert asyncio.run(is_admitted())
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the keeper seems silent meanwhile")
+def test_a_large_call_is_not_sent_again_while_a_slow_link_still_carries_it() -> None:
+    async def count_uploads() -> int:
+        uploads, has_arrived = [], asyncio.Event()
+
+        async def read_slowly(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+            uploads.append(writer)
+            with contextlib.closing(writer):
+                for _ in range(200):
+                    await reader.read(500)
+                    await asyncio.sleep(0.01)
+                has_arrived.set()
+
+        server = await asyncio.start_server(read_slowly, "127.0.0.1", 0)
+        url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+        with contextlib.closing(server):
+            async with AsyncClient(url, TOKEN, timeout=300) as client:
+                call = asyncio.create_task(client.invoke("till/a", "pay", "x" * 100_000, key="k"))
+                await has_arrived.wait()
+                call.cancel()
+                return len(uploads)
+
+    assert asyncio.run(count_uploads()) == 1

@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use serde::Serialize;
 use serde_json::json;
+use twinrun_client::Error;
 use twinrun_client::admin::{CommitReport, FeedCursor, PAGE_ITEMS};
-use twinrun_client::{Client, Error};
 use twinrun_http::Problem;
 
-use super::output::{Output, remark};
+use super::output::remark;
+use super::target::Target;
 
 const FOLLOW_WAIT: Duration = Duration::from_secs(60);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
@@ -41,7 +42,11 @@ struct Line<'a> {
     cursor: Option<&'a str>,
 }
 
-pub async fn run(args: Args, client: Client, _: Output) -> anyhow::Result<()> {
+pub async fn run(args: Args, target: &Target) -> anyhow::Result<()> {
+    let mut client = target.connect(None).await?;
+    // A follower may outlive the authority that it began with.
+    let read_authority = || target.access().ok().map(|access| access.ca);
+    let mut authority = args.follow.then(read_authority).flatten();
     let mut lacks_cursor = args.cursor.is_none() && args.since.is_some();
     let mut cursor =
         FeedCursor::chosen(args.cursor, args.since.as_deref(), args.entity_type.as_deref())?;
@@ -52,6 +57,12 @@ pub async fn run(args: Args, client: Client, _: Output) -> anyhow::Result<()> {
             Err(error @ (Error::Unavailable(_) | Error::Overloaded)) if args.follow => {
                 remark(&format!("warning: {error}; still trying"));
                 tokio::time::sleep(RETRY_PAUSE).await;
+                let latest = read_authority();
+                if latest != authority
+                    && let Ok(renewed) = target.connect(None).await
+                {
+                    (client, authority) = (renewed, latest);
+                }
                 continue;
             }
             page => page.map_err(Problem::of_cursor)?,

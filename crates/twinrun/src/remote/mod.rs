@@ -97,7 +97,9 @@ pub fn run(command: Command) -> ! {
         Command::Cancel(remote) => remote.run_about(|args| Some(&args.entity), cancel::run),
         Command::Get(remote) => remote.run_about(|args| Some(&args.entity), get::run),
         Command::History(remote) => remote.run_about(|args| Some(&args.entity), history::run),
-        Command::Changes(remote) => remote.run(changes::run),
+        Command::Changes(Remote { args, output, target }) => {
+            finish(changes::run(args, &target), output)
+        }
         Command::Status(remote) => remote.run(status::run),
         Command::Effects(remote) => remote.run(effects::run),
         Command::Sends(remote) => remote.run(sends::run),

@@ -2,12 +2,13 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::process::{Child, Command};
 
 use twinrun_net::TokenDigest;
 use twinrun_net::provision::Folder;
 
 use crate::cli::run;
-use crate::rig::{Rig, eventually};
+use crate::rig::{PROGRAM, Rig, eventually};
 
 /// Returns once the keeper has checked the token, and waits for the body.
 fn begin(rig: &Rig, token: &str, path: &str, body: &str) -> TcpStream {
@@ -72,4 +73,35 @@ fn a_metrics_token_is_not_given_the_view() {
     let rig = Rig::start(|_| {});
     std::fs::write(rig.dir().join("metrics"), rig.new_token("metrics")).unwrap();
     run(&rig, 6, "get account/alice --placement --token-file metrics");
+}
+
+#[test]
+fn a_follower_of_the_feed_takes_up_a_new_authority() {
+    struct Follower(Child);
+    impl Drop for Follower {
+        fn drop(&mut self) {
+            _ = self.0.kill().and_then(|()| self.0.wait());
+        }
+    }
+    let mut rig = Rig::start(|_| {});
+    let lines = rig.dir().join("feed");
+    let mut follow = Command::new(PROGRAM);
+    follow.args("changes --follow --wait 3 --cluster . --ca config/ca.pem".split(' '));
+    follow.current_dir(rig.dir()).stdout(std::fs::File::create(&lines).unwrap());
+    let _follower = Follower(follow.env_remove("TWINRUN_TOKEN").spawn().unwrap());
+    let await_line_of = |rig: &Rig, account: &str| {
+        rig.fund(account, 1);
+        let is_printed = || std::fs::read_to_string(&lines).unwrap().contains(account);
+        eventually("the commit is printed", || is_printed().then_some(()));
+    };
+    await_line_of(&rig, "alice");
+
+    let nodes: Vec<_> = rig.cluster.manifest().nodes.iter().map(|it| it.name.clone()).collect();
+    nodes.iter().for_each(|node| rig.cluster.kill(node).unwrap());
+    for step in ["add", "switch", "retire"] {
+        run(&rig, 0, &format!("init authority {step} --dir config"));
+    }
+    nodes.iter().for_each(|node| rig.cluster.restart(node).unwrap());
+    rig.cluster.wait_until_ready().unwrap();
+    await_line_of(&rig, "carol");
 }
