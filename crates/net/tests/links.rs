@@ -369,11 +369,8 @@ async fn a_faulty_file_withdraws_what_it_no_longer_has_and_nothing_else() {
     for (mistake, withdraw) in
         ["copeis = 3", "copies = [[", "seeds = \"a"].into_iter().zip(withdrawals)
     {
-        let (mut cluster, leaked) = (Cluster::new(), Token::generate());
+        let (cluster, leaked, entry) = with_a_leaked_token();
         let sound = cluster.config.render();
-        let entry = format!("\n[[tokens]]\nscope = \"admin\"\nsha256 = \"{}\"\n", leaked.digest());
-        cluster.config = Config::parse(&(sound.clone() + &entry)).unwrap();
-        cluster.save();
         let (node, _) = cluster.start(Role::Keeper, "keeper").await;
         assert_eq!(node.scope_of(leaked.expose()), Some(Scope::Admin));
         let faulty = format!("revoked = [\n'stolen',\n{mistake}\n{sound}{}", withdraw(&entry));
@@ -390,6 +387,15 @@ async fn a_faulty_file_withdraws_what_it_no_longer_has_and_nothing_else() {
         assert_eq!(node.scope_of(cluster.token.expose()), Some(Scope::Invoke));
         assert_eq!(node.config().unwrap().revoked, ["stolen"]);
     }
+}
+
+/// The token's entry, which is also given, is in the file and not in `config`.
+fn with_a_leaked_token() -> (Cluster, Token, String) {
+    let (cluster, leaked) = (Cluster::new(), Token::generate());
+    let entry = format!("\n[[tokens]]\nscope = \"admin\"\nsha256 = \"{}\"\n", leaked.digest());
+    let path = cluster.dir.path().join("twinrun.toml");
+    files::replace(&path, cluster.config.render() + &entry).unwrap();
+    (cluster, leaked, entry)
 }
 
 #[tokio::test]
@@ -410,12 +416,10 @@ async fn a_comment_in_another_encoding_keeps_no_deleted_token_alive() {
 #[tokio::test]
 async fn a_file_that_is_saved_as_utf_16_withdraws_only_the_token_that_it_lacks() {
     for bytes_of in [u16::to_le_bytes, u16::to_be_bytes] {
-        let (mut cluster, leaked) = (Cluster::new(), Token::generate());
+        let (cluster, leaked, _) = with_a_leaked_token();
         let sound = cluster.config.render();
-        let entry = format!("\n[[tokens]]\nscope = \"admin\"\nsha256 = \"{}\"\n", leaked.digest());
-        cluster.config = Config::parse(&(sound.clone() + &entry)).unwrap();
-        cluster.save();
         let (node, _) = cluster.start(Role::Keeper, "keeper").await;
+        assert_eq!(node.scope_of(leaked.expose()), Some(Scope::Admin));
         let wide: Vec<_> = format!("\u{feff}{sound}").encode_utf16().flat_map(bytes_of).collect();
         let path = cluster.dir.path().join("twinrun.toml");
         files::replace(&path, wide).unwrap();
