@@ -13,7 +13,7 @@ Work on `cx.thread` that has waited so for a second is no longer blamed for runn
 Naming nobody was tried first. On three workers both requests were then retried at the same moment, on the same worker, with no pause: a worker restarted every 7 s, and neither had ended after 60 s.
 Blaming whichever blocked first was rejected: a holder may work under its lock while others queue, and only then deadlock.
 
-**Cost.** On three workers the sound call commits after 29 s, and the faulty one has not yet failed after 60 s. A request that deadlocks on a lock which others take within about 200 ms is never failed while that load lasts. It is held back for growing pauses, and each try restarts a worker.
+**Cost.** On three workers the sound call commits after 29 s, and the faulty one fails after 148 s. On six it takes 2 s and 17 s. A request that deadlocks on a lock which others take within about 200 ms is never failed while that load lasts. It is held back for growing pauses, and each try restarts a worker.
 
 **What is left.** The kernel cannot see a wait that spins or polls, nor who holds a lock across an `await`. Such a waiter can still be named.
 
