@@ -51,3 +51,6 @@ was rejected, as an effect that holds one could then never be made into a reques
 
 A value with both kinds of set was written with neither sorted, and diverged. A whole set with a fixed hasher cannot be a column of one with random keys, so only an iterator now stops the sorting.
 `a_result_may_have_both_a_set_with_a_fixed_hasher_and_one_with_random_keys` shows it.
+
+That test first passed without its fix, which showed another bug. If the iterator came before the set, the set's first element used up the decision to write the value again, and the set was sorted alone. The set is now
+noted only once its elements are written. `columns_that_are_made_from_one_hash_map_or_set_stay_side_by_side` has that order too.

@@ -1247,10 +1247,11 @@ fn a_set_with_a_fixed_hasher_stays_paired_with_a_list_in_a_result() {
 fn a_result_may_have_both_a_set_with_a_fixed_hasher_and_one_with_random_keys() {
     let both = async |_: Context<Holder<u8>>, ()| {
         let ids: FixedHashSet = (0..20).collect();
-        Ok((Vec::from_iter(ids.clone()), ids, HashSet::<u8>::from_iter(0..20)))
+        Ok((HashSet::<u8>::from_iter(10..30), Vec::from_iter(ids.clone()), ids))
     };
     let sent = kit(App::new().public("both", both)).invoke("holder/a", "both", ()).unwrap();
-    assert_eq!(sent[0], sent[1]);
+    assert_eq!(sent[0], json!(Vec::from_iter(10..30)));
+    assert_eq!(sent[1], sent[2]);
 }
 
 /// A known issue: the README lists it. Small sets often have one order on every copy.

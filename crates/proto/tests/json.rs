@@ -198,7 +198,12 @@ fn columns_that_are_made_from_one_hash_map_or_set_stay_side_by_side() {
     }
     let owed: HashMap<u32, u32, Fixed> = (0..20).map(|payee| (payee, 100 - payee)).collect();
     let payees: std::collections::HashSet<u32, Fixed> = (0..20).collect();
+    let random: std::collections::HashSet<u32> = (0..20).collect();
+    let amounts = Column(|| random.iter().map(|payee| owed[payee]));
+    let amounts_first = encode(&(&amounts, &random)).unwrap();
+    assert_eq!(amounts_first, serde_json::to_vec(&(&amounts, &random)).unwrap());
     for text in [
+        encode(&(&random, &amounts)),
         encode(&(Column(|| owed.keys()), Column(|| owed.values()))),
         encode(&(
             Column(|| owed.iter().map(|it| *it.0 % 20)),

@@ -298,8 +298,8 @@ impl<'w, 'a> Serializer for &'w mut Writer<'a> {
         let mut items = items.into_iter();
         if let Some(needed) = sorting_for(type_name::<I>()) {
             if needed <= self.lists.sorting {
-                self.lists.has_sorted = true;
-                return self.hash_set(items);
+                // Noted afterwards, or an element would be written again in place of the whole value.
+                return self.hash_set(items).map(|()| self.lists.has_sorted = true);
             }
             if self.lists.refuses_unsorted && items.size_hint().1.is_none_or(|most| most > 1) {
                 return Err(Error::custom(NO_FIXED_ORDER));
