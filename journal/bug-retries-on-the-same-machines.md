@@ -17,3 +17,6 @@ operator now releases quarantined machines if fewer than two crews are in servic
 
 **A test that this outdated.** One episode of `twinrun chaos` left five machines and required a call that had diverged to commit on them. At 3 copies that is the very retry which is now withheld, so every
 long run failed. Such a call must now commit once the other workers are back, and all the other calls must still commit before.
+
+A model that reviewed that change found it too loose: the cut could end before any bit had flipped, and a call with a flip in wait needed not run during the cut at all. The cut now lasts until a
+flip has fired, and until each such call has committed or a keeper has answered that it diverged. Keepers may give the faulty machine none of the calls, so the five take turns until one has fired.

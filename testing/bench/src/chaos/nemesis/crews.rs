@@ -2,7 +2,7 @@
 //!
 //! Each runs alone, and makes calls of its own that must end well while the fault lasts.
 
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use futures_util::future::{join_all, try_join_all};
 use rand::Rng;
@@ -11,13 +11,22 @@ use twinrun_client::proto::Timestamp;
 use twinrun_client::proto::fault::{Fault, FaultKind};
 use twinrun_client::proto::limits::CLOCK_SKEW;
 use twinrun_client::proto::view::Role;
-use twinrun_client::{Ended, Entity, Invocation, Patience};
+use twinrun_client::{Ended, Entity, Error, Invocation, Patience};
 
 use super::{Dice, Nemesis};
 use crate::chaos::TIME_TO_FINISH;
 
 /// Enough entities to fall on every shard.
 const SPECIMENS: usize = 60;
+/// Each specimen gets one call.
+const KEY: &str = "1";
+/// What the calls in a short pool note.
+const SHORT: &str = "short";
+/// Each of the five machines gets ten turns.
+const FLIP_ROUNDS: u64 = 50;
+/// What a keeper says of a retry that it withholds.
+const NO_FRESH_CREW: &str = "its copies diverged, and too few workers are up";
+const REPEAT_AFTER: Duration = Duration::from_millis(50);
 const DAY: Duration = Duration::from_secs(86_400);
 /// Keepers compare clocks with workers every 4 s.
 const CLOCKS_COMPARED_MS: std::ops::Range<u64> = 4200..5000;
@@ -39,24 +48,61 @@ impl Nemesis<'_> {
         self.count_other("a flipped bit with five workers left".into());
         let workers = self.hands.names(Role::Worker);
         let (cut, left) = workers.split_at(workers.len() - 5);
-        let faulty = &left[dice.0.random_range(0..left.len())];
-        self.ever_corrupt.lock().insert(faulty.clone());
+        let (first, batch) = (dice.0.random_range(0..left.len()), dice.0.random::<u64>());
         let off = || Fault::always(FaultKind::Cut);
         try_join_all(cut.iter().map(|worker| self.hands.inject(worker, off()))).await?;
-        let entities = specimens(dice)?;
-        let (flipped, sound) = entities.split_at(SPECIMENS / 6);
-        for entity in flipped.iter().cloned().map(Some) {
-            let flip = Fault { entity, count: Some(1), ..Fault::always(FaultKind::FlipWrite) };
-            self.hands.inject(faulty, flip).await?;
-        }
+        let end_cut = async || try_join_all(cut.iter().map(|it| self.hands.heal(it))).await;
         let has_two_crews = left.len() >= 2 * usize::from(self.caller.client().view().shape.copies);
-        let (must_end, may_wait) =
-            if has_two_crews { (&entities[..], &[][..]) } else { (sound, flipped) };
-        let end_cut = async {
-            self.call_each(must_end, "note", "short").await;
-            try_join_all(cut.iter().chain([faulty]).map(|it| self.hands.heal(it))).await
-        };
-        tokio::join!(self.call_each(may_wait, "note", "short"), end_cut).1.map(drop)
+        // Keepers may give a machine none of the calls, so each takes a turn until one has flipped a bit.
+        for (round, faulty) in (0..FLIP_ROUNDS).zip(left.iter().cycle().skip(first)) {
+            let entities = specimens_of(batch.wrapping_add(round))?;
+            let (flipped, sound) = entities.split_at(SPECIMENS / 6);
+            let was_sound = self.ever_corrupt.lock().insert(faulty.clone());
+            for entity in flipped.iter().cloned().map(Some) {
+                let flip = Fault { entity, count: Some(1), ..Fault::always(FaultKind::FlipWrite) };
+                self.hands.inject(faulty, flip).await?;
+            }
+            let (must_end, may_wait) =
+                if has_two_crews { (&entities[..], &[][..]) } else { (sound, flipped) };
+            let end_cut_if_fired = async {
+                let attempted = may_wait.iter().map(|it| self.await_commit_or_divergence(it));
+                tokio::join!(self.call_each(must_end, "note", SHORT), try_join_all(attempted)).1?;
+                let faults = self.hands.heal(faulty).await?;
+                let has_fired =
+                    faults.iter().any(|it| it.fault.kind == FaultKind::FlipWrite && it.fired > 0);
+                if has_fired {
+                    end_cut().await?;
+                }
+                anyhow::Ok(has_fired)
+            };
+            if tokio::join!(self.call_each(may_wait, "note", SHORT), end_cut_if_fired).1? {
+                return Ok(());
+            }
+            if was_sound {
+                self.ever_corrupt.lock().remove(faulty);
+            }
+        }
+        self.findings.note("none of the five workers that were left flipped a bit".into());
+        end_cut().await.map(drop)
+    }
+
+    /// Repeats this entity's call in a short pool, until it has committed or is said to have diverged.
+    async fn await_commit_or_divergence(&self, entity: &Entity) -> anyhow::Result<()> {
+        let client = self.caller.client().with_patience(Patience::yielding(TIME_TO_FINISH));
+        let invocation = Invocation::new(entity.clone(), "note", KEY, &SHORT)?;
+        let deadline = Instant::now() + TIME_TO_FINISH;
+        loop {
+            match client.invoke::<Timestamp>(invocation.clone()).await {
+                Ok(Ended::Committed(_)) => return Ok(()),
+                Err(Error::Unavailable(why)) if why.contains(NO_FRESH_CREW) => return Ok(()),
+                Err(_) if Instant::now() < deadline => tokio::time::sleep(REPEAT_AFTER).await,
+                other => {
+                    let finding = format!("{entity} neither committed nor diverged: {other:?}");
+                    self.findings.note(finding);
+                    return Ok(());
+                }
+            }
+        }
     }
 
     /// The clock of a machine with a keeper and workers jumps, past timers that have a week to run.
@@ -89,7 +135,7 @@ impl Nemesis<'_> {
         let now = || Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let call = async |entity: &Entity| {
             let (began, invocation) =
-                (now(), Invocation::new(entity.clone(), handler, "1", &input)?);
+                (now(), Invocation::new(entity.clone(), handler, KEY, &input)?);
             let ended = client.invoke::<Timestamp>(invocation).await?;
             let is_true = |at: Timestamp| (began - at).max(at - now()) <= CLOCK_SKEW;
             let is_well = matches!(&ended, Ended::Committed(commit) if is_true(commit.result));
@@ -106,7 +152,10 @@ impl Nemesis<'_> {
 
 /// Entities that nothing has used.
 fn specimens(dice: &mut Dice) -> anyhow::Result<Vec<Entity>> {
-    let batch: u64 = dice.0.random();
+    specimens_of(dice.0.random())
+}
+
+fn specimens_of(batch: u64) -> anyhow::Result<Vec<Entity>> {
     let entity = |number| Entity::new("specimen", &format!("{batch:x}-{number}"));
     Ok((0..SPECIMENS).map(entity).collect::<Result<_, _>>()?)
 }
