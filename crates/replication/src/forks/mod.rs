@@ -8,6 +8,7 @@ mod landmarks;
 mod witnesses;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use twinrun_proto::disk::LogId;
 use twinrun_proto::{Moment, NodeId, Seal};
@@ -220,7 +221,8 @@ impl Forks {
         self.superseded_by = self.superseded_by.max(later.map_or(0, Lineage::recoveries));
     }
 
-    pub fn fork(&self, now: Moment, consensus: &Consensus) -> Option<Fork> {
+    /// A peer that only answers this replica's campaigns may be silent for `backoff` longer than others.
+    pub fn fork(&self, now: Moment, consensus: &Consensus, backoff: Duration) -> Option<Fork> {
         let ours = self.ours.recoveries();
         if self.agreeing_rivals(now, |it| it.recoveries() <= ours).is_some() {
             return Some(Fork::Outvoted);
@@ -234,7 +236,8 @@ impl Forks {
                 let unwitting = self.unwitting_voters(log);
                 let is_alone = unwitting.len() < QUORUM;
                 let heals = |it: &NodeId| is_alone && self.witnesses.is_emptied(*it);
-                let mut heard = unwitting.iter().copied().filter(|it| self.has_heard(now, *it));
+                let is_heard = |it: &NodeId| self.has_heard(now, *it, FORK_HEARD_WITHIN + backoff);
+                let mut heard = unwitting.iter().copied().filter(is_heard);
                 heard.find(|it| !heals(it)).map(Fork::Unwitnessed)
             }),
         })
@@ -244,13 +247,14 @@ impl Forks {
         self.ours.tip()
     }
 
-    fn has_heard(&self, now: Moment, node: NodeId) -> bool {
+    fn has_heard(&self, now: Moment, node: NodeId, within: Duration) -> bool {
         let heard_at = self.peers.get(&node).and_then(|peer| peer.heard_at);
-        heard_at.is_some_and(|at| now - at < FORK_HEARD_WITHIN)
+        heard_at.is_some_and(|at| now - at < within)
     }
 
     fn has_heard_all_electors(&self, now: Moment, consensus: &Consensus) -> bool {
-        let is_heard = |node| node == consensus.me().node || self.has_heard(now, node);
+        let is_heard =
+            |node| node == consensus.me().node || self.has_heard(now, node, FORK_HEARD_WITHIN);
         consensus.log().membership().is_some_and(|all| all.electors().all(|it| is_heard(it.node)))
     }
 

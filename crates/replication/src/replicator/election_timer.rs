@@ -47,9 +47,13 @@ impl ElectionTimer {
     /// time looks the same, so leaders that keep failing this way are given longer.
     pub fn note_leader_silent(&mut self, now: Moment) {
         if self.leader_heard.take().is_some() {
-            let patience = ELECTION_TIMEOUT * (self.failures.stretch(now) - 1);
-            self.expires_at = self.expires_at.min(now + AFTER_LEADER_LOST + patience);
+            self.expires_at = self.expires_at.min(now + AFTER_LEADER_LOST + self.backoff(now));
         }
+    }
+
+    /// The most that recent failures add to a wait.
+    pub fn backoff(&self, now: Moment) -> Duration {
+        ELECTION_TIMEOUT * (self.failures.stretch(now) - 1)
     }
 
     pub fn note_stale_candidate(&mut self, now: Moment) {

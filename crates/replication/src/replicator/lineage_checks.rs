@@ -41,7 +41,7 @@ impl Replicator {
         let is_due = |it: &Fork| {
             !matches!(it, Fork::Unwitnessed(_)) || now - self.opened_at > LEADERLESS_GRACE
         };
-        self.forks.fork(now, &self.consensus).filter(is_due)
+        self.forks.fork(now, &self.consensus, self.timer.backoff(now)).filter(is_due)
     }
 
     /// See [`Forks::is_in_doubt`].

@@ -92,6 +92,41 @@ fn a_keeper_that_was_logged_out_cannot_stand_in_for_a_survivor() -> Result<(), F
     })
 }
 
+/// The keeper that holds the election wins each pre-vote and no vote, so its campaigns grow rare.
+#[test]
+fn an_old_disk_stays_named_between_campaigns_that_are_far_apart() -> Result<(), Failure> {
+    script(|cluster, forgetful, [_, absent]| {
+        cluster.kill(absent);
+        cluster.run_for(3 * SECOND);
+        let shard = cluster.shard_of("ann");
+        let term = cluster.image(forgetful).term(shard);
+        cluster.kill(forgetful);
+        cluster.restart(forgetful);
+        // With the election's term, this disk follows each later term, and so stays silent too.
+        assert!(cluster.run_until(5 * SECOND, |it| it.image(forgetful).term(shard) > term));
+        let old_disk = cluster.image(forgetful);
+        assert_eq!(deposit(cluster, 10), Some(110));
+        cluster.run_for(SECOND);
+
+        replace_disk(cluster, forgetful, old_disk);
+        cluster.restart(absent);
+        cluster.run_for(5 * SECOND);
+        let advice = format!("or {}'s is old", cluster.name(forgetful));
+        for _ in 0..120 {
+            let replicas = cluster.lane_statuses().into_iter().flat_map(|lane| lane.shards);
+            let roles: Vec<_> = replicas.filter(|it| it.shard == shard).map(|it| it.role).collect();
+            let names_it =
+                |it: &_| matches!(it, ReplicaRole::Recovering(why) if why.contains(&advice));
+            assert!(roles.iter().any(names_it), "{roles:?}");
+            cluster.run_for(SECOND / 4);
+        }
+
+        replace_disk(cluster, forgetful, Image::default());
+        cluster.run_for(10 * SECOND);
+        assert_eq!(balance(cluster), Some(110));
+    })
+}
+
 /// Each of the other two keepers is paused in turn, while deposits go on.
 fn pause_in_turn(cluster: &mut Cluster, others: [Host; 2]) {
     for paused in others.into_iter().cycle().take(6) {
