@@ -136,6 +136,7 @@ impl Lane {
     pub(super) fn is_of_this_run(&self, from: NodeId, trust: ViewTrust) -> bool {
         let own = self.env.view_trust;
         !trust.is_proven()
+            || trust.lineage().is_some_and(|it| self.runs.lineages.contains(&it))
             || trust == own
             || from == self.env.config.node
             || self.has_logged(trust)

@@ -11,7 +11,7 @@ use twinrun_keeper::PeerMessage;
 use twinrun_proto::ShardId;
 use twinrun_proto::disk::TERMS_PER_RECOVERY;
 use twinrun_proto::view::Change;
-use twinrun_sim::{Cluster, Failure, Image, Plan};
+use twinrun_sim::{Cluster, Failure, Host, Image, Plan};
 
 use crate::rehearsals::{cut_all, replace_disk};
 use crate::{SECOND, balance, deposit};
@@ -182,6 +182,37 @@ fn sends_go_on_after_the_directorys_keepers_have_all_restarted() -> Result<(), F
     directors.iter().for_each(|keeper| cluster.restart(*keeper));
     cluster.run_for(5 * SECOND);
     assert_sends_pass(&mut cluster);
+    cluster.audit()
+}
+
+/// Peers' summaries reach only one of a keeper's lanes, so the others may never meet a second witness.
+#[test]
+fn a_lane_follows_the_directory_to_a_lineage_that_its_peers_have_listed() -> Result<(), Failure> {
+    let (mut cluster, _) = with_payer(6);
+    let view = cluster.views().next().unwrap().clone();
+    let names: Vec<_> = view.replicas(ShardId::DIRECTORY).map(|it| view.name_of(it)).collect();
+    let is_director = |it: &Host| names.contains(&cluster.name(*it).to_string());
+    let (directors, others): (Vec<_>, Vec<_>) =
+        cluster.keepers().into_iter().partition(is_director);
+    let mut leader = None;
+    cluster.intercept(move |from, to, message| {
+        let is_view = is_a("View {", message);
+        // Only the directory's leader answers questions.
+        if is_view && !format!("{message:?}").contains("}, []), ") {
+            leader = Some(from);
+        }
+        if to == others[0] && leader != Some(from) && (is_view || is_a("ViewSummary(", message)) {
+            *message = serde_json::from_value("Pong".into()).unwrap();
+        }
+    });
+    directors.iter().for_each(|keeper| cluster.kill(*keeper));
+    directors.iter().for_each(|keeper| cluster.restart(*keeper));
+    cluster.run_for(5 * SECOND);
+    cluster.set_bank_paused(true);
+    cluster.run_for(10 * SECOND);
+    assert!(cluster.views().all(|it| it.policy("bank").paused), "a lane keeps its old view");
+    cluster.set_bank_paused(false);
+    cluster.intercept(|_, _, _| {});
     cluster.audit()
 }
 
