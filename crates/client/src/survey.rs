@@ -177,7 +177,7 @@ mod tests {
             let founders = vec![Node::named("keeper", Role::Keeper)];
             let view = View::founding(Shape { copies: 3, shards: 1 }, founders);
             let view = Arc::new(View { history: HistoryId(history), ..view });
-            let standing = Standing::Member { view, is_serving };
+            let standing = Standing::Member { view, is_serving, machine: "machine".into() };
             Witness { keeper: NodeId(number), address: String::new(), standing }
         };
         Survey { witnesses: (1..).zip(keepers).map(witness).collect(), failures: Vec::new() }

@@ -162,6 +162,16 @@ impl Cluster {
         nodes.filter(|node| node.name == name).for_each(|node| node.argv = argv.to_vec());
     }
 
+    /// Changes the machine on which a node says that it runs, from its next start.
+    pub fn set_machine(&mut self, name: &str, machine: &str) -> anyhow::Result<()> {
+        let mut argv = self.manifest.node(name)?.argv.clone();
+        let flag =
+            argv.iter().position(|word| word == "--machine").context("it has no --machine")?;
+        argv[flag + 1] = machine.into();
+        self.set_command(name, &argv);
+        Ok(())
+    }
+
     /// Kills the node if it runs, and starts it again. It does not wait until the node serves.
     pub fn restart(&mut self, name: &str) -> anyhow::Result<()> {
         let Member { argv, log, data_dir, .. } = self.manifest.node(name)?.clone();

@@ -162,6 +162,10 @@ impl Node {
         &self.0.description.address
     }
 
+    pub fn machine(&self) -> &Name {
+        &self.0.description.machine
+    }
+
     pub fn role(&self) -> Role {
         self.0.description.role
     }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::effect::Salt;
 use crate::view::View;
-use crate::{Seal, Sealed};
+use crate::{Name, Seal, Sealed};
 
 /// Names one unbroken sequence of commits. It is drawn when a cluster is founded or restored.
 ///
@@ -95,9 +95,9 @@ pub type StandingReply = Sealed<Result<Standing, NotFounded>>;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Standing {
     /// It has none yet. `founding` is the seal of what its configuration would found.
-    Waiting { holds: Beginning, restore: Option<RestoreId>, founding: Seal },
+    Waiting { holds: Beginning, restore: Option<RestoreId>, founding: Seal, machine: Name },
     /// `is_serving` says that its replicas have leaders, which a stray keeper's never do.
-    Member { view: Arc<View>, is_serving: bool },
+    Member { view: Arc<View>, is_serving: bool, machine: Name },
     /// It has a history, and waits for a peer to replace its damaged view.
     Viewless(HistoryId),
 }

@@ -100,13 +100,14 @@ impl Newcomer {
     /// It never waits for the lock: a keeper that holds its own may be surveying this one.
     fn standing(&self) -> anyhow::Result<Standing> {
         let view = self.view.try_lock().ok().and_then(|view| view.clone());
+        let machine = self.node.machine().clone();
         Ok(match (view, self.past.history()) {
-            (Some(view), _) => Standing::Member { view, is_serving: false },
+            (Some(view), _) => Standing::Member { view, is_serving: false, machine },
             (None, Some(history)) => Standing::Viewless(history),
             (None, None) => {
                 self.check_still_empty()?;
                 let (holds, restore) = (self.past.holds(), self.restore());
-                Standing::Waiting { holds, restore, founding: self.config.founding_seal() }
+                Standing::Waiting { holds, restore, founding: self.config.founding_seal(), machine }
             }
         })
     }
@@ -154,6 +155,10 @@ impl Newcomer {
         };
         let is_first = self.founders().find(|it| holders.contains(it)) == Some(self.node.id());
         let may_start = is_first && self.check_founders(survey).is_ok() && has_every_shard();
+        // An upgrade is not refused, as its data is on those machines already.
+        if may_start && view.beginning.is_backup() {
+            check_machines(view, survey)?;
+        }
         let mut view = View::clone(view);
         view.added.restores = restores(survey);
         Ok(may_start.then(|| with_new_history(view)))
@@ -221,11 +226,12 @@ impl Newcomer {
             }
         }
         let beginning = Beginning::Founding(Salt::new(rand::random_range(1..=u64::MAX)));
-        let founded =
-            self.enter(with_new_history(View { beginning, ..self.config.founding_view() }));
-        let founded = founded.map_err(refused)?;
+        let founded = View { beginning, ..self.config.founding_view() };
+        check_machines(&founded, &survey)?;
+        let founded = self.enter(with_new_history(founded)).map_err(refused)?;
         *view = Some(founded.clone());
-        Ok(Standing::Member { view: founded, is_serving: false })
+        let machine = self.node.machine().clone();
+        Ok(Standing::Member { view: founded, is_serving: false, machine })
     }
 
     /// No keeper in reach has a history, and every founder waits with the same configuration.
@@ -323,6 +329,25 @@ pub fn identify_restore(past: &mut Past, data_dir: &DataDir, node: &Node) -> any
         view.protocol = view.protocol.max(Version::THIRD);
         view.added.restores.insert(node.id(), RestoreId(rand::random()));
         data_dir.enter(&node.identity(), view)?;
+    }
+    Ok(())
+}
+
+/// A reply needs only two replicas, so one machine that held two could take a commit with it.
+fn check_machines(view: &View, survey: &Survey) -> Result<(), NotFounded> {
+    for shard in view.shards() {
+        let mut taken = BTreeMap::new();
+        for witness in view.replicas(shard).filter_map(|keeper| survey.of(keeper)) {
+            if let Standing::Waiting { machine, .. } = &witness.standing
+                && let Some(other) = taken.insert(machine, &witness.address)
+            {
+                return Err(NotFounded::Refused(format!(
+                    "the founders at {other} and {} are both on machine {machine}, whose loss \
+                     would lose commits: move one, or correct its --machine",
+                    witness.address
+                )));
+            }
+        }
     }
     Ok(())
 }

@@ -4,16 +4,18 @@
 //! process with the same credentials can put its own there. So a keeper goes on checking for as long
 //! as it runs, and neither process takes the entry from one that is doing the keeper's work.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::bail;
 use rand::seq::SliceRandom;
 use tokio::time::{sleep, timeout};
 use twinrun_client::Client;
 use twinrun_client::survey::{Survey, Witness};
 use twinrun_net::{Node, Retries};
 use twinrun_proto::history::Standing;
-use twinrun_proto::view::{Change, Role, View};
+use twinrun_proto::view::{Change, Placement, Role, View};
 
 use crate::lane::Lanes;
 
@@ -25,8 +27,8 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 /// A process that takes longer to answer is taken to be gone.
 const ANSWER_TIME: Duration = Duration::from_secs(1);
 
-/// Never returns. The keeper's shards serve without waiting for any of this.
-pub async fn keep_listed(node: Node, lanes: Lanes) {
+/// Returns only if the keeper must stop. Its shards serve without waiting for any of this.
+pub async fn keep_listed(node: Node, lanes: Lanes) -> anyhow::Result<()> {
     let (mut has_joined, mut was_displaced) = (false, false);
     let mut retries = Retries::up_to(Duration::from_secs(5));
     for check in (0..CHECKS_PER_QUESTION).cycle() {
@@ -62,10 +64,11 @@ pub async fn keep_listed(node: Node, lanes: Lanes) {
             let has_moved = other.is_some() && lanes.holds_shards();
             let version = view.version;
             let joined = tokio::select! {
-                joined = join(&node, view) => joined,
+                joined = join(&node, view.clone()) => joined,
                 () = suggest_join(&node, &lanes, version), if has_moved => true,
             };
             if !joined {
+                check_machine(&node, &view).await?;
                 retries.wait().await;
                 continue;
             }
@@ -73,6 +76,31 @@ pub async fn keep_listed(node: Node, lanes: Lanes) {
         }
         sleep(CHECK_EVERY).await;
     }
+    Ok(())
+}
+
+/// Fails if this keeper is on the machine of another with which it shares a shard, as their two
+/// replicas would confirm writes that no other machine holds. The peers themselves are asked,
+/// because they may have left the machines that the view lists.
+async fn check_machine(node: &Node, view: &View) -> anyhow::Result<()> {
+    let shards = view.placement.values().filter(|place| place.is_held_by(node.id()));
+    let peers: BTreeSet<_> =
+        shards.flat_map(Placement::holders).filter(|peer| *peer != node.id()).collect();
+    let addresses: Vec<_> =
+        peers.iter().filter_map(|peer| Some(view.nodes.get(peer)?.address.clone())).collect();
+    let is_beside = |witness: &Witness| {
+        peers.contains(&witness.keeper)
+            && matches!(&witness.standing, Standing::Member { machine, .. } if machine == node.machine())
+    };
+    let survey = ask(node, &addresses, |survey| survey.witnesses.iter().any(is_beside)).await;
+    if let Some(Witness { address, .. }) = survey.witnesses.into_iter().find(is_beside) {
+        bail!(
+            "the keeper at {address} shares shards with this one and is also on machine {}, whose \
+             loss would lose commits: move one, or correct its --machine",
+            node.machine()
+        );
+    }
+    Ok(())
 }
 
 /// Returns once the view lists this keeper's address. The keeper may itself lead the directory, where

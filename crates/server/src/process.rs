@@ -89,13 +89,14 @@ async fn serve(
     let http = http::Server::start(args, http_listener, &node, &lanes)?;
     tokio::spawn(deal_links(listener, node.clone(), lanes.clone()));
     tokio::spawn(dial_peers(node.clone(), lanes.clone()));
-    tokio::spawn(keep_listed(node.clone(), lanes.clone()));
+    let listing = tokio::spawn(keep_listed(node.clone(), lanes.clone()));
 
-    tokio::select! {
-        () = told_to_stop => {}
+    let ending = tokio::select! {
+        () = told_to_stop => Ok(()),
+        misplaced = listing => misplaced?,
         left_behind = follow_version(&node, lanes.watch_view()) => return left_behind,
         error = folder.replaced() => return Err(error),
-    }
+    };
     tracing::info!("draining");
     let drain = async {
         lanes.drain().await;
@@ -107,7 +108,7 @@ async fn serve(
         },
         () = shutdown_signal() => tracing::warn!("stopping at once"),
     }
-    Ok(())
+    ending
 }
 
 /// Fails if the cluster moves to a version that this build does not speak.

@@ -178,7 +178,11 @@ impl Lanes {
         let view = self.0.shown_view.borrow().clone();
         match self.0.forked.is_outvoted(self.0.node.clock().now().moment) {
             true => Standing::Viewless(view.history),
-            false => Standing::Member { view, is_serving: self.are_ready() && self.holds_shards() },
+            false => Standing::Member {
+                view,
+                is_serving: self.are_ready() && self.holds_shards(),
+                machine: self.0.node.machine().clone(),
+            },
         }
     }
 

@@ -55,6 +55,29 @@ fn keepers_restored_from_different_backups_refuse_each_other() {
 }
 
 #[test]
+fn a_restored_cluster_does_not_start_while_two_founders_share_a_machine() {
+    let dir = TempDir::new().unwrap();
+    let (backup, home) = (dir.path().join("backup"), dir.path().join("cluster"));
+    let old = Site::start(&dir.path().join("old"), |_| {});
+    old.fund("alice", 100);
+    old.backup(&backup);
+    drop(old);
+    let (folder, _) = Cluster::configure(&options(&home)).unwrap();
+    let mut site = Site::start(&home, |_| {});
+    for keeper in KEEPERS {
+        site.cluster.kill(keeper).unwrap();
+        restore(&backup, &folder, &home, keeper);
+    }
+    site.cluster.set_machine("keeper-2", "keeper-1").unwrap();
+    KEEPERS.iter().for_each(|keeper| site.cluster.restart(keeper).unwrap());
+    let refusal = site.cluster.wait_until_ready().unwrap_err().to_string();
+    assert!(refusal.contains("both on machine keeper-1"), "{refusal}");
+
+    drop(site);
+    assert_eq!(Site::start(&home, |_| {}).balance("alice"), 100);
+}
+
+#[test]
 fn only_the_effects_of_a_clients_invocation_have_the_same_key_after_a_restore() {
     let dir = TempDir::new().unwrap();
     let at = |name: &str| dir.path().join(name);

@@ -61,14 +61,65 @@ fn empty_founders_wait_for_one_command_which_cannot_be_repeated() {
     assert_eq!(http.get("/v1/entities/account/alice").0, 404);
 }
 
-/// Returns once the keeper has ended by itself, and has said why.
+#[test]
+fn nothing_is_founded_while_two_founders_share_a_machine() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut cluster = small_cluster(dir.path());
+    cluster.set_machine("keeper-2", "keeper-1").unwrap();
+    restart_empty(&mut cluster, &FOUNDERS);
+    let refusal = found(dir.path()).unwrap_err();
+    assert!(refusal.contains("both on machine keeper-1"), "{refusal}");
+
+    cluster.set_machine("keeper-2", "another").unwrap();
+    cluster.restart("keeper-2").unwrap();
+    found(dir.path()).unwrap();
+}
+
+#[test]
+fn a_keeper_that_moves_to_the_machine_of_a_peer_stops() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut cluster = small_cluster(dir.path());
+    cluster.terminate("keeper-2").unwrap();
+    cluster.set_machine("keeper-2", "keeper-1").unwrap();
+    cluster.restart("keeper-2").unwrap();
+    assert_stops(&mut cluster, "keeper-2", "is also on machine keeper-1");
+
+    cluster.set_machine("keeper-2", "another").unwrap();
+    cluster.restart("keeper-2").unwrap();
+    cluster.wait_until_ready().unwrap();
+}
+
+#[test]
+fn keepers_that_exchange_their_machines_go_on_serving() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut cluster = small_cluster(dir.path());
+    FOUNDERS.iter().for_each(|keeper| cluster.kill(keeper).unwrap());
+    cluster.set_machine("keeper-1", "keeper-2").unwrap();
+    cluster.set_machine("keeper-2", "keeper-1").unwrap();
+    FOUNDERS.iter().for_each(|keeper| cluster.restart(keeper).unwrap());
+    for keeper in ["keeper-1", "keeper-2"] {
+        let log = &cluster.manifest().node(keeper).unwrap().log;
+        // A keeper asks its peer after each refusal, and before the next.
+        eventually("it has been refused twice", || {
+            fs::read_to_string(log).unwrap().matches("they share a shard").count() >= 2
+        });
+        let http = Http::of(cluster.manifest(), keeper);
+        eventually("it serves", || http.deposit("alice", keeper).0 == 200);
+    }
+}
+
 fn assert_stops_at_the_change(cluster: &mut Cluster, keeper: &str) {
+    assert_stops(cluster, keeper, "has changed since this keeper started");
+}
+
+/// Returns once the keeper has ended by itself, and has said why.
+fn assert_stops(cluster: &mut Cluster, keeper: &str, why: &str) {
     eventually("the keeper stops", || {
         cluster.reap();
         cluster.processes().all(|(name, _)| name != keeper)
     });
     let log = fs::read_to_string(&cluster.manifest().node(keeper).unwrap().log).unwrap();
-    assert!(log.contains("has changed since this keeper started"), "{log}");
+    assert!(log.contains(why), "{log}");
 }
 
 #[test]

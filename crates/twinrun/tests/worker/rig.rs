@@ -59,7 +59,8 @@ fn view_of(keeper: &Node) -> View {
 async fn tell_standing(keeper: Node, other_links: mpsc::UnboundedSender<Connection>) {
     let view = view_of(&keeper);
     keeper.bind(view.history);
-    let standing = Standing::Member { view: view.into(), is_serving: true };
+    let standing =
+        Standing::Member { view: view.into(), is_serving: true, machine: keeper.machine().clone() };
     let mut listener = keeper.listen().await.unwrap();
     loop {
         let link = listener.accept().await;

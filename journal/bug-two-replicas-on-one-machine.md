@@ -1,0 +1,22 @@
+# Two replicas of a shard could run on one machine
+
+A model found this while it compared the manual with the promise that a confirmed write survives the loss of any one machine. The manual said that two founders on one machine "both keep serving".
+So did a keeper that was started on a peer's machine, as a scheduler of containers may do. The directory refused to list it, and it logged a warning. It went on voting, so with the third keeper
+stopped a deposit got 200 from two replicas on one machine.
+
+Founders are dealt their shards before they say where they run, and a replica never needed to be listed in order to vote.
+
+A keeper now tells its machine with its standing. `found` and the start of a restored cluster refuse two founders that would share both a shard and a machine. A keeper that cannot join asks
+the peers of its shards, and hands over and exits if one is on its machine.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse to start by the saved view | Rejected. Keepers that exchange their machines during a full stop would all refuse, although each has a machine to itself. |
+| Refuse links between keepers on one machine | Rejected. It looks like a broken link, and leaves the shard without a spare and without a cause. |
+| Ask the peers once a join has failed | Chosen. An ordinary start asks nothing more. |
+
+The cost is that a cluster which has run like this loses a keeper at the upgrade until that one is moved. A misplaced keeper still votes until its first join has failed, which takes under a second while the directory has a leader.
+Checking before it serves would make every start wait for peers that may be down.
+
+Tests: `nothing_is_founded_while_two_founders_share_a_machine`, `a_keeper_that_moves_to_the_machine_of_a_peer_stops`, `keepers_that_exchange_their_machines_go_on_serving` and
+`a_restored_cluster_does_not_start_while_two_founders_share_a_machine`.
