@@ -156,7 +156,10 @@ fn reconfigure(access: &mut Access, text: &str) -> anyhow::Result<()> {
 }
 
 fn replace_https(access: &mut Access, text: &str) -> anyhow::Result<()> {
-    access.https = Some(tls::https_from(text)?);
+    let https = tls::https_from(text)?;
+    // At the start there is no better one to keep, and the node's other links must still come up.
+    ensure!(https.was_valid, "its certificate has expired, or is not valid yet");
+    access.https = Some(https);
     Ok(())
 }
 

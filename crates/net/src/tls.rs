@@ -33,6 +33,8 @@ pub(crate) struct Https {
     pub config: Arc<ServerConfig>,
     /// The earliest end of a certificate in its chain, in seconds since the Unix epoch.
     pub expires: i64,
+    /// Whether the first certificate of the chain was within its validity when it was read.
+    pub was_valid: bool,
 }
 
 impl Credentials {
@@ -93,12 +95,13 @@ fn https(
         let (_, certificate) = x509_parser::parse_x509_certificate(certificate)?;
         expires = expires.min(certificate.validity().not_after.timestamp());
     }
+    let was_valid = x509_parser::parse_x509_certificate(&chain[0])?.1.validity().is_valid();
     let mut config = ServerConfig::builder_with_provider(Arc::new(ring_provider()))
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
         .with_single_cert(chain, key)?;
     config.alpn_protocols = vec![b"http/1.1".to_vec()];
-    Ok(Https { config: Arc::new(config), expires })
+    Ok(Https { config: Arc::new(config), expires, was_valid })
 }
 
 fn client(

@@ -509,3 +509,34 @@ fn a_mistake_in_the_configuration_names_its_line_and_its_fix() {
         assert!(mistake.contains(fix) && !mistake.contains(cluster.token.expose()), "{mistake}");
     }
 }
+
+#[tokio::test]
+async fn an_https_certificate_that_is_out_of_date_does_not_replace_a_valid_one() {
+    let valid_in = |first_year, last_year| {
+        let mut params = rcgen::CertificateParams::default();
+        params.not_before = rcgen::date_time_ymd(first_year, 1, 1);
+        params.not_after = rcgen::date_time_ymd(last_year, 1, 1);
+        let key = rcgen::KeyPair::generate().unwrap();
+        key.serialize_pem() + &params.self_signed(&key).unwrap().pem()
+    };
+    for (first_year, last_year) in [(2000, 2001), (2900, 2901)] {
+        let cluster = Cluster::new();
+        let file = cluster.dir.path().join("https.pem");
+        files::replace(&file, valid_in(2000, 3000)).unwrap();
+        let args = NodeArgs {
+            credentials: cluster.issue(Role::Keeper, "keeper"),
+            config: Some(cluster.dir.path().join("twinrun.toml")),
+            listen: Some(([127, 0, 0, 1], 0).into()),
+            machine: Some("keeper".into()),
+            ..NodeArgs::default()
+        };
+        let node = Node::start_with_https(args, Role::Keeper, Some(file.clone())).unwrap();
+        let expires = node.https_expires();
+
+        files::replace(&file, valid_in(first_year, last_year)).unwrap();
+        while node.rejected_files() == 0 && node.https_expires() == expires {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        assert_eq!((node.https_expires(), node.rejected_files()), (expires, 1));
+    }
+}

@@ -4,7 +4,6 @@
 //! process with the same credentials can put its own there. So a keeper goes on checking for as long
 //! as it runs, and neither process takes the entry from one that is doing the keeper's work.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +14,7 @@ use twinrun_client::Client;
 use twinrun_client::survey::{Survey, Witness};
 use twinrun_net::{Node, Retries};
 use twinrun_proto::history::Standing;
-use twinrun_proto::view::{Change, Placement, Role, View};
+use twinrun_proto::view::{Change, Role, View};
 
 use crate::lane::Lanes;
 
@@ -83,13 +82,10 @@ pub async fn keep_listed(node: Node, lanes: Lanes) -> anyhow::Result<()> {
 /// replicas would confirm writes that no other machine holds. The peers themselves are asked,
 /// because they may have left the machines that the view lists.
 async fn check_machine(node: &Node, view: &View) -> anyhow::Result<()> {
-    let shards = view.placement.values().filter(|place| place.is_held_by(node.id()));
-    let peers: BTreeSet<_> =
-        shards.flat_map(Placement::holders).filter(|peer| *peer != node.id()).collect();
-    let addresses: Vec<_> =
-        peers.iter().filter_map(|peer| Some(view.nodes.get(peer)?.address.clone())).collect();
+    let peers = view.nodes.iter().filter(|(id, _)| view.share_a_shard(node.id(), **id));
+    let addresses: Vec<_> = peers.map(|(_, peer)| peer.address.clone()).collect();
     let is_beside = |witness: &Witness| {
-        peers.contains(&witness.keeper)
+        view.share_a_shard(node.id(), witness.keeper)
             && matches!(&witness.standing, Standing::Member { machine, .. } if machine == node.machine())
     };
     let survey = ask(node, &addresses, |survey| survey.witnesses.iter().any(is_beside)).await;

@@ -87,8 +87,13 @@ pub fn roll_back(view: &mut View, build: BuildId) -> Result<(), String> {
     let was_on_trial = view.builds.trial.take_if(|trial| trial.build == build).is_some();
     let was_active = view.builds.active == Some(build);
     if was_active {
-        let none =
-            "no build was active before this one, or it was rolled back: use `build activate`";
+        // The text enters the entry's digest, so an earlier release's log needs its own.
+        let none = match view.protocol >= Version::THIRD {
+            true => {
+                "no build was active before this one, or it was rolled back: use `build activate`"
+            }
+            false => "no build was active before this one",
+        };
         activate(view, view.builds.previous.ok_or(none)?)?;
     }
     if view.protocol >= Version::THIRD {

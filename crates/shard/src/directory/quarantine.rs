@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use twinrun_proto::evidence::Evidence;
+use twinrun_proto::version::Version;
 use twinrun_proto::view::{Alarm, Role, Standing, Strike, Trust, View};
 use twinrun_proto::{MachineId, Timestamp, limits};
 
@@ -66,7 +67,12 @@ fn sentence(view: &View, evidence: &Evidence, handler: &str, at: Timestamp) -> S
     let in_service = view.machines_in_service(|_| true);
     let by_strikes =
         |id: &MachineId| matches!(view.trust(*id), Trust::Quarantined { note: None, .. });
-    let quarantined = view.machines_in_quarantine().into_iter().filter(by_strikes).count();
+    // Earlier releases counted replaced machines too, and their logs must give the same views.
+    let counted = match view.protocol >= Version::THIRD {
+        true => view.machines_in_quarantine(),
+        false => view.machines.keys().copied().collect(),
+    };
+    let quarantined = counted.into_iter().filter(by_strikes).count();
     let cap = ((in_service.len() + quarantined) / CAP_DIVISOR).max(1);
 
     let is_alike = |strike: &Strike| strike.handler == handler && at - strike.at < DAY;

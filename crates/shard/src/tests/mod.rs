@@ -1,5 +1,6 @@
 //! Whole entries, applied to a replica in memory. Effects, history and the directory have their own.
 
 mod items;
+mod released_logs;
 mod sends;
 mod storing;
