@@ -30,4 +30,6 @@ The host had other tenants, and the machine's cores waited for it 99 to 534 s in
 | The directory's keepers restart together | Sends went on | They [wait](bug-running-rehearsal-credits-production.md) until both ends have heard from the directory |
 | A keeper starts on an empty disk, and the directory has no leader | It took its peer's view at once | It opens the directory after 10 s, and `recover` is refused until then |
 | A migrated or restored shard lacks one of its keepers | It started without that one | It waits |
+| A keeper runs on the machine of a peer | It served | It [exits](bug-two-replicas-on-one-machine.md) |
+| The active build's workers are down, and a trial's are up | The trial's sent every effect | The other entities' effects wait |
 | A disk stalls for 3 s | Nothing | Its keeper is [demoted](bug-keepers-out-of-order.md), and fails `/healthz` meanwhile |

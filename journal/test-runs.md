@@ -33,6 +33,8 @@ until ten have failed, or for `SEEDS` (4,000 below, on commit 27af9e3).
 | a split's wait for sends to be rerouted (a later commit) | `SendOrder` | 2 of 321 |
 | a new epoch for each leader's sends (a later commit) | `Errands` | 3 of 628 |
 
+Counting the votes of keepers that lack an election got past 6,000 seeds with rehearsals at `e5e759c`, although seed 385 had once caught it. Two of the model checker's searches catch it at once, so it is planted there.
+
 ## The new core
 
 A sweep of 40,000 seeds from 4000000, on `52d4943`, found two shards that never served again. Both are fixed.

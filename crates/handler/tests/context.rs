@@ -495,6 +495,18 @@ fn a_panic_anywhere_ends_only_its_invocation() {
 }
 
 #[test]
+#[should_panic(expected = "a text that only one copy wrote")]
+fn the_text_of_a_refusal_is_one_that_the_copies_agree_on() {
+    static COPIES: AtomicU64 = AtomicU64::new(0);
+    let mut kit = kit_of(async |_: Cx, ()| {
+        let copy = COPIES.fetch_add(1, Ordering::Relaxed);
+        Err::<(), _>(Error::bad_request(format!("the limit is {copy}")))
+    });
+    let answer = format!("{:?}", go(&mut kit));
+    assert!(!answer.contains("the limit is"), "the caller got a text that only one copy wrote");
+}
+
+#[test]
 fn limits_and_mistakes_fail_with_their_cause() {
     let text = |bytes| "x".repeat(bytes);
     let calls = |n| async move |cx: Cx, ()| Ok((0..n).map(|_| cx.now()).max());
