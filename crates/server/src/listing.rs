@@ -71,11 +71,21 @@ pub async fn keep_listed(node: Node, lanes: Lanes) -> anyhow::Result<()> {
                 retries.wait().await;
                 continue;
             }
+            check_listed_machine(&node, &view).await?;
             has_joined = true;
         }
         sleep(CHECK_EVERY).await;
     }
     Ok(())
+}
+
+/// The same as [`check_machine`], but it asks nobody unless the view lists such a peer.
+pub async fn check_listed_machine(node: &Node, view: &View) -> anyhow::Result<()> {
+    let mut beside = view.nodes.values().filter(|it| it.machine == *node.machine());
+    match beside.any(|it| view.share_a_shard(node.id(), it.id())) {
+        true => check_machine(node, view).await,
+        false => Ok(()),
+    }
 }
 
 /// Fails if this keeper is on the machine of another with which it shares a shard, as their two

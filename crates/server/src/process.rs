@@ -17,7 +17,7 @@ use crate::dialling::dial_peers;
 use crate::disk_faults::storage_options;
 use crate::founding::{Newcomer, answer_as_member, identify_restore};
 use crate::lane::Lanes;
-use crate::listing::keep_listed;
+use crate::listing::{check_listed_machine, keep_listed};
 use crate::{Args, http, threads};
 
 /// How long a keeper that was told to stop waits for its peers to take over.
@@ -84,6 +84,8 @@ async fn serve(
     listener: Listener,
     told_to_stop: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
+    // A supervisor starts a misplaced keeper again and again, and it must not vote each time.
+    check_listed_machine(&node, &view).await?;
     let http_listener = twinrun_net::bind(args.http)?;
     let lanes = Lanes::start(&node, storage, &data_dir, view)?;
     let http = http::Server::start(args, http_listener, &node, &lanes)?;

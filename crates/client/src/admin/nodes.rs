@@ -7,7 +7,7 @@ use futures_util::future::select_ok;
 use twinrun_proto::NodeId;
 use twinrun_proto::admin::{AdminAsk, Health, NodeAsk};
 use twinrun_proto::order::Subject;
-use twinrun_proto::view::{Change, Role, View};
+use twinrun_proto::view::{Change, REPLICAS, Role, View};
 
 use super::{Admin, NodeReport, ask};
 use crate::calls::Destination;
@@ -19,6 +19,15 @@ const PROBE: Patience = Patience::yielding(Duration::from_secs(3));
 impl Admin {
     /// Starts or stops moving every shard off a keeper.
     pub async fn drain(&self, keeper: &str, is_draining: bool) -> Result<(), Error> {
+        if is_draining {
+            let (view, id) = (self.directory_view().await?, NodeId::of(keeper));
+            if has_only_successors_beside_it(&view, id) && self.is_running(&view, id).await {
+                return Err(Error::Conflict(format!(
+                    "the shards of {keeper} could only move to a keeper on its own machine, which \
+                     would then hold two of their replicas: stop it first, or add another machine"
+                )));
+            }
+        }
         self.change(Change::Drain { keeper: keeper.into(), is_draining }).await
     }
 
@@ -45,11 +54,13 @@ impl Admin {
         self.change(Change::Remove(name.into())).await
     }
 
-    /// Whether any keeper reaches this worker's process.
-    async fn is_running(&self, view: &View, worker: NodeId) -> bool {
+    /// Whether any keeper reaches this node's process.
+    async fn is_running(&self, view: &View, node: NodeId) -> bool {
         let client = self.client.with_patience(PROBE);
+        let is_keeper = view.nodes.get(&node).is_some_and(|it| it.role == Role::Keeper);
         let probes = view.with_role(Role::Keeper).map(|(keeper, _)| {
-            let probe = AdminAsk::Node(worker, NodeAsk::Catalog);
+            let question = if is_keeper { NodeAsk::HttpAnswers } else { NodeAsk::Catalog };
+            let probe = AdminAsk::Node(node, question);
             Box::pin(ask(&client, Destination::Keeper(keeper), probe))
         });
         select_ok(probes).await.is_ok()
@@ -114,6 +125,16 @@ fn unsettled_shards(view: &View, keeper: NodeId, health: Health) -> impl Iterato
         false => (view.is_unstarted_child(*shard) && health == Health::Up)
             .then(|| format!("shard {shard} is being founded")),
     })
+}
+
+/// Whether the keeper holds shards, and its machine is one of just three that they could end up on.
+fn has_only_successors_beside_it(view: &View, keeper: NodeId) -> bool {
+    let others = view.with_role(Role::Keeper).filter(|(id, _)| *id != keeper);
+    let staying = others.filter(|(id, _)| !view.draining.contains(id));
+    let machines: BTreeSet<_> = staying.map(|(_, node)| &node.machine).collect();
+    machines.len() == REPLICAS
+        && view.nodes.get(&keeper).is_some_and(|node| machines.contains(&node.machine))
+        && view.placement.values().any(|it| it.is_held_by(keeper))
 }
 
 fn no_node_named(name: &str) -> Error {

@@ -261,6 +261,18 @@ mod tests {
     }
 
     #[test]
+    fn a_shard_moves_within_a_machine_only_once_its_keeper_there_has_stopped() {
+        let (mut rig, old) = (Rig::new(3, 4, 3), keeper(2));
+        rig.view.nodes.insert(keeper(3).id(), Node { machine: old.machine.clone(), ..keeper(3) });
+        rig.view.draining.insert(old.id());
+        assert_eq!(rig.run(20, 0), 0);
+
+        rig.dead.push(old.id());
+        rig.run(20, 0);
+        assert!(rig.view.placement.values().all(|it| !it.is_held_by(old.id())));
+    }
+
+    #[test]
     fn a_dead_keeper_is_drained_although_another_is_dead_too() {
         let mut rig = Rig::new(6, 6, 12);
         rig.dead = vec![keeper(0).id(), keeper(1).id()];

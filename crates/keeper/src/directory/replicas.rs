@@ -178,7 +178,13 @@ impl<'a> Planner<'a> {
         may_be_unfounded && (placement.is_moving() || may_inherit) && !placement.is_held_by(to)
     }
 
+    /// A keeper that is leaving keeps its vote if a third fails, so its machine is taken too, unless
+    /// it is dead. Calling a move off adds no holder.
     fn is_apart(&self, Move { shard, from, to }: Move) -> bool {
-        self.survey.view.may_replace(&self.survey.placements[&shard], from, to)
+        let (view, placement) = (self.survey.view, &self.survey.placements[&shard]);
+        let machine = |keeper| view.nodes.get(&keeper).map(|node| &node.machine);
+        let mut living = placement.holders().filter(|it| !self.survey.dead.contains(it));
+        view.may_replace(placement, from, to)
+            && (placement.is_held_by(to) || living.all(|it| machine(it) != machine(to)))
     }
 }

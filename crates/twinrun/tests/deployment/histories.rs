@@ -81,8 +81,11 @@ fn a_keeper_that_moves_to_the_machine_of_a_peer_stops() {
     let mut cluster = small_cluster(dir.path());
     cluster.terminate("keeper-2").unwrap();
     cluster.set_machine("keeper-2", "keeper-1").unwrap();
+    let log = cluster.manifest().node("keeper-2").unwrap().log.clone();
+    fs::write(&log, "").unwrap();
     cluster.restart("keeper-2").unwrap();
     assert_stops(&mut cluster, "keeper-2", "is also on machine keeper-1");
+    assert!(!fs::read_to_string(&log).unwrap().contains("draining"), "it served first");
 
     cluster.set_machine("keeper-2", "another").unwrap();
     cluster.restart("keeper-2").unwrap();

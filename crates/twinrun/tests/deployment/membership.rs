@@ -51,6 +51,28 @@ fn shards_spread_to_new_keepers_and_leave_drained_ones_with_no_error() {
 }
 
 #[test]
+fn a_keeper_is_drained_onto_its_own_machine_only_once_it_has_stopped() {
+    let dir = tempfile::tempdir().unwrap();
+    let small = Options { workers: 7, shards: Some(4), ..Options::new(TWINRUN, dir.path()) };
+    let mut cluster = Cluster::start(Options { spare_keepers: 1, ..small }).unwrap();
+    let http = Http::of(cluster.manifest(), "keeper-0");
+    assert_eq!(http.deposit("alice", "1").0, 200);
+    cluster.set_machine("keeper-3", "keeper-2").unwrap();
+    cluster.restart("keeper-3").unwrap();
+    let added = Http::of(cluster.manifest(), "keeper-3");
+    eventually("it has joined", || {
+        added.get("/healthz").0 == 200 && http.state_of("keeper-3") == "up"
+    });
+
+    let refusal = node(dir.path(), "drain", "keeper-2").unwrap_err();
+    assert!(refusal.contains("stop it first"), "{refusal}");
+    cluster.terminate("keeper-2").unwrap();
+    node(dir.path(), "drain", "keeper-2").unwrap();
+    assert!(holders(&http).contains("keeper-3"));
+    assert_eq!(http.balance("alice"), 1);
+}
+
+#[test]
 fn a_dead_keepers_shards_regain_three_replicas() {
     let dir = tempfile::tempdir().unwrap();
     let mut cluster = grown_to(4, dir.path());
