@@ -8,6 +8,6 @@ A model that tested the system found it, with a paused bank. With a million pend
 
 **Rejected.** Counts that the leader keeps in memory. They would need a new message, and must follow loading, splits and restores, where a slip gives a false zero.
 
-**What is left.** Under such a backlog the counts of `unknown`, `orphaned` and `conflict` can be absent, so their alerts are silent while `EffectsBackedUp` fires. `twinrun effects` still lists them. That has no test, as it depends on the machine's speed.
+**What is left.** Under such a backlog the counts of `unknown`, `orphaned` and `conflict` can be absent, so their alerts are silent while `EffectsBackedUp` fires. `twinrun effects` still lists them. `known_issue_an_effect_in_doubt_is_counted_behind_more_pages_than_there_is_time_for` shows it, with no time for a second page.
 
 **Tests.** `a_count_ends_when_its_time_is_up_and_then_claims_no_zero` in `crates/client/src/admin/effects.rs`, and `a_count_that_was_given_up_hides_no_other_and_is_not_a_zero` in `crates/http/src/metrics.rs`.

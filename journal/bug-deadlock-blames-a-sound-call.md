@@ -18,3 +18,4 @@ Blaming whichever blocked first was rejected: a holder may work under its lock w
 **What is left.** The kernel cannot see a wait that spins or polls, nor who holds a lock across an `await`. Such a waiter can still be named.
 
 **Tests.** `a_request_that_may_wait_for_anothers_lock_is_not_blamed` in `crates/sdk/src/worker/watchdog.rs`, and its converse beside it.
+Two expected failures there show the waiter that spins, and the deadlock on a busy lock.

@@ -18,3 +18,4 @@ Tests in which it failed last did not recurse, because it was still in flight wh
 
 **Tests.** In `crates/handler/tests/context.rs`, `a_failed_lookup_is_asked_again_beside_thousands_that_failed_one_after_another` overflowed the stack without the fix.
 `failed_lookups_are_asked_again_in_any_order_with_those_that_shaped_an_effect` failed.
+`known_issue_a_failed_lookup_is_asked_again_beside_thousands_that_failed_together`, in `invocation/second_try.rs`, shows what is left.

@@ -17,3 +17,11 @@
 **Cost.** Types must be generated again, and need pydantic 2.12. Those that were generated before keep the bug, as the client cannot tell them from a model that means its `None`.
 
 **Test.** `test_a_generated_model_sends_null_only_where_it_was_given`.
+
+## What the first fix missed
+
+A model that tested it found two gaps.
+
+- `#[serde(default)]` without `skip_serializing_if` put `"default": null` in the schema, so the field was `None` and the limit was still lifted. Inputs' schemas now have no default that holds a `null`, at any depth.
+  `an_input_offers_no_default_that_has_a_null` in `crates/handler/src/schemas.rs` failed without that.
+- Pydantic 2.12 raises, before anything is sent, for an enum's variant that leaves a field out. The fault is pydantic's, and the manual's command now installs 2.13 or later.

@@ -4,8 +4,10 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use schemars::generate::SchemaSettings;
+use schemars::transform::{RecursiveTransform, Transform};
 use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 use serde::Serialize;
+use serde_json::Value;
 use twinrun_proto::limits::KEY_BYTES;
 
 use crate::Key;
@@ -33,16 +35,39 @@ impl Schemas {
     }
 
     pub fn describe<I: JsonSchema, O: JsonSchema>(&mut self) -> (String, String) {
-        (text(&self.inputs.subschema_for::<I>()), text(&self.results.subschema_for::<O>()))
+        let mut input = self.inputs.subschema_for::<I>();
+        drop_null_defaults(&mut input);
+        (text(&input), text(&self.results.subschema_for::<O>()))
     }
 
-    pub fn into_components(self) -> BTreeMap<String, String> {
+    pub fn into_components(mut self) -> BTreeMap<String, String> {
+        let inputs = self.inputs.definitions_mut().values_mut();
+        inputs.filter_map(|it| it.try_into().ok()).for_each(drop_null_defaults);
         let mut components = BTreeMap::new();
         for (prefix, generator) in [("Input", self.inputs), ("Result", self.results)] {
             let named = generator.definitions().iter();
             components.extend(named.map(|(name, it)| (format!("{prefix}{name}"), text(it))));
         }
         components
+    }
+}
+
+/// Generated types send a field's default when it is left out, and a handler may take a `null` for
+/// an order to clear something.
+fn drop_null_defaults(schema: &mut Schema) {
+    let drop_own = |schema: &mut Schema| {
+        if schema.get("default").is_some_and(has_null) {
+            schema.remove("default");
+        }
+    };
+    RecursiveTransform(drop_own).transform(schema);
+}
+
+fn has_null(value: &Value) -> bool {
+    match value {
+        Value::Array(items) => items.iter().any(has_null),
+        Value::Object(fields) => fields.values().any(has_null),
+        other => other.is_null(),
     }
 }
 
@@ -66,4 +91,29 @@ impl JsonSchema for Key {
             "maxLength": KEY_BYTES,
         })
     }
+}
+
+#[test]
+fn an_input_offers_no_default_that_has_a_null() {
+    #[derive(Default, Serialize, JsonSchema)]
+    #[serde(default)]
+    struct Patch {
+        limit: Option<Option<u64>>,
+        default: u8,
+    }
+    #[derive(Default, Serialize, JsonSchema)]
+    #[serde(default)]
+    struct Update {
+        card: Patch,
+    }
+    let mut schemas = Schemas::new();
+    schemas.describe::<Update, ()>();
+    let components = schemas.into_components();
+    let default_of = |kind: &str, field: &str| {
+        let schema: Value = serde_json::from_str(&components[kind]).unwrap();
+        schema["properties"][field].get("default").cloned()
+    };
+    assert_eq!(default_of("InputPatch", "limit"), None);
+    assert_eq!(default_of("InputUpdate", "card"), None);
+    assert_eq!(default_of("InputPatch", "default"), Some(0.into()));
 }

@@ -577,6 +577,26 @@ fn answers_are_limited_singly_and_together() {
 }
 
 #[test]
+fn no_inline_effect_is_performed_whose_answer_could_not_reach_the_handler() {
+    let ring = |times| {
+        let mut kit = kit_of(async move |cx: Cx, ()| {
+            for _ in 0..times {
+                cx.effect_now(Ring(1), heard, repaired).await;
+            }
+            Ok(())
+        });
+        let padded = Bytes::from(format!("true{}", " ".repeat(limits::TAPE_BYTES / 9 * 2)));
+        kit.service("bell", move |_: Json<u64>| Reply::Now(padded.clone()));
+        (go(&mut kit), kit.calls_to("bell"), counted(&kit, "repaired"))
+    };
+    // The fifth answer passes the limit.
+    assert_eq!(ring(5), (Ok(json!(null)), 5, 0));
+    let (answer, rung, repaired) = ring(6);
+    assert!(matches!(&answer, Err(Rejection::Failed(m)) if m.contains("tape")), "{answer:?}");
+    assert_eq!((rung, repaired), (5, 5));
+}
+
+#[test]
 fn a_handler_that_cannot_end_fails() {
     let twice = async |cx: Cx, ()| {
         let _held = cx.state().await;

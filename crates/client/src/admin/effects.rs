@@ -216,3 +216,14 @@ async fn a_count_ends_when_its_time_is_up_and_then_claims_no_zero() {
         assert_eq!(count(Instant::now() + patience, one_of_ten).await.unwrap(), expected);
     }
 }
+
+#[tokio::test]
+#[should_panic = "the count is missing"]
+async fn known_issue_an_effect_in_doubt_is_counted_behind_more_pages_than_there_is_time_for() {
+    let on_second_page = |after: Bytes| async move {
+        let next = after.is_empty().then(|| vec![0].into());
+        Ok(Page { items: vec![(); after.len()], next, owned: None })
+    };
+    let counted = count(Instant::now(), on_second_page).await.unwrap();
+    assert_eq!(counted, Some(1), "the count is missing");
+}

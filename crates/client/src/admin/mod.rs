@@ -83,7 +83,8 @@ impl Admin {
     }
 
     /// Edits what the cluster knows of an outside service, and returns the result. An edit of a name
-    /// that the workers lack is kept, and gives `NotFound`.
+    /// that the workers lack is kept, and gives `NotFound`. A pause of `*` is kept too, and gives
+    /// `Conflict` if a service still runs by a policy of its own.
     pub async fn set_service(&self, name: &str, edit: ServiceEdit) -> Result<ServicePolicy, Error> {
         check_policy_name(name)?;
         let limits = [edit.max_per_s.flatten(), edit.max_in_flight.flatten()];
@@ -98,6 +99,9 @@ impl Admin {
         let policies = self.order(Change::EditService(name.into(), edit)).await?;
         if is_checked {
             self.check_changed_name(("service", name), |catalog| &catalog.services).await?;
+        }
+        if name == OTHER_SERVICES && edit.paused == Some(true) {
+            services::check_all_paused(&policies.services)?;
         }
         Ok(policies.services.get(name).copied().unwrap_or_default())
     }

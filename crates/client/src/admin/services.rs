@@ -8,6 +8,8 @@ use twinrun_proto::admin::{LaneStatus, ServiceQueue, WaitReason};
 use twinrun_proto::order::ServiceEdit;
 use twinrun_proto::view::{ServicePolicy, View};
 
+use crate::Error;
+
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct PolicyReport {
     pub paused: bool,
@@ -47,6 +49,18 @@ pub(super) fn may_be_misspelt(edit: &ServiceEdit, before: ServicePolicy) -> bool
         || is_no_undoing(edit.deduplicates_for_s, before.deduplicates_for_s)
         || is_no_undoing(edit.max_per_s, before.max_per_s)
         || is_no_undoing(edit.max_in_flight, before.max_in_flight)
+}
+
+/// Whoever pauses `*` may mean to stop every payment, and it covers only services without a policy.
+pub(super) fn check_all_paused(services: &BTreeMap<Name, ServicePolicy>) -> Result<(), Error> {
+    let running = services.iter().filter(|(_, policy)| !policy.paused);
+    let running = Vec::from_iter(running.map(|(name, _)| name.as_str())).join(", ");
+    running.is_empty().then_some(()).ok_or_else(|| {
+        Error::Conflict(format!(
+            "the pause of * is kept, but these services have a policy of their own and still run: \
+             {running}; pause each by its name"
+        ))
+    })
 }
 
 pub fn sum_queues<'a>(lanes: impl Iterator<Item = &'a LaneStatus>) -> BTreeMap<Name, QueueReport> {

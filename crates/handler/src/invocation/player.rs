@@ -412,6 +412,8 @@ impl Player {
         if let Some((call, OpenRead { asked, question: Question::Effect { effect, .. }, .. })) =
             reads.open_effect()
         {
+            // The last effect's answer may have passed the limit, which no resumption would get past.
+            self.limit_tape();
             let mut tape: Tape = self.step().tape.clone();
             tape.events.extend_from_slice(&self.added);
             let (mut effect, asked, tape) = (effect.clone(), *asked, Box::new(tape));
@@ -474,10 +476,14 @@ impl Player {
         invocation.answer(event);
         // Once an effect has happened, its answer must be able to reach the handler.
         if !(invocation.step.resumed && self.taken == dispatched.len()) {
-            invocation.limit("the handler's tape", self.taken_bytes, TAPE_BYTES);
+            self.limit_tape();
         }
         self.grant_if_due();
         Progress::Made
+    }
+
+    fn limit_tape(&self) {
+        self.invocation.limit("the handler's tape", self.taken_bytes, TAPE_BYTES);
     }
 
     fn perform(&self, calls: Vec<u32>, outside: &mut impl Outside) {

@@ -86,3 +86,30 @@ impl SecondTry {
         true
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use twinrun_proto::{Seal, Timestamp};
+
+    use super::*;
+
+    /// The handler needs every failure but the last to make its effect. Playing it would take minutes.
+    fn asks_last_again(failures: u32) -> bool {
+        let failure = |call| Event::new(call, Seal(0), Timestamp(0), Observed::NoAnswer("".into()));
+        let tape = Tape {
+            events: (0..failures).map(failure).collect(),
+            ..Tape::blank(Timestamp(0), [0; 16])
+        };
+        let (owed, last) = (tape.events.len(), tape.events.len() - 1);
+        let mut second_try = SecondTry::new(&tape, &(0..failures).collect(), owed).unwrap();
+        while second_try.go_on(if second_try.on_trial.start < last { 0 } else { owed }) {}
+        second_try.tape().events[last].observed == LEFT_OPEN
+    }
+
+    #[test]
+    #[should_panic = "its failure is final"]
+    fn known_issue_a_failed_lookup_is_asked_again_beside_thousands_that_failed_together() {
+        assert!(asks_last_again(2000));
+        assert!(asks_last_again(4000), "its failure is final");
+    }
+}

@@ -569,6 +569,38 @@ mod tests {
         assert_ne!(watchdog.culprit().unwrap().0, Seal(1).into(), "the waiter is blamed");
     }
 
+    /// The two threads never end.
+    #[cfg(target_os = "linux")]
+    #[test]
+    #[should_panic = "the deadlock is not blamed"]
+    fn known_issue_a_request_that_deadlocks_on_a_busy_lock_is_blamed() {
+        static LOCK: std::sync::Mutex<()> = std::sync::Mutex::new(());
+        let watchdog = Watchdog::new(usize::MAX / 2);
+        let start = |request, work: fn()| {
+            let pulse = watchdog.watch(20 * TICK);
+            pulse.work_for(Seal(request).into());
+            let own = pulse.clone();
+            std::thread::spawn(move || own.during(work));
+            pulse
+        };
+        static IS_DEADLOCKED: AtomicBool = AtomicBool::new(false);
+        let sound = start(1, || {
+            while !IS_DEADLOCKED.load(SeqCst) {
+                std::thread::sleep(TICK / 10);
+            }
+            drop(LOCK.lock());
+        });
+        while !sound.is_running() {
+            std::thread::yield_now();
+        }
+        let faulty = start(2, || drop((LOCK.lock(), LOCK.lock())));
+        watch_it_wait(&watchdog, &faulty);
+        IS_DEADLOCKED.store(true, SeqCst);
+        watch_it_wait(&watchdog, &sound);
+        tick(&watchdog, 25);
+        assert_eq!(watchdog.culprit().unwrap().0, Seal(2).into(), "the deadlock is not blamed");
+    }
+
     #[test]
     fn work_is_crowded_out_only_by_that_of_another_request() {
         let watchdog = Watchdog::new(usize::MAX / 2);

@@ -93,13 +93,23 @@ fn sentence(view: &View, evidence: &Evidence, handler: &str, at: Timestamp) -> S
             return Sentence::Warning;
         }
     }
-    if quarantined >= cap || in_service.len() <= usize::from(view.shape.copies) {
+    if quarantined >= cap || !leaves_a_crew(view, machine) {
         let name = view.name_of(evidence.accused.node);
         return Sentence::Alarm(format!(
             "{name} looks corrupt in {handler}, but no more machines can be spared"
         ));
     }
     Sentence::Quarantine
+}
+
+/// Only the active build is given work, and a quarantine never makes another take over.
+fn leaves_a_crew(view: &View, without: MachineId) -> bool {
+    let crew = usize::from(view.shape.copies);
+    let active = view.machines_in_service(|node| node.build == view.builds.active);
+    // Earlier releases counted all builds together, and their logs must give the same views.
+    let breaks_up_last_crew =
+        view.protocol >= Version::THIRD && active.len() == crew && active.contains(&without);
+    view.machines_in_service(|_| true).len() > crew && !breaks_up_last_crew
 }
 
 pub fn impose(view: &mut View, name: &str, note: &str, at: Timestamp) -> Result<(), String> {
@@ -110,7 +120,7 @@ pub fn impose(view: &mut View, name: &str, note: &str, at: Timestamp) -> Result<
     if view.is_quarantined(machine) {
         return Ok(());
     }
-    if view.machines_in_service(|_| true).len() <= usize::from(view.shape.copies) {
+    if !leaves_a_crew(view, machine) {
         return Err(format!("without {name}, too few machines would be left for one crew"));
     }
     set_trust(view, machine, Trust::Quarantined { since: at, note: Some(note.to_owned()) });

@@ -4,7 +4,7 @@ use twinrun_proto::evidence::{Charge, Evidence, Testimony};
 use twinrun_proto::order::{Order, Policies, ServiceEdit};
 use twinrun_proto::outcome::{AttemptId, Execution, Member};
 use twinrun_proto::request::{Origin, Request};
-use twinrun_proto::version::Versions;
+use twinrun_proto::version::{Version, Versions};
 use twinrun_proto::view::{Change, Node, Role, Shape, ShardEpoch, Trial, Trust, View};
 use twinrun_proto::{BuildId, MachineId, NodeId, Seal, Sealed, ShardId, Timestamp, codec};
 
@@ -160,6 +160,24 @@ fn quarantine_is_capped() {
         assert_eq!(directory.quarantined(), expected);
         assert!(directory.view.alarm.is_some());
     }
+}
+
+#[test]
+fn a_quarantine_leaves_a_crew_on_the_active_build() {
+    let mut directory = Directory::new(4);
+    directory.join(4..15, 2);
+    assert_eq!(directory.view.builds.active, Some(BuildId(1)));
+    [0, 1, 4].into_iter().for_each(|worker| directory.strike(worker, 3));
+    assert_eq!(directory.quarantined(), [0, 4]);
+    assert!(directory.view.alarm.is_some());
+
+    let quarantine = || Change::Quarantine { machine: "w1".into(), note: String::new() };
+    let mut earlier = View { protocol: Version::SECOND, ..directory.view.clone() };
+    apply(&mut earlier, &quarantine(), directory.now)
+        .expect("an old log replays as it was applied");
+    directory.refuse(quarantine(), "too few machines");
+    directory.accept(Change::ActivateBuild(BuildId(2)));
+    directory.accept(quarantine());
 }
 
 #[test]

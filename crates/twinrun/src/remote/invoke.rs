@@ -41,9 +41,7 @@ pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<(
 /// A commit is shown even if its sends make it a failure.
 pub fn show(ended: Result<Ended<Box<RawValue>>, Error>, output: Output) -> anyhow::Result<()> {
     match &ended {
-        Ok(Ended::Diverged { effects, .. } | Ended::Failed { effects, .. }) => {
-            effects.iter().for_each(|key| remark(&format!("effect {key} may have happened")));
-        }
+        Ok(ended) => effect_warnings(ended).for_each(|warning| remark(&warning)),
         // In JSON, the problem document has the commit.
         Err(Error::Bounced(_)) if output.json => {}
         Err(Error::Pending(commit) | Error::Bounced(commit)) => {
@@ -52,6 +50,16 @@ pub fn show(ended: Result<Ended<Box<RawValue>>, Error>, output: Output) -> anyho
         _ => {}
     }
     show_commit(&Problem::unless_committed(ended?)?, output)
+}
+
+fn effect_warnings<R>(ended: &Ended<R>) -> impl Iterator<Item = String> {
+    let effects = match ended {
+        Ended::Declined { effects, .. }
+        | Ended::Diverged { effects, .. }
+        | Ended::Failed { effects, .. } => &effects[..],
+        Ended::Committed(_) | Ended::Cancelled => &[],
+    };
+    effects.iter().map(|key| format!("effect {key} may have happened"))
 }
 
 fn show_commit(commit: &Committed<Box<RawValue>>, output: Output) -> anyhow::Result<()> {
@@ -67,4 +75,15 @@ fn show_commit(commit: &Committed<Box<RawValue>>, output: Output) -> anyhow::Res
         ];
         fields(summary.into_iter().chain(bounces))
     })
+}
+
+#[test]
+fn a_decline_warns_of_its_inline_effects() {
+    let key = "a".repeat(36);
+    let effects = vec![key.parse().unwrap()];
+    let declined = Ended::<()>::Declined { reason: "no".into(), effects };
+    assert_eq!(
+        Vec::from_iter(effect_warnings(&declined)),
+        [format!("effect {key} may have happened")]
+    );
 }

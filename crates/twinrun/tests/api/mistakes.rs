@@ -35,6 +35,18 @@ fn a_pause_of_a_name_that_no_worker_has_is_kept_and_is_no_success() {
     run(&rig, 0, "service pause unheard_of");
 }
 
+#[test]
+fn a_pause_of_all_services_is_no_success_while_one_runs_by_its_own_policy() {
+    let rig = Rig::start(|_| {});
+    run(&rig, 0, "service limit bank --in-flight 5");
+    assert!(run(&rig, 1, "service pause *").contains("bank"));
+    rig.post("/v1/services/*", json!({"paused": true})).problem(409, "conflict", "bank");
+    assert_eq!(rig.get("/v1/services").ok()["services"]["*"]["paused"], true);
+    for order in ["pause bank", "pause *", "resume bank", "resume *"] {
+        run(&rig, 0, &format!("service {order}"));
+    }
+}
+
 /// A worker that is late is passed over, and the name with it.
 fn await_unknown_name(rig: &Rig, order: &str) {
     let is_unknown = || command(rig, order).0.code() == Some(4);
