@@ -17,11 +17,15 @@ the peers of its shards, and hands over and exits if one is on its machine.
 
 A model that tested this fix found two gaps. The supervisor started the misplaced keeper again each second, and it voted each time, so 141 deposits got 200 from one machine in 20 s. It now asks before it serves,
 if its saved view lists such a peer. And a shard could move between two keepers of one machine. When a third keeper died meanwhile, the new one took that one's vote, and 7 confirmed deposits were lost with the machine.
-The balancer now makes such a move only from a keeper that is dead. If that one comes back, it exits once it has joined.
+The balancer now makes such a move only from a keeper that is dead.
 
-The cost is that a cluster which has run like this loses a keeper at the upgrade until that one is moved, and that two keepers of one machine no longer even out their load between them.
+That fix first stopped any keeper whose saved view showed a peer on its machine. The same model locked a sound keeper out for good with it, by restarting both in the middle of such a move. Now only a keeper that the view lists
+on another machine exits, and the newer of its own view and its peer's decides. So an old keeper that comes back in the middle of such a move still votes beside its successor.
+
+The cost is that a cluster which has run like this may not serve after the upgrade until that keeper is moved, and that two keepers of one machine no longer even out their load between them.
 A misplaced keeper still votes until it has tried to join, if its saved view does not show the peer there or the peer is still starting. Closing that would make every start wait for peers that may be down.
 
 Tests: `nothing_is_founded_while_two_founders_share_a_machine`, `a_keeper_that_moves_to_the_machine_of_a_peer_stops`, `keepers_that_exchange_their_machines_go_on_serving`,
-`a_shard_moves_within_a_machine_only_once_its_keeper_there_has_stopped`, `a_keeper_is_drained_onto_its_own_machine_only_once_it_has_stopped` and
+`a_shard_moves_within_a_machine_only_once_its_keeper_there_has_stopped`, `a_keeper_is_drained_onto_its_own_machine_only_once_it_has_stopped`,
+`a_keeper_may_start_on_the_machine_of_one_with_which_it_no_longer_shares_a_shard` and
 `a_restored_cluster_does_not_start_while_two_founders_share_a_machine`.

@@ -71,7 +71,6 @@ pub async fn keep_listed(node: Node, lanes: Lanes) -> anyhow::Result<()> {
                 retries.wait().await;
                 continue;
             }
-            check_listed_machine(&node, &view).await?;
             has_joined = true;
         }
         sleep(CHECK_EVERY).await;
@@ -88,15 +87,20 @@ pub async fn check_listed_machine(node: &Node, view: &View) -> anyhow::Result<()
     }
 }
 
-/// Fails if this keeper is on the machine of another with which it shares a shard, as their two
+/// Fails if this keeper has come to the machine of another with which it shares a shard, as their two
 /// replicas would confirm writes that no other machine holds. The peers themselves are asked,
 /// because they may have left the machines that the view lists.
 async fn check_machine(node: &Node, view: &View) -> anyhow::Result<()> {
     let peers = view.nodes.iter().filter(|(id, _)| view.share_a_shard(node.id(), **id));
     let addresses: Vec<_> = peers.map(|(_, peer)| peer.address.clone()).collect();
     let is_beside = |witness: &Witness| {
-        view.share_a_shard(node.id(), witness.keeper)
-            && matches!(&witness.standing, Standing::Member { machine, .. } if machine == node.machine())
+        let Standing::Member { view: theirs, machine, .. } = &witness.standing else {
+            return false;
+        };
+        let view = if theirs.version > view.version { theirs } else { view };
+        // Otherwise the directory has put them together, for a move that needs both to end.
+        let has_moved = view.nodes.get(&node.id()).is_some_and(|it| it.machine != *machine);
+        machine == node.machine() && has_moved && view.share_a_shard(node.id(), witness.keeper)
     };
     let survey = ask(node, &addresses, |survey| survey.witnesses.iter().any(is_beside)).await;
     if let Some(Witness { address, .. }) = survey.witnesses.into_iter().find(is_beside) {

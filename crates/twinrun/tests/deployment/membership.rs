@@ -73,6 +73,21 @@ fn a_keeper_is_drained_onto_its_own_machine_only_once_it_has_stopped() {
 }
 
 #[test]
+fn a_keeper_may_start_on_the_machine_of_one_with_which_it_no_longer_shares_a_shard() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut cluster = grown_to(4, dir.path());
+    eventually("it is safe to stop", || node(dir.path(), "safe-to-stop", "keeper-2").is_ok());
+    cluster.terminate("keeper-2").unwrap();
+    node(dir.path(), "drain", "keeper-2").unwrap();
+
+    // Its saved view still gives it shards.
+    cluster.set_machine("keeper-2", "keeper-1").unwrap();
+    cluster.restart("keeper-2").unwrap();
+    let http = Http::of(cluster.manifest(), "keeper-2");
+    eventually("it serves callers", || http.deposit("alice", "2").0 == 200);
+}
+
+#[test]
 fn a_dead_keepers_shards_regain_three_replicas() {
     let dir = tempfile::tempdir().unwrap();
     let mut cluster = grown_to(4, dir.path());
