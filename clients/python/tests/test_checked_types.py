@@ -9,9 +9,11 @@ import subprocess
 import sys
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
+from datetime import datetime
+from enum import Enum
 from functools import cached_property
 from pathlib import Path
-from typing import Any
+from typing import Annotated, Any
 
 import pydantic
 import pydantic_core
@@ -267,8 +269,17 @@ def test_a_nested_key_is_not_dropped_by_a_pydantic_that_always_reuses_validators
     assert Price.__pydantic_complete__
 
 
+class Side(Enum):
+    BUY = "buy"
+
+
+NOON = datetime(2026, 1, 1, 12)
+
+
 def test_keys_that_are_the_same_in_json_are_not_merged() -> None:
     assert_refused(Basket, Basket(anything={1: 5, "1": 7}), "two keys")
+    for key, text in ((Side.BUY, "buy"), (True, "true"), (NOON, "2026-01-01T12:00:00")):
+        assert_refused(Basket, Basket(anything={key: 1, text: 2}), "two keys")
 
 
 class Payees(pydantic.BaseModel):
@@ -453,3 +464,69 @@ class Ranked(pydantic.BaseModel):
 def test_a_serializer_s_ranking_of_a_set_is_kept_when_members_tie() -> None:
     for sent in sent_by_both(Ranked, Ranked(sources={"wallet", "card-aa", "card-bb"})):
         assert sent["sources"][0] == "wallet"
+
+
+class Tagged(pydantic.BaseModel):
+    tags: set[str]
+
+    @pydantic.model_serializer(mode="wrap", when_used="json")
+    def without_nulls(self, dump: Any) -> Any:
+        return {name: it for name, it in dump(self).items() if it is not None}
+
+
+class Stamped(pydantic.BaseModel):
+    tags: set[str]
+    at: datetime = NOON
+
+    @pydantic.model_serializer(mode="wrap", when_used="json")
+    def in_utc(self, dump: Any) -> Any:
+        fields = dump(self)
+        return fields | {"at": fields["at"] + "Z"}
+
+
+class PassedOn(pydantic.BaseModel):
+    tags: set[str]
+
+    @pydantic.field_serializer("*", when_used="json")
+    def as_it_is(self, value: Any) -> Any:
+        return value
+
+
+class Keyed(pydantic.BaseModel):
+    tags: dict[Annotated[int, pydantic.PlainSerializer(hex, when_used="json")], set[str]]
+
+
+def test_a_json_serializer_that_does_not_order_a_set_does_not_hide_it() -> None:
+    two = {"a", "b"}
+    keyed = Keyed(tags={1: two, 2: set()})
+    for body in (Tagged(tags=two), Stamped(tags=two), PassedOn(tags=two), keyed):
+        assert_refused(type(body), body, "no fixed order")
+    expected = {"tags": ["a"], "at": "2026-01-01T12:00:00Z"}
+    assert [*sent_by_both(Stamped, Stamped(tags={"a"}))] == [expected] * 2
+
+
+@pytest.mark.parametrize("when", ["always", "json", "json-unless-none"])
+@pytest.mark.parametrize("returns", [Any, set[str]])
+def test_a_set_that_a_field_serializer_returns_is_refused(when: Any, returns: Any) -> None:
+    class Distinct(pydantic.BaseModel):
+        tags: list[str]
+
+        @pydantic.field_serializer("tags", when_used=when, return_type=returns)
+        def distinct(self, tags: list[str]) -> set[str]:
+            return set(tags)
+
+    assert_refused(Distinct, Distinct(tags=["a", "b"]), "no fixed order")
+    assert [*sent_by_both(Distinct, Distinct(tags=["a", "a"]))] == [{"tags": ["a"]}] * 2
+
+
+class Holidays(pydantic.BaseModel):
+    days: set[datetime]
+
+    @pydantic.field_serializer("days", mode="wrap", when_used="json")
+    def dates(self, days: set[datetime], dump: Any) -> list[str]:
+        return sorted(it[:10] for it in dump(days))
+
+
+def test_a_serializer_may_sort_the_json_form_of_a_set() -> None:
+    body = Holidays(days={NOON, NOON.replace(day=2)})
+    assert [*sent_by_both(Holidays, body)] == [{"days": ["2026-01-01", "2026-01-02"]}] * 2

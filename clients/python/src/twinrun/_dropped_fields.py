@@ -52,7 +52,7 @@ def check_no_field_is_dropped(value: Any, dumped: object) -> None:
     if getattr(value, "__pydantic_root_model__", False):
         return check_no_field_is_dropped(value.root, dumped)
     if isinstance(value, dict) and isinstance(dumped, dict):
-        if len(dumped) < len(value) and len({*map(str, value)}) < len(value):
+        if len(dumped) < len(value) and _has_keys_alike(value):
             raise ValueError("two keys of a dict are the same in JSON, so one would be dropped")
         value, dumped = [*value.values()], [*dumped.values()]
     if isinstance(value, COLLECTIONS) and isinstance(dumped, list) and len(value) == len(dumped):
@@ -64,6 +64,18 @@ def check_no_field_is_dropped(value: Any, dumped: object) -> None:
             _check_not_dumped_as_a_base(value, declared, set(dumped))
         for name in declared & dumped.keys():
             check_no_field_is_dropped(getattr(value, name), dumped[name])
+
+
+def _has_keys_alike(entries: dict[object, object]) -> bool:
+    """Entries may also be left out on purpose, by a serializer."""
+    from pydantic_core import to_jsonable_python
+
+    if len({*map(str, entries)}) < len(entries):
+        return True
+    try:
+        return len(to_jsonable_python(dict.fromkeys(entries), fallback=str)) < len(entries)
+    except (TypeError, ValueError):
+        return False
 
 
 def _check_not_dumped_as_a_base(value: Any, declared: set[str], dumped: set[str]) -> None:

@@ -1,12 +1,11 @@
 """A handler's name, together with the types of its input and its result."""
 
-from collections.abc import Callable
 from dataclasses import replace
 from functools import cached_property, partial
 from typing import Any, Generic, TypeVar
 
-from ._dropped_fields import validator_of
 from ._errors import UnexpectedResult
+from ._inputs import InputType
 from ._models import json_form
 from ._results import Committed, Result
 
@@ -26,13 +25,13 @@ class Handler(Generic[Input, Result]):
         self._input, self._result = TypeAdapter(input), TypeAdapter(result)
 
     @cached_property
-    def _validate(self) -> Callable[[object], object]:
+    def _input_type(self) -> InputType:
         """Made at the first call, as pydantic may put off building a schema until it is read."""
-        return validator_of(dict(self._input.core_schema))
+        return InputType(dict(self._input.core_schema))
 
     def encode(self, body: Input) -> object:
         dump = partial(self._input.dump_python, warnings="error")
-        return json_form(self._validate(body), dump, self._input.core_schema)
+        return json_form(self._input_type.checked(body), dump, self._input.core_schema)
 
     def decode(self, committed: Committed[Any]) -> Committed[Result]:
         try:

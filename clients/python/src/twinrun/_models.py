@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterator
 
 from ._dropped_fields import check_no_field_is_dropped
 from ._parts import leaves
-from ._sets import check_no_set_is_sent, has_set
+from ._sets import check_no_set_is_sent, has_json_serializer, has_set
 
 _MASK = "**********"
 _READ_ONCE = "an Iterable or an iterator can be read only once; use a list"
@@ -33,7 +33,7 @@ def json_form(value: object, dump: Callable[..., object], schema: object) -> obj
         # A set of models has no Python form, as they become dicts, which no set can hold.
         original, may_send_set = [*leaves(value)], True
     _check_nothing_is_lost(list(leaves(plain)), original)
-    if may_send_set:
+    if may_send_set or has_json_serializer(schema):
         check_no_set_is_sent(value, schema)
     return plain
 

@@ -16,8 +16,8 @@ if hasattr(os, "register_at_fork"):
 
 
 def rewritten(schema: Any, change: Callable[[Node], Node]) -> Any:
-    if type(schema) is list:
-        return [rewritten(it, change) for it in schema]
+    if type(schema) in (list, tuple):
+        return type(schema)(rewritten(it, change) for it in schema)
     if type(schema) is not dict:
         return schema
     is_node = isinstance(schema.get("type"), str)

@@ -1,0 +1,24 @@
+# A Python `Handler` ran a model's validators again, and sent the result
+
+**Found by** a model that tested the clients on real processes, with no fault. Release 0.3 has the bug too.
+
+**How it showed.** A model's after-validator added a fee of 30. The object said 500, and 530 was deposited. The repeat got `KeyReused`, and the object then said 560.
+With `revalidate_instances="always"`, a model that said 500 deposited 900, as the rebuilt one had lost a private attribute and a cached field.
+
+**Cause.** `Handler.encode` validated the caller's instance and dumped the result. Pydantic runs validators on instances too, in place or on a rebuilt one.
+
+**Fix.** Validation runs on a copy, as a check, and the caller's own instance is dumped. Plain data that holds instances is built by a second validator that passes them through.
+If a validator of the data around them changes one, the call is refused.
+
+| Option | Why not |
+| --- | --- |
+| Skip validation of instances | One that was changed after it was made, say to a negative amount, would no longer be refused. |
+| `copy.deepcopy` | It fails on a lock or a file in an excluded field. |
+| Dump a copy that was not validated | A cached field that was not yet read would be computed afresh at each call. |
+
+**Cost.** Each call copies its input. Plain data that holds instances is copied three times and validated twice. A validator that compares a model with `is` now sees a copy.
+A caller who changed a field, and relied on the call to recompute another, must validate the model first.
+
+**Limits.** A dict in place of a model is still validated at each call, so a default such as the time differs in a repeat. Objects other than models, dataclasses and collections are shared with the copy.
+
+**Test.** `clients/python/tests/test_validators.py`.
