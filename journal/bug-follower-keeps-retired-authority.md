@@ -11,3 +11,5 @@
 The three client libraries take the authority once, when a client is made, and Rust's takes text and not a file. The manual's steps now say to restart such programs.
 
 **Test.** `a_follower_of_the_feed_takes_up_a_new_authority` in `crates/twinrun/tests/api/access.rs`.
+
+That fix also read the token's file again, so a follower hung if it was a named pipe. A model found that, and the file is now read once: see `the_tokens_file_is_read_once`.

@@ -15,3 +15,4 @@ Counting the claim for as long as its worker listens was rejected. A few stalls 
 
 **Tests.** `a_stalled_attempt_is_forgotten_only_once_a_resend_has_ended_its_effect` in `crates/shard/src/effects/tests/mod.rs`, and `a_worker_hangs_up_on_a_stalled_attempt_whose_answer_nobody_needs` in `crates/twinrun/tests/worker/main.rs`.
 They replace an expected failure which required the rejected cure.
+What is left has an expected failure in `crates/keeper/src/leader/effects/tests.rs`.

@@ -733,6 +733,89 @@ fn a_variant_with_content_is_neither_merged_nor_swallowed_nor_moved() {
 }
 
 #[test]
+fn a_fallback_variant_does_not_hide_a_merge() {
+    data! {
+        enum Stored { Credit { amount: u8 }, Debit { amount: u8 }, #[default] #[serde(other)] Unknown }
+        #[serde(from = "Stored")]
+        enum Side { Credit { amount: u8 }, #[default] Unknown }
+    }
+    impl From<Stored> for Side {
+        fn from(stored: Stored) -> Self {
+            match stored {
+                Stored::Credit { amount } | Stored::Debit { amount } => Self::Credit { amount },
+                Stored::Unknown => Self::Unknown,
+            }
+        }
+    }
+    unreadable::<Side>(r#"{"Debit":{"amount":4}}"#, "`held.Debit` is stored");
+
+    // Nor does an alias with the same two names in another place.
+    data! {
+        enum Renamed { #[serde(alias = "Debit")] Credit { amount: u8 }, #[default] #[serde(other)] Unknown }
+        struct Both { a: Vec<Renamed>, b: Vec<Side> }
+    }
+    let debits = r#"[{"Debit":{"amount":4}}]"#;
+    unreadable::<Both>(&format!(r#"{{"a":{debits},"b":{debits}}}"#), "`held.b[0].Debit` is stored");
+    assert_eq!(read::<Vec<Renamed>>(debits).unwrap(), debits.replace("Debit", "Credit"));
+}
+
+#[test]
+fn a_lone_null_under_an_alias_is_not_taken_for_a_merged_variant() {
+    data! {
+        #[serde(deny_unknown_fields)]
+        struct Caps { #[serde(alias = "max")] daily: Option<u64>, monthly: Option<u64> }
+        #[serde(untagged)]
+        enum Cap { #[default] None, Caps(Caps) }
+    }
+    assert_eq!(read::<Cap>(r#"{"max":null}"#).unwrap(), r#"{"daily":null,"monthly":null}"#);
+}
+
+#[test]
+fn the_variants_of_an_enum_are_not_all_tried_for_each_member_of_a_long_list_or_map() {
+    static DECODED: AtomicUsize = AtomicUsize::new(0);
+    data! {
+        #[serde(from = "u8")]
+        struct Sum(u8);
+        enum Narrow { #[default] None, #[serde(alias = "Fee")] A(Sum) }
+        enum Wide { #[default] None, #[serde(alias = "Fee")] A(Sum), B(Sum), C(Sum), D(Sum), E(Sum) }
+    }
+    impl From<u8> for Sum {
+        fn from(sum: u8) -> Self {
+            DECODED.fetch_add(1, Ordering::Relaxed);
+            Self(sum)
+        }
+    }
+    fn decodings<T: Data>(stored: Value) -> usize {
+        read::<T>(&stored.to_string()).unwrap();
+        DECODED.swap(0, Ordering::Relaxed)
+    }
+    let list = || json!(vec![json!({"Fee": 5}); 500]);
+    let map = || Value::from_iter((0..500).map(|key| (key.to_string(), json!({"Fee": 5}))));
+    assert!(decodings::<Vec<Wide>>(list()) < decodings::<Vec<Narrow>>(list()) + 500);
+    assert!(
+        decodings::<BTreeMap<String, Wide>>(map())
+            < decodings::<BTreeMap<String, Narrow>>(map()) + 500
+    );
+}
+
+#[test]
+#[should_panic = "would change its order"]
+fn known_issue_a_set_of_variants_may_be_left_out_as_its_default() {
+    data! {
+        #[derive(Eq, PartialOrd, Ord)]
+        enum Right { #[default] Read, Admin }
+        struct User { #[serde(default = "all", skip_serializing_if = "is_all")] rights: BTreeSet<Right> }
+    }
+    fn all() -> BTreeSet<Right> {
+        [Right::Read, Right::Admin].into()
+    }
+    fn is_all(rights: &BTreeSet<Right>) -> bool {
+        *rights == all()
+    }
+    read::<User>(r#"{"rights":["Read","Admin"]}"#).unwrap();
+}
+
+#[test]
 fn a_value_that_a_conversion_moves_keeps_its_sign_its_order_and_its_repeats() {
     data! {
         struct Old { balance: i64, queue: Vec<u8> }

@@ -119,7 +119,7 @@ fn floats_that_would_not_read_back_are_refused() {
     assert_eq!(encode(&(None::<f64>, 1.5)).unwrap(), "[null,1.5]");
     for bad in [f64::NAN, f64::INFINITY, f64::NEG_INFINITY] {
         let error = encode(&HashMap::from([("rate", vec![Some(bad)])])).unwrap_err();
-        assert_eq!(error.to_string(), format!("{bad} has no JSON form"));
+        assert_eq!(error.to_string(), "NaN and infinities have no JSON form");
     }
     assert!(encode(&f32::NAN).is_err());
 }

@@ -5,7 +5,8 @@
 //! altered, and the text is decoded and encoded once more. That shows whether it still has its
 //! [influence](super::influence) on what would be stored.
 //!
-//! No place stands for another, as two places that look alike may belong to different variants.
+//! No place stands for another, as two places that look alike may belong to different variants. The
+//! exception is the search for a merged variant, which is too slow to repeat along a list.
 
 use std::collections::BTreeSet;
 
@@ -106,12 +107,28 @@ fn is_variant(
 /// have given its place to another value.
 fn check_variant(old: &Container) -> Result<(), Loss> {
     let is_lost = try_key(old, 0, &quote(STRANGE_KEY.into()))? == Trial::Same
-        || numbered::count_same(&|other| try_key(old, 0, other))? > 1
+        || is_merged(old)?
         || matches!(
             old.place.new.map(|new| old.place.try_value(new)).transpose()?,
             Some(Trial::Different(_))
         );
     if is_lost { Err(old.member(0, None).loss(DROPPED)) } else { Ok(()) }
+}
+
+/// This tries every variant of the enum, so the members of a list or a long map share one search for
+/// each pair of an old name and a new one.
+fn is_merged(old: &Container) -> Result<bool, Loss> {
+    let new = old.place.new.map(Parts::of).transpose()?.flatten();
+    let new_name = new.and_then(|new| Some(new.members.first()?.key.clone()));
+    if !old.place.is_first_to_rename(&old.parts.members[0].key, new_name) {
+        return Ok(false);
+    }
+    let same = numbered::count_same_keys(&|other| {
+        old.place.spend_on_number();
+        try_key(old, 0, other)
+    })?;
+    // A struct's optional fields all read alike when they are null, but no enum does without its key.
+    Ok(same > 1 && old.place.try_value("{}")? != Trial::Same)
 }
 
 /// `other` is JSON text.

@@ -59,18 +59,28 @@ pub(super) fn decode<T: DeserializeOwned>(text: &str) -> serde_json::Result<T> {
 
 /// How many variants give the same result as the stored text does, up to two. An alias has one.
 pub(super) fn count_same(trial: Try) -> Result<u8, Loss> {
-    let count = |is_key| count_same_by(|number| trial(&Numbered { number, is_key }.text()));
+    let count = |is_key| count_same_by(|number| trial(&Numbered { number, is_key }.text()), false);
     match count(false)? {
         0 => count(true),
         same => Ok(same),
     }
 }
 
-fn count_same_by(trial: impl Fn(u32) -> Result<Trial, Loss>) -> Result<u8, Loss> {
+/// The same for the name of a variant with content.
+pub(super) fn count_same_keys(trial: Try) -> Result<u8, Loss> {
+    count_same_by(|number| trial(&Numbered { number, is_key: false }.text()), true)
+}
+
+fn count_same_by(
+    trial: impl Fn(u32) -> Result<Trial, Loss>,
+    has_content: bool,
+) -> Result<u8, Loss> {
     let beyond = trial(u32::MAX)?;
     let count = match &beyond {
         Trial::Refused(why) if why.contains("variant index") => count_of_variants(why),
         Trial::Refused(why) if why.contains("did not match any variant") => None,
+        // The number has selected a fallback, which takes no content.
+        Trial::Refused(_) if has_content => None,
         // An enum gives one fallback for all that it does not know.
         Trial::Different(_) if beyond == trial(u32::MAX / 3)? => None,
         _ => return Ok(0),

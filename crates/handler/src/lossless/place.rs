@@ -4,7 +4,8 @@
 //! So each place is tried within an excerpt of the text, which leaves out as much of the rest as the
 //! type allows. An excerpt is used only if the value comes out of it as it does out of the whole.
 
-use std::cell::{Cell, OnceCell};
+use std::cell::{Cell, OnceCell, RefCell};
+use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::rc::Rc;
 
@@ -15,6 +16,8 @@ use super::parts::{Kind, Parts};
 const TRIAL_BYTES: usize = 128 << 20;
 /// A trial takes as long as decoding this many bytes does, however short its text.
 const LEAST_TRIAL_BYTES: usize = 64;
+/// A trial of a variant's number takes a slower decoder, and mostly ends by wording an error.
+const NUMBER_BYTES: usize = 512;
 /// A member of a long map or list takes as long to try as this many bytes do, however short it is.
 const MEMBER_BYTES: usize = 64;
 /// Few structs have more fields, and a struct's fields are cheap.
@@ -36,11 +39,13 @@ pub(super) enum Trial {
 pub(super) struct Trials<'a> {
     rewrite: Rewrite<'a>,
     spent: Cell<usize>,
+    /// The pattern of a path, with a variant's old name and its new one.
+    renamings: RefCell<BTreeSet<(String, String, Option<String>)>>,
 }
 
 impl<'a> Trials<'a> {
     pub fn new(rewrite: Rewrite<'a>) -> Self {
-        Self { rewrite, spent: Cell::new(0) }
+        Self { rewrite, spent: Cell::new(0), renamings: RefCell::default() }
     }
 }
 
@@ -154,6 +159,24 @@ impl<'a> Place<'a> {
     /// Whether the stored text stands unchanged anywhere in what would be stored.
     pub fn is_rewritten_verbatim(&self) -> Result<bool, Loss> {
         Ok(self.excerpt()?.rewritten.contains(self.old))
+    }
+
+    /// False if it has been asked of these names at a place with the same pattern.
+    pub fn is_first_to_rename(&self, old: &str, new: Option<String>) -> bool {
+        self.trials.renamings.borrow_mut().insert((self.pattern(), old.into(), new))
+    }
+
+    pub fn spend_on_number(&self) {
+        self.trials.spent.update(|spent| spent + NUMBER_BYTES);
+    }
+
+    /// The path, without the positions in lists and the keys of long maps.
+    fn pattern(&self) -> String {
+        let Some((Container { place, parts, .. }, index)) = self.within else {
+            return String::new();
+        };
+        let is_collection = parts.kind == Kind::Array || parts.members.len() > FEW_MEMBERS;
+        place.pattern() + &if is_collection { "[..]".into() } else { parts.step(index) }
     }
 
     fn path(&self) -> String {

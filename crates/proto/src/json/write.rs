@@ -119,7 +119,8 @@ impl<'a> Writer<'a> {
     fn float(&mut self, number: impl Serialize + Copy + Into<f64>) -> Result<()> {
         match number.into() {
             wide if wide.is_finite() => serde_json::to_writer(&mut *self.out, &number),
-            wide => Err(Error::custom(format_args!("{wide} has no JSON form"))),
+            // Naming the value would make copies differ, as each meets a hash map's in its own order.
+            _ => Err(Error::custom("NaN and infinities have no JSON form")),
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::ffi::OsString;
 use std::path::PathBuf;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use twinrun_client::{Access, Client, ConnectError, Entity, Patience};
@@ -26,6 +27,9 @@ pub struct Target {
     /// How long to keep trying [default: 10, and a split or drain is awaited to its end]
     #[arg(long, global = true, value_name = "SECONDS", value_parser = seconds)]
     pub(super) wait: Option<Duration>,
+    /// The token's file may be a pipe, which gives its text only once.
+    #[arg(skip)]
+    token_text: OnceLock<Option<String>>,
 }
 
 impl Target {
@@ -57,13 +61,18 @@ impl Target {
         let file = file.map(Access::read).transpose()?;
         let file = file.as_ref();
 
-        let token = read(&self.token_file)?.or_else(|| std::env::var("TWINRUN_TOKEN").ok());
+        let token = self.read_token()?.or_else(|| std::env::var("TWINRUN_TOKEN").ok());
         let token = token.as_deref().map(Token::from);
         Ok(Access {
             seeds: needed(seeds.or(file.map(|it| it.seeds.clone())), "--seed")?,
             ca: needed(read(&ca)?.or(file.map(|it| it.ca.clone())), "--ca")?,
             token: needed(token.or(file.map(|it| it.token.clone())), "--token-file")?,
         })
+    }
+
+    fn read_token(&self) -> Result<Option<String>, ConnectError> {
+        let text = self.token_text.get().cloned().map_or_else(|| read(&self.token_file), Ok)?;
+        Ok(self.token_text.get_or_init(|| text).clone())
     }
 }
 
@@ -80,4 +89,19 @@ fn needed<T>(value: Option<T>, option: &str) -> Result<T, ConnectError> {
 fn seconds(text: &str) -> Result<Duration, &'static str> {
     let seconds = text.parse().ok().filter(|seconds| (0.0..=86_400.0).contains(seconds));
     seconds.map(Duration::from_secs_f64).ok_or("expected a number of seconds, up to 86400")
+}
+
+#[test]
+fn the_tokens_file_is_read_once() {
+    use clap::{Args, FromArgMatches};
+
+    let [token, ca] = [(); 2].map(|()| tempfile::NamedTempFile::new().unwrap());
+    let [token_path, ca_path] = [&token, &ca].map(|file| file.path().to_str().unwrap());
+    let words = ["twinrun", "--seed", "a:1", "--token-file", token_path, "--ca", ca_path];
+    let matches = Target::augment_args(clap::Command::new("twinrun")).get_matches_from(words);
+    let target = Target::from_arg_matches(&matches).unwrap();
+    target.access().unwrap();
+    drop(token);
+    std::fs::write(&ca, "another authority").unwrap();
+    assert_eq!(target.access().unwrap().ca, "another authority");
 }
