@@ -732,31 +732,38 @@ fn a_variant_with_content_is_neither_merged_nor_swallowed_nor_moved() {
     }
 }
 
-#[test]
-fn a_fallback_variant_does_not_hide_a_merge() {
-    data! {
-        enum Stored { Credit { amount: u8 }, Debit { amount: u8 }, #[default] #[serde(other)] Unknown }
-        #[serde(from = "Stored")]
-        enum Side { Credit { amount: u8 }, #[default] Unknown }
-    }
-    impl From<Stored> for Side {
-        fn from(stored: Stored) -> Self {
-            match stored {
-                Stored::Credit { amount } | Stored::Debit { amount } => Self::Credit { amount },
-                Stored::Unknown => Self::Unknown,
-            }
+data! {
+    enum OpenSide { Credit { amount: u8 }, Debit { amount: u8 }, #[default] #[serde(other)] Unknown }
+    #[serde(from = "OpenSide")]
+    enum MergedSide { Credit { amount: u8 }, #[default] Unknown }
+    enum AliasedSide { #[serde(alias = "Debit")] Credit { amount: u8 }, #[default] #[serde(other)] Unknown }
+}
+
+impl From<OpenSide> for MergedSide {
+    fn from(stored: OpenSide) -> Self {
+        match stored {
+            OpenSide::Credit { amount } | OpenSide::Debit { amount } => Self::Credit { amount },
+            OpenSide::Unknown => Self::Unknown,
         }
     }
-    unreadable::<Side>(r#"{"Debit":{"amount":4}}"#, "`held.Debit` is stored");
+}
 
-    // Nor does an alias with the same two names in another place.
+#[test]
+fn a_merge_is_hidden_neither_by_a_fallback_nor_by_an_alias_in_another_field() {
     data! {
-        enum Renamed { #[serde(alias = "Debit")] Credit { amount: u8 }, #[default] #[serde(other)] Unknown }
-        struct Both { a: Vec<Renamed>, b: Vec<Side> }
+        struct Both { a: Vec<AliasedSide>, b: Vec<MergedSide> }
     }
+    unreadable::<MergedSide>(r#"{"Debit":{"amount":4}}"#, "`held.Debit` is stored");
     let debits = r#"[{"Debit":{"amount":4}}]"#;
     unreadable::<Both>(&format!(r#"{{"a":{debits},"b":{debits}}}"#), "`held.b[0].Debit` is stored");
-    assert_eq!(read::<Vec<Renamed>>(debits).unwrap(), debits.replace("Debit", "Credit"));
+    assert_eq!(read::<Vec<AliasedSide>>(debits).unwrap(), debits.replace("Debit", "Credit"));
+}
+
+#[test]
+#[should_panic = "Ok("]
+fn known_issue_a_merge_is_not_hidden_by_an_alias_in_the_same_list() {
+    let debits = r#"[{"Debit":{"amount":4}},{"Debit":{"amount":5}}]"#;
+    unreadable::<(AliasedSide, MergedSide)>(debits, "Debit` is stored");
 }
 
 #[test]
