@@ -11,7 +11,7 @@ use twinrun_proto::admin::{AdminAnswer, AdminAsk, LaneAsk, LaneStatus, ShardAsk}
 use twinrun_proto::client::{Ask, Call};
 use twinrun_proto::fault::{Fault, FaultKind, Faults};
 use twinrun_proto::view::{Change, ServicePolicy, View};
-use twinrun_proto::{BuildId, Entity, Moment, Name, ShardId};
+use twinrun_proto::{BuildId, Entity, Moment, Name, Seal, ShardId};
 
 use crate::cluster::keeper_node;
 use crate::hosts::{Purpose, Worker};
@@ -260,6 +260,11 @@ impl Cluster {
     pub fn leader(&self, entity: &Entity) -> Option<Host> {
         let leader = self.clients[0].calls.leader(self.clients[0].calls.view().shard_of(entity))?;
         self.world.network.hosts.get(&leader).copied()
+    }
+
+    /// The lineages that a keeper shows to those who would pass it HTTP calls.
+    pub fn lineages(&self, keeper: Host) -> Vec<Seal> {
+        self.keepers[keeper.index()].lanes().flat_map(|lane| lane.lineages()).collect()
     }
 
     pub fn is_ready(&self, keeper: Host) -> bool {

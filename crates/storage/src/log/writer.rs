@@ -54,6 +54,8 @@ pub struct Writer {
     file_bytes: u64,
     end: End,
     batch: Batch,
+    /// Has left the queue, and goes first in the next batch.
+    next_job: Option<Job>,
     /// The newest segment that was found damaged, or 0.
     damaged: u64,
 }
@@ -85,21 +87,21 @@ impl Writer {
             file_bytes: 0,
             end,
             batch,
+            next_job: None,
             damaged: 0,
         }
     }
 
     pub fn run(mut self, jobs: Receiver<Job>) {
         loop {
-            let first = match jobs.recv_timeout(self.patience()) {
+            let next = self.next_job.take();
+            let first = match next.map_or_else(|| jobs.recv_timeout(self.patience()), Ok) {
                 Ok(job) => Some(job),
                 Err(RecvTimeoutError::Timeout) => None,
                 Err(RecvTimeoutError::Disconnected) => return,
             };
             self.supply.take_back(Vec::new());
-            if (first.is_some() || self.can_shrink())
-                && self.write_batch(first.into_iter().chain(jobs.try_iter())).is_err()
-            {
+            if (first.is_some() || self.can_shrink()) && self.write_batch(first, &jobs).is_err() {
                 // Closed while the disk was full. No later write may overtake the one that failed.
                 return jobs.iter().for_each(drop);
             }
@@ -138,7 +140,7 @@ impl Writer {
         old > needed || (1..=old).zip(index.live_bytes_by_segment()).any(is_a_bargain)
     }
 
-    fn write_batch(&mut self, jobs: impl Iterator<Item = Job>) -> Result<(), Closed> {
+    fn write_batch(&mut self, first: Option<Job>, jobs: &Receiver<Job>) -> Result<(), Closed> {
         let segment = match &self.segment {
             Some(segment)
                 if self.end.offset < self.segment_bytes && segment.number > self.damaged =>
@@ -153,7 +155,7 @@ impl Writer {
         // These describe the durable state, so they go before the jobs that change it.
         let floor = self.add_floor();
         self.add_stragglers();
-        for job in jobs {
+        for job in first.into_iter().chain(jobs.try_iter()) {
             self.add_job(job);
             if self.batch.buffer.len() >= BATCH_BYTES_MAX {
                 break;
@@ -166,6 +168,7 @@ impl Writer {
         let started = Instant::now();
         if !self.batch.buffer.is_empty() {
             self.save(&segment)?;
+            self.add_waiting_probes(jobs);
         }
         let took = started.elapsed();
 
@@ -179,6 +182,18 @@ impl Writer {
         self.supply.delete(damaged);
         self.supply.take_back(sound);
         Ok(())
+    }
+
+    /// The sync that has just ended shows that the disk works. If tickets for no writes waited for
+    /// another, a slow disk would seem twice as slow. None may overtake a job that is not durable.
+    fn add_waiting_probes(&mut self, jobs: &Receiver<Job>) {
+        for job in jobs.try_iter() {
+            if !matches!(&job, Job::Write { writes, .. } if writes.is_empty()) {
+                self.next_job = Some(job);
+                return;
+            }
+            self.add_job(job);
+        }
     }
 
     fn start_segment(&mut self) -> Result<Arc<Segment>, Closed> {

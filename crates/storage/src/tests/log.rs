@@ -162,6 +162,36 @@ fn a_ticket_for_no_writes_waits_for_a_sync_too_and_changes_no_log() {
 }
 
 #[test]
+fn a_ticket_for_no_writes_shares_a_running_sync_but_overtakes_no_write() {
+    let dir = tempfile::tempdir().unwrap();
+    let (at_sync, reached_sync) = channel();
+    let (release, released) = channel::<()>();
+    let released = Mutex::new(released);
+    let before_sync = move |_: &fs::File, _| {
+        _ = at_sync.send(());
+        _ = released.lock().recv();
+        Ok(())
+    };
+    let options = Options { before_sync: Some(Arc::new(before_sync)), ..Options::default() };
+    let storage = Storage::open(dir.path(), options).unwrap();
+    let [mut first, mut idle, mut busy] = [(); 3].map(|()| storage.lane(|| {}));
+    // It is dropped first, so that a failure does not leave the writer waiting.
+    let release = release;
+
+    first.write(Vec::new());
+    reached_sync.recv().unwrap();
+    idle.write(Vec::new());
+    busy.write(vec![(SHARD, LogWrite::Append(vec![entry(1, 1, 10)]))]);
+    busy.write(Vec::new());
+    release.send(()).unwrap();
+    reached_sync.recv().unwrap();
+    assert_eq!([first.synced(), idle.synced(), busy.synced()], [1, 1, 0]);
+    drop(release);
+    eventually(|| busy.synced() == 2);
+    assert_eq!(ModelLog::read(&mut busy, SHARD).entries, [entry(1, 1, 10)]);
+}
+
+#[test]
 fn a_quiet_shard_does_not_hold_on_to_old_segments() {
     let dir = tempfile::tempdir().unwrap();
     let mut disk = lane(dir.path());
