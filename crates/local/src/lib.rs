@@ -25,5 +25,6 @@ mod twin;
 pub use cluster::Cluster;
 pub use manifest::{Manifest, Member};
 pub use plan::Options;
+pub use ports::Ports;
 pub use rustix::process::Signal;
 pub use twin::Twin;

@@ -9,7 +9,7 @@ use anyhow::Context;
 const SEARCHED: Range<u16> = 20_000..32_000;
 const TRIES: usize = 200;
 
-pub(crate) struct Ports {
+pub struct Ports {
     range: Range<u16>,
     /// Nodes use TCP. Holding the same numbers in UDP keeps other local clusters away from them,
     /// even before a node has started or while it is dead.

@@ -128,12 +128,14 @@ fn a_keeper_that_dials_a_running_rehearsal_does_not_pass_on_its_answers() {
             Path::new(&path(&format!("copy-{keeper}"))),
         );
     }
+    // It is written once, as a keeper that starts while it is rewritten finds it empty.
+    let config = misrouting(3);
     // A client follows the highest term, so the rehearsal goes through more than production will.
     let mut rehearsal = Vec::new();
     for _ in 0..6 {
         rehearsal.clear();
         for (keeper, (listen, port)) in KEEPERS.iter().zip(listens.iter().zip(&https)) {
-            let (disk, config) = (path(&format!("copy-{keeper}")), misrouting(3));
+            let disk = path(&format!("copy-{keeper}"));
             let flags = [
                 ("--data-dir", &*disk),
                 ("--config", &config),

@@ -57,8 +57,13 @@ pub fn run_with(node: &Member, flags: &[(&str, &str)]) -> Running {
     run(Command::new(&argv[0]).args(&argv[1..]))
 }
 
+/// It stays claimed until the tests end. A port of the kernel's choosing could go to another socket
+/// before the node starts.
 pub fn free_address() -> String {
-    std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string()
+    std::mem::ManuallyDrop::new(twinrun_local::Ports::claim(None, 1).unwrap())
+        .addresses()
+        .next()
+        .unwrap()
 }
 
 /// One keeper's HTTP API.
