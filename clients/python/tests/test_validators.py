@@ -152,3 +152,21 @@ class InCents(pydantic.BaseModel):
 def test_a_dict_is_made_into_its_model_once() -> None:
     assert sent(InCents, {"amount": 5}) == {"amount": 500}
     assert sent(list[Charge], [{"amount": 470}, Charge(amount=470)]) == [{"amount": 500}] * 2
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="each call draws the default anew")
+def test_a_dict_in_place_of_a_model_is_the_same_request_when_it_is_repeated() -> None:
+    numbers = count()
+
+    class Numbered(pydantic.BaseModel):
+        amount: int
+        number: int = pydantic.Field(default_factory=lambda: next(numbers))
+
+    sent(Numbered, {"amount": 5})
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="it may be on purpose")
+def test_keys_that_a_serializer_makes_alike_are_not_merged() -> None:
+    lower_case = Annotated[str, pydantic.PlainSerializer(lambda key: key.lower())]
+    with pytest.raises(ValueError, match="two keys"):
+        sent(dict[lower_case, int], {"Ann": 1, "ann": 2})
