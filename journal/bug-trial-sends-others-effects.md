@@ -8,6 +8,6 @@
 
 **Fix.** It takes a trial's worker only for an entity on trial. Either build may still send for those, so that they fall back as their handlers do.
 
-**Cost.** While the active build's workers are down, effects wait although the trial's are up. Those of entities on trial can wait behind them.
+**Cost.** While the active build's workers are down, the effects of entities that are not on trial wait although the trial's are up.
 
 **Test.** `a_trial_sends_the_effects_of_its_own_entities_only` in `crates/scheduler/src/tests/builds.rs`.

@@ -282,6 +282,8 @@ impl Claims {
     ) {
         let mut allowed =
             queue.take_allowance(now.moment, view.policy(service), view.slots.count());
+        // While the active build has no worker, a trial's may still send for their own entities.
+        let (mut is_active_down, mut may_pass) = (false, queue.ready.len().min(CHECKED_AT_A_TIME));
         while allowed > 0
             && let Some(key) = queue.ready.pop_front()
         {
@@ -294,17 +296,27 @@ impl Claims {
                 watch.is_queued = false;
                 continue;
             }
-            let (worker, incarnation) =
-                match workers.pick_sender(&watch.row.entity, watch.row.last_sender) {
-                    Ok(sender) => sender,
-                    Err(shortage) => {
-                        queue.ready.push_front(key);
-                        return match shortage {
-                            Shortage::Passing => queue.await_sender(now.moment, allowed),
-                            Shortage::Lasting => queue.note_no_worker(now.moment),
-                        };
-                    }
-                };
+            let entity = &watch.row.entity;
+            let needs_active = view.builds.trial.is_some_and(|trial| !trial.covers(entity));
+            let sender = match needs_active && is_active_down {
+                true => Err(Shortage::Lasting),
+                false => workers.pick_sender(entity, watch.row.last_sender),
+            };
+            let (worker, incarnation) = match sender {
+                Ok(sender) => sender,
+                Err(Shortage::Lasting) if needs_active && may_pass > 0 => {
+                    (is_active_down, may_pass) = (true, may_pass - 1);
+                    queue.ready.push_back(key);
+                    continue;
+                }
+                Err(shortage) => {
+                    queue.ready.push_front(key);
+                    return match shortage {
+                        Shortage::Passing => queue.await_sender(now.moment, allowed),
+                        Shortage::Lasting => queue.note_no_worker(now.moment),
+                    };
+                }
+            };
             let next = self.tokens.entry((worker, incarnation)).or_default();
             let token =
                 Token { worker, incarnation, shard: self.shard, term: self.term, number: *next };

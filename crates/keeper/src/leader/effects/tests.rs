@@ -1,14 +1,17 @@
 //! The parts that decide when effects are sent, each on a clock of its own.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use twinrun_proto::admin::WaitReason;
 use twinrun_proto::effect::{Effect, EffectKey, Fate, Settlement, Token};
-use twinrun_proto::view::{Node, Role, ServicePolicy, Shape, View};
-use twinrun_proto::{Entity, Incarnation, InvocationId, Moment, NodeId, Now, ShardId, Timestamp};
+use twinrun_proto::view::{Node, Role, ServicePolicy, Shape, Trial, View};
+use twinrun_proto::{
+    BuildId, Entity, Incarnation, InvocationId, Moment, NodeId, Now, ShardId, Timestamp,
+};
 use twinrun_scheduler::Shortage;
 use twinrun_shard::AttemptResult;
 use twinrun_shard::entry::EffectStep;
@@ -83,6 +86,71 @@ fn a_leader_claims_nothing_until_it_has_read_every_row_and_then_looks_at_a_few_a
     assert_eq!(steps.iter().sum::<usize>(), 10_000);
     let status = claims.status(at(0).moment, &view).remove(0);
     assert_eq!((status.in_flight, status.waiting.iter().map(|it| it.1).sum()), (1, 9999u64));
+}
+
+#[test]
+fn the_effects_of_a_trial_pass_those_that_wait_for_the_active_build() {
+    struct OnlyTrial(Option<Trial>);
+
+    impl Workers for OnlyTrial {
+        fn pick_sender(
+            &mut self,
+            entity: &Entity,
+            avoid: Option<NodeId>,
+        ) -> Result<(NodeId, Incarnation), Shortage> {
+            OneWorker { is_gone: self.0.is_none_or(|it| !it.covers(entity)) }
+                .pick_sender(entity, avoid)
+        }
+
+        fn is_down(&self, _: NodeId) -> bool {
+            false
+        }
+
+        fn is_gone(&mut self, _: NodeId, _: Incarnation) -> bool {
+            false
+        }
+    }
+
+    let keeper = Node::named("k", Role::Keeper);
+    let mut view = View::founding(Shape { copies: 2, shards: 1 }, vec![keeper]);
+    let trial = Trial { build: BuildId(2), percent: 20 };
+    view.builds.trial = Some(trial);
+    let nth = |ordinal| EffectRow {
+        key: EffectKey::new(SHARD, InvocationId([0; 16]), ordinal),
+        entity: format!("account/{ordinal}").parse().unwrap(),
+        ..row(Stage::Open)
+    };
+    let mut claims = Claims::new(SHARD, 2);
+    claims.load(at(0), (0..40).map(nth), true);
+    let mut claimed_in =
+        |times: Range<u64>, workers: &mut dyn FnMut(&mut Claims, Now) -> Vec<Action>| {
+            let mut keys = BTreeSet::new();
+            for now in times.step_by(10).map(at) {
+                for action in workers(&mut claims, now) {
+                    if let Action::Log(EffectStep::Claim { key, .. }) = action {
+                        assert!(keys.insert(key));
+                    }
+                }
+                assert!(claims.next_wake(&view) > now.moment, "the leader would spin");
+            }
+            keys
+        };
+    let keys = |is_on_trial| -> BTreeSet<_> {
+        (0..40)
+            .map(nth)
+            .filter(|it| trial.covers(&it.entity) == is_on_trial)
+            .map(|it| it.key)
+            .collect()
+    };
+    assert!(keys(true).len() > 1);
+    assert_eq!(
+        claimed_in(0..5000, &mut |it, now| it.poll(now, &view, &mut OnlyTrial(None))).len(),
+        0
+    );
+    let mut trial_only = |it: &mut Claims, now| it.poll(now, &view, &mut OnlyTrial(Some(trial)));
+    assert_eq!(claimed_in(5000..20_000, &mut trial_only), keys(true));
+    let mut both = |it: &mut Claims, now| it.poll(now, &view, &mut OneWorker { is_gone: false });
+    assert_eq!(claimed_in(20_000..60_000, &mut both), keys(false));
 }
 
 #[test]
