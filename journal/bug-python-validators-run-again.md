@@ -16,6 +16,9 @@ If a validator of the data around them changes one, the call is refused.
 | `copy.deepcopy` | It fails on a lock or a file in an excluded field. |
 | Dump a copy that was not validated | A cached field that was not yet read would be computed afresh at each call. |
 
+A model that tested this fix had 900 deposited for 500 in two ways. A validator in the handler's own `Annotated` type was skipped for an instance, and a private attribute that an outer validator set was lost.
+The first now runs, and the second is refused.
+
 **Cost.** Each call copies its input. Plain data that holds instances is copied three times and validated twice. A validator that compares a model with `is` now sees a copy.
 A caller who changed a field, and relied on the call to recompute another, must validate the model first.
 

@@ -4,7 +4,7 @@ Each bug's entry has its own cost. This one has their sum on the payment's path,
 
 ## Speed
 
-Commit `a3afe22` took turns with `ac1958c` on one virtual machine with 32 cores, three runs each. Both were built with 16 codegen units. All twelve audits passed.
+Commit `04e3dd1b` took turns with `ac1958c` on one virtual machine with 32 cores, three runs each. Both were built with 16 codegen units. All twelve audits passed.
 
     twinrun bench --mix halvard --copies N --workers 12 --accounts 1000000 --seconds 3 --seed 1 --rate 30000,60000,120000,240000
 
@@ -12,14 +12,14 @@ Each figure is the median, with the range in brackets.
 
 | Measure | Copies | Release 0.3 | With the fixes |
 | --- | --- | --- | --- |
-| Thousands committed a second, of 240 offered | 3 | 126 (94 to 143) | 89 (74 to 133) |
-| | 2 | 103 (76 to 120) | 115 (106 to 174) |
-| Keepers' processor time for an invocation there, µs | 3 | 71 (68 to 73) | 80 (74 to 84) |
-| | 2 | 71 (70 to 88) | 73 (61 to 76) |
-| Workers' | 3 | 67 (64 to 70) | 69 (66 to 80) |
-| | 2 | 58 (56 to 68) | 58 (50 to 62) |
+| Thousands committed a second, of 240 offered | 3 | 168 (139 to 174) | 149 (145 to 151) |
+| | 2 | 205 (188 to 207) | 179 (178 to 188) |
+| p50 at 120,000 a second, ms | 3 | 13.1 (11.4 to 13.3) | 12.7 (11.8 to 13.9) |
+| | 2 | 10.7 (10.6 to 11.3) | 11.2 (10.9 to 14.1) |
+| p99 there | 3 | 24 (20 to 25) | 24 (21 to 26) |
+| | 2 | 19 (18 to 22) | 23 (20 to 122) |
 
-The host had other tenants, and the machine's cores waited for it 99 to 534 s in runs of 45 s. So the rates say little. Only the keepers' time at 3 copies has ranges that do not overlap, and it is 13% higher.
+So the fixes cost about an eighth of the peak rate, although the ranges overlap. An earlier trial at `a3afe22`, on a host too busy to compare rates, found the keepers' processor time 13% higher at 3 copies.
 
 ## Availability
 

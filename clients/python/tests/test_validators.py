@@ -154,6 +154,30 @@ def test_a_dict_is_made_into_its_model_once() -> None:
     assert sent(list[Charge], [{"amount": 470}, Charge(amount=470)]) == [{"amount": 500}] * 2
 
 
+def test_a_validator_of_the_handlers_own_type_runs_on_a_model() -> None:
+    class Plain(pydantic.BaseModel):
+        amount: int
+
+    capped = pydantic.AfterValidator(lambda it: Plain(amount=min(it.amount, 500)))
+    assert sent(Annotated[Plain, capped], Plain(amount=900)) == {"amount": 500}
+
+
+def test_a_private_attribute_that_an_outer_validator_sets_is_not_lost() -> None:
+    class Line(pydantic.BaseModel):
+        _discount: int = 0
+
+    class Order(pydantic.BaseModel):
+        line: Line
+
+        @pydantic.model_validator(mode="after")
+        def hand_down(self) -> Self:
+            self.line._discount = 400
+            return self
+
+    with pytest.raises(ValueError, match="would change a model"):
+        sent(Order, {"line": Line()})
+
+
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="each call draws the default anew")
 def test_a_dict_in_place_of_a_model_is_the_same_request_when_it_is_repeated() -> None:
     numbers = count()
@@ -170,3 +194,15 @@ def test_keys_that_a_serializer_makes_alike_are_not_merged() -> None:
     lower_case = Annotated[str, pydantic.PlainSerializer(lambda key: key.lower())]
     with pytest.raises(ValueError, match="two keys"):
         sent(dict[lower_case, int], {"Ann": 1, "ann": 2})
+
+
+@pytest.mark.xfail(raises=TypeError, strict=True, reason="it is given a stand-in for the set")
+def test_a_models_json_serializer_may_sort_a_set_of_texts() -> None:
+    class Tagged(pydantic.BaseModel):
+        tags: set[str]
+
+        @pydantic.model_serializer(mode="wrap", when_used="json")
+        def joined(self, dump: Any) -> object:
+            return {"tags": ",".join(sorted(dump(self)["tags"]))}
+
+    assert sent(Tagged, Tagged(tags={"a", "b"})) == {"tags": "a,b"}

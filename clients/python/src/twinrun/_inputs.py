@@ -18,6 +18,8 @@ class InputType:
     def __init__(self, schema: Any) -> None:
         self._check = validator_of(schema)
         self._build = validator_of(rewritten(schema, _passing_instances))
+        # Otherwise a validator may lie round the class, and no instance has been through that one.
+        self._is_class = "ref" in schema
 
     def checked(self, body: object) -> object:
         """Plain data becomes the declared type, as a dict may stand for a model."""
@@ -25,21 +27,26 @@ class InputType:
         validated = self._check(trial.value)
         if not trial.instances:
             return validated
-        if is_instance(validated) and isinstance(body, type(validated)):
+        if self._is_class and is_instance(validated) and isinstance(body, type(validated)):
             return body
         return self._built_around_instances(body)
 
     def _built_around_instances(self, body: object) -> object:
         given = Copy(body)
         copies = [copy for _, copy in given.instances]
-        before = [*leaves(copies, with_excluded=True)]
+        before = _contents(copies)
         built = self._build(given.value)
-        if [*leaves(copies, with_excluded=True)] != before:
+        if _contents(copies) != before:
             raise ValueError(
                 "a validator would change a model or a dataclass inside this input; "
                 "validate the whole input once, and pass the model that results"
             )
         return Copy(built, {id(copy): original for original, copy in given.instances}).value
+
+
+def _contents(instances: list[Any]) -> list[object]:
+    private = [getattr(it, "__pydantic_private__", None) for it in instances]
+    return [*leaves([instances, private], with_excluded=True)]
 
 
 def _passing_instances(node: Node) -> Node:
