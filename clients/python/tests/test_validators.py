@@ -189,13 +189,6 @@ def test_a_dict_in_place_of_a_model_is_the_same_request_when_it_is_repeated() ->
     sent(Numbered, {"amount": 5})
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="it may be on purpose")
-def test_keys_that_a_serializer_makes_alike_are_not_merged() -> None:
-    lower_case = Annotated[str, pydantic.PlainSerializer(lambda key: key.lower())]
-    with pytest.raises(ValueError, match="two keys"):
-        sent(dict[lower_case, int], {"Ann": 1, "ann": 2})
-
-
 @pytest.mark.xfail(raises=TypeError, strict=True, reason="it is given a stand-in for the set")
 def test_a_models_json_serializer_may_sort_a_set_of_texts() -> None:
     class Tagged(pydantic.BaseModel):

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from functools import cached_property
 from typing import Any
 
+from ._merged_keys import KEYS_ALIKE
 from ._parts import COLLECTIONS
 from ._schemas import Node, compiled, rewritten
 
@@ -47,23 +48,25 @@ def _without_cached_properties(value: object) -> object:
     return bare
 
 
-def check_no_field_is_dropped(value: Any, dumped: object) -> None:
+def check_no_field_is_dropped(value: Any, dumped: object, are_keys_counted: bool) -> None:
     """`dumped` is the value's JSON form, without aliases."""
     if getattr(value, "__pydantic_root_model__", False):
-        return check_no_field_is_dropped(value.root, dumped)
+        return check_no_field_is_dropped(value.root, dumped, are_keys_counted)
     if isinstance(value, dict) and isinstance(dumped, dict):
         if len(dumped) < len(value) and _has_keys_alike(value):
-            raise ValueError("two keys of a dict are the same in JSON, so one would be dropped")
+            raise ValueError(KEYS_ALIKE)
+        if len(dumped) < len(value) and not are_keys_counted:
+            raise ValueError("a dict would lose entries, perhaps as two keys are the same in JSON")
         value, dumped = [*value.values()], [*dumped.values()]
     if isinstance(value, COLLECTIONS) and isinstance(dumped, list) and len(value) == len(dumped):
         for item, dumped_item in zip(value, dumped, strict=True):
-            check_no_field_is_dropped(item, dumped_item)
+            check_no_field_is_dropped(item, dumped_item, are_keys_counted)
     elif (declared := _declared(type(value))) is not None and isinstance(dumped, dict):
         extras = getattr(value, "__pydantic_extra__", None) or {}
         if (declared | extras.keys()) - dumped.keys():
             _check_not_dumped_as_a_base(value, declared, set(dumped))
         for name in declared & dumped.keys():
-            check_no_field_is_dropped(getattr(value, name), dumped[name])
+            check_no_field_is_dropped(getattr(value, name), dumped[name], are_keys_counted)
 
 
 def _has_keys_alike(entries: dict[object, object]) -> bool:

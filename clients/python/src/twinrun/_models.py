@@ -8,6 +8,7 @@ import math
 from collections.abc import Callable, Iterator
 
 from ._dropped_fields import check_no_field_is_dropped
+from ._merged_keys import check_no_keys_are_merged
 from ._parts import leaves
 from ._sets import check_no_set_is_sent, has_json_serializer, has_set
 
@@ -25,9 +26,13 @@ def json_form(value: object, dump: Callable[..., object], schema: object) -> obj
     may_be_used_up = _has_iterator(leaves(value, with_excluded=True))
     if may_be_used_up and dump(value, mode="json", by_alias=True) != plain:
         raise TypeError(_READ_ONCE)
-    check_no_field_is_dropped(value, dump(value, mode="json", by_alias=False))
+    are_keys_counted = check_no_keys_are_merged(value, schema)
+    check_no_field_is_dropped(value, dump(value, mode="json", by_alias=False), are_keys_counted)
     try:
-        original = [*_dumped_leaves(dump(value, mode="python", by_alias=True))]
+        python_form = dump(value, mode="python", by_alias=True)
+        # Only this form has the dicts that serializers build, which may hold both 1 and "1".
+        check_no_field_is_dropped(python_form, plain, are_keys_counted=True)
+        original = [*_dumped_leaves(python_form)]
         may_send_set = has_set(original)
     except TypeError:
         # A set of models has no Python form, as they become dicts, which no set can hold.
