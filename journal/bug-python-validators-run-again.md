@@ -22,6 +22,26 @@ The first now runs, and the second is refused.
 **Cost.** Each call copies its input. Plain data that holds instances is copied three times and validated twice. A validator that compares a model with `is` now sees a copy.
 A caller who changed a field, and relied on the call to recompute another, must validate the model first.
 
-**Limits.** A dict in place of a model is still validated at each call, so a default such as the time differs in a repeat. Objects other than models, dataclasses and collections are shared with the copy.
+**Limits.** Objects other than models, dataclasses and collections are shared with the copy.
 
 **Test.** `clients/python/tests/test_validators.py`.
+
+## A dict drew its defaults at each call
+
+**How it showed.** A dict in place of a model left out a field whose default is the time. The repeat of the call sent another time, and got `KeyReused`.
+
+**Cause.** Plain data is validated at each call, and the result is sent.
+
+**Fix.** Such data is validated a second time, by a schema in which a field is required if its `default_factory` is not known to be constant. The call is refused if that fails, or gives another JSON form.
+
+| Option | Why not |
+| --- | --- |
+| Leave the field out | The handler's own default may not be the model's. |
+| Only validate twice | Today's date is the same both times. |
+| Remember the first result | A repeat may come from another process. |
+
+**Cost.** Plain data is validated and dumped once more. A constant factory that names something, such as `lambda: Decimal("0")`, is refused too.
+
+**Limits.** A validator of the caller's own that reads the date, or the time in whole seconds, is not noticed. Its repeat does differ, so `KeyReused` is true, and nothing runs twice.
+
+**Tests.** `clients/python/tests/test_defaults.py`.

@@ -178,17 +178,6 @@ def test_a_private_attribute_that_an_outer_validator_sets_is_not_lost() -> None:
         sent(Order, {"line": Line()})
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="each call draws the default anew")
-def test_a_dict_in_place_of_a_model_is_the_same_request_when_it_is_repeated() -> None:
-    numbers = count()
-
-    class Numbered(pydantic.BaseModel):
-        amount: int
-        number: int = pydantic.Field(default_factory=lambda: next(numbers))
-
-    sent(Numbered, {"amount": 5})
-
-
 @pytest.mark.xfail(raises=TypeError, strict=True, reason="it is given a stand-in for the set")
 def test_a_models_json_serializer_may_sort_a_set_of_texts() -> None:
     class Tagged(pydantic.BaseModel):

@@ -4,12 +4,18 @@ from dataclasses import replace
 from functools import cached_property, partial
 from typing import Any, Generic, TypeVar
 
+from ._defaults import without_changing_defaults
 from ._errors import UnexpectedResult
 from ._inputs import InputType
 from ._models import json_form
 from ._results import Committed, Result
 
 Input = TypeVar("Input")
+
+_NOT_REPEATABLE = (
+    "a default or a validator may give this input another value when the call is repeated; "
+    "give that field, or validate the input once and pass the model that results"
+)
 
 
 class Handler(Generic[Input, Result]):
@@ -29,9 +35,27 @@ class Handler(Generic[Input, Result]):
         """Made at the first call, as pydantic may put off building a schema until it is read."""
         return InputType(dict(self._input.core_schema))
 
+    @cached_property
+    def _repeatable_type(self) -> InputType:
+        return InputType(without_changing_defaults(dict(self._input.core_schema)))
+
     def encode(self, body: Input) -> object:
         dump = partial(self._input.dump_python, warnings="error")
-        return json_form(self._input_type.checked(body), dump, self._input.core_schema)
+        value = self._input_type.checked(body)
+        plain = json_form(value, dump, self._input.core_schema)
+        if value is not body:
+            self._check_repeat_is_alike(body, plain)
+        return plain
+
+    def _check_repeat_is_alike(self, body: Input, plain: object) -> None:
+        """Plain data is validated at each call, and a repeat that differed would be `KeyReused`."""
+        try:
+            repeat: Any = self._repeatable_type.checked(body)
+            is_alike = self._input.dump_python(repeat, mode="json", by_alias=True) == plain
+        except Exception as error:
+            raise ValueError(f"{_NOT_REPEATABLE}: {error}") from error
+        if not is_alike:
+            raise ValueError(_NOT_REPEATABLE)
 
     def decode(self, committed: Committed[Any]) -> Committed[Result]:
         try:
