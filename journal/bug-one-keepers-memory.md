@@ -31,7 +31,7 @@ The answer keeps the bundles that proved it, with those of its receipts. The kee
 
 **Tests.** `no_flipped_bit_changes_a_final_answer_unnoticed` in `crates/client/src/calls/vouched.rs`, `a_question_that_is_damaged_after_its_topic_was_taken_is_not_sent` in `crates/client/tests/calls.rs`, and those in `crates/http/src/relay.rs`.
 
-## Pages of history and of the feed: fixed, but for the feed's `more`
+## Pages of history and of the feed: fixed
 
 A page keeps the shards' sealed answers. It is written twice too, and each of its commits is then compared with the sealed one. A feed's page must have them all, and a history's a run with no gap. That costs three more encodings of the page.
 
@@ -39,14 +39,15 @@ That left what a page selects, and its cursor. A flipped bit in a period, in the
 
 - **History.** The page keeps every answer that it was given. Once it is written, the keeper parses the request again, runs the same reading on that record, compares the two, and checks the request's digests. The reading's only other
   input is the clock, and the end of the record stands for that. A checker of its own was rejected, as it would repeat the reading's logic. Sealing the cursor when the page is built would cover only the microseconds after the waits.
-- **The feed.** Each shard's answer must be to the cursor's filter, and the next cursor's filter must be the one that the request gives when it is parsed again. A damaged position already fails its marks, with a 410.
+- **The feed.** Nothing sealed holds which shards it has read to their end, and a first page has no marks for its start. Damage there made `more` false too early, moved the start, or began a split's child before its parent.
+  A replay would need every answer of a poll that lasts up to 300 s. So the reading keeps its progress twice. Each copy opens every sealed answer, and the sealed map of the slots, for itself, and the two must agree.
+  The page is made of one copy. Once it is written, its cursor and `more` are compared with the other, whose start must be the one that the request gives when it is parsed again.
 
-**Cost.** Each page of history is decoded once more, and each request parsed twice. That was not timed.
+**Cost.** Each page of history is decoded once more, each answer to the feed is hashed once more, and each request is parsed twice. If a client's map of the slots is damaged, its feed gives 503 until the next view. That was not timed.
 
-**Open.** Nothing sealed holds which shards the feed has read to their end. Damage there can make `more` false too early, which loses nothing for a reader that goes on from the cursor, or start a split's child before its parent.
-A first page has no marks for its start either. A replay would need every answer of a poll that lasts up to 300 s, and the views and the wake-ups between them, so it is no small change, and was not tried.
+**What it does not cover.** Damage to a view before the keeper's client has sealed its map, which it does as soon as it gets the view.
 
-**Tests.** `damage_to_the_commits_of_a_page_shows`, `damage_to_the_selection_or_the_cursor_of_a_page_shows` and `damage_to_the_filter_of_a_cursor_shows` in `crates/client/src/admin`. `damage_to_whether_the_feed_has_more_shows` is expected to fail.
+**Tests.** `damage_to_the_commits_of_a_page_shows` and `damage_to_the_selection_or_the_cursor_of_a_page_shows` in `crates/client/src/admin`, and those in `feed/twins.rs` there.
 
 ## The order of sends: fixed
 

@@ -9,8 +9,9 @@ use twinrun_proto::disk::TERMS_PER_RECOVERY;
 use twinrun_proto::names::check_key;
 use twinrun_proto::proof::End;
 use twinrun_proto::request::Record;
+use twinrun_proto::slots::SlotMap;
 use twinrun_proto::view::View;
-use twinrun_proto::{Entity, NodeId, ShardId};
+use twinrun_proto::{Entity, NodeId, Sealed, ShardId};
 
 use crate::admin::Admin;
 use crate::calls::Destination;
@@ -179,6 +180,11 @@ impl Client {
     /// The newest picture of the cluster that any keeper has sent.
     pub fn view(&self) -> Arc<View> {
         self.driver().inspect(|calls| calls.view().clone())
+    }
+
+    /// The map of the [`view`](Self::view), as it was when that came.
+    pub(crate) fn sealed_slots(&self) -> Sealed<SlotMap> {
+        self.driver().inspect(|calls| calls.sealed_slots().clone())
     }
 
     /// For a keeper's own client, whose first view may name only keepers that have since left.

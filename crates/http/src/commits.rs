@@ -75,8 +75,10 @@ pub(crate) async fn changes(
     let admin = client.with_patience(Patience::insisting(patience)).admin();
     let page = admin.changes_until(cursor, limit(&request)?, give_up).await;
     let page = page.map_err(Problem::of_cursor)?;
-    let is_answer =
-        || feed_start(&request, is_posted).is_ok_and(|it| page.next.keeps_filter_of(&it));
+    let is_answer = || match (feed_start(&request, is_posted), limit(&request)) {
+        (Ok(start), Ok(limit)) => page.is_answer_to(&start, limit),
+        _ => false,
+    };
     show(&request, &page, |next| Some(next.to_string()), is_answer)
 }
 

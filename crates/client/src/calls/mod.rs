@@ -17,9 +17,10 @@ use foldhash::fast::FixedState;
 use twinrun_proto::bundle::{Bundle, ClientStatement};
 use twinrun_proto::client::{Ask, Call, Leadership, Reply, ToClient};
 use twinrun_proto::proof::Statement;
+use twinrun_proto::slots::SlotMap;
 use twinrun_proto::stream::Receipt;
 use twinrun_proto::view::View;
-use twinrun_proto::{Moment, NodeId, Seal, ShardId};
+use twinrun_proto::{Moment, NodeId, Seal, Sealed, ShardId};
 
 use self::open::{FAILED_PROOF, Next, Open, SILENCE};
 use self::progress::Progress;
@@ -83,6 +84,10 @@ impl<T> Calls<T> {
     /// The newest view that any keeper has sent.
     pub fn view(&self) -> &Arc<View> {
         self.routes.view()
+    }
+
+    pub(crate) fn sealed_slots(&self) -> &Sealed<SlotMap> {
+        self.routes.sealed_slots()
     }
 
     /// The links to keep up. They can change with the view.

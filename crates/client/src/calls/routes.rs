@@ -4,13 +4,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use twinrun_proto::client::Leadership;
+use twinrun_proto::slots::SlotMap;
 use twinrun_proto::view::{Role, View};
-use twinrun_proto::{NodeId, ShardId};
+use twinrun_proto::{NodeId, Sealed, ShardId};
 
 use super::Destination;
 
 pub(super) struct Routes {
     view: Arc<View>,
+    /// The view's. No shard would notice if the feed went by a damaged map, and left a shard out.
+    slots: Sealed<SlotMap>,
     leaders: BTreeMap<ShardId, Leadership>,
     /// The last leadership of each shard that its own keeper denied.
     denied: BTreeMap<ShardId, Leadership>,
@@ -20,16 +23,21 @@ pub(super) struct Routes {
 
 impl Routes {
     pub fn new(view: Arc<View>) -> Self {
-        Self { view, leaders: BTreeMap::new(), denied: BTreeMap::new(), links: BTreeMap::new() }
+        let (leaders, denied, links) = Default::default();
+        Self { slots: Sealed::new(view.slots.clone()), view, leaders, denied, links }
     }
 
     pub fn view(&self) -> &Arc<View> {
         &self.view
     }
 
+    pub fn sealed_slots(&self) -> &Sealed<SlotMap> {
+        &self.slots
+    }
+
     pub fn adopt(&mut self, view: &Arc<View>) {
         if view.version > self.view.version && view.is_of_the_cluster_of(&self.view) {
-            self.view = view.clone();
+            (self.slots, self.view) = (Sealed::new(view.slots.clone()), view.clone());
         }
     }
 

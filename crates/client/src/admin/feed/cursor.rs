@@ -15,7 +15,7 @@ use crate::admin::paging::{parse_cursor, show_cursor};
 use crate::admin::parse_rfc3339;
 
 /// Where the change feed goes on, and which commits it gives. The default is all, from the oldest.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(into = "Stored", from = "Stored")]
 pub struct FeedCursor {
     pub(super) history: Option<HistoryId>,
@@ -62,12 +62,6 @@ impl FeedCursor {
             kept if *kept == entity_type => Ok(self),
             kept => Err(Error::bad_request(format_args!("the cursor follows the type {kept}"))),
         }
-    }
-
-    /// Whether it leaves out the same commits as `start`, the cursor that its page was read from.
-    pub fn keeps_filter_of(&self, start: &Self) -> bool {
-        let since = Some(start.filter.since).filter(|it| *it != FeedFilter::NOW);
-        self.filter == FeedFilter { since: since.unwrap_or_default(), ..start.filter.clone() }
     }
 
     /// After all the commits in a backup, given the end of each of its shards and that end's mark.
@@ -151,16 +145,6 @@ impl FromStr for FeedCursor {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn damage_to_the_filter_of_a_cursor_shows() {
-        let of = |since, kind| FeedCursor::since(Timestamp(since)).of_type(kind).unwrap();
-        assert!(of(5, "account").keeps_filter_of(&of(5, "account")));
-        assert!(FeedCursor::default().keeps_filter_of(&FeedCursor::now()));
-        for damaged in [of(7, "account"), of(5, "accoung"), FeedCursor::since(Timestamp(5))] {
-            assert!(!damaged.keeps_filter_of(&of(5, "account")), "{damaged:?}");
-        }
-    }
 
     #[test]
     fn a_cursor_of_2520_shards_with_4_gb_of_commits_each_fits_in_a_url() {
