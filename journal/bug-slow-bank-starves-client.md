@@ -1,12 +1,26 @@
-# Calls that wait for a slow bank use up a client's connections
+# Calls that waited for a slow bank used up a client's connections
 
 **Found by** a model that tested the clients on real processes.
 
 **How it showed.** With 900 inline payouts open at a bank that took 15 s, 118 (Python) and 125 (TypeScript) of 600 deposits with a timeout of 2 s raised `Unavailable`. On a second client, none did.
 
-**Cause.** A client has 512 connections to a URL. A call that only waits holds one for 3 s, and then queues again as the equal of a new call.
+**Cause.** A client had 512 connections to a URL. A call that only waits holds one for 3 s, and then queued again as the equal of a new call.
 
-**Open, and not attempted.** No answer is wrong, each call ends within its timeout, the cluster holds up no other work, and the manual has stated the limit since release 0.3. Keeping some connections for first attempts
-would not be enough: each payout holds its first for 3 s too, so 170 a second fill them. It would also put the repeats behind new calls during a failover. The cure is many calls on one connection, as the Rust client has.
+**Fix.** Each handler, and each other method, has its own queue for connections and in the lobby. The one that holds the fewest places goes first. Once all 512 are taken, there are 64 more for those that hold under 16.
+A client that calls one handler behaves as before.
 
-**Test.** `test_calls_that_wait_for_a_slow_handler_leave_a_connection_for_another` is expected to fail.
+| Deposits of 600 that timed out, Python and TypeScript | Before | After |
+| --- | --- | --- |
+| Beside 900 payouts | 157 and 106 | 0 and 0 |
+| Beside 2,500 payouts | 594 and 600 | 0 and 0 |
+
+| Option | Why not |
+| --- | --- |
+| Keep some connections for first attempts | Each payout holds its first for 3 s too, so 170 a second fill them. Repeats would also wait behind new calls during a failover. |
+| Ask for a short wait when connections are scarce | A slow cluster looks like a slow bank, and would get more requests just when it is overloaded. |
+
+**Cost.** Up to 64 more connections to each keeper. Under a backlog, calls of different handlers are no longer sent in order of arrival.
+
+**Limits.** The client knows only the handler's name, so a handler's slow calls still hold up its own quick ones. The cure for that is many calls on one connection, as the Rust client has.
+
+**Tests.** `test_calls_that_wait_for_a_slow_handler_leave_a_connection_for_another`, and the test of that name in TypeScript. `test_a_handlers_slow_calls_leave_a_connection_for_its_quick_one` is expected to fail.

@@ -59,13 +59,56 @@ def test_a_hedge_that_loses_keeps_its_connection(
     assert len(proxies.connections) <= 8
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="repeats may hold every connection")
-def test_calls_that_wait_for_a_slow_handler_leave_a_connection_for_another() -> None:
+def test_calls_that_wait_for_a_slow_handler_leave_a_connection_for_another(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    async def handlers_called() -> list[bytes]:
+        called, writers, has_changed = [], [], asyncio.Event()
+
+        async def hold(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+            writers.append(writer)
+            called.append((await reader.readline()).partition(b" HTTP")[0].rpartition(b"/")[2])
+            has_changed.set()
+
+        async def until_called(times: int) -> None:
+            while len(called) < times:
+                await asyncio.wait_for(has_changed.wait(), 60)
+                has_changed.clear()
+
+        server = await asyncio.start_server(hold, "127.0.0.1", 0)
+        url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+        with contextlib.closing(server):
+            async with AsyncClient(url, TOKEN, timeout=3000) as client:
+
+                def start(handler: str, number: int) -> asyncio.Task[object]:
+                    return asyncio.create_task(client.invoke("till/a", handler, 1, key=f"{number}"))
+
+                # They fill the connections, the queue for those, and part of the lobby.
+                calls = [start("pay_out", number) for number in range(1000)]
+                await until_called(32)
+                calls.append(start("deposit", -1))
+                await until_called(33)
+                for call in calls:
+                    call.cancel()
+                await asyncio.gather(*calls, return_exceptions=True)
+        for writer in writers:
+            writer.close()
+        return called[:33]
+
+    monkeypatch.setattr("twinrun._connections.CONNECTIONS_PER_KEEPER", 32)
+    # No attempt is hedged or given up, so none frees its connection.
+    for name in ("SILENCE_S", "LATEST_HEDGE_S", "GRACE_S"):
+        monkeypatch.setattr(f"twinrun._call.{name}", 600)
+    assert asyncio.run(handlers_called()) == [b"pay_out"] * 32 + [b"deposit"]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="they share one queue")
+def test_a_handlers_slow_calls_leave_a_connection_for_its_quick_one() -> None:
     async def is_admitted() -> bool:
         connections, sent = Connections(asyncio.get_running_loop()), []
 
         def attempt(call: object) -> Ticket:
-            ticket = Ticket(connections, math.inf, lambda: sent.append(call))
+            ticket = Ticket(connections, "till/pay", math.inf, lambda: sent.append(call))
             connections.enqueue(ticket)
             connections.end_handshake(ticket)
             return ticket
@@ -74,8 +117,8 @@ def test_calls_that_wait_for_a_slow_handler_leave_a_connection_for_another() -> 
             # The keeper answers that it is still running, and it is sent again.
             connections.release(attempt(call), is_reusable=True)
             attempt(call)
-        attempt("deposit")
-        return "deposit" in sent
+        attempt("quick")
+        return "quick" in sent
 
     assert asyncio.run(is_admitted())
 

@@ -56,14 +56,17 @@ def test_a_call_is_turned_away_only_if_its_turn_would_come_too_late() -> None:
     loop: Any = Loop()
     lobby = Lobby(loop)
     for call in range(UNSENT_CALLS + FEW_CALLS + 1000):
-        lobby.enter(call, stale_at=99, send=lambda: None)
+        lobby.enter(call, "pay", stale_at=99, send=lambda: None)
     loop.now = 10
-    assert not lobby.is_too_slow_for(30), "the pace is not known yet"
+    assert not lobby.is_too_slow_for("pay", 30), "the pace is not known yet"
     for call in range(1000):
-        lobby.leave(call)
+        lobby.leave(call, "pay")
     # At 100 calls a second, the wait is 41 s.
-    assert lobby.is_too_slow_for(30)
-    assert not lobby.is_too_slow_for(50)
+    assert lobby.is_too_slow_for("pay", 30)
+    assert not lobby.is_too_slow_for("pay", 50)
+    for call in range(-100, 0):
+        assert not lobby.is_too_slow_for("deposit", 30), "it does not wait behind the others"
+        lobby.enter(call, "deposit", stale_at=99, send=lambda: None)
 
 
 def test_a_caller_that_repeats_at_once_lets_other_tasks_run(

@@ -43,7 +43,7 @@ export class Attempt implements Dispatcher.DispatchHandler, Waiter {
   #headers: IncomingHttpHeaders = {};
   readonly #pieces: Buffer[] = [];
 
-  constructor(readonly keeper: Keeper, readonly staleAt: number, private readonly onAdmission: () => void, private readonly onEnd: (ending: Ending) => void) {}
+  constructor(readonly keeper: Keeper, readonly kind: string, readonly staleAt: number, private readonly onAdmission: () => void, private readonly onEnd: (ending: Ending) => void) {}
 
   get isQueued(): boolean {
     return this.#connection === undefined;
@@ -109,7 +109,7 @@ export class Attempt implements Dispatcher.DispatchHandler, Waiter {
 
   /** undici reports an error after the end, if reading the answer has thrown. */
   #release(): void {
-    if (this.#connection && !this.#isReleased) this.keeper.connections.release(this.#connection);
+    if (this.#connection && !this.#isReleased) this.keeper.connections.release(this.#connection, this.kind);
     this.#isReleased = true;
   }
 

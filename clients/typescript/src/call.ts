@@ -24,6 +24,7 @@ const FINAL_CODES = ['bounced', 'cancelled', 'declined', 'diverged', 'handler_fa
 
 /** One operation's attempts, of which several may be open at once. The first answer counts. */
 export class Call implements Guest {
+  readonly kind: string;
   readonly staleAt: number;
   readonly #deadline: number;
   readonly #silenceMs: number;
@@ -41,6 +42,7 @@ export class Call implements Guest {
 
   constructor(private readonly operation: Operation, private readonly keepers: Keepers, private readonly timeoutMs: number) {
     if (!(timeoutMs > 0)) throw new RangeError(`a timeout is a positive number of milliseconds, and not ${timeoutMs}`);
+    this.kind = operation.kind;
     this.#deadline = performance.now() + timeoutMs;
     this.staleAt = this.#deadline - timeoutMs / 2;
     this.#silenceMs = Math.min(SILENCE_MS, timeoutMs / 4);
@@ -74,7 +76,7 @@ export class Call implements Guest {
   #start(): void {
     const [{ lobby }, now] = [this.keepers, performance.now()];
     // A caller that repeats at once must leave the client time for other calls.
-    if (lobby.isTooSlowFor(this.timeoutMs)) this.#wake(now + FIRST_BACKOFF_MS, now, () => this.#end());
+    if (lobby.isTooSlowFor(this.kind, this.timeoutMs)) this.#wake(now + FIRST_BACKOFF_MS, now, () => this.#end());
     else if (lobby.enter(this)) this.sendFirst();
     else this.#awaitDeadline();
   }
@@ -82,7 +84,7 @@ export class Call implements Guest {
   #send(): void {
     const [now, keeper] = [performance.now(), this.#freeKeeper()];
     if (!keeper || now >= this.#deadline) return this.#awaitDeadline();
-    const attempt: Attempt = new Attempt(keeper, this.staleAt, () => this.#begin(attempt), (ending) => this.#note(attempt, ending));
+    const attempt: Attempt = new Attempt(keeper, this.kind, this.staleAt, () => this.#begin(attempt), (ending) => this.#note(attempt, ending));
     this.#mayHaveRun += 1;
     this.#next = this.keepers.after(keeper);
     this.#open.push(attempt);

@@ -9,6 +9,8 @@ import type { SecureContext } from 'node:tls';
 
 import { buildConnector, Client } from 'undici';
 
+import { Shares } from './shares.js';
+
 const CONNECTIONS_PER_KEEPER = 512;
 const HANDSHAKES_PER_KEEPER = 16;
 /** A slower handshake makes way for another, as a load balancer may have given it to a paused keeper. */
@@ -23,6 +25,7 @@ export interface Connection {
 }
 
 export interface Waiter {
+  readonly kind: string;
   readonly isWithdrawn: boolean;
   /** When half of its call's time has gone. */
   readonly staleAt: number;
@@ -32,43 +35,50 @@ export interface Waiter {
 
 export class Connections {
   readonly #connect: buildConnector.connector;
-  readonly #queue: Waiter[] = [];
+  /** By the kind of call. */
+  readonly #queues = new Map<string, Waiter[]>();
   readonly #idle: Connection[] = [];
   readonly #handshakes = new Map<Connection, NodeJS.Timeout>();
-  #busy = 0;
+  readonly #busy = new Shares(CONNECTIONS_PER_KEEPER);
 
   constructor(private readonly origin: string, secureContext: SecureContext) {
     this.#connect = buildConnector({ secureContext, timeout: CONNECT_MS });
   }
 
   get hasBacklog(): boolean {
-    return this.#queue.length > 0;
+    return this.#queues.size > 0;
   }
 
   enqueue(waiter: Waiter): void {
-    this.#queue.push(waiter);
+    const queue = this.#queues.get(waiter.kind) ?? [];
+    queue.push(waiter);
+    this.#queues.set(waiter.kind, queue);
     this.#admit();
   }
 
-  release(connection: Connection): void {
-    this.#busy -= 1;
+  release(connection: Connection, kind: string): void {
+    this.#busy.giveBack(kind);
     this.#idle.push(connection);
     this.#endHandshake(connection);
   }
 
   #admit(): void {
-    for (let oldest; (oldest = this.#queue[0]); ) {
-      if (oldest.isWithdrawn) {
-        this.#queue.shift();
+    for (let neediest; (neediest = this.#busy.neediest(this.#queues)); ) {
+      const [kind, queue] = neediest;
+      while (queue[0]?.isWithdrawn) queue.shift();
+      const [oldest] = queue;
+      if (!oldest) {
+        this.#queues.delete(kind);
         continue;
       }
       while (this.#idle.length > 0 && !this.#idle.at(-1)?.socket?.writable) void this.#idle.pop()?.client.destroy();
       const canConnect = this.#idle.length > 0 || this.#handshakes.size < HANDSHAKES_PER_KEEPER;
-      if (this.#busy >= CONNECTIONS_PER_KEEPER || !canConnect) return;
+      if (!canConnect || !this.#busy.hasRoomFor(kind)) return;
       // Under overload, the oldest calls would all be sent too late to be answered.
-      const waiter = oldest.staleAt < performance.now() ? this.#queue.pop() : this.#queue.shift();
+      const waiter = oldest.staleAt < performance.now() ? queue.pop() : queue.shift();
+      if (queue.length === 0) this.#queues.delete(kind);
       if (!waiter || waiter.isWithdrawn) continue;
-      this.#busy += 1;
+      this.#busy.take(kind);
       waiter.admit(this.#idle.pop() ?? this.#open());
     }
   }
@@ -88,6 +98,6 @@ export class Connections {
     clearTimeout(this.#handshakes.get(connection));
     this.#handshakes.delete(connection);
     // undici may be in the middle of the last request, and has not yet closed a connection that it will not keep.
-    if (this.#queue.length > 0) queueMicrotask(() => this.#admit());
+    if (this.hasBacklog) queueMicrotask(() => this.#admit());
   }
 }

@@ -9,6 +9,8 @@ const PAGE_SIZE = 1000;
 const KEY_BYTES = 256;
 
 export interface Operation {
+  /** Calls of one kind tend to be slow together, so they share a queue for connections. */
+  kind: string;
   method: 'GET' | 'POST';
   target: string;
   key?: string;
@@ -53,24 +55,25 @@ export function invoke(entity: string, handler: string, body: unknown, key: stri
   const padded = idempotencyKey(key);
   const [bare, before] = [withoutSpaces(padded), padded.search(/[^ ]/)];
   const keyPadding = bare === padded ? undefined : `${before} ${padded.length - bare.length - before}`;
-  return { method: 'POST', target, key: bare, keyPadding, body: encode(body), isWrite: true };
+  const kind = `${entity.slice(0, entity.indexOf('/'))}/${handler}`;
+  return { kind, method: 'POST', target, key: bare, keyPadding, body: encode(body), isWrite: true };
 }
 
 export function recall(entity: string, key: string): Operation {
-  return { method: 'GET', target: invocationPath(entity, key) };
+  return { kind: 'recall', method: 'GET', target: invocationPath(entity, key) };
 }
 
 export function cancel(entity: string, key: string): Operation {
-  return { method: 'POST', target: `${invocationPath(entity, key)}/cancel`, isWrite: true };
+  return { kind: 'cancel', method: 'POST', target: `${invocationPath(entity, key)}/cancel`, isWrite: true };
 }
 
 export function get(entity: string): Operation {
-  return { method: 'GET', target: entityPath(entity) };
+  return { kind: 'get', method: 'GET', target: entityPath(entity) };
 }
 
 export function history(entity: string, { after, before, order, pageSize = PAGE_SIZE }: HistoryOptions, cursor: string | undefined): Operation {
   const selection = query({ after: time(after), before: time(before), order, cursor, limit: pageSize });
-  return { method: 'GET', target: `${entityPath(entity)}/history?${selection}` };
+  return { kind: 'history', method: 'GET', target: `${entityPath(entity)}/history?${selection}` };
 }
 
 export function changes({ since, entityType, follow = false, pageSize = PAGE_SIZE }: ChangesOptions, cursor: string | undefined): Operation {
@@ -78,7 +81,7 @@ export function changes({ since, entityType, follow = false, pageSize = PAGE_SIZ
   // Until the client has a cursor, a resend would start the feed at a later "now".
   const isPoll = follow && Boolean(cursor);
   // The cursor of a cluster with thousands of shards does not fit in a URL.
-  return { method: 'POST', target, body: encode({ cursor: cursor || null }), isImmediate: !isPoll, isPoll };
+  return { kind: 'changes', method: 'POST', target, body: encode({ cursor: cursor || null }), isImmediate: !isPoll, isPoll };
 }
 
 const time = (at: Date | string | undefined) => (at instanceof Date ? at.toISOString() : at);

@@ -2,6 +2,8 @@
 
 import assert from 'node:assert/strict';
 import { subscribe, unsubscribe } from 'node:diagnostics_channel';
+import { once } from 'node:events';
+import { type AddressInfo, createServer, type Socket } from 'node:net';
 import { test, type TestContext } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 
@@ -59,6 +61,35 @@ test('a call is turned away if its turn would come too late', async (t) => {
   await Promise.all(ended);
   now = 400_000;
   await assert.rejects(stuck.get('account/a', { signal: AbortSignal.timeout(60_000) }), /started nothing: too many other calls/);
+});
+
+test('calls that wait for a slow handler leave a connection for another', { timeout: 120_000 }, async (t) => {
+  // No time passes, so no attempt is hedged, and none is given up while its answer still comes.
+  t.mock.method(performance, 'now', () => 0);
+  const [called, sockets, ending] = [[] as string[], [] as Socket[], new AbortController()];
+  const server = createServer((socket) => {
+    sockets.push(socket.on('error', () => null));
+    socket.once('data', (request) => {
+      called.push(/(\w+) HTTP/.exec(request.toString())?.[1] ?? '');
+      socket.write('HTTP/1.1 200 \r\ncontent-length: 1000000\r\n\r\n');
+    });
+  });
+  const trickle = setInterval(() => sockets.forEach((socket) => socket.bytesWritten && socket.write(' ')), 500);
+  t.after(() => {
+    ending.abort();
+    clearInterval(trickle);
+    server.close();
+    sockets.forEach((socket) => socket.destroy());
+  });
+  await once(server.listen(0, '127.0.0.1'), 'listening');
+  const client = new Client(`http://127.0.0.1:${(server.address() as AddressInfo).port}`, token, { timeoutMs: 1_000_000 });
+  const start = (handler: string, key: string) => void client.invoke('till/a', handler, 1, { key, signal: ending.signal }).catch(() => null);
+  // They fill the connections, the queue for those, and part of the lobby.
+  for (let number = 0; number < 1500; number++) start('pay_out', `${number}`);
+  while (called.length < 512) await sleep(10, null, { signal: t.signal });
+  start('deposit', 'k');
+  while (!called.includes('deposit')) await sleep(10, null, { signal: t.signal });
+  assert.ok(called.indexOf('deposit') < 1024, 'it waited behind the others');
 });
 
 test('every call of a burst gets its turn', async () => {

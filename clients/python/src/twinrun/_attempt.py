@@ -40,12 +40,19 @@ class Attempt:
     """It queues for a connection, and its owner calls `start` once it has been admitted."""
 
     def __init__(
-        self, keeper: Keeper, pool: Pool, stale_at: float, on_admission: Callable[["Attempt"], None]
+        self,
+        keeper: Keeper,
+        pool: Pool,
+        kind: str,
+        stale_at: float,
+        on_admission: Callable[["Attempt"], None],
     ) -> None:
         self.keeper, self._pool = keeper, pool
         self.due_at = math.inf
         """When the next byte of the answer is due, by the event loop's clock."""
-        self._ticket = Ticket(pool.connections[keeper.url], stale_at, lambda: on_admission(self))
+        self._ticket = Ticket(
+            pool.connections[keeper.url], kind, stale_at, lambda: on_admission(self)
+        )
         self._task: asyncio.Task[None] | None = None
         self._expiry: asyncio.TimerHandle | None = None
         self._is_reusable = False

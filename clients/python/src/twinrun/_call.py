@@ -53,20 +53,20 @@ class Call(Generic[T]):
         self._deadline = self._loop.time() + self._timeout - (monotonic() - self._made_at)
         self._stale_at = self._deadline - self._timeout / 2
         self._lobby = self._keepers.pool(self._loop).lobby
-        if self._lobby.is_too_slow_for(self._timeout):
+        if self._lobby.is_too_slow_for(self._operation.kind, self._timeout):
             # A caller that repeats at once must leave the client time for other calls. To keep
             # every caller waiting would give the garbage collector most of that time.
             if self._lobby.turn_away(asyncio.current_task()):
                 self._wake(self._loop.time() + FIRST_BACKOFF_S, self._end)
             else:
                 self._end()
-        elif self._lobby.enter(self, self._stale_at, self._send_first):
+        elif self._lobby.enter(self, self._operation.kind, self._stale_at, self._send_first):
             self._send_first()
         else:
             self._wake(self._deadline, self._end)
 
     def stop(self) -> None:
-        self._lobby.leave(self)
+        self._lobby.leave(self, self._operation.kind)
         if self._timer is not None:
             self._timer.cancel()
         while self._open:
@@ -95,14 +95,15 @@ class Call(Generic[T]):
             return self._make_room()
         self._may_have_run += 1
         self._next = self._keepers.after(keeper)
-        attempt = Attempt(keeper, self._keepers.pool(self._loop), self._stale_at, self._begin)
+        pool = self._keepers.pool(self._loop)
+        attempt = Attempt(keeper, pool, self._operation.kind, self._stale_at, self._begin)
         self._open.append(attempt)
         attempt.enqueue()
         if attempt.is_queued:
             self._hedge_from_queue(keeper, queued_at=now)
 
     def _begin(self, attempt: Attempt) -> None:
-        self._lobby.leave(self)
+        self._lobby.leave(self, self._operation.kind)
         # Of the attempts that queue together, only the first to get a connection is sent.
         for other in [it for it in self._open if it.is_queued and it is not attempt]:
             self._open.remove(other)

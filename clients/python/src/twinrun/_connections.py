@@ -6,9 +6,11 @@ connections are opened at a time. aiohttp holds the connections, and this only c
 """
 
 import asyncio
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable
 from dataclasses import dataclass
+
+from ._shares import Shares
 
 CONNECTIONS_PER_KEEPER = 512
 HANDSHAKES_PER_KEEPER = 16
@@ -21,6 +23,7 @@ class Ticket:
     """An attempt's place in the queue, and then its right to one connection."""
 
     connections: "Connections"
+    kind: str
     stale_at: float
     """When half of its call's time has gone."""
     on_admission: Callable[[], None] | None
@@ -36,15 +39,17 @@ class Ticket:
 class Connections:
     def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
         self._loop = loop
-        self._queue: deque[Ticket] = deque()
-        self._busy = self._idle = self._handshakes = 0
+        self._queues: dict[str, deque[Ticket]] = defaultdict(deque)
+        """By the kind of call."""
+        self._busy = Shares(CONNECTIONS_PER_KEEPER)
+        self._idle = self._handshakes = 0
 
     @property
     def has_backlog(self) -> bool:
-        return bool(self._queue)
+        return any(self._queues.values())
 
     def enqueue(self, ticket: Ticket) -> None:
-        self._queue.append(ticket)
+        self._queues[ticket.kind].append(ticket)
         self._admit()
 
     def begin_handshake(self, ticket: Ticket) -> None:
@@ -60,13 +65,13 @@ class Connections:
             self._admit()
 
     def release(self, ticket: Ticket, is_reusable: bool) -> None:
-        self._busy -= 1
+        self._busy.give_back(ticket.kind)
         self._idle += is_reusable
         self.end_handshake(ticket)
         self._admit()
 
     def close(self) -> None:
-        self._queue.clear()
+        self._queues.clear()
 
     def _count_handshake(self, ticket: Ticket) -> None:
         if ticket.handshake is None:
@@ -74,20 +79,23 @@ class Connections:
             self._handshakes += 1
 
     def _admit(self) -> None:
-        queue = self._queue
-        while queue:
-            if queue[0].on_admission is None:
+        while self._queues:
+            kind = self._busy.neediest(self._queues)
+            queue = self._queues[kind]
+            while queue and queue[0].on_admission is None:
                 queue.popleft()
+            if not queue:
+                del self._queues[kind]
                 continue
             can_connect = self._idle or self._handshakes < HANDSHAKES_PER_KEEPER
-            if self._busy >= CONNECTIONS_PER_KEEPER or not can_connect:
+            if not (can_connect and self._busy.has_room_for(kind)):
                 return
             # Under overload, the oldest calls would all be sent too late to be answered.
             ticket = queue.pop() if queue[0].stale_at < self._loop.time() else queue.popleft()
             if (on_admission := ticket.on_admission) is None:
                 continue
             ticket.on_admission = None
-            self._busy += 1
+            self._busy.take(kind)
             if self._idle:
                 self._idle -= 1
             else:

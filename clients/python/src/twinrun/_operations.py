@@ -54,6 +54,8 @@ _JSON = json.JSONEncoder(allow_nan=False, ensure_ascii=False, separators=(",", "
 
 @dataclass(slots=True)
 class Operation(Generic[T]):
+    kind: str
+    """Calls of one kind tend to be slow together, so they share a queue for connections."""
     method: str
     target: str
     decode: Callable[[Answer], T]
@@ -79,21 +81,24 @@ def invoke(
     bare, before = key.strip(" "), len(key) - len(key.lstrip(" "))
     padding = None if bare == key else f"{before} {len(key) - len(bare) - before}"
     content = _JSON.encode(body).encode()
-    return Operation("POST", target, _committed, bare, content, is_read=False, key_padding=padding)
+    kind = f"{entity.partition('/')[0]}/{handler}"
+    return Operation(
+        kind, "POST", target, _committed, bare, content, is_read=False, key_padding=padding
+    )
 
 
 def recall(entity: str, key: Key) -> Operation[Committed | None]:
-    return Operation("GET", _invocation_path(entity, key), _unless_absent(_committed))
+    return Operation("recall", "GET", _invocation_path(entity, key), _unless_absent(_committed))
 
 
 def cancel(entity: str, key: Key) -> Operation[bool]:
     return Operation(
-        "POST", f"{_invocation_path(entity, key)}/cancel", _is_cancelled, is_read=False
+        "cancel", "POST", f"{_invocation_path(entity, key)}/cancel", _is_cancelled, is_read=False
     )
 
 
 def get(entity: str) -> Operation[State | None]:
-    return Operation("GET", _entity_path(entity), _unless_absent(_state))
+    return Operation("get", "GET", _entity_path(entity), _unless_absent(_state))
 
 
 @dataclass(frozen=True)
@@ -119,7 +124,7 @@ def history(
 
     def at(cursor: str | None) -> Operation[HistoryPage]:
         query = _query(after=after, before=before, order=order, cursor=cursor, limit=limit)
-        return Operation("GET", f"{path}/history?{query}", decode)
+        return Operation("history", "GET", f"{path}/history?{query}", decode)
 
     return at
 
@@ -139,7 +144,7 @@ def changes(
         body = _JSON.encode({"cursor": cursor or None}).encode()
         # Until the client has a cursor, a resend would start the feed at a later "now".
         waits = follow and bool(cursor)
-        return Operation("POST", target, decode, body=body, waits=waits, is_poll=waits)
+        return Operation("changes", "POST", target, decode, body=body, waits=waits, is_poll=waits)
 
     return at
 

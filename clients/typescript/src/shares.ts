@@ -1,0 +1,42 @@
+// Shares a limited number of places, such as connections, among the kinds of call.
+//
+// A call that waits for a slow bank keeps its place for seconds. In order of arrival, such calls would
+// take every place, and the quick calls of other handlers would time out behind them.
+
+/** Once the places are taken, there are spare ones for each kind that holds only a few. */
+const SPARE = 64;
+const FEW = 16;
+
+export class Shares {
+  readonly #held = new Map<string, number>();
+  #taken = 0;
+
+  constructor(private readonly places: number) {}
+
+  /** The queue of the kind that holds the fewest places. */
+  neediest<Queue>(queues: Map<string, Queue>): [string, Queue] | undefined {
+    let found;
+    for (const entry of queues) if (!found || this.#heldBy(entry[0]) < this.#heldBy(found[0])) found = entry;
+    return found;
+  }
+
+  hasRoomFor(kind: string): boolean {
+    return this.#taken < this.places + (this.#heldBy(kind) < FEW ? SPARE : 0);
+  }
+
+  take(kind: string): void {
+    this.#taken += 1;
+    this.#held.set(kind, this.#heldBy(kind) + 1);
+  }
+
+  giveBack(kind: string): void {
+    this.#taken -= 1;
+    const left = this.#heldBy(kind) - 1;
+    if (left > 0) this.#held.set(kind, left);
+    else this.#held.delete(kind);
+  }
+
+  #heldBy(kind: string): number {
+    return this.#held.get(kind) ?? 0;
+  }
+}
