@@ -478,8 +478,11 @@ impl Consensus {
         }
     }
 
+    /// A restored or migrated log has commits from before its first membership.
     fn has_never_had_voters(&self) -> bool {
-        self.log.committed().index == 0
+        let committed = self.log.committed().index;
+        let is_inherited = self.log.membership_at(committed).is_some_and(|it| !it.is_founded());
+        (committed == 0 || is_inherited)
             && self.log.live_memberships().all(|it| it.voters().next().is_none())
     }
 

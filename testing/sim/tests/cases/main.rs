@@ -8,6 +8,7 @@ mod elections;
 mod failed_syncs;
 mod failover;
 mod forced_elections;
+mod foundings;
 mod known_issues;
 mod lineages;
 mod membership;
