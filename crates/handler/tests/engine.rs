@@ -16,7 +16,8 @@ use twinrun_handler::engine::{
 };
 use twinrun_proto::fault::{Fault, FaultKind, Faults};
 use twinrun_proto::outcome::{self, AttemptId, Ending, Execution, Member, input_seal};
-use twinrun_proto::request::{Origin, Record, Request};
+use twinrun_proto::request::{Origin, Purpose, Record, Request};
+use twinrun_proto::stream::Epoch;
 use twinrun_proto::tape::{Event, Observed, Tape};
 use twinrun_proto::worker::{
     Dispatch, Events, FromWorker, Preludes, Replay, Report, Run, Stamp, Step, ToWorker,
@@ -249,6 +250,17 @@ fn each_step_starts_from_the_last_commit_and_attests_to_it() {
             assert!(commit.record.is_intact(&entity()));
             input = commit.record.seal;
         }
+    }
+}
+
+#[test]
+fn every_copy_stops_after_a_send_that_needs_a_prelude() {
+    let (from, to, epoch, purpose) = (ShardId(0), ShardId(1), Epoch(1), Purpose::Plain);
+    let origin = Origin::Send { from, to, epoch, position: 0, purpose };
+    let request = Request::new(entity(), origin, "ask_first".into(), "0".into());
+    let steps = vec![step("add", 1), Step { request, ..step("ask_first", 0) }, step("add", 2)];
+    for node in [LEAD, FOLLOWER] {
+        assert_eq!(Worker::running(node, None, steps.clone()).gists(), ["1", "NeedsPrelude"]);
     }
 }
 

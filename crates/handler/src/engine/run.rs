@@ -114,7 +114,9 @@ impl RunCopy {
             if self.lead_stops_at.is_some_and(|step| step != window.step) {
                 self.player.close_tape();
             }
-            let Some(Played { is_suspended, added, transcript }) = self.player.play(window) else {
+            let Some(Played { is_suspended, needs_prelude, added, transcript }) =
+                self.player.play(window)
+            else {
                 return false;
             };
             if self.role == Role::Prelude {
@@ -131,7 +133,13 @@ impl RunCopy {
             }
             self.report(attestation);
 
-            let goes_on = added.is_empty() && !is_suspended && self.reported_bytes <= BATCH_BYTES;
+            // The keeper discards the steps after a send that needs a prelude, as they may have passed it.
+            let keeps_place =
+                needs_prelude && self.player.step().request.subject.send_id().is_some();
+            let goes_on = added.is_empty()
+                && !is_suspended
+                && !keeps_place
+                && self.reported_bytes <= BATCH_BYTES;
             let later = self.later_steps.as_mut().filter(|it| goes_on && !it.is_empty());
             let Some(step) =
                 later.filter(|it| it.is_fresh(window.read_clock())).and_then(DispatchedSteps::take)

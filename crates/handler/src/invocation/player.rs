@@ -100,6 +100,7 @@ pub(crate) struct Player {
 /// What a handler that has ended leaves behind, besides its [outcome](Player::outcome).
 pub(crate) struct Played {
     pub is_suspended: bool,
+    pub needs_prelude: bool,
     /// The events that it took which were not in its dispatch.
     pub added: Vec<Event>,
     pub transcript: Vec<String>,
@@ -228,8 +229,10 @@ impl Player {
         self.encode_outcome(&ended);
         let transcript = self.invocation.calls.take_transcript();
         self.stop(outside);
-        let is_suspended = ended.is_err_and(|ending| matches!(*ending, Ending::Suspend { .. }));
-        Some(Played { is_suspended, added: take(&mut self.added), transcript })
+        let ending = ended.err();
+        let is_suspended = matches!(ending.as_deref(), Some(Ending::Suspend { .. }));
+        let needs_prelude = matches!(ending.as_deref(), Some(Ending::NeedsPrelude));
+        Some(Played { is_suspended, needs_prelude, added: take(&mut self.added), transcript })
     }
 
     #[inline]

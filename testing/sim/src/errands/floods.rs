@@ -54,6 +54,7 @@ pub(super) fn register(app: App) -> App {
         .public("lull", lull)
         .internal("stamp", stamp)
         .public("overrun", overrun)
+        .public("ponder_and_doze", ponder_and_doze)
 }
 
 async fn spark(cx: Context<Sack>, (): ()) -> Result<()> {
@@ -179,6 +180,13 @@ async fn stamp(cx: Context<Sack>, (): ()) -> Result<()> {
 async fn overrun(cx: Context<Sack>, stamps: usize) -> Result<()> {
     (0..stamps).for_each(|_| _ = cx.send("s0", stamp, ()));
     cx.send("s0", doze, 100);
+    Ok(())
+}
+
+/// Sends sack 0 a slow prelude, and behind it a slow turn.
+async fn ponder_and_doze(cx: Context<Sack>, seconds: u64) -> Result<()> {
+    cx.send("s0", ponder, ());
+    cx.send("s0", doze, seconds);
     Ok(())
 }
 

@@ -195,6 +195,15 @@ fn a_send_that_overruns_its_minute_behind_another_goes_before_the_calls_that_cam
     assert!(cluster.is_served_on_sack(0, "fill", &4, SECOND), "it holds its entity again");
 }
 
+/// The prelude takes 3 s.
+#[test]
+fn a_slow_send_behind_one_that_needs_a_prelude_holds_its_entity_only_once() {
+    let mut cluster = funded(|_| {});
+    cluster.start_on_sack(1, "ponder_and_doze", &20);
+    cluster.run_for(25 * SECOND);
+    assert!(cluster.is_served_on_sack(0, "require_sand", &(), SECOND), "it runs a second time");
+}
+
 #[test]
 fn a_batch_is_not_slowed_for_paying_another_types_handler_of_the_same_name() {
     let mut cluster = funded(|plan| plan.tuning.open_invocations = 64);
