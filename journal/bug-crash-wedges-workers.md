@@ -9,5 +9,6 @@ Once a handler has crashed or hung, it restarts the process if the watchdog stan
 that thread is confined and its filter would outlive the call. `alarm(2)` was rejected because it loses the name, and needs a supervisor.
 
 It costs one idle thread. A restart by that thread finishes no effects, so those that were open become unknown.
+`known_issue_a_worker_that_is_stuck_behind_a_crashed_handler_finishes_its_effects` shows that, and is expected to fail. [A halt for memory](bug-memory-halt-in-the-allocator.md) can end in the same way.
 
 Tests: `a_handler_that_crashes_while_it_prints_costs_only_a_restart` and `a_worker_that_is_stuck_behind_a_crashed_handler_restarts` in `crates/twinrun/tests/worker/main.rs`.

@@ -12,4 +12,5 @@ likely cause is the stores' own writes, which hold up their keeper's log. Each k
 **Not fixed.** Excusing a slow sync while a store is saved would keep a leader on a failing disk for as long, and on a busy keeper some store always is. Allowing for a batch's size would not help, as these batches are small.
 A hand-over loses nothing, so the rule stays.
 
-**No test.** The simulator's stores do not share a device with its log. Slowing the log's syncs there is the fault for which a leader must hand over.
+**Test.** `known_issue_load_on_large_states_moves_no_leader` puts that load on real processes. It is expected to fail and may also pass, as that depends on the disk. With states of 1,000 bytes it passed 3 of 3 runs on the same host.
+The simulator cannot show it, as its stores do not share a device with its log.

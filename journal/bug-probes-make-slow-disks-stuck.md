@@ -9,6 +9,7 @@ A model that tested [the probe of an idle disk](bug-idle-keeper-hides-hung-disk.
 **Rejected.** Giving a probe twice as long, which would hide a real hang for 3 s more.
 
 **Left over.** A real write can still wait for a probe's sync and then its own, as it can behind another lane's write. With syncs of over 1.5 s, the keeper can then count as stuck until that write is durable.
+`one_write_to_an_idle_disk_that_is_only_slow_leaves_its_keeper_ready` shows it in the simulator, and is expected to fail.
 
 **Cost.** None is known.
 

@@ -10,3 +10,11 @@ A further clock event on the tape was rejected, as stored tapes and every copy's
 **Cost.** A timer that is aimed at a fixed time fires late by as much as its handler's clock was over 2 s old.
 
 **Test.** `a_delay_does_not_run_out_while_its_handlers_clock_stands_still` in `crates/shard/src/sends/timers.rs`.
+
+## Timers with equal delays
+
+A model suspected that this fix lets two timers with equal delays swap. It does: a leader that is 4 s fast puts off the first, and the next leader does not put off the second. Neither fires early. Under one leader
+they cannot swap, as both the entity's clock and the entry's time only rise. Release 0.3 counted every delay from `now()`, which never runs backwards, so the later timer was never due first.
+
+**Open.** Making the entries' times rise across leaders was rejected, as one wrong clock would then put off every later timer. Undoing the fix would let timers fire early again.
+`known_issue_timers_with_equal_delays_keep_their_order_under_two_leaders`, beside the test above, is expected to fail.

@@ -7,6 +7,7 @@
 **Cause.** The manual gave workers only seeds, and the list of revoked nodes is in `twinrun.toml`. The command checked only that its argument was a well-formed name.
 
 **Fix.** Every node needs `--config`. `revoke` takes only a name that has credentials in the folder, or a serial number. A mistyped serial number still passes, as replaced certificates are not kept.
+`a_serial_number_that_was_never_issued_is_not_revoked` shows that, and is expected to fail.
 
 Having keepers tell workers the list was rejected. A worker that starts knows no list, so the revoked keeper could be the one that tells it.
 

@@ -11,7 +11,7 @@ Models that tested release 0.3 on real processes found three faults.
 Granting nothing during a handover was rejected: one that never ends would stop the service for the whole cluster.
 
 A service that holds requests and never answers now fills its limit, or a shard's 2,048, for up to an hour. Moved claims count twice for a few seconds. A child that has no leader for 5 s after
-the adoption is not counted, like any shard that has none for so long.
+the adoption is not counted, like any shard that has none for so long. `the_requests_of_a_shard_that_has_no_leader_count_against_the_limit` shows that, and is expected to fail.
 
 Tests, in `testing/sim/tests/cases/effects.rs`: `payouts_to_a_limited_bank_go_round_a_broken_link`, `requests_that_a_service_holds_past_their_timeout_count_against_its_limit` and
 `a_split_does_not_pass_the_limit_on_requests_in_flight`.

@@ -30,6 +30,8 @@ pub struct Plan {
     pub workers: usize,
     /// The first keeper runs on the first machine of the workers.
     pub shares_machine: bool,
+    /// The fourth keeper runs on the machine of the third.
+    pub pairs_keepers: bool,
     pub clients: usize,
     pub accounts: usize,
     pub bank_deduplicates: bool,
@@ -69,6 +71,7 @@ impl Plan {
             worker_machines: 6,
             workers: 6,
             shares_machine: false,
+            pairs_keepers: false,
             clients: 1,
             accounts: 4,
             bank_deduplicates: false,
@@ -131,7 +134,11 @@ impl Plan {
     }
 
     pub(crate) fn machine_of_keeper(&self, keeper: &str) -> Name {
-        if self.shares_machine && keeper == "keeper-0" { "machine-0" } else { keeper }.into()
+        match keeper {
+            "keeper-0" if self.shares_machine => "machine-0".into(),
+            "keeper-3" if self.pairs_keepers => "keeper-2".into(),
+            _ => keeper.into(),
+        }
     }
 
     /// Whether nothing but keepers' processes ever fails.

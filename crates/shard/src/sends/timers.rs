@@ -141,6 +141,27 @@ mod tests {
         }
     }
 
+    /// The first leader's clock is 4 s ahead of the entity's, and the next leader's is not.
+    #[test]
+    #[should_panic(expected = "the later timer is due first")]
+    fn known_issue_timers_with_equal_delays_keep_their_order_under_two_leaders() {
+        let (mut rig, ann, seconds) = (Rig::new(), account("ann"), Duration::from_secs);
+        let start = rig.now;
+        rig.version = Version::THIRD;
+        for (body, clock, leaders_clock) in [("1", 0, 4), ("2", 1, 1)] {
+            let (to, handler, delay) = (ann.clone(), "note".into(), Some(seconds(8)));
+            let timer = Outgoing { to, handler, body: body.into(), delay, bounce: None };
+            rig.now = start + seconds(clock);
+            let commit = Ending::Commit(Commit { sends: vec![timer], ..rig.commit(&ann) });
+            let turn = rig.turn(&request(&ann, body).subject, commit);
+            rig.now = start + seconds(leaders_clock);
+            assert_eq!(rig.apply(vec![turn]).voided, 0);
+            rig.term += 1;
+        }
+        let due = rig.state.tables.all::<TimerKey>().unwrap().map(|timer| timer.send.body);
+        assert_eq!(due.collect::<Vec<_>>(), ["1", "2"], "the later timer is due first");
+    }
+
     #[test]
     fn timers_that_are_due_together_are_listed_in_the_order_in_which_they_were_set() {
         let mut rig = Rig::new();

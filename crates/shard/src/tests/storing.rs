@@ -53,6 +53,23 @@ fn a_replaced_entry_leaves_no_trace() {
     assert_eq!(plain, detoured);
 }
 
+/// A known issue: the README lists it. Keys and commits are promised to be kept for ever, so a cure
+/// must move them off the keepers, or let an operator choose how long they are kept.
+#[test]
+#[should_panic(expected = "the store still grows")]
+fn the_store_of_one_account_stops_growing() {
+    let mut rig = Rig::new();
+    let [first, second] = [1, 2].map(|year| {
+        for day in 0..365 {
+            rig.now = rig.now + std::time::Duration::from_secs(86_400);
+            let items = deposit(&mut rig, &format!("{year}-{day}"));
+            assert_eq!(rig.apply(items).voided, 0);
+        }
+        rig.store.rows().iter().map(|row| row.key.len() + row.value.len()).sum::<usize>()
+    });
+    assert!(second < first * 3 / 2, "the store still grows: {first} bytes, then {second}");
+}
+
 /// A checkpoint of release 0.1 at entry 5, whose next send to itself has position 7.
 fn released_rig() -> Rig {
     use released::proof::{Place, Proof, Verdict};

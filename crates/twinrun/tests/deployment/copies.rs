@@ -173,6 +173,38 @@ fn a_keeper_that_dials_a_running_rehearsal_does_not_pass_on_its_answers() {
     drop((misrouted, rehearsal));
 }
 
+/// A known issue: the README lists it.
+#[test]
+#[should_panic(expected = "production lacks a confirmed deposit")]
+fn what_a_rehearsal_confirms_to_a_caller_of_production_is_in_production() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut cluster = small_cluster(dir.path());
+    let manifest = cluster.manifest().clone();
+    let http = Http::of(&manifest, "keeper-0");
+    let disk = |keeper: &str| manifest.node(keeper).unwrap().data_dir.clone().unwrap();
+    let shelf = |keeper: &str| dir.path().join(format!("production-{keeper}"));
+    eventually("production serves", || http.deposit("alice", "before").0 == 200);
+
+    // The copies answer at production's URL, as they would behind a load balancer that lists them.
+    KEEPERS.iter().for_each(|keeper| cluster.kill(keeper).unwrap());
+    KEEPERS.iter().for_each(|keeper| copy_folder(&disk(keeper), &shelf(keeper)));
+    restart_keepers(&mut cluster);
+    eventually("the rehearsal confirms it", || http.deposit("alice", "misrouted").0 == 200);
+
+    for keeper in KEEPERS {
+        cluster.kill(keeper).unwrap();
+        fs::remove_dir_all(disk(keeper)).unwrap();
+        fs::rename(shelf(keeper), disk(keeper)).unwrap();
+    }
+    restart_keepers(&mut cluster);
+    let mut balance = None;
+    eventually("production serves again", || {
+        balance = http.balance("alice").as_u64();
+        balance.is_some()
+    });
+    assert_eq!(balance, Some(2), "production lacks a confirmed deposit");
+}
+
 /// The view that keeper-0 gives a newcomer.
 pub fn shown_view(manifest: &Manifest) -> Arc<View> {
     let dialer = Dialer::client(&manifest.ca, manifest.token.expose()).unwrap();

@@ -92,6 +92,25 @@ fn a_keeper_that_moves_to_the_machine_of_a_peer_stops() {
     cluster.wait_until_ready().unwrap();
 }
 
+/// A known issue: the README lists it. A keeper drains only if its replicas have been running.
+#[test]
+#[should_panic(expected = "it served first")]
+fn a_keeper_that_moves_to_the_machine_of_a_peer_which_is_starting_never_serves() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut cluster = small_cluster(dir.path());
+    ["keeper-1", "keeper-2"].iter().for_each(|keeper| cluster.kill(keeper).unwrap());
+    cluster.set_machine("keeper-2", "keeper-1").unwrap();
+    let log = cluster.manifest().node("keeper-2").unwrap().log.clone();
+    fs::write(&log, "").unwrap();
+    cluster.restart("keeper-2").unwrap();
+    let misplaced = Http::of(cluster.manifest(), "keeper-2");
+    eventually("it is up", || misplaced.get("/healthz").0 != 0);
+
+    cluster.restart("keeper-1").unwrap();
+    assert_stops(&mut cluster, "keeper-2", "is also on machine keeper-1");
+    assert!(!fs::read_to_string(&log).unwrap().contains("draining"), "it served first");
+}
+
 #[test]
 fn keepers_that_exchange_their_machines_go_on_serving() {
     let dir = tempfile::tempdir().unwrap();

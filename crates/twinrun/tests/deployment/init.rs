@@ -51,3 +51,13 @@ fn the_printed_commands_name_the_configuration() {
         assert!(printed.contains(&format!("twinrun {role} --config twinrun.toml ")), "{printed}");
     }
 }
+
+/// A known issue: the README lists it.
+#[test]
+#[should_panic(expected = "it reports success")]
+fn a_serial_number_that_was_never_issued_is_not_revoked() {
+    let dir = tempfile::tempdir().unwrap();
+    twinrun(dir.path(), &["init", "--dir", "c"]).unwrap();
+    let revoked = twinrun(dir.path(), &["init", "revoke", "0123456789abcdef", "--dir", "c"]);
+    assert!(revoked.is_err(), "it reports success");
+}

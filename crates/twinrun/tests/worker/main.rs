@@ -151,25 +151,44 @@ async fn a_handler_that_crashes_while_it_prints_costs_only_a_restart() {
     assert_eq!(rig.link().await.hello.incident.map(|incident| incident.request), Some(culprit));
 }
 
-/// The main thread is stuck on a full log here, as it would be on the lock of an allocator.
-#[tokio::test]
-async fn a_worker_that_is_stuck_behind_a_crashed_handler_restarts() {
-    let mut rig = Rig::start(&[]).await;
+/// Starts the worker again with a full log, which it waits for until the stream is dropped. Its main
+/// thread gets stuck there, as it would on the lock of an allocator.
+async fn restart_with_a_full_log(rig: &mut Rig) -> (tokio::process::Child, Link, UnixStream) {
     rig.cluster.kill(WORKER).unwrap();
     let (mut log, unread) = UnixStream::pair().unwrap();
     let argv = &rig.cluster.manifest().node(WORKER).unwrap().argv;
     let mut command = tokio::process::Command::new(&argv[0]);
     command.args(&argv[1..]).env("TWINRUN_LOG", "error").kill_on_drop(true);
-    let _worker = command.stderr(OwnedFd::from(log.try_clone().unwrap())).spawn().unwrap();
+    let worker = command.stderr(OwnedFd::from(log.try_clone().unwrap())).spawn().unwrap();
     let link = rig.link().await;
     log.set_nonblocking(true).unwrap();
     while std::io::Write::write(&mut log, b".").is_ok() {}
     log.set_nonblocking(false).unwrap();
+    (worker, link, unread)
+}
 
+#[tokio::test]
+async fn a_worker_that_is_stuck_behind_a_crashed_handler_restarts() {
+    let mut rig = Rig::start(&[]).await;
+    let (_worker, link, unread) = restart_with_a_full_log(&mut rig).await;
     let culprit = rig.dispatch(&link, "abort");
     link.closed().await;
     drop(unread);
     assert_eq!(rig.link().await.hello.incident.map(|incident| incident.request), Some(culprit));
+}
+
+#[tokio::test]
+#[should_panic = "the open payout is SenderLost"]
+async fn known_issue_a_worker_that_is_stuck_behind_a_crashed_handler_finishes_its_effects() {
+    let mut rig = Rig::start(&[]).await;
+    let (_worker, link, unread) = restart_with_a_full_log(&mut rig).await;
+    let claim = link.claim(0, "bank", LONG);
+    let _payout = rig.payout().await;
+    rig.dispatch(&link, "abort");
+    link.closed().await;
+    drop(unread);
+    let fate = rig.link().await.inquire(&claim).await;
+    assert!(fate == Fate::InFlight, "the open payout is {fate:?}");
 }
 
 #[tokio::test]

@@ -7,6 +7,7 @@ use twinrun_proto::view::ServicePolicy;
 use twinrun_sim::{Cluster, Failure, Host, Plan, Services};
 
 use super::{SECOND, balance, deposit, script};
+use crate::running_rehearsals::with_payer;
 
 fn payout(destination: &str) -> Operation {
     Operation::Payout { destination: destination.into(), amount: 30 }
@@ -367,6 +368,29 @@ fn requests_that_a_service_holds_past_their_timeout_count_against_its_limit() ->
         cluster.set_services(Services::SOUND);
         assert!(cluster.run_until(20 * SECOND, |it| it.bank_requests() == 6));
     })
+}
+
+/// A known issue: the README lists it.
+#[test]
+#[should_panic(expected = "the limit is passed")]
+fn the_requests_of_a_shard_that_has_no_leader_count_against_the_limit() {
+    let (mut cluster, payer) = with_payer(3);
+    declare(&mut cluster, ServicePolicy { max_in_flight: Some(2), ..Default::default() });
+    cluster.set_services(stalls(25));
+    (0..2).for_each(|_| drop(cluster.invoke("ann", small_payout())));
+    cluster.run_for(SECOND);
+    (0..2).for_each(|_| drop(cluster.invoke(&payer, small_payout())));
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.bank_requests(), 2);
+
+    let anns = serde_json::json!(cluster.shard_of("ann"));
+    cluster.tamper(move |_, _, message| {
+        if message.pointer("/Replica/0") == Some(&anns) {
+            *message = "Pong".into();
+        }
+    });
+    cluster.run_for(15 * SECOND);
+    assert_eq!(cluster.bank_requests(), 2, "the limit is passed");
 }
 
 #[test]

@@ -2,11 +2,13 @@
 //! assertion. The README lists them as known issues.
 
 use twinrun_check::Operation;
+use twinrun_proto::admin::ReplicaRole;
 use twinrun_sim::{Cluster, Plan};
 
+use crate::membership::stop_on_an_old_disk;
 use crate::rehearsals::{REHEARSALS, go_on, rehearsed, replace_disk, with_two_voters_since};
 use crate::rooms::SLOWED;
-use crate::{SECOND, balance, count, deposit, leader};
+use crate::{SECOND, balance, count, deposit, leader, script, slow_disk};
 
 /// Nothing splits, and ann holds 1,000.
 pub fn funded(adjust: impl FnOnce(&mut Plan)) -> Cluster {
@@ -149,4 +151,36 @@ fn a_shard_whose_disks_are_full_serves_reads() {
     let mut cluster = funded(|_| {});
     cluster.keepers().into_iter().for_each(|keeper| cluster.set_disk_full(keeper, true));
     assert_eq!(balance(&mut cluster), Some(1000), "nothing can be read");
+}
+
+/// A disk counts as stuck once a write has waited 3 s, and no sync of this one takes 2 s.
+#[test]
+#[should_panic(expected = "it counts as stuck")]
+fn one_write_to_an_idle_disk_that_is_only_slow_leaves_its_keeper_ready() {
+    let mut cluster = funded(|_| {});
+    let slow = cluster.keepers().into_iter().rfind(|it| *it != leader(&cluster)).unwrap();
+    cluster.inject(slow, slow_disk(1800));
+    let fails_within = |it: &mut Cluster, span| it.run_until(span, |it| !it.is_ready(slow));
+    assert!(!fails_within(&mut cluster, 10 * SECOND), "the probes alone are too much");
+    // Each read is one entry, and comes a little later in the period of the probes.
+    for _ in 0..10 {
+        cluster.read("ann");
+        assert!(!fails_within(&mut cluster, SECOND * 61 / 10), "it counts as stuck");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it blames a keeper that runs")]
+fn no_replica_says_that_it_waits_for_a_keeper_which_runs_and_is_in_reach() {
+    let played = script(|cluster, forgetful, [_, absent]| {
+        stop_on_an_old_disk(cluster, forgetful, absent);
+        for _ in 0..120 {
+            for replica in cluster.lane_statuses().into_iter().flat_map(|lane| lane.shards) {
+                let ReplicaRole::Recovering(why) = replica.role else { continue };
+                assert!(!why.ends_with("to answer"), "it blames a keeper that runs: {why}");
+            }
+            cluster.run_for(SECOND / 4);
+        }
+    });
+    played.unwrap();
 }

@@ -92,25 +92,31 @@ fn a_keeper_that_was_logged_out_cannot_stand_in_for_a_survivor() -> Result<(), F
     })
 }
 
+/// Ann holds 110, and her shard waits for the old disk of `forgetful` to be set aside.
+pub fn stop_on_an_old_disk(cluster: &mut Cluster, forgetful: Host, absent: Host) {
+    cluster.kill(absent);
+    cluster.run_for(3 * SECOND);
+    let shard = cluster.shard_of("ann");
+    let term = cluster.image(forgetful).term(shard);
+    cluster.kill(forgetful);
+    cluster.restart(forgetful);
+    // With the election's term, this disk follows each later term, and so stays silent too.
+    assert!(cluster.run_until(5 * SECOND, |it| it.image(forgetful).term(shard) > term));
+    let old_disk = cluster.image(forgetful);
+    assert_eq!(deposit(cluster, 10), Some(110));
+    cluster.run_for(SECOND);
+
+    replace_disk(cluster, forgetful, old_disk);
+    cluster.restart(absent);
+    cluster.run_for(5 * SECOND);
+}
+
 /// The keeper that holds the election wins each pre-vote and no vote, so its campaigns grow rare.
 #[test]
 fn an_old_disk_stays_named_between_campaigns_that_are_far_apart() -> Result<(), Failure> {
     script(|cluster, forgetful, [_, absent]| {
-        cluster.kill(absent);
-        cluster.run_for(3 * SECOND);
+        stop_on_an_old_disk(cluster, forgetful, absent);
         let shard = cluster.shard_of("ann");
-        let term = cluster.image(forgetful).term(shard);
-        cluster.kill(forgetful);
-        cluster.restart(forgetful);
-        // With the election's term, this disk follows each later term, and so stays silent too.
-        assert!(cluster.run_until(5 * SECOND, |it| it.image(forgetful).term(shard) > term));
-        let old_disk = cluster.image(forgetful);
-        assert_eq!(deposit(cluster, 10), Some(110));
-        cluster.run_for(SECOND);
-
-        replace_disk(cluster, forgetful, old_disk);
-        cluster.restart(absent);
-        cluster.run_for(5 * SECOND);
         let advice = format!("or {}'s is old", cluster.name(forgetful));
         for _ in 0..120 {
             let replicas = cluster.lane_statuses().into_iter().flat_map(|lane| lane.shards);

@@ -176,15 +176,28 @@ fn a_keeper_on_a_new_disk_is_not_ready_without_a_child_that_it_has_founded() -> 
 {
     let mut stayed_unstarted = false;
     for (parent, nth) in [0, 1].into_iter().flat_map(|it| [(it, 0), (it, 1), (it, 2)]) {
-        stayed_unstarted |= replace_two_disks_as_a_split_starts(ShardId(parent), nth)?;
+        stayed_unstarted |= replace_two_disks_as_a_split_starts(ShardId(parent), nth, false)?;
     }
     assert!(stayed_unstarted);
     Ok(())
 }
 
+/// A known issue: the README lists it.
+#[test]
+#[should_panic(expected = "a restart makes it ready")]
+fn a_keeper_on_a_new_disk_is_not_ready_without_such_a_child_after_a_second_start() {
+    for (parent, nth) in [0, 1].into_iter().flat_map(|it| [(it, 0), (it, 1), (it, 2)]) {
+        replace_two_disks_as_a_split_starts(ShardId(parent), nth, true).unwrap();
+    }
+}
+
 /// The second goes as soon as the first keeper is ready. The directory is kept from hearing that the
 /// child has started, unless one keeper leads both. Returns whether it was.
-fn replace_two_disks_as_a_split_starts(parent: ShardId, nth: usize) -> Result<bool, Failure> {
+fn replace_two_disks_as_a_split_starts(
+    parent: ShardId,
+    nth: usize,
+    restarts: bool,
+) -> Result<bool, Failure> {
     let mut cluster = busy(0, 3);
     let [first, second] = [nth, nth + 1].map(|it| cluster.keepers()[it % 3]);
     let is_child_cut_off = Rc::new(Cell::new(false));
@@ -201,6 +214,14 @@ fn replace_two_disks_as_a_split_starts(parent: ShardId, nth: usize) -> Result<bo
     is_child_cut_off.set(true);
     replace_disk(&mut cluster, first, Image::default());
     assert!(!cluster.run_until(5 * SECOND, |it| it.is_ready(first)), "it passes for ready");
+    if restarts {
+        cluster.kill(first);
+        cluster.restart(first);
+        assert!(
+            !cluster.run_until(5 * SECOND, |it| it.is_ready(first)),
+            "a restart makes it ready"
+        );
+    }
     let is_unstarted = cluster.views().all(|view| view.is_unstarted_child(ShardId(2)));
     is_child_cut_off.set(false);
     assert!(cluster.run_until(5 * SECOND, |it| it.is_ready(first)));
