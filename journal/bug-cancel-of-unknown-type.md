@@ -8,7 +8,7 @@
 
 **Fix.** The check is in the Rust client, which the server and the commands both use. A cancellation that finds nothing makes it, and so do an empty history and `twinrun get`. It asks the build on trial too.
 
-**What is left.** Only workers know the types, and a cancellation needs no worker. So a misspelt type passes if no worker answers within a second and the client has not learned the build's types before. Refusing to cancel without workers was rejected, as that is when callers most need to.
+**What is left.** Only workers know the types, and a cancellation needs no worker. So a misspelt type passes if no worker answers within a second and the client has not learned the build's types before. Refusing to cancel without workers was rejected, as that is when callers most need to. [A later fix](bug-cancel-of-unchecked-type.md) closed that for cancellations.
 
 **Cost.** One question to workers for each client and build. Up to a second for each cancellation while none answers.
 

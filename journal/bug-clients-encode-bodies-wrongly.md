@@ -38,9 +38,9 @@ would be sorted separately, and no longer match. The copied schema also reaches 
 
 **Tests.** `test_a_serializer_that_lists_a_set_finds_it_in_a_fixed_order` and `test_a_set_that_a_serializer_builds_under_any_is_sorted`.
 
-## Open: `list(set(names))`
+## `list(set(names))`
 
 No fix is possible in the client. The set exists only inside the serializer, and the client gets a list. Within one process it is the same list each time, so it cannot be told from one whose order means something, and
 sorting those changed payments, as above. The two requests do differ, so `KeyReused` is true, and nothing runs twice.
 
-`test_a_set_that_a_serializer_both_builds_and_lists_is_the_same_in_every_process` shows it, and is expected to fail.
+The manual tells callers to sort such a list.

@@ -1,6 +1,6 @@
 # A forgotten alias erased a balance, if another renamed field had the same value
 
-**Found by** a model that tested this round's check of stored data on real processes. Release 0.3 refused the same build.
+**Found by** a model that tested [the check](bug-new-build-drops-data.md) of stored data on real processes. Release 0.3 refused the same build.
 
 **How it showed.** `available` and `booked` were renamed, and only `booked` got an alias. With 500 in both, the available balance became 0, and the call got 200.
 

@@ -11,5 +11,5 @@ works. The cost is two more walks over each model, which we did not measure.
 
 A set of frozen models has no Python form, so comparing the two forms made it raise `TypeError`. The client then walks the value itself.
 
-Tests: `test_a_set_of_models_is_sorted_and_checked_too` and
+Tests: `test_a_set_of_models_is_checked_too` and
 `test_a_value_that_pydantic_would_replace_is_not_sent` in `clients/python/tests/test_checked_types.py`.

@@ -7,6 +7,6 @@ A model that tested release 0.3 found it. A deposit waited behind an inline payo
 **Fix.** A call is checked when its turn comes, and gets 503. An open send waits in its place, and holds back its sender's later ones. A pause voids each run from its first paused step on, so those steps go back in line and meet these checks.
 An invocation that has issued an inline effect goes on, as it holds its entity.
 
-**Cost.** Void steps may still be executed once, and nothing of them is logged. More than 256 open sends that are paused hold up other senders to the same entity until the pause ends.
+**Cost.** Void steps may still be executed once, and nothing of them is logged. More than 256 open sends that were paused held up other senders to the same entity, until [a search could pass any number](bug-waiting-work-fills-a-shard.md).
 
 **Tests.** `a_call_that_waits_in_a_queue_does_not_run_once_its_handler_is_paused` and `work_that_waits_for_workers_does_not_commit_once_its_handler_is_paused` in the simulator.

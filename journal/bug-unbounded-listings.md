@@ -11,7 +11,7 @@ A model that tested release 0.3 paused a bank. From about 458,000 waiting effect
 
 A new leader with a large backlog sends no effects until it has read it, and meanwhile holds up the other shards' effects on a service with `--in-flight`. A listing of large rows takes more pages.
 
-A leader that resigns still frees its backlog in one step. Holds and strikes are still read at once.
+A leader that resigns freed its backlog in one step, [until a later fix](bug-resigning-frees-a-backlog.md). Holds and strikes are still read at once.
 
 Tests: `a_portion_of_a_listing_is_bounded_in_rows_and_in_bytes` in `crates/shard/src/tests/items.rs`, and
 `a_leader_claims_nothing_until_it_has_read_every_row_and_then_looks_at_a_few_at_a_time` in `crates/keeper/src/leader/effects/tests.rs`.
