@@ -27,7 +27,7 @@ We did not make the client require the very run that streams do. A keeper whose 
 
 **Still open.** A caller that reaches a rehearsal's keeper directly gets the rehearsal's answers. A load balancer can make that mistake, and no protocol between nodes would see it. A Rust client has no run of its own to compare with.
 `what_a_rehearsal_confirms_to_a_caller_of_production_is_in_production` shows it on real processes, and is expected to fail.
-A keeper that starts and hears only the rehearsal cannot be told from one of the rehearsal's own (`nor_does_one_that_hears_only_the_rehearsal`, expected to fail). A rehearsal's keeper that no directory has spoken to has no lineage, and is believed. That was found by reading, and has not been shown.
+A keeper that starts and hears only the rehearsal cannot be told from one of the rehearsal's own (`nor_does_one_that_hears_only_the_rehearsal`, expected to fail). A rehearsal's keeper that no directory has spoken to has no lineage, and is believed. `known_issue_a_rehearsals_keeper_that_shows_no_run_is_not_used` shows that rule, and is expected to fail. It has not been shown on real processes.
 The cure for all of these is a rehearsal with credentials of its own, and Twinrun cannot impose that on copies of disks.
 
 **Cost.** Each message of a stream is 8 bytes longer. After the directory's keepers have restarted together, sends between keepers wait until both have heard from it. If no keeper has heard from it since a full restart,

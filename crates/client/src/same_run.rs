@@ -90,6 +90,17 @@ mod tests {
         }
     }
 
+    /// A rehearsal's keeper shows none while its directory is down, and its shards may still serve.
+    #[test]
+    #[should_panic(expected = "it is believed")]
+    fn known_issue_a_rehearsals_keeper_that_shows_no_run_is_not_used() {
+        let (mut run, [stray, sound]) = (SameRun::new(seals(&[1])), [1, 2].map(NodeId));
+        run.hear(stray, seals(&[]));
+        run.hear(sound, seals(&[1]));
+        run.judge();
+        assert!(!run.admits(stray), "it is believed");
+    }
+
     #[test]
     fn a_link_is_used_once_it_has_answered_and_again_once_this_keeper_has_caught_up() {
         let (mut run, link) = (SameRun::new(seals(&[1])), NodeId(1));
