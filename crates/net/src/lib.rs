@@ -52,6 +52,7 @@ pub use node::{Node, NodeArgs};
 pub use pacer::write_due_links;
 pub use poller::{Flow, Poller};
 pub use reading::{Decoder, Frames, Receiver};
+pub use reload::FilesInForce;
 pub use retries::Retries;
 pub use sending::{Batcher, Outbox, Sender, outbox};
 pub use signal::shutdown_signal;

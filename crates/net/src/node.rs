@@ -21,7 +21,7 @@ use crate::access::Access;
 use crate::config::{Config, KEEPER_PORT, WORKER_PORT, split_address};
 use crate::identity::role_name;
 use crate::listen::reserve;
-use crate::reload::Files;
+use crate::reload::{Files, FilesInForce};
 use crate::{Clock, Dialer, Identity, Listener, Scope, TokenDigest, files};
 
 const STRANGERS: usize = 8;
@@ -99,11 +99,30 @@ impl Node {
         role: Role,
         https: Option<PathBuf>,
     ) -> anyhow::Result<Self> {
+        Self::start_from(args, role, https, None)
+    }
+
+    /// For a process that may restart itself, and must then put up with the same faulty files.
+    pub fn start_or_resume(
+        args: NodeArgs,
+        role: Role,
+        in_force: &'static dyn FilesInForce,
+    ) -> anyhow::Result<Self> {
+        Self::start_from(args, role, None, Some(in_force))
+    }
+
+    fn start_from(
+        args: NodeArgs,
+        role: Role,
+        https: Option<PathBuf>,
+        in_force: Option<&'static dyn FilesInForce>,
+    ) -> anyhow::Result<Self> {
         ensure!(
             args.config.is_some(),
             "a node needs --config, which says whom it must no longer trust; `twinrun init` makes the file"
         );
-        let files = Files { credentials: args.credentials.clone(), config: args.config, https };
+        let files =
+            Files { credentials: args.credentials.clone(), config: args.config, https, in_force };
         let access = files.follow()?;
         let loaded = access.borrow().clone();
         let identity = &loaded.credentials.identity;

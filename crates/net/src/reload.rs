@@ -4,7 +4,7 @@
 //! Each file is taken up by itself. A certificate that has expired, or a file that is missing, must
 //! not keep a deleted token or a revoked node alive.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -22,11 +22,20 @@ const SETTLING: Duration = Duration::from_millis(200);
 const EMPTY_WHILE_SAVED: Duration = Duration::from_secs(10);
 const WARNING_DAYS: i64 = 30;
 const WARNING_INTERVAL: Duration = Duration::from_secs(3600);
+const KEEPING: &str = "keeping the earlier credentials and configuration";
 
 pub(crate) struct Files {
     pub credentials: PathBuf,
     pub config: Option<PathBuf>,
     pub https: Option<PathBuf>,
+    pub in_force: Option<&'static dyn FilesInForce>,
+}
+
+/// Carries the texts that a process goes by across a restart of its own.
+pub trait FilesInForce: Sync {
+    /// What the process went by in place of this file just before it restarted itself.
+    fn inherited(&self, path: &Path) -> Option<String>;
+    fn note(&self, path: &Path, text: &str);
 }
 
 /// Brings a file's new text into `Access`. It may do so in part, and still fail.
@@ -46,12 +55,24 @@ impl Files {
     /// Loads the files now, and again whenever they change, until the last receiver is dropped.
     pub fn follow(self) -> anyhow::Result<watch::Receiver<Arc<Access>>> {
         let mut all = Vec::new();
-        let credentials = load(self.credentials, Credentials::parse, renew, &mut all)?;
-        let config = self.config.map(|it| load(it, parse_config, reconfigure, &mut all));
-        let https = self.https.map(|it| load(it, tls::https_from, replace_https, &mut all));
+        let credentials = self.load(&self.credentials, Credentials::parse, renew, &mut all)?;
+        let config =
+            self.config.as_ref().map(|it| self.load(it, parse_config, reconfigure, &mut all));
+        let https =
+            self.https.as_ref().map(|it| self.load(it, tls::https_from, replace_https, &mut all));
         let (config, https) = (config.transpose()?, https.transpose()?);
-        let (publish, access) =
-            watch::channel(Arc::new(Access { credentials, config, https, rejected_files: 0 }));
+        let mut access = Access { credentials, config, https, rejected_files: 0 };
+        for file in all.iter().filter(|file| file.problem.is_some()) {
+            // A faulty text may withdraw more than the last one that was read before the restart.
+            // An empty one may be in the midst of being saved.
+            if !file.text.is_empty() {
+                _ = (file.apply)(&mut access, &file.text);
+            }
+            access.rejected_files += 1;
+            tracing::error!(problem = file.problem, "{KEEPING}");
+        }
+        self.note(&access);
+        let (publish, access) = watch::channel(Arc::new(access));
         let follow = move || {
             let mut next_warning = Instant::now();
             while !publish.is_closed() {
@@ -60,27 +81,41 @@ impl Files {
                     next_warning += WARNING_INTERVAL;
                 }
                 std::thread::sleep(POLL);
-                reload(&mut all, &publish);
+                reload(&mut all, &publish, |access| self.note(access));
             }
         };
         std::thread::Builder::new().name("reload".into()).spawn(follow)?;
         Ok(access)
     }
+
+    fn load<T>(
+        &self,
+        path: &Path,
+        parse: fn(&str) -> anyhow::Result<T>,
+        apply: Apply,
+        followed: &mut Vec<Followed>,
+    ) -> anyhow::Result<T> {
+        let read = files::read_lossy(path);
+        let text = read.as_deref().unwrap_or_default().to_owned();
+        let parsed = read.and_then(|text| parse(&text).with_context(|| path.display().to_string()));
+        let problem = parsed.as_ref().err().map(|error| format!("{error:#}"));
+        followed.push(Followed { path: path.into(), apply, text, problem, empty_since: None });
+        let inherited = || parse(&self.in_force?.inherited(path)?).ok();
+        parsed.or_else(|error| inherited().ok_or(error))
+    }
+
+    /// The configuration is written anew, so that it has what faulty files have withdrawn.
+    fn note(&self, access: &Access) {
+        let Some(in_force) = self.in_force else { return };
+        in_force.note(&self.credentials, &access.credentials.pem);
+        if let (Some(path), Some(config)) = (&self.config, &access.config) {
+            in_force.note(path, &config.render());
+        }
+    }
 }
 
-fn load<T>(
-    path: PathBuf,
-    parse: fn(&str) -> anyhow::Result<T>,
-    apply: Apply,
-    followed: &mut Vec<Followed>,
-) -> anyhow::Result<T> {
-    let text = files::read_lossy(&path)?;
-    let parsed = parse(&text).with_context(|| path.display().to_string())?;
-    followed.push(Followed { path, apply, text, problem: None, empty_since: None });
-    Ok(parsed)
-}
-
-fn reload(files: &mut [Followed], publish: &watch::Sender<Arc<Access>>) {
+/// `note` hears of a change before it is in force, so that a restart cannot undo one.
+fn reload(files: &mut [Followed], publish: &watch::Sender<Arc<Access>>, note: impl Fn(&Access)) {
     let mut access = Access::clone(&publish.borrow());
     let changed = files.iter_mut().filter_map(|file| file.reload(&mut access)).collect::<Vec<_>>();
     if changed.is_empty() {
@@ -88,12 +123,13 @@ fn reload(files: &mut [Followed], publish: &watch::Sender<Arc<Access>>) {
     }
     access.rejected_files = files.iter().filter(|file| file.problem.is_some()).count();
     let serial = access.credentials.identity.serial.clone();
+    note(&access);
     publish.send_replace(Arc::new(access));
     if changed.iter().any(Result::is_ok) {
         tracing::info!(serial, "reloaded the credentials and configuration");
     }
     for problem in changed.into_iter().filter_map(Result::err) {
-        tracing::error!(problem, "keeping the earlier credentials and configuration");
+        tracing::error!(problem, "{KEEPING}");
     }
 }
 

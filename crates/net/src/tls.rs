@@ -22,6 +22,8 @@ pub(crate) const NODE_NAME: &str = "node.twinrun.invalid";
 #[derive(Clone)]
 pub(crate) struct Credentials {
     pub identity: Identity,
+    /// What they were parsed from.
+    pub pem: Arc<str>,
     pub client: Arc<ClientConfig>,
     pub server: Arc<ServerConfig>,
     pub https: Https,
@@ -58,7 +60,8 @@ impl Credentials {
             .with_client_cert_verifier(verifier.clone())
             .with_single_cert(certificates, key)?;
         server.send_tls13_tickets = 0;
-        Ok(Self { identity, client: finish(client), server: Arc::new(server), https, verifier })
+        let (client, server) = (finish(client), Arc::new(server));
+        Ok(Self { identity, pem: pem.into(), client, server, https, verifier })
     }
 
     pub fn trusts(&self, certificate: &CertificateDer) -> bool {

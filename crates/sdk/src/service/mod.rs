@@ -11,6 +11,7 @@ use twinrun_handler::Wire;
 pub use twinrun_proto::effect::EffectKey;
 use twinrun_proto::effect::{Fate, Setback, Unsent};
 
+pub(crate) use self::http::ReadFile;
 pub use self::http::{BadHttpService, Http};
 pub(crate) use self::registry::Services;
 

@@ -8,6 +8,7 @@
 //! | effects | claimed effects, so that a handler that hangs cannot lose a bank's answer |
 
 mod args;
+mod bequest;
 mod cost;
 mod crashes;
 mod effects;
@@ -126,7 +127,7 @@ impl Worker {
     pub fn run(self, args: WorkerArgs) -> anyhow::Result<()> {
         twinrun_net::logging::init();
         let mut configured =
-            services_file::configure(args.services_file.as_deref(), &args.services)?;
+            services_file::configure_or_resume(args.services_file.as_deref(), &args.services)?;
         let mut services = Services::default();
         for (name, install) in self.own_services {
             check_identifier("service name", &name)?;

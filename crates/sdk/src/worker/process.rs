@@ -14,6 +14,7 @@ use twinrun_proto::outcome::Member;
 use twinrun_proto::view::Role;
 
 use super::args::{MOST_THREADS, WorkerArgs};
+use super::bequest::FilesOf;
 use super::effects::Effects;
 use super::join::{await_another_history, join};
 use super::program::Program;
@@ -59,7 +60,7 @@ pub fn run(app: App, services: Services, args: WorkerArgs) -> anyhow::Result<()>
     let program = Program::current()?;
     runtime()?.block_on(async {
         let mut stop = pin!(shutdown_signal());
-        let node = Node::start(args.node, Role::Worker)?;
+        let node = Node::start_or_resume(args.node, Role::Worker, &FilesOf::Node)?;
         let description = node.describe(Some(program.build));
         let member = Member { node: node.id(), machine: description.machine_id() };
         let identity = Identity { member, incarnation: node.incarnation(), build: program.build };

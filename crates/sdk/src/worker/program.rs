@@ -100,6 +100,7 @@ impl Restart {
         pointers.extend(variables.iter().map(|it| it.as_ptr()));
         pointers.extend([variable.as_ptr().cast(), ptr::null()]);
         let (arguments, variables) = pointers.split_at(arguments.len() + 1);
+        super::bequest::leave();
         // SAFETY: both lists end with a null pointer, and each of their texts with a zero.
         unsafe { libc::execve(path.as_ptr(), arguments.as_ptr(), variables.as_ptr()) };
         io::Error::last_os_error()

@@ -1,14 +1,17 @@
 //! HTTP services, from `--services FILE` and `--service NAME=URL`.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use serde::Deserialize;
+use twinrun_net::{FilesInForce, files};
 use twinrun_proto::Name;
 use twinrun_proto::names::check_identifier;
 
-use crate::service::Http;
+use super::bequest::FilesOf;
+use crate::service::{Http, ReadFile};
 
 const FORMAT: u32 = 1;
 
@@ -33,9 +36,35 @@ struct Settings {
     headers: BTreeMap<String, String>,
 }
 
+/// A worker that has restarted itself goes on with the files that it had, if the present ones will not do.
+pub fn configure_or_resume(
+    file: Option<&Path>,
+    flags: &[String],
+) -> anyhow::Result<BTreeMap<Name, Http>> {
+    let configure_from = |source: ReadFile| {
+        let texts = RefCell::new(Vec::new());
+        let read = |path: &Path| {
+            source(path).inspect(|text| texts.borrow_mut().push((path.to_owned(), text.clone())))
+        };
+        let services = configure(file, flags, &read)?;
+        texts.take().iter().for_each(|(path, text)| FilesOf::Services.note(path, text));
+        anyhow::Ok(services)
+    };
+    configure_from(&files::read).or_else(|error| {
+        let inherited = |path: &Path| FilesOf::Services.inherited(path).context("none was kept");
+        let Ok(services) = configure_from(&inherited) else { return Err(error) };
+        tracing::error!(problem = format!("{error:#}"), "keeping the earlier services");
+        Ok(services)
+    })
+}
+
 /// A flag replaces the URL that the file gives for that service, and keeps its other settings.
-pub fn configure(file: Option<&Path>, flags: &[String]) -> anyhow::Result<BTreeMap<Name, Http>> {
-    let mut services = file.map(read).transpose()?.unwrap_or_default();
+fn configure(
+    file: Option<&Path>,
+    flags: &[String],
+    read: ReadFile,
+) -> anyhow::Result<BTreeMap<Name, Http>> {
+    let mut services = file.map(|path| parse(path, &read(path)?)).transpose()?.unwrap_or_default();
     for flag in flags {
         let (name, url) = flag.split_once('=').context("write a service as --service NAME=URL")?;
         services.entry(name.into()).or_default().url = Some(url.into());
@@ -43,16 +72,15 @@ pub fn configure(file: Option<&Path>, flags: &[String]) -> anyhow::Result<BTreeM
     let build = |(name, settings): (Name, Settings)| {
         check_identifier("service name", &name)?;
         let http =
-            settings.build().with_context(|| format!("cannot set up the service {name:?}"))?;
+            settings.build(read).with_context(|| format!("cannot set up the service {name:?}"))?;
         Ok((name, http))
     };
     services.into_iter().map(build).collect()
 }
 
-fn read(path: &Path) -> anyhow::Result<BTreeMap<Name, Settings>> {
-    let text = twinrun_net::files::read(path)?;
+fn parse(path: &Path, text: &str) -> anyhow::Result<BTreeMap<Name, Settings>> {
     // The parser's own message can quote the line, which may hold a secret.
-    let mut file: File = toml::from_str(&text).map_err(|error| {
+    let mut file: File = toml::from_str(text).map_err(|error| {
         let line = 1 + text[..error.span().unwrap_or_default().start].matches('\n').count();
         let shape = "`format = 1`, then [services.NAME] with `url`, `ca_file`, `cert_file`, \
              `key_file` and a `headers` table";
@@ -68,14 +96,16 @@ fn read(path: &Path) -> anyhow::Result<BTreeMap<Name, Settings>> {
 }
 
 impl Settings {
-    fn build(self) -> anyhow::Result<Http> {
+    fn build(self, read: ReadFile) -> anyhow::Result<Http> {
         let url = self.url.context("it has no URL")?;
         let http = match self.ca_file {
-            Some(ca_file) => Http::trusting(&url, &ca_file)?,
+            Some(ca_file) => Http::trusting_from(&url, &ca_file, read)?,
             None => Http::new(&url)?,
         };
         let http = match (&self.cert_file, &self.key_file) {
-            (Some(cert), key) => http.client_certificate(cert, key.as_ref().unwrap_or(cert))?,
+            (Some(cert), key) => {
+                http.client_certificate_from(cert, key.as_ref().unwrap_or(cert), read)?
+            }
             (None, Some(_)) => bail!("it has a `key_file` and no `cert_file`"),
             (None, None) => http,
         };
@@ -91,8 +121,8 @@ mod tests {
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, text).unwrap();
         let flags: Vec<String> = flags.iter().map(|flag| flag.to_string()).collect();
-        let services =
-            configure(Some(file.path()), &flags).map_err(|error| format!("{error:#}"))?;
+        let services = configure(Some(file.path()), &flags, &files::read)
+            .map_err(|error| format!("{error:#}"))?;
         Ok(services.into_keys().collect())
     }
 

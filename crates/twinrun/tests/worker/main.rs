@@ -1,5 +1,6 @@
 //! A worker process keeps its word on effects through lost links, shutdown and bad handlers.
 
+mod faulty_files;
 mod rig;
 
 use std::os::fd::OwnedFd;
@@ -9,7 +10,6 @@ use std::time::Duration;
 use rig::{Link, Rig, WORKER, eventually, pay};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use twinrun_local::Signal;
-use twinrun_net::provision::Folder;
 use twinrun_proto::admin::AdminAnswer;
 use twinrun_proto::client::{Ask, Call, Reply, ToClient};
 use twinrun_proto::effect::{EffectKey, Fate, Setback, Token, Unsent};
@@ -213,21 +213,6 @@ async fn a_crash_restarts_the_running_build_and_not_the_file_at_its_path() {
     link.closed().await;
     let after = rig.link().await.hello;
     assert!(after.build == before.build && after.incarnation != before.incarnation);
-}
-
-#[tokio::test]
-#[should_panic = "the worker has exited"]
-async fn known_issue_a_worker_restarts_itself_beside_a_faulty_configuration() {
-    let mut rig = Rig::start(&[]).await;
-    let link = rig.link().await;
-    let folder = Folder::at(rig.cluster.manifest_file().with_file_name("config"));
-    let text = std::fs::read_to_string(folder.config_file()).unwrap();
-    std::fs::write(folder.config_file(), text + "\na mistake").unwrap();
-    rig.dispatch(&link, "abort");
-    link.closed().await;
-    while tokio::time::timeout(Duration::from_secs(1), rig.link()).await.is_err() {
-        assert_eq!(rig.cluster.reap(), [], "the worker has exited");
-    }
 }
 
 #[tokio::test]

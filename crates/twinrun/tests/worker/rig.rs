@@ -20,7 +20,7 @@ use twinrun_proto::proof::{Place, Proof, Proven, Statement};
 use twinrun_proto::request::{Origin, Request};
 use twinrun_proto::view::{Role, Shape, View};
 use twinrun_proto::worker::{Dispatch, FromWorker, Pong, Run, Stamp, StepSpec, ToWorker};
-use twinrun_proto::{InvocationId, NodeId, Seal, Sealed, ShardId, Timestamp};
+use twinrun_proto::{HistoryId, InvocationId, NodeId, Seal, Sealed, ShardId, Timestamp};
 use twinrun_sdk::Wire;
 use twinrun_sdk::http::HttpRequest;
 
@@ -155,11 +155,19 @@ impl Rig {
         self.listening.spawn(tell_standing(self.keeper.clone(), mpsc::unbounded_channel().0));
     }
 
-    pub async fn link(&self) -> Link {
+    pub fn history(&self) -> HistoryId {
+        view_of(&self.keeper).history
+    }
+
+    /// Where the worker listens.
+    pub fn address(&self) -> &str {
         let argv = &self.cluster.manifest().node(WORKER).unwrap().argv;
-        let address = argv.iter().skip_while(|arg| *arg != "--listen").nth(1).unwrap();
+        argv.iter().skip_while(|arg| *arg != "--listen").nth(1).unwrap()
+    }
+
+    pub async fn link(&self) -> Link {
         let greet = async || {
-            let dialled = self.keeper.dialer().dial(address, None, Purpose::Work).await;
+            let dialled = self.keeper.dialer().dial(self.address(), None, Purpose::Work).await;
             let (sender, mut receiver) = dialled.ok()?.split();
             sender.send(&ToWorker::Ping(1));
             let FromWorker::Pong(hello) = receiver.recv().await.ok()? else { return None };

@@ -17,6 +17,7 @@ use hyper::header::{HeaderMap, HeaderName, HeaderValue};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use twinrun_handler::http::{HttpRequest, HttpResponse};
+use twinrun_net::files;
 
 use self::connection::{Connection, Endpoint, Exchange};
 use self::pool::Pool;
@@ -27,6 +28,9 @@ const CONNECT_TIME: Duration = Duration::from_secs(5);
 /// A request that crosses a server's closing of an idle connection has an unknown outcome. Common
 /// servers wait 2 seconds or more before they close one, so effects stay clear of that.
 const EFFECT_IDLE_MAX: Duration = Duration::from_secs(1);
+
+/// Gives the text of a file.
+pub(crate) type ReadFile<'a> = &'a dyn Fn(&Path) -> anyhow::Result<String>;
 
 /// An HTTP/1.1 server behind one URL. A request is written once, and redirects are not followed.
 ///
@@ -58,7 +62,15 @@ impl Http {
 
     /// Checks the server against the certificate authorities in this PEM file, and no others.
     pub fn trusting(url: &str, ca_file: &Path) -> Result<Self, BadHttpService> {
-        let http = Self::build(url, || read_certificates(ca_file))?;
+        Self::trusting_from(url, ca_file, &files::read)
+    }
+
+    pub(crate) fn trusting_from(
+        url: &str,
+        ca_file: &Path,
+        read: ReadFile,
+    ) -> Result<Self, BadHttpService> {
+        let http = Self::build(url, || read_certificates(ca_file, read))?;
         match http.endpoint.tls {
             Some(_) => Ok(http),
             None => Err(bad("a certificate authority needs an https:// URL")),
@@ -67,17 +79,27 @@ impl Http {
 
     /// Presents this certificate chain to a server that asks for one. Both files are PEM.
     pub fn client_certificate(
+        self,
+        cert_file: &Path,
+        key_file: &Path,
+    ) -> Result<Self, BadHttpService> {
+        self.client_certificate_from(cert_file, key_file, &files::read)
+    }
+
+    pub(crate) fn client_certificate_from(
         mut self,
         cert_file: &Path,
         key_file: &Path,
+        read: ReadFile,
     ) -> Result<Self, BadHttpService> {
         let tls = self.endpoint.tls.as_mut();
         let tls = tls.ok_or_else(|| bad("a client certificate needs an https:// URL"))?;
         // The parser's own message may quote a line of the key.
-        let key = PrivateKeyDer::from_pem_slice(read_pem(key_file)?.as_bytes()).map_err(|_| {
-            bad(format_args!("cannot read a private key from {}", key_file.display()))
-        })?;
-        tls.set_certificate(read_certificates(cert_file)?, key)?;
+        let key =
+            PrivateKeyDer::from_pem_slice(read_pem(key_file, read)?.as_bytes()).map_err(|_| {
+                bad(format_args!("cannot read a private key from {}", key_file.display()))
+            })?;
+        tls.set_certificate(read_certificates(cert_file, read)?, key)?;
         Ok(self)
     }
 
@@ -140,12 +162,15 @@ impl Http {
     }
 }
 
-fn read_pem(file: &Path) -> Result<String, BadHttpService> {
-    twinrun_net::files::read(file).map_err(|error| bad(format_args!("{error:#}")))
+fn read_pem(file: &Path, read: ReadFile) -> Result<String, BadHttpService> {
+    read(file).map_err(|error| bad(format_args!("{error:#}")))
 }
 
-fn read_certificates(file: &Path) -> Result<Vec<CertificateDer<'static>>, BadHttpService> {
-    let pem = read_pem(file)?;
+fn read_certificates(
+    file: &Path,
+    read: ReadFile,
+) -> Result<Vec<CertificateDer<'static>>, BadHttpService> {
+    let pem = read_pem(file, read)?;
     let certificates: Result<_, _> = CertificateDer::pem_slice_iter(pem.as_bytes()).collect();
     certificates.map_err(|error| bad(format_args!("cannot read {}: {error}", file.display())))
 }
