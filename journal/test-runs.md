@@ -46,7 +46,7 @@ A sweep of 40,000 seeds from 4000000, on `52d4943`, found two shards that never 
 
 On `0dd1ff5`, 100,800 seeds lost no commit and gave no wrong answer. They ran on 34 machines, with 900 seeds for each core, from
 6000000 plus 10,000 times the machine's number. Five failed. In 6171797 a clone had denied the true leader, so a keeper
-ignored a former leader that named it, and kept sending there. It now forgets that former leader. The other four were not fixed then. The first three were [ties in elections](election-ties.md).
+ignored a former leader that named it, and kept sending there. It now forgets that former leader. The other four were not fixed then. The first three were [ties in elections](election-ties.md), and `abcc57bd` fixed the last.
 
 | Seed | Check | What the log shows |
 | --- | --- | --- |
