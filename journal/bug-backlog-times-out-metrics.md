@@ -1,4 +1,4 @@
-# A backlog of effects made `/metrics` outlast Prometheus's timeout (partly open)
+# A backlog of effects made `/metrics` outlast Prometheus's timeout
 
 A model that tested the system found it, with a paused bank. With a million pending effects in one shard, a scrape took 13 s on a busy host. Prometheus gives up after 10 s, so the keeper would look down and `EffectsBackedUp` could not fire.
 
@@ -6,8 +6,11 @@ A model that tested the system found it, with a paused bank. With a million pend
 
 **Fix.** The counts run together, and stop after 5 s. One that has then found nothing is left out, and the others are reported.
 
+That alone left the alerts for `unknown`, `orphaned` and `conflict` silent under such a backlog, as each scrape began at the first row again. A count now goes on where the last scrape stopped,
+and reports at least what its last whole pass found.
+
 **Rejected.** Counts that the leader keeps in memory. They would need a new message, and must follow loading, splits and restores, where a slip gives a false zero.
 
-**What is left.** Under such a backlog the counts of `unknown`, `orphaned` and `conflict` can be absent, so their alerts are silent while `EffectsBackedUp` fires. `twinrun effects` still lists them. `known_issue_an_effect_in_doubt_is_counted_behind_more_pages_than_there_is_time_for` shows it, with no time for a second page.
+**Cost.** Under such a backlog those alerts begin and end a few scrapes late. A new leader starts its pass anew.
 
-**Tests.** `a_count_ends_when_its_time_is_up_and_then_claims_no_zero` in `crates/client/src/admin/effects.rs`, and `a_count_that_was_given_up_hides_no_other_and_is_not_a_zero` in `crates/http/src/metrics.rs`.
+**Tests.** Those in `crates/client/src/admin/tallies.rs`, and `a_count_that_was_given_up_hides_no_other_and_is_not_a_zero` in `crates/http/src/metrics.rs`.

@@ -1,6 +1,7 @@
 //! `/metrics`. Each keeper reports its own share, so that sums over keepers count nothing twice.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use prometheus::proto::{
 };
 use serde::Serialize;
 use twinrun_client::Client;
-use twinrun_client::admin::{Backlog, sum_counters, sum_queues, word};
+use twinrun_client::admin::{Backlog, Tallies, sum_counters, sum_queues, word};
 use twinrun_proto::activity::{Activity, LATENCY_BOUNDS_US, Latency, STAGES};
 use twinrun_proto::admin::{Health, LaneStatus, ReplicaRole, ShardStatus};
 use twinrun_proto::view::View;
@@ -23,6 +24,9 @@ use crate::{Code, Host, Problem};
 
 /// Half of the time for which Prometheus waits by default.
 const BACKLOG_PATIENCE: Duration = Duration::from_secs(5);
+
+/// For the whole process, as the next scrape may come to another thread, and so to another client.
+static TALLIES: LazyLock<Tallies> = LazyLock::new(Tallies::default);
 
 /// This process's answers to invocations, by status,
 static INVOCATION_ANSWERS: [AtomicU64; 600] = [const { AtomicU64::new(0) }; 600];
@@ -68,7 +72,7 @@ pub(crate) async fn scrape(client: &Client, host: &Host) -> Result<Response, Pro
         .iter()
         .filter(|it| it.role == ReplicaRole::Leader && it.shard != ShardId::DIRECTORY);
     let backlogs =
-        join_all(led.map(|replica| admin.backlog(replica.shard, BACKLOG_PATIENCE))).await;
+        join_all(led.map(|replica| admin.backlog(replica.shard, BACKLOG_PATIENCE, &TALLIES))).await;
 
     let mut page = Page::default();
     page.gauge("ready", "Whether /healthz answers 200", [(None, (host.is_ready)().into())]);

@@ -1,5 +1,6 @@
 //! Effects in doubt, and parked sends.
 
+use std::mem::discriminant;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -11,7 +12,7 @@ use twinrun_proto::effect::{ClaimReport, EffectKey, Settlement};
 use twinrun_proto::view::View;
 use twinrun_proto::{Entity, Name, ShardId, limits};
 
-use super::{Admin, Cursor, Listing, PAGE_ITEMS, rfc3339, wall_clock};
+use super::{Admin, Cursor, Listing, PAGE_ITEMS, Tallies, rfc3339, wall_clock};
 use crate::Error;
 use crate::client::unexpected;
 
@@ -63,7 +64,7 @@ pub struct Decision {
 }
 
 /// What is unfinished in one shard. Each count stops near [`PAGE_ITEMS`], or when the time is up. It is
-/// `None` if it had then found nothing.
+/// `None` if neither it nor the last one that ended had then found anything.
 #[derive(Clone, Debug)]
 pub struct Backlog {
     /// In the order of [`Backlog::STATES`].
@@ -77,8 +78,14 @@ impl Backlog {
 }
 
 impl Admin {
-    /// Finding no effect in a state takes a look at every effect, so this gives up after `patience`.
-    pub async fn backlog(&self, shard: ShardId, patience: Duration) -> Result<Backlog, Error> {
+    /// Finding no effect in a state takes a look at every effect, so this stops after `patience`. The
+    /// next call with the same `tallies` goes on from there.
+    pub async fn backlog(
+        &self,
+        shard: ShardId,
+        patience: Duration,
+        tallies: &Tallies,
+    ) -> Result<Backlog, Error> {
         let (hasty, until, limit) = (&self.hasty.admin(), Instant::now() + patience, PAGE_ITEMS);
         let page = |ask| async move {
             match hasty.ask_shard(shard, ask).await? {
@@ -88,9 +95,11 @@ impl Admin {
             }
         };
         let effects = Backlog::STATES.map(|state| {
-            count(until, move |after| page(ShardAsk::Effects { state, after, limit }))
+            let ask = move |after| page(ShardAsk::Effects { state, after, limit });
+            tallies.count((shard, Some(discriminant(&state))), until, ask)
         });
-        let sends = count(until, |after| page(ShardAsk::ParkedSends { after, limit }));
+        let sends = tallies
+            .count((shard, None), until, |after| page(ShardAsk::ParkedSends { after, limit }));
         let (effects, parked_sends) = try_join(try_join_all(effects), sends).await?;
         Ok(Backlog { effects, parked_sends })
     }
@@ -170,22 +179,6 @@ impl EffectReport {
     }
 }
 
-async fn count<Asked: Future<Output = Result<Page<()>, Error>>>(
-    until: Instant,
-    page_after: impl Fn(Bytes) -> Asked,
-) -> Result<Option<u64>, Error> {
-    let (mut count, mut after) = (0, Bytes::new());
-    loop {
-        let Page { items, next, .. } = page_after(after).await?;
-        count += items.len() as u64;
-        match next.filter(|_| count < PAGE_ITEMS.into()) {
-            None => return Ok(Some(count)),
-            Some(_) if Instant::now() >= until => return Ok((count > 0).then_some(count)),
-            Some(next) => after = next,
-        }
-    }
-}
-
 /// Users' JSON stays text, so that no number is rounded. An item must be listed even if its JSON
 /// cannot be read.
 pub(super) fn shown(json: &[u8]) -> Box<RawValue> {
@@ -198,32 +191,4 @@ pub(super) fn map<A, B>(page: Page<A>, convert: impl FnMut(A) -> B) -> Page<B> {
         next: page.next,
         owned: page.owned,
     }
-}
-
-#[tokio::test]
-async fn a_count_ends_when_its_time_is_up_and_then_claims_no_zero() {
-    let hour = Duration::from_secs(3600);
-    for (patience, on_each_page, expected) in [
-        (hour, 0, Some(0)),
-        (hour, 1, Some(10)),
-        (Duration::ZERO, 1, Some(1)),
-        (Duration::ZERO, 0, None),
-    ] {
-        let one_of_ten = |after: Bytes| async move {
-            let next = (after.len() < 9).then(|| vec![0; after.len() + 1].into());
-            Ok(Page { items: vec![(); on_each_page], next, owned: None })
-        };
-        assert_eq!(count(Instant::now() + patience, one_of_ten).await.unwrap(), expected);
-    }
-}
-
-#[tokio::test]
-#[should_panic = "the count is missing"]
-async fn known_issue_an_effect_in_doubt_is_counted_behind_more_pages_than_there_is_time_for() {
-    let on_second_page = |after: Bytes| async move {
-        let next = after.is_empty().then(|| vec![0].into());
-        Ok(Page { items: vec![(); after.len()], next, owned: None })
-    };
-    let counted = count(Instant::now(), on_second_page).await.unwrap();
-    assert_eq!(counted, Some(1), "the count is missing");
 }

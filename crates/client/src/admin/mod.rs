@@ -19,6 +19,7 @@ mod paging;
 mod sends;
 mod services;
 mod shards;
+mod tallies;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -46,6 +47,7 @@ pub use self::paging::{Cursor, Listing, PAGE_ITEMS};
 pub use self::sends::{SendReport, Signature, TimerReport};
 pub use self::services::{PolicyReport, QueueReport, policies, sum_queues};
 pub use self::shards::SlotsReport;
+pub use self::tallies::Tallies;
 use crate::calls::Destination;
 use crate::client::unexpected;
 use crate::{Answer, Client, Error, Patience, Question};
