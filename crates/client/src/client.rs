@@ -1,5 +1,6 @@
 //! The handle that callers hold.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -139,12 +140,15 @@ impl Client {
     /// Puts a question at once, and calls `done` with its result. This costs no task.
     ///
     /// `done` runs on one of the client's tasks or inside this call, so it must not block. It is
-    /// dropped unused if the last clone of the client is dropped first.
+    /// dropped unused if the last clone of the client is dropped first. If it panics, the panic
+    /// is reported as usual, and other calls go on.
     pub fn submit(
         &self,
         question: impl Into<Question>,
         done: impl FnOnce(Result<Answer, Error>) + Send + 'static,
     ) {
+        // A panic would otherwise end a link's task or the timer's, which all clones share.
+        let done = |result| _ = catch_unwind(AssertUnwindSafe(|| done(result)));
         crate::keys::submit(&self.running.0, question.into(), None, self.patience, Box::new(done));
     }
 
