@@ -21,7 +21,7 @@ reaches those in `Any` fields. A dict that a serializer builds is compared in it
 
 Looking for repeated keys in pydantic's JSON text was rejected: a serializer that wraps the dict or its model gets it with the keys already merged.
 
-**Cost.** A model with a dict whose keys are not plain texts or integers compiles a serializer at each call. If that one fails, as when it needs a context from the model's own `model_dump`, any dict that got shorter is refused.
+**Cost.** One more dump. If that fails, as when it needs a context from the model's own `model_dump`, and the model has keys other than plain texts or integers, any dict that got shorter is refused.
 
 **Limits.** A function that builds a dict, such as `{key.lower(): it for key, it in legs.items()}`, merges the entries before pydantic sees them. That is the model's own JSON form, and is sent.
 

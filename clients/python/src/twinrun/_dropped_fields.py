@@ -6,9 +6,10 @@ from collections.abc import Callable
 from functools import cached_property
 from typing import Any
 
-from ._merged_keys import KEYS_ALIKE
 from ._parts import COLLECTIONS
 from ._schemas import Node, compiled, rewritten
+
+KEYS_ALIKE = "two keys of a dict are the same in JSON, so one would be dropped"
 
 
 def validator_of(schema: Any) -> Callable[[object], object]:
@@ -61,7 +62,7 @@ def check_no_field_is_dropped(value: Any, dumped: object, are_keys_counted: bool
     if isinstance(value, COLLECTIONS) and isinstance(dumped, list) and len(value) == len(dumped):
         for item, dumped_item in zip(value, dumped, strict=True):
             check_no_field_is_dropped(item, dumped_item, are_keys_counted)
-    elif (declared := _declared(type(value))) is not None and isinstance(dumped, dict):
+    elif (declared := declared_fields(type(value))) is not None and isinstance(dumped, dict):
         extras = getattr(value, "__pydantic_extra__", None) or {}
         if (declared | extras.keys()) - dumped.keys():
             _check_not_dumped_as_a_base(value, declared, set(dumped))
@@ -90,7 +91,7 @@ def _check_not_dumped_as_a_base(value: Any, declared: set[str], dumped: set[str]
         own = serializer.to_python(value, mode="json", by_alias=False)
     missing = set(own) - dumped if isinstance(own, dict | set) else set()
     for base in type(value).__mro__[1:]:
-        inherited = _declared(base)
+        inherited = declared_fields(base)
         if inherited is None or (dumped and not inherited):
             continue
         if missing and not missing & inherited and not (declared - inherited) & dumped:
@@ -100,7 +101,7 @@ def _check_not_dumped_as_a_base(value: Any, declared: set[str], dumped: set[str]
             )
 
 
-def _declared(kind: Any) -> set[str] | None:
+def declared_fields(kind: Any) -> set[str] | None:
     """The names of a model's or a dataclass's fields."""
     if hasattr(kind, "model_fields"):
         return {*kind.model_fields, *kind.model_computed_fields}

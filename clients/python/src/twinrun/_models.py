@@ -8,9 +8,9 @@ import math
 from collections.abc import Callable, Iterator
 
 from ._dropped_fields import check_no_field_is_dropped
-from ._merged_keys import check_no_keys_are_merged
 from ._parts import leaves
 from ._sets import check_no_set_is_sent, has_json_serializer, has_set
+from ._watched_dump import check_dump_loses_nothing
 
 _MASK = "**********"
 _READ_ONCE = "an Iterable or an iterator can be read only once; use a list"
@@ -26,7 +26,7 @@ def json_form(value: object, dump: Callable[..., object], schema: object) -> obj
     may_be_used_up = _has_iterator(leaves(value, with_excluded=True))
     if may_be_used_up and dump(value, mode="json", by_alias=True) != plain:
         raise TypeError(_READ_ONCE)
-    are_keys_counted = check_no_keys_are_merged(value, schema)
+    are_keys_counted = check_dump_loses_nothing(value, schema, plain)
     check_no_field_is_dropped(value, dump(value, mode="json", by_alias=False), are_keys_counted)
     try:
         python_form = dump(value, mode="python", by_alias=True)

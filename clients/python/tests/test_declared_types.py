@@ -1,0 +1,128 @@
+"""A value inside an instance is refused if its declared type would write it differently."""
+
+import json
+from dataclasses import dataclass
+from typing import Annotated, Any, Generic, TypeVar
+
+import pydantic
+import pytest
+from test_checked_types import assert_refused, sent_by_both
+from test_validators import sent
+from typing_extensions import TypedDict
+
+from twinrun._operations import invoke
+
+T = TypeVar("T")
+
+
+class Leg(TypedDict):
+    amount: int
+
+
+class ForeignLeg(Leg):
+    currency: str
+
+
+@dataclass
+class Part:
+    amount: int
+
+
+@dataclass
+class ForeignPart:
+    amount: int
+    currency: str
+
+
+@dataclass
+class Split(Generic[T]):
+    legs: list[T]
+
+
+class Holder(pydantic.BaseModel, Generic[T]):
+    held: T
+
+    @pydantic.model_serializer(mode="wrap")
+    def in_an_envelope(self, dump: Any) -> Any:
+        return [dump(self)["held"]]
+
+
+def holding(kind: Any, value: object) -> tuple[Any, Any]:
+    """The value is put in after the model was made, so no validator has seen it."""
+    holder: Any = Holder.__class_getitem__(kind)
+    return holder, holder.model_construct(held=value)
+
+
+YEN = {"amount": 500, "currency": "JPY"}
+
+
+@pytest.mark.parametrize(("kind", "value"), [(Leg, YEN), (Part, ForeignPart(500, "JPY"))])
+def test_a_part_that_the_declared_type_lacks_is_not_dropped(kind: Any, value: object) -> None:
+    splits: Any = Split
+    with pytest.raises((TypeError, ValueError), match="without currency"):
+        sent(splits[kind], Split([value]))
+    holder, body = holding(list[kind], [value])
+    assert_refused(holder, body, "without currency")
+    assert_refused(*holding(Any, {"inner": body}), "without currency")
+
+
+def test_a_union_that_has_the_wider_type_sends_it_whole() -> None:
+    assert sent(Split[Leg | ForeignLeg], Split([YEN, {"amount": 1}])) == {
+        "legs": [YEN, {"amount": 1}]
+    }
+    assert sent(Split[Part | ForeignPart], Split([ForeignPart(500, "JPY")])) == {"legs": [YEN]}
+
+
+class Cents(pydantic.BaseModel):
+    amount: int
+
+
+class Euros(Cents):
+    @pydantic.field_serializer("amount")
+    def in_cents(self, euros: int) -> int:
+        return 100 * euros
+
+
+class Checked(Cents):
+    amount: pydantic.PositiveInt
+
+
+class Text(Cents):
+    @pydantic.model_serializer
+    def written(self) -> str:
+        return f"{self.amount} cents"
+
+
+class EuroText(Text):
+    @pydantic.model_serializer
+    def written(self) -> str:
+        return f"{self.amount} euros"
+
+
+@pytest.mark.parametrize(("base", "kind"), [(Cents, Euros), (Cents, Text), (Text, EuroText)])
+def test_a_subclass_s_own_serializer_is_not_ignored(base: Any, kind: Any) -> None:
+    body = kind(amount=5)
+    with pytest.raises(TypeError, match="written differently"):
+        sent(base, body)
+    assert_refused(*holding(base, body), "written differently")
+    as_any: Any = pydantic.SerializeAsAny
+    for declared in (kind, as_any[base], Any):
+        assert [*sent_by_both(*holding(declared, body))] == [[body.model_dump()]] * 2
+
+
+def test_a_subclass_that_is_written_as_its_base_is_sent() -> None:
+    assert sent(Cents, Checked(amount=5)) == {"amount": 5}
+    by_amount = Annotated[Cents, pydantic.PlainSerializer(lambda it: it.amount)]
+    assert [*sent_by_both(*holding(by_amount, Euros(amount=5)))] == [[5]] * 2
+
+
+class AsAny(pydantic.BaseModel):
+    price: Cents
+
+    def model_dump(self, **options: Any) -> dict[str, Any]:
+        return super().model_dump(serialize_as_any=True, **options)
+
+
+def test_a_model_may_have_its_subclasses_written_as_they_are() -> None:
+    body = invoke("till/a", "pay", AsAny(price=Euros(amount=5)), "k").body
+    assert json.loads(body) == {"price": {"amount": 500}}
