@@ -10,4 +10,6 @@
 
 **Cost.** A model with such a serializer compiles a serializer at each call. One that wraps more than the set, sorts it, and raises in Python mode is refused: move the sorting to the set's field.
 
+Giving that serializer the real set in place of a stand-in was rejected. One that joins the members without sorting them would then pass too, and its repeat would be another request.
+
 **Tests.** `test_a_json_serializer_that_does_not_order_a_set_does_not_hide_it` and `test_a_set_that_a_field_serializer_returns_is_refused`.
