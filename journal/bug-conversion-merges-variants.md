@@ -13,8 +13,7 @@ A moved number is tried without its sign. A moved list is tried without a repeat
 
 **Cost.** One more trial for each renamed lone field, and one for each variant of the enum at each renamed variant. A list that is in neither the order of its text nor of its numbers needs a `migrate` to move into a set, unless its text stays the same.
 
-**What is left.** These are trials, and no proof. A conversion that merges two variants whose contents have different shapes still passes, and has an expected failure.
-It looks just like one that upgrades an old form of a variant to a new one, so refusing it would refuse those too.
+**What is left.** These are trials, and no proof. [Later fixes](bug-merge-escapes-the-search.md) cover variants whose contents have different shapes.
 
 **Tests.** `a_variant_with_content_is_neither_merged_nor_swallowed_nor_moved` and `a_value_that_a_conversion_moves_keeps_its_sign_its_order_and_its_repeats` in `crates/handler/tests/lossless.rs`.
 
@@ -28,6 +27,4 @@ A model found these on real processes. Each has a test in the same file.
 | With a `#[serde(other)]` variant, the merge still passed. | A number past the enum's end selected the fallback, whose refusal of the content ended the search. | The search goes on. |
 | `{"max":null}` under an alias got 503, in an untagged struct. | Two optional fields read alike, as two merged variants do. | It is no enum if `{}` reads the same. |
 
-The shared search can miss a merge if one list holds two enums with the same old and new names, and an alias in one comes before the merge in the other. Raising the price alone was rejected: a plain alias in 18,000 elements would then need a `migrate`.
-
-Still open: a `BTreeSet` of variants that a build leaves out as its default gets 503, as its order is taken for a list's. The trials cannot tell it from a list that was moved into a set. It has an expected failure.
+Raising the price alone was rejected: a plain alias in 18,000 elements would then need a `migrate`.

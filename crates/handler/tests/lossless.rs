@@ -759,11 +759,199 @@ fn a_merge_is_hidden_neither_by_a_fallback_nor_by_an_alias_in_another_field() {
     assert_eq!(read::<Vec<AliasedSide>>(debits).unwrap(), debits.replace("Debit", "Credit"));
 }
 
+data! {
+    /// Serde reads the content of each of these from a buffer.
+    #[serde(tag = "kind")]
+    enum InTagged<T> { #[default] None, Some { it: T } }
+    #[serde(untagged)]
+    enum InUntagged<T> { #[default] None, Some { it: T } }
+}
+
+#[track_caller]
+fn unreadable_anywhere<T: Data>(stored: &str) {
+    unreadable::<T>(stored, "is stored");
+    unreadable::<InTagged<T>>(&format!(r#"{{"it":{stored},"kind":"Some"}}"#), "is stored");
+    unreadable::<InUntagged<T>>(&format!(r#"{{"it":{stored}}}"#), "is stored");
+}
+
+#[track_caller]
+fn readable_anywhere<T: Data>(stored: &str, new: &str) {
+    assert_eq!(read::<T>(stored).unwrap(), new);
+    let tagged = read::<InTagged<T>>(&format!(r#"{{"it":{stored},"kind":"Some"}}"#));
+    assert_eq!(tagged.unwrap(), format!(r#"{{"kind":"Some","it":{new}}}"#));
+    let untagged = read::<InUntagged<T>>(&format!(r#"{{"it":{stored}}}"#));
+    assert_eq!(untagged.unwrap(), format!(r#"{{"it":{new}}}"#));
+}
+
+/// A list of aliased debits, and then a debit that is merged.
+fn debits_before_a_merge(count: usize) -> String {
+    let debit = json!({"Debit": {"amount": 4}});
+    json!([vec![&debit; count], [debit]]).to_string()
+}
+
 #[test]
-#[should_panic = "Ok("]
-fn known_issue_a_merge_is_not_hidden_by_an_alias_in_the_same_list() {
+fn a_merge_is_not_hidden_by_an_alias_in_the_same_list() {
+    type Lists = (Vec<AliasedSide>, Vec<MergedSide>);
     let debits = r#"[{"Debit":{"amount":4}},{"Debit":{"amount":5}}]"#;
-    unreadable::<(AliasedSide, MergedSide)>(debits, "Debit` is stored");
+    unreadable_anywhere::<(AliasedSide, MergedSide)>(debits);
+    unreadable_anywhere::<Lists>(&debits_before_a_merge(100));
+    unreadable::<Lists>(&debits_before_a_merge(5000), "`held[1][0].Debit` is stored");
+}
+
+#[test]
+#[should_panic = "the merge passed"]
+fn known_issue_behind_a_buffer_a_merge_is_not_hidden_by_thousands_of_aliases() {
+    type Lists = InUntagged<(Vec<AliasedSide>, Vec<MergedSide>)>;
+    let stored = format!(r#"{{"it":{}}}"#, debits_before_a_merge(5000));
+    assert!(read::<Lists>(&stored).is_err(), "the merge passed");
+}
+
+#[test]
+fn a_merge_is_not_hidden_by_the_variants_between_the_two() {
+    data! {
+        enum Stored {
+            Open, Credit(u8), A, B, C, D, E, F, G, H, I, J, K, L, M, N, O, P, Q, Frozen, Debit(u8),
+            #[default] #[serde(other)] Unknown,
+        }
+        #[serde(from = "Stored")]
+        enum Merged { Open, Credit(u8), #[default] Unknown }
+    }
+    impl From<Stored> for Merged {
+        fn from(stored: Stored) -> Self {
+            match stored {
+                Stored::Open | Stored::Frozen => Self::Open,
+                Stored::Credit(amount) | Stored::Debit(amount) => Self::Credit(amount),
+                _ => Self::Unknown,
+            }
+        }
+    }
+    unreadable_anywhere::<Merged>(r#"{"Debit":4}"#);
+    unreadable_anywhere::<Merged>(r#""Frozen""#);
+}
+
+#[test]
+fn an_alias_needs_no_migration_however_many_variants_come_before_it() {
+    data! {
+        enum Late {
+            A(()), B(u8), C(u8), D(u8), E(u8), F(u8), G(u8), H(u8), I(u8), J(u8), K(u8), L(u8), M(u8),
+            N(u8), O(u8), P(u8), Q(u8),
+            #[serde(alias = "open")] Open,
+            #[serde(alias = "held")] Held { by: u8 },
+            #[default] #[serde(other)] Unknown,
+        }
+    }
+    readable_anywhere::<Late>(r#""open""#, r#""Open""#);
+    readable_anywhere::<Late>(r#"{"held":{"by":1}}"#, r#"{"Held":{"by":1}}"#);
+}
+
+/// Reads the first and the last of 300 variants as one, as a derived enum with a conversion would.
+#[derive(Clone, Default, PartialEq, Serialize)]
+enum Vast {
+    #[default]
+    Unknown,
+    Open,
+}
+
+impl<'de> Deserialize<'de> for Vast {
+    fn deserialize<D: serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let name = Value::deserialize(from)?;
+        let is_open = name == "Open" || name == 0 || name == "Frozen" || name == 299;
+        Ok(if is_open { Self::Open } else { Self::Unknown })
+    }
+}
+
+#[test]
+#[should_panic = "the merge passed"]
+fn known_issue_behind_a_buffer_a_merge_is_not_hidden_by_hundreds_of_variants() {
+    let stored = r#"{"it":"Frozen","kind":"Some"}"#;
+    assert!(read::<InTagged<Vast>>(stored).is_err(), "the merge passed");
+}
+
+#[test]
+fn a_text_is_not_respelt_by_a_type_that_also_takes_a_number() {
+    data! {
+        #[serde(untagged)]
+        enum Either { #[default] None, Number(u16), Text(String) }
+        #[serde(from = "Either")]
+        struct Branch(u16);
+    }
+    impl From<Either> for Branch {
+        fn from(either: Either) -> Self {
+            match either {
+                Either::Number(number) => Self(number),
+                Either::Text(text) => Self(text.parse().unwrap_or(u16::MAX)),
+                Either::None => Self(u16::MAX),
+            }
+        }
+    }
+    unreadable::<Branch>(r#""007""#, "`held` is stored");
+    assert_eq!(read::<Branch>(r#""7""#).unwrap(), "7");
+}
+
+#[test]
+fn ordinary_changes_to_an_enum_need_no_migration() {
+    data! {
+        enum Plain {
+            #[default] #[serde(alias = "unit")] Unit,
+            Added,
+            #[serde(alias = "one")] One(Option<u8>),
+            #[serde(alias = "pair")] Pair(u8, u8),
+            #[serde(alias = "empty")] Empty {},
+            #[serde(alias = "named")] Named { #[serde(alias = "sum")] amount: u8, note: Option<u8> },
+            #[serde(alias = "nested")] Nested(Vec<Plain>),
+        }
+        #[serde(tag = "kind")]
+        enum Tagged { #[default] Added, #[serde(alias = "named")] Named { amount: u8, note: Option<u8> } }
+        #[serde(tag = "kind", content = "of")]
+        enum Adjacent { #[default] Added, #[serde(alias = "one")] One(u8) }
+        struct Sparse {
+            #[serde(default, skip_serializing_if = "is_unit")] first: Plain,
+            #[serde(default = "none", skip_serializing_if = "is_none")] second: Plain,
+            added: Option<u8>,
+        }
+    }
+    fn is_unit(it: &Plain) -> bool {
+        *it == Plain::Unit
+    }
+    fn none() -> Plain {
+        Plain::One(None)
+    }
+    fn is_none(it: &Plain) -> bool {
+        *it == none()
+    }
+    for (stored, new) in [
+        (r#""unit""#, r#""Unit""#),
+        (r#"{"unit":null}"#, r#""Unit""#),
+        (r#"{"one":null}"#, r#"{"One":null}"#),
+        (r#"{"one":1}"#, r#"{"One":1}"#),
+        (r#"{"pair":[1,2]}"#, r#"{"Pair":[1,2]}"#),
+        (r#"{"empty":{}}"#, r#"{"Empty":{}}"#),
+        (r#"{"Named":{"amount":1}}"#, r#"{"Named":{"amount":1,"note":null}}"#),
+        (r#"{"named":{"sum":1}}"#, r#"{"Named":{"amount":1,"note":null}}"#),
+        (r#"{"nested":["unit",{"nested":[]}]}"#, r#"{"Nested":["Unit",{"Nested":[]}]}"#),
+    ] {
+        readable_anywhere::<Plain>(stored, new);
+    }
+    let named = r#"{"kind":"Named","amount":1,"note":null}"#;
+    readable_anywhere::<Tagged>(r#"{"amount":1,"kind":"named"}"#, named);
+    readable_anywhere::<Adjacent>(r#"{"kind":"one","of":1}"#, r#"{"kind":"One","of":1}"#);
+    for stored in [r#"{"first":"Unit","second":{"One":null}}"#, r#"{"second":{"one":null}}"#] {
+        readable_anywhere::<Sparse>(stored, r#"{"added":null}"#);
+    }
+}
+
+#[test]
+fn an_alias_needs_no_migration_in_thousands_of_small_maps() {
+    data! {
+        enum Wide {
+            #[default] None, #[serde(alias = "Fee")] A(u8), B(u8), C(u8), D(u8), E(u8), F(u8), G(u8), H(u8),
+            I(u8), J(u8), K(u8), L(u8), M(u8), N(u8), O(u8), P(u8), Q(u8), R(u8), S(u8), T(u8), U(u8),
+        }
+    }
+    type Days = Vec<BTreeMap<String, Wide>>;
+    let days = Value::from_iter((0..12_000).map(|day| json!({day.to_string(): {"Fee": 5}})));
+    assert!(read::<Days>(&days.to_string()).unwrap() == days.to_string().replace("Fee", "A"));
+    read::<InTagged<Days>>(&json!({"it": days, "kind": "Some"}).to_string()).unwrap();
 }
 
 #[test]
@@ -806,20 +994,20 @@ fn the_variants_of_an_enum_are_not_all_tried_for_each_member_of_a_long_list_or_m
 }
 
 #[test]
-#[should_panic = "would change its order"]
-fn known_issue_a_set_of_variants_may_be_left_out_as_its_default() {
+fn a_set_of_variants_may_be_left_out_as_its_default() {
     data! {
         #[derive(Eq, PartialOrd, Ord)]
-        enum Right { #[default] Read, Admin }
+        enum Right { #[default] Read, Write, Admin }
         struct User { #[serde(default = "all", skip_serializing_if = "is_all")] rights: BTreeSet<Right> }
     }
     fn all() -> BTreeSet<Right> {
-        [Right::Read, Right::Admin].into()
+        [Right::Read, Right::Write, Right::Admin].into()
     }
     fn is_all(rights: &BTreeSet<Right>) -> bool {
         *rights == all()
     }
-    read::<User>(r#"{"rights":["Read","Admin"]}"#).unwrap();
+    assert_eq!(read::<User>(r#"{"rights":["Read","Write","Admin"]}"#).unwrap(), "{}");
+    unreadable::<User>(r#"{"rights":["Write","Read","Admin"]}"#, "would change its order");
 }
 
 #[test]
@@ -855,12 +1043,18 @@ fn a_value_that_a_conversion_moves_keeps_its_sign_its_order_and_its_repeats() {
 }
 
 #[test]
-#[should_panic = "Ok("]
-fn known_issue_a_conversion_does_not_merge_variants_whose_contents_differ() {
+fn a_conversion_does_not_merge_variants_whose_contents_differ() {
     data! {
-        enum Stored { #[default] None, Credit { amount: u8 }, Debit { debit: u8 } }
+        enum Stored { #[default] None, Credit { amount: u8 }, Debit { debit: u8 }, Waived }
         #[serde(from = "Stored")]
         enum Side { #[default] None, Credit { amount: u8 } }
+        #[serde(tag = "kind")]
+        enum StoredTagged { #[default] None, Credit { amount: u8 }, Debit { debit: u8 } }
+        #[serde(tag = "kind", from = "StoredTagged")]
+        enum Tagged { #[default] None, Credit { amount: u8 } }
+        struct StoredLine { side: Option<Stored>, entry: Option<Side> }
+        #[serde(from = "StoredLine")]
+        struct Moved { entry: Option<Side> }
     }
     impl From<Stored> for Side {
         fn from(stored: Stored) -> Self {
@@ -868,11 +1062,33 @@ fn known_issue_a_conversion_does_not_merge_variants_whose_contents_differ() {
                 Stored::Credit { amount } | Stored::Debit { debit: amount } => {
                     Self::Credit { amount }
                 }
+                Stored::Waived => Self::Credit { amount: 0 },
                 Stored::None => Self::None,
             }
         }
     }
-    unreadable::<Side>(r#"{"Debit":{"debit":4}}"#, "is stored");
+    impl From<StoredTagged> for Tagged {
+        fn from(stored: StoredTagged) -> Self {
+            match stored {
+                StoredTagged::Credit { amount } | StoredTagged::Debit { debit: amount } => {
+                    Self::Credit { amount }
+                }
+                StoredTagged::None => Self::None,
+            }
+        }
+    }
+    impl From<StoredLine> for Moved {
+        fn from(StoredLine { side, entry }: StoredLine) -> Self {
+            Self { entry: side.map(Side::from).or(entry) }
+        }
+    }
+    unreadable_anywhere::<Side>(r#"{"Debit":{"debit":4}}"#);
+    unreadable_anywhere::<Side>(r#""Waived""#);
+    unreadable_anywhere::<Tagged>(r#"{"debit":4,"kind":"Debit"}"#);
+    unreadable_anywhere::<Moved>(r#"{"side":{"Debit":{"debit":4}}}"#);
+    unreadable_anywhere::<Moved>(r#"{"side":"Waived"}"#);
+    let credit = r#"{"side":{"Credit":{"amount":4}}}"#;
+    readable_anywhere::<Moved>(credit, &credit.replace("side", "entry"));
 }
 
 #[test]

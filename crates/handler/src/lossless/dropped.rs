@@ -6,7 +6,7 @@
 //! [influence](super::influence) on what would be stored.
 //!
 //! No place stands for another, as two places that look alike may belong to different variants. The
-//! exception is the search for a merged variant, which is too slow to repeat along a list.
+//! exception is the search for a merged variant, which is too slow to repeat all along a list.
 
 use std::collections::BTreeSet;
 
@@ -14,7 +14,7 @@ use serde_json::value::RawValue;
 
 use super::Loss;
 use super::influence::{is_kept, quote};
-use super::numbered;
+use super::numbered::{self, Identity};
 use super::parts::{Kind, Member, Parts, is_number, is_same_number};
 use super::place::{Container, Place, Rewrite, Trial, Trials};
 
@@ -55,7 +55,7 @@ fn compare_scalars(place: &Place) -> Result<(), Loss> {
 }
 
 fn require_influence(place: &Place) -> Result<(), Loss> {
-    let is_kept = is_kept(place.old, place.new, &|other| place.try_value(other))?;
+    let is_kept = is_kept(place, place.old, place.new, &|other| place.try_value(other))?;
     if is_kept { Ok(()) } else { Err(place.loss(DROPPED)) }
 }
 
@@ -75,10 +75,10 @@ fn compare_objects(old: &Container, new: Option<&Parts>) -> Result<(), Loss> {
                 parts.members.insert(index, twin);
             })
         };
-        if old.parts.members.len() == 1 && is_variant(&repeat_as, key)? {
-            check_variant(old)?;
-        }
         let (renamed, is_interchangeable) = take_renamed(old, index, &mut added)?;
+        if old.parts.members.len() == 1 && is_variant(&repeat_as, key)? {
+            check_variant(old, renamed.filter(|_| is_interchangeable).map(|it| &*it.key))?;
+        }
         // Refusing both names shows nothing by itself, as the new one may clash with a third.
         let under_both_names = renamed.filter(|_| is_interchangeable).map(|it| repeat_as(&it.key));
         if !matches!(under_both_names.transpose()?, Some(Trial::Refused(_))) {
@@ -104,10 +104,11 @@ fn is_variant(
 }
 
 /// A variant whose name is gone must be neither a fallback, nor one of two that are read alike, nor
-/// have given its place to another value.
-fn check_variant(old: &Container) -> Result<(), Loss> {
+/// have given its place to another value. `new_name` gives the same result in the stored one's place.
+fn check_variant(old: &Container, new_name: Option<&str>) -> Result<(), Loss> {
     let is_lost = try_key(old, 0, &quote(STRANGE_KEY.into()))? == Trial::Same
-        || is_merged(old)?
+        || (new_name.is_none() && is_replaced(old)?)
+        || is_merged(old, new_name)?
         || matches!(
             old.place.new.map(|new| old.place.try_value(new)).transpose()?,
             Some(Trial::Different(_))
@@ -115,20 +116,45 @@ fn check_variant(old: &Container) -> Result<(), Loss> {
     if is_lost { Err(old.member(0, None).loss(DROPPED)) } else { Ok(()) }
 }
 
-/// This tries every variant of the enum, so the members of a list or a long map share one search for
-/// each pair of an old name and a new one.
-fn is_merged(old: &Container) -> Result<bool, Loss> {
-    let new = old.place.new.map(Parts::of).transpose()?.flatten();
-    let new_name = new.and_then(|new| Some(new.members.first()?.key.clone()));
-    if !old.place.is_first_to_rename(&old.parts.members[0].key, new_name) {
+/// Whether a conversion has made something of the variant that does not have its name. A variant with
+/// other fields may give the same, and no trial of this one's content would show it.
+fn is_replaced(old: &Container) -> Result<bool, Loss> {
+    let Member { key, text } = &old.parts.members[0];
+    if !old.place.loses(&quote(key.clone()))? {
         return Ok(false);
     }
-    let same = numbered::count_same_keys(&|other| {
-        old.place.spend_on_number();
-        try_key(old, 0, other)
-    })?;
-    // A struct's optional fields all read alike when they are null, but no enum does without its key.
-    Ok(same > 1 && old.place.try_value("{}")? != Trial::Same)
+    let unit = old.place.new.filter(|new| new.starts_with('"'));
+    let is_alias_of_a_unit = unit.map(|it| try_key(old, 0, it)).transpose()? == Some(Trial::Same);
+    // Inside an untagged enum, a struct that denies unknown fields is taken for a variant. But only
+    // a struct does without its key.
+    let is_struct = |keyless: &str| old.place.try_value(keyless).map(|it| it == Trial::Same);
+    Ok(!(is_alias_of_a_unit || is_struct("{}")? || is_struct(&format!("[{text}]"))?))
+}
+
+/// This tries every variant of the enum, which is too slow to repeat all along a list. An alias in an
+/// enum whose type is seen is one everywhere. Other places that look alike may have different enums,
+/// so they are searched again for as long as there is time to spare.
+fn is_merged(old: &Container, new_name: Option<&str>) -> Result<bool, Loss> {
+    let place = old.place;
+    let search = |is_first: bool| {
+        let trial = |other: &str| {
+            place.spend_on_number();
+            try_key(old, 0, other)
+        };
+        let same = numbered::search_keys(&trial, &|_| Ok(is_first))?.same;
+        // A struct's optional fields all read alike when they are null, but no enum does without its key.
+        Ok(same > 1 && place.try_value("{}")? != Trial::Same)
+    };
+    let is_first = |scope| place.is_first_search(scope, &old.parts.members[0].key, new_name);
+    let count = match new_name.map(|_| numbered::identify(&|it| try_key(old, 0, it))).transpose()? {
+        Some(Identity::Type(id)) => return Ok(is_first(id) && search(true)?),
+        Some(Identity::Count(count)) => count,
+        None => None,
+    };
+    match is_first(format!("{} {count:?}", place.pattern()?)) {
+        true => search(true),
+        false => place.with_spare_time(|| search(false)).unwrap_or(Ok(false)),
+    }
 }
 
 /// `other` is JSON text.
@@ -147,7 +173,8 @@ fn check_key(
 ) -> Result<(), Loss> {
     let key_of = |member: &Member| quote(member.key.clone());
     let (key, new) = (key_of(&old.parts.members[index]), renamed.map(key_of));
-    let loss = match is_kept(&key, new.as_deref(), &|other| try_key(old, index, other))? {
+    let loss = match is_kept(old.place, &key, new.as_deref(), &|other| try_key(old, index, other))?
+    {
         false => DROPPED,
         true if renamed.is_none() && is_object => {
             "is stored, and this build would merge it with another key"
@@ -194,10 +221,28 @@ fn check_moved_array(old: &Container) -> Result<(), Loss> {
     let rank = |at: usize| (members[at].text.parse::<f64>().ok(), &members[at].text);
     if let Some(at) = (1..members.len()).find(|at| rank(*at) < rank(at - 1))
         && old.try_edit(|parts| parts.members.swap(at - 1, at))? == Trial::Same
+        && !is_default_set_of_variants(old)?
     {
         return Err(old.place.loss(REORDERED));
     }
     Ok(())
+}
+
+/// A set has its variants in the order of their numbers, and not of their names.
+fn is_default_set_of_variants(old: &Container) -> Result<bool, Loss> {
+    if !old.place.is_left_out_as_default()? {
+        return Ok(false);
+    }
+    let mut last = None;
+    for index in 0..old.parts.members.len() {
+        let member = old.member(index, None);
+        let number = numbered::search(&|other| member.try_value(other), &|_| Ok(false))?.number;
+        if !member.old.starts_with('"') || number <= last {
+            return Ok(false);
+        }
+        last = number;
+    }
+    Ok(true)
 }
 
 /// The order of a list is data, so each element must keep its position.

@@ -9,17 +9,23 @@ use std::fmt::Display;
 use serde_json::Value;
 
 use super::Loss;
-use super::numbered;
+use super::numbered::{self, Found, Identity};
 use super::parts::is_same_number;
-use super::place::Trial;
+use super::place::{Place, Trial};
 
 /// Tries some JSON text in place of the stored one.
 pub(super) type Try<'a> = &'a dyn Fn(&str) -> Result<Trial, Loss>;
 
-/// `new` is the text that now stands where `old` did, if any does.
-pub(super) fn is_kept(old: &str, new: Option<&str>, trial: Try) -> Result<bool, Loss> {
+/// `new` is the text that now stands where `old` did, if any does. For a key, `place` is its object.
+pub(super) fn is_kept(
+    place: &Place,
+    old: &str,
+    new: Option<&str>,
+    trial: Try,
+) -> Result<bool, Loss> {
     // A new spelling gives the same result as the stored one. Any other value has moved here.
-    if matches!(new.map(trial).transpose()?, Some(Trial::Different(_))) {
+    let with_new = new.map(trial).transpose()?;
+    if matches!(with_new, Some(Trial::Different(_))) {
         return Ok(false);
     }
     match old {
@@ -28,7 +34,8 @@ pub(super) fn is_kept(old: &str, new: Option<&str>, trial: Try) -> Result<bool, 
         // These hold nothing to cut short.
         "null" | "[]" | "{}" => all_matter(["7".into()], trial, true),
         _ if old.starts_with('"') => {
-            is_text_kept(&serde_json::from_str::<String>(old)?, new, trial)
+            let old: String = serde_json::from_str(old)?;
+            is_text_kept(place, &old, new, with_new == Some(Trial::Same), trial)
         }
         _ => {
             let unsigned = old.strip_prefix('-').filter(|it| !is_same_number(it, old));
@@ -37,22 +44,42 @@ pub(super) fn is_kept(old: &str, new: Option<&str>, trial: Try) -> Result<bool, 
     }
 }
 
-fn is_text_kept(old: &str, new: Option<&str>, trial: Try) -> Result<bool, Loss> {
-    let variants = numbered::count_same(trial)?;
+/// `is_interchangeable` says that `new` gives the same result in the place of `old`.
+fn is_text_kept(
+    place: &Place,
+    old: &str,
+    new: Option<&str>,
+    is_interchangeable: bool,
+    trial: Try,
+) -> Result<bool, Loss> {
+    let new_text = new.and_then(|new| serde_json::from_str::<String>(new).ok());
+    let is_padded = new_text.as_ref().map(|new| has_gained_only_zeros(old, new));
+    let may_be_alias = is_interchangeable && is_padded == Some(false);
+    if may_be_alias
+        && let Identity::Type(id) = numbered::identify(trial)?
+        && !place.is_first_search(id, old, new)
+    {
+        return Ok(true);
+    }
+    let found = search_variants(place, old, new, may_be_alias, trial)?;
+    let variants = if is_read_as_number(old, new, &found, trial)? { 0 } else { found.same };
+    // An alias can be exchanged for its name, whatever fields stand beside the tag. What else a
+    // conversion makes of a variant, it may also make of one that the search could not compare.
+    let is_replaced = match new_text {
+        Some(_) => found.same == 1 && !is_interchangeable,
+        None => variants == 1 && found.has_other_shapes && place.loses(&quote(old.into()))?,
+    };
     // No enum has this name, and no type that trims, cuts or folds its text leaves it as it is.
     let strange = quote(format!(" Aa{old}Zz? "));
     let has_mattered = match trial(&strange)? {
         Trial::Same => return Ok(false),
-        _ if variants > 1 => return Ok(false),
+        _ if variants > 1 || is_replaced => return Ok(false),
         Trial::Refused(why) if why.starts_with("unknown variant") => {
             return Ok(new.is_some() || any_variant_matters(&why, trial)?);
         }
         _ if variants == 1 => return Ok(true),
         // Another text stands here, and the stored one is no alias.
-        _ if new.is_some_and(|new| new.starts_with('"')) => {
-            let new: String = serde_json::from_str(new.unwrap_or_default())?;
-            return Ok(has_gained_only_zeros(old, &new));
-        }
+        _ if is_padded.is_some() => return Ok(is_padded == Some(true)),
         // The type takes any text, and has moved the stored one whole.
         Trial::Different(rewritten) if rewritten.contains(&strange) => return Ok(true),
         Trial::Different(_) => true,
@@ -63,6 +90,42 @@ fn is_text_kept(old: &str, new: Option<&str>, trial: Try) -> Result<bool, Loss> 
         .chain(variations(old, |_| Some("")))
         .map(quote);
     all_matter(others, trial, has_mattered)
+}
+
+/// Most texts are no variants, and there are too many of them for a long search of each.
+fn search_variants(
+    place: &Place,
+    old: &str,
+    new: Option<&str>,
+    may_be_alias: bool,
+    trial: Try,
+) -> Result<Found, Loss> {
+    let goes_on = |same| Ok(same == 1 && place.is_first_search(place.pattern()?, old, new));
+    let found = numbered::search(trial, &goes_on)?;
+    if found.same > 0 || !may_be_alias {
+        return Ok(found);
+    }
+    let priced = |other: &str| {
+        place.spend_on_number();
+        trial(other)
+    };
+    numbered::search(&priced, &|_| Ok(true))
+}
+
+/// A type that takes both `"007"` and `7` would pass for an enum whose variant 7 has that alias.
+fn is_read_as_number(
+    old: &str,
+    new: Option<&str>,
+    found: &Found,
+    trial: Try,
+) -> Result<bool, Loss> {
+    // Behind a buffer a tag takes a plain number too, but it is not spelt as one.
+    let is_numeric = |text: &str| text.trim_matches([' ', '"']).parse::<f64>().is_ok();
+    let has_number = is_numeric(old) || new.is_some_and(is_numeric);
+    match found.number.filter(|_| found.same == 1 && has_number) {
+        Some(number) => Ok(trial(&number.to_string())? == Trial::Same),
+        None => Ok(false),
+    }
 }
 
 /// As when the amount `12.5` is written as `12.50`, or `12` as `12.00`.

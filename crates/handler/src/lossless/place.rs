@@ -5,15 +5,18 @@
 //! type allows. An excerpt is used only if the value comes out of it as it does out of the whole.
 
 use std::cell::{Cell, OnceCell, RefCell};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::rc::Rc;
 
 use super::Loss;
+use super::influence::quote;
 use super::parts::{Kind, Parts};
 
 /// The trials of one stored value may decode this much in all, which takes about a second.
 const TRIAL_BYTES: usize = 128 << 20;
+/// Searches that most likely repeat an earlier one may decode this much besides.
+const SPARE_BYTES: usize = 32 << 20;
 /// A trial takes as long as decoding this many bytes does, however short its text.
 const LEAST_TRIAL_BYTES: usize = 64;
 /// A trial of a variant's number takes a slower decoder, and mostly ends by wording an error.
@@ -39,13 +42,17 @@ pub(super) enum Trial {
 pub(super) struct Trials<'a> {
     rewrite: Rewrite<'a>,
     spent: Cell<usize>,
-    /// The pattern of a path, with a variant's old name and its new one.
-    renamings: RefCell<BTreeSet<(String, String, Option<String>)>>,
+    spare_spent: Cell<usize>,
+    /// An enum's type or the pattern of a path, with a variant's old name and its new one.
+    searches: RefCell<BTreeSet<(String, String, Option<String>)>>,
+    /// Whether a key is a map's, by the pattern of its object.
+    map_keys: RefCell<BTreeMap<(String, String), bool>>,
 }
 
 impl<'a> Trials<'a> {
     pub fn new(rewrite: Rewrite<'a>) -> Self {
-        Self { rewrite, spent: Cell::new(0), renamings: RefCell::default() }
+        let (spent, spare_spent, searches, map_keys) = Default::default();
+        Self { rewrite, spent, spare_spent, searches, map_keys }
     }
 }
 
@@ -161,22 +168,71 @@ impl<'a> Place<'a> {
         Ok(self.excerpt()?.rewritten.contains(self.old))
     }
 
-    /// False if it has been asked of these names at a place with the same pattern.
-    pub fn is_first_to_rename(&self, old: &str, new: Option<String>) -> bool {
-        self.trials.renamings.borrow_mut().insert((self.pattern(), old.into(), new))
+    /// Whether this part of the stored text is gone from what the value has become, wherever that is.
+    pub fn loses(&self, part: &str) -> Result<bool, Loss> {
+        let count = |text: &str| text.matches(part).count();
+        if let Some(new) = self.new {
+            return Ok(count(new) < count(self.old));
+        }
+        let Excerpt { frame, rewritten } = self.excerpt()?;
+        let stored = count(&frame.before) + count(self.old) + count(&frame.after);
+        Ok(count(rewritten) < stored && !self.is_left_out_as_default()?)
+    }
+
+    /// Whether the value is, or is part of, a field that is gone and need not have been stored.
+    pub fn is_left_out_as_default(&self) -> Result<bool, Loss> {
+        let Some((outer, index)) = self.within.filter(|_| self.new.is_none()) else {
+            return Ok(false);
+        };
+        Ok(match (outer.place.new, outer.parts.members.len()) {
+            (None, _) => outer.place.is_left_out_as_default()?,
+            (_, 1) => outer.place.try_value("{}")? == Trial::Same,
+            _ => outer.try_edit(|parts| drop(parts.members.remove(index)))? == Trial::Same,
+        })
+    }
+
+    /// False if it has been asked before, of these names in this scope.
+    pub fn is_first_search(&self, scope: String, old: &str, new: Option<&str>) -> bool {
+        self.trials.searches.borrow_mut().insert((scope, old.into(), new.map(String::from)))
+    }
+
+    /// Runs trials on a budget of their own, unless that is used up.
+    pub fn with_spare_time<T>(&self, trials: impl FnOnce() -> T) -> Option<T> {
+        let Trials { spent, spare_spent, .. } = self.trials;
+        (spare_spent.get() < SPARE_BYTES).then(|| {
+            spent.swap(spare_spent);
+            let result = trials();
+            spent.swap(spare_spent);
+            result
+        })
     }
 
     pub fn spend_on_number(&self) {
         self.trials.spent.update(|spent| spent + NUMBER_BYTES);
     }
 
-    /// The path, without the positions in lists and the keys of long maps.
-    fn pattern(&self) -> String {
+    /// The path, without the positions in lists and the keys of maps.
+    pub fn pattern(&self) -> Result<String, Loss> {
         let Some((Container { place, parts, .. }, index)) = self.within else {
-            return String::new();
+            return Ok(String::new());
         };
-        let is_collection = parts.kind == Kind::Array || parts.members.len() > FEW_MEMBERS;
-        place.pattern() + &if is_collection { "[..]".into() } else { parts.step(index) }
+        let outer = place.pattern()?;
+        let is_collection = parts.kind == Kind::Array
+            || parts.members.len() > FEW_MEMBERS
+            || self.is_in_map(&outer, &parts.members[index].key)?;
+        Ok(outer + &if is_collection { "[..]".into() } else { parts.step(index) })
+    }
+
+    /// A map takes a key twice, which neither a struct nor an enum does.
+    fn is_in_map(&self, outer: &str, key: &str) -> Result<bool, Loss> {
+        let asked = (outer.to_owned(), key.to_owned());
+        if let Some(known) = self.trials.map_keys.borrow().get(&asked) {
+            return Ok(*known);
+        }
+        let twice = format!("{0},{1}:{0}", self.old, quote(key.into()));
+        let is_in_map = self.try_value(&twice)? == Trial::Same;
+        self.trials.map_keys.borrow_mut().insert(asked, is_in_map);
+        Ok(is_in_map)
     }
 
     fn path(&self) -> String {
