@@ -7,7 +7,6 @@ use schemars::generate::SchemaSettings;
 use schemars::transform::{RecursiveTransform, Transform};
 use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 use serde::Serialize;
-use serde_json::Value;
 use twinrun_proto::limits::KEY_BYTES;
 
 use crate::Key;
@@ -36,13 +35,13 @@ impl Schemas {
 
     pub fn describe<I: JsonSchema, O: JsonSchema>(&mut self) -> (String, String) {
         let mut input = self.inputs.subschema_for::<I>();
-        drop_null_defaults(&mut input);
+        drop_defaults(&mut input);
         (text(&input), text(&self.results.subschema_for::<O>()))
     }
 
     pub fn into_components(mut self) -> BTreeMap<String, String> {
         let inputs = self.inputs.definitions_mut().values_mut();
-        inputs.filter_map(|it| it.try_into().ok()).for_each(drop_null_defaults);
+        inputs.filter_map(|it| it.try_into().ok()).for_each(drop_defaults);
         let mut components = BTreeMap::new();
         for (prefix, generator) in [("Input", self.inputs), ("Result", self.results)] {
             let named = generator.definitions().iter();
@@ -52,23 +51,10 @@ impl Schemas {
     }
 }
 
-/// Generated types send a field's default when it is left out, and a handler may take a `null` for
-/// an order to clear something.
-fn drop_null_defaults(schema: &mut Schema) {
-    let drop_own = |schema: &mut Schema| {
-        if schema.get("default").is_some_and(has_null) {
-            schema.remove("default");
-        }
-    };
-    RecursiveTransform(drop_own).transform(schema);
-}
-
-fn has_null(value: &Value) -> bool {
-    match value {
-        Value::Array(items) => items.iter().any(has_null),
-        Value::Object(fields) => fields.values().any(has_null),
-        other => other.is_null(),
-    }
+/// Generated types send a field's default when it is left out. But a handler may take a `null` for an
+/// order to clear something, and a default such as today's date was computed when the worker started.
+fn drop_defaults(schema: &mut Schema) {
+    RecursiveTransform(|it: &mut Schema| drop(it.remove("default"))).transform(schema);
 }
 
 /// A generator can only put its definitions in a folder, so that folder is turned into a prefix.
@@ -110,10 +96,29 @@ fn an_input_offers_no_default_that_has_a_null() {
     schemas.describe::<Update, ()>();
     let components = schemas.into_components();
     let default_of = |kind: &str, field: &str| {
-        let schema: Value = serde_json::from_str(&components[kind]).unwrap();
-        schema["properties"][field].get("default").cloned()
+        let schema: serde_json::Value = serde_json::from_str(&components[kind]).unwrap();
+        schema["properties"][field].as_object().unwrap().get("default").cloned()
     };
     assert_eq!(default_of("InputPatch", "limit"), None);
     assert_eq!(default_of("InputUpdate", "card"), None);
-    assert_eq!(default_of("InputPatch", "default"), Some(0.into()));
+    assert_eq!(default_of("InputPatch", "default"), None);
+}
+
+#[test]
+fn an_input_offers_no_default_that_the_handler_computes() {
+    fn today() -> u32 {
+        20_826
+    }
+    #[derive(Serialize, JsonSchema)]
+    struct Payment {
+        #[serde(default = "today")]
+        day: u32,
+    }
+    let mut schemas = Schemas::new();
+    schemas.describe::<Payment, ()>();
+    let schema: serde_json::Value =
+        serde_json::from_str(&schemas.into_components()["InputPayment"]).unwrap();
+    assert_eq!(schema["properties"]["day"]["type"], "integer");
+    assert_eq!(schema["properties"]["day"].get("default"), None);
+    assert_eq!(schema.get("required"), None);
 }
