@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout};
 use twinrun_net::{Dialer, Retries};
 use twinrun_proto::HistoryId;
 use twinrun_proto::history::NotFounded;
@@ -22,14 +22,14 @@ impl Access {
     /// Founds the cluster, which needs an admin token. For as long as `patience` lasts, it waits
     /// for founders that are still starting, and afterwards for a keeper to serve.
     pub async fn found(&self, patience: Duration) -> Result<HistoryId, FoundError> {
-        let (dialer, deadline) = (self.dialer()?, Instant::now() + patience);
+        let (dialer, began) = (self.dialer()?, Instant::now());
         let mut retries = Retries::default();
         let history = loop {
             match self.try_to_found(&dialer).await {
                 Err(
                     FoundError::Connect(ConnectError::Unreachable(_))
                     | FoundError::NotFounded(NotFounded::Unreachable(_)),
-                ) if Instant::now() < deadline => retries.wait().await,
+                ) if began.elapsed() < patience => retries.wait().await,
                 ended => break ended?,
             }
         };
@@ -39,7 +39,7 @@ impl Access {
                 retries.wait().await;
             }
         };
-        let _ = timeout_at(deadline, serving).await;
+        let _ = timeout(patience.saturating_sub(began.elapsed()), serving).await;
         Ok(history)
     }
 

@@ -86,6 +86,8 @@ impl Admin {
         patience: Duration,
         tallies: &Tallies,
     ) -> Result<Backlog, Error> {
+        // An `Instant` cannot lie as far ahead as the longest `Duration`.
+        let patience = patience.min(Duration::from_secs(u32::MAX.into()));
         let (hasty, until, limit) = (&self.hasty.admin(), Instant::now() + patience, PAGE_ITEMS);
         let page = |ask| async move {
             match hasty.ask_shard(shard, ask).await? {

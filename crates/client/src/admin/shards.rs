@@ -122,12 +122,12 @@ impl Admin {
         is_recent: impl Fn(&View) -> bool,
         otherwise: &str,
     ) -> Result<Arc<View>, Error> {
-        let deadline = Instant::now() + self.client.patience().wait;
+        let began = Instant::now();
         loop {
             let view = self.client.view();
             if is_recent(&view) {
                 return Ok(view);
-            } else if Instant::now() >= deadline {
+            } else if began.elapsed() >= self.client.patience().wait {
                 return Err(Error::Unavailable(otherwise.into()));
             }
             _ = self.hasty.ask(Question::View(Destination::Leader(ShardId::DIRECTORY))).await;
@@ -180,4 +180,25 @@ impl Admin {
             }
         }
     }
+}
+
+#[tokio::test]
+async fn a_view_may_be_awaited_with_endless_patience() {
+    use twinrun_net::{Authority, Dialer};
+    use twinrun_proto::view::{Node, Role, Shape};
+
+    let keeper = |n| Node {
+        name: format!("keeper-{n}").into(),
+        machine: format!("machine-{n}").into(),
+        role: Role::Keeper,
+        address: String::new(),
+        zone: None,
+        build: None,
+        versions: Default::default(),
+    };
+    let view = View::founding(Shape { copies: 3, shards: 1 }, (0..3).map(keeper).collect());
+    let dialer = Dialer::client(Authority::found().unwrap().certificate(), "token").unwrap();
+    let client = crate::Client::from_view(Arc::new(view), dialer)
+        .with_patience(crate::Patience::insisting(Duration::MAX));
+    assert!(client.admin().view_that(|_| true, "too old").await.is_ok());
 }
