@@ -22,7 +22,7 @@ from cluster import TOKEN, URLS
 from proxy import direct
 from typing_extensions import TypedDict
 
-from twinrun import Client, Handler, UnexpectedResult
+from twinrun import Client, Committed, Handler, UnexpectedResult
 from twinrun._operations import invoke
 
 # The manual's command.
@@ -530,3 +530,17 @@ class Holidays(pydantic.BaseModel):
 def test_a_serializer_may_sort_the_json_form_of_a_set() -> None:
     body = Holidays(days={NOON, NOON.replace(day=2)})
     assert [*sent_by_both(Holidays, body)] == [{"days": ["2026-01-01", "2026-01-02"]}] * 2
+
+
+class Receipt(pydantic.BaseModel, strict=True):
+    side: Side
+    at: datetime
+    legs: tuple[int, int]
+
+
+def test_a_strict_model_takes_its_own_json_as_a_result() -> None:
+    receipt = Receipt(side=Side.BUY, at=NOON, legs=(1, 2**70))
+    decode, result = Handler("pay", int, Receipt).decode, receipt.model_dump(mode="json")
+    assert decode(Committed(result, 1, [], 1, False)).result == receipt
+    with pytest.raises(UnexpectedResult, match="legs"):
+        decode(Committed(result | {"legs": [1, "2"]}, 1, [], 1, False))

@@ -1,5 +1,6 @@
 """A handler's name, together with the types of its input and its result."""
 
+import json
 from dataclasses import replace
 from functools import cached_property, partial
 from typing import Any, Generic, TypeVar
@@ -59,7 +60,16 @@ class Handler(Generic[Input, Result]):
 
     def decode(self, committed: Committed[Any]) -> Committed[Result]:
         try:
-            return replace(committed, result=self._result.validate_python(committed.result))
+            return replace(committed, result=self._typed(committed.result))
         except ValueError as error:
             detail = f"the invocation committed, but its result has another type: {error}"
             raise UnexpectedResult(detail, committed) from error
+
+    def _typed(self, result: object) -> Result:
+        # A validator may change the result in place.
+        text = json.dumps(result)
+        try:
+            return self._result.validate_python(result)
+        except ValueError:
+            # A strict model takes a text for an enum or a time only if it comes as JSON.
+            return self._result.validate_json(text)
