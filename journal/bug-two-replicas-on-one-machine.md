@@ -20,14 +20,13 @@ if its saved view lists such a peer. And a shard could move between two keepers 
 The balancer now makes such a move only from a keeper that is dead.
 
 That fix first stopped any keeper whose saved view showed a peer on its machine. The same model locked a sound keeper out for good with it, by restarting both in the middle of such a move. Now only a keeper that the view lists
-on another machine exits, and the newer of its own view and its peer's decides. So an old keeper that comes back in the middle of such a move still votes beside its successor.
+on another machine exits, and the newer of its own view and its peer's decides.
 
 The cost is that a cluster which has run like this may not serve after the upgrade until that keeper is moved, and that two keepers of one machine no longer even out their load between them.
 A misplaced keeper still votes until it has tried to join, if its saved view does not show the peer there or the peer is still starting. Closing that would make every start wait for peers that may be down.
 `a_keeper_that_moves_to_the_machine_of_a_peer_which_is_starting_never_serves` shows it on real processes, and is expected to fail.
 
-So is `a_keeper_that_returns_while_its_shard_moves_within_its_machine_does_not_vote`, in the simulator. There the directory hears nothing from a keeper that still votes, and moves its shard within its machine. A third keeper
-dies, the successor takes that one's vote, and the one machine then confirms a deposit. A keeper that had really been killed, and was restarted alone, confirmed nothing with its successor in 28 timings: no leader promotes a process that is leaving.
+A [move within a machine](bug-move-gives-a-machine-two-votes.md) no longer gives that machine two votes.
 
 Tests: `nothing_is_founded_while_two_founders_share_a_machine`, `a_keeper_that_moves_to_the_machine_of_a_peer_stops`, `keepers_that_exchange_their_machines_go_on_serving`,
 `a_shard_moves_within_a_machine_only_once_its_keeper_there_has_stopped`, `a_keeper_is_drained_onto_its_own_machine_only_once_it_has_stopped`,

@@ -32,4 +32,4 @@ pub use lineage::Lineage;
 pub use log::{Checkpoint, Log, Reader};
 pub use membership::Membership;
 pub use message::{Fitness, Health, Packet};
-pub use replicator::{Action, Host, Replicator, Standing};
+pub use replicator::{Action, Host, Machines, Replicator, Standing};

@@ -5,9 +5,10 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::sync::Arc;
 use std::time::Duration;
 
-use twinrun_proto::view::View;
+use twinrun_proto::view::{Role, View};
 use twinrun_proto::{Moment, NodeId, Sealed, ShardId};
 
 use super::Lane;
@@ -68,6 +69,9 @@ impl Lane {
                 }
             }
         }
+        let keepers = env.view.with_role(Role::Keeper);
+        let machines = Arc::new(keepers.map(|(id, node)| (id, node.machine_id())).collect());
+        replicas.values_mut().for_each(|replica| replica.set_machines(Arc::clone(&machines)));
         holdings.ask_discharge_at = Some(now);
     }
 

@@ -17,6 +17,7 @@ mod timing;
 mod upkeep;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use rand::Rng;
@@ -28,7 +29,7 @@ use twinrun_proto::stream::Epoch;
 use twinrun_proto::view::Placement;
 use twinrun_proto::{Moment, NodeId, Seal, ShardId, limits};
 use twinrun_replication::{
-    Action, Checkpoint, Health, Host, Lineage, Log, Membership, Reader, Replicator, entry,
+    Action, Checkpoint, Health, Host, Lineage, Log, Machines, Membership, Reader, Replicator, entry,
 };
 use twinrun_scheduler::Scheduler;
 use twinrun_shard::entry::Entry;
@@ -116,6 +117,10 @@ impl Replica {
 
     pub fn set_placement(&mut self, placement: Placement) {
         self.replicator.set_placement(placement);
+    }
+
+    pub fn set_machines(&mut self, machines: Arc<Machines>) {
+        self.replicator.set_machines(machines);
     }
 
     /// Leaves only a tombstone on the disk.

@@ -7,12 +7,12 @@ use std::time::Duration;
 use twinrun_proto::view::Placement;
 use twinrun_proto::{Moment, NodeId, limits};
 
-use super::Host;
 use super::allowance::Allowance;
 use super::followers::{FollowerWatch, Sighting};
 use super::handover::Incumbent;
 use super::reconcile::Survey;
 use super::tally::Tally;
+use super::{Host, Machines};
 use crate::consensus::{Change, Consensus};
 use crate::log::Reader;
 use crate::membership::ReplicaId;
@@ -146,6 +146,7 @@ impl Leading {
         host: &Host,
         consensus: &mut Consensus,
         placement: &Placement,
+        machines: &Machines,
         stretch: u32,
     ) -> Result<(), Exit> {
         let (now, me, shard) = (host.now, consensus.me(), consensus.log().shard());
@@ -167,6 +168,7 @@ impl Leading {
             me,
             current: &current,
             placement,
+            machines,
             sightings: &sightings,
             holding: &holding,
             age: now - self.changed_at,

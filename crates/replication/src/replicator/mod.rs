@@ -12,6 +12,7 @@ mod results;
 mod tally;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
@@ -19,7 +20,7 @@ use rand_chacha::ChaCha8Rng;
 use twinrun_proto::disk::{Damaged, LogId, LogWrite};
 use twinrun_proto::proof::{Agreement, Proof};
 use twinrun_proto::view::Placement;
-use twinrun_proto::{HistoryId, Incarnation, Moment, NodeId, Seal};
+use twinrun_proto::{HistoryId, Incarnation, MachineId, Moment, NodeId, Seal};
 
 use self::election_timer::ElectionTimer;
 use self::leading::{Exit, Leading};
@@ -32,6 +33,9 @@ use crate::membership::DiskId;
 use crate::message::{Body, Health, Message, Packet, Rider, Verdicts};
 use crate::timing::*;
 use crate::{Checkpoint, Lineage, Log, Membership};
+
+/// Where the view says that each keeper runs.
+pub type Machines = BTreeMap<NodeId, MachineId>;
 
 /// The machine that a replica runs on, at one moment.
 #[derive(Clone, Copy, Debug)]
@@ -78,6 +82,7 @@ pub enum Standing {
 pub struct Replicator {
     consensus: Consensus,
     placement: Placement,
+    machines: Arc<Machines>,
     history: HistoryId,
     results: Results,
     forks: Forks,
@@ -137,6 +142,7 @@ impl Replicator {
             term: consensus.term(),
             consensus,
             placement,
+            machines: Arc::default(),
             history,
             results,
             forks,
@@ -230,6 +236,10 @@ impl Replicator {
     pub fn set_placement(&mut self, placement: Placement) {
         self.consensus.set_placement(&placement);
         self.placement = placement;
+    }
+
+    pub fn set_machines(&mut self, machines: Arc<Machines>) {
+        self.machines = machines;
     }
 
     /// An injected fault. See [`Consensus::misjudges_logs`].
@@ -523,7 +533,8 @@ impl Replicator {
             self.served_at = Some(now);
         }
         let stretch = self.timer.changes.stretch(now);
-        let mut review = leading.review(host, &mut self.consensus, &self.placement, stretch);
+        let mut review =
+            leading.review(host, &mut self.consensus, &self.placement, &self.machines, stretch);
         if leading.is_beat_due(now)
             && let Some((next, _)) = self.results.of_term(self.term).next()
         {

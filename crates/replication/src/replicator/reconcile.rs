@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use twinrun_proto::view::{Placement, REPLICAS};
 
+use super::Machines;
 use super::followers::Sighting;
 use crate::Membership;
 use crate::consensus::Change;
@@ -14,6 +15,7 @@ pub struct Survey<'a> {
     pub me: ReplicaId,
     pub current: &'a Membership,
     pub placement: &'a Placement,
+    pub machines: &'a Machines,
     /// Of every peer, and of the leader itself.
     pub sightings: &'a [Sighting],
     /// Who has the current membership on disk.
@@ -70,12 +72,19 @@ impl Survey<'_> {
     fn first_voters(&self) -> Change {
         let mut ready: Vec<_> = self.standbys().filter(|it| self.holding.contains(it)).collect();
         ready.sort_by_key(|standby| !self.is_wanted(*standby));
-        ready.truncate(REPLICAS - self.current.voters().count());
-        Change::Promote(ready)
+        let mut promoted = Vec::new();
+        for standby in ready {
+            if self.is_apart(standby, self.current.voters().chain(promoted.iter().copied())) {
+                promoted.push(standby);
+            }
+        }
+        promoted.truncate(REPLICAS - self.current.voters().count());
+        Change::Promote(promoted)
     }
 
     fn third_voter(&self) -> Option<Change> {
         let level = self.standbys().filter(|standby| self.is(*standby, |it| it.is_level));
+        let level = level.filter(|standby| self.is_apart(*standby, self.current.voters()));
         // One that is not wanted gets its vote back only if its successor has failed.
         if let Some(standby) = level.max_by_key(|standby| self.is_wanted(*standby)) {
             return Some(Change::Promote(vec![standby]));
@@ -124,11 +133,24 @@ impl Survey<'_> {
         // One with a new view adopts it first, as a node that joins votes for no older membership.
         let is_informed = self.placement.epoch == self.current.epoch;
         let is_free = |replica: &ReplicaId| {
-            let has_vote = |voter: ReplicaId| voter.node == replica.node && Some(voter) != outgoing;
-            !self.current.voters().any(has_vote) && !self.current.is_fenced(replica.disk)
+            let staying = || self.current.voters().filter(|voter| Some(*voter) != outgoing);
+            staying().all(|voter| voter.node != replica.node)
+                && self.is_apart(*replica, staying())
+                && !self.current.is_fenced(replica.disk)
         };
         let level = self.sightings.iter().filter(|it| it.is_level).filter_map(|it| it.replica);
         level.filter(is_free).find(|replica| is_informed && self.is_wanted(*replica))
+    }
+
+    /// A shard may move within a machine, from a keeper that only seems to have stopped. If both voted,
+    /// that machine could commit alone. Two wanted keepers are left to vote: the view may be out of date
+    /// about their machines, and the directory needs voters to correct it.
+    fn is_apart(&self, replica: ReplicaId, mut voters: impl Iterator<Item = ReplicaId>) -> bool {
+        let Some(machine) = self.machines.get(&replica.node) else { return true };
+        voters.all(|voter| {
+            self.machines.get(&voter.node) != Some(machine)
+                || self.is_wanted(voter) && self.is_wanted(replica)
+        })
     }
 
     fn standbys(&self) -> impl Iterator<Item = ReplicaId> {
@@ -148,6 +170,8 @@ impl Survey<'_> {
 
 #[cfg(test)]
 mod tests {
+    use twinrun_proto::MachineId;
+
     use super::Change::*;
     use super::*;
     use crate::membership::tests::{membership, replica, replicas};
@@ -183,17 +207,47 @@ mod tests {
             ("a1 b1", "a1 b1 d1", "a1 b1 c1", None),
             ("; a1 b1 c1 d1", "a1 b1 d1", "a1 b1 c1 d1", promote("a1 b1 d1")),
         ] {
-            let wanted: Vec<_> = replicas(wanted).iter().map(|it| it.node).collect();
-            let (members, sightings) = (membership(current), sightings(seen));
-            let survey = Survey {
-                me: replica("a1"),
-                current: &members,
-                placement: &Placement::new(wanted.try_into().unwrap()),
-                sightings: &sightings,
-                age: Duration::from_secs(1),
-                holding: &members.electors().collect::<Vec<_>>(),
-            };
-            assert_eq!(survey.next_change(), expected, "{current}, seeing {seen}");
+            let found = next_change(current, wanted, seen, &Machines::new());
+            assert_eq!(found, expected, "{current}, seeing {seen}");
         }
+    }
+
+    #[test]
+    fn a_move_within_a_machine_never_gives_it_two_voters() {
+        let machines = replicas("c1 d1").iter().map(|it| (it.node, MachineId(0))).collect();
+        let demote = |voter, successor: Option<&str>| {
+            Some(Demote { voter: replica(voter), successor: successor.map(replica) })
+        };
+        let promote = |names| Some(Promote(replicas(names)));
+        let nominate = |name| Some(Nominate(Some(replica(name))));
+        for (current, wanted, seen, expected) in [
+            ("a1 b1 c1", "a1 b1 d1", "a1 b1 c1 d1", demote("c1", Some("d1"))),
+            ("a1 b1 c1", "a1 b1 d1", "a1 b1! c1 d1", demote("b1", None)),
+            ("a1 c1", "a1 b1 d1", "a1 b1! c1 d1", None),
+            ("a1 c1", "a1 b1 d1", "a1 b1 c1 d1", nominate("b1")),
+            ("a1 b1; c1 d1", "a1 b1 d1", "a1 b1 c1 d1", promote("d1")),
+            ("a1; c1 d1", "a1 b1 d1", "a1 b1! c1 d1", promote("d1")),
+            ("a1 d1; b1 c1", "a1 b1 d1", "a1 b1! c1 d1", nominate("b1")),
+            ("; a1 c1 d1", "a1 b1 d1", "a1 b1! c1 d1", promote("a1 d1")),
+            ("; a1 c1 d1", "a1 c1 d1", "a1 c1 d1", promote("a1 c1 d1")),
+        ] {
+            let found = next_change(current, wanted, seen, &machines);
+            assert_eq!(found, expected, "{current}, seeing {seen}");
+        }
+    }
+
+    fn next_change(current: &str, wanted: &str, seen: &str, machines: &Machines) -> Option<Change> {
+        let wanted: Vec<_> = replicas(wanted).iter().map(|it| it.node).collect();
+        let (members, sightings) = (membership(current), sightings(seen));
+        let survey = Survey {
+            me: replica("a1"),
+            current: &members,
+            placement: &Placement::new(wanted.try_into().unwrap()),
+            machines,
+            sightings: &sightings,
+            age: Duration::from_secs(1),
+            holding: &members.electors().collect::<Vec<_>>(),
+        };
+        survey.next_change()
     }
 }
