@@ -868,6 +868,29 @@ fn known_issue_behind_a_buffer_a_merge_is_not_hidden_by_hundreds_of_variants() {
 }
 
 #[test]
+#[should_panic = "`held.status` is stored"]
+fn known_issue_the_only_variant_without_content_may_be_left_out_as_its_default() {
+    data! {
+        enum Status { #[default] Open, Frozen { by: u8 } }
+        struct Sparse { #[serde(default, skip_serializing_if = "is_open")] status: Status }
+    }
+    fn is_open(status: &Status) -> bool {
+        *status == Status::Open
+    }
+    read::<Sparse>(r#"{"status":"Open"}"#).unwrap();
+}
+
+#[test]
+#[should_panic = "`held.it.kind` is stored"]
+fn known_issue_behind_a_buffer_an_adjacent_tag_with_a_fallback_may_have_an_alias() {
+    data! {
+        #[serde(tag = "kind", content = "of")]
+        enum Means { #[serde(alias = "card")] Card(u8), #[default] #[serde(other)] Unknown }
+    }
+    read::<InTagged<Means>>(r#"{"it":{"kind":"card","of":1},"kind":"Some"}"#).unwrap();
+}
+
+#[test]
 fn a_text_is_not_respelt_by_a_type_that_also_takes_a_number() {
     data! {
         #[serde(untagged)]
