@@ -1,7 +1,7 @@
 """A value inside an instance is refused if its declared type would write it differently."""
 
 import json
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Annotated, Any, Generic, TypeVar
 
 import pydantic
@@ -59,7 +59,7 @@ YEN = {"amount": 500, "currency": "JPY"}
 @pytest.mark.parametrize(("kind", "value"), [(Leg, YEN), (Part, ForeignPart(500, "JPY"))])
 def test_a_part_that_the_declared_type_lacks_is_not_dropped(kind: Any, value: object) -> None:
     splits: Any = Split
-    with pytest.raises((TypeError, ValueError), match="without currency"):
+    with pytest.raises((TypeError, ValueError), match="currency"):
         sent(splits[kind], Split([value]))
     holder, body = holding(list[kind], [value])
     assert_refused(holder, body, "without currency")
@@ -71,6 +71,31 @@ def test_a_union_that_has_the_wider_type_sends_it_whole() -> None:
         "legs": [YEN, {"amount": 1}]
     }
     assert sent(Split[Part | ForeignPart], Split([ForeignPart(500, "JPY")])) == {"legs": [YEN]}
+
+
+@dataclass
+class Cached:
+    amount: int
+    _text: str = field(init=False)
+
+    def __post_init__(self) -> None:
+        self._text = str(self.amount)
+
+
+@dataclass
+class WithFee:
+    amount: int
+    fee: int = field(init=False)
+
+    def __post_init__(self) -> None:
+        self.fee = 30
+
+
+def test_a_field_that_a_dataclass_computes_is_not_dropped() -> None:
+    assert_refused(*holding(WithFee, WithFee(500)), "without fee")
+    with pytest.raises(TypeError, match="without fee"):
+        sent(WithFee, WithFee(500))
+    assert sent(Cached, Cached(500)) == {"amount": 500}
 
 
 class Cents(pydantic.BaseModel):

@@ -87,3 +87,14 @@ def test_defaults_that_are_constant_or_not_sent_are_filled_in() -> None:
     meant = {"kind": "order", "currency": "EUR", "days": [1, 15], "options": {"notes": []}}
     assert sent(Order, {"kind": "order"}) == sent(Refund | Order, {"kind": "order"}) == meant
     assert_refused(Refund | Order, {"kind": "refund"})
+
+
+class WithInit(Dated):
+    def __init__(self, **fields: Any) -> None:
+        super().__init__(**fields)
+
+
+def test_a_models_own_init_hides_neither_a_default_nor_an_extra_key() -> None:
+    assert_refused(WithInit, {"amount": 5}, naming="day")
+    assert_refused(WithInit, {"day": DAY, "currency": "JPY"}, naming="currency")
+    assert sent(WithInit, {"day": DAY}) == {"amount": 5, "day": "2026-01-01"}

@@ -178,6 +178,40 @@ def test_a_private_attribute_that_an_outer_validator_sets_is_not_lost() -> None:
         sent(Order, {"line": Line()})
 
 
+@dataclasses.dataclass
+class Limited:
+    amount: Annotated[int, pydantic.Field(le=100), pydantic.AfterValidator(lambda it: it + 30)]
+    next: "Limited | None" = None
+
+
+def test_the_fields_of_a_standard_dataclass_are_checked_but_not_changed() -> None:
+    assert sent(Limited, Limited(100)) == {"amount": 100, "next": None}
+    cases: list[tuple[Any, object]] = [
+        (Limited, Limited(5000)),
+        (Limited, Limited(1, Limited(5000))),
+        (dict[str, Limited | int], {"a": Limited(5000)}),
+    ]
+    for kind, body in cases:
+        with pytest.raises(pydantic.ValidationError, match="less than or equal to 100"):
+            sent(kind, body)
+
+
+@dataclasses.dataclass
+class Unusual:
+    euros: dataclasses.InitVar[int]
+    to: Annotated[str, pydantic.Field(alias="payee")]
+    amount: int = dataclasses.field(init=False, default=0)
+    limit: int = None  # type: ignore[assignment]
+    owner: "Annotated[Unusual | None, pydantic.Field(exclude=True)]" = None
+
+    def __post_init__(self, euros: int) -> None:
+        self.amount, self.owner = 100 * euros, self
+
+
+def test_that_check_does_not_make_the_dataclass_anew() -> None:
+    assert sent(Unusual, Unusual(5, "bob")) == {"payee": "bob", "amount": 500, "limit": None}
+
+
 @pytest.mark.xfail(raises=TypeError, strict=True, reason="it is given a stand-in for the set")
 def test_a_models_json_serializer_may_sort_a_set_of_texts() -> None:
     class Tagged(pydantic.BaseModel):

@@ -19,6 +19,9 @@ def without_changing_defaults(schema: Any) -> Any:
 
 
 def _requiring_field(node: Node) -> Node:
+    # A model's own `__init__` would use the class's validator, with its defaults and its laxness.
+    if node.get("custom_init"):
+        return node | {"custom_init": False}
     # Older pydantic gives a named tuple's fields as arguments.
     if node["type"] == "arguments":
         return node | {"arguments_schema": [*map(_required, node["arguments_schema"])]}

@@ -14,8 +14,8 @@ from ._results import Committed, Result
 Input = TypeVar("Input")
 
 _NOT_REPEATABLE = (
-    "a default or a validator may give this input another value when the call is repeated; "
-    "give that field, or validate the input once and pass the model that results"
+    "a default, a validator or an `__init__` may change this input when the call is repeated; "
+    "give exactly its fields, or validate it once and pass the model that results"
 )
 
 

@@ -7,6 +7,7 @@ fee would add it again at each call.
 from typing import Any
 
 from ._copies import Copy, is_instance
+from ._dataclass_fields import checking_dataclass_fields
 from ._dropped_fields import validator_of
 from ._parts import leaves
 from ._schemas import Node, rewritten
@@ -16,7 +17,7 @@ _VALIDATORS = ("function-before", "function-after", "function-wrap")
 
 class InputType:
     def __init__(self, schema: Any) -> None:
-        self._check = validator_of(schema)
+        self._check = validator_of(checking_dataclass_fields(schema))
         self._build = validator_of(rewritten(schema, _passing_instances))
         # Otherwise a validator may lie round the class, and no instance has been through that one.
         self._is_class = "ref" in schema

@@ -105,7 +105,7 @@ def _watching_serializer(schema: _Schema) -> tuple[Any, bool]:
         if node["type"] == "typed-dict":
             return _watched(node, partial(_note_undeclared_keys, {*node["fields"]}))
         if node["type"] in ("model", "dataclass"):
-            return _watched(node, partial(_note_other_class, node["cls"]))
+            return _watched(node, partial(_note_instance, node["cls"]))
         return node
 
     return compiled(SchemaSerializer, rewritten(dict(schema.nodes), watching)), bool(converted)
@@ -151,8 +151,9 @@ def _note_undeclared_keys(declared: set[str], entries: object, dumped: object) -
         )
 
 
-def _note_other_class(declared: type, value: object, dumped: object) -> None:
+def _note_instance(declared: type, value: object, dumped: object) -> None:
     kind, findings = type(value), _findings.get()
+    _note_fields_unknown_to_pydantic(value, dumped)
     if kind is declared:
         findings.watched[id(value)] = value
         return
@@ -169,3 +170,17 @@ def _note_other_class(declared: type, value: object, dumped: object) -> None:
             f"a {kind.__name__} would be sent as a {declared.__name__}, {how}; "
             "declare its own type, or convert it"
         )
+
+
+def _note_fields_unknown_to_pydantic(value: object, dumped: object) -> None:
+    """It leaves a dataclass's field out of the schema if that has `init=False` and no default."""
+    if not (dataclasses.is_dataclass(value) and isinstance(dumped, dict)):
+        return
+    for it in dataclasses.fields(value):
+        is_unknown = not it.init and it.default is it.default_factory is dataclasses.MISSING
+        is_held = hasattr(value, it.name) and not it.name.startswith("_")
+        if is_unknown and is_held and it.name not in dumped:
+            _findings.get().loss = TypeError(
+                f"a {type(value).__name__} would be sent without {it.name}; "
+                "give that field a default to send it, or a leading underscore to leave it out"
+            )
