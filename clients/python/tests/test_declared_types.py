@@ -151,3 +151,9 @@ class AsAny(pydantic.BaseModel):
 def test_a_model_may_have_its_subclasses_written_as_they_are() -> None:
     body = invoke("till/a", "pay", AsAny(price=Euros(amount=5)), "k").body
     assert json.loads(body) == {"price": {"amount": 500}}
+
+
+def test_a_misspelt_update_does_not_send_the_old_amount() -> None:
+    old = Cents(amount=900)
+    assert_refused(Cents, old.model_copy(update={"ammount": 500}), "without ammount")
+    assert [*sent_by_both(Cents, old.model_copy(update={"amount": 500}))] == [{"amount": 500}] * 2

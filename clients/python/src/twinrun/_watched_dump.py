@@ -7,7 +7,7 @@ Here each dict, model and dataclass is compared with what its declared type make
 import dataclasses
 from collections.abc import Callable, Iterator, Mapping
 from contextvars import ContextVar
-from functools import lru_cache, partial
+from functools import cached_property, lru_cache, partial
 from typing import Any
 
 from ._copies import is_instance
@@ -154,6 +154,7 @@ def _note_undeclared_keys(declared: set[str], entries: object, dumped: object) -
 def _note_instance(declared: type, value: object, dumped: object) -> None:
     kind, findings = type(value), _findings.get()
     _note_fields_unknown_to_pydantic(value, dumped)
+    _note_undeclared_updates(value)
     if kind is declared:
         findings.watched[id(value)] = value
         return
@@ -183,4 +184,16 @@ def _note_fields_unknown_to_pydantic(value: object, dumped: object) -> None:
             _findings.get().loss = TypeError(
                 f"a {type(value).__name__} would be sent without {it.name}; "
                 "give that field a default to send it, or a leading underscore to leave it out"
+            )
+
+
+def _note_undeclared_updates(value: object) -> None:
+    """`model_copy` takes an update of any name, and stores it among the fields."""
+    if not hasattr(kind := type(value), "model_fields"):
+        return
+    for name in getattr(value, "__pydantic_fields_set__", set()) - kind.model_fields.keys():
+        is_own = name.startswith("_") or isinstance(getattr(kind, name, None), cached_property)
+        if name in vars(value) and not is_own:
+            _findings.get().loss = TypeError(
+                f"a {kind.__name__} would be sent without {name}, which is none of its fields"
             )
