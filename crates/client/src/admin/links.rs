@@ -1,13 +1,13 @@
-//! The links between keepers that their shards would need if a third keeper stopped.
+//! The links between keepers that their shards would need if a third keeper stopped, or in a recovery.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use tokio::time::{Instant, sleep};
-use twinrun_proto::NodeId;
 use twinrun_proto::admin::{AdminAnswer, LaneAsk};
-use twinrun_proto::view::View;
+use twinrun_proto::view::{Role, View};
+use twinrun_proto::{NodeId, ShardId};
 
 use super::Admin;
 
@@ -27,9 +27,33 @@ impl Admin {
             let pairs = others().flat_map(|one| others().map(move |other| [one, other]));
             unproven.extend(pairs.filter(|[one, other]| one < other));
         }
+        self.unreached(unproven).await
+    }
+
+    /// The names of keepers that both answer, have a replica of one of these shards, and cannot reach
+    /// each other. A forced recovery would take one of the two for gone, and could drop its commits.
+    pub async fn broken_links_of(&self, shards: &BTreeSet<ShardId>) -> Vec<[String; 2]> {
+        let view = self.client.view();
+        let shards_of = |(keeper, _)| async move {
+            let replicas = self.lanes_of(keeper).await.into_iter().flat_map(|lane| lane.shards);
+            let held = replicas.map(|replica| replica.shard).filter(|it| shards.contains(it));
+            (keeper, held.collect::<BTreeSet<_>>())
+        };
+        let keepers = join_all(view.with_role(Role::Keeper).map(shards_of)).await;
+        let mut pairs = BTreeSet::new();
+        for (one, held) in &keepers {
+            let sharing = keepers.iter().filter(|it| *one < it.0 && !it.1.is_disjoint(held));
+            pairs.extend(sharing.map(|(other, _)| [*one, *other]));
+        }
+        let broken = self.unreached(pairs).await;
+        broken.into_iter().map(|link| link.map(|keeper| view.name_of(keeper))).collect()
+    }
+
+    /// Both ends of a link are asked, as the view of one may be too old to list the other.
+    async fn unreached(&self, mut unproven: BTreeSet<[NodeId; 2]>) -> BTreeSet<[NodeId; 2]> {
         let deadline = Instant::now() + PING_FOR;
         loop {
-            let askers: BTreeSet<_> = unproven.iter().map(|[one, _]| *one).collect();
+            let askers: BTreeSet<_> = unproven.iter().flatten().copied().collect();
             let asks: Vec<_> = askers.into_iter().map(|one| self.links_of(one)).collect();
             for link in join_all(asks).await.into_iter().flatten() {
                 unproven.remove(&link);
@@ -47,6 +71,6 @@ impl Admin {
             AdminAnswer::Reached(peers) => peers,
             _ => Vec::new(),
         });
-        reached.map(|peer| [keeper, peer]).collect()
+        reached.map(|peer| [keeper.min(peer), keeper.max(peer)]).collect()
     }
 }

@@ -5,7 +5,7 @@ use twinrun_proto::disk::LogId;
 use twinrun_proto::{Moment, NodeId};
 
 use super::{Host, Replicator};
-use crate::message::{Body, Fitness, Health, Message};
+use crate::message::{Body, Candidacy, Fitness, Health, Message};
 use crate::timing::{CAMPAIGN_AGAIN, CAUGHT_DELAY, EXCUSE_AFTER, FORCED_FOR, STAGGER, UNFIT_DELAY};
 
 impl Replicator {
@@ -78,6 +78,14 @@ impl Replicator {
         let Body::RequestVote(candidacy) = message.body else { return false };
         let is_behind = message.term > self.term && candidacy.last < self.log().last();
         !candidacy.is_pre_vote && (message.term == self.term || is_behind)
+    }
+
+    /// A forced candidate does without the peers that it does not hear. If only a link is broken, this
+    /// replica may hear one of those stand with a better log, which the candidate would then erase.
+    pub(super) fn overlooks_better_log(&self, now: Moment, candidacy: Candidacy) -> bool {
+        let is_better =
+            |&(at, last): &(Moment, LogId)| now - at <= EXCUSE_AFTER && last > candidacy.last;
+        candidacy.is_forced && self.candidates.values().any(is_better)
     }
 
     /// Whether every peer has had time to be heard, and none has been.

@@ -95,6 +95,8 @@ pub struct Replicator {
     term: u64,
     /// When each peer was last heard, in any role.
     heard: BTreeMap<NodeId, Moment>,
+    /// When each peer last stood for election, and where its log then ended.
+    candidates: BTreeMap<NodeId, (Moment, LogId)>,
     opened_at: Moment,
     /// When it last led, or heard from a leader.
     led_at: Option<Moment>,
@@ -151,6 +153,7 @@ impl Replicator {
             timer,
             leading: None,
             heard: BTreeMap::new(),
+            candidates: BTreeMap::new(),
             opened_at: now,
             led_at: None,
             served_at: None,
@@ -272,6 +275,12 @@ impl Replicator {
                 self.timer.note_stale_candidate(now);
             }
             _ => {}
+        }
+        if let Body::RequestVote(candidacy) = message.body {
+            self.candidates.insert(from, (now, candidacy.last));
+            if self.overlooks_better_log(now, candidacy) {
+                return;
+            }
         }
         let is_spoiler = self.spoils_election(&message);
         let is_from_leader = self.consensus.handle(from, message);

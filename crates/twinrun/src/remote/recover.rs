@@ -1,11 +1,17 @@
 //! `twinrun recover`
 
+use std::time::Duration;
+
 use serde_json::json;
 use twinrun_client::admin::Recovering;
 use twinrun_client::{Client, Error};
 use twinrun_http::{Code, Problem};
 
 use super::output::{Output, remark, table};
+
+/// A link may have only just come up. Each replica that has no leader speaks to its peers in this time,
+/// and they then no longer take it for gone.
+const HEARD_WITHIN: Duration = Duration::from_secs(2);
 
 const RISK: &str = "\
 Each of these replicas will stop waiting, and carry on with the peers that answer.
@@ -40,10 +46,22 @@ pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<(
         return Err(Problem::new(Code::NotFound, "no such replica is waiting to recover").into());
     }
     remark(&format!("{}\n\n{RISK}\n", describe(&replicas)));
+    let shards = replicas.iter().map(|replica| replica.shard).collect();
+    let broken = admin.broken_links_of(&shards).await;
+    if !broken.is_empty() {
+        let links: Vec<_> = broken.iter().map(|link| link.join(" and ")).collect();
+        let why = format!(
+            "nothing was done: {} answer and cannot reach each other, so the better log could be \
+             dropped. Mend the link, or give every keeper the same addresses",
+            links.join(", as well as ")
+        );
+        return Err(Problem::new(Code::Unavailable, why).into());
+    }
     if !args.accept_data_loss {
         let why = "nothing was done: add --accept-data-loss to go ahead";
         return Err(Problem::bad_request(why).into());
     }
+    tokio::time::sleep(HEARD_WITHIN).await;
     // One keeper that cannot act is no reason to leave the other shards waiting.
     let mut failures = Vec::new();
     for replica in &replicas {

@@ -201,3 +201,46 @@ fn a_keeper_that_knows_only_dead_founders_rejoins() {
         eventually("it is up", || http.state_of(keeper) == "up");
     }
 }
+
+#[test]
+fn recover_does_not_do_without_a_keeper_that_only_the_operator_reaches() {
+    let dir = tempfile::tempdir().unwrap();
+    let options =
+        Options { shards: Some(4), allow_faults: true, ..Options::new(TWINRUN, dir.path()) };
+    let mut cluster = Cluster::start(options).unwrap();
+    let command = |line: &str| {
+        let words: Vec<_> = line.split(' ').chain(["--cluster", "."]).collect();
+        twinrun(dir.path(), &words)
+    };
+    let http = Http::of(cluster.manifest(), "keeper-0");
+    eventually("the deposit commits", || http.deposit("ann", "first").0 == 200);
+    eventually("keeper-1 can stop", || command("node safe-to-stop keeper-1").is_ok());
+    cluster.kill("keeper-1").unwrap();
+    // With one keeper down, keeper-0 must have all that is confirmed.
+    eventually("another commits", || http.deposit("ann", "second").0 == 200);
+    cluster.kill("keeper-2").unwrap();
+    for keeper in ["keeper-1", "keeper-2"] {
+        fs::remove_dir_all(data_dir(&cluster, keeper)).unwrap();
+        cluster.restart(keeper).unwrap();
+    }
+    eventually("the empty keepers wait in each shard and in the directory", || {
+        let (_, status) = http.get("/v1/cluster");
+        let waiting = status["recovering"].as_array().into_iter().flatten();
+        waiting.filter(|replica| replica["keeper"] != "keeper-0").count() == 10
+    });
+    eventually("keeper-0 is cut off", || {
+        command("fault inject keeper-0 cut --peers keeper-1,keeper-2").is_ok()
+    });
+    eventually("recover is refused", || {
+        command("recover").is_err_and(|why| why.contains("cannot reach each other"))
+    });
+    let refusal = command("recover --accept-data-loss").unwrap_err();
+    assert!(refusal.contains("nothing was done"), "{refusal}");
+
+    eventually("the links are mended", || command("fault clear").is_ok());
+    eventually("every shard serves", || {
+        _ = command("recover --accept-data-loss");
+        cluster.waiting_for().unwrap().is_empty()
+    });
+    assert_eq!(http.balance("ann"), 2);
+}

@@ -64,3 +64,28 @@ fn an_order_that_cannot_act_does_not_wait_for_keepers_to_start() -> Result<(), F
         cluster.audit()
     })
 }
+
+#[test]
+fn a_recovery_over_a_broken_link_takes_the_log_that_one_empty_keeper_hears() {
+    for seed in 0..6 {
+        let mut cluster = funded(seed, 3);
+        let mut keepers: [_; 3] = cluster.keepers().try_into().unwrap();
+        keepers.rotate_left(seed as usize % 3);
+        let [whole, emptied @ ..] = keepers;
+        let disk = cluster.rejoined_disk();
+        emptied.iter().for_each(|keeper| cluster.cut_power(*keeper));
+        emptied.iter().for_each(|keeper| cluster.swap_disk(*keeper, disk.clone()));
+        let cut_off = emptied[seed as usize / 3];
+        cluster.sever([whole, cut_off]);
+        emptied.iter().for_each(|keeper| cluster.restart(*keeper));
+        cluster.run_for(5 * SECOND);
+        // The order reaches the keepers one after another.
+        cluster.force_replica(cut_off, SHARD);
+        cluster.run_for(SECOND);
+        for shard in [SHARD, ShardId::DIRECTORY] {
+            keepers.iter().rev().for_each(|keeper| cluster.force_replica(*keeper, shard));
+        }
+        cluster.run_for(10 * SECOND);
+        assert_eq!(balance(&mut cluster), Some(100), "seed {seed}");
+    }
+}
