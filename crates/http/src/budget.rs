@@ -15,7 +15,7 @@ const TALKING_STRANGERS: usize = 2048;
 /// Of all request bodies and answers that are over [`SMALL_BYTES`].
 const LARGE_BYTES: usize = 128 << 20;
 /// A connection serves one request at a time, so the limit on connections bounds these.
-const SMALL_BYTES: usize = 4 << 10;
+pub(crate) const SMALL_BYTES: usize = 4 << 10;
 
 /// The budgets of one HTTP port, shared by its threads.
 pub struct Budgets {

@@ -17,7 +17,7 @@ use twinrun_proto::digest::check_content_digest;
 use twinrun_proto::limits::BODY_BYTES;
 
 use crate::binding::REQUEST_DIGEST;
-use crate::budget::NoRoom;
+use crate::budget::{NoRoom, SMALL_BYTES};
 use crate::response::{DIGEST, Response};
 use crate::route::Route;
 use crate::{Caller, Code, Problem};
@@ -58,7 +58,9 @@ pub(crate) async fn read_body(
     let mut lease = caller.reserve(announced).map_err(|NoRoom| Problem::no_room_for_body())?;
     let late = |_| Problem::bad_request(format!("the body took over {BODY_TIME:?}"));
     let content = tokio::time::timeout(BODY_TIME, collect(body)).await.map_err(late)??;
-    lease.iter_mut().for_each(Lease::keep);
+    // A body that came in chunks was given room for the largest.
+    lease.take_if(|_| content.body.len() <= SMALL_BYTES);
+    lease.iter_mut().for_each(|lease| lease.keep_only(content.body.len()));
     Ok((content, lease))
 }
 
@@ -77,7 +79,7 @@ async fn collect(body: &mut Incoming) -> Result<Content, Problem> {
         check_length((whole.len() + piece.len()) as u64)?;
         whole.extend_from_slice(&piece);
     }
-    Ok(Content { body: whole.into(), trailers })
+    Ok(Content { body: whole.into_boxed_slice().into(), trailers })
 }
 
 fn check_length(bytes: u64) -> Result<usize, Problem> {

@@ -82,6 +82,14 @@ impl Lease {
         let waiting = self.budget.0.lock().waiting.remove(&self.number);
         self.kept += waiting.map_or(0, |waiting| waiting.amount);
     }
+
+    /// As [`keep`](Self::keep), and gives back all but this much.
+    pub fn keep_only(&mut self, amount: usize) {
+        self.keep();
+        let spare = self.kept.saturating_sub(amount);
+        self.kept -= spare;
+        self.budget.0.lock().free += spare;
+    }
 }
 
 impl Drop for Lease {
@@ -105,6 +113,9 @@ fn only_a_caller_that_has_stalled_past_the_grace_gives_way() {
     assert!(lease("too early", start + GRACE / 2).is_none());
     let newcomer = lease("newcomer", start + GRACE).unwrap();
     assert_eq!(*evicted.lock(), ["stalled"]);
+
+    served.keep_only(1);
+    assert_eq!(budget.0.lock().free, 3);
 
     drop((served, stalled, younger, newcomer));
     assert_eq!(budget.0.lock().free, 10);

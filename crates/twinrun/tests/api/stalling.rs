@@ -98,3 +98,22 @@ fn stalled_uploads_and_unread_answers_give_way_to_callers_that_move() {
     let held = readers.iter().filter(|socket| is_whole(socket)).count();
     assert!((1..=128).contains(&held), "{held} answers of 1 MiB were held at once");
 }
+
+/// A body in chunks could have been of any size, and 512 of the largest fill the budget.
+#[test]
+fn small_bodies_that_came_in_chunks_take_no_room_while_their_calls_wait() {
+    let rig = rig();
+    let head = format!("Authorization: Bearer {}\r\nPrefer: wait=300\r\n", rig.token());
+    let chunks = "Transfer-Encoding: chunked\r\n\r\n2\r\n{}\r\n0\r\n\r\n";
+    let poll = format!("POST /v1/changes HTTP/1.1\r\n{head}{chunks}");
+    let read = format!("POST /v1/changes?since=now HTTP/1.1\r\n{head}{chunks}");
+    let mut polls = Vec::new();
+    for _ in 0..12 {
+        polls.extend((0..50).map(|_| send(&rig, &poll)));
+        eventually("a call in chunks is answered", || {
+            (status_of(&send(&rig, &read)) == "200").then_some(())
+        });
+    }
+    let waiting = polls.iter().filter(|socket| is_pending(socket)).count();
+    assert!(waiting > 512, "only {waiting} calls wait");
+}

@@ -181,3 +181,17 @@ fn nothing_is_overwritten_and_only_a_new_cluster_is_filled() {
     let error = Cluster::start(options(&at("new"))).err().unwrap();
     assert!(error.to_string().contains("has not finished"), "{error}");
 }
+
+#[test]
+fn a_low_limit_on_open_files_refuses_no_backup() {
+    let dir = TempDir::new().unwrap();
+    let site = Site::start(&dir.path().join("cluster"), |options| options.shards = Some(48));
+    site.fund("ann", 1);
+    let output = std::process::Command::new("sh")
+        .args(["-c", "ulimit -Sn 40 && exec \"$0\" backup copy --cluster cluster --wait 60"])
+        .arg(env!("CARGO_BIN_EXE_twinrun"))
+        .current_dir(&dir)
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
