@@ -10,7 +10,11 @@ use twinrun_proto::view::{Role, View};
 use twinrun_proto::{NodeId, ShardId};
 
 use super::Admin;
+use crate::Error;
 
+/// A link may have only just come up. Each replica that has no leader speaks to its peers in this time,
+/// and they then no longer take it for gone.
+pub const HEARD_WITHIN: Duration = Duration::from_secs(2);
 const PING_FOR: Duration = Duration::from_secs(3);
 const PING_EVERY: Duration = Duration::from_millis(50);
 
@@ -30,9 +34,9 @@ impl Admin {
         self.unreached(unproven).await
     }
 
-    /// The names of keepers that both answer, have a replica of one of these shards, and cannot reach
+    /// Fails if two keepers both answer, have a replica of one of these shards, and cannot reach
     /// each other. A forced recovery would take one of the two for gone, and could drop its commits.
-    pub async fn broken_links_of(&self, shards: &BTreeSet<ShardId>) -> Vec<[String; 2]> {
+    pub async fn check_links_of(&self, shards: &BTreeSet<ShardId>) -> Result<(), Error> {
         let view = self.client.view();
         let shards_of = |(keeper, _)| async move {
             let replicas = self.lanes_of(keeper).await.into_iter().flat_map(|lane| lane.shards);
@@ -46,7 +50,16 @@ impl Admin {
             pairs.extend(sharing.map(|(other, _)| [*one, *other]));
         }
         let broken = self.unreached(pairs).await;
-        broken.into_iter().map(|link| link.map(|keeper| view.name_of(keeper))).collect()
+        if broken.is_empty() {
+            return Ok(());
+        }
+        let names = |link: [NodeId; 2]| link.map(|keeper| view.name_of(keeper)).join(" and ");
+        let links: Vec<_> = broken.into_iter().map(names).collect();
+        Err(Error::Unavailable(format!(
+            "nothing was done: {} answer and cannot reach each other, so the better log could be \
+             dropped. Mend the link, or give every keeper the same addresses",
+            links.join(", as well as ")
+        )))
     }
 
     /// Both ends of a link are asked, as the view of one may be too old to list the other.

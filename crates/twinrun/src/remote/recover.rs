@@ -1,17 +1,11 @@
 //! `twinrun recover`
 
-use std::time::Duration;
-
 use serde_json::json;
-use twinrun_client::admin::Recovering;
+use twinrun_client::admin::{HEARD_WITHIN, Recovering};
 use twinrun_client::{Client, Error};
 use twinrun_http::{Code, Problem};
 
 use super::output::{Output, remark, table};
-
-/// A link may have only just come up. Each replica that has no leader speaks to its peers in this time,
-/// and they then no longer take it for gone.
-const HEARD_WITHIN: Duration = Duration::from_secs(2);
 
 const RISK: &str = "\
 Each of these replicas will stop waiting, and carry on with the peers that answer.
@@ -47,16 +41,7 @@ pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<(
     }
     remark(&format!("{}\n\n{RISK}\n", describe(&replicas)));
     let shards = replicas.iter().map(|replica| replica.shard).collect();
-    let broken = admin.broken_links_of(&shards).await;
-    if !broken.is_empty() {
-        let links: Vec<_> = broken.iter().map(|link| link.join(" and ")).collect();
-        let why = format!(
-            "nothing was done: {} answer and cannot reach each other, so the better log could be \
-             dropped. Mend the link, or give every keeper the same addresses",
-            links.join(", as well as ")
-        );
-        return Err(Problem::new(Code::Unavailable, why).into());
-    }
+    admin.check_links_of(&shards).await?;
     if !args.accept_data_loss {
         let why = "nothing was done: add --accept-data-loss to go ahead";
         return Err(Problem::bad_request(why).into());
@@ -65,7 +50,8 @@ pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<(
     // One keeper that cannot act is no reason to leave the other shards waiting.
     let mut failures = Vec::new();
     for replica in &replicas {
-        failures.extend(admin.force_recovery(replica).await.err().map(|error| (replica, error)));
+        let forced = admin.force_recovery_unchecked(replica).await;
+        failures.extend(forced.err().map(|error| (replica, error)));
     }
     if !failures.is_empty() {
         // A replica refuses the order once a peer's has brought it back.

@@ -9,6 +9,8 @@ use std::thread::{scope, sleep};
 use std::time::Duration;
 
 use serde_json::Value;
+use twinrun_client::Client;
+use twinrun_client::admin::Recovering;
 use twinrun_local::{Cluster, Options, Signal};
 
 use crate::support::{Http, TWINRUN, Traffic, eventually, small_cluster, twinrun};
@@ -236,6 +238,19 @@ fn recover_does_not_do_without_a_keeper_that_only_the_operator_reaches() {
     });
     let refusal = command("recover --accept-data-loss").unwrap_err();
     assert!(refusal.contains("nothing was done"), "{refusal}");
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    // An order that got past the check would do no harm here, as this replica hears no peer.
+    let (keeper, shard) = ("keeper-0".into(), twinrun_proto::ShardId(0));
+    let alone = Recovering { keeper, shard, waits_for: String::new() };
+    eventually("a Rust caller is refused too", || {
+        runtime.block_on(async {
+            let Ok(client) = Client::from_cluster_file(cluster.manifest_file()).await else {
+                return false;
+            };
+            let forced = client.admin().force_recovery(&alone).await;
+            forced.is_err_and(|why| why.to_string().contains("cannot reach each other"))
+        })
+    });
 
     eventually("the links are mended", || command("fault clear").is_ok());
     eventually("every shard serves", || {

@@ -89,3 +89,27 @@ fn a_recovery_over_a_broken_link_takes_the_log_that_one_empty_keeper_hears() {
         assert_eq!(balance(&mut cluster), Some(100), "seed {seed}");
     }
 }
+
+/// A known issue: the README lists it. The links are whole until just before the order, as they are
+/// when `recover` has found none broken and waits.
+#[test]
+#[should_panic(expected = "the only whole log is dropped")]
+fn a_recovery_takes_the_log_of_a_keeper_that_loses_both_links_just_before() {
+    let mut cluster = funded(0, 3);
+    let [whole, emptied @ ..]: [_; 3] = cluster.keepers().try_into().unwrap();
+    let disk = cluster.rejoined_disk();
+    emptied.iter().for_each(|keeper| cluster.cut_power(*keeper));
+    emptied.iter().for_each(|keeper| cluster.swap_disk(*keeper, disk.clone()));
+    emptied.iter().for_each(|keeper| cluster.restart(*keeper));
+    cluster.run_for(5 * SECOND);
+    emptied.iter().for_each(|keeper| cluster.sever([whole, *keeper]));
+    cluster.run_for(2 * SECOND);
+    for shard in [SHARD, ShardId::DIRECTORY] {
+        cluster.keepers().into_iter().for_each(|keeper| cluster.force_replica(keeper, shard));
+    }
+    cluster.run_for(5 * SECOND);
+    cluster.heal();
+    cluster.run_for(10 * SECOND);
+    let kept = balance(&mut cluster);
+    assert_eq!(kept.expect("the shard serves"), 100, "the only whole log is dropped");
+}
