@@ -18,7 +18,7 @@ Two rules keep a rehearsal from gaining by that.
 | Undo the check | Transfers got 200 from a rehearsal and were not in production, which is worse. |
 
 **Cost.** Protocol 6 has one more message. A keeper that hears another run's keepers under most of its peers' names, while its own directory is silent, now joins that run even if it does not hear that run's leader.
-One that hears no more than half of its peers still waits for the directory's leader, as it cannot tell them from a rehearsal's.
+One that hears no more than half of its peers still waits for the directory's leader, as it cannot tell them from a rehearsal's. `so_does_one_that_hears_only_half_of_its_peers` is expected to fail for that.
 
 **Tests.** `a_keeper_that_slept_through_a_restart_joins_its_peers_run_round_a_broken_link`, `a_keeper_asks_through_its_peers_only_if_most_are_of_another_lineage` and `a_keeper_carries_no_answer_of_a_rehearsals_directory`
 in `testing/sim/tests/cases/running_rehearsals.rs`.

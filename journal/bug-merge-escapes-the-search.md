@@ -27,7 +27,8 @@ Serde reads a flattened field, and an enum without an external tag, from a buffe
 - Once the further budget is spent, which takes thousands of aliased variants, places with the same path, names and count of variants share a search again. Refusing instead would stop a plain alias in a long list of tagged entries.
 - The search ends after 256 variants in a row that refuse the content or give the fallback, and after 512 in all. At later places with the same path and names it ends after 16. Any bound leaves such a gap.
 
-Two sound builds still get 503, as they did before, and each has an expected failure.
+Three sound builds still get 503, as they did before, and each has an expected failure.
 
 - A default that is left out is told from a discarded field by trying another variant, and none decodes if all the others have content.
+- A conversion that moves such a variant to another field is refused for the same reason.
 - Behind a buffer, an enum with `tag`, `content` and a fallback refuses a number beyond its end just as a validated text does, so its alias is taken for an edit.

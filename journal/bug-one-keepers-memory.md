@@ -45,7 +45,7 @@ That left what a page selects, and its cursor. A flipped bit in a period, in the
 
 **Cost.** Each page of history is decoded once more, each answer to the feed is hashed once more, and each request is parsed twice. If a client's map of the slots is damaged, its feed gives 503 until the next view. That was not timed.
 
-**What it does not cover.** Damage to a view before the keeper's client has sealed its map, which it does as soon as it gets the view.
+**What it does not cover.** Damage to a view before the keeper's client has sealed its map, which it does as soon as it gets the view. An expected failure in `crates/client/src/calls/routes.rs` shows it.
 
 **Tests.** `damage_to_the_commits_of_a_page_shows` and `damage_to_the_selection_or_the_cursor_of_a_page_shows` in `crates/client/src/admin`, and those in `feed/twins.rs` there.
 
@@ -69,3 +69,7 @@ A check that voids a sound turn would do so under every leader, and stop the sha
 **What it does not cover.** Sends that an earlier release queued, and those that a new shard takes before its handover. A send whose predecessor was discarded or parked out of its turn, while an older one still waits.
 
 **Test.** `replicas_void_a_send_that_passes_an_earlier_one_between_the_same_entities` in `crates/shard/src/tests/sends.rs`.
+
+## Refusals' texts, lists and counters: open
+
+One keeper makes each of these, and seals what its memory then holds. Three expected failures in `crates/client/tests/calls.rs` flip a bit before that seal, and the client believes the reply.

@@ -15,6 +15,6 @@ Validating instances again was rejected: a validator that converts its input may
 **Cost.** The dump is the one that [counts keys](bug-python-keys-alike-in-json.md), and its serializer is now kept between calls. A subclass that only has other aliases than its declared base is refused too.
 Some 12,500 encodings of the models in pydantic's own tests (2.8, 2.11 and 2.14) gave the same bytes as before.
 
-**Limits.** Without a `Handler`, a model's own `model_dump` may write it in another way than its schema does, as with `serialize_as_any`. Only the earlier checks then apply.
+**Limits.** Without a `Handler`, a model's own `model_dump` may write it in another way than its schema does, as with `serialize_as_any`. Only the earlier checks then apply, so a key can be dropped in silence. `test_a_models_own_dump_does_not_hide_a_dropped_key` is expected to fail for that.
 
 **Tests.** `clients/python/tests/test_declared_types.py`.

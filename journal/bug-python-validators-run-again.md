@@ -44,4 +44,4 @@ A caller who changed a field, and relied on the call to recompute another, must 
 
 **Limits.** A validator of the caller's own that reads the date, or the time in whole seconds, is not noticed. Its repeat does differ, so `KeyReused` is true, and nothing runs twice.
 
-**Tests.** `clients/python/tests/test_defaults.py`.
+**Tests.** `clients/python/tests/test_defaults.py`, where one is expected to fail for that limit.

@@ -2,6 +2,7 @@
 
 import asyncio
 import pickle
+from decimal import Decimal
 
 import httpx
 import pytest
@@ -10,6 +11,7 @@ from proxy import Proxies, direct
 
 import twinrun
 from twinrun import Client, State
+from twinrun._digests import digest
 
 
 def test_a_repeat_gives_the_same_commit_and_large_integers_stay_exact(
@@ -125,3 +127,19 @@ def test_the_spaces_round_a_key_reach_the_keeper(proxies: Proxies, account: str)
         assert client.recall(account, "k  ") == paid
         assert client.invoke(account, "deposit", {"amount": 1}, key="k") == paid
     assert set(seen) == {"1 5", "k  ", "deposit"}
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="it is read as a float first")
+def test_a_long_decimal_in_a_result_keeps_its_digits(proxies: Proxies, account: str) -> None:
+    rate = "1234567890.123456789012"
+
+    def answer_with_rate(request: httpx.Request) -> httpx.Response:
+        """The ledger has no decimals, so this answers as a keeper would for a handler that has."""
+        body = f'{{"result":{rate},"version":1,"copies":[],"attempts":1}}'.encode()
+        bound = digest(f"{request.headers['twinrun-request-digest']}\n200\n{digest(body)}".encode())
+        headers = {"content-digest": digest(body), "twinrun-answer-digest": bound}
+        return httpx.Response(200, headers=headers, content=body)
+
+    with Client(proxies.faulty(*[answer_with_rate] * 99), TOKEN) as client:
+        quoted = client.invoke(account, twinrun.Handler("quote", int, Decimal), 1, key="k")
+    assert quoted.result == Decimal(rate)

@@ -1,6 +1,7 @@
 """A value inside an instance is refused if its declared type would write it differently."""
 
 import json
+from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Annotated, Any, Generic, TypeVar
 
@@ -151,6 +152,27 @@ class AsAny(pydantic.BaseModel):
 def test_a_model_may_have_its_subclasses_written_as_they_are() -> None:
     body = invoke("till/a", "pay", AsAny(price=Euros(amount=5)), "k").body
     assert json.loads(body) == {"price": {"amount": 500}}
+
+
+class InContext(pydantic.BaseModel):
+    legs: list[Leg]
+    fee: int = 1
+
+    @pydantic.field_serializer("fee")
+    def scaled(self, fee: int, info: Any) -> int:
+        return fee * int(info.context["scale"])
+
+    def model_dump(self, **options: Any) -> dict[str, Any]:
+        return super().model_dump(context={"scale": 100}, **options)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the watched dump lacks the context")
+def test_a_models_own_dump_does_not_hide_a_dropped_key() -> None:
+    body = InContext(legs=[])
+    body.legs.append(ForeignLeg(amount=500, currency="JPY"))
+    # A refusal would be as good.
+    with suppress(TypeError, ValueError):
+        assert json.loads(invoke("till/a", "pay", body, "k").body)["legs"] == [YEN]
 
 
 def test_a_misspelt_update_does_not_send_the_old_amount() -> None:

@@ -1,6 +1,7 @@
 """Plain data is refused if a repeat of the call might fill it in differently."""
 
 import threading
+from contextlib import suppress
 from datetime import date
 from itertools import count
 from typing import Annotated, Any, Literal, NotRequired
@@ -65,6 +66,25 @@ def test_a_validator_that_gives_another_value_each_time_is_refused() -> None:
 
     assert_refused(Numbered, {})
     assert sent(Numbered, {"number": 7}) == {"number": 7}
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the date is the same twice today")
+def test_a_validator_that_reads_the_date_does_not_change_tomorrows_repeat() -> None:
+    today = DAY
+
+    class Stamped(pydantic.BaseModel):
+        day: date
+
+        @pydantic.model_validator(mode="before")
+        @classmethod
+        def stamped(cls, given: Any) -> Any:
+            return {"day": today} | given
+
+    # A refusal would be as good.
+    with suppress(ValueError):
+        first = sent(Stamped, {})
+        today = DAY.replace(day=2)
+        assert sent(Stamped, {}) == first
 
 
 class Options(pydantic.BaseModel):

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use twinrun_client::calls::{Calls, Destination, OPEN_CALLS};
 use twinrun_client::{Answer, Entity, Error, Invocation, Outcome, Patience, Question, Topic};
-use twinrun_proto::admin::{AdminAnswer, AdminAsk, LaneAsk, NodeAsk};
+use twinrun_proto::admin::{AdminAnswer, AdminAsk, LaneAsk, NodeAsk, Page};
 use twinrun_proto::bundle::Bundle;
 use twinrun_proto::client::{Ask, Call, Leadership, Reply, Sends, ToClient};
 use twinrun_proto::fault::{Fault, FaultKind};
@@ -430,6 +430,56 @@ fn a_damaged_reply_ends_no_call() {
             assert!(rig.result().is_none(), "{reply:?} became {damaged:?}, and was believed");
         }
     }
+}
+
+/// The keeper seals what its memory holds, and no other machine has a say.
+fn assert_damage_before_the_seal_shows(sound: Reply, damaged: Reply) {
+    let is_one_flip_away =
+        flips(&sound).iter().any(|it| codec::encode(it) == codec::encode(&damaged));
+    assert!(is_one_flip_away);
+    let (mut rig, [.., operators]) = three_calls();
+    rig.reply(0, &operators, damaged);
+    assert!(rig.result().is_none(), "a damaged reply is believed");
+}
+
+#[test]
+#[should_panic(expected = "a damaged reply is believed")]
+fn known_issue_damage_to_a_refusals_text_before_its_keeper_seals_it_shows() {
+    let refusal = |text: &str| Reply::refused(Refusal::BadRequest, text.into());
+    assert_damage_before_the_seal_shows(refusal("at most 7"), refusal("at most 6"));
+}
+
+#[test]
+#[should_panic(expected = "a damaged reply is believed")]
+fn known_issue_damage_to_an_operators_counter_before_its_keeper_seals_it_shows() {
+    let counter = |count| Reply::Admin(AdminAnswer::HttpAnswers([(200, count)].into()).into());
+    assert_damage_before_the_seal_shows(counter(7), counter(6));
+}
+
+/// The list would go on after a later key, and so leave out the effects in between.
+#[test]
+#[should_panic(expected = "a damaged reply is believed")]
+fn known_issue_damage_to_an_operators_list_before_its_keeper_seals_it_shows() {
+    let page = |next: &'static str| {
+        let page = Page { items: Vec::new(), next: Some(next.into()), owned: None };
+        Reply::Admin(AdminAnswer::Effects(page).into())
+    };
+    assert_damage_before_the_seal_shows(page("1"), page("9"));
+}
+
+/// `twinrun changes --follow` tries again after every `Unavailable`.
+#[test]
+#[should_panic(expected = "it is told to try again")]
+fn known_issue_a_reader_whose_token_every_keeper_refuses_is_forbidden() {
+    let mut rig = Rig::new();
+    for keeper in 0..3 {
+        rig.calls.handle_link_refused(rig.now, link(keeper), "the token is not valid".into());
+    }
+    let question = Question::View(Destination::Leader(SHARD));
+    rig.calls.submit(rig.now, question, Patience::default(), ());
+    rig.wait(60 * SECOND);
+    let error = rig.result().expect("it has finished").unwrap_err();
+    assert!(matches!(error, Error::Forbidden(_)), "it is told to try again: {error:?}");
 }
 
 #[test]

@@ -881,6 +881,24 @@ fn known_issue_the_only_variant_without_content_may_be_left_out_as_its_default()
 }
 
 #[test]
+#[should_panic = "`held.status` is stored"]
+fn known_issue_a_conversion_may_move_the_only_variant_without_content() {
+    data! {
+        enum Status { #[default] Open, Frozen { by: u8 } }
+        struct Stored { status: Option<Status>, standing: Option<Status> }
+        #[serde(from = "Stored")]
+        struct Moved { standing: Option<Status> }
+    }
+    impl From<Stored> for Moved {
+        fn from(Stored { status, standing }: Stored) -> Self {
+            Self { standing: status.or(standing) }
+        }
+    }
+    assert!(read::<Moved>(r#"{"status":{"Frozen":{"by":1}}}"#).is_ok(), "nor one with content");
+    read::<Moved>(r#"{"status":"Open"}"#).unwrap();
+}
+
+#[test]
 #[should_panic = "`held.it.kind` is stored"]
 fn known_issue_behind_a_buffer_an_adjacent_tag_with_a_fallback_may_have_an_alias() {
     data! {

@@ -337,3 +337,12 @@ async fn an_answer_is_asked_for_uncompressed_and_a_garbled_one_is_unreadable() {
     assert!(failure.to_string().starts_with("the answer cannot be read"), "{failure}");
     assert!(server.seen.requests.lock()[0].contains("accept-encoding: identity\r\n"));
 }
+
+#[tokio::test]
+#[should_panic(expected = "the answer cannot be read")]
+async fn known_issue_an_answer_may_have_120_short_headers() {
+    let headers: String = (1..120).map(|nth| format!("x-{nth}: 1\r\n")).collect();
+    let answer = format!("HTTP/1.1 200 OK\r\n{headers}content-length: 2\r\n\r\nok");
+    let server = server(&[Act::Say(answer)]).await;
+    Http::new(&server.url).unwrap().call(payout(), &effect()).await.unwrap();
+}

@@ -111,3 +111,33 @@ impl Routes {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use twinrun_proto::view::{Node, Shape};
+
+    use super::*;
+
+    /// The view's own seal is checked just before this, and its map is then sealed as it lies.
+    #[test]
+    #[should_panic(expected = "the damaged map has a valid seal")]
+    fn known_issue_damage_to_a_view_that_has_just_been_checked_shows() {
+        let keeper = |name: &str| Node {
+            name: name.into(),
+            machine: name.into(),
+            role: Role::Keeper,
+            address: "".into(),
+            zone: None,
+            build: None,
+            versions: Default::default(),
+        };
+        let keepers = ["a", "b", "c"].map(keeper).into();
+        let mut view = View::founding(Shape { copies: 3, shards: 2 }, keepers);
+        let mut routes = Routes::new(Arc::new(view.clone()));
+        let damaged = SlotMap::unsplit(1);
+        (view.version, view.slots) = (view.version + 1, damaged.clone());
+        routes.adopt(&Arc::new(view));
+        let opened = routes.sealed_slots().clone().open();
+        assert!(opened != Some(damaged), "the damaged map has a valid seal");
+    }
+}

@@ -238,25 +238,41 @@ fn sends_go_round_a_broken_link_after_a_restart() -> Result<(), Failure> {
 /// Keepers pass HTTP calls only to one that shares a lineage with another.
 #[test]
 fn a_keeper_that_slept_through_a_restart_joins_its_peers_run_round_a_broken_link() {
-    for director in 0..3 {
-        let mut cluster = funded(|plan| plan.keepers = 5);
-        let view = cluster.views().next().unwrap().clone();
-        let names: Vec<_> = view.replicas(ShardId::DIRECTORY).map(|it| view.name_of(it)).collect();
-        let is_director = |it: &_| names.contains(&cluster.name(*it).to_string());
-        let (mut others, rest): (Vec<_>, Vec<_>) =
-            cluster.keepers().into_iter().partition(is_director);
-        let [sleeper, peer] = rest.try_into().unwrap();
-        cluster.pause(sleeper);
-        others.push(peer);
-        others.iter().for_each(|keeper| cluster.kill(*keeper));
-        others.iter().for_each(|keeper| cluster.restart(*keeper));
-        cluster.run_for(6 * SECOND);
-        cluster.sever([sleeper, others[director]]);
-        cluster.resume(sleeper);
-        let has_joined =
-            |it: &Cluster| it.lineages(sleeper).iter().any(|own| it.lineages(peer).contains(own));
-        assert!(cluster.run_until(20 * SECOND, has_joined), "its peers take it for a rehearsal's");
-    }
+    (0..3).for_each(|director| sleep_through_a_restart(director, &[]));
+}
+
+#[test]
+fn so_does_one_that_has_heard_nothing_of_one_peer_since_before_the_restart() {
+    (0..3).for_each(|director| sleep_through_a_restart(director, &[director]));
+}
+
+/// A known issue: the README lists it.
+#[test]
+#[should_panic(expected = "its peers take it for a rehearsal's")]
+fn so_does_one_that_hears_only_half_of_its_peers() {
+    (0..3).for_each(|director| sleep_through_a_restart(director, &[director, (director + 1) % 3]));
+}
+
+/// One of five keepers sleeps, and wakes with no link to one of the directory's three keepers. Its
+/// links to those in `unheard` break before the restart, so that it finds no messages of theirs waiting.
+fn sleep_through_a_restart(director: usize, unheard: &[usize]) {
+    let mut cluster = funded(|plan| plan.keepers = 5);
+    let view = cluster.views().next().unwrap().clone();
+    let names: Vec<_> = view.replicas(ShardId::DIRECTORY).map(|it| view.name_of(it)).collect();
+    let is_director = |it: &_| names.contains(&cluster.name(*it).to_string());
+    let (mut others, rest): (Vec<_>, Vec<_>) = cluster.keepers().into_iter().partition(is_director);
+    let [sleeper, peer] = rest.try_into().unwrap();
+    cluster.pause(sleeper);
+    unheard.iter().for_each(|nth| cluster.sever([sleeper, others[*nth]]));
+    others.push(peer);
+    others.iter().for_each(|keeper| cluster.kill(*keeper));
+    others.iter().for_each(|keeper| cluster.restart(*keeper));
+    cluster.run_for(6 * SECOND);
+    cluster.sever([sleeper, others[director]]);
+    cluster.resume(sleeper);
+    let has_joined =
+        |it: &Cluster| it.lineages(sleeper).iter().any(|own| it.lineages(peer).contains(own));
+    assert!(cluster.run_until(20 * SECOND, has_joined), "its peers take it for a rehearsal's");
 }
 
 /// Some of its four peers show a rehearsal's lineage, and its questions to the directory are lost.
