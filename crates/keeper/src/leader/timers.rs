@@ -38,6 +38,7 @@ impl Timers {
 
     pub fn note_set(&mut self, due: Timestamp) {
         self.earliest = Some(self.earliest.map_or(due, |earliest| earliest.min(due)));
+        self.order.note_set(due);
     }
 
     pub fn note_fired(&mut self) {
@@ -74,8 +75,13 @@ impl Timers {
         if self.wait(time) != Some(Duration::ZERO) {
             return Ok(());
         }
-        let NextTimers::Listed(mut timers) = self.order.next(tables, time.at, BATCH)? else {
-            return Ok(());
+        let mut timers = match self.order.next(tables, time.at, BATCH)? {
+            NextTimers::Listed(timers) => timers,
+            NextTimers::NoneBefore(due) => {
+                self.earliest = Some(due);
+                return Ok(());
+            }
+            NextTimers::Sorting => return Ok(()),
         };
         self.earliest = timers.first().map(|timer| Timestamp(timer.due));
         timers.retain(|timer| Timestamp(timer.due) + self.lead <= time.at);

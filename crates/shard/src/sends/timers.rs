@@ -187,7 +187,7 @@ mod tests {
             loop {
                 let tables = &mut rig.state.tables;
                 let timers = match order.next(tables, time.at, batch).unwrap() {
-                    NextTimers::Sorting => continue,
+                    NextTimers::Sorting | NextTimers::NoneBefore(_) => continue,
                     NextTimers::Listed(timers) if timers.is_empty() => break,
                     NextTimers::Listed(timers) => timers,
                 };
