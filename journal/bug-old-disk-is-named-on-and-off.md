@@ -11,6 +11,7 @@ That span now grows with the replica's backoff. Campaigning more often was rejec
 wait. The audit and its deadline are unchanged.
 
 It costs this: after several failed elections, a keeper that has stopped may stay named for up to 6.7 s in place of 2 s. Between campaigns the other two replicas may still say that they
-wait for an answer, which `no_replica_says_that_it_waits_for_a_keeper_which_runs_and_is_in_reach` shows. It is expected to fail.
+wait for an answer, which `no_replica_says_that_it_waits_for_a_keeper_which_runs_and_is_in_reach` shows. It is expected to fail. Adding a replica's own backoff to the span after which it calls
+a peer silent was tried. The test then passed its first seed and failed a later one, so that was undone.
 
 Test: `an_old_disk_stays_named_between_campaigns_that_are_far_apart` in `testing/sim/tests/cases/membership.rs`.

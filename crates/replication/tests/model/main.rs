@@ -677,6 +677,40 @@ fn a_return_that_is_called_off() {
     search(rules(Start::CalledOff, [1, 0, 1]));
 }
 
+/// Every keeper restarts after a move's demotion, the newcomer on an empty disk. The placement is one of
+/// release 0.2, which could demote before it had logged the adoption.
+fn elects_after_an_upgrade_in_a_move(has_adopted: bool) -> bool {
+    let mut group = Group::founded(3, false);
+    group.place(|it| {
+        it.replace(NodeId(2), NodeId(3));
+        it.joined.clear();
+    });
+    if has_adopted {
+        assert!(
+            group.change(0, &Change::Adopt { epoch: 1, holders: (0..4).map(NodeId).collect() })
+        );
+    }
+    group.settle(&[1, 2, 3]);
+    let [voter, successor] = [2, 3].map(|it| group.processes[it].consensus.me());
+    assert!(group.change(0, &Change::Demote { voter, successor: Some(successor) }));
+    group.settle(&[1, 2, 3]);
+    (0..3).for_each(|at| group.start_like(at, at, group.processes[at].disk.clone()));
+    group.start_like(3, 3, Disk::default());
+    group.elect(0, &[1, 2, 3])
+}
+
+#[test]
+fn an_upgrade_in_a_move_that_was_adopted() {
+    assert!(elects_after_an_upgrade_in_a_move(true));
+}
+
+/// A known issue: the README lists it.
+#[test]
+#[should_panic(expected = "the newcomer refuses its vote")]
+fn an_upgrade_in_a_move_that_was_not_adopted() {
+    assert!(elects_after_an_upgrade_in_a_move(false), "the newcomer refuses its vote");
+}
+
 /// The second such election leaves no voter, as a unanimous one does. But the absent voter did not vote
 /// in it, so its longer log is no sign of a rehearsal.
 #[test]
