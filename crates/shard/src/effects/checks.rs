@@ -34,6 +34,10 @@ pub fn check_settlement(
             "this effect is settled the other way, and in conflict; \
              correct its entity, and then close the conflict with `--close`",
         ),
+        None if row.waiting_settlement().is_some_and(|it| it.performed != performed) => refuse(
+            "a handler has already settled this effect the other way, \
+             and that settlement has yet to take effect",
+        ),
         None if !performed && is_repair_underway(&row, tables.hold(&row.entity)?.as_ref()) => {
             refuse(REPAIR_UNDERWAY)
         }

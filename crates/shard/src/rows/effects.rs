@@ -224,6 +224,11 @@ impl EffectRow {
         matches!(&self.stage, Stage::Settled(it) if !it.performed && it.by != BY_HANDLER)
     }
 
+    /// A handler's settlement that has committed, and has yet to take effect.
+    pub fn waiting_settlement(&self) -> Option<&Settlement> {
+        self.deferred.as_ref().filter(|_| self.stage.settlement().is_none())
+    }
+
     /// The settlement that the outcome handler was invoked with, and has yet to commit on.
     pub fn untold_settlement(&self) -> Option<&Settlement> {
         self.stage.settlement().and(self.deferred.as_ref())
@@ -257,6 +262,7 @@ impl EffectRow {
 
     pub fn describe(self) -> EffectInfo {
         let state = self.state();
+        let reported = self.waiting_settlement().map(|it| it.performed);
         let Self { key, entity, idempotency_key, effect, kind, issued, detail, .. } = self;
         let settlement = self.stage.settlement().cloned();
         let detail = match self.stage {
@@ -264,6 +270,12 @@ impl EffectRow {
                 format!("it is settled as not performed, and its answer was never heard: {detail}")
             }
             _ => detail,
+        };
+        let detail = match reported.map(|it| if it { "performed" } else { "not performed" }) {
+            Some(way) => {
+                format!("a handler has settled it as {way}, which has yet to take effect: {detail}")
+            }
+            None => detail,
         };
         let detail = match kind {
             Kind::KeyInDoubt { .. } => format!("{detail}; {KEY_IN_DOUBT}"),

@@ -16,6 +16,7 @@ fn stages() -> Vec<(&'static str, bool, Vec<Event>)> {
         ("fencing", false, vec![Claimed(0), lost(), GaveUp]),
         ("unknown", false, late(&[])),
         ("lost", false, late(&[lost()])),
+        ("reported", false, vec![Claimed(0), overdue(0), GaveUp, Webhook(false)]),
         ("inline", true, vec![Claimed(0)]),
         ("told", true, late(&[])),
         ("orphan", true, late(&[Rejected])),
@@ -62,6 +63,7 @@ sending   -+   -+   p    p    p    p!   p!   p!   p!   y+   p    p!   p    p    
 fencing   -+   -+   p    u    u    y+   u!   u!   u!   y+   u    u!   u    u    u
 unknown   -+   -+   p    u    u    y+   n+   u!   u!   y+   u    u    u    u    u
 lost      -+   -+   p    u    u    y+   h+   u!   u!   y+   n+   u    u    u    u
+reported  c+   -+   n+   n+   u    u!   u!   u!   u!   y+   u    u!   u    u    u
 inline    -    -    p#   p#   p#   p#!  p#!  p#!  p#!  -    -    p#!  p#   p#   p#
 told      p#   p#   p#   p#   p#   p#!  p#!  p#!  p#!  -    -    p#   p#   p#   p#
 orphan    o#   o#   o#   o#   o#   y#   n    o#!  o#!  o#   o#   o#!  u    o#   o#
@@ -287,4 +289,22 @@ fn a_payment_that_comes_after_its_refund_was_closed_is_listed() {
 fn a_restore_does_not_list_an_effect_again_that_was_closed() {
     let closed = [Claimed(0), lost(), GaveUp, Waited(60), Operator(false), Closed(false)];
     assert_eq!(Case::play(false, &closed).cell(&[Restored]), "n");
+}
+
+#[test]
+fn an_operator_cannot_overrule_a_handlers_settlement_that_has_yet_to_take_effect() {
+    let unknown = [Claimed(0), overdue(0), GaveUp];
+    let mut case = Case::play(false, &[&unknown[..], &[Webhook(false)]].concat());
+    assert_eq!(case.cell(&[Operator(true)]), "u!");
+    let listed = case.row().unwrap().describe().detail;
+    assert!(listed.contains("a handler has settled it as not performed"), "{listed}");
+    assert_eq!(case.cell(&[Waited(60), TimedOut]), "n+");
+
+    // The repair of another orphan of the same entity can settle an orphan.
+    for (performed, agreed) in [(true, "y#"), (false, "n")] {
+        let orphan = [Waited(60), Rejected, Webhook(performed)];
+        let mut case = Case::play(true, &[&unknown[..], &orphan].concat());
+        assert_eq!(case.cell(&[Operator(!performed)]), "o#!");
+        assert_eq!(case.cell(&[Operator(performed)]), agreed);
+    }
 }
