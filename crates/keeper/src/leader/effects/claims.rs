@@ -94,7 +94,7 @@ impl Watch {
         let row = &self.row;
         let is_awaited = row.stage == Stage::Inline && !row.is_judging;
         is_awaited
-            || (row.deferred.is_some() && row.untold_settlement().is_none())
+            || row.waiting_settlement().is_some()
             || (row.wants_claim() && row.may_have_happened())
     }
 }
@@ -268,7 +268,7 @@ impl Claims {
         if row.may_have_happened() && deduplication(now, view, row).is_none() {
             actions.push(Action::Log(EffectStep::GiveUp(key)));
         } else if watch.ready_at <= now.moment && !std::mem::replace(&mut watch.is_queued, true) {
-            self.queue(now.moment, &row.effect.service).ready.push_back(key);
+            self.queue(now.moment, &row.effect.service).ready.push_back(row);
         }
     }
 
@@ -306,11 +306,12 @@ impl Claims {
                 Ok(sender) => sender,
                 Err(Shortage::Lasting) if needs_active && may_pass > 0 => {
                     (is_active_down, may_pass) = (true, may_pass - 1);
-                    queue.ready.push_back(key);
+                    queue.ready.push_back(&watch.row);
+                    queue.ready.end_turn(&watch.row);
                     continue;
                 }
                 Err(shortage) => {
-                    queue.ready.push_front(key);
+                    queue.ready.push_front(&watch.row);
                     return match shortage {
                         Shortage::Passing => queue.await_sender(now.moment, allowed),
                         Shortage::Lasting => queue.note_no_worker(now.moment),
@@ -325,6 +326,7 @@ impl Claims {
             (watch.is_queued, watch.is_proposed) = (false, true);
             queue.waiting[usize::from(watch.is_pausing)] -= 1;
             (allowed, queue.in_flight) = (allowed - 1, queue.in_flight + 1);
+            queue.ready.end_turn(&watch.row);
             queue.pacer.note_claimed(now.moment);
         }
     }

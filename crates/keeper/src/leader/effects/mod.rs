@@ -5,6 +5,7 @@ mod claims;
 mod coordinator;
 mod pacer;
 mod queue;
+mod ready;
 mod senders;
 #[cfg(test)]
 mod tests;

@@ -1,14 +1,12 @@
 //! One shard's effects that are ready to be sent to one service, and how many of them may go.
 
-use std::collections::VecDeque;
-
 use twinrun_proto::admin::WaitReason;
-use twinrun_proto::effect::EffectKey;
 use twinrun_proto::view::ServicePolicy;
 use twinrun_proto::{Moment, NodeId, Timestamp};
 
 use super::coordinator::Grant;
 use super::pacer::Pacer;
+use super::ready::Ready;
 use super::timing::{AWAIT_PONG, NO_WORKER, PERMIT_PAUSE, PERMIT_RETRY, RESULTS_EVERY};
 
 /// How many of one shard's effects may be at a service at once, whatever its limits. It bounds
@@ -16,7 +14,7 @@ use super::timing::{AWAIT_PONG, NO_WORKER, PERMIT_PAUSE, PERMIT_RETRY, RESULTS_E
 const MOST_IN_FLIGHT: usize = 2048;
 
 pub struct Queue {
-    pub ready: VecDeque<EffectKey>,
+    pub ready: Ready,
     pub in_flight: usize,
     /// Claims that a split has moved, and that their new shard may not have reported yet.
     pub moved: usize,
@@ -62,7 +60,7 @@ fn is_limited(policy: ServicePolicy) -> bool {
 impl Queue {
     pub fn new(now: Moment) -> Self {
         Self {
-            ready: VecDeque::new(),
+            ready: Ready::default(),
             in_flight: 0,
             moved: 0,
             is_loading: false,

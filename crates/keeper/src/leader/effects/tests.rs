@@ -15,7 +15,7 @@ use twinrun_proto::{
 use twinrun_scheduler::Shortage;
 use twinrun_shard::AttemptResult;
 use twinrun_shard::entry::EffectStep;
-use twinrun_shard::rows::{EffectRow, OpenClaim, Progress, Stage};
+use twinrun_shard::rows::{EffectRow, OpenClaim, Progress, Received, Stage};
 
 use super::claims::{Action, Claims, Workers};
 use super::coordinator::{Coordinator, Demand, Grant};
@@ -153,6 +153,87 @@ fn the_effects_of_a_trial_pass_those_that_wait_for_the_active_build() {
     assert_eq!(claimed_in(20_000..60_000, &mut both), keys(false));
 }
 
+/// The ordinals of the effects that are claimed in a span of milliseconds, in order.
+fn claimed_during(claims: &mut Claims, times: Range<u64>, workers: &mut impl Workers) -> Vec<u16> {
+    let view = View::founding(Shape { copies: 2, shards: 1 }, vec![Node::named("k", Role::Keeper)]);
+    let actions = times.step_by(10).flat_map(|ms| claims.poll(at(ms), &view, workers));
+    let ordinal = |action| match action {
+        Action::Log(EffectStep::Claim { key, .. }) => (0..).find(|nth| nth_key(*nth) == key),
+        _ => None,
+    };
+    actions.filter_map(ordinal).collect()
+}
+
+fn nth_key(ordinal: u16) -> EffectKey {
+    EffectKey::new(SHARD, InvocationId([0; 16]), ordinal)
+}
+
+#[test]
+fn inline_effects_take_turns_with_a_backlog() {
+    /// Each sender has to be pinged first, as when effects go out seldom.
+    struct Quiet(bool);
+
+    impl Workers for Quiet {
+        fn pick_sender(
+            &mut self,
+            _: &Entity,
+            _: Option<NodeId>,
+        ) -> Result<(NodeId, Incarnation), Shortage> {
+            self.0 = !self.0;
+            self.0.then_some((NodeId(9), Incarnation(1))).ok_or(Shortage::Passing)
+        }
+
+        fn is_down(&self, _: NodeId) -> bool {
+            false
+        }
+
+        fn is_gone(&mut self, _: NodeId, _: Incarnation) -> bool {
+            false
+        }
+    }
+
+    let nth = |ordinal, stage| EffectRow { key: nth_key(ordinal), ..row(stage) };
+    let (mut claims, workers) = (Claims::new(SHARD, 2), &mut Quiet(false));
+    claims.load(at(0), (0..1000).map(|ordinal| nth(ordinal, Stage::Open)), true);
+    assert!(!claimed_during(&mut claims, 0..100, workers).is_empty());
+    for ordinal in 1000..1020 {
+        claims.review(at(100), nth_key(ordinal), Some(nth(ordinal, Stage::Inline)));
+    }
+    let mut claimed = claimed_during(&mut claims, 100..110, workers);
+    // Those that are withdrawn meanwhile use up no turn.
+    let withdrawn = (1000..1020).filter(|it| !claimed.contains(it)).take(10);
+    withdrawn.for_each(|ordinal| claims.review(at(110), nth_key(ordinal), None));
+    claimed.extend(claimed_during(&mut claims, 110..2000, workers));
+    let are_inline = Vec::from_iter(claimed.iter().take(22).map(|it| *it >= 1000));
+    assert_eq!(are_inline, [[true, false].repeat(10), vec![false; 2]].concat());
+}
+
+/// The README lists this. Only a handler can tell a good answer from a bad one.
+#[test]
+#[should_panic = "the breaker stays open"]
+fn known_issue_answers_that_wait_for_a_paused_outcome_handler_close_the_circuit_breaker() {
+    let nth = |ordinal| EffectRow { key: nth_key(ordinal), ..row(Stage::Open) };
+    let (mut claims, sender) = (Claims::new(SHARD, 2), NodeId(9));
+    claims.load(at(0), (0..200).map(nth), true);
+    for _ in 0..16 {
+        let failed = AttemptResult::Failed { is_repeat: false };
+        claims.note_attempt(at(0).moment, &"bank".into(), sender, failed);
+    }
+    let mut sent = 0;
+    for ms in (0..40_000).step_by(100) {
+        for ordinal in claimed_during(&mut claims, ms..ms + 100, &mut OneWorker { is_gone: false })
+        {
+            let answers = vec![Received { sender, answer: "paid".into() }];
+            let last_sender = Some(sender);
+            let row = EffectRow { answers, is_judging: true, last_sender, ..nth(ordinal) };
+            claims.review(at(ms + 100), row.key, Some(row));
+            sent += 1;
+        }
+    }
+    assert!(sent > 30, "no probes were sent");
+    assert_eq!(sent, 200, "the breaker stays open");
+}
+
 #[test]
 fn a_leader_that_resigns_frees_its_backlog_a_few_at_a_time() {
     let key = |ordinal| EffectKey::new(SHARD, InvocationId([0; 16]), ordinal);
@@ -255,7 +336,7 @@ fn a_leader_logs_what_each_row_needs_and_says_why_it_waits() {
 fn a_permit_is_kept_while_quiet_workers_are_pinged() {
     let policy = ServicePolicy { max_per_s: Some(1), ..ServicePolicy::default() };
     let mut queue = Queue::new(at(0).moment);
-    queue.ready.push_back(row(Stage::Open).key);
+    queue.ready.push_back(&row(Stage::Open));
     let number = (1, queue.ask(at(0).moment, policy).unwrap().number);
     queue.handle_grant(&Grant { service: "bank".into(), number, permits: 1 });
     assert_eq!(queue.take_allowance(at(20).moment, policy, 1), 1);
