@@ -287,6 +287,8 @@ impl Pool {
     fn is_short(&self) -> bool {
         let (now, active) = (self.now(), self.view.builds.active);
         let reached = self.workers.values().filter(|it| it.build == active && it.is_reached(now));
+        // A worker that is too far from this keeper's clock may be near enough to another keeper's.
+        let reached = reached.filter(|it| !it.skewed);
         let listed = self.ring.listed.iter().filter(|listed| listed.build == active);
         !self.are_a_crew(reached.map(|it| it.member)) && self.are_a_crew(listed.map(|it| it.member))
     }

@@ -205,6 +205,22 @@ fn a_keeper_that_is_just_too_slow_for_its_workers_finds_that_out() {
 }
 
 #[test]
+fn a_keeper_is_cut_off_while_the_workers_whose_clocks_are_near_its_own_are_no_crew() {
+    for (workers, is_cut_off) in [(2, true), (3, false)] {
+        let mut rig = Rig::new(2, workers);
+        (rig.skew_s, rig.hosts[0].skew_s) = (3, -3);
+        rig.load(&["add"], ms(10));
+        rig.run_for(ms(6000));
+        assert!(!rig.scheduler.clock_is_wrong());
+        assert_eq!(rig.scheduler.is_cut_off(), is_cut_off);
+        rig.hosts[0].skew_s = 0;
+        rig.run_for(ms(6000));
+        assert!(!rig.scheduler.is_cut_off());
+        rig.assert_all_committed();
+    }
+}
+
+#[test]
 fn with_no_spare_a_paused_copy_is_waited_for() {
     let mut rig = Rig::new(3, 3);
     rig.hosts[0].paused_until = rig.moment + ms(3000);
